@@ -22,11 +22,12 @@ otherwise have paid. A short fault run once failed on `thrift` just after such a
 
 A ladder also notes a [cutoff](../../crates/node/src/saved/ladder/cutoff.rs) when it is first shown, and when anything but a block raises it. A block is older than that if its header was already known, or if its timestamp says so. Timestamps alone were not enough: blocks that come quickly are dated ahead of the clock. Those count as old for ten seconds, if the node was out of touch or followed a copy. Starting the count at the best header would have let a builder stop it, with headers that have no blocks.
 
-Cutoffs at first lapsed 30 s after the next block, in case the clock was fast. A reviewer showed that a partition which healed later than that still cost a rung for each old block of the other side. They now hold for as long as the node's clock is proven: a block has come whose timestamp agreed with it, and it has not been set since.
+Cutoffs at first lapsed after 30 s in case the clock was fast, and went by whole seconds. Both were bugs of their own:
+[late old blocks counted](late-old-blocks-count-at-an-unproven-clock.md), and [a block of the same second did not](ladder-skips-a-block-of-its-own-second.md).
 
 The checker of fault runs demanded a rung for a block that was older than the ladder. It now demands one only for newer blocks. Its `thrift` forbade a rung for a
 block that was made, after a restart, in the place of a lost one, while its `climbs` demanded that rung. `thrift` now counts such a block.
 
 ## Cost
 
-Ladders now depend on clocks a little. If a node's is a block interval fast, or a builder's that slow, a ladder skips the climbs of one half minute after it is saved or outbid. A builder whose clock is set back later skips more: none of its blocks counts while they are dated before the ladder. What remains is [a bug of its own](late-old-blocks-count-at-an-unproven-clock.md). Its deadline goes by height alone. A node that is cut off without knowing it still counts the blocks of its last two seconds.
+Ladders now depend on clocks a little, [where those cannot be compared](ladder-misdates-a-block-it-cannot-check.md). A deadline goes by height alone.

@@ -20,4 +20,4 @@ A block's timestamp now [tells whether it is old](ladder-counts-old-blocks.md). 
 
 ## Cost
 
-Timestamps are whole seconds from another clock, so a block of the two seconds after a copy's rung is still taken for the one that made the copy climb. To count it would make copies bid against each other.
+A block of the two seconds after a copy's rung was still taken for the one that made the copy climb, until [blocks were dated more finely](ladder-skips-a-block-of-its-own-second.md).

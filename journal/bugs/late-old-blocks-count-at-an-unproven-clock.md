@@ -1,19 +1,30 @@
 # late-old-blocks-count-at-an-unproven-clock
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** `old_blocks_cost_nothing_at_a_node_that_has_seen_no_fresh_one`
+- **Tests:** `old_blocks_cost_nothing_at_a_node_that_has_seen_no_fresh_one`, `a_wrong_clock_at_the_relay_or_at_a_builder_changes_no_climb`, `one_builders_clock_does_not_date_anothers_blocks`, `a_ladder_climbs_again_after_its_nodes_clock_is_set_back`
 
-## Known issue
+## How it showed
 
-A ladder can pay a rung for each block that is older than itself, if its node is behind without knowing it and gets those blocks in two lots, over 30 seconds apart. The node must also have seen no block arrive on time since it started. A block that its builder dated ahead counts in the same way, so give ladders to nodes that have been following the chain.
+A node that had seen no block arrive on time took a ladder, and got older blocks in two lots, a minute apart. It paid a rung for each of the second lot. Blocks from a builder whose clock was ahead counted in the same way.
 
 ## Cause
 
-To such a node, old blocks that come late look just like new ones under a clock that is fast. It takes them for new, since a ladder that stood still could miss its blocks.
+Old blocks that come late look just like new ones under a fast clock. The node tried to tell which from the blocks alone, and after 30 s took them for new.
 
-## Tried
+## Fix
 
-A block that arrives on time now proves the clock, and that cures every node which has seen one. To trust an unproven clock would stop all climbs for blocks for as long as it is fast. The builders could state their time on the courier's links, which needs a new message and does nothing without a courier.
+It [asks](../../crates/node/src/clocks.rs). An answer bounds the other clock between the question and the reply, and the estimate moves only as far as that proves it wrong.
+A builder's answer dates only that builder's blocks, so its lie gains no more than making the block later would. For a builder that has not answered, the node goes by its own clock,
+unless every peer that it dialled says otherwise. The proving of clocks and the lapse after 30 s are gone.
+
+Counting only blocks above the heights at which builders acknowledged the rung was considered. It needs no clock, but a node that is down, cut off or without a courier has no
+such receipt, and still owes a rung for each block.
+
+## Cost
+
+Two new messages, in revision 2 of the wire: once for each link to a builder or a dialled peer, and every 30 s while a ladder can climb.
+A node with a fast clock, among peers too old to answer, now skips the climbs of as long as its clock is fast, where it used to skip 30 s.
+[What cannot be checked](ladder-misdates-a-block-it-cannot-check.md) remains.

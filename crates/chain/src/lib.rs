@@ -32,8 +32,9 @@ pub mod wallet;
 pub use bitcoin::{BlockHash, OutPoint, Txid, Wtxid};
 
 pub use block::{
-    BITS, Block, BlockError, BlockPrices, BuilderKey, ChainParams, Draft, FeeTally, MAX_BLOCK_TXS,
-    Outline, PAGE_TXS, SignedHeader, coinbase_value_sat, subsidy_sat, witness_commitment_script,
+    BITS, Block, BlockError, BlockPrices, BuilderKey, ChainParams, Date, Draft, FeeTally,
+    MAX_BLOCK_TXS, Outline, PAGE_TXS, SignedHeader, coinbase_value_sat, subsidy_sat,
+    witness_commitment_script,
 };
 pub use coin::{COIN_SAT, Coin, GENESIS_TXID, genesis_outpoint};
 pub use memory_store::{BlockLibrary, MemoryStore};

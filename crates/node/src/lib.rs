@@ -12,6 +12,7 @@
 
 mod api;
 mod building;
+mod clocks;
 mod couriers;
 mod fallback;
 mod following;

@@ -36,6 +36,7 @@ impl Node {
             if matches!(message, PeerMessage::Goodbye(GoodbyeReason::Busy)) {
                 self.courier.handle_dismissal(link);
             }
+            self.compare_clocks(link, &message);
             if let Some(peer) = self.peers.handle_message(&mut self.outbox, now, link, message) {
                 self.handle_peer_up(&peer);
             }
@@ -69,6 +70,7 @@ impl Node {
     pub(crate) fn handle_peers_timeout(&mut self) {
         let usefulness = |link| self.gossip.peer_stats(link).map_or(0, |stats| stats.accepted);
         self.peers.handle_timeout(&mut self.outbox, self.clock.now, usefulness);
+        self.ask_for_times();
         self.outputs.extend(self.peers.poll_contacts(self.clock.now).map(Output::RememberContacts));
     }
 
@@ -88,6 +90,7 @@ impl Node {
 
     /// A link has been greeted, and the parts that serve its purpose may use it.
     fn handle_peer_up(&mut self, peer: &Peer) {
+        self.clocks.handle_peer_up(peer);
         self.intake.handle_peer_up(peer, self.clock.now);
         if peer.purpose == Purpose::Gossip {
             // Gossip first, or a builder that waits for its peers' pools would not count this one.
@@ -101,6 +104,7 @@ impl Node {
 
     /// A link that was up is gone, or the courier's dial failed.
     fn handle_peer_down(&mut self, peer: &Peer) {
+        self.clocks.handle_peer_down(peer.link);
         self.intake.handle_peer_down(peer.link);
         self.pass_on_verdicts();
         if peer.purpose == Purpose::Gossip {

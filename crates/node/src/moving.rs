@@ -26,22 +26,12 @@ const PREPARE_STEPS: usize = 8_192;
 const GRACE_STEP_MS: u128 = 600;
 /// The transactions that are tidied up in one turn, and told to the other parts: about 1 ms.
 const TIDY_TXS: usize = 1_024;
-/// Two clocks agree if they are no further apart than a block may take to arrive.
-const AGREEMENT_S: u64 = 10;
 
 impl Node {
     /// The tip's age by its header, or how long we have had it if that is longer. Either clock may be wrong.
     pub fn tip_age(&self) -> Duration {
         let by_header_s = self.clock.unix_s().saturating_sub(self.tip_unix_s());
         Duration::from_secs(by_header_s.into()).max(self.clock.now - self.tip_moved)
-    }
-
-    /// Whether a block has shown our wall clock to be right, and it has not been set since.
-    pub(crate) fn is_clock_proven(&self) -> bool {
-        self.agreed_clock.is_some_and(|then| {
-            let expected_ms = then.unix_ms + (self.clock.now - then.now).as_millis() as u64;
-            expected_ms.abs_diff(self.clock.unix_ms) <= AGREEMENT_S * 1_000
-        })
     }
 
     fn tip_unix_s(&self) -> u32 {
@@ -92,9 +82,6 @@ impl Node {
         let usual_price = self.usual_price();
         self.chain.move_tip(next);
         self.tip_moved = self.clock.now;
-        if u64::from(self.clock.unix_s().abs_diff(self.tip_unix_s())) <= AGREEMENT_S {
-            self.agreed_clock = Some(self.clock);
-        }
         self.follow_prices(change);
         let vbytes_before = self.pool.totals().vbytes;
         self.pool.commit_tip_change();

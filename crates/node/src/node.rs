@@ -19,6 +19,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::building::Orders;
+use crate::clocks::Clocks;
 use crate::following::Following;
 use crate::prices::{GoingPrice, priced_blocks};
 use crate::readiness::Readiness;
@@ -41,8 +42,7 @@ pub struct Node {
     pub(crate) next_tip: Option<Arc<NextTip>>,
     /// When the tip last moved, or else when the node started.
     pub(crate) tip_moved: Moment,
-    /// What our clocks read when a block last came whose timestamp agreed with them.
-    pub(crate) agreed_clock: Option<Clock>,
+    pub(crate) clocks: Clocks,
     /// Writes and signature checks that ended while the chain was between tips. No new ones start meanwhile.
     postponed: VecDeque<Input>,
     pub(crate) intake: Intake,
@@ -140,7 +140,7 @@ impl Node {
             pool,
             next_tip: None,
             tip_moved: clock.now,
-            agreed_clock: None,
+            clocks: Clocks::new(orders.builder_index()),
             postponed: VecDeque::new(),
             gossip: Gossip::new(settings.gossip, orders.can_sign(), seeds.random(), clock.now),
             blocks: Blocks::new(&chain, seeds.random()),

@@ -78,7 +78,7 @@ impl Node {
             coming: self.coming_block(),
             is_out_of_touch: !self.is_builder()
                 && (self.clock.now < self.in_touch_from || !self.blocks.knows_a_peers_tip()),
-            is_clock_proven: self.is_clock_proven(),
+            clocks: &self.clocks,
             is_builder: self.is_builder(),
             going_price: self.ladder_price(),
             saving_price: self.saving_price(),

@@ -61,7 +61,7 @@ pub(crate) fn block(input: &[u8]) {
     let (mut choices, mut wallet) = (Choices(input), Wallet::default());
     let txs = choices.list(8, |choices| wallet.package(choices)).concat();
     let (parent, payout) = (MemoryView::new().tip(), Script::faucet());
-    let draft = Draft { parent, unix_s: 0, txs, fee_sat: 0, payout, extra_nonce: 0 };
+    let draft = Draft { parent, unix_ms: 0, txs, fee_sat: 0, payout, extra_nonce: 0 };
     let Ok(block) = draft.assemble(&KEY) else { return };
     let mut damaged = |mut bytes: Vec<u8>| {
         for _ in 0..choices.below(4) {

@@ -90,7 +90,7 @@ fn main() {
         let template = std::iter::repeat_with(slice).find_map(|it| it).expect("it ends");
         let (parent, payout) = (relay.chain.tip(), Script::faucet());
         let (txs, fee_sat) = (template.txs, template.fee_sat);
-        let draft = Draft { parent, unix_s: 0, txs, fee_sat, payout, extra_nonce: 0 };
+        let draft = Draft { parent, unix_ms: 0, txs, fee_sat, payout, extra_nonce: 0 };
         let block =
             stages.time("builder, job: assemble", || draft.assemble(&key).expect("it fits"));
         let (tx_count, size) = (block.txs().len(), block.size());

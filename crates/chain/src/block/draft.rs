@@ -7,6 +7,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::script::Builder;
 use bitcoin::{Amount, CompactTarget, ScriptBuf, Transaction, TxIn, TxMerkleNode, TxOut, Witness};
 
+use super::date::first_nonce;
 use super::header::{BITS, LAST_CLOCK_TIME, meets_target};
 use super::merkle::{self, Node};
 use super::outline::{COMMITMENT_PREFIX, WtxidTree, txid_tree};
@@ -23,7 +24,7 @@ pub struct Draft {
     pub parent: Tip,
     /// The builder's clock. The timestamp is later if the median time demands it, as it does when
     /// blocks come in a rush or the clock is behind.
-    pub unix_s: u32,
+    pub unix_ms: u64,
     /// The transactions after the coinbase, parents first.
     pub txs: Vec<Tx>,
     /// The fees that the coinbase claims.
@@ -43,14 +44,15 @@ impl Draft {
         let mut txs = self.txs;
         txs.insert(0, coinbase.clone());
         let (merkle_root, coinbase_branch) = txid_tree(&txs);
-        let unix_s = if self.unix_s > LAST_CLOCK_TIME { 0 } else { self.unix_s };
+        let unix_s = u32::try_from(self.unix_ms / 1_000).ok().filter(|it| *it <= LAST_CLOCK_TIME);
+        let time = unix_s.unwrap_or(0).max(self.parent.median_time.saturating_add(1));
         let mut header = Header {
             version: Version::NO_SOFT_FORK_SIGNALLING,
             prev_blockhash: self.parent.hash,
             merkle_root: TxMerkleNode::from_byte_array(merkle_root),
-            time: unix_s.max(self.parent.median_time.saturating_add(1)),
+            time,
             bits: CompactTarget::from_consensus(BITS),
-            nonce: 0,
+            nonce: first_nonce(time, self.unix_ms),
         };
         while !meets_target(header.block_hash()) {
             header.nonce += 1;

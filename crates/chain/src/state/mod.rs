@@ -35,7 +35,7 @@ pub use trial::Trial;
 use crate::block::LAST_CLOCK_TIME;
 use crate::store::{BlockReader, Loss, Source, UndoneBlock, stop};
 use crate::{
-    Block, BlockError, BlockPrices, ChainParams, ChainStore, ChainView, Coin, HeaderRecord,
+    Block, BlockError, BlockPrices, ChainParams, ChainStore, ChainView, Coin, Date, HeaderRecord,
     SignedHeader, StoreError, Tip, Tx, TxLocation, Verifier,
 };
 
@@ -477,8 +477,11 @@ impl ChainView for Chain {
         self.tree[self.active[height as usize]].median_time()
     }
 
-    fn time_at(&self, height: u32) -> u32 {
-        self.tree[self.active[height as usize]].header().header().time
+    fn origin_at(&self, height: u32) -> (u16, Date) {
+        let signed = self.tree[self.active[height as usize]].header();
+        let (header, median_time) =
+            (signed.header(), self.median_time_at(height.saturating_sub(1)));
+        (signed.builder(), Date::of(header.time, header.nonce, median_time))
     }
 
     fn confirmed_tx(&self, txid: &Txid, min_height: u32) -> Option<Tx> {

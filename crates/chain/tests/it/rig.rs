@@ -40,8 +40,8 @@ impl Rig {
         let entry = &self.chain.tree()[self.chain.tree().find(&parent).unwrap()];
         let parent = Tip { hash: parent, height: entry.height(), median_time: entry.median_time() };
         self.drafts += 1;
-        let (unix_s, extra_nonce) = (self.unix_s, self.drafts);
-        Draft { parent, unix_s, txs, fee_sat: 0, payout: Script::faucet(), extra_nonce }
+        let (unix_ms, extra_nonce) = (1_000 * u64::from(self.unix_s), self.drafts);
+        Draft { parent, unix_ms, txs, fee_sat: 0, payout: Script::faucet(), extra_nonce }
     }
 
     pub fn build(&mut self, parent: BlockHash, txs: Vec<Tx>) -> Arc<Block> {

@@ -108,7 +108,8 @@ fn only_builders_sign_and_time_only_has_to_pass_the_median() {
         rig.unix_s = unix_s;
         rig.mine_empty(3);
     }
-    let outcome = offer_draft(&mut rig, |draft| (draft.unix_s, draft.parent.median_time) = (5, 5));
+    let outcome =
+        offer_draft(&mut rig, |draft| (draft.unix_ms, draft.parent.median_time) = (5_000, 5));
     assert_eq!(outcome, Err(BlockError::TimeTooOld));
     assert_eq!(
         rig.chain.reader(rig.chain.active_at(0).unwrap()).unwrap().block().unwrap().hash(),
@@ -121,7 +122,7 @@ fn a_block_is_valid_whatever_its_fees_add_up_to() {
     let rig = Rig::new();
     let (parent, payout) = (rig.chain.tip(), Script::faucet());
     let fee_sat = 2 * MAX_MONEY_SAT;
-    let draft = Draft { parent, unix_s: 0, txs: Vec::new(), fee_sat, payout, extra_nonce: 0 };
+    let draft = Draft { parent, unix_ms: 0, txs: Vec::new(), fee_sat, payout, extra_nonce: 0 };
     let block = draft.assemble(&rig.key).unwrap();
     assert_eq!(output_total_sat(block.outline().coinbase()), Ok(MAX_MONEY_SAT));
 }

@@ -112,6 +112,10 @@ impl Orders {
         self.key.is_some()
     }
 
+    pub(crate) fn builder_index(&self) -> Option<u16> {
+        self.key.as_ref().map(BuilderKey::index)
+    }
+
     /// The pool is as stale as a new one. Peers that have given the node up need time to dial again.
     pub(crate) fn handle_pause(&mut self) {
         self.refill = Refill::Due { least: PAUSE };
@@ -322,8 +326,8 @@ impl Node {
 
     fn block_of(&mut self, Template { txs, fee_sat, .. }: Template, payout: Script) -> Draft {
         self.orders.extra_nonce = self.orders.extra_nonce.wrapping_add(1);
-        let (unix_s, extra_nonce) = (self.clock.unix_s(), self.orders.extra_nonce);
-        Draft { parent: self.chain.tip(), unix_s, txs, fee_sat, payout, extra_nonce }
+        let (unix_ms, extra_nonce) = (self.clock.unix_ms, self.orders.extra_nonce);
+        Draft { parent: self.chain.tip(), unix_ms, txs, fee_sat, payout, extra_nonce }
     }
 
     /// Returns the block if that is all that the order wanted.

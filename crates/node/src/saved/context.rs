@@ -5,11 +5,14 @@ use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Bid, BidAccepted, Options, Pool, Reason, Refusal, Standing};
 use ferro_relay::Clock;
 
+use crate::clocks::Clocks;
+
 /// The parts of the node that saved packages work on.
 pub(crate) struct Context<'a> {
     pub(crate) pool: &'a mut Pool,
     pub(crate) chain: &'a dyn ChainView,
     pub(crate) clock: Clock,
+    pub(crate) clocks: &'a Clocks,
     /// Whether the node has caught up with the chain, or as far as its disk lets it.
     pub(crate) is_ready: bool,
     /// The height of the best header, while the disk keeps the tip from it.
@@ -18,8 +21,6 @@ pub(crate) struct Context<'a> {
     pub(crate) coming: Option<Coming>,
     /// Whether blocks may have been made that it cannot know of: it has just woken, or no peer has shown it a tip.
     pub(crate) is_out_of_touch: bool,
-    /// Whether a builder's clock has been seen to agree with ours.
-    pub(crate) is_clock_proven: bool,
     /// Whether this pool's template is a builder's. A relay's says nothing about the next block.
     pub(crate) is_builder: bool,
     /// The least feerate that the builders take for their next block, as far as that is proved.
@@ -48,11 +49,13 @@ pub(super) struct ClientPackage {
     pub(super) is_verified: bool,
     /// Whether it came by `sendrawtransaction`, which fails if its transaction is confirmed.
     pub(super) is_lone: bool,
+    /// Whether it is a ladder's, and so goes by the [`rung_price`](Context::rung_price).
+    pub(super) is_rung: bool,
 }
 
 impl ClientPackage {
     pub(super) fn new(txs: Vec<Tx>, ancestors: Vec<Tx>, max_feerate: Option<FeeRate>) -> Self {
-        Self { txs, ancestors, max_feerate, is_verified: false, is_lone: false }
+        Self { txs, ancestors, max_feerate, is_verified: false, is_lone: false, is_rung: false }
     }
 
     /// Whether the client is to be told that the call failed, although the pool has no objection.
@@ -80,19 +83,21 @@ impl Context<'_> {
         self.pool.submit_bid(bid, self.chain, options)
     }
 
-    /// Whether the pool or the builders would take saved transactions. It changes nothing. A
+    /// Whether the pool, or the builders at `price`, would take saved transactions.
+    /// It changes nothing. A
     /// signature that has yet to be verified is given the benefit of the doubt.
     pub(super) fn dry_run(
         &mut self,
         txs: &[Tx],
         is_verified: bool,
+        price: FeeRate,
         quote: bool,
     ) -> Result<BidAccepted, Refusal> {
-        let bid = Bid { txs, ancestors: &[], going_price: self.second_way() };
+        let bid = Bid { txs, ancestors: &[], going_price: self.second_way(price) };
         let options = Options { quote, skip_signatures: is_verified, ..Options::default() };
         match self.pool.test_bid(bid, self.chain, options) {
             Err(it) if it.reason == Reason::Unverified && !is_verified => {
-                self.dry_run(txs, true, quote)
+                self.dry_run(txs, true, price, quote)
             }
             verdict => verdict,
         }
@@ -118,8 +123,14 @@ impl Context<'_> {
         self.held_back_from.unwrap_or_else(|| self.tip_height())
     }
 
-    fn second_way(&self) -> Option<FeeRate> {
-        (!self.is_builder).then_some(self.saving_price)
+    /// The least at which a relay shows a rung that its own floor refuses. A price that is not proved must
+    /// not raise a ladder by ruling out its rung.
+    pub(super) fn rung_price(&self) -> FeeRate {
+        self.saving_price.lower(self.going_price)
+    }
+
+    fn second_way(&self, price: FeeRate) -> Option<FeeRate> {
+        (!self.is_builder).then_some(price)
     }
 
     fn terms_of<'t>(&self, client_package: &'t ClientPackage) -> (Bid<'t>, Options) {
@@ -131,7 +142,8 @@ impl Context<'_> {
             skip_signatures: *is_verified,
             ..Options::default()
         };
-        (Bid { txs, ancestors, going_price: self.second_way() }, options)
+        let price = if client_package.is_rung { self.rung_price() } else { self.saving_price };
+        (Bid { txs, ancestors, going_price: self.second_way(price) }, options)
     }
 }
 

@@ -354,6 +354,10 @@ impl Saved {
         self.reconciler.records.store.failed_unix_s()
     }
 
+    pub(crate) fn has_ladders_to_climb(&self) -> bool {
+        self.reconciler.ladders.climbing().next().is_some()
+    }
+
     pub(crate) fn nearest_deadline(&self) -> Option<u32> {
         self.reconciler.ladders.nearest_deadline()
     }

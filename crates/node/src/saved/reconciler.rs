@@ -510,11 +510,7 @@ impl Reconciler {
             self.set_climb(slot, climb, None, cx.chain);
             return Blockers::default();
         }
-        // A price that is not proved must not raise it by ruling out its rung, either.
-        let saving_price = cx.saving_price;
-        cx.saving_price = saving_price.lower(cx.going_price);
         let choice = choose(record, outlook, &climb, cx);
-        cx.saving_price = saving_price;
         climb.show(choice.rung, cx);
         self.set_climb(slot, climb, choice.alarm, cx.chain);
         choice.blockers

@@ -182,7 +182,7 @@ pub(super) fn kept_out(
 fn why_out(txs: &[Tx], is_verified: bool, cx: &mut Context<'_>) -> Option<Refusal> {
     let mut kept_out = None;
     for part in connected_parts(txs) {
-        match cx.dry_run(&part, is_verified, true) {
+        match cx.dry_run(&part, is_verified, cx.saving_price, true) {
             Ok(verdict) => kept_out = kept_out.or(verdict.kept_out),
             Err(refusal) => return Some(refusal),
         }

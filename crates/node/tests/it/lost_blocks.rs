@@ -2,8 +2,8 @@
 
 use std::mem;
 
-use ferro_chain::Script;
 use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{Script, Tx};
 use ferro_node::{BlockCall, Call, LadderSubmission};
 
 use crate::fallback::run_ms;
@@ -20,22 +20,32 @@ fn start(rig: &mut Rig) {
     run_ms(rig, 5_000);
 }
 
+/// A lone builder that is down, and the rungs of its ladder.
+fn with_a_lost_block() -> (Rig, [Tx; 3]) {
+    let mut rig = Rig::new(network(1, 0, 1_000_000, false), 1);
+    run_ms(&mut rig, 1_000);
+    mine_nothing(&mut rig);
+    let parent = TxBuilder::new([Utxo::genesis(0)]).version(3).anchor().build();
+    let coins = [Utxo::anchor_of(&parent), Utxo::genesis(1)];
+    let child = |fee_sat| TxBuilder::new(coins.clone()).version(3).fee_sat(fee_sat).build();
+    let rungs = [2_000, 4_000, 8_000].map(child);
+    let (parents, children) = (vec![parent], rungs.to_vec());
+    rig.call(0, Call::Ladder(LadderSubmission { parents, children, deadline_height: 100 }));
+    run_ms(&mut rig, 5_000);
+
+    rig.kill(0, usize::MAX);
+    rig.hosts[0].chain = Default::default();
+    (rig, rungs)
+}
+
+fn shown(rig: &Rig, rungs: &[Tx]) -> Option<usize> {
+    rungs.iter().position(|it| rig.node(0).pool().contains(&it.txid()))
+}
+
 #[test]
 fn a_block_in_the_place_of_a_lost_one_costs_a_rung_only_if_it_comes_after_the_start() {
     for is_there_at_the_start in [false, true] {
-        let mut rig = Rig::new(network(1, 0, 1_000_000, false), 1);
-        run_ms(&mut rig, 1_000);
-        mine_nothing(&mut rig);
-        let parent = TxBuilder::new([Utxo::genesis(0)]).version(3).anchor().build();
-        let coins = [Utxo::anchor_of(&parent), Utxo::genesis(1)];
-        let child = |fee_sat| TxBuilder::new(coins.clone()).version(3).fee_sat(fee_sat).build();
-        let rungs = [2_000, 4_000, 8_000].map(child);
-        let (parents, children) = (vec![parent], rungs.to_vec());
-        rig.call(0, Call::Ladder(LadderSubmission { parents, children, deadline_height: 100 }));
-        run_ms(&mut rig, 5_000);
-
-        rig.kill(0, usize::MAX);
-        rig.hosts[0].chain = Default::default();
+        let (mut rig, rungs) = with_a_lost_block();
         if is_there_at_the_start {
             // As if it had fetched a rival of the lost block, which would have cost nothing beside it.
             let saved = mem::take(&mut rig.hosts[0].saved);
@@ -45,9 +55,25 @@ fn a_block_in_the_place_of_a_lost_one_costs_a_rung_only_if_it_comes_after_the_st
             rig.hosts[0].saved = saved;
         }
         start(&mut rig);
-        let shown = |rig: &Rig| rungs.iter().position(|it| rig.node(0).pool().contains(&it.txid()));
-        assert_eq!(shown(&rig), Some(0));
+        assert_eq!(shown(&rig, &rungs), Some(0));
         mine_nothing(&mut rig);
-        assert_eq!(shown(&rig), Some(1));
+        assert_eq!(shown(&rig, &rungs), Some(1));
+    }
+}
+
+#[test]
+fn a_second_restart_does_not_hide_the_blocks_in_the_place_of_a_lost_one() {
+    for blocks in [1, 2] {
+        let (mut rig, rungs) = with_a_lost_block();
+        start(&mut rig);
+        rig.kill(0, usize::MAX);
+        // As if others had made them while it was down again.
+        let saved = mem::take(&mut rig.hosts[0].saved);
+        start(&mut rig);
+        (0..blocks).for_each(|_| mine_nothing(&mut rig));
+        rig.kill(0, usize::MAX);
+        rig.hosts[0].saved = saved;
+        start(&mut rig);
+        assert_eq!(shown(&rig, &rungs), Some(blocks));
     }
 }

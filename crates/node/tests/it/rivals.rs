@@ -95,6 +95,13 @@ fn a_ladder_climbs_for_no_rival_that_is_forged_or_harmless() {
     forged[1] = Tx::try_from(&child).unwrap();
     assert_eq!(contest(forged, false)[1], Some(0));
 
+    // A rival with two childless members gets no quote.
+    let parent = TxBuilder::new([Utxo::genesis(0)]).outputs(2).fee_sat(11_000).pad(700).build();
+    let child = |vout| TxBuilder::new([Utxo::of(&parent, vout)]).fee_sat(11_000);
+    let forked = |last: TxBuilder| vec![parent.clone(), child(0).build(), last.build()];
+    assert_eq!(contest(forked(child(1)), false)[1], Some(2));
+    assert_eq!(contest(forked(child(1).bad_signature()), false)[1], Some(0));
+
     let unrelated = TxBuilder::new([Utxo::genesis(9)]).fee_sat(33_000).build();
     assert_eq!(contest(vec![unrelated], false)[1], Some(0));
 }

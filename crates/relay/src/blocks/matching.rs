@@ -139,7 +139,7 @@ mod tests {
             (0..1_001).map(|coin| TxBuilder::new([Utxo::genesis(coin)]).build()).collect();
         let (parent, txs) = (MemoryView::new().tip(), pooled[..1_000].to_vec());
         let draft =
-            Draft { parent, unix_s: 0, txs, fee_sat: 0, payout: Script::faucet(), extra_nonce: 0 };
+            Draft { parent, unix_ms: 0, txs, fee_sat: 0, payout: Script::faucet(), extra_nonce: 0 };
         let block = draft.assemble(&BuilderKey::new(&[1; 32], &params).unwrap()).unwrap();
         let mut ids: Vec<_> =
             block.txs().iter().map(|tx| ShortId::new(&block.hash(), tx)).collect();

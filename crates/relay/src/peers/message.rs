@@ -1,4 +1,4 @@
-//! Greetings, pings and addresses, and their bytes.
+//! Greetings, pings, clocks and addresses, and their bytes.
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -29,6 +29,15 @@ pub enum PeerMessage {
     WantContacts,
     /// Nodes that the sender has itself been in touch with.
     Contacts(Vec<Contact>),
+    /// Asks for a [`Time`](Self::Time), and states the sender's wall clock in Unix milliseconds.
+    AskTime(u64),
+    /// Answers an [`AskTime`](Self::AskTime).
+    Time {
+        /// The clock that the question stated.
+        asked_ms: u64,
+        /// The sender's own.
+        unix_ms: u64,
+    },
 }
 
 /// Who is speaking, and why.
@@ -80,6 +89,8 @@ impl PeerMessage {
             },
             4 => Self::WantContacts,
             5 => Self::Contacts(reader.list(MAX_CONTACTS, read_contact)?),
+            6 => Self::AskTime(reader.u64()?),
+            7 => Self::Time { asked_ms: reader.u64()?, unix_ms: reader.u64()? },
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -97,6 +108,8 @@ impl PeerMessage {
             Self::Revision(revision) => writer.u8(3).u32(REVISION_MARK << 8 | u32::from(*revision)),
             Self::WantContacts => writer.u8(4),
             Self::Contacts(contacts) => writer.u8(5).list(contacts, write_contact),
+            Self::AskTime(unix_ms) => writer.u8(6).u64(*unix_ms),
+            Self::Time { asked_ms, unix_ms } => writer.u8(7).u64(*asked_ms).u64(*unix_ms),
         };
     }
 }
@@ -143,6 +156,8 @@ mod tests {
             PeerMessage::Ping(5),
             PeerMessage::Pong(u32::MAX),
             PeerMessage::WantContacts,
+            PeerMessage::AskTime(6),
+            PeerMessage::Time { asked_ms: 6, unix_ms: 7 },
             PeerMessage::Contacts(contacts.to_vec()),
         ] {
             let (message, mut bytes) = (Message::from(message), Vec::new());

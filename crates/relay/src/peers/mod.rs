@@ -228,6 +228,8 @@ impl Peers {
                 }
             }
             PeerMessage::Ping(_) | PeerMessage::WantContacts | PeerMessage::Contacts(_) => {}
+            // The owner has the wall clock.
+            PeerMessage::AskTime(_) | PeerMessage::Time { .. } => {}
         }
         None
     }

@@ -19,7 +19,7 @@ pub const VERSION: u16 = 1;
 
 /// Which messages of that version this node knows. A node ends a link over a kind that is new to it,
 /// so one that a revision added goes only to a [`Peer`](crate::Peer) that has stated that revision.
-pub const REVISION: u8 = 1;
+pub const REVISION: u8 = 2;
 
 /// No message is longer. This holds the heaviest package, and bounds what one frame can make a
 /// node buffer.

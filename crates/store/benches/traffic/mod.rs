@@ -63,7 +63,7 @@ impl Traffic {
         }
         self.confirmed.extend(made);
         let payout = Script::faucet();
-        let draft = Draft { parent: self.tip, unix_s: 0, txs, fee_sat: 0, payout, extra_nonce: 0 };
+        let draft = Draft { parent: self.tip, unix_ms: 0, txs, fee_sat: 0, payout, extra_nonce: 0 };
         let block = draft.assemble(&self.key).expect("the block is not too large");
         self.tip = Tip { hash: block.hash(), height: self.tip.height + 1, ..self.tip };
         (Arc::new(block), outside)

@@ -74,7 +74,7 @@ impl World {
         for _ in 0..=choices.below(5) {
             let draft = Draft {
                 parent,
-                unix_s: self.clock.unix_s() + choices.number() as u32 % 10_000,
+                unix_ms: self.clock.unix_ms + u64::from(choices.number() as u32 % 10_000) * 1_000,
                 txs: choices.list(3, |choices| self.wallet.package(choices)).concat(),
                 fee_sat: u64::from(choices.byte() / 250) << 40,
                 payout: Script::faucet(),

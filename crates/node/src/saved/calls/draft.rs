@@ -330,7 +330,7 @@ fn rung_package(ladder: &LadderSubmission, rung: usize, ancestors: &[Tx]) -> Cli
         next += 1;
     }
     let ancestors = txs.split_off(own);
-    ClientPackage::new(txs, ancestors, None)
+    ClientPackage { is_rung: true, ..ClientPackage::new(txs, ancestors, None) }
 }
 
 /// The version of a member to save. The pool skips one that is confirmed or pooled without looking at

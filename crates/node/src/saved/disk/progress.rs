@@ -15,6 +15,8 @@ pub(in crate::saved) struct Progress {
     pub counted_height: Option<u32>,
     /// The latest timestamp of such a tip, if it is known.
     pub counted_s: Option<u32>,
+    /// Whether the tip was below the counted height at the last look.
+    pub has_lost_blocks: bool,
     /// When it was first shown, while older blocks may still come. Those cost it nothing.
     pub begun: Option<Cutoff>,
     /// The rung that it has just left, and when. Older blocks passed that one over, and not the new one.
@@ -26,18 +28,18 @@ pub(in crate::saved) struct Progress {
 /// A moment, in terms that tell which blocks were made before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::saved) struct Cutoff {
-    /// Those with a timestamp under this were.
-    pub before_s: u32,
-    /// So were those that come before this time, with a timestamp that tells nothing.
-    pub doubt_until_s: u32,
-    /// So was this block, whose header had arrived, and so were its ancestors.
+    /// Those that are dated before this were.
+    pub unix_ms: u64,
+    /// Whether a block is taken for one of them if its date is too coarse to tell.
+    pub expects_old: bool,
+    /// This block, whose header had arrived, was made before, and so were its ancestors.
     pub coming: Option<(u32, BlockHash)>,
 }
 
 impl Progress {
-    /// What follows the height is left out if it is empty, as it is in the notes of older nodes.
+    /// What older nodes did not write is left out if it is empty, so that they can import the rest.
     pub fn write(&self, bytes: &mut Vec<u8>) {
-        let Self { shown, least, counted_height, counted_s, begun, left, lone_reach } = *self;
+        let Self { shown, least, counted_height, counted_s, begun, left, lone_reach, .. } = *self;
         bytes.u8(shown).u8(least);
         write_some(bytes, counted_height, Writer::u32);
         if *self != (Self { shown, least, counted_height, ..Self::default() }) {
@@ -45,6 +47,7 @@ impl Progress {
             write_some(bytes, begun, |bytes, cutoff| cutoff.write(bytes));
             write_some(bytes, left, |bytes, (rung, cutoff)| cutoff.write(bytes.u8(rung)));
             write_some(bytes, lone_reach, Writer::u8);
+            bytes.extend(self.has_lost_blocks.then_some(1));
         }
     }
 
@@ -62,19 +65,23 @@ impl Progress {
             progress.begun = read_some(reader, Cutoff::read)?;
             progress.left = read_some(reader, |it| Ok((rung(it)?, Cutoff::read(it)?)))?;
             progress.lone_reach = read_some(reader, rung)?;
+            progress.has_lost_blocks = !reader.rest().is_empty() && reader.flag()?;
         }
         Ok(progress)
     }
 }
 
 impl Cutoff {
+    /// Older nodes wrote a second word that was 0, or a Unix time if they expected old blocks.
     fn write(self, bytes: &mut Vec<u8>) -> &mut Vec<u8> {
-        write_block(bytes.u32(self.before_s).u32(self.doubt_until_s), self.coming)
+        let rest = self.unix_ms % 1_000 + 1_000 * u64::from(self.expects_old);
+        write_block(bytes.u32((self.unix_ms / 1_000) as u32).u32(rest as u32), self.coming)
     }
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        let (before_s, doubt_until_s) = (reader.u32()?, reader.u32()?);
-        Ok(Self { before_s, doubt_until_s, coming: read_block(reader)? })
+        let (unix_s, rest) = (u64::from(reader.u32()?), u64::from(reader.u32()?));
+        let unix_ms = 1_000 * unix_s + if rest < 2_000 { rest % 1_000 } else { 0 };
+        Ok(Self { unix_ms, expects_old: rest >= 1_000, coming: read_block(reader)? })
     }
 }
 

@@ -56,7 +56,7 @@ pub(in crate::saved) fn choose(
     let first_tried = above.first().or(below.last()).copied();
     let rung = acceptable.map(|it| it.0).or(first_tried).expect("some rung is open");
     // After a reorganization a relay saves below the going price for a while, and blocks end that.
-    blockers.next_block |= acceptable.is_some() && cx.saving_price != cx.going_price;
+    blockers.next_block |= acceptable.is_some() && cx.rung_price() != cx.going_price;
     // A rung that a relay's floor refuses is acceptable for just as long as the builders ask no more.
     let alarm = match acceptable {
         _ if cx.is_builder => None,
@@ -93,7 +93,7 @@ fn feerate_if_accepted(
 ) -> Option<FeeRate> {
     let mut feerates = Vec::new();
     for part in connected_parts(txs) {
-        match cx.dry_run(&part, is_verified, false) {
+        match cx.dry_run(&part, is_verified, cx.rung_price(), false) {
             Ok(verdict) => feerates.extend(worst_chunk(&verdict.accepted)),
             Err(refusal) => {
                 blockers.add_refusal(&part, &refusal, cx.pool);

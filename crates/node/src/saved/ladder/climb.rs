@@ -20,9 +20,6 @@ pub(super) const BLOCKS_ON_TOP: u32 = 2;
 /// A pool refills over about this long after a start. Meanwhile its template can lack room that the whole
 /// pool's has, because a large chunk fits for now. A climb cannot be taken back.
 const REFILL: Duration = Duration::from_secs(1);
-/// While our clock is unproven, no more old blocks are expected this long after the first. Without
-/// a limit, a clock that is an hour fast would make an hour's blocks look old.
-const CATCHING_UP: Duration = Duration::from_secs(30);
 
 /// One ladder's place.
 #[derive(Clone, Copy, Debug)]
@@ -32,12 +29,8 @@ pub(in crate::saved) struct Climb {
     top: u8,
     /// Until when a builder's template is no reason to leave the rung that it shows.
     steady_until: Moment,
-    /// Until when its cutoffs hold.
-    cutoffs_until: Moment,
     /// Whether this node's tip has been at the counted height since the node started.
     has_been_level: bool,
-    /// Whether it has looked at the chain since then.
-    has_looked: bool,
 }
 
 impl Climb {
@@ -49,9 +42,7 @@ impl Climb {
             deadline_height,
             top,
             steady_until: Moment::START,
-            cutoffs_until: Moment::NEVER,
             has_been_level: false,
-            has_looked: false,
         })
     }
 
@@ -124,6 +115,7 @@ impl Climb {
             self.progress = Progress {
                 counted_height: ours.counted_height.max(theirs.counted_height),
                 counted_s: ours.counted_s.max(theirs.counted_s),
+                has_lost_blocks: ours.has_lost_blocks,
                 lone_reach: ours.lone_reach.into_iter().chain(theirs.lone_reach).min(),
                 ..theirs
             };
@@ -193,21 +185,21 @@ impl Climb {
         let counted = progress.counted_height.filter(|it| *it <= tip_height || !is_invalidated);
         let counted = counted.unwrap_or_else(|| {
             (progress.begun, progress.counted_s) = (Some(Cutoff::now(cx)), None);
-            self.cutoffs_until = Moment::NEVER;
             tip_height
         });
         let mut first = counted.min(tip_height) + 1;
         // If the counted blocks are lost for good, those in their place are dated later. But one that
         // a start finds there was only a rival, and would have cost nothing without the start.
-        let is_later = |height| progress.counted_s.is_some_and(|it| cx.chain.time_at(height) > it);
-        while self.has_looked && counted >= tip_height && first > 1 && is_later(first - 1) {
+        let made_s = |height| (cx.chain.origin_at(height).1.span_ms().end() / 1_000) as u32;
+        let is_later = |height| progress.counted_s.is_some_and(|it| made_s(height) > it);
+        while progress.has_lost_blocks && first > 1 && is_later(first - 1) {
             first -= 1;
         }
-        self.has_looked = true;
+        progress.has_lost_blocks = counted > tip_height;
         self.has_been_level |= counted <= tip_height;
         progress.counted_height = Some(counted.max(tip_height));
         if progress.counted_s.is_some() || counted <= tip_height {
-            progress.counted_s = progress.counted_s.max(Some(cx.chain.time_at(tip_height)));
+            progress.counted_s = progress.counted_s.max(Some(made_s(tip_height)));
         }
         first..=tip_height
     }
@@ -218,8 +210,8 @@ impl Climb {
             return;
         }
         let Progress { shown: mut reached, begun, left, lone_reach, .. } = self.progress;
-        let holds = cx.is_clock_proven || cx.clock.now < self.cutoffs_until;
-        let (mut begun, mut left) = (begun.filter(|_| holds), left.filter(|_| holds));
+        let mut begun = begun.filter(|it| it.has_come(cx));
+        let mut left = left.filter(|(_, it)| it.has_come(cx));
         let mut has_counted = false;
         for height in heights {
             if begun.is_some_and(|it| it.is_after_block(height, cx)) {
@@ -231,15 +223,12 @@ impl Climb {
                 reached = reached.max(*rung);
             } else {
                 (reached, left) = (reached.saturating_add(1), None);
-                begun = begun.map(|it| Cutoff { doubt_until_s: 0, coming: None, ..it });
+                begun = begun.map(|it| Cutoff { expects_old: false, coming: None, ..it });
             }
         }
         let lone_reach = lone_reach.filter(|_| !has_counted);
         self.progress = Progress { begun, left, lone_reach, ..self.progress };
         self.raise(reached);
-        if cx.coming.is_none() {
-            self.cutoffs_until = self.cutoffs_until.min(cx.clock.now + CATCHING_UP);
-        }
     }
 
     /// Raises it for something other than a block, so that older blocks count from the rung before.
@@ -248,7 +237,6 @@ impl Climb {
         if rung > *least {
             let merged = left.and_then(|(rung, earlier)| Some((rung, earlier.merged(cutoff)?)));
             (*left, *least) = (merged.or(Some((*least, cutoff))), rung);
-            self.cutoffs_until = Moment::NEVER;
         }
     }
 

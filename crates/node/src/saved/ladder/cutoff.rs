@@ -1,52 +1,51 @@
 //! Tells the blocks that were made before a rung was shown from those that have passed it over.
 //!
 //! A node can be behind without knowing it, so the order of arrival proves nothing. A header that it
-//! already had does, and so does a timestamp.
+//! already had does, and so does a block's [`Date`], once its builder's clock is [allowed for](crate::clocks).
 
-use ferro_chain::BlockHash;
+use ferro_chain::{BlockHash, Date};
 
 use crate::saved::context::Context;
 use crate::saved::disk::progress::Cutoff;
 
-/// Timestamps are whole seconds from a builder's clock, which may be this far from ours.
-const SKEW_S: u32 = 1;
 /// How long old blocks are expected, if there is reason to expect any.
-const DOUBT_S: u32 = 10;
+const EXPECTED_MS: u64 = 10_000;
 
 impl Cutoff {
-    /// This moment. A block of the same second counts as newer, unless the node is out of touch.
+    /// This moment.
     pub(super) fn now(cx: &Context<'_>) -> Self {
-        let now_s = cx.clock.unix_s();
         let coming = cx.coming.map(|it| (it.height, it.hash));
-        match cx.is_out_of_touch {
-            true => Self { before_s: now_s + 1, doubt_until_s: now_s + DOUBT_S, coming },
-            false => Self { before_s: now_s.saturating_sub(SKEW_S), doubt_until_s: 0, coming },
-        }
+        Self { unix_ms: cx.clock.unix_ms, expects_old: cx.is_out_of_touch, coming }
     }
 
     /// This moment, when another node's rung has arrived. It may have overtaken the block that it
-    /// was shown for.
+    /// was shown for, even within a millisecond.
     pub(super) fn of_copy(cx: &Context<'_>) -> Self {
-        let now_s = cx.clock.unix_s();
-        Self { before_s: now_s + 1 + SKEW_S, doubt_until_s: now_s + DOUBT_S, ..Self::now(cx) }
+        Self { unix_ms: cx.clock.unix_ms + 1, expects_old: true, ..Self::now(cx) }
+    }
+
+    /// If not, the clock has been set back, and the cutoff would make new blocks look old.
+    pub(super) fn has_come(&self, cx: &Context<'_>) -> bool {
+        self.unix_ms <= Self::of_copy(cx).unix_ms
     }
 
     /// One cutoff for both, if `later` came so soon that the same blocks may still be on their way.
     pub(super) fn merged(self, later: Self) -> Option<Self> {
-        (later.before_s <= self.before_s.saturating_add(DOUBT_S)).then(|| Self {
-            before_s: self.before_s.max(later.before_s),
-            doubt_until_s: self.doubt_until_s.max(later.doubt_until_s),
+        (later.unix_ms <= self.unix_ms + EXPECTED_MS).then(|| Self {
+            unix_ms: self.unix_ms.max(later.unix_ms),
+            expects_old: self.expects_old || later.expects_old,
             coming: later.coming.or(self.coming),
         })
     }
 
     /// Whether the chain's block at `height` was made before it.
     pub(super) fn is_after_block(&self, height: u32, cx: &Context<'_>) -> bool {
-        let time = cx.chain.time_at(height);
-        // Blocks that come quickly are dated ahead of any clock, just past the median time.
-        let is_undated = time <= cx.chain.median_time_at(height - 1) + 1;
-        time < self.before_s
-            || is_undated && cx.clock.unix_s() < self.doubt_until_s
+        let (builder, date) = cx.chain.origin_at(height);
+        let (made_ms, cutoff_ms) = (date.span_ms(), cx.clocks.at_builder_ms(builder, self.unix_ms));
+        // A date with no lower bound would otherwise keep every such block from counting.
+        let is_expected = self.expects_old
+            && (!matches!(date, Date::AtMost(_)) || cx.clock.unix_ms < self.unix_ms + EXPECTED_MS);
+        *(if is_expected { made_ms.start() } else { made_ms.end() }) < cutoff_ms
             || self.coming.is_some_and(|coming| height <= coming.0 && is_on_branch(coming, cx))
     }
 

@@ -121,7 +121,7 @@ impl Ladders {
         self.next_check_at = cx.clock.now + MARKET_CHECK;
         // What makes the next block and what is saved under the floor can differ either way.
         let rises = Alarm::RisesTo(choice::safe_price(cx).into());
-        let falls = Alarm::FallsTo(cx.saving_price.into());
+        let falls = Alarm::FallsTo(cx.rung_price().into());
         let mut slots = Vec::new();
         while self.alarms.first().is_some_and(|(alarm, _)| *alarm <= rises) {
             slots.extend(self.alarms.pop_first().map(|(_, slot)| slot));

@@ -140,6 +140,21 @@ fn a_package_that_beats_the_going_price_is_quoted_nothing_while_it_waits() {
 }
 
 #[test]
+fn a_price_without_a_quorum_raises_no_ladder_that_is_submitted_or_repeated() {
+    for is_repeat in [true, false] {
+        let mut rig = Rig::new(Limits { max_vbytes: 1_000, ..Limits::default() });
+        rig.going_price = Some(FeeRate::new(1, 1));
+        assert!(rig.relay(&[&spend(&[coin(9)], 9_000_000).pad(850).build()]));
+        if is_repeat {
+            submit_again(&mut rig);
+        }
+        rig.unproven_price = Some(FeeRate::new(300, 1));
+        submit_again(&mut rig);
+        assert_eq!(rig.rung().0, 0, "{is_repeat}");
+    }
+}
+
+#[test]
 fn a_wallets_repeat_mends_the_witnesses_of_an_imported_ladder() {
     let parent = rescue(0, 1).0;
     let forged = |fee_sat| {

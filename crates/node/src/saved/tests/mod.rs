@@ -38,6 +38,8 @@ struct Rig {
     settings: SavedSettings,
     /// Present if it plays a relay, which goes by this price and not by its own template.
     going_price: Option<FeeRate>,
+    /// What old blocks cost, if no quorum of the builders has reported.
+    unproven_price: Option<FeeRate>,
     coming: Option<Coming>,
     is_out_of_touch: bool,
     disk: Arc<MemorySaved>,
@@ -61,6 +63,7 @@ impl Rig {
             now: Moment::START,
             settings,
             going_price: None,
+            unproven_price: None,
             coming: None,
             is_out_of_touch: false,
             disk,
@@ -81,17 +84,18 @@ impl Rig {
 
     fn with<T>(&mut self, act: impl FnOnce(&mut Saved, &mut Context<'_>) -> T) -> T {
         let clock = Clock { now: self.now, unix_ms: self.now.as_micros() / 1_000 };
+        let going_price = self.going_price.unwrap_or(self.pool.next_block_price());
         let mut cx = Context {
             is_builder: self.going_price.is_none(),
-            going_price: self.going_price.unwrap_or(self.pool.next_block_price()),
-            saving_price: self.going_price.unwrap_or(self.pool.next_block_price()),
+            going_price,
+            saving_price: self.unproven_price.unwrap_or(going_price),
             pool: &mut self.pool,
             chain: &self.chain,
             clock,
             is_ready: true,
             coming: self.coming,
             held_back_from: None,
-            is_clock_proven: false,
+            clocks: &Default::default(),
             is_out_of_touch: self.is_out_of_touch,
         };
         let result = act(&mut self.saved, &mut cx);

@@ -1,11 +1,12 @@
 //! A ladder at a relay, among real builders and with real timestamps.
 
+mod dating;
 pub mod world;
 
 use std::time::Duration;
 
+use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{ChainView, Tx};
 use ferro_linearize::FeeRate;
 use ferro_node::{Call, Import, Listing, Query, Submission};
 
@@ -67,79 +68,6 @@ fn one_builders_blocks_do_not_set_the_price_of_a_ladder_without_a_courier() {
     }
 }
 
-#[test]
-fn only_the_blocks_that_were_made_after_a_ladder_count_against_it() {
-    for (blocks_after, away_s) in [(0, 0), (0, 60), (2, 5)] {
-        let mut world = World::new(2, 12, 1);
-        world.set_wallet_linked(false);
-        (0..5).for_each(|_| world.pass_over(false));
-        world.run_s(2);
-        world.submit(FAR_DEADLINE);
-        for _ in 0..blocks_after {
-            world.run_s(2);
-            world.pass_over(false);
-        }
-        world.run_s(away_s);
-        world.set_wallet_linked(true);
-        world.run_s(20);
-        assert_eq!(world.rung_at(0), Some(blocks_after));
-    }
-}
-
-/// The first builder is cut off, and makes five blocks. The wallet's node stays with the second.
-fn partitioned() -> World {
-    let mut world = World::new(2, 12, 1);
-    world.rig.call(0, Call::SetNetworkActive(false));
-    for _ in 0..5 {
-        world.run_s(2);
-        world.pass_over(false);
-    }
-    world.run_s(3);
-    world
-}
-
-fn rung_after_a_late_healing(mut world: World) -> Option<usize> {
-    world.run_s(60);
-    world.rig.call(0, Call::SetNetworkActive(true));
-    world.run_s(30);
-    assert_eq!(world.rig.node(world.wallet).chain().tip().height, 5);
-    world.rung_at(0)
-}
-
-#[test]
-fn old_blocks_cost_a_ladder_nothing_however_late_they_come() {
-    let mut world = partitioned();
-    world.submit(FAR_DEADLINE);
-    world.run_s(3);
-    world.pass_over_at(1, false);
-    assert_eq!(rung_after_a_late_healing(world), Some(1));
-}
-
-#[test]
-#[should_panic(expected = "known bug late-old-blocks-count-at-an-unproven-clock")]
-fn old_blocks_cost_nothing_at_a_node_that_has_seen_no_fresh_one() {
-    let mut world = partitioned();
-    world.set_wallet_linked(false);
-    world.pass_over_at(1, false);
-    world.run_s(20);
-    world.submit(FAR_DEADLINE);
-    world.set_wallet_linked(true);
-    let rung = rung_after_a_late_healing(world);
-    assert_eq!(rung, Some(0), "known bug late-old-blocks-count-at-an-unproven-clock");
-}
-
-#[test]
-fn a_block_that_is_made_soon_after_a_copys_rung_passes_it_over() {
-    let mut world = World::new(2, 12, 1);
-    world.submit(FAR_DEADLINE);
-    world.run_s(3);
-    world.rig.push_as_stranger(world.wallet, &[vec![world.rungs[3].clone()]]);
-    world.run_s(3);
-    world.pass_over(false);
-    world.run_s(3);
-    assert_eq!(world.rung_at(0), Some(4));
-}
-
 /// What a node exports of packages with real signatures, which pay more than any rung.
 fn exports(count: u32) -> Vec<Vec<u8>> {
     let mut other = World::new(1, 1, 2);
@@ -176,25 +104,4 @@ fn imports_that_wait_for_their_checks_do_not_keep_a_ladder_from_its_deadline() {
     world.pass_over(false);
     world.run_s(10);
     assert_eq!(world.rung_at(0), Some(3));
-}
-
-#[test]
-#[should_panic(expected = "known bug ladder-skips-a-block-of-its-own-second")]
-fn a_ladder_that_is_saved_out_of_touch_climbs_for_a_block_of_the_same_second() {
-    let rung_after_a_block = |later_ms| {
-        let mut world = World::new(1, 4, 1);
-        world.set_wallet_linked(false);
-        world.submit(FAR_DEADLINE);
-        world.run_ms(later_ms);
-        world.pass_over(false);
-        world.set_wallet_linked(true);
-        world.run_s(5);
-        world.rung_at(world.wallet)
-    };
-    assert_eq!(rung_after_a_block(1_100), Some(1));
-    assert_eq!(
-        rung_after_a_block(100),
-        Some(1),
-        "known bug ladder-skips-a-block-of-its-own-second"
-    );
 }

@@ -14,7 +14,7 @@ pub const BLOCK_VBYTES: u64 = 100_000;
 
 pub struct World {
     pub rig: Rig,
-    /// The relay's host, which is also the number of builders.
+    /// The last host, which is a relay.
     pub wallet: usize,
     pub parent: Tx,
     pub rungs: Vec<Tx>,
@@ -29,14 +29,15 @@ impl World {
 
     /// The last of `hosts` is the relay.
     pub fn on(hosts: Vec<Settings>, rungs: usize, seed: u64) -> Self {
-        let builders = hosts.len() - 1;
+        let wallet = hosts.len() - 1;
+        let builders = hosts[0].params.builders.len();
         let mut rig = Rig::new(hosts, seed);
         rig.liar = Some(Liar::new(builders - 1));
         let parent = TxBuilder::new([Utxo::genesis(0)]).version(3).anchor().build();
         let child = TxBuilder::new([Utxo::anchor_of(&parent), Utxo::genesis(1)]).version(3);
         let rung = |index| child.clone().fee_sat((index as u64 + 1) * RUNG_SAT).build();
         let rungs = (0..rungs).map(rung).collect();
-        let mut world = Self { rig, wallet: builders, parent, rungs, next_coin: 2 };
+        let mut world = Self { rig, wallet, parent, rungs, next_coin: 2 };
         world.run_s(15);
         world
     }

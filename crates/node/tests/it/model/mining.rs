@@ -91,7 +91,7 @@ impl History {
         self.tell(|it| format!("  block {height} holds {}", it.catalog.names(&txs)));
         let draft = Draft {
             parent,
-            unix_s: self.rig.clock().unix_s(),
+            unix_ms: self.rig.clock().unix_ms,
             txs: txs.clone(),
             fee_sat: 0,
             payout: Script::faucet(),

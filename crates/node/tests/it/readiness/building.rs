@@ -76,7 +76,8 @@ fn after_blocks_dated(unix_s: u32) -> crate::rig::Rig {
     let key = builder_key(1, &rig.hosts[1].settings.params);
     for _ in 0..8 {
         let (parent, payout) = (rig.node(0).chain().tip(), Script::faucet());
-        let draft = Draft { parent, unix_s, txs: Vec::new(), fee_sat: 0, payout, extra_nonce: 0 };
+        let unix_ms = 1_000 * u64::from(unix_s);
+        let draft = Draft { parent, unix_ms, txs: Vec::new(), fee_sat: 0, payout, extra_nonce: 0 };
         let block = draft.assemble(&key).unwrap();
         rig.show(0, [block.header().clone()]);
         rig.happens(1, |rig| {

@@ -118,9 +118,10 @@ impl Rig {
         let key = builder_key(builder, &self.hosts[builder].settings.params);
         let mut blocks = Vec::new();
         for at in 1..=count {
-            let (unix_s, payout) = (self.clock().unix_s() + at, Script::faucet());
+            let (unix_ms, payout) =
+                (self.clock().unix_ms + 1_000 * u64::from(at), Script::faucet());
             let txs = if at == count { txs.to_vec() } else { Vec::new() };
-            let draft = Draft { parent, unix_s, txs, fee_sat: 0, payout, extra_nonce: 7 };
+            let draft = Draft { parent, unix_ms, txs, fee_sat: 0, payout, extra_nonce: 7 };
             let block = draft.assemble(&key).unwrap();
             parent = Tip { hash: block.hash(), height: parent.height + 1, ..parent };
             blocks.push(block);

@@ -71,6 +71,8 @@ pub struct Host {
     pub stops: Option<Vec<StoreError>>,
     /// How long its jobs take for each signature, one after another.
     pub signature_time: Duration,
+    /// How far its wall clock is ahead of the rig's.
+    pub clock_error_ms: i64,
     verifies_until: Moment,
     node: Option<Box<Node>>,
     timeout: Moment,
@@ -91,6 +93,7 @@ impl Rig {
             wants_restart: false,
             stops: None,
             signature_time: Duration::ZERO,
+            clock_error_ms: 0,
             verifies_until: Moment::START,
             node: None,
             timeout: Moment::NEVER,
@@ -119,6 +122,11 @@ impl Rig {
         Clock { now: self.now, unix_ms: START_UNIX_MS + self.now.as_micros() / 1000 }
     }
 
+    fn clock_of(&self, host: usize) -> Clock {
+        let unix_ms = self.clock().unix_ms.saturating_add_signed(self.hosts[host].clock_error_ms);
+        Clock { now: self.now, unix_ms }
+    }
+
     pub fn is_running(&self, host: usize) -> bool {
         self.hosts[host].node.is_some()
     }
@@ -130,7 +138,7 @@ impl Rig {
     pub fn start(&mut self, index: usize) {
         let mut seed = [0; 32];
         seed[..8].copy_from_slice(&self.next_serial().to_le_bytes());
-        let (clock, host) = (self.clock(), &mut self.hosts[index]);
+        let (clock, host) = (self.clock_of(index), &mut self.hosts[index]);
         let contacts = if host.remembers { host.contacts.clone() } else { Vec::new() };
         let disk = Disk { chain: host.chain.clone(), saved: host.saved.reader(), contacts };
         let node = Node::new(host.settings.clone(), disk, seed, clock).expect("a sound disk");
@@ -227,7 +235,7 @@ impl Rig {
     }
 
     fn deliver(&mut self, host: usize, input: Input) {
-        let clock = self.clock();
+        let clock = self.clock_of(host);
         self.node_mut(host).handle(clock, input);
         self.carry_out(host);
     }

@@ -80,7 +80,14 @@ impl Net {
     pub fn draft(&mut self, node: usize, txs: Vec<Tx>) -> Draft {
         self.sent += 1;
         let (parent, payout) = (self.nodes[node].chain.tip(), Script::faucet());
-        Draft { parent, unix_s: 1_800_000_000, txs, fee_sat: 0, payout, extra_nonce: self.sent }
+        Draft {
+            parent,
+            unix_ms: 1_800_000_000_000,
+            txs,
+            fee_sat: 0,
+            payout,
+            extra_nonce: self.sent,
+        }
     }
 
     /// Makes a block on the first node's tip, and gives it to all of `nodes`.

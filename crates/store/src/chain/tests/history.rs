@@ -172,7 +172,7 @@ impl History {
     fn add_block(&mut self, txs: Vec<Tx>, commit: &mut Commit) {
         let (parent, extra_nonce) = (self.coins.tip(), self.blocks.len() as u64);
         let draft =
-            Draft { parent, unix_s: 0, txs, fee_sat: 0, payout: Script::faucet(), extra_nonce };
+            Draft { parent, unix_ms: 0, txs, fee_sat: 0, payout: Script::faucet(), extra_nonce };
         let block = Arc::new(draft.assemble(&self.key).unwrap());
         let (height, tx_count) = (parent.height + 1, block.txs().len() as u32);
         let header = block.header().clone();

@@ -1,0 +1,111 @@
+//! How far other nodes' clocks are from ours, so that a ladder can tell when a block was made.
+//!
+//! No block can show that: an old one that comes late looks like a new one under a fast clock. So the node
+//! asks. A builder's answer applies to that builder's blocks alone, so a lie gains it nothing: it could
+//! as well have made its block at another time. For the blocks of a builder that has not answered, the node
+//! goes by its own clock, unless every peer that it chose says that this is wrong.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use ferro_relay::peers::PeerMessage;
+use ferro_relay::{Direction, LinkId, Moment, Peer, Purpose};
+
+use crate::Node;
+
+/// How often a node with a ladder to climb asks again, since any clock may be set.
+const ASK_EVERY: Duration = Duration::from_secs(30);
+/// The revision of the wire that has these messages.
+const REVISION: u8 = 2;
+
+/// The milliseconds by which other clocks are ahead of ours.
+#[derive(Debug, Default)]
+pub(crate) struct Clocks {
+    /// By the index that signs their blocks.
+    builders: BTreeMap<u16, i64>,
+    /// The gossip links that we dialled.
+    peers: BTreeMap<LinkId, i64>,
+    /// As much as all of those agree on.
+    agreed_ms: i64,
+    ask_at: Moment,
+}
+
+impl Clocks {
+    /// `own_index` is present on a builder.
+    pub(crate) fn new(own_index: Option<u16>) -> Self {
+        Self {
+            builders: own_index.map(|index| (index, 0)).into_iter().collect(),
+            ..Self::default()
+        }
+    }
+
+    /// What a builder's clock read when ours read `unix_ms`.
+    pub(crate) fn at_builder_ms(&self, builder: u16, unix_ms: u64) -> u64 {
+        unix_ms.saturating_add_signed(*self.builders.get(&builder).unwrap_or(&self.agreed_ms))
+    }
+
+    pub(crate) fn handle_peer_up(&mut self, peer: &Peer) {
+        if is_chosen(peer) {
+            self.peers.insert(peer.link, self.agreed_ms);
+        }
+    }
+
+    pub(crate) fn handle_peer_down(&mut self, link: LinkId) {
+        self.peers.remove(&link);
+    }
+
+    /// An estimate moves only as far as an answer proves it wrong. So clocks that agree are compared
+    /// exactly, and an answer that was held up changes nothing.
+    fn hear(&mut self, link: LinkId, builder: Option<u16>, ahead_ms: RangeInclusive<i64>) {
+        let correct = |it: &mut i64| *it = (*it).clamp(*ahead_ms.start(), *ahead_ms.end());
+        if let Some(builder) = builder {
+            correct(self.builders.entry(builder).or_default());
+        }
+        self.peers.get_mut(&link).map(correct);
+        if let Some((least, most)) = self.peers.values().min().zip(self.peers.values().max()) {
+            self.agreed_ms = 0.clamp(*least, *most);
+        }
+    }
+}
+
+impl Node {
+    /// Takes what a message on a link has to do with clocks.
+    pub(crate) fn compare_clocks(&mut self, link: LinkId, message: &PeerMessage) {
+        let Some(peer) = self.peers.info(link).map(|info| info.peer) else { return };
+        let now_ms = self.clock.unix_ms;
+        match *message {
+            PeerMessage::Revision(revision) if is_asked(&Peer { revision, ..peer }) => {
+                self.outbox.send(link, PeerMessage::AskTime(now_ms));
+            }
+            PeerMessage::AskTime(asked_ms) => {
+                self.outbox.send(link, PeerMessage::Time { asked_ms, unix_ms: now_ms });
+            }
+            PeerMessage::Time { asked_ms, unix_ms } if asked_ms <= now_ms && is_asked(&peer) => {
+                let builder = self.chain.params().builders.iter().position(|it| *it == peer.id.0);
+                let ahead_of = |ours_ms: u64| unix_ms.checked_signed_diff(ours_ms);
+                if let Some((least, most)) = ahead_of(now_ms).zip(ahead_of(asked_ms)) {
+                    self.clocks.hear(link, builder.map(|it| it as u16), least..=most);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn ask_for_times(&mut self) {
+        if self.clock.now >= self.clocks.ask_at && self.saved.has_ladders_to_climb() {
+            self.clocks.ask_at = self.clock.now + ASK_EVERY;
+            for info in self.peers.iter().filter(|info| is_asked(&info.peer)) {
+                self.outbox.send(info.peer.link, PeerMessage::AskTime(self.clock.unix_ms));
+            }
+        }
+    }
+}
+
+fn is_chosen(peer: &Peer) -> bool {
+    peer.direction == Direction::Outbound && peer.purpose == Purpose::Gossip
+}
+
+fn is_asked(peer: &Peer) -> bool {
+    peer.revision >= REVISION && (peer.is_builder || is_chosen(peer))
+}

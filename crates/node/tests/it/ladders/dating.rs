@@ -1,0 +1,211 @@
+//! Which blocks were made after a rung was shown, whatever the clocks say and whenever the blocks come.
+
+use ferro_chain::ChainView;
+use ferro_node::Call;
+
+use super::FAR_DEADLINE;
+use super::world::{BLOCK_VBYTES, World};
+use crate::rig::{contact, network};
+
+const HOUR_MS: i64 = 3_600_000;
+
+#[test]
+fn only_the_blocks_that_were_made_after_a_ladder_count_against_it() {
+    for (blocks_after, away_s) in [(0, 0), (0, 60), (2, 5)] {
+        let mut world = World::new(2, 12, 1);
+        world.set_wallet_linked(false);
+        (0..5).for_each(|_| world.pass_over(false));
+        world.run_s(2);
+        world.submit(FAR_DEADLINE);
+        for _ in 0..blocks_after {
+            world.run_s(2);
+            world.pass_over(false);
+        }
+        world.run_s(away_s);
+        world.set_wallet_linked(true);
+        world.run_s(20);
+        assert_eq!(world.rung_at(0), Some(blocks_after));
+    }
+}
+
+/// The first builder is cut off, and makes five blocks. The wallet's node stays with the second.
+fn partitioned() -> World {
+    let mut world = World::new(2, 12, 1);
+    world.rig.call(0, Call::SetNetworkActive(false));
+    for _ in 0..5 {
+        world.run_s(2);
+        world.pass_over(false);
+    }
+    world.run_s(3);
+    world
+}
+
+fn rung_after_a_late_healing(mut world: World) -> Option<usize> {
+    world.run_s(60);
+    world.rig.call(0, Call::SetNetworkActive(true));
+    world.run_s(30);
+    assert_eq!(world.rig.node(world.wallet).chain().tip().height, 5);
+    world.rung_at(0)
+}
+
+#[test]
+fn old_blocks_cost_a_ladder_nothing_however_late_they_come() {
+    let mut world = partitioned();
+    world.submit(FAR_DEADLINE);
+    world.run_s(3);
+    world.pass_over_at(1, false);
+    assert_eq!(rung_after_a_late_healing(world), Some(1));
+}
+
+#[test]
+fn old_blocks_cost_nothing_at_a_node_that_has_seen_no_fresh_one() {
+    let mut world = partitioned();
+    world.set_wallet_linked(false);
+    world.pass_over_at(1, false);
+    world.run_s(20);
+    world.submit(FAR_DEADLINE);
+    world.set_wallet_linked(true);
+    let rung = rung_after_a_late_healing(world);
+    assert_eq!(rung, Some(0));
+}
+
+#[test]
+fn a_block_that_is_made_soon_after_a_copys_rung_passes_it_over() {
+    let mut world = World::new(2, 12, 1);
+    world.submit(FAR_DEADLINE);
+    world.run_s(3);
+    world.rig.push_as_stranger(world.wallet, &[vec![world.rungs[3].clone()]]);
+    world.run_s(3);
+    world.pass_over(false);
+    world.run_s(3);
+    assert_eq!(world.rung_at(0), Some(4));
+}
+
+#[test]
+fn a_ladder_that_is_saved_out_of_touch_climbs_for_a_block_of_the_same_second() {
+    let rung_after_a_block = |later_ms| {
+        let mut world = World::new(1, 4, 1);
+        world.set_wallet_linked(false);
+        world.submit(FAR_DEADLINE);
+        world.run_ms(later_ms);
+        world.pass_over(false);
+        world.set_wallet_linked(true);
+        world.run_s(5);
+        world.rung_at(world.wallet)
+    };
+    assert_eq!(rung_after_a_block(1_100), Some(1));
+    assert_eq!(rung_after_a_block(100), Some(1));
+}
+
+#[test]
+fn a_block_of_the_same_second_costs_nothing_if_it_is_older_than_the_ladder() {
+    // The relay has a peer, and so no reason to think that it is behind.
+    let mut world = World::new(2, 12, 1);
+    world.rig.call(0, Call::SetNetworkActive(false));
+    (0..5).for_each(|_| world.pass_over(false));
+    world.run_ms(100);
+    world.submit(FAR_DEADLINE);
+    assert_eq!(rung_after_a_late_healing(world), Some(0));
+}
+
+#[test]
+fn a_block_that_comes_at_once_after_a_copys_rung_passes_it_over() {
+    let mut world = World::new(2, 12, 1);
+    world.submit(FAR_DEADLINE);
+    world.rig.push_as_stranger(world.wallet, &[vec![world.rungs[3].clone()]]);
+    world.run_ms(300);
+    world.pass_over(false);
+    world.run_s(3);
+    assert_eq!(world.rung_at(0), Some(4));
+}
+
+#[test]
+fn a_rush_of_blocks_counts_at_a_node_that_was_out_of_touch() {
+    let mut world = World::new(1, 12, 1);
+    (0..20).for_each(|_| world.pass_over(false));
+    world.set_wallet_linked(false);
+    (0..2).for_each(|_| world.pass_over(false));
+    world.run_ms(100);
+    world.submit(FAR_DEADLINE);
+    (0..3).for_each(|_| world.pass_over(false));
+    world.set_wallet_linked(true);
+    world.run_s(5);
+    assert_eq!(world.rung_at(0), Some(3));
+}
+
+/// The relay is cut off while the first builder makes two blocks, it takes a ladder, and that builder
+/// makes a third. Returns its rung once it has them.
+fn rung_after_two_old_blocks_and_a_new_one(mut world: World) -> Option<usize> {
+    world.set_wallet_linked(false);
+    for is_ladder_due in [false, true, false] {
+        world.pass_over(false);
+        world.run_ms(400);
+        if is_ladder_due {
+            world.submit(FAR_DEADLINE);
+            world.run_ms(400);
+        }
+    }
+    world.set_wallet_linked(true);
+    world.run_s(20);
+    world.rung_at(world.wallet)
+}
+
+fn with_wrong_clock(mut world: World, host: usize, error_ms: i64) -> World {
+    world.rig.kill(host, 0);
+    world.rig.hosts[host].clock_error_ms = error_ms;
+    world.rig.start(host);
+    world.run_s(20);
+    world
+}
+
+/// A builder, a relay, and a relay without a courier that is linked only to the first.
+fn line() -> World {
+    let mut hosts = network(1, 2, BLOCK_VBYTES, false);
+    let peers = &mut hosts[2].peers;
+    (peers.bootstrap, peers.outbound, peers.addnode) = (Vec::new(), 0, vec![contact(1)]);
+    hosts[1].peers.outbound = 1;
+    hosts[0].peers.outbound = 0;
+    World::on(hosts, 12, 1)
+}
+
+#[test]
+fn a_wrong_clock_at_the_relay_or_at_a_builder_changes_no_climb() {
+    for error_ms in [-HOUR_MS, -900, 900, HOUR_MS] {
+        for (world, host) in [(World::new(2, 12, 1), 0), (World::new(2, 12, 1), 2), (line(), 2)] {
+            let world = with_wrong_clock(world, host, error_ms);
+            let rung = rung_after_two_old_blocks_and_a_new_one(world);
+            assert_eq!(rung, Some(1), "{error_ms} ms at {host}");
+        }
+    }
+}
+
+#[test]
+fn one_builders_clock_does_not_date_anothers_blocks() {
+    for error_ms in [-HOUR_MS, HOUR_MS] {
+        let world = with_wrong_clock(World::new(2, 12, 1), 1, error_ms);
+        assert_eq!(rung_after_two_old_blocks_and_a_new_one(world), Some(1));
+    }
+}
+
+#[test]
+fn a_ladder_climbs_again_after_its_nodes_clock_is_set_back() {
+    let mut world = with_wrong_clock(World::new(1, 12, 1), 1, HOUR_MS);
+    world.submit(FAR_DEADLINE);
+    world.run_s(3);
+    world.rig.hosts[world.wallet].clock_error_ms = 0;
+    for rung in 1..3 {
+        world.run_s(60);
+        world.pass_over(false);
+        world.run_s(3);
+        assert_eq!(world.rung_at(0), Some(rung));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug ladder-misdates-a-block-it-cannot-check")]
+fn a_wrong_clock_at_a_builder_that_cannot_be_asked_changes_no_climb() {
+    let rung =
+        |error_ms| rung_after_two_old_blocks_and_a_new_one(with_wrong_clock(line(), 0, error_ms));
+    assert_eq!(rung(0), Some(1));
+    assert_eq!(rung(-HOUR_MS), Some(1), "known bug ladder-misdates-a-block-it-cannot-check");
+}

@@ -1,0 +1,23 @@
+# second-restart-hides-a-climb
+
+- **State:** fixed
+- **Rank:** 3
+- **Kind:** broken promise
+- **Cases:** none
+- **Tests:** `a_second_restart_does_not_hide_the_blocks_in_the_place_of_a_lost_one`
+
+## How it showed
+
+A reviewer suspected it. The block that a ladder began on was lost for good, and its node was restarted twice. The block that took its place cost no rung.
+
+## Cause
+
+Such a block counts only once the node has seen the shorter chain, and that was kept in memory. Nor did it count if another came with it.
+
+## Fix
+
+It is in the ladder's note, and holds however many blocks come at once.
+
+## Cost
+
+A note is a byte longer while its blocks are lost, and an older node cannot import it then.
