@@ -168,7 +168,7 @@ pub struct Block {
     /// Its transactions, from the coinbase on.
     #[serde(alias = "tx")]
     pub txids: Vec<Txid>,
-    /// When the second of its timestamp ended, if the builders' clock is the history's.
+    /// The latest that it was made by its header, if the builders' clock is the history's.
     #[serde(default)]
     pub dated_us: Option<u64>,
 }

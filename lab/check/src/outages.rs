@@ -145,18 +145,6 @@ impl<'a> Outages<'a> {
         begun.map(|down| down.end.min(at_us)).max().unwrap_or(0)
     }
 
-    /// Whether a node was itself failing, or could reach no builder, at this moment or in the two seconds before.
-    pub fn was_out_of_touch(&self, node: usize, at_us: u64) -> bool {
-        let moments = [0, 1_000_000, 2_000_000].map(|ago_us| at_us.saturating_sub(ago_us));
-        moments.into_iter().any(|at_us| {
-            let is_out_of_reach = |builder: usize| {
-                let parts = |it: &Fault| it.side.contains(&builder) != it.side.contains(&node);
-                self.is_down(builder, at_us) || self.in_force(at_us).any(parts)
-            };
-            self.fault_on(node, at_us).is_some() || (0..self.history.builders).all(is_out_of_reach)
-        })
-    }
-
     fn cut_off_from_builders(&self, holders: &[Holder], at_us: u64) -> Option<&'a Fault> {
         let builders = 0..self.history.builders;
         let running: Vec<_> = builders.clone().filter(|it| !self.is_down(*it, at_us)).collect();

@@ -14,8 +14,6 @@ use crate::{Check, History, Report};
 
 /// A node tries a failing disk again each second, and the write may take as long.
 const REWRITE_US: u64 = 2_000_000;
-/// A block's timestamp is a whole second.
-const TIMESTAMP_US: u64 = 1_000_000;
 
 pub(super) struct Ladders<'a> {
     history: &'a History,
@@ -182,30 +180,9 @@ impl<'a> Ladders<'a> {
         let is_passed = |it: &&Look<'_>| it.height < now.height && branch.contains(it.lookup.tip);
         let mut passed = earlier.filter(is_passed).peekable();
         if passed.peek().is_some() {
-            let is_behind =
-                |it: &Look<'_>, doubt_us| is_short_of(self.rung_due(ladder, it, branch, doubt_us));
-            let (sure, doubtful): (Vec<_>, Vec<_>) = passed
-                .filter(|it| is_behind(it, 0))
-                .partition(|it| is_behind(it, self.doubt_us(ladder, it)));
-            match doubtful.first().filter(|_| sure.is_empty()) {
-                None => judge(Check::Climbs, sure, "has got only to rung"),
-                Some(witness) => {
-                    let problem =
-                        format!("the ladder of {parent} has got only to rung {}", now.rung);
-                    let evidence = [line, witness.lookup.line, now.lookup.line];
-                    report.fail(Check::Climbs, "same-second", problem, evidence);
-                }
-            }
+            let behind = passed.filter(|it| is_short_of(self.rung_due(ladder, it, branch)));
+            judge(Check::Climbs, behind.collect(), "has got only to rung");
         }
-    }
-
-    /// How much too old the node may take a block for. Only a relay that came to its rung while it was out of
-    /// touch has the known bug `ladder-skips-a-block-of-its-own-second`, which fails under a name of its own.
-    fn doubt_us(&self, Ladder { node, rungs, .. }: &Ladder, then: &Look<'_>) -> u64 {
-        let shown = self.shown.get(&(*node, rungs[then.rung]));
-        let was_out_of_touch =
-            shown.is_some_and(|it| self.outages.was_out_of_touch(*node, it.at_us));
-        if *node >= self.history.builders && was_out_of_touch { TIMESTAMP_US } else { 0 }
     }
 
     /// Whether the node showed `then` on a full disk, and went down before `now` with no time to write it.
@@ -221,14 +198,12 @@ impl<'a> Ladders<'a> {
     /// costs a rung, counted from that look's. But a block that is proved to be older than that rung
     /// cannot have passed it over, and counts from the rung told before the block. One that is older
     /// than the ladder costs nothing. It is proof if some node had shown the block before this one told
-    /// of the rung, if this one named it as it did, or if the block's timestamp had run out by then,
-    /// or would have `doubt_us` later.
+    /// of the rung, if this one named it as it did, or if the block's date is earlier.
     fn rung_due(
         &self,
         Ladder { node, rungs, .. }: &Ladder,
         then: &Look<'_>,
         branch: &Branch,
-        doubt_us: u64,
     ) -> usize {
         let shown = |rung: usize| self.shown.get(&(*node, rungs[rung]));
         let told = || (0..=then.rung).filter_map(|rung| Some((rung, shown(rung)?)));
@@ -241,9 +216,7 @@ impl<'a> Ladders<'a> {
             let was_there = |it: &Shown| !it.is_first || then.lookup.answered_us <= made_us;
             before.or(told().next().filter(|(_, it)| was_there(it))).map(|(rung, _)| rung)
         };
-        let dated_us = |height| {
-            self.history.chain.block(branch.hash_at(height)?)?.dated_us?.checked_sub(doubt_us)
-        };
+        let dated_us = |height| self.history.chain.block(branch.hash_at(height)?)?.dated_us;
         let seen_us = |height| Some(self.origins.get(branch.hash_at(height)?)?.at_us);
         let named_us = |height| {
             let naming = told().filter(move |(_, it)| {

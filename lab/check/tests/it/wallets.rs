@@ -231,8 +231,8 @@ fn a_timestamp_dates_a_block_on_the_clock_of_its_own_file() {
         Vec::from_iter(report.failures().filter(|it| it.starts_with("climbs")).map(str::to_owned))
     };
     assert!(failures(100, 4_500, 0).is_empty());
-    assert_eq!(failures(100, 5_500, 6), ["climbs/same-second"]);
-    assert_eq!(failures(100, 5_500, 2), ["climbs"], "a relay that is in touch has no excuse");
+    assert_eq!(failures(100, 5_500, 6), ["climbs"], "a relay that is out of touch has no excuse");
+    assert_eq!(failures(100, 5_500, 2), ["climbs"]);
     assert_eq!(failures(100, 6_500, 6), ["climbs"]);
     assert_eq!(failures(102, 4_500, 0), ["climbs"]);
 }
