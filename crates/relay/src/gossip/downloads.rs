@@ -77,7 +77,8 @@ impl Lookup<'_> {
         let is_held = is_recent || find_pooled(offered, self.pool).is_some();
         self.common.neighbours[slot].stats.needless +=
             u64::from(is_held && want.source == Source::Fresh);
-        if is_held && self.common.is_flood && want.source != Source::Express {
+        let is_ranked = self.common.is_flood || want.source == Source::Shortlist;
+        if is_held && is_ranked && want.source != Source::Express {
             self.common.neighbours[slot].vouch(want.offer);
         }
         self.to_pass_on.extend((is_held && want.source == Source::Express).then_some((id, slot)));
@@ -408,7 +409,10 @@ impl Downloads {
         let WantedOffer { offer, source, .. } = request.want();
         let (link, is_express) = (common.neighbours[slot].link, source == Source::Express);
         // In a flood a busy wallets' node puts all of its payments first. Express goes before those.
-        let priority = u16::from_be_bytes([is_express.into(), offer.feerate.0]).into();
+        let priority = match request {
+            Request::Answered(_) => u16::from_be_bytes([is_express.into(), offer.feerate.0]).into(),
+            Request::Pushed(_) => intake::PUSHED_PRIORITY,
+        };
         let token = self.free_tokens.pop().unwrap_or_else(|| {
             self.pending.push(None);
             self.pending.len() - 1

@@ -22,6 +22,9 @@ const EXPRESS_MARK: Offer =
 /// The id of the one offer in an announcement that is a [`GossipMessage::Invite`].
 const INVITE_MARK: ShortId = ShortId { prefix: 0, tag: 1 };
 
+/// The one offer in an announcement that is a [`GossipMessage::Behind`].
+const BEHIND_MARK: Offer = Offer { id: ShortId { prefix: 0, tag: 2 }, ..EXPRESS_MARK };
+
 /// A message of gossip.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GossipMessage {
@@ -84,6 +87,12 @@ pub enum GossipMessage {
     /// A node ends a link over a kind of message that it does not know. So this is written as an
     /// announcement whose first offer is all zeros, which an earlier version takes for a plain one.
     Express(Vec<Offer>),
+    /// The sender, or a node on its route to the builders, cannot fetch all that it is offered.
+    ///
+    /// It is written as an offer that pays nothing, which an earlier version ignores.
+    Behind,
+    /// Answers a [`Behind`](Self::Behind): recent offers once more, each with a rank.
+    Shortlist(Vec<Offer>),
     /// Asks for a page of offers from the pool, best chunks first.
     SyncPool {
         /// Where the page starts.
@@ -176,6 +185,7 @@ impl GossipMessage {
                 {
                     Self::Invite(offers[0].size)
                 }
+                (false, offers) if offers == [BEHIND_MARK] => Self::Behind,
                 (again, offers) => Self::Announce { again, offers },
             },
             3 => {
@@ -213,6 +223,7 @@ impl GossipMessage {
             12 => Self::Eager(reader.list(MAX_ITEMS, |reader| {
                 Ok((read_offer(reader)?, read_package(reader)?, reader.flag()?))
             })?),
+            13 => Self::Shortlist(reader.list(MAX_ITEMS, read_offer)?),
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -248,6 +259,8 @@ impl GossipMessage {
             Self::Express(offers) => {
                 writer.u8(2).flag(false).list(&[&[EXPRESS_MARK], &offers[..]].concat(), write_offer)
             }
+            Self::Behind => writer.u8(2).flag(false).list(&[BEHIND_MARK], write_offer),
+            Self::Shortlist(offers) => writer.u8(13).list(offers, write_offer),
             Self::Undone { tip } => writer.u8(10).u64(*tip),
             Self::Vacant(coins) => {
                 writer.u8(11).list(coins, |writer, coin| writer.txid(&coin.txid).u32(coin.vout))

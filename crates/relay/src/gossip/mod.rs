@@ -11,6 +11,7 @@
 //! | `eager` | Skips the tick, the offer and the request on a link whose offers are all needed. |
 //! | `serving` | Answers requests, in metered slices. A transaction goes with the ancestors that the peer lacks. |
 //! | `relatives` | Holds what a peer turns out to lack beyond that to a rate, in the order of the ranks. |
+//! | `shortlist` | Offers a neighbour that is behind what came by a quiet way, so that junk cannot outbid it for ever. |
 //! | `sync` | Pages through the neighbours' pools, to find whatever was missed. |
 //! | `express` | Takes a wallet's package along the `routes` to the builders, without waiting for ticks. |
 //!
@@ -42,6 +43,7 @@ mod requests;
 mod routes;
 mod serving;
 mod settings;
+mod shortlist;
 mod slots;
 mod stats;
 mod sync;
@@ -75,6 +77,7 @@ use self::requests::Source;
 use self::routes::{Route, Routes};
 use self::serving::{ListRequest, PackageRequest, Serving};
 pub use self::settings::Settings;
+use self::shortlist::Shortlist;
 pub use self::slots::MAX_NEIGHBOURS;
 use self::slots::PeerSlot;
 pub use self::stats::{GossipStats, PeerStats};
@@ -90,6 +93,7 @@ pub struct Gossip {
     downloads: Downloads,
     eager: Eager,
     serving: Serving,
+    shortlist: Shortlist,
     sync: PoolSync,
     express: Express,
     routes: Routes,
@@ -116,6 +120,7 @@ impl Gossip {
             downloads: Downloads::new(&settings, rng.random()),
             eager: Eager::new(now),
             serving: Serving::new(now),
+            shortlist: Shortlist::new(now),
             sync: PoolSync::new(),
             express: Express::new(settings.express, is_builder, now),
             routes: Routes::new(is_builder),
@@ -136,6 +141,7 @@ impl Gossip {
         self.downloads.add_peer(slot, peer.link, neighbour.is_stranger());
         self.eager.add_peer(slot);
         self.serving.add_peer(slot, neighbour.is_stranger(), now);
+        self.shortlist.add_peer(slot);
         self.sync.add_peer(slot, now);
         self.express.add_peer(slot, neighbour, now);
         self.routes.add_peer(slot, &self.common, cx.outbox);
@@ -149,6 +155,7 @@ impl Gossip {
         self.downloads.remove_peer(slot);
         self.eager.remove_peer(slot);
         self.serving.remove_peer(slot);
+        self.shortlist.remove_peer(slot);
         self.sync.remove_peer(slot);
         self.express.remove_peer(slot);
         self.routes.remove_peer(slot);
@@ -259,7 +266,10 @@ impl Gossip {
 
     /// A local wallet has submitted these, so they are put first if the pool is being flooded.
     pub fn note_own(&mut self, txs: &[Tx], now: Moment) {
-        txs.iter().for_each(|tx| self.announcer.note_own(tx.txid(), now));
+        for tx in txs {
+            self.announcer.note_own(tx.txid(), now);
+            self.shortlist.note_own(tx, now);
+        }
     }
 
     /// Offers a pooled transaction's chunk to every neighbour once more.
@@ -301,6 +311,8 @@ impl Gossip {
             self.announcer.send(&mut self.common, cx, credit);
             if !self.announcer.has_due() {
                 self.serving.offer_again(&mut self.common, cx);
+                let credit = |slot, bytes| self.serving.credit(slot, bytes);
+                self.shortlist.answer(&mut self.common, cx, credit);
             }
         }
         self.serving.handle_timeout(&mut self.common, cx);
@@ -351,6 +363,10 @@ impl Gossip {
             }
             (_, GossipMessage::Express(offers)) => {
                 self.take_offers(slot, &offers, Source::Express, cx)
+            }
+            (_, GossipMessage::Behind) => self.shortlist.handle_behind(slot),
+            (_, GossipMessage::Shortlist(offers)) => {
+                self.take_offers(slot, &offers, Source::Shortlist, cx)
             }
             (_, GossipMessage::Page { end, offers }) => {
                 let least = refill::least_in_next_block(cx.pool);
@@ -455,6 +471,7 @@ impl Gossip {
         self.serving.is_behind = tracker.is_behind();
         self.eager.tick(tracker, common, cx);
         self.express.tick(common, cx);
+        self.shortlist.tick(|slot| tracker.has_queue(slot), &self.routes, common, cx);
         let questions_bytes = self.announcer.tick(self.serving.is_busy(), common, cx);
         self.serving.tick(questions_bytes, now);
         self.sync.ask_about_vacancies(common, cx);
@@ -465,6 +482,7 @@ impl Gossip {
         self.routes.choose(link, common, cx.outbox);
         common.inventory.age(now);
         let mut is_busy = tracker.is_busy()
+            || common.neighbours.slots().iter().any(|slot| tracker.has_queue(slot))
             || self.announcer.is_busy()
             || self.sync.is_busy()
             || self.serving.is_busy();

@@ -97,6 +97,12 @@ impl Ranker {
         here.min(wait)
     }
 
+    /// Counts a package only by the way that it came, and returns its wait there.
+    pub(super) fn join_way(&mut self, came: (Way, Option<u64>), bytes: u64, now: Moment) -> u64 {
+        self.age(now);
+        self.vouch(came, bytes, u64::MAX)
+    }
+
     fn age(&mut self, now: Moment) {
         let halvings = (now - self.halved).as_secs() / HALF_LIFE.as_secs();
         if halvings > 0 {

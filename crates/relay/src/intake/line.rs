@@ -3,11 +3,15 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::PUSHED_PRIORITY;
 use super::candidate::Candidate;
 
 /// One turn in this many goes to the oldest package. Otherwise a forwarder that is fed junk which
 /// claims to pay well would never get a rescue judged.
 const OLDEST_EVERY: u64 = 2;
+/// One in this many goes to the best that was not pushed. No quota limits pushes, so a stream of them could
+/// be both the best and the oldest for ever.
+const REQUESTED_EVERY: u64 = 2 * OLDEST_EVERY;
 
 #[derive(Default)]
 pub(super) struct Line {
@@ -68,10 +72,12 @@ impl Line {
 
     fn next(&self) -> Option<u64> {
         if self.turns % OLDEST_EVERY == OLDEST_EVERY - 1 {
-            self.by_arrival.keys().next().copied()
-        } else {
-            self.by_priority.first().map(|(_, arrival)| *arrival)
+            return self.by_arrival.keys().next().copied();
         }
+        let mut requested = self.by_priority.range((Reverse(PUSHED_PRIORITY - 1), 0)..);
+        let is_their_turn = self.turns % REQUESTED_EVERY == OLDEST_EVERY;
+        let best = is_their_turn.then(|| requested.next()).flatten().or(self.by_priority.first());
+        best.map(|(_, arrival)| *arrival)
     }
 
     fn remove(&mut self, arrival: u64) -> Option<Candidate> {

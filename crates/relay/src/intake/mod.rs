@@ -46,6 +46,8 @@ pub use self::verifier::{LIGHT_THREADS, MAX_LIGHT_JOBS, SignatureJob, SignatureO
 use self::verifier::{Lane, Verifier, Waiter};
 use crate::{Clock, Direction, LinkId, Moment, Outbox, Peer, Purpose};
 
+/// The [priority](Arrival::priority) of a package that a gossip peer sent unasked.
+pub const PUSHED_PRIORITY: u32 = u32::MAX;
 /// A slice starts no package after this much work, which is about 1.5 ms.
 const SLICE_OPS: u64 = 100_000;
 /// The intake's own work for one package, and that of whoever takes its verdict.

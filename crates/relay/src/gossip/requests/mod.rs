@@ -241,7 +241,8 @@ impl Tracker {
                     || active.asked.is_none_or(|(asked, _)| record(asked) <= record(slot)))
                 && active.waiting.iter().filter(|it| it.slot == slot).count() < WAITING_PER_PEER
                 && peer.waiting < capacity;
-            if active.asked == Some((slot, id)) && want.source == Source::Sync {
+            let is_repeat = matches!(want.source, Source::Sync | Source::Shortlist);
+            if active.asked == Some((slot, id)) && is_repeat {
                 return;
             }
             if is_worth_waiting || !self.settings.move_on {

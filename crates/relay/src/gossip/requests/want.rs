@@ -45,6 +45,8 @@ pub(in crate::gossip) enum Source {
     Again,
     /// It was on a page of a pool sync.
     Sync,
+    /// It was on a shortlist, so the peer has offered it before.
+    Shortlist,
     /// It is on the express path, and we are to pass it on.
     Express,
 }

@@ -12,14 +12,14 @@ use super::throttling::{among_greedy_strangers, junk};
 use super::*;
 use crate::gossip::{GossipMessage, Magnitude, Offer};
 
-fn run(mesh: &mut Mesh, millis: u64, attack: &mut impl FnMut(&mut Mesh)) {
+pub(super) fn run(mesh: &mut Mesh, millis: u64, attack: &mut impl FnMut(&mut Mesh)) {
     for _ in 0..millis / 10 {
         attack(mesh);
         mesh.run_ms(10);
     }
 }
 
-fn add_strangers(mesh: &mut Mesh, member: usize, puppets: std::ops::Range<usize>) {
+pub(super) fn add_strangers(mesh: &mut Mesh, member: usize, puppets: std::ops::Range<usize>) {
     for puppet in puppets {
         mesh.link(puppet, member);
         mesh.say(puppet, member, GossipMessage::Open(SALT));
@@ -27,7 +27,7 @@ fn add_strangers(mesh: &mut Mesh, member: usize, puppets: std::ops::Range<usize>
 }
 
 /// A puppet offers a transaction under this feerate or rank, and delivers it.
-fn bring(mesh: &mut Mesh, (puppet, member): (usize, usize), tx: Tx, feerate: Magnitude) {
+pub(super) fn bring(mesh: &mut Mesh, (puppet, member): (usize, usize), tx: Tx, feerate: Magnitude) {
     let (id, size) = (SALT.short_id(&tx), Magnitude::of(tx.size().into()));
     let offers = vec![Offer { id, feerate, size }];
     mesh.say(puppet, member, GossipMessage::Announce { again: false, offers });
@@ -104,9 +104,8 @@ fn strangers_whose_checks_are_long_leave_an_inbound_link_its_share_of_the_work()
 
 /// Its share is about 50 payments a second, and three hundred outbid the rescue.
 #[test]
-#[should_panic(expected = "known bug junk-starves-a-gossip-link")]
 fn strangers_whose_checks_are_long_do_not_throttle_an_inbound_link() {
-    assert!(cross_while_checks_are_busy(6) <= 1_000, "known bug junk-starves-a-gossip-link");
+    assert!(cross_while_checks_are_busy(6) <= 1_000);
 }
 
 /// Member 1 checks 16,000 signatures a second, and a hundred strangers keep it busy.

@@ -1,0 +1,148 @@
+//! A trickle of junk that outbids a rescue, on a link that is given less than that.
+
+use std::time::Duration;
+
+use ferro_pool::Limits;
+use smallvec::smallvec;
+
+use super::hostile::SALT;
+use super::jamming::time_ms;
+use super::mesh::Mesh;
+use super::sharing::{add_strangers, bring, run};
+use super::throttling::junk;
+use super::*;
+use crate::gossip::{GossipMessage, Magnitude, Offer};
+
+/// The puppet that brings the junk.
+const FEEDER: usize = 200;
+const JUNK_FEERATE: Magnitude = Magnitude(120);
+
+/// Members in a row, each of which has dialled the one before it, down to the builder, member 0. That checks
+/// 16,000 signatures a second, and the attack has a hundred strangers keep it busy. So it takes about 50
+/// payments a second from member 1.
+fn with_a_busy_builder(count: u8) -> (Mesh, impl FnMut(&mut Mesh)) {
+    let mut mesh = Mesh::with_builders(count, 1);
+    mesh.make_signatures_costly(0, Limits::default());
+    mesh.members[0].job_ms = 4;
+    (1..usize::from(count)).for_each(|member| mesh.link(member, member - 1));
+    add_strangers(&mut mesh, 0, 10..110);
+    add_strangers(&mut mesh, usize::from(count) - 1, FEEDER..FEEDER + 1);
+    mesh.run_ms(2_000);
+    // Member 1 is not offered what they bring, and so sees no flood.
+    mesh.say(1, 0, GossipMessage::Floor { sat_per_kvb: 2_000 });
+    let mut wide = 0;
+    let attack = move |mesh: &mut Mesh| {
+        let strangers_bytes = mesh.members[0].intake.queued_bytes();
+        for _ in 0..2_500_000_usize.saturating_sub(strangers_bytes) / 5_000 {
+            wide += 1;
+            let inputs = (0..30).map(|at| Utxo::genesis((1 << 24) + 30 * wide + at));
+            let tx = TxBuilder::new(inputs).fee_sat(2_500).build();
+            bring(mesh, (10 + wide as usize % 100, 0), tx, Magnitude::MAX);
+        }
+        mesh.to_puppets.clear();
+    };
+    (mesh, attack)
+}
+
+/// Every 20 ms, `feed` is given `per_step` payments that outbid the rescue, which starts at the last member.
+fn cross_while_checks_are_busy(
+    (count, per_step): (u8, usize),
+    feed: impl Fn(&mut Mesh, Tx),
+) -> u64 {
+    let ((mut mesh, mut keep_busy), mut coins, mut steps) = (with_a_busy_builder(count), 1.., 0);
+    let mut attack = |mesh: &mut Mesh| {
+        keep_busy(mesh);
+        steps += 1;
+        coins.by_ref().take(per_step * (steps % 2)).for_each(|it| feed(mesh, junk(it).build()));
+    };
+    run(&mut mesh, 5_000, &mut attack);
+    let rescue = payment(0, 2_000);
+    mesh.submit(usize::from(count) - 1, &[&rescue]);
+    time_ms(&mut mesh, (0, &[&rescue]), attack)
+}
+
+#[test]
+fn junk_that_joins_a_rescue_three_links_before_the_busy_node_does_not_hold_it() {
+    let feed = |mesh: &mut Mesh, tx| bring(mesh, (FEEDER, 4), tx, JUNK_FEERATE);
+    assert!(cross_while_checks_are_busy((5, 6), feed) <= 3_000);
+}
+
+#[test]
+fn junk_that_claims_the_best_rank_does_not_hold_a_rescue_before_a_busy_node() {
+    let feed = |mesh: &mut Mesh, tx| bring(mesh, (FEEDER, 2), tx, Magnitude::MAX);
+    assert!(cross_while_checks_are_busy((3, 6), feed) <= 3_000);
+}
+
+#[test]
+fn junk_that_comes_by_express_does_not_hold_a_rescue_before_a_busy_node() {
+    for (count, per_step) in [(2, 2), (2, 6), (3, 2), (3, 6)] {
+        let push = |mesh: &mut Mesh, tx| {
+            mesh.say(FEEDER, usize::from(count) - 1, GossipMessage::Push(smallvec![tx]));
+        };
+        assert!(cross_while_checks_are_busy((count, per_step), push) <= 3_000);
+    }
+}
+
+/// The rescue is offered before the builder can know that it is behind.
+#[test]
+fn a_burst_of_junk_just_before_a_rescue_does_not_hold_it_before_a_busy_node() {
+    let (mut mesh, mut attack) = with_a_busy_builder(2);
+    run(&mut mesh, 3_000, &mut attack);
+    for coin in 1..3_000 {
+        bring(&mut mesh, (FEEDER, 1), junk(coin).build(), JUNK_FEERATE);
+        mesh.run_ms(u64::from(coin % 50 == 0));
+    }
+    let rescue = payment(0, 2_000);
+    mesh.submit(1, &[&rescue]);
+    assert!(time_ms(&mut mesh, (0, &[&rescue]), attack) <= 8_000);
+}
+
+/// Member 0 has dialled member 1, and checks 8,000 signatures a second. The junk has half as many, in bursts,
+/// and 500 twins a second. A stranger offers each twin's prefix first, so that member 1's offer waits for it.
+#[test]
+fn second_copies_of_offers_that_have_waited_do_not_hold_a_rescue() {
+    let (mut mesh, mut coins, mut steps) = (Mesh::new(3), 1.., 0);
+    mesh.make_signatures_costly(0, Limits::default());
+    (mesh.members[0].job_ms, mesh.delay) = (8, Duration::from_millis(150));
+    [(0, 1), (2, 1)].into_iter().for_each(|(from, to)| mesh.link(from, to));
+    add_strangers(&mut mesh, 1, FEEDER..FEEDER + 1);
+    mesh.run_ms(1_000);
+    let mut attack = |mesh: &mut Mesh| {
+        steps += 1;
+        for _ in (0..60).filter(|_| steps % 50 == 0) {
+            let inputs = coins.by_ref().take(33).map(Utxo::genesis);
+            mesh.submit_verified(1, &TxBuilder::new(inputs).fee_sat(500_000).build());
+        }
+        let withholder = 10 + steps / 30;
+        if steps == 1 || steps % 30 == 0 {
+            add_strangers(mesh, 0, withholder..withholder + 1);
+            bring(mesh, (withholder, 0), junk(coins.next().unwrap()).build(), JUNK_FEERATE);
+        }
+        for coin in coins.by_ref().take(5) {
+            let twin = junk(coin).witness_pad(1).build();
+            bring(mesh, (FEEDER, 1), twin, JUNK_FEERATE);
+            mesh.submit_verified(0, &junk(coin).build());
+            let id = SALT.short_id(&junk(coin).witness_pad(2).build());
+            let offers = vec![Offer { id, feerate: JUNK_FEERATE, size: Magnitude::of(200) }];
+            mesh.say(withholder, 0, GossipMessage::Announce { again: false, offers });
+        }
+        mesh.to_puppets.clear();
+    };
+    run(&mut mesh, 15_000, &mut attack);
+    let rescue = payment(0, 2_000);
+    mesh.submit(2, &[&rescue]);
+    assert!(time_ms(&mut mesh, (0, &[&rescue]), attack) <= 3_000);
+}
+
+#[test]
+fn only_a_peer_that_we_chose_is_told_which_payments_are_our_own() {
+    let (mut mesh, own) = (Mesh::new(1), payment(0, 2_000));
+    mesh.link(0, 1);
+    mesh.say(1, 0, GossipMessage::Open(SALT));
+    add_strangers(&mut mesh, 0, 2..3);
+    mesh.submit(0, &[&own]);
+    (1..=2).for_each(|puppet| mesh.say(puppet, 0, GossipMessage::Behind));
+    mesh.run_ms(1_000);
+    let told = mesh.to_puppets.iter().filter(|it| matches!(it.1, GossipMessage::Shortlist(_)));
+    assert_eq!(Vec::from_iter(told.map(|it| it.0)), [1]);
+}
