@@ -111,7 +111,6 @@ impl Chain {
         let decision = self.decision.take().expect("a decision was being written");
         written?;
         match decision {
-            // It is refused only if its parent has been found invalid meanwhile.
             Decision::Block { block, verified, .. } => {
                 if let Ok(id) = self.add_block(block, verified) {
                     self.held.entry(id).and_modify(|body| body.is_saved = true);

@@ -203,7 +203,8 @@ impl Chain {
     }
 
     /// Takes a block, to be validated once it is on the way to the best tip. `verified` marks, by
-    /// position, transactions whose witnesses this node has already checked; it may be empty.
+    /// position, transactions whose witnesses this node has already checked; it may be empty. One of an
+    /// invalid branch is only kept, so that its transactions can be read.
     pub fn add_block(
         &mut self,
         block: Arc<Block>,
@@ -211,9 +212,6 @@ impl Chain {
     ) -> Result<HeaderId, BlockError> {
         let id = self.add_header(block.header())?;
         self.mend(id, &block);
-        if self.tree[self.tree[id].parent()].is_invalid() {
-            return Err(BlockError::InvalidParent);
-        }
         if self.tree[id].tx_count() > 0 {
             return Ok(id);
         }

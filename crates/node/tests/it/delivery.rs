@@ -144,7 +144,6 @@ fn a_payment_that_gossip_delivers_stays_hidden_through_a_pause_a_builders_restar
 }
 
 #[test]
-#[should_panic(expected = "known bug ruled-out-branch-hides-its-payments")]
 fn gossip_brings_a_builder_what_confirmed_on_a_branch_that_it_has_ruled_out() {
     let (mut rig, tx) = (settled(Rig::new(network(2, 0, 1_000_000, false), 1)), payment(0, 5_000));
     make_block(&mut rig, &[]);
@@ -156,9 +155,8 @@ fn gossip_brings_a_builder_what_confirmed_on_a_branch_that_it_has_ruled_out() {
     make_block(&mut rig, &[&tx]);
     assert_eq!(rig.node(0).chain().confirmed_height(&tx.txid()), Some(2));
     rig.call(0, Call::SetNetworkActive(true));
-    run_ms(&mut rig, 30_000);
-    let has_arrived = rig.node(1).pool().contains(&tx.txid());
-    assert!(has_arrived, "known bug ruled-out-branch-hides-its-payments");
+    run_ms(&mut rig, 10_000);
+    assert!(rig.node(1).pool().contains(&tx.txid()));
 }
 
 #[test]

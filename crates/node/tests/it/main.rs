@@ -13,4 +13,5 @@ mod readiness;
 mod reorganizations;
 mod rig;
 mod rivals;
+mod rulings;
 mod signatures;

@@ -81,10 +81,11 @@ impl Blocks {
     /// Starts the downloads that the peers' tips call for, and ends those that nobody's does.
     pub(super) fn choose_downloads(&mut self, chain: &Chain, now: Moment) {
         let tree = chain.tree();
-        let wanted = |peer: &Neighbour| peer.better_block(chain).or(peer.rival_block(chain, now));
-        let tips = self.neighbours.values().filter_map(wanted);
-        let tips: BTreeSet<_> =
-            tips.filter(|id| self.may_start_over || chain.can_reach(*id)).collect();
+        let wanted = |peer: &Neighbour| match peer.better_block(chain) {
+            Some(id) => (self.may_start_over || chain.can_reach(id)).then_some(id),
+            None => peer.rival_block(chain, now),
+        };
+        let tips: BTreeSet<_> = self.neighbours.values().filter_map(wanted).collect();
         let mut lost = chain.lost_bodies(MAX_LOST_BLOCKS);
         lost.extend(self.errand.iter().flat_map(Errand::lacking));
         self.fetches.retain(|id, fetch| {
@@ -300,7 +301,6 @@ impl Blocks {
                 return;
             }
             self.note_whole_block(id, context.chain, context.now);
-            // The header is in the tree, so only an ancestor's fault can have it refused.
             if let Err(error) = context.chain.add_block(Arc::new(block), verified) {
                 tracing::debug!(%error, "dropped a block that was on its way");
             }

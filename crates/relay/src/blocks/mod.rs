@@ -15,7 +15,7 @@
 //! is validated: its builder vouches for it, so nobody is blamed for passing on an invalid one.
 //!
 //! A branch that only ties with ours is fetched too, for its transactions. It is not followed, not
-//! announced, and not waited for.
+//! announced, and not waited for. The same goes for that of a peer which stays apart, as after `invalidateblock`.
 //!
 //! `serving` is the other side of all this, for which a pruned node may run an `errand`. `readiness` says what peers have shown that the node
 //! lacks, and for how long that is worth a `wait`.
@@ -228,6 +228,7 @@ impl Blocks {
         }
         self.expire_requests(context);
         self.run_errand(context);
+        self.neighbours.values_mut().for_each(|it| it.note_distance(context.chain, now));
         self.choose_downloads(context.chain, now);
         self.end_far_blocks(context.chain);
         self.send_requests(context);
@@ -239,6 +240,7 @@ impl Blocks {
             [
                 neighbour.due_at(self.grace),
                 neighbour.resting_until,
+                neighbour.stays_apart_from,
                 dead_at.unwrap_or(Moment::NEVER),
             ]
         });

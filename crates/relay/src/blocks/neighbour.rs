@@ -26,7 +26,10 @@ const MAX_STRIKES: u32 = 20;
 /// The rate and burst allowed for announced tips that are no higher than the peer's earlier ones.
 /// It stops a flood of old headers, and leaves room for any reorganization.
 const OLD_TIPS: (u64, u64) = (20, 500);
-/// A tie between longer branches than this is left alone.
+/// A peer that has not come to our branch in this time, nor we to its, is not expected to. One of us may have
+/// ruled out a block.
+const APART: Duration = Duration::from_secs(4);
+/// Longer branches than this are left alone, whether they tie or stay apart.
 const MAX_FORK_DEPTH: u32 = 24;
 /// A peer that we chose, and that is at another height on a link this new, may have been cut off from us.
 const NEW_LINK: Duration = Duration::from_secs(20);
@@ -44,6 +47,8 @@ pub(super) struct Neighbour {
     pub(super) claim: Option<HeaderId>,
     /// When it counts as stuck, if it is behind and that tip stays as it is.
     pub(super) is_stuck_from: Moment,
+    /// When it counts as staying apart, if it goes on being so.
+    pub(super) stays_apart_from: Moment,
     pub(super) highest_claim: u32,
     old_tips: Budget,
     pub(super) pruned_height: u32,
@@ -86,6 +91,7 @@ impl Neighbour {
             is_caught_up: false,
             claim: None,
             is_stuck_from: now + PATIENCE,
+            stays_apart_from: Moment::NEVER,
             highest_claim: 0,
             old_tips: Budget::new(OLD_TIPS.0, OLD_TIPS.1, now),
             pruned_height: 0,
@@ -115,18 +121,36 @@ impl Neighbour {
         is_better.then_some(valid)
     }
 
-    /// Its tip, if that does not beat our best block and may be on another side of a partition: it has
-    /// the same work, or a little less on a new link. It must be able to serve its branch.
+    /// Its tip, if that does not beat our best block and it may be on another side: of a partition, if it has
+    /// the same work or a little less on a new link, or of a ruling, if it stays apart. It must be able to
+    /// serve its branch.
     pub(super) fn rival_block(&self, chain: &Chain, now: Moment) -> Option<HeaderId> {
         let (tree, best) = (chain.tree(), chain.best_block());
         let (rival, height) = (self.claim.filter(|id| *id != best)?, tree[best].height());
         let depth = match tree[rival].height().cmp(&height) {
+            _ if self.stays_apart_from <= now && self.is_apart(chain) => MAX_FORK_DEPTH,
+            _ if tree[rival].is_invalid() => return None,
             Ordering::Equal => MAX_FORK_DEPTH,
             Ordering::Less if self.may_end_partition(now) => MAX_LAG,
             _ => return None,
         };
-        let lowest = self.pruned_height.max(height.saturating_sub(depth));
-        (tree[tree.fork(best, rival)].height() >= lowest && chain.can_reach(rival)).then_some(rival)
+        let lowest = height.max(tree[rival].height()).saturating_sub(depth);
+        let lowest = lowest.max(self.pruned_height).max(chain.pruned_height());
+        (tree[tree.fork(best, rival)].height() >= lowest).then_some(rival)
+    }
+
+    /// Times how long it has been apart.
+    pub(super) fn note_distance(&mut self, chain: &Chain, now: Moment) {
+        let from = self.stays_apart_from.min(now + APART);
+        self.stays_apart_from = if self.is_apart(chain) { from } else { Moment::NEVER };
+    }
+
+    /// Whether it is ready on a tip that we will never follow. A stranger could claim that for nothing.
+    fn is_apart(&self, chain: &Chain) -> bool {
+        let tree = chain.tree();
+        let is_lower = |id: HeaderId| tree[id].height() < tree[chain.best_block()].height();
+        let is_left = self.claim.is_some_and(|id| tree[id].is_invalid() || is_lower(id));
+        is_left && self.is_caught_up && !self.is_stranger()
     }
 
     /// Its tip, if that is a little ahead of ours on a new link.

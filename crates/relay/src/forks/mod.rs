@@ -89,7 +89,9 @@ impl Forks {
         arrived: impl Fn(HeaderId) -> &'a [Option<Tx>],
     ) {
         let (progress, tree) = (&mut self.progress, chain.tree());
-        let leads = |rival: HeaderId| tree[rival].height() > tree[chain.tip_id()].height();
+        let leads = |rival: HeaderId| {
+            tree[rival].height() > tree[chain.tip_id()].height() && !tree[rival].is_invalid()
+        };
         let awaited = rivals.iter().filter(|(_, it)| leads(*it) || !tree[*it].is_complete());
         (progress.awaited, progress.awaited_tips) =
             awaited.map(|(link, rival)| (*link, tree[*rival].hash())).unzip();
