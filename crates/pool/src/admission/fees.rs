@@ -22,8 +22,6 @@ pub struct FeeJudge<'a> {
     pub outlook: Outlook,
     pub index: &'a ChunkIndex,
     pub solver: &'a mut Solver,
-    /// What may still be spent on the clusters that only lose members.
-    pub remains_ops: u64,
 }
 
 /// A quote was abandoned.
@@ -64,7 +62,7 @@ impl FeeJudge<'_> {
         }
         // What the conflicts leave behind may be 100 clusters. They are linearized only now that
         // the package is known to pay for its conflicts.
-        proposal.stage.solve_within(self.solver, &mut self.remains_ops);
+        proposal.stage.solve_all(self.solver);
         self.solver.spent_ops += DIAGRAM_TX_OPS * proposal.stage.nodes().len() as u64;
         match compare_diagrams(proposal.stage.new_diagram(), proposal.stage.old_diagram()) {
             Some(Ordering::Greater) => Ok(()),

@@ -135,7 +135,7 @@ impl Pool {
         let Some(mut proposal) = proposal else { return Ok(accepted) };
         if needs_drain {
             self.drain();
-            self.restage(&mut resolved, &mut proposal, options.sender);
+            self.restage(&mut resolved, &mut proposal);
         }
         let cause = if resolved.newcomers.is_empty() { AddCause::Unpaid } else { cause };
         self.commit(&resolved, proposal, options.unix_s, chain.tip().height, cause);
@@ -154,12 +154,11 @@ impl Pool {
 
     /// Copies a proposal afresh from the pool that a drain has left, with the same swaps and the same
     /// conflicts. A second verdict could refuse it, or choose witnesses that nobody has verified.
-    fn restage(&mut self, resolved: &mut Resolved, proposal: &mut Proposal, sender: Sender) {
+    fn restage(&mut self, resolved: &mut Resolved, proposal: &mut Proposal) {
         resolved.rivals = proposal.stage.removed().collect();
         let mut stage = stage_package(self, self.present(), resolved, proposal.swaps);
         stage.split();
-        stage.solve_new(&mut self.solver);
-        stage.solve_within(&mut self.solver, &mut sender.remains_ops());
+        stage.solve_all(&mut self.solver);
         proposal.first_new = stage.nodes().len() - resolved.newcomers.len();
         proposal.stage = stage;
     }
@@ -171,14 +170,14 @@ impl Pool {
         options: Options,
         outlook: Outlook,
     ) -> Result<Plan<'a>, Refusal> {
-        let mut resolved = self.resolver(chain, outlook).resolve(package, options.swaps_unpaid)?;
+        let resolved = self.resolver(chain, outlook).resolve(package, options.swaps_unpaid)?;
         let needs_drain = outlook.horizon.is_some();
         if resolved.newcomers.is_empty() {
-            let proposal = self.propose_unpaid(&mut resolved, options)?;
+            let proposal = self.propose_unpaid(&resolved)?;
             return Ok(Plan { resolved, proposal, needs_drain });
         }
         if options.sender != Sender::Local {
-            self.limit_reach(&mut resolved)?;
+            self.limit_reach(&resolved)?;
         }
         let are_signatures_first = options.quote && options.sender == Sender::Local;
         if are_signatures_first && !options.skip_signatures {
@@ -200,7 +199,6 @@ impl Pool {
         if let Some(max) = options.max_feerate {
             resolved.check_max_feerate(max)?;
         }
-        let remains_ops = options.sender.remains_ops();
         let quote_ops = match options.sender {
             Sender::Local if options.quote => u64::MAX,
             Sender::Local => 0,
@@ -209,7 +207,7 @@ impl Pool {
         let payer = package.only_childless().filter(|_| quote_ops > 0);
         let payer = resolved.newcomers.iter().position(|new| Some(new.position) == payer);
         let chosen =
-            self.choose(&mut proposals, outlook, remains_ops, payer.zip(Some(quote_ops)))?;
+            self.choose(&mut proposals, outlook, payer.zip(Some(quote_ops)))?;
         if !are_signatures_first && !options.skip_signatures {
             self.check_witnesses(&resolved, proposals[chosen].swaps)?;
         }
@@ -219,10 +217,8 @@ impl Pool {
     /// What a package with no new member does: nothing, unless it has lighter witnesses to swap.
     fn propose_unpaid(
         &mut self,
-        resolved: &mut Resolved,
-        options: Options,
+        resolved: &Resolved,
     ) -> Result<Option<Proposal>, Refusal> {
-        self.limit_reach(resolved)?;
         let swaps = resolved.lighter.len();
         if swaps == 0 {
             return Ok(None);
@@ -231,7 +227,7 @@ impl Pool {
         let stage = stage_package(self, self.present(), resolved, swaps);
         self.meter(STAGED_TX_OPS * stage.nodes().len() as u64);
         let mut proposal = Proposal::new(self, self.present(), resolved, swaps, stage)?;
-        proposal.stage.solve_within(&mut self.solver, &mut options.sender.remains_ops());
+        proposal.stage.solve_all(&mut self.solver);
         Ok(Some(proposal))
     }
 
@@ -286,11 +282,10 @@ impl Pool {
         &mut self,
         proposals: &mut [Proposal],
         outlook: Outlook,
-        remains_ops: u64,
         quote: Option<(usize, u64)>,
     ) -> Result<usize, Refusal> {
         let (limits, index) = (&self.limits, self.graph.index());
-        let mut judge = FeeJudge { limits, outlook, index, solver: &mut self.solver, remains_ops };
+        let mut judge = FeeJudge { limits, outlook, index, solver: &mut self.solver };
         let mut refused = None;
         let last = proposals.len() - 1;
         for (way, proposal) in proposals.iter_mut().enumerate() {

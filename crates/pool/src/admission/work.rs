@@ -1,4 +1,4 @@
-//! Counting the work of a verdict, and bounding it for a package from a peer.
+//! Counting the work of a verdict.
 //!
 //! An operation takes about 15 ns, as in the linearizer. Each step is counted where it is done, so
 //! the total is what happened and not what the package looked like.
@@ -25,30 +25,18 @@ pub const DIAGRAM_TX_OPS: u64 = 8;
 /// Linearizing one transaction of a usual cluster.
 const SOLVED_TX_OPS: u64 = 12;
 
-/// What a peer's replacement may spend on linearizing what its conflicts leave behind. The rest
-/// keeps the order that it had. That can only make the new diagram look worse, so nothing is ever
-/// accepted wrongly, and it takes conflicts in dozens of hard clusters to make any difference.
-const PEER_REMAINS_OPS: u64 = 150_000;
-
 /// Who wants a verdict.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Sender {
     /// This node or one of its wallets. It gets the first reason in the specification's order, and
-    /// an exact verdict, whatever those cost.
+    /// an exact quote, whatever those cost.
     #[default]
     Local,
-    /// Anyone. It gets whichever true reason is cheapest to find, and its signatures come last.
+    /// Anyone. It gets the same verdict, with whichever true reason is cheapest to find, and its signatures come last.
     Peer {
         /// It gets a quote only if that is found within this many operations.
         quote_ops: u64,
     },
-}
-
-impl Sender {
-    /// What its replacement may spend on the clusters that only lose members.
-    pub(super) fn remains_ops(self) -> u64 {
-        if self == Self::Local { u64::MAX } else { PEER_REMAINS_OPS }
-    }
 }
 
 impl Pool {

@@ -79,7 +79,7 @@ fn the_quote_is_for_the_cheaper_way() {
     }
 }
 
-/// A peer's swaps are not tried among over 2,000 pooled transactions, and the drain leaves far fewer.
+/// The package touches over 2,000 pooled transactions, and the drain leaves far fewer.
 #[test]
 fn a_drain_lets_in_no_witness_that_the_verdict_left_out() {
     let mut rig = Rig::with(|limits| limits.max_vbytes = 300_000);
@@ -101,7 +101,12 @@ fn a_drain_lets_in_no_witness_that_the_verdict_left_out() {
     let check = rig.pool.signature_check(std::slice::from_ref(&child), &rig.chain);
     rig.pool.note_verified(&check.unwrap().run());
     let from_peer = Options { sender: Sender::Peer { quote_ops: 0 }, ..Options::default() };
-    rig.pool.submit(&[forged, child.clone()], &rig.chain, from_peer).unwrap();
+    let package = [forged, child.clone()];
+    let refusal = rig.pool.submit(&package, &rig.chain, from_peer).unwrap_err();
+    assert!(refusal.reason == Reason::Unverified && rig.pool.len() > 2_000);
+    let check = rig.pool.signature_check_for(&refusal, &package, &rig.chain);
+    rig.pool.note_verified(&check.unwrap().run());
+    rig.pool.submit(&package, &rig.chain, from_peer).unwrap();
     assert!(rig.pool.len() < 2_000, "it was drained");
     assert!(rig.holds(&pooled) && rig.holds(&child));
     rig.settle();
@@ -126,7 +131,6 @@ fn only_what_no_peer_could_blame_is_sendable() {
 }
 
 #[test]
-#[should_panic(expected = "known bug builders-refuse-what-a-wallets-node-takes")]
 fn a_peer_s_package_gets_a_wallet_s_verdict_however_much_it_touches() {
     let mut rig = Rig::new();
     let (light, heavy) = twins(0, 200_000);
@@ -146,5 +150,5 @@ fn a_peer_s_package_gets_a_wallet_s_verdict_however_much_it_touches() {
     rig.pool.test(&package, &rig.chain, QUOTED).expect("a wallet's node takes it");
     let from_peer = Options { sender: Sender::Peer { quote_ops: 0 }, ..Options::default() };
     let verdict = rig.pool.test(&package, &rig.chain, from_peer);
-    assert!(verdict.is_ok(), "known bug builders-refuse-what-a-wallets-node-takes: {verdict:?}");
+    assert!(verdict.is_ok(), "{verdict:?}");
 }

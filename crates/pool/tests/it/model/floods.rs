@@ -144,13 +144,13 @@ fn replacements_in_hard_clusters_do_not_keep_a_surplus_in_the_pool() {
     assert!(pool.prepare_tip_change(&chain, usize::MAX));
     pool.commit_tip_change();
 
-    // Each leaves more to linearize than the next slice can do.
+    // Each has more to linearize than the next slice could do, and leaves none of it.
     let from_peer = Options { sender: Sender::Peer { quote_ops: 0 }, ..Options::default() };
     for child in 58..64 {
         let coins = (0..100).map(|at| Utxo::genesis(64 * at + child));
         pool.submit(&[TxBuilder::new(coins).fee_sat(100_000_000).build()], &chain, from_peer)
             .unwrap();
-        assert!(!pool.is_optimal());
+        assert!(pool.is_optimal());
         pool.tidy(400);
     }
     assert!(!pool.wants_tidying());
