@@ -15,6 +15,9 @@ use crate::parts::{connected_parts, relatives, spends};
 const RETRY_OPS: u64 = 24_000;
 /// The least that one of them counts as, so that there are at most eight.
 const LEAST_RETRY_OPS: u64 = RETRY_OPS / 8;
+/// What the parts of one package may come to, so that a long chain of heavy members cannot fill its link's line.
+/// It holds any one part, and every part of 64 payments in a row.
+const LINEAGES_BYTES: u32 = 512 << 10;
 /// Looking up one conflict, or one input's neighbours.
 const LOOKUP_OPS: u64 = 20;
 
@@ -103,7 +106,7 @@ impl Intake {
         if refused.token.is_none() {
             return;
         }
-        for txs in connected_parts(&untroubled(refused, refusal, cx.pool)) {
+        for txs in remainders(refused, refusal, cx.pool) {
             let (target, priority) = (txs[txs.len() - 1].txid(), refused.priority);
             let arrival =
                 Arrival { origin: refused.origin, token: 0, txs: txs.into(), target, priority };
@@ -113,15 +116,42 @@ impl Intake {
     }
 }
 
-/// The members of a package that its refusal does not concern. They get a try of their own, because
-/// only a chunk's last child is offered. Otherwise an attacker could stop a payment from spreading,
-/// by attaching a child that the next node refuses.
+/// The parts of a refused package that get a try of their own, because only a chunk's last child is offered.
+/// Otherwise an attacker could stop a payment from spreading, by attaching a child that the next node refuses.
+fn remainders(refused: &Candidate, refusal: &Refusal, pool: &Pool) -> Vec<Vec<Tx>> {
+    let txs = &refused.txs[..refused.sent];
+    let beats_floor = refusal.feerate.is_some_and(|it| it.cmp_rate(pool.floor()).is_ge());
+    match refusal.reason.is_fee() && refusal.conflicts.is_empty() {
+        _ if txs.len() < 2 => Vec::new(),
+        false => connected_parts(&untroubled(refused, refusal, pool)),
+        // It lacked room, and a part of it has less to evict.
+        true if beats_floor => lineages(txs),
+        // Every part of a chunk pays less than the whole.
+        true => Vec::new(),
+    }
+}
+
+/// Each member with its ancestors, smallest first, unless that is all of `txs`.
+fn lineages(txs: &[Tx]) -> Vec<Vec<Tx>> {
+    let spends = spends(txs);
+    let lineage = |at| {
+        let members = relatives(vec![at], &spends, |(parent, child)| (child, parent));
+        Vec::from_iter(members.into_iter().rev().map(|at| txs[at].clone()))
+    };
+    let size = |part: &Vec<Tx>| part.iter().map(Tx::size).sum::<u32>();
+    let mut parts = Vec::from_iter((0..txs.len()).map(lineage).filter(|it| it.len() < txs.len()));
+    parts.sort_by_key(size);
+    let mut bytes = 0;
+    parts.retain(|part| {
+        bytes += size(part);
+        bytes <= LINEAGES_BYTES
+    });
+    parts
+}
+
+/// The members of a package that its refusal does not concern.
 fn untroubled(refused: &Candidate, refusal: &Refusal, pool: &Pool) -> Package {
     let txs = &refused.txs[..refused.sent];
-    let lacks_only_feerate = refusal.reason.is_fee() && refusal.conflicts.is_empty();
-    if txs.len() < 2 || lacks_only_feerate {
-        return Package::new();
-    }
     let is_new = |tx: &Tx| !pool.contains(&tx.txid());
     let is_at_fault = |tx: &Tx| match refusal.culprit {
         Some(culprit) => tx.txid() == culprit,

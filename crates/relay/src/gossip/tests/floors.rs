@@ -93,7 +93,6 @@ fn a_fallen_floor_is_refilled_from_a_neighbour_that_gets_the_block_late() {
 
 /// The full pool has room for the parent, and would have to evict better payments for its large child.
 #[test]
-#[should_panic(expected = "known bug large-child-keeps-its-parent-out")]
 fn a_parent_that_fits_a_full_pool_gets_in_although_its_child_does_not() {
     let parent = payment(0, 3_000);
     let child = TxBuilder::new([Utxo::of(&parent, 0)]).fee_sat(60_000).pad(1_000).build();
@@ -104,5 +103,15 @@ fn a_parent_that_fits_a_full_pool_gets_in_although_its_child_does_not() {
         mesh.holds(1, &[&parent])
     };
     assert!(arrives_with(&[&parent]), "it does not fit alone");
-    assert!(arrives_with(&[&parent, &child]), "known bug large-child-keeps-its-parent-out");
+    assert!(arrives_with(&[&parent, &child]));
+}
+
+#[test]
+fn a_full_pool_takes_as_much_of_a_chunk_as_fits() {
+    let mut chain = vec![payment(0, 0)];
+    (1..20).for_each(|at| chain.push(child(&chain[at - 1], 0, 1_000 * at as u64)));
+    let mut mesh = ending_in_a_small_pool(2, vbytes(&chain[..12]));
+    let chain = Vec::from_iter(&chain);
+    mesh.submit(0, &chain);
+    assert_arrives(&mut mesh, (1, &chain[..12]), 1_000, |_| {});
 }
