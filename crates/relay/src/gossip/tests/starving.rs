@@ -146,3 +146,22 @@ fn only_a_peer_that_we_chose_is_told_which_payments_are_our_own() {
     let told = mesh.to_puppets.iter().filter(|it| matches!(it.1, GossipMessage::Shortlist(_)));
     assert_eq!(Vec::from_iter(told.map(|it| it.0)), [1]);
 }
+
+/// A hundred strangers at member 1 each bring three payments a second, and claim the best rank for them.
+#[test]
+#[should_panic(expected = "known bug imitation-holds-a-rescue-in-gossip")]
+fn strangers_just_before_a_busy_node_cannot_hold_a_rescue_for_ten_seconds() {
+    let ((mut mesh, mut keep_busy), mut coins) = (with_a_busy_builder(3), 1..);
+    add_strangers(&mut mesh, 1, 300..400);
+    let mut attack = |mesh: &mut Mesh| {
+        keep_busy(mesh);
+        for coin in coins.by_ref().take(3) {
+            bring(mesh, (300 + coin as usize % 100, 1), junk(coin).build(), Magnitude::MAX);
+        }
+    };
+    run(&mut mesh, 500, &mut attack);
+    let rescue = payment(0, 2_000);
+    mesh.submit(2, &[&rescue]);
+    let took_ms = time_ms(&mut mesh, (0, &[&rescue]), attack);
+    assert!(took_ms <= PROMISED_MS, "known bug imitation-holds-a-rescue-in-gossip");
+}
