@@ -1,5 +1,6 @@
 //! A trickle of junk that outbids a rescue, on a link that is given less than that.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ferro_pool::Limits;
@@ -98,35 +99,49 @@ fn a_burst_of_junk_just_before_a_rescue_does_not_hold_it_before_a_busy_node() {
 }
 
 /// Member 0 has dialled member 1, and checks 8,000 signatures a second. The junk has half as many, in bursts,
-/// and 500 twins a second. A stranger offers each twin's prefix first, so that member 1's offer waits for it.
+/// and 500 twins a second. One of fifty strangers offers a third witness just before member 1's offer of a twin comes, and
+/// delivers it just afterwards. So that offer has waited, and its second copy shrinks the link's quota.
 #[test]
 fn second_copies_of_offers_that_have_waited_do_not_hold_a_rescue() {
     let (mut mesh, mut coins, mut steps) = (Mesh::new(3), 1.., 0);
     mesh.make_signatures_costly(0, Limits::default());
     (mesh.members[0].job_ms, mesh.delay) = (8, Duration::from_millis(150));
     [(0, 1), (2, 1)].into_iter().for_each(|(from, to)| mesh.link(from, to));
+    add_strangers(&mut mesh, 0, 10..60);
     add_strangers(&mut mesh, 1, FEEDER..FEEDER + 1);
+    // A stranger that has brought nothing is not waited for.
+    (10..60).for_each(|it| bring(&mut mesh, (it, 0), payment(!(it as u32), 500), JUNK_FEERATE));
     mesh.run_ms(1_000);
+    mesh.to_puppets.clear();
+    let (mut thirds, mut unoffered, mut owed) = (BTreeMap::new(), VecDeque::new(), VecDeque::new());
     let mut attack = |mesh: &mut Mesh| {
         steps += 1;
         for _ in (0..60).filter(|_| steps % 50 == 0) {
             let inputs = coins.by_ref().take(33).map(Utxo::genesis);
             mesh.submit_verified(1, &TxBuilder::new(inputs).fee_sat(500_000).build());
         }
-        let withholder = 10 + steps / 30;
-        if steps == 1 || steps % 30 == 0 {
-            add_strangers(mesh, 0, withholder..withholder + 1);
-            bring(mesh, (withholder, 0), junk(coins.next().unwrap()).build(), JUNK_FEERATE);
-        }
+        // What both have keeps the link from being eager, since then nothing would wait.
+        let needless = junk(coins.next().unwrap()).build();
+        (0..2).for_each(|member| mesh.submit_verified(member, &needless));
         for coin in coins.by_ref().take(5) {
-            let twin = junk(coin).witness_pad(1).build();
-            bring(mesh, (FEEDER, 1), twin, JUNK_FEERATE);
+            bring(mesh, (FEEDER, 1), junk(coin).witness_pad(1).build(), JUNK_FEERATE);
             mesh.submit_verified(0, &junk(coin).build());
-            let id = SALT.short_id(&junk(coin).witness_pad(2).build());
-            let offers = vec![Offer { id, feerate: JUNK_FEERATE, size: Magnitude::of(200) }];
-            mesh.say(withholder, 0, GossipMessage::Announce { again: false, offers });
+            let third = junk(coin).witness_pad(2).build();
+            unoffered.push_back((steps + 14, 10 + coin as usize % 50, SALT.short_id(&third)));
+            thirds.insert(SALT.short_id(&third), third);
         }
-        mesh.to_puppets.clear();
+        while let Some((_, stranger, id)) = unoffered.pop_front_if(|it| it.0 <= steps) {
+            let offers = vec![Offer { id, feerate: JUNK_FEERATE, size: Magnitude::of(200) }];
+            mesh.say(stranger, 0, GossipMessage::Announce { again: false, offers });
+        }
+        for sent in std::mem::take(&mut mesh.to_puppets) {
+            if let (stranger @ 10..60, GossipMessage::Fetch { ids, .. }) = sent {
+                owed.extend(ids.into_iter().map(|id| (steps + 13, stranger, id)));
+            }
+        }
+        while let Some((_, stranger, id)) = owed.pop_front_if(|it| it.0 <= steps) {
+            mesh.say(stranger, 0, GossipMessage::Deliver(vec![smallvec![thirds[&id].clone()]]));
+        }
     };
     run(&mut mesh, 15_000, &mut attack);
     let rescue = payment(0, 2_000);
@@ -147,20 +162,19 @@ fn only_a_peer_that_we_chose_is_told_which_payments_are_our_own() {
     assert_eq!(Vec::from_iter(told.map(|it| it.0)), [1]);
 }
 
-/// A hundred strangers at member 1 each bring three payments a second, and claim the best rank for them.
+/// A hundred strangers at member 1 each bring one copy of the rescue's shape.
 #[test]
 #[should_panic(expected = "known bug imitation-holds-a-rescue-in-gossip")]
 fn strangers_just_before_a_busy_node_cannot_hold_a_rescue_for_ten_seconds() {
-    let ((mut mesh, mut keep_busy), mut coins) = (with_a_busy_builder(3), 1..);
+    let (mut mesh, mut attack) = with_a_busy_builder(3);
     add_strangers(&mut mesh, 1, 300..400);
-    let mut attack = |mesh: &mut Mesh| {
-        keep_busy(mesh);
-        for coin in coins.by_ref().take(3) {
-            bring(mesh, (300 + coin as usize % 100, 1), junk(coin).build(), Magnitude::MAX);
-        }
-    };
-    run(&mut mesh, 500, &mut attack);
-    let rescue = payment(0, 2_000);
+    run(&mut mesh, 3_000, &mut attack);
+    let wide = |at: u32| TxBuilder::new((30 * at..30 * at + 30).map(Utxo::genesis)).fee_sat(50_000);
+    for stranger in 300..400 {
+        bring(&mut mesh, (stranger as usize, 1), wide(stranger).build(), JUNK_FEERATE);
+        run(&mut mesh, 10, &mut attack);
+    }
+    let rescue = wide(0).build();
     mesh.submit(2, &[&rescue]);
     let took_ms = time_ms(&mut mesh, (0, &[&rescue]), attack);
     assert!(took_ms <= PROMISED_MS, "known bug imitation-holds-a-rescue-in-gossip");
