@@ -60,7 +60,7 @@ We guessed that linearizing was the cost of the worst refusal. Limiting it chang
 without and 5.5 with): the time was in copying 6,400 transactions and finding their parents by linear
 search. An index for that gave 3.7 ms. The limit stays, because it is a bound and the rest is not.
 With 63 lighter witnesses everything was staged twice, for 8 ms, which is why the last limit exists.
-A wallet's exact quote for the same package takes 27 ms.
+A wallet's exact quote for the same package takes 27 ms. The last two limits gave wrong verdicts, and [have since gone](bugs/builders-refuse-what-a-wallets-node-takes.md).
 
 ## Who pays
 

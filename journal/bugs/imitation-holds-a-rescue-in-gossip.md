@@ -4,14 +4,24 @@
 - **Rank:** 3
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** `strangers_at_two_relays_in_a_row_cannot_hold_it_for_ten_seconds`
+- **Tests:** `strangers_at_two_relays_in_a_row_cannot_hold_it_for_ten_seconds`, `strangers_just_before_a_busy_node_cannot_hold_a_rescue_for_ten_seconds`
 
 ## Known issue
 
-Junk that is no heavier than a rescue and outbids it, fed at over 4 MiB/s to two relays in a row, holds the rescue in gossip for 19 s or more. The attacker needs many links to both relays, on every path to the builders. Leave the courier on, which takes a payment after 8 s, or use `submitpackage`.
+An attacker with many links to two nodes in a row, on every path to the builders, can hold a rescue in gossip for 20 s or more with junk that imitates it. It must fill the second node's link, or keep its signature checks busy. Leave the courier on, which takes a payment after 8 s, or use `submitpackage`.
 
 ## Cause
 
-A flooded relay offers at a fixed rate, and shares that among the links that brought the packages. At the second relay the rescue and the first relay's junk come by one link, and nothing tells them apart. So the rescue waits for three times the backlog that it finds. [crowds.md](../crowds.md) has the orders that were tried, and the [threat model](../../docs/threat-model.md#gossip-alone) has the variants.
+A node shares what it can carry among the links that brought the packages. At the second node the rescue and the first one's junk come by one link, and nothing tells them apart.
+[crowds.md](../crowds.md) has the orders that were tried, and the [threat model](../../docs/threat-model.md#gossip-alone) has the variants.
 
-Its test used to allow 30 s. It now demands ten, and still fails for real beyond 30.
+## Why no fix is possible
+
+Let each of 100 strangers at the first node offer a valid package of the rescue's shape and feerate, when the rescue's link does. Let each of 100 strangers at the second do all that the first node does,
+with packages of its own. Identities are free, and a stranger can stay linked, and relay honest traffic, for as long as any honest peer. So the second node sees 101 links with 101 packages each, and
+the histories in which any one of those is the rescue look alike to it, whatever messages the protocol has. Only the builders know that the others are double spent.
+
+Whatever its rule, one of them is last, and half are in the later half. 10,201 packages of 25 kB take 20 s on a link of 100 Mbit/s, and as many of 30 signatures take 19 s at 16,000 checks a second.
+A third node multiplies that by 101, which is enough for the smallest payment. Taking fewer strangers, or serving them last, does the same to the honest link, which is a stranger's too.
+
+Another order could shorten the wait in one test, as an earlier one did (10.5 s), but the attacker then imitates what that order prefers. Only a path around those nodes helps, and that is the courier.

@@ -1,21 +1,37 @@
 # junk-starves-a-gossip-link
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** `strangers_whose_checks_are_long_do_not_throttle_an_inbound_link`, `second_copies_among_slow_verdicts_do_not_throttle_the_link`
+- **Tests:** `strangers_whose_checks_are_long_do_not_throttle_an_inbound_link`, `second_copies_among_slow_verdicts_do_not_throttle_the_link`, `second_copies_of_offers_that_have_waited_do_not_hold_a_rescue`, `junk_that_joins_a_rescue_three_links_before_the_busy_node_does_not_hold_it`, `junk_that_claims_the_best_rank_does_not_hold_a_rescue_before_a_busy_node`, `junk_that_comes_by_express_does_not_hold_a_rescue_before_a_busy_node`, `a_burst_of_junk_just_before_a_rescue_does_not_hold_it_before_a_busy_node`, `only_a_peer_that_we_chose_is_told_which_payments_are_our_own`
 
-## Known issue
+## How it showed
 
-An attacker who keeps a node's signature checks busy, and sends a few hundred payments a second that outbid yours, can hold yours on one gossip link for over 30 s. It must do so on every path to the builders. Leave the courier on, which takes a payment after 8 s, or use `submitpackage`.
+A few hundred payments a second that outbid a rescue held it on one gossip link for over 30 s, once the link had been throttled. A hundred strangers who keep a
+node's signature checks busy leave an inbound link about 50 payments a second. Twins among slow verdicts shrink a link's quota of requests to about as many.
 
 ## Cause
 
-A link that is given less than it offers is asked for its best offers first, so a cheap one waits for as long as the junk lasts. A hundred strangers who keep the checks busy leave an inbound link about 50 payments a second.
+A link that is given less than it offers is asked for its best offers first, so a cheap one waits for as long as the junk lasts. The sender could tell the two apart
+by the ways that they came. But it ranked its offers only in a flood, and 300 a second is none.
 
-## Tried
+## Fix
 
-There was a second way to starve a link: twins among slow verdicts shrank its quota of requests. A second copy now shrinks the quota only if that offer had waited for another peer, since no other copy comes of the node's own slowness. That payment now takes 0.2 s, where it took over 30. An attacker who first makes each offer wait for its own could still shrink the quota, which has not been run.
+However a link came to be slow, its receiver now says that it is behind. The sender answers with its [shortlist](../../crates/relay/src/gossip/shortlist.rs): what has
+lately come by a quiet way, ranked. The word goes back along the routes to the builders, so junk that joined the rescue earlier is told from it too. In the intake, one turn in four
+passes over a link's pushes, which no quota limits. The tests take 0.7 to 3 s.
 
-Two cures for the first way were weighed and not built. Giving every other request to the oldest offer does not bound the wait, since the backlog grows by 250 offers a second. Sharing the checks by the fees that links have brought would starve quiet honest links, and junk that only relays hold stakes any fee for nothing.
+What failed, or was given up:
+
+- A second copy shrinks the quota only if its offer had waited for another peer. That stays, but it was no cure: strangers who make each offer wait held the rescue for over 30 s again.
+- Giving every other request to the oldest offer does not bound the wait, since the backlog grows by 250 offers a second.
+- Ranking every offer at all times would show every neighbour which payments are a node's own.
+
+Two corners remain. Strangers at the node before can [imitate the rescue](imitation-holds-a-rescue-in-gossip.md), and a path that is
+[no route](junk-starves-a-link-off-the-routes.md) gets only part of this.
+
+## Cost
+
+Two more messages, which older nodes ignore or are never sent. An outbound peer or a builder can now ask which of the last seconds' payments came by a quiet way, and a quiet wallet's
+rank best. It used to need a flood for that. A node that is overloaded gives up to 80 requests a second on each link to the shortlist, whatever they pay.

@@ -1,20 +1,24 @@
 # large-child-keeps-its-parent-out
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** `a_parent_that_fits_a_full_pool_gets_in_although_its_child_does_not`
+- **Tests:** `a_parent_that_fits_a_full_pool_gets_in_although_its_child_does_not`, `a_full_pool_takes_as_much_of_a_chunk_as_fits`
 
-## Known issue
+## How it showed
 
-Gossip offers a payment together with the child that pays for it. A full pool that has room for the payment, but would have to evict better ones for both, takes neither. The payment would have been among that pool's cheapest, and it goes by courier unless that is off.
+Gossip offers a payment together with the child that pays for it. A full pool that had room for the payment, but would have had to evict better ones for both, took neither.
+`delivery_cases.py --seeds 7006 7006 courier_off` found it.
 
 ## Cause
 
-A package that is refused only for its feerate leaves no remainder to try, since every part of a chunk pays less than the whole. But at the very bottom of a full pool a smaller part has less to evict.
-`delivery_cases.py --seeds 7006 7006 courier_off` found it.
+A package that was refused only for its feerate left no remainder to try, since every part of a chunk pays less than the whole. But at the very bottom of a full pool a smaller part has less to evict.
 
-## Tried
+## Fix
 
-Nothing was built. Trying the parts whenever the package beat the floor would cure it, but a full pool would then charge honest links for more refusals. That needs the hostile benchmark to judge it.
+If such a package beat the floor, each member is tried with its ancestors, smallest first, up to 512 KiB in all. Trying only what is left without the last child would have missed a longer chain.
+
+## Cost
+
+At the bottom of a full pool, a refused package of *n* members takes up to *n* − 1 more verdicts. Those that fail count as its link's waste, which only puts its turns off.

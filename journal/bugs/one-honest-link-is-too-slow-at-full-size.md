@@ -14,6 +14,14 @@ If an attacker holds all but one of every node's outbound links, and also cuts e
 
 The honest links then form a tree, and its depth grows with the square root of its size. The delay of the links alone passes ten seconds, so no way of relaying over them can keep the promise. The test plays one path of that length.
 
+## Why no fix is possible
+
+A rescue can cross only honest links. Every other link that a node opens is the attacker's, and the attacker cuts dials even to builders, whose keys and addresses are known. So no node can add a shortcut,
+however well it learns whom to dial, and the tree is given.
+
+No message is faster than its links. A random tree of 12,000 nodes has paths of about 140 links, which is 11 s at 80 ms each, and the promise's premise even allows one chain of 12,000.
+The test's path takes at most 15 s, of which 11.1 s are that delay.
+
 ## Tried
 
 [Eager relay](../eager-relay.md) removed nearly everything but the links' delay. Replacing silent peers does not help, since each new link is hostile too.

@@ -1,17 +1,27 @@
 # ruled-out-branch-hides-its-payments
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** `gossip_brings_a_builder_what_confirmed_on_a_branch_that_it_has_ruled_out`
+- **Tests:** `gossip_brings_a_builder_what_confirmed_on_a_branch_that_it_has_ruled_out`, `payments_cross_both_ways_between_builders_that_a_ruling_keeps_apart`
 
-## Known issue
+## How it showed
 
-While builders stay on different branches because one has been told `invalidateblock`, a payment does not cross to the other side if it was sent while they were cut off from each other, or confirmed before it got there. It takes a wallet's node whose courier is off, and lasts until the branches join. Leave the courier on, and rule a block out at every builder together.
+While builders stayed on different branches because one had been told `invalidateblock`, a payment did not cross without a courier if it was sent while they were cut off from each other,
+or confirmed before it got there. The [promise check](../runs/promises.md) found it, and 33d1d67 does the same.
 
 ## Cause
 
-Neighbours on different tips put off their pool sync, since one is expected to follow the other. Gossip offers only what is pooled, and a builder fetches no block of a branch that it has ruled out.
-A courier delivers in both cases. The test shows the confirmed one.
-The [promise check](../runs/promises.md) found it, and 33d1d67 does the same.
+Neighbours on different tips put off their pool sync, since one was expected to follow the other. Gossip offers only what is pooled, and no node fetched a branch that it would not follow, unless it tied.
+
+## Fix
+
+A ready peer whose tip has been lower than ours, or ruled out, for four seconds is treated like one whose branch ties. Its blocks are fetched and read for their transactions, and its pool is synced at its own height.
+The chain now keeps the bodies of an invalid branch for that. Strangers do not count, since any of them can claim an old tip.
+
+Like a tie, that is [limited to 24 blocks](long-ruled-out-branch-hides-its-payments.md).
+
+## Cost
+
+A node stores up to 24 blocks of a branch that it has ruled out, and reads them again after each block of its own. An outbound peer that lags for four seconds makes it list up to a million confirmed transactions, in a job.

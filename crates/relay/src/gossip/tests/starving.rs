@@ -101,8 +101,7 @@ fn a_burst_of_junk_just_before_a_rescue_does_not_hold_it_before_a_busy_node() {
 /// Member 0 has dialled member 1, and checks 8,000 signatures a second. The junk has half as many, in bursts,
 /// and 500 twins a second. One of fifty strangers offers a third witness just before member 1's offer of a twin comes, and
 /// delivers it just afterwards. So that offer has waited, and its second copy shrinks the link's quota.
-#[test]
-fn second_copies_of_offers_that_have_waited_do_not_hold_a_rescue() {
+fn cross_among_second_copies(wallets_node: usize) -> u64 {
     let (mut mesh, mut coins, mut steps) = (Mesh::new(3), 1.., 0);
     mesh.make_signatures_costly(0, Limits::default());
     (mesh.members[0].job_ms, mesh.delay) = (8, Duration::from_millis(150));
@@ -145,8 +144,20 @@ fn second_copies_of_offers_that_have_waited_do_not_hold_a_rescue() {
     };
     run(&mut mesh, 15_000, &mut attack);
     let rescue = payment(0, 2_000);
-    mesh.submit(2, &[&rescue]);
-    assert!(time_ms(&mut mesh, (0, &[&rescue]), attack) <= 3_000);
+    mesh.submit(wallets_node, &[&rescue]);
+    time_ms(&mut mesh, (0, &[&rescue]), attack)
+}
+
+#[test]
+fn second_copies_of_offers_that_have_waited_do_not_hold_a_rescue() {
+    assert!(cross_among_second_copies(2) <= 3_000);
+}
+
+#[test]
+#[should_panic(expected = "known bug junk-starves-a-link-off-the-routes")]
+fn junk_does_not_hold_a_rescue_whose_node_has_only_been_dialled() {
+    let took_ms = cross_among_second_copies(1);
+    assert!(took_ms <= PROMISED_MS, "known bug junk-starves-a-link-off-the-routes");
 }
 
 #[test]
