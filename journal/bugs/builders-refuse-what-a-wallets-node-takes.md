@@ -20,4 +20,5 @@ Both are gone. The specification's own limits bound the work, and the intake's m
 
 ## Cost
 
-COSTS
+The costliest refusal that we can build takes 4.2 ms of the main loop, and 8.7 ms with 63 lighter witnesses, where both took about 4 (`cargo bench -p ferro-pool -- costly`, on a busy machine).
+The hardest cluster that a search has found takes 70 µs to linearize, so a hundred of those, staged twice, would add 14 ms.
