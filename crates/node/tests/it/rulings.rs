@@ -25,7 +25,8 @@ fn lacking_across(blocks: usize, does_ruler_build: bool) -> usize {
     rig.call(1, Call::Block(BlockCall::Invalidate(first)));
     run_ms(&mut rig, 30_000);
     rig.call(0, Call::SetNetworkActive(false));
-    let sent = [0, PAYMENTS].map(|at| Vec::from_iter((at..at + PAYMENTS).map(|it| payment(it, 5_000))));
+    let sent =
+        [0, PAYMENTS].map(|at| Vec::from_iter((at..at + PAYMENTS).map(|it| payment(it, 5_000))));
     for (builder, txs) in sent.iter().enumerate() {
         txs.iter().for_each(|tx| send_raw(&mut rig, builder, tx));
         run_ms(&mut rig, 10_000);

@@ -206,8 +206,7 @@ impl Pool {
         };
         let payer = package.only_childless().filter(|_| quote_ops > 0);
         let payer = resolved.newcomers.iter().position(|new| Some(new.position) == payer);
-        let chosen =
-            self.choose(&mut proposals, outlook, payer.zip(Some(quote_ops)))?;
+        let chosen = self.choose(&mut proposals, outlook, payer.zip(Some(quote_ops)))?;
         if !are_signatures_first && !options.skip_signatures {
             self.check_witnesses(&resolved, proposals[chosen].swaps)?;
         }
@@ -215,10 +214,7 @@ impl Pool {
     }
 
     /// What a package with no new member does: nothing, unless it has lighter witnesses to swap.
-    fn propose_unpaid(
-        &mut self,
-        resolved: &Resolved,
-    ) -> Result<Option<Proposal>, Refusal> {
+    fn propose_unpaid(&mut self, resolved: &Resolved) -> Result<Option<Proposal>, Refusal> {
         let swaps = resolved.lighter.len();
         if swaps == 0 {
             return Ok(None);
