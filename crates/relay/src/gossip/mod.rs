@@ -368,13 +368,7 @@ impl Gossip {
             (_, GossipMessage::Shortlist(offers)) => {
                 self.take_offers(slot, &offers, Source::Shortlist, cx)
             }
-            (_, GossipMessage::Page { end, offers }) => {
-                let least = refill::least_in_next_block(cx.pool);
-                let is_deep = offers.last().is_some_and(|it| it.feerate < least);
-                let page = (end, offers.is_empty(), is_deep);
-                self.sync.handle_page(slot, page, common, &mut self.rng, now)?;
-                self.take_offers(slot, &offers, Source::Sync, cx);
-            }
+            (_, GossipMessage::Page { end, offers }) => self.take_page(slot, end, &offers, cx)?,
             (_, GossipMessage::Deliver(packages)) => {
                 self.downloads.handle_deliveries(slot, packages, common, cx)?;
             }
@@ -416,6 +410,21 @@ impl Gossip {
             (_, GossipMessage::Undone { tip }) => self.sync.handle_undone(slot, tip, cx),
         }
         self.ticker.wake(now);
+        Ok(())
+    }
+
+    fn take_page(
+        &mut self,
+        slot: PeerSlot,
+        end: PageEnd,
+        offers: &[Offer],
+        cx: &Context<'_>,
+    ) -> Result<(), &'static str> {
+        let least = refill::least_in_next_block(cx.pool);
+        let is_deep = offers.last().is_some_and(|it| it.feerate < least);
+        let page = (end, offers.is_empty(), is_deep);
+        self.sync.handle_page(slot, page, &self.common, &mut self.rng, cx.clock.now)?;
+        self.take_offers(slot, offers, Source::Sync, cx);
         Ok(())
     }
 
