@@ -67,7 +67,7 @@ impl Call {
 }
 
 /// What a wallet can ask. A name is one of the channel's children, or else its parent.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Request {
     /// `submitpackage` with one child, or `submitladder` with several.

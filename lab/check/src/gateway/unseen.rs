@@ -1,5 +1,7 @@
 //! Recognizes the known bug `unseen-package-stays-open`, so that it is reported under its own name.
 
+use std::collections::BTreeMap;
+
 use super::history::{Call, Child, Entry, Held, Outcome, Request};
 use super::model::{holds, may_take_effect, supersedes};
 
@@ -9,19 +11,30 @@ pub(super) struct Faults {
     losses: Vec<(usize, u64, u64)>,
     /// Each gateway that was restarted, and when.
     restarts: Vec<(usize, u64)>,
+    /// Every record that a node has ever shown of each channel.
+    shown: BTreeMap<u32, Vec<Held>>,
     /// How many disks an acknowledgement takes.
     copies: usize,
 }
 
 impl Faults {
     pub fn of(history: &[Entry], copies: usize) -> Self {
-        let mut faults = Self { losses: Vec::new(), restarts: Vec::new(), copies };
+        let mut faults =
+            Self { losses: Vec::new(), restarts: Vec::new(), shown: BTreeMap::new(), copies };
         for entry in history {
             match *entry {
                 Entry::Fault { node, at_us, until_us, loses_disk: true, .. } => {
                     faults.losses.push((node, at_us, until_us))
                 }
                 Entry::Restart { gateway, at_us } => faults.restarts.push((gateway, at_us)),
+                Entry::Call(Call { channel, ref looks, .. })
+                | Entry::Final { channel, ref looks } => {
+                    faults
+                        .shown
+                        .entry(channel)
+                        .or_default()
+                        .extend(looks.iter().flatten().flatten().cloned());
+                }
                 _ => {}
             }
         }
@@ -65,24 +78,48 @@ impl Faults {
         calls.iter().enumerate().filter(|(_, it)| saves(it) && may_take_effect(it)).any(
             |(at, it)| {
                 let mut enders = calls[at..].iter().filter(ends).peekable();
-                enders.peek().is_some() && enders.all(|later| self.can_miss(later, it))
+                enders.peek().is_some() && enders.all(|later| self.can_miss(later, it, calls))
             },
         )
     }
 
-    /// It takes another run of a gateway. A bump then misses a call that was in doubt, or that enough
-    /// nodes lack to acknowledge the bump. An abandonment succeeds only on every node, so it misses
-    /// only a call in doubt whose disk was lost.
-    fn can_miss(&self, later: &Call, earlier: &Call) -> bool {
+    /// It takes another run of a gateway, and that all the nodes which acknowledged `later` can have
+    /// lacked `earlier`. An abandonment succeeds only on every node, so it misses only a call in doubt
+    /// whose disk was lost.
+    fn can_miss(&self, later: &Call, earlier: &Call, calls: &[&Call]) -> bool {
         let (from_us, to_us) = (earlier.sent_us, later.answered_us);
         let was_in_doubt = earlier.outcome != Outcome::Done;
         let was_lost = self.losses.iter().any(|it| it.1 <= to_us && it.2 >= from_us);
+        let keepers = self.keepers(earlier, later, calls);
         self.is_other_run(later, earlier)
             && match later.request {
-                Request::Abandon(_) => was_in_doubt && was_lost,
+                Request::Abandon(_) => was_in_doubt && was_lost && keepers == 0,
+                _ if later.looks.len() - keepers < self.copies => false,
                 // Disks are lost one at a time, and each is refilled before the next.
                 _ => was_in_doubt || self.lacking(earlier) + usize::from(was_lost) >= self.copies,
             }
+    }
+
+    /// How many nodes were seen to have `earlier` before `later`, and kept their disks until then.
+    fn keepers(&self, earlier: &Call, later: &Call, calls: &[&Call]) -> usize {
+        let Request::Submit(children) = &earlier.request else { return 0 };
+        let before = || calls.iter().filter(|it| it.sent_us < later.sent_us);
+        let savers = before().filter(|it| may_take_effect(it) && it.request == earlier.request);
+        // Where clocks are wrong, a stamp does not tell one repeat from another.
+        let stamps = match earlier.clock_ahead_us {
+            None => earlier.sent_us..=earlier.answered_us,
+            Some(_) if savers.count() == 1 => 0..=u64::MAX,
+            Some(_) => return 0,
+        };
+        // A gateway may have sent it several times, and only the last is as late as the call.
+        let shown = self.shown[&earlier.channel].iter().filter(|it| it.children == *children);
+        let last = shown.map(|it| it.stamp).filter(|it| stamps.contains(it)).max();
+        let shows = |call: &Call, node: usize| {
+            let mut held = call.looks.get(node).into_iter().flatten().flatten();
+            held.any(|it| it.children == *children && Some(it.stamp) == last)
+                && !self.lost_disk(node, call.sent_us, later.answered_us)
+        };
+        (0..later.looks.len()).filter(|node| before().any(|call| shows(call, *node))).count()
     }
 
     fn is_other_run(&self, later: &Call, earlier: &Call) -> bool {
@@ -170,5 +207,20 @@ mod tests {
         };
         let found = [broken(2, &abandon(1)), broken(3, &abandon(1)), broken(2, &abandon(0))];
         assert_eq!(found, [Promise::Unseen, Promise::Doubts, Promise::Doubts]);
+    }
+
+    #[test]
+    fn a_package_in_doubt_is_not_excused_if_a_node_that_took_its_bump_had_it() {
+        let broken = |holders| {
+            let both = |(old, bump): (Look, Look)| Some([old?, bump?].concat());
+            let end = looks(OLD, 3).into_iter().zip(looks(BUMP, 3)).map(both).collect();
+            let history = [
+                call(0, 10, Request::Submit(vec![OLD]), Outcome::InDoubt(1), looks(OLD, holders)),
+                call(1, 20, Request::Submit(vec![BUMP]), Outcome::Done, looks(BUMP, 3)),
+                Entry::Final { channel: 0, looks: end },
+            ];
+            judge(&history, 2).broken()
+        };
+        assert_eq!([broken(1), broken(2)], [[Promise::Unseen], [Promise::Ended]]);
     }
 }
