@@ -124,6 +124,20 @@ pub(super) fn repeat_of(
     found.find(|it| it.as_ref().map_or(true, |(_, other)| other.is_same(record))).transpose()
 }
 
+/// The other records of the very call that saved `record`. A gateway gives a child to several nodes,
+/// and only those that remember its parent save the two together. Such twins are abandoned as one.
+fn twins<'a>(
+    record: &'a Record,
+    records: &'a Records,
+    is_wanted: impl Fn(&Entry) -> bool + Copy + 'a,
+) -> impl Iterator<Item = Result<(RecordSlot, Arc<Record>), StorageError>> {
+    // Callers that give only a stamp can have the same mark.
+    let mark = record.order.only_mark().filter(|it| it.writer != 0);
+    let is_twin = move |it: &Entry| it.mark() == mark && is_wanted(it) && it.id != record.id();
+    let child = record.names().last().filter(|_| mark.is_some());
+    child.into_iter().flat_map(move |txid| records.named(txid, is_twin))
+}
+
 impl Search<'_> {
     fn find_holders(&mut self) -> Result<(), StorageError> {
         let Self { record, records, .. } = *self;
@@ -133,6 +147,12 @@ impl Search<'_> {
             self.meet(&holder, false);
             if record.order.has_seen(&holder.order) {
                 self.found.ends.push(handle(slot, records));
+                for twin in twins(&holder, records, may_hold) {
+                    let (slot, twin) = twin?;
+                    if !record.names().any(|txid| twin.names().any(|it| it == txid)) {
+                        self.found.ends.push(handle(slot, records));
+                    }
+                }
             }
         }
         Ok(())
@@ -146,6 +166,8 @@ impl Search<'_> {
             self.meet(&abandonment, true);
             self.found.is_abandoned |= abandonment.order.has_seen(&record.order);
         }
+        let twin = twins(record, records, |it| it.is_abandoned).next().transpose()?;
+        self.found.is_abandoned |= twin.is_some();
         Ok(())
     }
 

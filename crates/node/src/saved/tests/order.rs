@@ -50,6 +50,38 @@ fn an_abandonment_with_a_fast_clock_does_not_end_a_package_that_it_never_saw() {
 }
 
 #[test]
+fn a_child_that_only_some_nodes_paired_is_abandoned_with_its_parent_unless_it_was_sent_again() {
+    let (parent, child) = rescue(10_000, 1);
+    let send = |tx: &Tx| {
+        Request::Submit(Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: false })
+    };
+    for (is_copied_first, is_sent_again) in
+        [(true, false), (false, false), (true, true), (false, true)]
+    {
+        let (mut paired, mut lone) = (rig(), rig());
+        paired.through(1, 10, send(&parent));
+        paired.through(1, 20, send(&child));
+        assert!(lone.relay(&[&parent, &child]));
+        lone.through(1, 20, send(&child));
+        if is_sent_again {
+            lone.through(1, 25, send(&child));
+        }
+        if is_copied_first {
+            paired.import_all(&lone.exports());
+        }
+        [&mut paired, &mut lone].into_iter().for_each(|it| it.through(1, 30, abandon_the_parent()));
+        paired.import_all(&lone.exports());
+        paired.restart();
+        lone.import_all(&paired.exports());
+        assert_eq!(
+            [&mut paired, &mut lone].map(|it| it.state(&child).is_some()),
+            [is_sent_again; 2]
+        );
+        assert_eq!(paired.digests(), lone.digests());
+    }
+}
+
+#[test]
 fn a_call_with_a_slow_clock_ends_what_it_is_shown_and_a_late_one_is_shown_nothing() {
     let (mut rig, parent) = (rig(), rescue(0, 1).0);
     rig.through(1, 100, package(10_000));
