@@ -4,7 +4,7 @@
 //! the two. So a repair only copies: the node that imports a record works out for itself what that
 //! ends. Nodes are compared by digests, and only the buckets whose digests differ are listed.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -34,6 +34,9 @@ const FETCHES_AT_ONCE: usize = 3;
 const TRIES: usize = 3;
 /// A stamp that is further ahead than this is not that of a change on its way, but of a wrong clock.
 const LEEWAY_US: u64 = 2_000_000;
+/// After so many times the allowed silence, a source that has not given a page goes to the back of the
+/// queue. Its disk may hang, and the others may have the same records.
+const SILENCES_FOR_A_PAGE: u32 = 5;
 /// How long a node is taken at its word that blocks have ended a record. They may yet be undone.
 const BURIED_FOR: Duration = Duration::from_secs(600);
 
@@ -122,10 +125,16 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried)
         (node.standing().outages, 0, node.nodes.count() == 1);
     let mut last_error = None;
     // One that is not trusted may still have the only other copy of a package.
-    for source in node.nodes.all().filter(|it| it.index != node.index && it.standing().is_up) {
+    let others = node.nodes.all().filter(|it| it.index != node.index);
+    let mut queue: VecDeque<_> =
+        others.map(|it| (it, node.nodes.silence() * SILENCES_FOR_A_PAGE)).collect();
+    while let Some((source, patience)) = queue.pop_front() {
+        if !source.standing().is_up {
+            continue;
+        }
         let (is_trusted, is_complete) = (source.is_trusted(), source.standing().is_complete);
-        match copy_missing(&source, &node, window, &buried).await {
-            Ok(()) => {
+        let problem = match copy_missing(&source, &node, window, &buried, patience).await {
+            Ok(failures) if failures.count == 0 => {
                 (sources, is_current) = (sources + 1, is_current || is_trusted);
                 // It stays done, so one lost call to another source does not undo it.
                 node.update(|it| {
@@ -133,12 +142,22 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried)
                         *it.sources.entry(source.index).or_default() |= is_complete;
                     }
                 });
+                continue;
             }
-            Err(error) => {
-                tracing::warn!(from = source.url(), to = node.url(), %error, "a repair has failed");
-                last_error = Some(error);
+            Err(CallError::TimedOut) if patience != Duration::MAX => {
+                queue.push_back((source, Duration::MAX));
+                continue;
             }
-        }
+            Ok(failures) => failures.to_string(),
+            Err(error) => error.to_string(),
+        };
+        tracing::warn!(
+            from = source.url(),
+            to = node.url(),
+            error = problem,
+            "a repair has failed"
+        );
+        last_error = Some(problem);
     }
     if sources + 1 >= node.nodes.quorum() {
         node.update_debts(|it| it.note_repair(since, window));
@@ -176,25 +195,26 @@ async fn find_missing(from: &Node, to: &Node, window: Window) -> Result<Vec<List
     Ok(listed)
 }
 
-/// Gives `to` all that it can of what it lacks, and says so if that was not all.
+/// Gives `to` all that it can of what it lacks, and returns the rest. `patience` is for each page.
 async fn copy_missing(
     from: &Node,
     to: &Node,
     window: Window,
     buried: &Buried,
-) -> Result<(), String> {
-    let mut missing = find_missing(from, to, window).await.map_err(|it| it.to_string())?;
+    patience: Duration,
+) -> Result<Failures, CallError> {
+    let mut missing = find_missing(from, to, window).await?;
     missing.retain(|it| !lock(buried).contains(&(from.index, it.id, it.version)));
     to.update(|it| it.missing = missing.len() as u64);
     let mut failures = Failures::default();
     // An idle record that came before its bump would be offered until then.
     for part in missing.chunk_by(|a, b| a.is_idle() == b.is_idle()) {
-        let fetches = part.chunks(RECORDS_PER_FETCH).map(|it| copy(from, to, it, buried));
+        let fetches = part.chunks(RECORDS_PER_FETCH).map(|it| copy(from, to, it, buried, patience));
         let fetches = stream::iter(Vec::from_iter(fetches)).buffered(FETCHES_AT_ONCE);
-        let parts: Vec<Failures> = fetches.try_collect().await.map_err(|it| it.to_string())?;
+        let parts: Vec<Failures> = fetches.try_collect().await?;
         parts.into_iter().for_each(|it| failures.add(it));
     }
-    if failures.count == 0 { Ok(()) } else { Err(failures.to_string()) }
+    Ok(failures)
 }
 
 async fn copy(
@@ -202,9 +222,12 @@ async fn copy(
     to: &Node,
     listed: &[Listed],
     buried: &Buried,
+    patience: Duration,
 ) -> Result<Failures, CallError> {
     let mut fetch = Fetch::new(listed);
-    while let Some(page) = fetch.next(from).await? {
+    while let Some(page) =
+        timeout(patience, fetch.next(from)).await.map_err(|_| CallError::TimedOut)??
+    {
         let records: Vec<&str> = page.iter().map(|it| it.record.as_str()).collect();
         let outcomes = import(to, &records, &mut fetch.failures).await?;
         let ended = page.iter().zip(&outcomes).filter(|(_, it)| it.as_deref() == Some("buried"));

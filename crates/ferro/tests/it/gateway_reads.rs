@@ -193,6 +193,36 @@ fn a_parent_is_paired_with_its_child_by_a_node_that_was_behind_when_it_came() {
 }
 
 #[test]
+fn a_paired_parent_is_abandoned_with_its_child_though_a_node_had_forgotten_it() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let gateway = network.gateway(0.., 2);
+    let [parent, child] = rescue(0, 1, 5_000);
+    until_healthy(&gateway);
+    assert_eq!(gateway.error("sendrawtransaction", json!([hex(&parent)])).code, -26);
+    network[1].kill();
+    network[1].start();
+    until("the restart", || network[1].answers() && health(&gateway).1["status"] == "ok");
+    // Gossip gets there before the call does.
+    network[0].accept([&parent, &child]);
+    until("gossip", || network[1].holds([&parent, &child]));
+    gateway.call("sendrawtransaction", json!([hex(&child)]));
+    gateway.call("abandonpackage", json!([id(&parent)]));
+    network.until_all("the child to end", |node| !knows(node, &child));
+}
+
+#[test]
+fn a_refill_does_not_wait_for_a_source_whose_disk_hangs() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let hung = Tap::new(&network[0], r#""ids""#, 2 * PATIENCE);
+    let tx = payment(0, 500);
+    network.gateway_to(&[0, 1].map(|at| network[at].entry.clone()), 2).accept([&tx]);
+    let entries = [&hung.entry, &network[1].entry, &network[2].entry].map(Clone::clone);
+    let gateway = network.gateway_to(&entries, 2);
+    until("the copy", || knows(&network[2], &tx));
+    until("the end of the refill", || health(&gateway).1["nodes"][2]["refilled"] == true);
+}
+
+#[test]
 fn a_child_is_not_refused_for_an_acknowledged_parent_that_the_node_on_the_tip_lacks() {
     let network = Network::start("--nodes 2 --builders 2");
     let unrepaired = Tap::new(&network[1], "importpackage", PATIENCE);
