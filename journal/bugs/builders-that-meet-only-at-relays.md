@@ -1,19 +1,25 @@
 # builders-that-meet-only-at-relays
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
-- **Cases:** none
-- **Tests:** `a_builder_does_not_start_a_chain_with_the_emptied_relay_that_leads_to_its_fellow`
+- **Cases:** `pruned_relay_cannot_carry_blocks_between_builders`
+- **Tests:** `a_builder_does_not_start_a_chain_with_the_emptied_relay_that_leads_to_its_fellow`, `builders_that_meet_only_at_a_relay_come_back_unaided`, `a_relay_that_had_nobody_to_ask_vouches_for_nothing`
 
-## Known issue
+## How it showed
 
-If no builder publishes an address, one that comes back with an old or empty disk, together with every node that it names, can answer and build from their old tip until another builder is heard. Publish at least one builder's address in the network file.
+No builder published an address. One came back empty, together with the relay that it names, and answered and built from height 0 while another builder had the chain.
 
 ## Cause
 
-Such builders never link to each other, so a cold start can only go by the named nodes. The relay between them does not know that another builder will dial it.
+There were two. Such builders never link to each other, so a cold start went by the named nodes alone. And the relay between them, which has nobody to name, was ready at once and vouched for its empty chain.
 
-## Tried
+## Fix
 
-Asking for every fellow's tip is what cures [the same fault](ready-without-evidence.md) where one address is published. Here no builder could ever have that, so such a network would never start by itself.
+The fellows now count here too. A relay that cannot vouch tells its builders whose tips it has seen, and a builder takes that from the relays that it names.
+A relay that had nobody to ask still answers its own clients, as the specification says, but vouches for nothing until a ready builder has shown it the same tip.
+
+## Cost
+
+One more message. Where no builder publishes an address, a network with no ready node needs `assumeready` unless some builder shares a named relay of this version with each of the others.
+A builder that names nobody at all is [another bug](emptied-builders-that-name-nobody.md).

@@ -17,3 +17,9 @@ It cannot tell that from a network in which no block has been made. The specific
 ## Tried
 
 Staying unready after a pause until a ready peer answered. A cut-off relay then refused every rescue after a stall of 3 s, and a paused network with one dead builder never came back.
+
+## Why no fix is possible
+
+Take a ready node whose links fall silent. In one history the others have crashed, and its tip is the newest. It must go on saving rescues, and a builder making blocks, or one dead machine would stop the other
+(`node_that_is_cut_off_saves_again_after_a_hiccup`). In the other history they are running behind a cut, and have made a block. Nothing reaches the node in either, so it acts alike in both. To refuse in both is to give up
+the first for as long as the cut lasts, and the specification lets each side of a partition go on. A woken node that reaches nobody is in the same two histories.

@@ -8,8 +8,13 @@
 
 ## Known issue
 
-If every builder loses its disk at once, and one of them names no relay in `bootstrap` or `addnode`, they start a new chain and answer from height 0 until a relay dials them. Name a few relays in the network file.
+A node that names no peer, remembers none, and has no builder's address to go by answers at once from whatever its disk holds, even if that is old or empty. A builder in that position can start a new chain before anybody dials it. Name a few relays in the network file.
 
 ## Cause
 
-Such a builder has exactly what the first builder of a new network has: a key, an empty disk and nobody to ask. Only an explicit step that founds a network could tell them apart, and the specification says that a node which is told of no peer answers at once.
+Nothing tells it that there is anybody to wait for.
+
+## Why no fix is possible
+
+The first builder of a new network has a key, a network file, an empty disk and nobody to ask, and the specification (§5) says that it answers at once. A builder that has lost its disk, and whose peers have yet to dial it, has
+the same files byte for byte and receives nothing either. The same goes for an old disk, and one that is simply the newest. A mark kept outside the data directory would only move the problem to the loss of the machine.

@@ -13,3 +13,9 @@ If all the builders have been down for ten block intervals and only some come ba
 ## Cause
 
 Anybody can get into an address book, and show an old tip from there. Only a tip's age tells that from the truth, and here the true tip is old too. Believing such a peer would trade this wait for a wrong answer.
+
+## Why no fix is possible
+
+Take a builder that starts with an old tip, hears no fellow and no named node, and is shown the same tip by peers from its address book. In one history all the builders were down, and it should answer. In the other a fellow has made
+blocks all along and is out of reach, and those peers are an attacker's or are cut off. It should not answer, and above all not build. The two look alike: an attacker can get into any address book and wait there, and the only
+proof that he cannot forge is a recent block, of which the first history has none. One of the two must go wrong, and a restart may cost time but never a right answer. Only the operator knows which peers are his, or that the others are down.

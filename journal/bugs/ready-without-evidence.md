@@ -32,5 +32,17 @@ A test demanded the wrong answer after 3 s, and now forbids it. The judge of fau
 Availability. If no node is ready, one missing builder or named node stops the network until an operator calls `assumeready`. That includes a new network, and a
 builder with no published address. A relay with no ready node in reach saves nothing and climbs nothing. The wire has one more message.
 
-What remains is [builders-that-meet-only-at-relays](builders-that-meet-only-at-relays.md), [start-beside-silent-peers](start-beside-silent-peers.md), [emptied-builders-that-name-nobody](emptied-builders-that-name-nobody.md) and
+Six of the reviewers' cases found a network with a builder absent or scripted. Our copies call `assumeready` for that, or start the real builder first. Each set-up is also a history in which to answer is wrong:
+
+| Case | What the builders that are up see | The history that looks the same |
+|---|---|---|
+| `strangers_do_not_keep_a_builder_from_a_fellow_builders_block` | An empty disk, and no call from the fellow that has no address | `emptied_published_builder_waits_for_the_unpublished_one`, with a longer pause |
+| `listed_builder_starves_another_builders_links` | Two of three are empty, and the third's port is closed | `emptied_builder_signs_on_an_empty_chain`, with the keeper restarting |
+| `lost_headers_do_not_speed_up_the_chain` | Six of seven are empty, and the seventh never calls | The case itself: the seventh has 40 acknowledged blocks on its disk |
+| `repeating_a_ladder_gives_a_lone_builder_nothing`, `one_builder_of_five_sets_the_going_price`, `payment_leaves_an_island_although_one_of_two_builders_lies` | All are empty but one, which reports prices, names no tip, and drops every gossip link | That one runs 33d1d67, which names no tip to a courier, and has the chain. Its gossip connections are reset on the way, which nothing authenticates |
+
+A closed port, a report of prices and the age of a file prove nothing about a chain. A mark beside the key, that it has run before, would let all six through, but would be lost with the machine: a builder that was restored
+from its key alone would then found a second chain. The rule that the reviewers sketched asks for the same tips, and would wait in all six too.
+
+What remains is [start-beside-silent-peers](start-beside-silent-peers.md), [emptied-builders-that-name-nobody](emptied-builders-that-name-nobody.md) and
 [last-builder-needs-a-named-peer](last-builder-needs-a-named-peer.md).

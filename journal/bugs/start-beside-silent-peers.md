@@ -17,3 +17,10 @@ A silent peer cannot be told from a dead one. A rule that waited for it would le
 ## Tried
 
 A single word, or that of peers which were only dialled, now waits 8 s for the others and not 2 s. That ends the cases with a pause of 6 s, but not the bug.
+
+## Why no fix is possible
+
+Take a node that starts, and hears one ready peer whose tip it has. All else is silent. In one history the others are dead and that peer is right: the node must come to answer, since a restart may cost only time,
+and promise 3 asks for no more than one honest peer. Say that it answers after a time *T*. In the other history that peer is cut off or lying, and the nodes with newer blocks are paused for longer than *T*. The node receives
+the same bytes at the same moments, so it answers from the old tip. No message helps: a cut-off peer has seen nothing that its twin has not, and a liar can repeat what the honest twin would say, builders' signatures included.
+Any *T*, and any number of peers that the node can do with, has such a pair.

@@ -4,12 +4,23 @@
 - **Rank:** 3
 - **Kind:** crash or hang, security
 - **Cases:** none
-- **Tests:** `one_builders_branch_does_not_make_a_relay_without_a_courier_start_over`
+- **Tests:** `an_invalid_branch_does_not_make_a_relay_that_hears_only_two_builders_start_over`, `one_builders_branch_does_not_make_a_relay_without_a_courier_start_over`
 
 ## Known issue
 
-A dishonest builder can make a pruning relay fetch the whole chain again, if the relay's courier is off or cold, or reaches only one other builder. The relay answers -28 and climbs no ladder meanwhile. Keep the courier on, or keep every block.
+A dishonest builder can make a pruning relay fetch the whole chain again for an invalid branch, if that relay hears from no more than one other builder. The relay answers -28 and climbs no ladder meanwhile. Keep the courier on, or keep every block.
 
 ## Cause
 
-The relay cannot validate a branch that forks below its blocks, and peers announce a block before they validate it. With one builder for the branch and one against, it cannot tell a lie from a partition.
+The relay cannot validate a branch that forks below its blocks, so it goes by the word of others.
+
+Without a courier it used to go by nobody's, and a stranger could bring the branch. That part is fixed: it now asks the same of the gossip peers that it named or chose, and
+of builders that dial it. So a relay whose only such peers are on a shorter branch stays there, whatever strangers show.
+
+## Why no fix is possible
+
+Take a relay that hears two builders. One shows a longer branch that forks below the pruned blocks, and the other stays where it is. In one history the two are cut off from each other and the branch is valid,
+so the relay must follow it (spec §2), and may be the only way for it to reach the other builder. In the other history the branch spends a coin that was already spent at the fork. The relay has deleted
+the blocks that would tell it which, and can learn it only by fetching the chain again, which is the harm.
+
+Refusing would not even stop the builder. Work costs nothing here, so it can sign a *valid* longer branch from any depth, and then every pruning relay must start over.

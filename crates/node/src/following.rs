@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferro_chain::{Chain, ChainEvent, ChainOutcome, ChainView, HeaderId, StoreError};
+use ferro_chain::{Chain, ChainEvent, ChainOutcome, ChainView, StoreError};
 use ferro_pool::Listing;
 use ferro_relay::Moment;
 use ferro_relay::blocks::{Blocks, Context};
@@ -112,8 +112,11 @@ impl Node {
         let is_in_doubt = self.orders.has_untrusted_block();
         let best = if is_in_doubt { self.chain.tip_id() } else { self.chain.best_block() };
         self.with_blocks(|blocks, context| blocks.announce(best, context));
-        let is_ready = self.is_ready();
-        self.with_blocks(|blocks, context| blocks.announce_readiness(is_ready, context));
+        let vouches = self.vouches();
+        self.with_blocks(|blocks, context| blocks.announce_readiness(vouches, context));
+        if self.chain.is_pruning() {
+            self.blocks.set_may_start_over(self.may_start_over(), now);
+        }
         if self.is_relaying() {
             let rivals = self.blocks.rivals(&self.chain, now);
             self.forks.follow(&rivals, &self.chain, |block| self.blocks.arrived(block));
@@ -149,20 +152,7 @@ impl Node {
         }
     }
 
-    /// Whether a branch that forks below the pruned blocks may be valid. A builder names only a tip that it has
-    /// validated, so one builder cannot speak for such a branch against several.
-    fn may_start_over(&self) -> bool {
-        let (tree, tips) = (self.chain.tree(), self.readiness.builders_tips.values().flatten());
-        let is_beyond = |id: &HeaderId| !self.chain.can_reach(*id) && !tree[*id].is_invalid();
-        let following =
-            tips.clone().filter_map(|tip| tree.find(&tip.hash)).filter(is_beyond).count();
-        following > 1 || 2 * following >= tips.count()
-    }
-
     fn with_blocks(&mut self, input: impl FnOnce(&mut Blocks, &mut Context<'_>)) {
-        if self.chain.is_pruning() {
-            self.blocks.set_may_start_over(self.may_start_over());
-        }
         let mut context = Context {
             chain: &mut self.chain,
             pooled_txs: self.pool.len(),

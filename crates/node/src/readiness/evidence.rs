@@ -31,7 +31,10 @@ impl Node {
             Doubt::Starting => self.words(),
         };
         let roll = self.peers.roll();
-        let is_seen = |id| words.iter().any(|it| it.id == id && it.standing == Standing::Had);
+        let is_seen = |id| {
+            words.iter().any(|it| it.id == id && it.standing == Standing::Had)
+                || self.is_heard_of(id)
+        };
         let missing = roll.iter().copied().find(|id| !is_seen(*id));
         self.readiness.missing = missing.filter(|_| self.is_builder());
 

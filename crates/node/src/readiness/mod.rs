@@ -5,8 +5,10 @@
 //! off. While it lacks evidence or blocks, it is `seeking` them beyond the peers that it has.
 
 mod evidence;
+mod hearsay;
 mod marooning;
 mod seeking;
+mod starting_over;
 mod words;
 
 use std::collections::BTreeMap;
@@ -23,7 +25,7 @@ use seeking::Seeking;
 
 /// A node whose timer comes this late has been paused.
 pub(crate) const PAUSE: Duration = Duration::from_secs(1);
-/// An idle builder runs this often, or it could not tell a short pause from its own sleep.
+/// An idle node runs this often, or it could not tell a short pause from its own sleep.
 const PULSE: Duration = Duration::from_millis(250);
 /// A rush of blocks that is over sooner than this does not make a node unready.
 const LAG: Duration = Duration::from_secs(1);
@@ -62,6 +64,8 @@ pub(crate) struct Readiness {
     evidence_since: Moment,
     /// One on the roll whose tip has not been seen.
     missing: Option<NodeId>,
+    /// Whether it is a relay that had nobody to ask, and no named node has borne out its tip since.
+    is_presuming: bool,
     is_behind: bool,
     /// Since when several blocks have waited to be validated, or for the disk.
     lags_since: Moment,
@@ -79,6 +83,7 @@ impl Readiness {
             began_at: now,
             evidence_since: Moment::NEVER,
             missing: None,
+            is_presuming: false,
             is_behind: false,
             lags_since: Moment::NEVER,
             builders_tips: BTreeMap::new(),
@@ -97,6 +102,11 @@ impl Node {
     /// Whether it has ever been ready.
     pub fn has_started(&self) -> bool {
         self.readiness.doubt != Some(Doubt::Starting)
+    }
+
+    /// Whether peers may take its tip for the network's.
+    pub(crate) fn vouches(&self) -> bool {
+        self.is_ready() && !self.readiness.is_presuming
     }
 
     /// Whether it gossips, and takes couriers' parcels. That does no harm on a tip which may be old.
@@ -126,12 +136,11 @@ impl Node {
         let (last, now) = (self.clock, clock.now);
         // The monotonic clock stands still while a machine is suspended.
         let on_the_wall = Duration::from_millis(clock.unix_ms.saturating_sub(last.unix_ms));
-        on_the_wall > (now - last.now) + PAUSE
-            || now - last.now > PAUSE && now - self.poll_timeout() > PAUSE - PULSE
+        on_the_wall > (now - last.now) + PAUSE || now - last.now > PAUSE
     }
 
     pub(crate) fn poll_pulse_timeout(&self) -> Moment {
-        if self.is_builder() { self.clock.now + PULSE } else { Moment::NEVER }
+        self.clock.now + PULSE
     }
 
     pub(crate) fn handle_pause(&mut self) {
@@ -157,6 +166,7 @@ impl Node {
         if self.readiness.doubt.take().is_some() {
             tracing::warn!(height = self.chain.tip().height, "ready by the operator's order");
         }
+        self.readiness.is_presuming = false;
         self.follow();
     }
 
@@ -166,9 +176,11 @@ impl Node {
         if self.readiness.doubt.is_some_and(|doubt| self.is_dispelled(doubt)) {
             if !self.has_started() {
                 tracing::info!(height = tip, "caught up with the chain");
+                self.readiness.is_presuming = !self.is_builder() && self.peers.roll().is_empty();
             }
             self.readiness.doubt = None;
         }
+        self.review_hearsay();
         // Strangers do not count: one builder could send them to every node, with a chain that has no end.
         let is_fetching = self.blocks.is_fetching_far_chain(LAG, now)
             && self.peers_words(None).any(|it| it.is_ahead() && it.counts());

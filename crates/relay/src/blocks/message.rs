@@ -7,6 +7,7 @@ use bitcoin::hashes::Hash;
 use ferro_chain::{BlockHash, MAX_BLOCK_TXS, Outline, SignedHeader, Tx};
 
 use super::short_id::ShortId;
+use crate::NodeId;
 use crate::wire::{Lane, Reader, WireError, Writer};
 
 /// Hashes in a locator: enough to double its steps back through any chain.
@@ -20,6 +21,8 @@ pub(super) const MAX_REQUESTED_TXS: usize = 128;
 /// A response stops after the transaction that takes it to this length, so that an urgent message
 /// is never behind much more.
 pub(super) const FULL_RESPONSE_BYTES: usize = 48 * 1024;
+/// Builders in one roll.
+const MAX_ROLL: usize = 1_024;
 
 /// A message about blocks.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,6 +40,17 @@ pub enum BlockMessage {
     Request(BlockRequest),
     /// The answer to the oldest unanswered request.
     Response(BlockResponse),
+    /// For a builder that cannot link to its fellows.
+    Roll(Roll),
+}
+
+/// The builders that have shown the sender their tips.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Roll {
+    /// Their ids.
+    pub builders: Vec<NodeId>,
+    /// None of those tips is higher than this, unless it is invalid.
+    pub height: u32,
 }
 
 /// What a node may ask about the blocks that its peer has announced.
@@ -118,6 +132,10 @@ impl BlockMessage {
                 reader.list(MAX_REQUESTED_TXS, Reader::tx)?,
             )),
             9 => Self::Response(BlockResponse::Unavailable),
+            10 => Self::Roll(Roll {
+                builders: reader.list(MAX_ROLL, |reader| reader.array().map(NodeId))?,
+                height: reader.u32()?,
+            }),
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -156,13 +174,17 @@ impl BlockMessage {
                 writer.u8(8).list(txs, |writer, tx| writer.bytes(tx.bytes()))
             }
             Self::Response(BlockResponse::Unavailable) => writer.u8(9),
+            Self::Roll(Roll { builders, height }) => {
+                let builders = &builders[..builders.len().min(MAX_ROLL)];
+                writer.u8(10).list(builders, |writer, id| writer.bytes(&id.0)).u32(*height)
+            }
         };
     }
 
     /// Responses share one lane, small ones too, because they must stay in order.
     pub(crate) fn lane(&self) -> Lane {
         match self {
-            Self::Tip { .. } | Self::Request(_) => Lane::Urgent,
+            Self::Tip { .. } | Self::Request(_) | Self::Roll(_) => Lane::Urgent,
             Self::Response(_) => Lane::Bulk,
         }
     }

@@ -46,7 +46,7 @@ use client::Pace;
 use errand::Errand;
 use fetching::Fetch;
 use matching::{Matches, Matching};
-pub use message::{BlockMessage, BlockRequest, BlockResponse};
+pub use message::{BlockMessage, BlockRequest, BlockResponse, Roll};
 use neighbour::Neighbour;
 pub use readiness::{FAR_BEHIND, Shown, Standing};
 use serving::{Answer, Task};
@@ -148,8 +148,10 @@ impl Blocks {
 
     /// Says whether to fetch a better branch that forks below the pruned blocks. Once that is whole the node
     /// starts over, and only then can it tell whether the branch is valid.
-    pub fn set_may_start_over(&mut self, may_start_over: bool) {
-        self.may_start_over = may_start_over;
+    pub fn set_may_start_over(&mut self, may_start_over: bool, now: Moment) {
+        if std::mem::replace(&mut self.may_start_over, may_start_over) != may_start_over {
+            self.wake_at = self.wake_at.min(now);
+        }
     }
 
     /// Takes a gossip link that has been greeted.
@@ -183,6 +185,10 @@ impl Blocks {
             }
             BlockMessage::Request(request) => self.handle_request(link, request),
             BlockMessage::Response(response) => self.handle_response(link, response, context),
+            BlockMessage::Roll(roll) => {
+                neighbour.their_roll = roll;
+                Ok(())
+            }
         };
         if let Err(Misbehaviour(what)) = result {
             context.outbox.close(link, CloseReason::Misbehaved(what));

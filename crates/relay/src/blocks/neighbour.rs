@@ -7,7 +7,7 @@ use std::time::Duration;
 use ferro_chain::{Chain, HeaderId, SignedHeader};
 
 use super::client::Client;
-use super::message::BlockRequest;
+use super::message::{BlockRequest, Roll};
 use crate::budget::Budget;
 use crate::{Direction, Moment, Peer};
 
@@ -62,6 +62,9 @@ pub(super) struct Neighbour {
     pub(super) resting_until: Moment,
     pub(super) needs_our_tip: bool,
     pub(super) client: Client,
+    /// The last roll that it has sent us, and that we have sent it.
+    pub(super) their_roll: Roll,
+    pub(super) our_roll: Roll,
 }
 
 /// A walk along a peer's headers, toward a signed tip whose parent we lack.
@@ -102,6 +105,8 @@ impl Neighbour {
             resting_until: Moment::START,
             needs_our_tip: false,
             client: Client::default(),
+            their_roll: Roll::default(),
+            our_roll: Roll::default(),
         }
     }
 

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use ferro_chain::{Chain, HeaderId};
 
-use super::Blocks;
 use super::neighbour::{GRACES, PATIENCE};
 use super::wait::SILENCE;
-use crate::{LinkId, Moment};
+use super::{BlockMessage, Blocks, Roll};
+use crate::{LinkId, Moment, Outbox};
 
 /// A node that lacks this many blocks is behind. Fewer are ordinary news.
 pub const FAR_BEHIND: u32 = 3;
@@ -52,6 +52,19 @@ impl Blocks {
             let (is_ready, is_whole) = (peer.is_caught_up, peer.pruned_height == 0);
             Shown { link: *link, tip, standing, is_ready, is_whole }
         })
+    }
+
+    /// What each peer has last said of the builders that are linked to it.
+    pub fn rolls(&self) -> impl Iterator<Item = (LinkId, &Roll)> {
+        self.neighbours.iter().map(|(link, peer)| (*link, &peer.their_roll))
+    }
+
+    /// Says the same to a peer of revision 2 or later, unless it has been told.
+    pub fn send_roll(&mut self, link: LinkId, roll: &Roll, outbox: &mut Outbox) {
+        if let Some(peer) = self.neighbours.get_mut(&link).filter(|it| it.our_roll != *roll) {
+            peer.our_roll = roll.clone();
+            outbox.send(link, BlockMessage::Roll(roll.clone()));
+        }
     }
 
     /// Whether a peer that is linked now has shown its tip. If not, any number of blocks may have been made.

@@ -36,12 +36,13 @@ impl Peers {
     /// has nobody to ask.
     ///
     /// Builders without addresses cannot see each other, and so leave the start to one that they all dial.
-    /// Only where there is none do the fellows not count.
+    /// Where there is none, named nodes pass on what they have seen. Only failing those do the fellows not count.
     pub fn roll(&self) -> Vec<NodeId> {
         let (me, network) = (&self.me, &self.me.network);
-        let fellows = network.builders.iter().copied().filter(|id| me.is_fellow_builder(*id));
-        let mut roll: Vec<_> = fellows.filter(|_| !network.published.is_empty()).collect();
-        roll.extend(self.named().map(|it| it.id));
+        let mut roll: Vec<_> = self.named().map(|it| it.id).collect();
+        if !roll.is_empty() || !network.published.is_empty() {
+            roll.extend(network.builders.iter().filter(|id| me.is_fellow_builder(**id)));
+        }
         if roll.is_empty() {
             roll.extend(self.dialer.anchors.iter().map(|it| it.id));
         }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::{ChainView, Outline};
+use ferro_chain::{ChainView, Outline, Tip};
 use ferro_node::{Call, Settings};
+use ferro_relay::Purpose;
 use ferro_relay::blocks::BlockResponse;
 
 use super::{chain_of, layout, publish};
@@ -146,7 +147,12 @@ fn crosses(relays: usize, own: u32) -> bool {
     let mut settings = layout(2, relays, &links);
     settings.iter_mut().for_each(|it| publish(it, &[]));
     settings[2..].iter_mut().for_each(|it| it.chain.keep_bytes = Some(1));
-    let mut rig = chain_of(settings, 1);
+    let mut rig = Rig::new(settings, 1);
+    // Builders without addresses start by themselves only if they share a relay.
+    (relays > 1).then(|| rig.ask(0, Call::AssumeReady));
+    rig.run_s(5);
+    rig.mine(0, 1);
+    rig.run_s(5);
     rig.ask(1, Call::SetNetworkActive(false));
     rig.mine(1, own);
     for _ in 0..100 {
@@ -191,10 +197,25 @@ fn one_builders_branch_does_not_make_a_pruned_relay_start_over() {
 }
 
 #[test]
-#[should_panic(expected = "known bug unchecked-branch-empties-a-pruned-relay")]
 fn one_builders_branch_does_not_make_a_relay_without_a_courier_start_over() {
-    assert!(
-        !starts_over_for_one_builder(false),
-        "known bug unchecked-branch-empties-a-pruned-relay"
-    );
+    assert!(!starts_over_for_one_builder(false));
+}
+
+#[test]
+#[should_panic(expected = "known bug unchecked-branch-empties-a-pruned-relay")]
+fn an_invalid_branch_does_not_make_a_relay_that_hears_only_two_builders_start_over() {
+    let mut settings = layout(2, 1, &[(2, 0)]);
+    (settings[2].chain.keep_bytes, settings[2].courier.enabled) = (Some(1), false);
+    let mut rig = chain_of(settings, 0);
+    rig.kill(1, 0);
+    // Each coinbase names the wrong height.
+    let branch = rig.branch(1, Tip { height: 50, ..rig.node(0).chain().tip() }, 12, &[]);
+    rig.mine(0, 10);
+    rig.run_s(5);
+    rig.say_as(contact(1), 2, Purpose::Gossip, branch.iter().map(|it| super::tip(it.header())));
+    let starts_over = rig.happens(20, |rig| {
+        rig.serve_outlines(&branch);
+        rig.hosts[2].wants_restart
+    });
+    assert!(!starts_over, "known bug unchecked-branch-empties-a-pruned-relay");
 }

@@ -58,14 +58,36 @@ fn a_builder_without_an_address_does_not_start_a_chain_with_an_emptied_fellow() 
 }
 
 #[test]
-#[should_panic(expected = "known bug builders-that-meet-only-at-relays")]
 fn a_builder_does_not_start_a_chain_with_the_emptied_relay_that_leads_to_its_fellow() {
-    let mut settings = layout(2, 1, &[(0, 2), (1, 2)]);
+    // The relay names nobody, or else the builder.
+    for links in [&[(0, 2), (1, 2)][..], &[(0, 2), (1, 2), (2, 1)]] {
+        let mut settings = layout(2, 1, links);
+        settings.iter_mut().for_each(|it| publish(it, &[]));
+        let mut rig = chain_of(settings, 5);
+        [1, 2].into_iter().for_each(|host| rig.restart_emptied(host));
+        waits_for_host_0(&mut rig, 1);
+    }
+}
+
+#[test]
+fn builders_that_meet_only_at_a_relay_come_back_unaided() {
+    let mut settings = layout(3, 1, &[(0, 3), (1, 3), (2, 3)]);
     settings.iter_mut().for_each(|it| publish(it, &[]));
     let mut rig = chain_of(settings, 5);
-    rig.hosts[0].is_paused = true;
+    (0..4).for_each(|host| rig.kill(host, 0));
+    (1..4).for_each(|host| rig.restart_emptied(host));
+    assert_eq!(rig.first_answer(1, 60), None);
+    rig.start(0);
+    assert_eq!([1, 2, 0].map(|host| rig.first_answer(host, 30)), [Some(5); 3]);
+}
+
+#[test]
+fn a_relay_that_had_nobody_to_ask_vouches_for_nothing() {
+    let mut settings = layout(1, 2, &[(0, 1), (2, 1)]);
+    settings.iter_mut().for_each(|it| publish(it, &[]));
+    let mut rig = chain_of(settings, 5);
     [1, 2].into_iter().for_each(|host| rig.restart_emptied(host));
-    assert_eq!(rig.first_answer(1, 60), None, "known bug builders-that-meet-only-at-relays");
+    waits_for_host_0(&mut rig, 2);
 }
 
 #[test]

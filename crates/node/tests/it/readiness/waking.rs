@@ -7,6 +7,7 @@ use ferro_node::{Call, Input};
 use ferro_relay::{Direction, Purpose};
 
 use super::{chain_of, generate, layout};
+use crate::fallback::run_ms;
 
 #[test]
 fn a_woken_node_neither_answers_nor_builds_before_it_has_caught_up() {
@@ -37,6 +38,18 @@ fn a_suspension_that_only_the_wall_clock_shows_is_a_pause() {
     clock.unix_ms += 10_000;
     rig.node_mut(1).handle(clock, Input::Timer);
     assert!(!rig.node(1).is_ready());
+}
+
+#[test]
+fn an_idle_relay_notices_a_pause_of_just_over_a_second_whenever_it_begins() {
+    for phase_ms in (0..2_000).step_by(100) {
+        let mut rig = chain_of(layout(1, 1, &[(1, 0)]), 0);
+        run_ms(&mut rig, phase_ms);
+        let mut clock = rig.clock();
+        (clock.now, clock.unix_ms) =
+            (clock.now + Duration::from_millis(1_100), clock.unix_ms + 1_100);
+        assert!(rig.node(1).was_paused(clock), "{phase_ms}");
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use ferro_node::Input;
 use ferro_relay::gossip::{GossipMessage, Salt};
 use ferro_relay::peers::{Hello, PeerMessage};
 use ferro_relay::wire::{Message, VERSION};
-use ferro_relay::{LinkId, NodeId, Purpose};
+use ferro_relay::{Contact, LinkId, NodeId, Purpose};
 
 use super::Rig;
 
@@ -38,7 +38,17 @@ impl Rig {
     ) -> LinkId {
         let mut peer = NodeId([0xee; 32]);
         peer.0[..8].copy_from_slice(&self.next_serial().to_le_bytes());
-        let address = (ip, 40_000).into();
+        self.say_as(Contact { id: peer, address: (ip, 40_000).into() }, host, purpose, messages)
+    }
+
+    /// The same with a chosen key, too.
+    pub fn say_as(
+        &mut self,
+        Contact { id: peer, address }: Contact,
+        host: usize,
+        purpose: Purpose,
+        messages: impl IntoIterator<Item = Message>,
+    ) -> LinkId {
         let link = self.node_mut(host).new_link();
         let network = self.hosts[host].settings.membership.network.id;
         let hello = Hello { version: VERSION, network, purpose, listen_port: 0, insists: true };
