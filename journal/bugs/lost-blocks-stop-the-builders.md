@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Kind:** crash or hang, broken promise
 - **Cases:** none
-- **Tests:** `builders_that_lose_the_only_whole_chains_come_back_unaided`
+- **Tests:** `builders_that_lose_the_only_whole_chains_come_back_unaided`, `a_builder_that_goes_on_without_lost_blocks_is_offered_the_rescues_that_they_held`
 
 ## Known issue
 
@@ -15,4 +15,13 @@ If every builder loses its chain and every relay prunes, no node has the early b
 A node catches up only by validating every block, and cannot take a pruned peer's coins. The relays show a tip that the builders can never reach.
 At 33d1d67 they gave up after a minute and built on an empty chain, which was [a wrong answer](ready-without-evidence.md).
 
-The `lost-chain` profile of the [promise check](../runs/promises.md) shows it in every run.
+The `lost-chain` profile of the [promise check](../runs/promises.md) shows it in every run, and breaks nothing else. The error says that blocks are lacking, and what to do.
+
+What could be cured was the time after `assumeready`. A rescue that had confirmed in the lost blocks was offered to nobody until the new chain overtook the old, by when its deadline could have passed. Now a relay
+that sees most builders stay below its tip for 10 s offers them its newest 16,384 confirmed packages and ladders again. Payments, and records that the lost blocks had conflicted, still wait for the reorganization.
+
+## Why no fix is possible
+
+The blocks exist nowhere, and their hashes do not give them back. That leaves a builder two ways to answer. It can go on from the chain that it has, but that undoes confirmed payments, and it cannot tell this history from one in which
+the only copy is at a node that is paused or cut off. Or it can take a pruned relay's coins. But no header commits to the coins, so it cannot tell a true set from one in which the relay has given itself another's money, and the
+specification has every node validate every block (§2). Either may be a wrong answer, so the choice is the operator's.

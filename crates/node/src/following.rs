@@ -106,7 +106,8 @@ impl Node {
         if self.has_started() {
             look_at = look_at.min(self.advance_orders(blocks_until.is_some()));
         }
-        self.following.look_at = look_at.min(self.review_marooning());
+        self.following.look_at =
+            look_at.min(self.review_marooning()).min(self.review_lagging_builders());
 
         // Peers hear of a block before it is validated, unless a local client chose its contents.
         let is_in_doubt = self.orders.has_untrusted_block();

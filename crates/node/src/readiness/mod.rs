@@ -6,6 +6,7 @@
 
 mod evidence;
 mod hearsay;
+mod lagging_builders;
 mod marooning;
 mod seeking;
 mod starting_over;
@@ -71,6 +72,8 @@ pub(crate) struct Readiness {
     lags_since: Moment,
     /// The courier's links, with the tip that each builder last named. A builder names none until it is ready.
     pub(crate) builders_tips: BTreeMap<LinkId, Option<BuildersTip>>,
+    /// Present while most of those tips are lower than ours: when to act on that, unless it has been.
+    resend_at: Option<Moment>,
     seeking: Seeking,
     /// Since when a lost block has kept the node apart from a chain that it could fetch.
     marooned_since: Moment,
@@ -87,6 +90,7 @@ impl Readiness {
             is_behind: false,
             lags_since: Moment::NEVER,
             builders_tips: BTreeMap::new(),
+            resend_at: None,
             seeking: Seeking::new(seed, now),
             marooned_since: Moment::NEVER,
         }

@@ -81,6 +81,9 @@ impl Node {
         let saying = |standing| self.builders_words().filter(|it| it.says(standing)).count();
         let is_outrun = saying(Standing::Ahead) > saying(Standing::Had);
         let (is_lacking, is_starting) = (self.lacks_blocks(), !self.has_started());
+        // The peers may have pruned a block that our disk has lost, or that a builder can get only from us.
+        let lacks_old_block = !self.chain.lost_bodies(1).is_empty()
+            || self.blocks.lacks_source_for_builder(&self.chain, now);
 
         let state = &mut self.readiness.seeking;
         if std::mem::replace(&mut state.height, height) != height {
@@ -96,8 +99,7 @@ impl Node {
             Moment::NEVER
         } else if is_lacking {
             self.blocks.needs_another_source_at()
-        } else if is_starting || !self.chain.lost_bodies(1).is_empty() {
-            // The peers may have pruned a block that our disk has lost.
+        } else if is_starting || lacks_old_block {
             state.moved_at + FIRST_GAP
         } else {
             state.outrun_since.min(overdue_at) + SPREADING

@@ -123,6 +123,11 @@ pub struct SavedStats {
 }
 
 impl Entry {
+    /// Whether it is a package or a ladder that has confirmed.
+    pub(super) fn is_rescued(&self) -> bool {
+        self.kind.is_by_courier() && matches!(self.state, State::Confirmed { .. })
+    }
+
     pub(super) fn new(serial: Serial, record: &Record, disk_bytes: usize) -> Self {
         Self {
             serial,
@@ -339,13 +344,23 @@ impl Catalog {
 
     /// The conflicted records whose conflicts are noted above this height.
     pub(super) fn conflicted_above(&self, height: u32) -> impl Iterator<Item = RecordSlot> {
+        self.settled_above(height, |it| matches!(it.state, State::Conflicted { .. }))
+    }
+
+    /// The packages and ladders that have confirmed above this height, lowest first.
+    pub(super) fn rescued_above(&self, height: u32) -> impl DoubleEndedIterator<Item = RecordSlot> {
+        self.settled_above(height, Entry::is_rescued)
+    }
+
+    fn settled_above(
+        &self,
+        height: u32,
+        is_wanted: fn(&Entry) -> bool,
+    ) -> impl DoubleEndedIterator<Item = RecordSlot> {
         let terms =
             self.settled.range((self.keep_blocks, height + 1)..=(self.keep_blocks, u32::MAX));
-        let is_conflicted = |it: &Entry| matches!(it.state, State::Conflicted { .. });
-        terms
-            .flat_map(|(_, slots)| slots)
-            .copied()
-            .filter(move |it| self.get(*it).is_some_and(is_conflicted))
+        let slots = terms.flat_map(|(_, slots)| slots).copied();
+        slots.filter(move |it| self.get(*it).is_some_and(is_wanted))
     }
 
     /// The lowest block whose undoing could revive a record, leaving confirmed payments aside.

@@ -236,6 +236,11 @@ impl Saved {
         self.schedule.carry_slice(&mut self.reconciler, cx);
     }
 
+    /// The builders lack our blocks above this height, and may have forgotten the rescues in them.
+    pub(crate) fn resend_above(&mut self, height: u32) {
+        self.schedule.resend_above(height, &self.reconciler.records);
+    }
+
     /// Does one slice of the work that is due.
     pub(crate) fn handle_timeout(&mut self, cx: &mut Context<'_>) {
         self.reconciler.records.store.start_background_writes(cx.clock.now);

@@ -111,13 +111,21 @@ impl Blocks {
         chain: &Chain,
         now: Moment,
     ) -> impl Iterator<Item = (LinkId, &Neighbour)> {
-        let can_be_helped = |builder: &Neighbour| {
-            let way = pruned_way(builder, self.announced, chain);
-            way.first().is_some_and(|id| self.neighbours.values().any(|it| it.has(*id, chain)))
-        };
-        let is_stuck = move |it: &Neighbour| it.is_builder && it.is_stuck_from <= now;
-        let neighbours = self.neighbours.iter().map(|(link, it)| (*link, it));
-        neighbours.filter(move |(_, it)| chain.is_pruning() && is_stuck(it) && can_be_helped(it))
+        let is_stuck = move |it: &Neighbour| self.has_source_for(it, chain, now) == Some(true);
+        self.neighbours.iter().map(|(link, it)| (*link, it)).filter(move |(_, it)| is_stuck(it))
+    }
+
+    /// Whether a builder is making blocks below the pruned ones, and no peer has what it lacks.
+    pub fn lacks_source_for_builder(&self, chain: &Chain, now: Moment) -> bool {
+        let mut ready = self.neighbours.values().filter(|it| it.is_caught_up);
+        ready.any(|it| self.has_source_for(it, chain, now) == Some(false))
+    }
+
+    /// Present for a builder that is stuck below the pruned blocks.
+    fn has_source_for(&self, peer: &Neighbour, chain: &Chain, now: Moment) -> Option<bool> {
+        (chain.is_pruning() && peer.is_builder && peer.is_stuck_from <= now).then_some(())?;
+        let first = *pruned_way(peer, self.announced, chain).first()?;
+        Some(self.neighbours.values().any(|it| it.has(first, chain)))
     }
 }
 

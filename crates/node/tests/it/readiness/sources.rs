@@ -169,6 +169,25 @@ fn a_pruned_relay_carries_blocks_between_builders() {
 }
 
 #[test]
+fn a_pruned_relay_turns_to_a_builder_for_one_that_is_stuck() {
+    // The builders cannot reach each other, and the second one's relay knows only the first one's.
+    let mut settings = layout(2, 2, &[(2, 0), (1, 3)]);
+    settings[..2].iter_mut().for_each(|it| publish(it, &[]));
+    settings[2..].iter_mut().for_each(|it| it.chain.keep_bytes = Some(1));
+    (settings[3].peers.outbound, settings[3].peers.bootstrap) = (1, vec![contact(2)]);
+    let mut rig = Rig::new(settings, 1);
+    rig.ask(0, Call::AssumeReady);
+    rig.run_s(15);
+    rig.ask(1, Call::SetNetworkActive(false));
+    for _ in 0..20 {
+        rig.mine(0, 1);
+        rig.run_s(1);
+    }
+    rig.ask(1, Call::SetNetworkActive(true));
+    assert!(rig.happens(30, |rig| rig.height(1) == 20));
+}
+
+#[test]
 #[should_panic(expected = "known bug two-pruned-relays-carry-no-branch")]
 fn a_row_of_pruned_relays_carries_blocks_between_builders() {
     assert!(crosses(2, 0), "known bug two-pruned-relays-carry-no-branch");

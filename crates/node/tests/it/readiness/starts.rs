@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use ferro_chain::{Block, ChainView};
-use ferro_node::{Call, Submission};
+use ferro_node::{Call, Submission, Unready};
 use ferro_relay::blocks::BlockResponse;
 
-use super::{chain_of, layout, payment, publish};
+use super::{chain_of, generate, layout, payment, publish};
 use crate::rig::{Rig, contact};
 
 /// Host 0 is silent for two minutes, during which `host` must give no answer. Then it has the right one.
@@ -147,12 +147,31 @@ fn builders_that_lose_the_only_whole_chains_come_back_unaided() {
 }
 
 #[test]
+fn a_builder_that_goes_on_without_lost_blocks_is_offered_the_rescues_that_they_held() {
+    let mut settings = layout(1, 1, &[(0, 1), (1, 0)]);
+    settings[1].chain.keep_bytes = Some(1);
+    let mut rig = chain_of(settings, 1);
+    let txs = vec![payment(0, 1_000)];
+    rig.call(1, Call::Submit(Submission { txs: txs.clone(), max_feerate: None, by_courier: true }));
+    rig.run_s(5);
+    let order = rig.call(0, generate(None));
+    assert_eq!(rig.block_for(order, 30).unwrap().txs().len(), 2);
+    rig.mine(0, 10);
+    rig.run_s(5);
+    rig.restart_emptied(0);
+    assert_eq!(rig.first_answer(0, 60), None);
+    assert_eq!(rig.node(0).why_not_ready(), Some(Unready::Lacking));
+    rig.ask(0, Call::AssumeReady);
+    assert!(rig.happens(20, |rig| rig.node(0).pool().contains(&txs[0].txid())));
+}
+
+#[test]
 fn a_network_that_has_lost_a_builder_starts_on_the_operators_order() {
     let mut rig = chain_of(layout(2, 1, &[(2, 0)]), 5);
     (0..3).for_each(|host| rig.kill(host, 0));
     [0, 2].into_iter().for_each(|host| rig.start(host));
     assert_eq!(rig.first_answer(0, 120), None);
-    assert_eq!(rig.node(0).why_not_ready(), Some(ferro_node::Unready::Missing(contact(1).id)));
+    assert_eq!(rig.node(0).why_not_ready(), Some(Unready::Missing(contact(1).id)));
     rig.ask(0, Call::AssumeReady);
     assert_eq!(rig.first_answer(2, 3), Some(5));
 }

@@ -1,0 +1,36 @@
+//! Builders that go on without blocks that we have, because those are lost or cannot reach them.
+//!
+//! Their branch will win. A rescue that has confirmed on ours must not wait for that to be offered to them
+//! again, since its deadline may pass on theirs.
+
+use std::time::Duration;
+
+use ferro_chain::{ChainView, HeaderId};
+use ferro_relay::Moment;
+
+use crate::Node;
+
+/// Builders that lack our tip for less than this are only fetching it.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+impl Node {
+    /// Has those rescues offered once for each such time, and says when to look again. It takes most of the
+    /// builders, or one could have every node read its records for nothing.
+    pub(crate) fn review_lagging_builders(&mut self) -> Moment {
+        let (tree, tip, now) = (self.chain.tree(), self.chain.tip_id(), self.clock.now);
+        let tips = self.readiness.builders_tips.values().flatten();
+        let lower = tips.clone().filter(|it| it.height < self.chain.tip().height);
+        if 2 * lower.clone().count() <= tips.count() {
+            self.readiness.resend_at = None;
+            return Moment::NEVER;
+        }
+        let resend_at = self.readiness.resend_at.get_or_insert(now + PATIENCE);
+        if *resend_at <= now {
+            *resend_at = Moment::NEVER;
+            let forks =
+                lower.map(|it| tree.fork(tip, tree.find(&it.hash).unwrap_or(HeaderId::GENESIS)));
+            self.saved.resend_above(forks.map(|it| tree[it].height()).min().unwrap_or(0));
+        }
+        *resend_at
+    }
+}
