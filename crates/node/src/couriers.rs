@@ -40,18 +40,19 @@ impl Node {
         match (peer.direction, &message) {
             (Direction::Inbound, CourierMessage::WantPrices) => {
                 let state = self.is_ready().then(|| (&self.pool, self.chain.tip().into()));
-                return self.reporter.subscribe(link, peer.revision > 0, state, &mut self.outbox);
+                return self.reporter.subscribe(link, peer.revision, state, &mut self.outbox);
             }
-            (Direction::Inbound, CourierMessage::WantArrivals(is_wanted)) => {
+            (Direction::Inbound, CourierMessage::WantArrivals(_) | CourierMessage::Listen) => {
                 let Some(arrival_feed) = &mut self.arrival_feed else { return };
-                self.peers.set_in_use(link, *is_wanted);
                 // Sending a byte takes about as long as one of the intake's operations.
                 let mut ops = 0;
-                if *is_wanted {
-                    ops = arrival_feed.subscribe(peer, &mut self.outbox) as u64;
-                } else {
+                if message == CourierMessage::WantArrivals(false) {
                     arrival_feed.unsubscribe(link);
+                } else {
+                    let insists = message != CourierMessage::Listen;
+                    ops = arrival_feed.subscribe(peer, insists, &mut self.outbox) as u64;
                 }
+                self.peers.set_in_use(link, arrival_feed.serves(link));
                 return self.drive_endpoint(|_, cx| Endpoint::charge(link, ops, cx));
             }
             (Direction::Inbound, _) => {
@@ -71,10 +72,10 @@ impl Node {
             }
             (Direction::Outbound, CourierMessage::Summary(summary)) => {
                 let (outbox, now) = (&mut self.outbox, self.clock.now);
-                return self.monitor.handle_summary(link, summary.clone(), outbox, now);
+                return self.monitor.handle_summary(link, summary, outbox, now);
             }
             (Direction::Outbound, CourierMessage::Arrivals(_)) => {
-                return self.monitor.handle_end(link, self.clock.now);
+                return self.monitor.handle_end(link);
             }
             (Direction::Outbound, _) => {}
         }

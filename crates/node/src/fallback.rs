@@ -24,9 +24,8 @@ impl Node {
         if now < self.monitor.poll_timeout() {
             return;
         }
-        let (links, floor) = (self.courier.links_with_summaries(), self.courier.lowest_floor());
-        let would_take = |link, priority| self.courier.would_take(link, priority);
-        let lost = self.monitor.handle_timeout(&links, floor, would_take, &mut self.outbox, now);
+        let (links, floor) = (|| self.courier.links_with_summaries(), self.courier.lowest_floor());
+        let lost = self.monitor.handle_timeout(links, floor, &mut self.outbox, now);
         for Lost { id, contents, is_new } in lost {
             self.fallback_payments += 1;
             if is_new {

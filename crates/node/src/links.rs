@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use ferro_relay::courier::builder_bit;
 use ferro_relay::peers::{GoodbyeReason, PeerMessage, Peers};
 use ferro_relay::wire::Message;
 use ferro_relay::{CloseReason, Contact, LinkAction, LinkId, NodeId, Peer, Purpose};
@@ -97,6 +98,10 @@ impl Node {
             self.drive_gossip(|gossip, context| gossip.handle_peer_up(peer, context));
             self.drive_blocks(|blocks, context| blocks.handle_peer_up(peer, context));
             self.offer_saved_packages(peer.link);
+            if self.is_builder() && peer.is_builder {
+                let bit = builder_bit(&self.peers.membership().network.builders, peer.id);
+                self.reporter.handle_fellow_up(peer.link, bit);
+            }
         } else {
             self.handle_courier_up(peer);
         }
@@ -107,15 +112,15 @@ impl Node {
         self.clocks.handle_peer_down(peer.link);
         self.intake.handle_peer_down(peer.link);
         self.pass_on_verdicts();
+        self.reporter.handle_peer_down(peer.link);
         if peer.purpose == Purpose::Gossip {
             self.drive_blocks(|blocks, context| blocks.handle_peer_down(peer.link, context));
             self.drive_gossip(|gossip, context| gossip.handle_peer_down(peer.link, context));
         } else {
             self.courier.handle_peer_down(peer.link, self.clock.now);
             self.readiness.builders_tips.remove(&peer.link);
-            self.monitor.handle_end(peer.link, self.clock.now);
+            self.monitor.handle_end(peer.link);
             self.endpoint.handle_peer_down(peer.link);
-            self.reporter.handle_peer_down(peer.link);
             self.going.handle_link_down(peer.id, peer.link);
             self.arrival_feed
                 .iter_mut()

@@ -117,16 +117,13 @@ impl Node {
         let mut saved = Saved::load(&saved, disk.saved, &chain, seeds.random())?;
         saved.recall_undone(chain.lately_undone());
         let me = peers.membership();
-        let builders: Vec<_> =
-            me.network.published.iter().copied().filter(|it| it.id != me.id).collect();
-        let courier = &settings.courier;
-        let reporters =
-            (if courier.enabled { builders.len() } else { 0 }, me.network.builders.len());
+        let courier =
+            Courier::new(&settings.courier, (&me.network, me.id), seeds.random(), clock.now);
+        let reporters = (courier.builder_count(), me.network.builders.len());
         let going =
             GoingPrice::new(pool.limits().min_relay_feerate(), reporters, priced_blocks(&chain));
-        let keeps_watch = courier.enabled && courier.when_gossip_fails;
         let monitor = DeliveryMonitor::new(
-            if keeps_watch { builders.len() } else { 0 },
+            if settings.courier.when_gossip_fails { courier.builder_count() } else { 0 },
             seeds.random(),
             clock.now,
         );
@@ -148,7 +145,7 @@ impl Node {
             following: Following::NEW,
             orders,
             saved,
-            courier: Courier::new(&settings.courier, builders, seeds.random(), clock.now),
+            courier,
             endpoint: Endpoint::new(seeds.random()),
             forks: Forks::default(),
             intake: Intake::new(seeds.random(), clock.now),

@@ -152,7 +152,7 @@ impl Node {
                     self.gossip.remind(txs.iter().filter_map(|tx| self.pool.key_of(&tx.txid())));
                 }
                 Effect::Audit => {
-                    self.monitor.handle_block(self.recent_block_price().into(), self.clock.now);
+                    self.monitor.handle_block(self.recent_block_price().into());
                     self.courier.handle_block();
                 }
                 Effect::Reoffer(txs) => {

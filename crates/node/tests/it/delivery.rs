@@ -6,6 +6,7 @@ use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{ChainView, Script, Tx};
 use ferro_node::{BlockCall, Call, Reply, Submission};
 use ferro_relay::Purpose;
+use ferro_relay::courier::CourierMessage;
 
 use crate::fallback::{BUILDERS, RELAY, assert_arrives, island, offer, payment, run_ms, send_raw};
 use crate::rig::{Rig, contact, network};
@@ -378,9 +379,7 @@ fn a_payment_that_gossip_brings_to_two_builders_of_three_reaches_the_third() {
     assert_arrives(&mut rig, (BUILDERS, &tx), |_| {});
 }
 
-/// The node listens to three builders, so it does not hear of one of the four.
 #[test]
-#[should_panic(expected = "known bug payment-misses-an-unheard-builder")]
 fn a_payment_that_gossip_brings_to_three_builders_of_four_reaches_the_fourth() {
     let has_arrived = |cut_off: &usize| {
         let reached = Vec::from_iter((0..4).filter(|it| it != cut_off));
@@ -388,9 +387,45 @@ fn a_payment_that_gossip_brings_to_three_builders_of_four_reaches_the_fourth() {
         run_ms(&mut rig, 10_000);
         rig.node(*cut_off).pool().contains(&tx.txid())
     };
-    let mended = (0..4).filter(has_arrived).count();
-    assert!(mended >= 3, "a builder that it listens to is left out");
-    assert!(mended == 4, "known bug payment-misses-an-unheard-builder");
+    assert_eq!((0..4).filter(has_arrived).count(), 4);
+}
+
+/// Five builders with no room to spare for listeners, one of which cannot reach the others. The relay
+/// keeps no link warm, and its gossip carries only blocks.
+fn builder_apart(apart: usize) -> Rig {
+    let mut settings = network(5, 1, 30_000_000, true);
+    settings[5].courier.warm_from_start = false;
+    settings[apart].peers.addnode = vec![contact(5)];
+    let mut rig = Rig::new(settings, 1);
+    for builder in (0..5).flat_map(|builder| [builder; 128]) {
+        rig.say_as_stranger(builder, Purpose::Courier, [CourierMessage::WantArrivals(true).into()]);
+        run_ms(&mut rig, 0);
+    }
+    run_ms(&mut rig, 5_000);
+    (0..5).filter(|it| *it != apart).for_each(|other| rig.cut(apart, other));
+    rig.carries_gossip = false;
+    settled(rig)
+}
+
+#[test]
+fn every_payment_reaches_a_builder_that_has_no_link_to_the_others_even_if_it_restarts() {
+    for (apart, restarts) in (0..5).flat_map(|apart| [(apart, false), (apart, true)]) {
+        let mut rig = builder_apart(apart);
+        let txs: Vec<Tx> = (0..320).map(|coin| payment(coin, 5_000)).collect();
+        txs.iter().for_each(|tx| send_raw(&mut rig, 5, tx));
+        for builder in (0..5).filter(|it| restarts || *it != apart) {
+            txs.chunks(64).for_each(|it| hand(&mut rig, builder..builder + 1, &Vec::from_iter(it)));
+        }
+        if restarts {
+            run_ms(&mut rig, 2_000);
+            restart(&mut rig, apart..apart + 1);
+            while !rig.node(apart).is_ready() {
+                run_ms(&mut rig, 100);
+            }
+        }
+        run_ms(&mut rig, 9_900);
+        assert_eq!(rig.node(apart).pool().len(), txs.len(), "{apart}, {restarts}");
+    }
 }
 
 #[test]

@@ -26,6 +26,8 @@ pub(super) const HISTORY: usize = 5;
 /// The most subscribers: twice a builder's share of 12,000 nodes. Later ones are told so and ask
 /// another builder, so a flood of identities cannot push out those who were there.
 const SUBSCRIBERS: usize = 2_048;
+/// Those that do not insist are taken only while there are fewer than this. Each costs about 9 kB a second.
+const SPARE_SUBSCRIBERS: usize = 128;
 /// The summaries sent in one turn, and the pause before the next.
 const SENT_AT_ONCE: (usize, Duration) = (32, Duration::from_millis(10));
 
@@ -77,13 +79,14 @@ impl ArrivalFeed {
         }
     }
 
-    /// A courier asks for summaries. Returns the bytes that it was sent at once.
-    pub fn subscribe(&mut self, peer: &Peer, outbox: &mut Outbox) -> usize {
+    /// A courier asks for summaries. Returns the bytes that it was sent at once. It is charged for those, so
+    /// it gets no history unless it `insists`: a flooded builder would pause each new link for that.
+    pub fn subscribe(&mut self, peer: &Peer, insists: bool, outbox: &mut Outbox) -> usize {
         let (link, form) = (peer.link, usize::from(peer.revision > 0));
         if self.subscribers.contains_key(&link) {
             return 0;
         }
-        if self.subscribers.len() == SUBSCRIBERS {
+        if self.subscribers.len() >= if insists { SUBSCRIBERS } else { SPARE_SUBSCRIBERS } {
             outbox.send(link, CourierMessage::Arrivals(Arc::new(Arrivals::NO_ROOM)));
             return 0;
         }
@@ -92,7 +95,12 @@ impl ArrivalFeed {
             outbox.send(link, forms[form].clone());
             forms[form].encoded_len()
         };
-        self.history.iter().map(send).sum()
+        self.history.iter().filter(|_| insists).map(send).sum()
+    }
+
+    /// Whether a link gets summaries.
+    pub fn serves(&self, link: LinkId) -> bool {
+        self.subscribers.contains_key(&link)
     }
 
     /// A link wants no more summaries, or is gone.

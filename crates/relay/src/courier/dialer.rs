@@ -29,6 +29,8 @@ pub(super) enum Need {
     None,
     /// A parcel may come.
     Warm,
+    /// The builder is out of the others' reach, so the delivery monitor must hear it for itself.
+    Listening,
     /// The delivery monitor needs a few links, whatever the wallets do.
     Standing,
     /// There are parcels.
@@ -136,8 +138,13 @@ impl Dialer {
             (Some(_), _) | (None, Need::None) => Moment::NEVER,
             (None, Need::Warm) if self.is_dismissed => Moment::NEVER,
             (None, Need::InUse) if self.is_dismissed => self.since + DISMISSED_WAIT_IN_USE,
-            (None, Need::Standing) if self.is_dismissed => self.since + DISMISSED_WAIT_STANDING,
+            (None, Need::Listening | Need::Standing) if self.is_dismissed => {
+                self.since + DISMISSED_WAIT_STANDING
+            }
             (None, Need::Warm) => self.since + self.wait + self.idle_wait,
+            (None, Need::Listening) => {
+                self.since + self.wait.min(LONGEST_WAIT_IN_USE) + self.idle_wait
+            }
             (None, Need::Standing) => self.since + self.wait,
             (None, Need::InUse) => self.since + self.wait.min(LONGEST_WAIT_IN_USE),
         }

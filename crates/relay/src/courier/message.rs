@@ -9,7 +9,9 @@ use ferro_linearize::{Band, FeeRate};
 use ferro_pool::{Reason, Refusal};
 
 use super::check::MAX_QUESTIONS;
-use super::{Arrivals, BuildersTip, Checked, ParcelId, Priority, Question, Report, Summary};
+use super::{
+    Arrivals, BuilderSet, BuildersTip, Checked, ParcelId, Priority, Question, Report, Summary,
+};
 use crate::wire::{Reader, WireError, Writer};
 
 /// The most transactions in a parcel. A package has 64, but saved ancestors come on top.
@@ -54,6 +56,10 @@ pub enum CourierMessage {
     /// Please start, or stop, sending a [`Summary`](Self::Summary) each second. This too is written as an `Ask`, for
     /// the txid whose bytes are all 1, or all 2.
     WantArrivals(bool),
+    /// Please start sending them if you have room to spare. Only a builder that has named its fellows is asked so.
+    Listen,
+    /// The builders that this one has a gossip link to. It comes before the first `Prices`, and when it changes.
+    Fellows(BuilderSet),
     /// What has entered the builder's pool in the last second, for revision 0. Any later one gets this
     /// only to say that there is no room for it.
     Arrivals(Arc<Arrivals>),
@@ -141,6 +147,8 @@ impl CourierMessage {
             8 => Self::Summary(Arc::new(Summary::read(reader)?)),
             9 => Self::Check(reader.list(MAX_QUESTIONS, Question::read)?),
             10 => Self::Checked(Checked { held: reader.u16()?, lapses: reader.varint()? }),
+            11 => Self::Fellows(BuilderSet::from_le_bytes(reader.array()?)),
+            12 => Self::Listen,
             kind => Self::read_of_parcel(kind, reader)?,
         })
     }
@@ -187,6 +195,8 @@ impl CourierMessage {
             Self::Summary(summary) => summary.write(writer.u8(8)),
             Self::Check(questions) => writer.u8(9).list(questions, Question::write),
             Self::Checked(Checked { held, lapses }) => writer.u8(10).u16(*held).varint(*lapses),
+            Self::Fellows(fellows) => writer.u8(11).bytes(&fellows.to_le_bytes()),
+            Self::Listen => writer.u8(12),
             Self::Receipt(id, answer) => answer.write(id.write(writer.u8(2))),
             Self::Notice(id) => id.write(writer.u8(3)),
             Self::SlowDown(span) => write_span(writer.u8(3), *span).varint(SLOW_DOWN),

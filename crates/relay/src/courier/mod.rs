@@ -17,6 +17,7 @@
 mod answers;
 mod arrival_feed;
 mod arrivals;
+mod builder_set;
 mod check;
 mod dialer;
 mod endpoint;
@@ -29,6 +30,7 @@ mod reporter;
 mod rounds;
 mod route;
 mod sender;
+mod sources;
 #[cfg(test)]
 mod tests;
 mod turns;
@@ -37,6 +39,7 @@ mod watches;
 pub use crate::parts::connected_parts;
 pub use arrival_feed::ArrivalFeed;
 pub use arrivals::{Arrivals, Summary};
+pub use builder_set::{BuilderSet, builder_bit};
 pub use check::{Checked, Question};
 pub use endpoint::{Endpoint, EndpointContext, EndpointStats, heavier_twin};
 pub use message::{Answer, CourierMessage};
@@ -46,6 +49,7 @@ pub use report::{BuildersTip, Report};
 pub use reporter::Reporter;
 pub use route::CourierStats;
 pub use sender::{Courier, News, Receipts};
+pub use sources::BuilderLink;
 
 /// Choices about the courier.
 #[derive(Clone, Debug, serde::Deserialize)]
@@ -56,7 +60,8 @@ pub struct Settings {
     /// Whether `sendrawtransaction` uses it too, which shows the builders where a payment came from.
     pub every_transaction: bool,
     /// Whether a `sendrawtransaction` uses it once nothing has shown for eight seconds that the builders
-    /// hold it, which shows them where that payment came from. It keeps three links open for good.
+    /// hold it, which shows them where that payment came from. It keeps three links open for good,
+    /// and one to each builder that those three do not gossip with.
     pub when_gossip_fails: bool,
     /// Whether links to the builders are opened at the start, so that the first rescue does not wait
     /// for a handshake. A node with no wallet behind it can spare the builders that.

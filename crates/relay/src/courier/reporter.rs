@@ -1,4 +1,4 @@
-//! A builder tells the couriers that have asked what its tip is, and what its next block costs.
+//! A builder tells the couriers that have asked what its tip is, which builders it gossips with, and what its next block costs.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use ferro_pool::Pool;
 
-use super::CourierMessage;
 use super::report::{BuildersTip, Report};
+use super::{BuilderSet, CourierMessage};
 use crate::{CloseReason, LinkId, Moment, Outbox};
 
 /// How often the pool is looked at while it changes.
@@ -33,20 +33,32 @@ pub struct Reporter {
     /// The pool's count of changes when all subscribers were last known to be up to date.
     settled_changes: Option<u64>,
     next_look_at: Moment,
+    /// The gossip links to other builders.
+    fellows: BTreeMap<LinkId, BuilderSet>,
 }
 
 #[derive(Debug)]
 struct Subscriber {
-    /// An older node would end the link over a tip.
-    reads_tips: bool,
-    /// The last one that it was told.
+    /// An older node would end the link over a tip, or over fellows.
+    revision: u8,
+    /// What it was last told.
     tip: Option<BuildersTip>,
+    fellows: Option<BuilderSet>,
 }
 
 impl Subscriber {
-    fn tell(&mut self, link: LinkId, tip: BuildersTip, report: Report, outbox: &mut Outbox) {
-        if self.reads_tips && self.tip.replace(tip) != Some(tip) {
+    fn tell(
+        &mut self,
+        link: LinkId,
+        (tip, fellows): (BuildersTip, BuilderSet),
+        report: Report,
+        outbox: &mut Outbox,
+    ) {
+        if self.revision >= 1 && self.tip.replace(tip) != Some(tip) {
             outbox.send(link, CourierMessage::Tip(tip));
+        }
+        if self.revision >= 2 && self.fellows.replace(fellows) != Some(fellows) {
+            outbox.send(link, CourierMessage::Fellows(fellows));
         }
         outbox.send(link, CourierMessage::Prices(report));
     }
@@ -57,29 +69,38 @@ impl Reporter {
     pub fn subscribe(
         &mut self,
         link: LinkId,
-        reads_tips: bool,
+        revision: u8,
         state: Option<(&Pool, BuildersTip)>,
         outbox: &mut Outbox,
     ) {
         if self.subscribers.contains_key(&link) {
             return outbox.close(link, CloseReason::Misbehaved("it asked for prices twice"));
         }
-        let mut subscriber = Subscriber { reads_tips, tip: None };
+        let mut subscriber = Subscriber { revision, tip: None, fellows: None };
         if let Some((pool, tip)) = state {
             // The newcomer is told what the others were, so that one comparison serves for all.
             let report = self.last_round.map_or_else(|| Report::of(pool), |(report, _)| report);
-            subscriber.tell(link, tip, report, outbox);
+            subscriber.tell(link, (tip, self.fellows()), report, outbox);
         } else {
             self.handle_block();
         }
         self.subscribers.insert(link, subscriber);
     }
 
-    /// A link is gone, whether or not it was a subscriber's.
+    /// A gossip link to another builder is up.
+    pub fn handle_fellow_up(&mut self, link: LinkId, bit: BuilderSet) {
+        self.fellows.insert(link, bit);
+        self.handle_block();
+    }
+
+    /// A link is gone, whether or not it was a subscriber's or a fellow's.
     pub fn handle_peer_down(&mut self, link: LinkId) {
         self.subscribers.remove(&link);
+        if self.fellows.remove(&link).is_some() {
+            self.handle_block();
+        }
         if self.subscribers.is_empty() {
-            *self = Self::default();
+            *self = Self { fellows: std::mem::take(&mut self.fellows), ..Self::default() };
         }
     }
 
@@ -121,12 +142,17 @@ impl Reporter {
             }
         }
         let start = self.rest.take().unwrap_or(Bound::Unbounded);
+        let fellows = self.fellows();
         let mut links = self.subscribers.range_mut((start, Bound::Unbounded));
         let report = self.last_round.map_or(report, |(report, _)| report);
         for (link, subscriber) in links.by_ref().take(REPORTS_PER_LOOK) {
-            subscriber.tell(*link, tip, report, outbox);
+            subscriber.tell(*link, (tip, fellows), report, outbox);
         }
         self.rest = links.next().map(|(link, _)| Bound::Included(*link));
+    }
+
+    fn fellows(&self) -> BuilderSet {
+        self.fellows.values().fold(0, |set, bit| set | bit)
     }
 }
 
@@ -172,9 +198,7 @@ mod tests {
         let mut pool = Pool::new(limits, Arc::new(AcceptAllVerifier), 1);
         let (mut reporter, mut now) = (Reporter::default(), Moment::START);
         let links: Vec<_> = (0..4_100).map(LinkId).collect();
-        links
-            .iter()
-            .for_each(|&link| reporter.subscribe(link, false, None, &mut Outbox::default()));
+        links.iter().for_each(|&link| reporter.subscribe(link, 0, None, &mut Outbox::default()));
         run(&mut reporter, &pool, &mut now);
 
         let tx = TxBuilder::new([Utxo::genesis(0)]).pad(3_000).fee_sat(30_000).build();

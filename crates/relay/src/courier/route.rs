@@ -10,7 +10,7 @@ use super::parcel::{Parcel, check_cost_bytes};
 use super::repeats::Repeats;
 use super::rounds::Rounds;
 use super::turns::Turns;
-use super::{Answer, BuildersTip, CourierMessage, ParcelId, Priority};
+use super::{Answer, BuilderSet, BuildersTip, CourierMessage, ParcelId, Priority};
 use crate::budget::Budget;
 use crate::{CloseReason, LinkId, Moment, Outbox};
 
@@ -53,6 +53,8 @@ pub(super) struct Route {
     pub(super) floor: Option<Priority>,
     /// The tip that it last named on this link.
     pub(super) tip: Option<BuildersTip>,
+    /// And the builders that it has a gossip link to.
+    pub(super) fellows: Option<BuilderSet>,
     /// Parcels that have not been offered yet.
     fresh: BTreeSet<ParcelId>,
     /// Parcels to offer again, now and after a rest.
@@ -107,6 +109,7 @@ impl Route {
             repeats: Repeats::default(),
             floor: None,
             tip: None,
+            fellows: None,
             fresh: BTreeSet::new(),
             again: Turns::default(),
             resting: BTreeSet::new(),
@@ -155,7 +158,8 @@ impl Route {
     /// whose first offer was lost is new again, so that evicting a link does not hold a rescue back.
     pub(super) fn handle_link_down(&mut self, parcel_count: usize) {
         self.is_second_try = self.is_stuck;
-        (self.answers, self.tip, self.again, self.resting, self.checks) = Default::default();
+        (self.answers, self.again, self.resting, self.checks) = Default::default();
+        (self.tip, self.fellows) = (None, None);
         for (id, offer) in std::mem::take(&mut self.offers) {
             if !offer.is_repeat {
                 self.offer_at_once(id, parcel_count);

@@ -11,12 +11,16 @@ use rand::{Rng, SeedableRng};
 
 use super::dialer::{Dialer, Need};
 use super::message::MAX_PARCEL_TXS;
-use super::monitor::SOURCES;
 use super::parcel::Parcel;
 use super::rounds::PERIODS;
 use super::route::{CourierStats, Route, RouteContext};
-use super::{BuildersTip, Contents, CourierMessage, ParcelId, Priority, Settings};
+use super::sources::SOURCES;
+use super::{
+    BuilderLink, BuilderSet, BuildersTip, Contents, CourierMessage, ParcelId, Priority, Settings,
+    builder_bit,
+};
 use crate::parts::childless;
+use crate::peers::Network;
 use crate::wire::MAX_MESSAGE_BYTES;
 use crate::{CloseReason, Contact, LinkId, Moment, NodeId, Outbox};
 
@@ -28,7 +32,7 @@ const CONFIRMED_BYTES: u64 = 16 << 20;
 /// Carries one node's packages to the builders, and keeps their answers.
 #[derive(Debug)]
 pub struct Courier {
-    builders: Vec<Contact>,
+    builders: Vec<(Contact, BuilderSet)>,
     /// One for each builder, from the first time that links are needed.
     routes: Vec<Route>,
     /// The routes whose links are kept for good, so that no dial shows when a payment was made.
@@ -69,10 +73,17 @@ pub struct News {
 }
 
 impl Courier {
-    /// A courier to `builders`, among which the node itself must not be.
-    pub fn new(settings: &Settings, builders: Vec<Contact>, seed: u64, now: Moment) -> Self {
+    /// A courier to the builders that publish an address, other than the node itself.
+    pub fn new(
+        settings: &Settings,
+        (network, me): (&Network, NodeId),
+        seed: u64,
+        now: Moment,
+    ) -> Self {
         let warm_for = Duration::from_secs(settings.warm_s);
-        let builders = if settings.enabled { builders } else { Vec::new() };
+        let others = network.published.iter().filter(|it| settings.enabled && it.id != me);
+        let builders =
+            Vec::from_iter(others.map(|it| (*it, builder_bit(&network.builders, it.id))));
         let standing = if settings.when_gossip_fails { SOURCES.min(builders.len()) } else { 0 };
         let mut rng = SmallRng::seed_from_u64(seed);
         Self {
@@ -232,11 +243,16 @@ impl Courier {
             CourierMessage::Paused(span) => self.routes[index].repeats.note_pause(span, now),
             CourierMessage::Prices(report) => self.routes[index].handle_floor(report.floor.into()),
             CourierMessage::Tip(tip) => self.routes[index].tip = Some(tip),
+            CourierMessage::Fellows(fellows) => {
+                self.routes[index].fellows = Some(fellows);
+                self.next_timeout = Moment::START;
+            }
             // The delivery monitor reads these.
             CourierMessage::Arrivals(_) | CourierMessage::Summary(_) => {}
             CourierMessage::Offer(..)
             | CourierMessage::Ask(..)
             | CourierMessage::Check(_)
+            | CourierMessage::Listen
             | CourierMessage::WantPrices
             | CourierMessage::WantArrivals(_) => {
                 outbox.close(link, CloseReason::Misbehaved("a builder sent a parcel"));
@@ -292,12 +308,6 @@ impl Courier {
         self.routes.iter().filter_map(|route| route.floor).min().unwrap_or_default()
     }
 
-    /// Whether the builder on a link is ready, and has a floor that lets in what pays this.
-    pub fn would_take(&self, link: LinkId, priority: Priority) -> bool {
-        let route = self.route_of(link).map(|index| &self.routes[index]);
-        route.is_some_and(|it| it.tip.is_some() && it.floor.is_some_and(|floor| floor <= priority))
-    }
-
     /// The number of builders that it may dial.
     pub fn builder_count(&self) -> usize {
         self.builders.len()
@@ -314,9 +324,17 @@ impl Courier {
     }
 
     /// Those of the links whose builders can send summaries.
-    pub fn links_with_summaries(&self) -> Vec<LinkId> {
-        let routes = self.routes.iter().filter(|route| route.answers.knows_checks());
-        routes.filter_map(|route| route.dialer.link()).collect()
+    pub fn links_with_summaries(&self) -> Vec<BuilderLink> {
+        let describe = |(route, &(_, bit)): (&Route, _)| {
+            let link = route.dialer.link().filter(|_| bit != 0 && route.answers.knows_checks())?;
+            Some(BuilderLink {
+                link,
+                bit,
+                floor: route.tip.and(route.floor),
+                fellows: route.fellows,
+            })
+        };
+        self.routes.iter().zip(&self.builders).filter_map(describe).collect()
     }
 
     /// Whether it has this parcel.
@@ -371,7 +389,7 @@ impl Courier {
         let is_needed =
             self.warm_until.is_some() || !self.standing.is_empty() || !self.parcels.is_empty();
         if self.routes.is_empty() && is_needed {
-            let route = |it: &Contact| {
+            let route = |(it, _): &(Contact, _)| {
                 let dialer = Dialer::new(*it, self.builders.len(), now, &mut self.rng);
                 Route::new(dialer, self.rng.random_range(PERIODS[0]..PERIODS[1]), now)
             };
@@ -419,9 +437,17 @@ impl Courier {
             _ if !self.is_active => Need::None,
             _ if !self.parcels.is_empty() => Need::InUse,
             _ if self.standing.contains(&index) => Need::Standing,
+            _ if self.is_apart(index) => Need::Listening,
             Some(_) => Need::Warm,
             None => Need::None,
         }
+    }
+
+    /// Whether most of the standing links' builders say that they have no gossip link to this one.
+    fn is_apart(&self, index: usize) -> bool {
+        let (_, bit) = self.builders[index];
+        let lacks = |at: &&usize| self.routes[**at].fellows.is_some_and(|it| !it & bit != 0);
+        2 * self.standing.iter().filter(lacks).count() > self.standing.len()
     }
 
     fn route_of(&self, link: LinkId) -> Option<usize> {

@@ -48,6 +48,8 @@ pub struct Rig {
     coming: BTreeMap<(Moment, u64), (usize, Input)>,
     links: BTreeMap<End, End>,
     strangers: Vec<End>,
+    /// The pairs of hosts that cannot reach each other.
+    cuts: Vec<[usize; 2]>,
     /// Counts calls, starts and strangers, to give each a name of its own.
     serial: u64,
 }
@@ -112,6 +114,7 @@ impl Rig {
             coming: BTreeMap::new(),
             links: BTreeMap::new(),
             strangers: Vec::new(),
+            cuts: Vec::new(),
             serial: seed << 24,
         };
         (0..rig.hosts.len()).for_each(|host| rig.start(host));
@@ -156,6 +159,16 @@ impl Rig {
         self.strangers.retain(|(to, _)| *to != index);
         let ends: Vec<End> = self.links.keys().copied().filter(|end| end.0 == index).collect();
         ends.into_iter().for_each(|end| self.hang_up(end));
+    }
+
+    /// Ends the links between two hosts, and fails their dials from now on.
+    pub fn cut(&mut self, a: usize, b: usize) {
+        self.cuts.extend([[a, b], [b, a]]);
+        let is_between = |(from, to): &(&End, &End)| [from.0, to.0] == [a, b];
+        for end in Vec::from_iter(self.links.iter().filter(is_between).map(|it| *it.0)) {
+            self.hang_up(end);
+            self.inbox.push_back((a, Input::LinkDown(end.1)));
+        }
     }
 
     /// Makes a call, whose reply will join [`replies`](Self::replies).
@@ -298,7 +311,9 @@ impl Rig {
     }
 
     fn dial(&mut self, from: End, callee: Contact) {
-        let answers = |to: &usize| contact(*to) == callee && self.is_running(*to);
+        let answers = |to: &usize| {
+            contact(*to) == callee && self.is_running(*to) && !self.cuts.contains(&[from.0, *to])
+        };
         let Some(to) = (0..self.hosts.len()).find(answers) else {
             return self.inbox.push_back((from.0, Input::LinkDown(from.1)));
         };

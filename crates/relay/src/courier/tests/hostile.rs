@@ -84,7 +84,7 @@ fn a_dial_is_given_up_if_the_old_link_answers_first() {
     network.send_known(1_000);
     network.courier.handle_block();
     network.run_ms(320);
-    let (links, id) = (network.courier.links_with_summaries(), network.send(0, &rescue(10_000, 1)));
+    let (links, id) = (network.links(), network.send(0, &rescue(10_000, 1)));
     network.builders[0].is_crowded = true;
     network.run_ms(0);
     network.packets.iter_mut().for_each(|(at, _)| *at += Duration::from_millis(400));
@@ -92,10 +92,7 @@ fn a_dial_is_given_up_if_the_old_link_answers_first() {
     assert_eq!(network.dials, 2);
     network.run_ms(2_000);
     network.deliver(Packet::Up(LinkId(links[0].0 + 1)));
-    assert_eq!(
-        (network.holding(id), network.dials, network.courier.links_with_summaries()),
-        (1, 2, links)
-    );
+    assert_eq!((network.holding(id), network.dials, network.links()), (1, 2, links));
 }
 
 #[test]
@@ -109,7 +106,7 @@ fn a_slow_link_is_kept_while_no_dial_gets_through() {
     network.assert_rescue_arrives_within(50);
     network.run_ms(10_000);
     assert_eq!((network.holding(earlier), network.dials), (1, 2));
-    assert_eq!(network.courier.links_with_summaries(), [link]);
+    assert_eq!(network.links(), [link]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! One courier and some builders' endpoints, joined by links that take time and carry real bytes.
 
 mod hostile;
+mod monitor;
 mod rounds;
 
 use std::collections::VecDeque;
@@ -123,8 +124,11 @@ impl Builder {
 impl Network {
     fn new(builders: u8, settings: &Settings) -> Self {
         let contact = |k| Contact { id: NodeId([k; 32]), address: ([127, 0, 0, k], 1).into() };
+        let published: Vec<Contact> = (0..builders).map(contact).collect();
+        let ids = published.iter().map(|it| it.id).collect();
+        let file = crate::peers::Network { id: 1, builders: ids, published };
         let mut network = Self {
-            courier: Courier::new(settings, (0..builders).map(contact).collect(), 1, Moment::START),
+            courier: Courier::new(settings, (&file, NodeId([0xff; 32])), 1, Moment::START),
             outbox: Outbox::default(),
             builders: (0..builders).map(|_| Builder::new()).collect(),
             chain: MemoryView::new(),
@@ -250,6 +254,10 @@ impl Network {
     fn restart(&mut self, at: usize) {
         self.cut(self.builders[at].link.unwrap());
         self.builders[at] = Builder::new();
+    }
+
+    fn links(&self) -> Vec<LinkId> {
+        self.courier.links_with_summaries().iter().map(|it| it.link).collect()
     }
 
     fn holding(&self, id: ParcelId) -> usize {

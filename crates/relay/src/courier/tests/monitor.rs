@@ -1,0 +1,178 @@
+//! When the delivery monitor gives up on gossip.
+
+use super::*;
+use crate::fingerprint::Fingerprint;
+
+const ID: ParcelId = ParcelId { priority: Priority(5_000), serial: 0 };
+
+/// A builder that speaks each second, and is named by its link.
+#[derive(Clone, Copy)]
+struct Speaker {
+    /// How long gossip takes to bring it the payment.
+    delay_ms: Option<u64>,
+    is_silent: bool,
+    /// Whether it takes subscribers that do not insist.
+    has_room: bool,
+    full_until_ms: u64,
+    fellows: Option<BuilderSet>,
+}
+
+const LACKING: Speaker = Speaker {
+    delay_ms: None,
+    is_silent: false,
+    has_room: true,
+    full_until_ms: 0,
+    fellows: Some(!0),
+};
+const HOLDING: Speaker = Speaker { delay_ms: Some(300), ..LACKING };
+
+fn describe(speakers: &[Speaker], millis: u64) -> Vec<BuilderLink> {
+    let describe = |(place, it): (usize, &Speaker)| BuilderLink {
+        link: LinkId(place as u64),
+        bit: 1 << place,
+        floor: Some(Priority(5_000 + u32::from(millis < it.full_until_ms))),
+        fellows: it.fellows,
+    };
+    speakers.iter().enumerate().map(describe).collect()
+}
+
+/// A payment is sent at 3 s. Returns how long it was until the node gave up on gossip.
+fn time_to_notice(speakers: &[Speaker]) -> Option<u64> {
+    let mut monitor = DeliveryMonitor::new(speakers.len(), 1, Moment::START);
+    let ([tx], mut outbox) = (payment(0, 1_000), Outbox::default());
+    (0..30_000).step_by(100).find_map(|millis| {
+        let now = Moment::from_micros(millis * 1_000);
+        if millis == 3_000 {
+            monitor.watch(ID, [tx.clone()].into(), true, now);
+        }
+        for (link, speaker) in
+            (0..).zip(speakers).filter(|it| millis % 1_000 == 0 && !it.1.is_silent)
+        {
+            let is_due = |delay: &u64| (millis..millis + 1_000).contains(&(4_000 + delay));
+            let own = speaker.delay_ms.filter(is_due).map(|_| Fingerprint::of(&tx).digest);
+            let digests: Vec<u64> = own.into_iter().chain([millis << 32]).collect();
+            let message = CourierMessage::Summary(Summary::new(&digests, vec![7], !millis).into());
+            let CourierMessage::Summary(summary) = over_the_wire(&message.into()) else { panic!() };
+            monitor.handle_summary(LinkId(link), &summary, &mut outbox, now);
+        }
+        let links = describe(speakers, millis);
+        let floor = links.iter().filter_map(|it| it.floor).min().unwrap();
+        let lost = monitor.handle_timeout(|| links, floor, &mut outbox, now);
+        while let Some(LinkAction::Send { link, message }) = outbox.poll() {
+            if over_the_wire(&message) == CourierMessage::Listen
+                && !speakers[link.0 as usize].has_room
+            {
+                monitor.handle_end(link);
+            }
+        }
+        (!lost.is_empty()).then(|| millis - 3_000)
+    })
+}
+
+#[test]
+fn a_lost_payment_is_noticed_in_time_though_builders_lie_or_are_down() {
+    let silent = |speaker| Speaker { is_silent: true, ..speaker };
+    assert_eq!(time_to_notice(&[LACKING]), Some(8_000));
+    assert_eq!(time_to_notice(&[LACKING; 40]), Some(8_000));
+    assert_eq!(time_to_notice(&[HOLDING, LACKING, LACKING]), Some(8_000));
+    assert_eq!(time_to_notice(&[HOLDING, LACKING]), Some(8_000));
+    assert_eq!(time_to_notice(&[HOLDING, HOLDING, LACKING]), Some(8_000));
+    assert_eq!(time_to_notice(&[LACKING, silent(LACKING), LACKING]), Some(8_000));
+    assert_eq!(time_to_notice(&[silent(HOLDING); 3]), Some(8_000));
+}
+
+#[test]
+fn a_payment_is_not_shown_if_the_builders_that_would_take_it_have_it() {
+    let full = Speaker { full_until_ms: u64::MAX, ..LACKING };
+    assert_eq!(
+        time_to_notice(&[HOLDING, Speaker { delay_ms: Some(6_900), ..HOLDING }, full]),
+        None
+    );
+    assert_eq!(time_to_notice(&[Speaker { is_silent: true, ..HOLDING }, HOLDING, HOLDING]), None);
+    assert_eq!(time_to_notice(&[full; 3]), None);
+    assert_eq!(time_to_notice(&[Speaker { has_room: false, ..HOLDING }; 40]), None);
+    assert_eq!(time_to_notice(&[Speaker { fellows: None, ..HOLDING }; 40]), None);
+    assert_eq!(time_to_notice(&[Speaker { fellows: Some(0), ..HOLDING }; 40]), None);
+}
+
+#[test]
+fn a_payment_that_arrives_before_the_news_of_a_fallen_floor_is_not_shown() {
+    let speaker = Speaker { delay_ms: Some(10_000), full_until_ms: 16_000, ..HOLDING };
+    assert_eq!(time_to_notice(&[speaker; 3]), None);
+}
+
+#[test]
+fn a_payment_goes_once_a_floor_has_fallen_and_gossip_has_not_brought_it() {
+    let full = Speaker { full_until_ms: 16_000, fellows: Some(0), ..LACKING };
+    assert_eq!(time_to_notice(&[full; 3]), Some(19_000));
+    assert_eq!(time_to_notice(&[HOLDING, HOLDING, HOLDING, full]), Some(19_000));
+}
+
+/// Any two of forty, or any part of them that the rest have no link to.
+#[test]
+fn builders_that_gossip_misses_are_noticed_even_if_they_have_no_room_for_us() {
+    for (has_room, first) in (0..38).flat_map(|first| [(true, first), (false, first)]) {
+        for cut_off in [first..first + 2, first + 1..40] {
+            let part = cut_off.clone().fold(0, |set: BuilderSet, it| set | 1 << it);
+            let speaker = |place| match cut_off.contains(&place) {
+                true => Speaker { has_room, fellows: Some(part), ..LACKING },
+                false => Speaker { has_room, fellows: Some(!part), ..HOLDING },
+            };
+            assert_eq!(time_to_notice(&Vec::from_iter((0..40).map(speaker))), Some(8_000));
+        }
+    }
+}
+
+#[test]
+fn one_builder_of_forty_cannot_draw_a_payment_out() {
+    for (liar, has_room) in (0..40).flat_map(|liar| [(liar, true), (liar, false)]) {
+        let mut speakers = [Speaker { has_room, ..HOLDING }; 40];
+        speakers[liar] = Speaker { has_room, fellows: Some(0), ..LACKING };
+        assert_eq!(time_to_notice(&speakers), None);
+    }
+}
+
+/// A monitor that listens to one builder, and the time.
+fn listening() -> (DeliveryMonitor, Outbox, Moment) {
+    let (mut monitor, mut outbox) = (DeliveryMonitor::new(1, 1, Moment::START), Outbox::default());
+    let now = Moment::START + Duration::from_secs(1);
+    monitor.handle_timeout(|| describe(&[HOLDING], 0), Priority(0), &mut outbox, now);
+    outbox.poll();
+    (monitor, outbox, now)
+}
+
+#[test]
+fn a_builder_that_floods_us_with_summaries_is_left() {
+    let (mut monitor, mut outbox, now) = listening();
+    let summary = Arc::new(Summary::new(&[], Vec::new(), 0));
+    let closed_at = (0..100).position(|_| {
+        monitor.handle_summary(LinkId(0), &summary, &mut outbox, now);
+        matches!(outbox.poll(), Some(LinkAction::Close { .. }))
+    });
+    assert_eq!(closed_at, Some(64));
+}
+
+#[test]
+fn a_builders_evidence_is_taken_back_in_slices() {
+    let (mut monitor, mut outbox, now) = listening();
+    let mut digests = Vec::new();
+    for coin in 0..5_000 {
+        let txs = payment(coin, 1_000);
+        digests.push(Fingerprint::of(&txs[0]).digest);
+        monitor.watch(ParcelId { serial: coin.into(), ..ID }, txs.into(), true, now);
+    }
+    let summary = Arc::new(Summary::new(&digests, Vec::new(), 1));
+    monitor.handle_summary(LinkId(0), &summary, &mut outbox, now);
+    monitor.handle_end(LinkId(0));
+    let mut turns_and_losses = |now| {
+        let mut counts = (0, 0);
+        while monitor.poll_timeout() <= now {
+            let lost = monitor.handle_timeout(Vec::new, Priority(0), &mut outbox, now);
+            counts = (counts.0 + 1, counts.1 + lost.len());
+        }
+        counts
+    };
+    assert!(turns_and_losses(now).0 >= 10);
+    let lost = (1..=6).map(|seconds| turns_and_losses(now + Duration::from_secs(seconds)).1);
+    assert_eq!(Vec::from_iter(lost), [0, 0, 0, 0, 0, 5_000]);
+}
