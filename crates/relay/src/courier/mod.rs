@@ -17,6 +17,7 @@
 mod answers;
 mod arrival_feed;
 mod arrivals;
+mod backlog;
 mod builder_set;
 mod check;
 mod dialer;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use crate::Moment;
 
 /// The unanswered repeats that a run starts with. They fit the least that any builder tolerates.
-const FIRST_WINDOW: usize = 4;
+pub(super) const FIRST_WINDOW: usize = 4;
 /// The longest that we slow down when a builder asks us to, since the flood that caused it may end
 /// at any time.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);

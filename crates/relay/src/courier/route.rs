@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::answers::Answers;
+use super::backlog::{Backlog, Mark};
 use super::check::{Checked, MAX_QUESTIONS, Question};
 use super::dialer::Dialer;
 use super::parcel::{Parcel, check_cost_bytes};
@@ -33,6 +34,8 @@ const WASTE_BYTES_BURST: u64 = 1 << 20;
 /// A check takes no more parcels once it names this many transactions. Four such checks fit the least
 /// waste that any builder tolerates.
 const NAMES_PER_CHECK: usize = 16;
+/// A probe goes alone, so it can name more: sixteen rescues.
+const NAMES_PER_PROBE: usize = 32;
 /// The parcels under the builder's floor that are offered all the same in each round, since what a
 /// parcel pays changes with its relatives.
 const LONG_SHOTS_PER_ROUND: usize = 16;
@@ -57,6 +60,9 @@ pub(super) struct Route {
     pub(super) fellows: Option<BuilderSet>,
     /// Parcels that have not been offered yet.
     fresh: BTreeSet<ParcelId>,
+    /// Those that a probe has found lacking.
+    wanted: BTreeSet<ParcelId>,
+    backlog: Backlog,
     /// Parcels to offer again, now and after a rest.
     again: Turns,
     resting: BTreeSet<ParcelId>,
@@ -66,9 +72,9 @@ pub(super) struct Route {
     is_checks_turn: bool,
     waste: Budget,
     asking: Budget,
-    offers: BTreeMap<ParcelId, Offer>,
-    /// The checks that have no answer yet, oldest first, with their costs in bytes.
-    checks: VecDeque<(Vec<ParcelId>, u64)>,
+    offers: BTreeMap<ParcelId, Request>,
+    /// The checks that have no answer yet, oldest first.
+    checks: VecDeque<(Vec<ParcelId>, Request)>,
     in_flight_bytes: u64,
     owes_since: Moment,
     /// Whether a new parcel would be read sooner on a new link.
@@ -86,12 +92,13 @@ pub(super) struct RouteContext<'a> {
     pub(super) now: Moment,
 }
 
-/// An offer that has no answer yet.
+/// An offer or a check that has no answer yet.
 #[derive(Clone, Copy, Debug)]
-struct Offer {
+struct Request {
     bytes: u64,
-    /// Any but a parcel's first.
+    /// Any but a parcel's first offer, or a probe.
     is_repeat: bool,
+    mark: Mark,
 }
 
 #[derive(Clone, Copy)]
@@ -111,6 +118,8 @@ impl Route {
             tip: None,
             fellows: None,
             fresh: BTreeSet::new(),
+            wanted: BTreeSet::new(),
+            backlog: Backlog::new(),
             again: Turns::default(),
             resting: BTreeSet::new(),
             rest_ends_at: now,
@@ -146,6 +155,7 @@ impl Route {
     pub(super) fn forget(&mut self, id: ParcelId, parcel: &Parcel) {
         self.answers.forget(id, parcel);
         self.fresh.remove(&id);
+        self.wanted.remove(&id);
         self.again.remove(id);
     }
 
@@ -158,13 +168,14 @@ impl Route {
     /// whose first offer was lost is new again, so that evicting a link does not hold a rescue back.
     pub(super) fn handle_link_down(&mut self, parcel_count: usize) {
         self.is_second_try = self.is_stuck;
-        (self.answers, self.again, self.resting, self.checks) = Default::default();
-        (self.tip, self.fellows) = (None, None);
-        for (id, offer) in std::mem::take(&mut self.offers) {
-            if !offer.is_repeat {
-                self.offer_at_once(id, parcel_count);
-            }
+        (self.answers, self.tip, self.fellows, self.again, self.resting) = Default::default();
+        let offers = std::mem::take(&mut self.offers).into_iter().map(|(id, it)| (vec![id], it));
+        let requests = offers.chain(std::mem::take(&mut self.checks));
+        let lost = requests.filter(|(_, it)| !it.is_repeat).flat_map(|(ids, _)| ids);
+        for id in lost.chain(std::mem::take(&mut self.wanted)) {
+            self.offer_at_once(id, parcel_count);
         }
+        self.backlog.handle_link_down();
         self.in_flight_bytes = 0;
         self.repeats.handle_link_down();
     }
@@ -177,8 +188,9 @@ impl Route {
         answer: Answer,
         at: &RouteContext<'_>,
     ) -> bool {
-        let Some(Offer { bytes, is_repeat }) = self.offers.remove(&id) else { return false };
-        self.end_request(bytes, is_repeat, at.now);
+        let Some(request) = self.offers.remove(&id) else { return false };
+        let Request { bytes, is_repeat, .. } = request;
+        self.end_request(request, at.now);
         let Some(parcel) = at.parcels.get(&id) else { return false };
         // New parcels are sent even when the budget is spent. They must not run up so much debt
         // that repeats stop for long.
@@ -209,8 +221,10 @@ impl Route {
         at: &RouteContext<'_>,
     ) -> Vec<ParcelId> {
         self.answers.note_lapses(answer.lapses, at.now);
-        let Some((ids, bytes)) = self.checks.pop_front() else { return Vec::new() };
-        self.end_request(bytes, true, at.now);
+        let Some((ids, request)) = self.checks.pop_front() else { return Vec::new() };
+        if !request.is_repeat {
+            self.backlog.note_probe_answered();
+        }
         let mut news = Vec::new();
         for (bit, id) in ids.into_iter().enumerate() {
             let Some(parcel) = at.parcels.get(&id) else { continue };
@@ -220,11 +234,14 @@ impl Route {
             }
             self.answers.note_lacking(parcel);
             let is_long_shot = self.answers.is_long_shot(id, at.now);
-            if !is_long_shot || self.long_shots_left > 0 {
+            if !request.is_repeat {
+                self.wanted.insert(id);
+            } else if !is_long_shot || self.long_shots_left > 0 {
                 self.long_shots_left -= usize::from(is_long_shot);
                 self.again.insert(id);
             }
         }
+        self.end_request(request, at.now);
         news
     }
 
@@ -242,14 +259,7 @@ impl Route {
         if self.in_flight() > 0 && at.now - self.owes_since >= PATIENCE {
             return at.outbox.close(link, CloseReason::Unwanted("the builder does not answer"));
         }
-        // A builder that refuses much of what we send reads our link slowly. So less is kept in
-        // flight, or the best parcels would queue behind the rest.
-        let is_in_debt = at.now < self.waste.solvent_at();
-        while self.has_room(if is_in_debt { WINDOW_FOR_REPEATS } else { WINDOW })
-            && let Some(id) = self.fresh.pop_first()
-        {
-            self.offer(link, id, false, at);
-        }
+        self.send_new(link, at);
         if !self.resting.is_empty() && at.now >= self.rest_ends_at {
             self.rest_ends_at = at.now + REST;
             std::mem::take(&mut self.resting).into_iter().for_each(|id| self.again.insert(id));
@@ -258,7 +268,7 @@ impl Route {
         if self.rounds.advance(at.parcels, |id, it| answers.is_done(id, it), may_walk, at.now) {
             self.long_shots_left = LONG_SHOTS_PER_ROUND;
         }
-        let is_stuck = self.repeats.is_link_stuck(at.now) || self.silent_at() <= at.now;
+        let is_stuck = self.repeats.is_link_stuck(at.now) || self.stuck_at() <= at.now;
         self.is_stuck = is_stuck && self.has_new_parcel();
         self.dialer.seek_replacement(self.is_stuck, at.now, at.outbox);
         while self.has_room_for_repeat() {
@@ -288,10 +298,8 @@ impl Route {
         let has_room = self.has_room_for_repeat();
         let timers = [
             (self.in_flight() > 0, self.owes_since + PATIENCE),
-            (
-                self.has_new_parcel() && !self.is_stuck,
-                self.repeats.stuck_at().min(self.silent_at()),
-            ),
+            (self.has_new_parcel() && !self.is_stuck, self.stuck_at()),
+            (self.answers.knows_checks(), self.backlog.probes_at()),
             (self.is_stuck, self.dialer.may_replace_at()),
             (!self.resting.is_empty(), self.rest_ends_at),
             (has_room && !self.again.is_empty(), self.offers_resume_at()),
@@ -301,13 +309,50 @@ impl Route {
         set.fold(self.rounds.next_at(), |min, it| min.min(it.1))
     }
 
+    fn send_new(&mut self, link: LinkId, at: &mut RouteContext<'_>) {
+        // A builder that refuses much of what we send reads our link slowly. So less is kept in
+        // flight, or the best parcels would queue behind the rest.
+        let window = if at.now < self.waste.solvent_at() { WINDOW_FOR_REPEATS } else { WINDOW };
+        if self.answers.knows_checks() {
+            self.backlog.review(at.now);
+        }
+        while self.has_room(window) {
+            let may_offer = self.backlog.has_room(self.fresh.len());
+            let next =
+                self.wanted.pop_first().or_else(|| may_offer.then(|| self.fresh.pop_first())?);
+            let Some(id) = next else { break };
+            self.offer(link, id, false, at);
+        }
+        while self.answers.knows_checks()
+            && (self.wanted.is_empty() && self.backlog.may_probe(self.fresh.len())
+                || self.backlog.probes_at() <= at.now)
+        {
+            self.probe(link, at);
+        }
+    }
+
+    /// Asks after the best of the new parcels, if there are any.
+    fn probe(&mut self, link: LinkId, at: &mut RouteContext<'_>) {
+        let (mut questions, mut names) = (Vec::new(), 0);
+        while questions.len() < MAX_QUESTIONS
+            && names < NAMES_PER_PROBE
+            && let Some(id) = self.fresh.pop_first()
+        {
+            let question = at.parcels.get(&id).and_then(|it| Question::new(id, &it.contents.txs));
+            names += question.as_ref().map_or(NAMES_PER_PROBE, |it| it.names.len());
+            self.wanted.extend(question.is_none().then_some(id));
+            questions.extend(question);
+        }
+        self.ask(link, questions, false, at);
+        self.backlog.note_probe(at.now);
+    }
+
     fn offer(&mut self, link: LinkId, id: ParcelId, is_repeat: bool, at: &mut RouteContext<'_>) {
         let Some(parcel) = at.parcels.get(&id).filter(|_| !self.offers.contains_key(&id)) else {
             return;
         };
-        let bytes = parcel.contents.cost_bytes();
-        self.begin_request(bytes, is_repeat, at.now);
-        self.offers.insert(id, Offer { bytes, is_repeat });
+        let request = self.begin_request(parcel.contents.cost_bytes(), is_repeat, at.now);
+        self.offers.insert(id, request);
         at.stats.offers += 1;
         at.outbox.send(link, CourierMessage::Offer(id, parcel.contents.whole()));
     }
@@ -333,13 +378,23 @@ impl Route {
             questions.push(question);
         }
         if !questions.is_empty() {
-            let bytes = check_cost_bytes(names);
-            self.begin_request(bytes, true, at.now);
-            self.checks.push_back((questions.iter().map(|it| it.id).collect(), bytes));
-            self.asking.spend(bytes, at.now);
-            at.stats.asks += questions.len() as u64;
-            at.outbox.send(link, CourierMessage::Check(questions));
+            self.ask(link, questions, true, at);
         }
+    }
+
+    fn ask(
+        &mut self,
+        link: LinkId,
+        questions: Vec<Question>,
+        is_repeat: bool,
+        at: &mut RouteContext<'_>,
+    ) {
+        let bytes = check_cost_bytes(questions.iter().map(|it| it.names.len()).sum());
+        let request = self.begin_request(bytes, is_repeat, at.now);
+        self.checks.push_back((questions.iter().map(|it| it.id).collect(), request));
+        self.asking.spend(bytes, at.now);
+        at.stats.asks += questions.len() as u64;
+        at.outbox.send(link, CourierMessage::Check(questions));
     }
 
     /// Returns whether that is news.
@@ -350,19 +405,22 @@ impl Route {
         is_news
     }
 
-    fn begin_request(&mut self, bytes: u64, is_repeat: bool, now: Moment) {
+    fn begin_request(&mut self, bytes: u64, is_repeat: bool, now: Moment) -> Request {
         if self.in_flight() == 0 {
             self.owes_since = now;
         }
         if is_repeat {
             self.repeats.note_request()
         } else {
-            self.repeats.note_new_parcel(now)
+            self.repeats.note_new_parcel(now);
+            self.backlog.note_request(now);
         }
         self.in_flight_bytes += bytes;
+        Request { bytes, is_repeat, mark: self.backlog.mark() }
     }
 
-    fn end_request(&mut self, bytes: u64, is_repeat: bool, now: Moment) {
+    fn end_request(&mut self, Request { bytes, is_repeat, mark }: Request, now: Moment) {
+        self.backlog.note_answer(mark, now);
         if is_repeat {
             self.repeats.note_answer(now)
         } else {
@@ -377,16 +435,17 @@ impl Route {
         self.offers.len() + self.checks.len()
     }
 
-    fn silent_at(&self) -> Moment {
-        if self.is_second_try || self.in_flight() == 0 {
-            Moment::NEVER
-        } else {
-            self.owes_since + SILENCE
-        }
+    /// When a new link will be quicker for a new parcel, unless more answers come.
+    fn stuck_at(&self) -> Moment {
+        let is_patient = self.is_second_try || self.in_flight() == 0;
+        let silent_at = if is_patient { Moment::NEVER } else { self.owes_since + SILENCE };
+        silent_at.min(self.repeats.stuck_at()).min(self.backlog.stuck_at())
     }
 
     fn has_new_parcel(&self) -> bool {
-        !self.fresh.is_empty() || self.in_flight() > self.repeats.unanswered()
+        !self.fresh.is_empty()
+            || !self.wanted.is_empty()
+            || self.in_flight() > self.repeats.unanswered()
     }
 
     fn may_walk(&self) -> bool {
@@ -398,7 +457,9 @@ impl Route {
     }
 
     fn has_room_for_repeat(&self) -> bool {
-        self.has_room(WINDOW_FOR_REPEATS) && self.repeats.has_room()
+        let waits =
+            self.has_new_parcel() && self.repeats.unanswered() >= self.backlog.room_for_repeats();
+        !waits && self.has_room(WINDOW_FOR_REPEATS) && self.repeats.has_room()
     }
 
     fn offers_resume_at(&self) -> Moment {

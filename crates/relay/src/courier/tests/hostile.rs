@@ -187,7 +187,6 @@ fn a_rescue_that_waits_for_the_intake_does_not_lose_its_place_over_and_over() {
 /// A flooded builder reads two messages a second from a courier that has no credit. Gossip brings it
 /// the five packages a second first, so that they earn none.
 #[test]
-#[should_panic(expected = "known bug courier-without-credit-falls-behind")]
 fn a_busy_courier_that_is_read_slowly_gets_a_rescue_through() {
     let mut network = Network::new(1, &Settings::default());
     network.builders[0].reads_every = Duration::from_millis(500);
@@ -199,5 +198,60 @@ fn a_busy_courier_that_is_read_slowly_gets_a_rescue_through() {
     let id = ParcelId { priority: Priority(50_000), serial: 0 };
     network.courier.send(id, rescue(10_000, 1).into(), &mut network.outbox, network.now);
     network.run_ms(10_000);
-    assert!(network.holding(id) == 1, "known bug courier-without-credit-falls-behind");
+    assert_eq!(network.holding(id), 1);
+}
+
+/// However long it goes on, and whatever the packages pay.
+#[test]
+fn a_busy_courier_that_is_read_slowly_keeps_up() {
+    for (read_ms, sent_ms, is_new_every) in
+        [(500, 200, 50), (500, 100, 100), (300, 100, 20), (50, 10, 20)]
+    {
+        let mut network = Network::new(1, &Settings::default());
+        network.builders[0].reads_every = Duration::from_millis(read_ms);
+        let mut ids = VecDeque::new();
+        for coin in 0..120_000 / sent_ms as u32 {
+            if coin % is_new_every > 0 {
+                network.plant(0, &payment(coin, 1_000));
+            }
+            ids.push_back(network.send(coin.into(), &payment(coin, 1_000)));
+            network.run_ms(sent_ms);
+            let due = ids.pop_front_if(|id| (u64::from(coin) - id.serial) * sent_ms >= 10_000);
+            if let Some(id) = due {
+                assert_eq!(
+                    network.holding(id),
+                    1,
+                    "{read_ms}, {sent_ms}: {id:?}, {} dials",
+                    network.dials
+                );
+                network.courier.forget(id);
+            }
+        }
+    }
+}
+
+/// They have all left before anything shows that the link is slow.
+#[test]
+fn a_rescue_does_not_wait_behind_a_burst_that_is_read_slowly() {
+    let mut network = Network::new(1, &Settings::default());
+    network.builders[0].reads_every = Duration::from_millis(500);
+    for coin in 100..600 {
+        network.plant(0, &payment(coin, 1_000));
+        network.send(coin.into(), &payment(coin, 1_000));
+    }
+    network.assert_rescue_arrives_within(5_000);
+}
+
+/// Its receipts are late too, but what is held back loses its turn for nothing.
+#[test]
+fn a_besieged_intake_that_reads_promptly_does_not_hold_rescues_back() {
+    let mut network = Network::new(1, &Settings::default());
+    network.builders[0].backlog = Duration::from_secs(3);
+    for coin in 0..2_000 {
+        network.send(coin.into(), &payment(coin, 1_000));
+        network.run_ms(10);
+        let due =
+            coin.checked_sub(350).filter(|it| *it > 200).map(|it| payment(it, 1_000)[0].txid());
+        assert!(due.is_none_or(|txid| network.builders[0].pool.contains(&txid)), "{coin}");
+    }
 }

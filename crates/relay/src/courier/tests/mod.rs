@@ -179,7 +179,7 @@ impl Network {
                     if builder.is_crowded {
                         continue;
                     }
-                    builder.link = Some(link);
+                    (builder.link, builder.reads_last_at) = (Some(link), self.now);
                     if let Some(LinkAction::Send { message, .. }) = builder.open(link, self.now) {
                         let packet = Packet::ToCourier(link, over_the_wire(&message));
                         self.post(self.now + 3 * ONE_WAY, packet);
