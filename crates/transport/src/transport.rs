@@ -491,13 +491,18 @@ impl Transport {
         }
     }
 
-    /// If the builder now has too many preferred links, its oldest becomes like any other.
+    /// If the builder now has too many preferred links, its oldest of the commoner kind becomes like any
+    /// other. So a courier that keeps dialling again does not cost its gossip link anything.
     fn note_builders_link(&mut self, builder: NodeId, id: LinkId, now: Moment) {
         let preferred = self.builders_links.entry(builder).or_default();
         preferred.retain(|it| self.links.contains_key(it));
         preferred.push(id);
+        let is_gossip = |link: &LinkId| self.links[link].account.is_gossip();
+        let has_more_gossip =
+            2 * preferred.iter().filter(|it| is_gossip(it)).count() > preferred.len();
         if preferred.len() > PREFERRED_PER_BUILDER
-            && let Some(oldest) = self.links.get_mut(&preferred.remove(0))
+            && let Some(at) = preferred.iter().position(|it| is_gossip(it) == has_more_gossip)
+            && let Some(oldest) = self.links.get_mut(&preferred.remove(at))
         {
             oldest.account = Account::new(Class::Strangers, now);
         }
@@ -522,6 +527,17 @@ mod tests {
 
     #[tokio::test]
     async fn only_a_builders_newest_links_are_preferred() {
+        assert_eq!(preferred_of_twenty(|_| false).await, [16, 17, 18, 19]);
+    }
+
+    #[tokio::test]
+    async fn a_builders_gossip_link_stays_preferred_however_often_its_courier_dials() {
+        assert_eq!(preferred_of_twenty(|link| link == 0).await, [0, 17, 18, 19]);
+        assert_eq!(preferred_of_twenty(|link| link > 0).await, [0, 17, 18, 19]);
+    }
+
+    /// A builder opens twenty links, and none of them ends.
+    async fn preferred_of_twenty(is_gossip: impl Fn(u64) -> bool) -> Vec<u64> {
         let [ours, theirs] = [1, 2].map(|secret| Identity::from_secret([secret; 32]));
         let handshake_timeout = Duration::from_secs(60);
         let config = Config { builders: vec![theirs.id()], handshake_timeout, ..Config::default() };
@@ -539,9 +555,10 @@ mod tests {
                     },
                 }
             }
+            node.links.get_mut(&link).unwrap().account.set_gossip(is_gossip(link.0));
         }
         let is_preferred =
             |link: &u64| node.links[&LinkId(*link)].account.class() == Class::Preferred;
-        assert_eq!(Vec::from_iter((0..20).filter(is_preferred)), [16, 17, 18, 19]);
+        Vec::from_iter((0..20).filter(is_preferred))
     }
 }
