@@ -52,7 +52,9 @@ impl Node {
                     let insists = message != CourierMessage::Listen;
                     ops = arrival_feed.subscribe(peer, insists, &mut self.outbox) as u64;
                 }
-                self.peers.set_in_use(link, arrival_feed.serves(link));
+                let is_served = arrival_feed.serves(link);
+                self.peers.set_in_use(link, is_served);
+                self.endpoint.set_reads_summaries(link, is_served && peer.revision >= 2);
                 return self.drive_endpoint(|_, cx| Endpoint::charge(link, ops, cx));
             }
             (Direction::Inbound, _) => {
@@ -72,7 +74,7 @@ impl Node {
             }
             (Direction::Outbound, CourierMessage::Summary(summary)) => {
                 let (outbox, now) = (&mut self.outbox, self.clock.now);
-                return self.monitor.handle_summary(link, summary, outbox, now);
+                self.monitor.handle_summary(link, summary, outbox, now);
             }
             (Direction::Outbound, CourierMessage::Arrivals(_)) => {
                 return self.monitor.handle_end(link);

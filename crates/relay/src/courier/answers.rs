@@ -80,7 +80,7 @@ impl Answers {
 
     pub(super) fn note_held(&mut self, id: ParcelId, parcel: &Parcel, now: Moment) {
         self.held.resize(self.held.len().max(parcel.place + 1), 0);
-        self.held[parcel.place] = second(now);
+        self.held[parcel.place] = self.stamp(now);
         self.refusals.remove(&id);
     }
 
@@ -95,12 +95,21 @@ impl Answers {
         }
     }
 
-    /// Takes the count that comes with the answer to each check.
-    pub(super) fn note_lapses(&mut self, lapses: u64, now: Moment) {
-        let until = second(now);
-        let after =
-            self.vouching.map_or(0, |it| if it.lapses == lapses { it.after } else { until });
-        self.vouching = Some(Vouching { lapses, after, until });
+    /// Takes the count that comes with the answer to each check, and returns whether it has risen.
+    pub(super) fn note_lapses(&mut self, lapses: u64, now: Moment) -> bool {
+        let vouching = self.vouching.get_or_insert(Vouching { lapses, after: 0, until: 0 });
+        vouching.until = second(now);
+        let has_risen = std::mem::replace(&mut vouching.lapses, lapses) != lapses;
+        if has_risen {
+            self.note_lapse(now);
+        }
+        has_risen
+    }
+
+    /// The builder may have lost any parcel that it has answered for so far.
+    pub(super) fn note_lapse(&mut self, now: Moment) {
+        let after = self.stamp(now);
+        self.vouching.iter_mut().for_each(|it| it.after = after);
     }
 
     /// Takes the builder's floor. Returns the parcels that it refused under an earlier one, and that
@@ -114,6 +123,11 @@ impl Answers {
     pub(super) fn forget(&mut self, id: ParcelId, parcel: &Parcel) {
         self.note_lacking(parcel);
         self.refusals.remove(&id);
+    }
+
+    /// What is said after a lapse, but in the same second, counts as said in the next.
+    fn stamp(&self, now: Moment) -> u32 {
+        second(now) + u32::from(self.vouching.is_some_and(|it| it.after >= second(now)))
     }
 
     fn held_in(&self, parcel: &Parcel) -> u32 {

@@ -88,6 +88,11 @@ impl Endpoint {
         self.reorganizations += 1;
     }
 
+    /// Notes whether a sender looks in our summaries for the parcels that we lose.
+    pub fn set_reads_summaries(&mut self, link: LinkId, reads: bool) {
+        self.watches.set_reads_summaries(link, reads);
+    }
+
     /// Takes a message from a sender that dialled us.
     pub fn handle_message(
         &mut self,

@@ -25,6 +25,7 @@ mod endpoint;
 mod message;
 mod monitor;
 mod parcel;
+mod prefixes;
 mod repeats;
 mod report;
 mod reporter;

@@ -10,12 +10,13 @@
 //! courier. It also goes if a builder that would take it has dropped it, never got it, or has neither
 //! shown it nor a gossip link to those who have.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::arrival_feed::PERIOD;
+use super::prefixes::Prefixes;
 use super::sources::{SOURCES, Sources};
 use super::{BuilderLink, BuilderSet, Contents, ParcelId, Priority, Summary};
 use crate::budget::Budget;
@@ -46,7 +47,7 @@ const LOOKS_PER_TURN: usize = 512;
 pub struct DeliveryMonitor {
     sources: Sources,
     payments: BTreeMap<ParcelId, Payment>,
-    by_prefix: BTreeSet<(u32, ParcelId)>,
+    prefixes: Prefixes,
     /// The payments that some builder has yet to show, by when they are decided, with their digests.
     doubts: BTreeMap<(Moment, ParcelId), u64>,
     /// The look at every payment that is under way, and the one to follow it.
@@ -111,13 +112,13 @@ impl DeliveryMonitor {
         Self {
             sources: Sources::new(builders, seed),
             payments: BTreeMap::new(),
-            by_prefix: BTreeSet::new(),
+            prefixes: Prefixes::default(),
             doubts: BTreeMap::new(),
             sweep: None,
             next_sweep: None,
             floor: Priority::default(),
             beside_gossip: Budget::new(BESIDE_GOSSIP.0, BESIDE_GOSSIP.1, now),
-            next_review: if builders > 0 { now + PERIOD } else { Moment::NEVER },
+            next_review: now + PERIOD,
             decides_from: now,
         }
     }
@@ -128,15 +129,17 @@ impl DeliveryMonitor {
         let Some(tx) = contents.txs.iter().find(|tx| Some(tx.txid()) == last) else { return };
         let name = Fingerprint::of(tx);
         if let Some(payment) = self.payments.get_mut(&id).filter(|it| it.name == name) {
+            self.prefixes.remove(id, &payment.contents);
+            self.prefixes.insert(id, &contents);
             payment.contents = contents;
             return;
         }
         self.forget(id);
+        self.prefixes.insert(id, &contents);
         self.payments.insert(
             id,
             Payment { contents, name, shown: 0, dropped: 0, decided_at: None, is_new, passes: 0 },
         );
-        self.by_prefix.insert((name.prefix, id));
         self.doubt(id, now);
     }
 
@@ -159,13 +162,9 @@ impl DeliveryMonitor {
         now: Moment,
     ) {
         let Some(bit) = self.sources.handle_summary(link, summary, outbox, now) else { return };
-        let with_prefix = |prefix: &u32| {
-            let ids = self.by_prefix.range((*prefix, ParcelId::BEST)..);
-            let prefix = *prefix;
-            ids.take_while(move |it| it.0 == prefix).map(|it| it.1)
-        };
-        let named = summary.departures().unwrap_or_default().iter().flat_map(with_prefix);
-        for id in named.collect::<Vec<_>>() {
+        let departures = summary.departures().unwrap_or_default();
+        let named = departures.iter().flat_map(|prefix| self.prefixes.with(*prefix));
+        for (_, id) in named.collect::<Vec<_>>() {
             let payment = self.payments.get_mut(&id).expect("it is filed by its prefix");
             (payment.shown, payment.dropped) = (payment.shown & !bit, payment.dropped | bit);
             self.doubt(id, now);
@@ -305,7 +304,7 @@ impl DeliveryMonitor {
 
     fn remove(&mut self, id: ParcelId) -> Option<Payment> {
         let payment = self.payments.remove(&id)?;
-        self.by_prefix.remove(&(payment.name.prefix, id));
+        self.prefixes.remove(id, &payment.contents);
         payment.decided_at.and_then(|at| self.doubts.remove(&(at, id)));
         Some(payment)
     }

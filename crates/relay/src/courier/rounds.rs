@@ -15,6 +15,8 @@ pub(super) const PERIODS: [Duration; 2] =
     [Duration::from_millis(2_500), Duration::from_millis(3_500)];
 /// A round has this many of the best parcels, and as many of the others, in turn.
 const LOT: usize = 1_024;
+/// Rounds renew this many receipts well before they expire. Any more rest on the builder's word.
+pub(super) const RENEWED: usize = 2 * LOT;
 
 /// The parcels that are due for a check on one link.
 #[derive(Debug)]
@@ -42,6 +44,13 @@ impl Rounds {
     /// Has every parcel checked, as fast as the builder allows.
     pub(super) fn hurry(&mut self, parcel_count: usize) {
         (self.last, self.hurried) = (self.last.filter(|_| self.hurried > 0), parcel_count);
+    }
+
+    /// The builder no longer vouches for its receipts, so those that rounds are slow to reach are hurried.
+    pub(super) fn handle_lapse(&mut self, parcel_count: usize) {
+        if parcel_count > RENEWED {
+            self.hurry(parcel_count);
+        }
     }
 
     /// Brings the next round forward.

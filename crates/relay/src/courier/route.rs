@@ -8,11 +8,13 @@ use super::backlog::{Backlog, Mark};
 use super::check::{Checked, MAX_QUESTIONS, Question};
 use super::dialer::Dialer;
 use super::parcel::{Parcel, check_cost_bytes};
+use super::prefixes::Prefixes;
 use super::repeats::Repeats;
 use super::rounds::Rounds;
 use super::turns::Turns;
-use super::{Answer, BuilderSet, BuildersTip, CourierMessage, ParcelId, Priority};
+use super::{Answer, BuilderSet, BuildersTip, CourierMessage, ParcelId, Priority, Summary};
 use crate::budget::Budget;
+use crate::fingerprint::Fingerprint;
 use crate::{CloseReason, LinkId, Moment, Outbox};
 
 /// Unanswered requests allowed for new parcels: 2,000 a second on the longest path fit. The bounds
@@ -220,7 +222,9 @@ impl Route {
         answer: Checked,
         at: &RouteContext<'_>,
     ) -> Vec<ParcelId> {
-        self.answers.note_lapses(answer.lapses, at.now);
+        if self.answers.note_lapses(answer.lapses, at.now) {
+            self.rounds.handle_lapse(at.parcels.len());
+        }
         let Some((ids, request)) = self.checks.pop_front() else { return Vec::new() };
         if !request.is_repeat {
             self.backlog.note_probe_answered();
@@ -250,6 +254,30 @@ impl Route {
         // The link keeps order, so an answer that is still owed will be newer than this notice.
         if !self.offers.contains_key(&id) {
             self.offer_after_rest(id);
+        }
+    }
+
+    /// Takes back the receipts of the parcels that a summary says have left. The builder may have had no
+    /// room to watch them.
+    pub(super) fn handle_summary(
+        &mut self,
+        summary: &Summary,
+        prefixes: &Prefixes,
+        at: &RouteContext<'_>,
+    ) {
+        let Some(departures) = summary.departures() else {
+            self.answers.note_lapse(at.now);
+            return self.rounds.handle_lapse(at.parcels.len());
+        };
+        for (prefix, id) in departures.iter().flat_map(|prefix| prefixes.with(*prefix)) {
+            let parcel = &at.parcels[&id];
+            let mut names = parcel.contents.txs.iter().map(Fingerprint::of);
+            if self.answers.was_held(parcel)
+                && names.any(|it| it.prefix == prefix && !summary.has_arrived(it.digest))
+            {
+                self.answers.note_lacking(parcel);
+                self.rounds.add(id, at.parcels.len());
+            }
         }
     }
 

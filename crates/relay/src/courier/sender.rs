@@ -12,7 +12,8 @@ use rand::{Rng, SeedableRng};
 use super::dialer::{Dialer, Need};
 use super::message::MAX_PARCEL_TXS;
 use super::parcel::Parcel;
-use super::rounds::PERIODS;
+use super::prefixes::Prefixes;
+use super::rounds::{PERIODS, RENEWED};
 use super::route::{CourierStats, Route, RouteContext};
 use super::sources::SOURCES;
 use super::{
@@ -38,6 +39,7 @@ pub struct Courier {
     /// The routes whose links are kept for good, so that no dial shows when a payment was made.
     standing: Vec<usize>,
     parcels: BTreeMap<ParcelId, Parcel>,
+    prefixes: Prefixes,
     free_places: Vec<usize>,
     /// The parcels that have confirmed and are still kept, oldest first, with when each goes.
     confirmed: VecDeque<(ParcelId, Moment)>,
@@ -91,6 +93,7 @@ impl Courier {
             builders,
             routes: Vec::new(),
             parcels: BTreeMap::new(),
+            prefixes: Prefixes::default(),
             free_places: Vec::new(),
             confirmed: VecDeque::new(),
             confirmed_bytes: 0,
@@ -141,6 +144,7 @@ impl Courier {
     pub fn forget(&mut self, id: ParcelId) {
         let Some(parcel) = self.parcels.remove(&id) else { return };
         self.routes.iter_mut().for_each(|route| route.forget(id, &parcel));
+        self.prefixes.remove(id, &parcel.contents);
         self.free_places.push(parcel.place);
         if self.parcels.is_empty() {
             self.next_timeout = Moment::START;
@@ -247,8 +251,11 @@ impl Courier {
                 self.routes[index].fellows = Some(fellows);
                 self.next_timeout = Moment::START;
             }
-            // The delivery monitor reads these.
-            CourierMessage::Arrivals(_) | CourierMessage::Summary(_) => {}
+            CourierMessage::Summary(summary) => {
+                self.routes[index].handle_summary(&summary, &self.prefixes, &at);
+            }
+            // The delivery monitor reads this.
+            CourierMessage::Arrivals(_) => {}
             CourierMessage::Offer(..)
             | CourierMessage::Ask(..)
             | CourierMessage::Check(_)
@@ -332,6 +339,7 @@ impl Courier {
                 bit,
                 floor: route.tip.and(route.floor),
                 fellows: route.fellows,
+                is_needed: route.fellows.is_some() && self.parcels.len() > RENEWED,
             })
         };
         self.routes.iter().zip(&self.builders).filter_map(describe).collect()
@@ -364,10 +372,12 @@ impl Courier {
                 routes
                     .filter(|it| !(is_part && it.was_held(old)))
                     .for_each(|it| it.forget(id, old));
+                self.prefixes.remove(id, &old.contents);
                 old.place
             }
             None => self.free_places.pop().unwrap_or(unused),
         };
+        self.prefixes.insert(id, &contents);
         self.parcels.insert(id, Parcel { contents, place, is_confirmed: false });
     }
 

@@ -38,6 +38,8 @@ pub struct BuilderLink {
     pub floor: Option<Priority>,
     /// The builders that it has a gossip link to. One of revision 1 does not say.
     pub fellows: Option<BuilderSet>,
+    /// Whether the courier needs its summaries too, having more parcels than it may have room to watch.
+    pub is_needed: bool,
 }
 
 #[derive(Debug)]
@@ -95,7 +97,9 @@ impl Sources {
             source.silent_reviews > SILENT_REVIEWS
         };
         for (link, source) in self.listening.extract_if(.., is_silent) {
-            outbox.send(link, CourierMessage::WantArrivals(false));
+            if !links.iter().any(|it| it.link == link && it.is_needed) {
+                outbox.send(link, CourierMessage::WantArrivals(false));
+            }
             ended |= source.voice();
         }
         self.turned_away.retain(|link| links.iter().any(|it| it.link == *link));
@@ -105,10 +109,14 @@ impl Sources {
             outbox.send(builder.link, CourierMessage::WantArrivals(true));
             self.listening.insert(builder.link, Source::new(builder.bit, now));
         }
-        for BuilderLink { link, bit, .. } in links.iter().filter(|it| it.fellows.is_some()) {
-            if !self.listening.contains_key(link) && !self.turned_away.contains(link) {
-                outbox.send(*link, CourierMessage::Listen);
-                self.listening.insert(*link, Source::new(*bit, now));
+        for &BuilderLink { link, bit, fellows, is_needed, .. } in &links {
+            let may_have_room = fellows.is_some() && !self.turned_away.contains(&link);
+            if !self.listening.contains_key(&link)
+                && (is_needed || may_have_room && self.are_wanted())
+            {
+                let insist = CourierMessage::WantArrivals(true);
+                outbox.send(link, if is_needed { insist } else { CourierMessage::Listen });
+                self.listening.insert(link, Source::new(bit, now));
             }
         }
         self.links = links;

@@ -21,7 +21,7 @@ const WATCHES_PER_SLICE: usize = 256;
 
 /// The transactions that each receipt depends on. A watch fires once. If there is no room to watch
 /// a refusal, it fires at once, so that the sender keeps trying. If there is no room to watch a
-/// held parcel, that counts as a lapse, and its sender learns of a loss by checking.
+/// held parcel, its sender learns of a loss from the summaries, or else that counts as a lapse.
 #[derive(Debug)]
 pub(super) struct Watches {
     hasher: KeyedHasher,
@@ -35,6 +35,8 @@ pub(super) struct Watches {
     unwatched: Vec<(LinkId, ParcelId)>,
     /// How many held parcels of each sender lost their watch.
     lapses: BTreeMap<LinkId, u64>,
+    /// The same for those that read summaries. They count only once it stops.
+    covered_lapses: BTreeMap<LinkId, u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,8 +56,16 @@ struct Sender {
 
 impl Watches {
     pub(super) fn new(seed: u64) -> Self {
-        let (waiters, by_sender, closed, unwatched, lapses) = Default::default();
-        Self { hasher: KeyedHasher::new(seed), waiters, by_sender, closed, unwatched, lapses }
+        let (waiters, by_sender, closed, unwatched, lapses, covered_lapses) = Default::default();
+        Self {
+            hasher: KeyedHasher::new(seed),
+            waiters,
+            by_sender,
+            closed,
+            unwatched,
+            lapses,
+            covered_lapses,
+        }
     }
 
     /// Replaces the watch for a parcel: on its own transactions if it `is_held`, and otherwise on
@@ -83,10 +93,19 @@ impl Watches {
             && let Some((&worst, &(_, is_held))) = sender.parcels.last_key_value()
         {
             self.unwatched.extend((!is_held).then_some((link, worst)));
-            *self.lapses.entry(link).or_default() += u64::from(is_held);
+            let covered = self.covered_lapses.get_mut(&link);
+            *covered.unwrap_or_else(|| self.lapses.entry(link).or_default()) += u64::from(is_held);
             self.remove(link, worst);
         }
         txids.len()
+    }
+
+    pub(super) fn set_reads_summaries(&mut self, link: LinkId, reads: bool) {
+        if reads {
+            self.covered_lapses.entry(link).or_default();
+        } else if let Some(count) = self.covered_lapses.remove(&link) {
+            *self.lapses.entry(link).or_default() += count;
+        }
     }
 
     pub(super) fn lapses(&self, link: LinkId) -> u64 {
@@ -116,6 +135,7 @@ impl Watches {
 
     pub(super) fn remove_sender(&mut self, link: LinkId) {
         self.lapses.remove(&link);
+        self.covered_lapses.remove(&link);
         self.closed.extend(self.by_sender.contains_key(&link).then_some(link));
     }
 

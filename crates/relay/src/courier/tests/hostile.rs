@@ -24,6 +24,22 @@ impl Network {
         self.run_ms(2_000);
     }
 
+    pub(super) fn take_every_watch(&mut self) {
+        let others: Vec<Tx> =
+            (1_000_000..1_000_064).flat_map(|coin| payment(coin, 1_000)).collect();
+        others.iter().for_each(|tx| self.plant(0, std::slice::from_ref(tx)));
+        let Builder { endpoint, intake, pool, .. } = &mut self.builders[0];
+        let (now, view, outbox) = (self.now, &self.chain, &mut Outbox::default());
+        for serial in 0..3_200 {
+            let ask = CourierMessage::Ask(
+                ParcelId { serial, ..FIRST },
+                others.iter().map(Tx::txid).collect(),
+            );
+            let mut cx = EndpointContext { now, intake, pool, view, is_ready: true, outbox };
+            endpoint.handle_message(LinkId(CROWD.start), ask, &mut cx);
+        }
+    }
+
     fn assert_rescue_arrives_within(&mut self, span_ms: u64) {
         let txs = rescue(10_000, 1);
         self.send(0, &txs);
@@ -139,18 +155,7 @@ fn a_pin_is_outlasted_though_strangers_hold_every_watch() {
     let mut network = Network::new(1, &Settings::default());
     let pins: Vec<Tx> = (0..64).flat_map(|coin| payment(coin, 9_000)).collect();
     pins.iter().for_each(|pin| network.plant(0, std::slice::from_ref(pin)));
-    let others: Vec<Tx> = (100..164).flat_map(|coin| payment(coin, 1_000)).collect();
-    others.iter().for_each(|tx| network.plant(0, std::slice::from_ref(tx)));
-    let Builder { endpoint, intake, pool, .. } = &mut network.builders[0];
-    let (now, view, outbox) = (network.now, &network.chain, &mut Outbox::default());
-    for serial in 0..3_200 {
-        let ask = CourierMessage::Ask(
-            ParcelId { serial, ..FIRST },
-            others.iter().map(Tx::txid).collect(),
-        );
-        let mut cx = EndpointContext { now, intake, pool, view, is_ready: true, outbox };
-        endpoint.handle_message(LinkId(CROWD.start), ask, &mut cx);
-    }
+    network.take_every_watch();
 
     let ours = TxBuilder::new((0..10).map(Utxo::genesis)).fee_sat(20_000).build();
     let id = network.send(0, &[ours]);

@@ -32,6 +32,7 @@ fn describe(speakers: &[Speaker], millis: u64) -> Vec<BuilderLink> {
         bit: 1 << place,
         floor: Some(Priority(5_000 + u32::from(millis < it.full_until_ms))),
         fellows: it.fellows,
+        is_needed: false,
     };
     speakers.iter().enumerate().map(describe).collect()
 }

@@ -165,3 +165,41 @@ fn a_stranger_with_too_many_watches_does_not_void_the_receipts_of_others() {
     }
     assert!(ids.iter().all(|id| network.holding(*id) == 1));
 }
+
+/// Strangers hold the watches here. A node that has over 200,000 parcels fills them by itself.
+#[test]
+fn a_courier_that_reads_summaries_keeps_its_receipts_true_without_watches() {
+    let mut network = Network::new(1, &Settings::default());
+    network.take_every_watch();
+    let link = network.builders[0].link.unwrap();
+    network.builders[0].endpoint.set_reads_summaries(link, true);
+    let ids = network.resume_many(40_000);
+    network.run_ms(120_000);
+    let held = |network: &Network| ids.iter().filter(|id| network.holding(**id) == 1).count();
+    assert_eq!(held(&network), ids.len());
+    network.deliver(Packet::ToCourier(link, CourierMessage::Fellows(0)));
+    assert!(network.courier.links_with_summaries()[0].is_needed);
+
+    let [lost] = payment(30_000, 1_000);
+    network.plant(0, &payment(30_000, 9_000));
+    let summary = Summary::new(&[], vec![crate::fingerprint::prefix_of(lost.txid())], 1);
+    network.deliver(Packet::ToCourier(link, CourierMessage::Summary(summary.into())));
+    assert_eq!((network.holding(ids[30_000]), held(&network)), (0, ids.len() - 1));
+    network.run_ms(1_000);
+    assert_eq!(network.courier.receipts(ids[30_000], network.now).refusing.len(), 1);
+
+    network.builders[0].endpoint.set_reads_summaries(link, false);
+    network.plant(0, &payment(39_999, 9_000));
+    network.run_ms(16_000);
+    assert_eq!(network.holding(ids[39_999]), 0, "nothing keeps it true any more");
+}
+
+#[test]
+fn receipts_that_a_lapse_has_voided_are_renewed_without_waiting_for_rounds() {
+    let mut network = Network::new(1, &Settings::default());
+    let ids = network.resume_many(40_000);
+    network.run_ms(120_000);
+    network.builders[0].endpoint.handle_reorganization();
+    network.run_ms(25_000);
+    assert!(ids.iter().all(|id| network.holding(*id) == 1));
+}
