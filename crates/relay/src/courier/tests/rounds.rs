@@ -62,6 +62,8 @@ fn after_a_lapse_only_the_receipts_that_are_renewed_stand() {
     let held = |network: &Network| ids.iter().filter(|id| network.holding(**id) == 1).count();
     assert_eq!(held(&network), ids.len());
     network.builders[0].endpoint.handle_reorganization();
+    // Otherwise all would be renewed before any had expired.
+    network.builders[0].reads_every = Duration::from_millis(25);
     network.run_ms(16_000);
     assert!(held(&network) < ids.len() / 2 && network.holding(ids[0]) == 1);
     network.run_ms(70_000);
