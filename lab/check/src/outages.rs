@@ -73,6 +73,20 @@ impl<'a> Outages<'a> {
 
     /// Times a package that these nodes hold, on its way to the builders.
     pub fn clock(&self, holders: &[Holder], span_us: Range<u64>) -> Clock<'a> {
+        self.time(holders, span_us, |at_us| self.cut_off_from_builders(holders, at_us))
+    }
+
+    /// The same on its way to one builder.
+    pub fn clock_to(&self, builder: usize, holders: &[Holder], span_us: Range<u64>) -> Clock<'a> {
+        self.time(holders, span_us, |at_us| self.cut_off(holders, &[builder], 1, at_us))
+    }
+
+    fn time(
+        &self,
+        holders: &[Holder],
+        span_us: Range<u64>,
+        obstacle_at: impl Fn(u64) -> Option<&'a Fault>,
+    ) -> Clock<'a> {
         let mut clock = Clock::default();
         if span_us.is_empty() {
             return clock;
@@ -84,7 +98,7 @@ impl<'a> Outages<'a> {
         let mut stops: Vec<(&Fault, u64)> = Vec::new();
         for (&from_us, &until_us) in moments.iter().zip(moments.iter().skip(1)) {
             let length_us = until_us - from_us;
-            let Some(fault) = self.cut_off_from_builders(holders, from_us) else {
+            let Some(fault) = obstacle_at(from_us) else {
                 clock.running_us += length_us;
                 continue;
             };

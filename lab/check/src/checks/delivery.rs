@@ -126,8 +126,10 @@ impl Trip<'_> {
         for &Origin { at_us, node, is_ordered } in blocks {
             let restarted_us = outages.last_down_us(node, at_us);
             let is_racing = || {
+                let span_us = package.scheduled_us..at_us;
                 package.arrived_us > Some(at_us)
-                    && outages.clock(holders, package.scheduled_us..at_us).running_us <= RACE_US
+                    && outages.clock(holders, span_us.clone()).running_us <= RACE_US
+                    && outages.clock_to(node, holders, span_us).running_us <= RACE_US
             };
             match outages.cut_off(holders, &[node], 1, at_us) {
                 Some(fault) => obstacles.push(fault),

@@ -228,6 +228,13 @@ fn blocks_that_a_fault_ordered_are_no_excuse_but_have_a_name_of_their_own() {
 }
 
 #[test]
+fn a_builder_that_was_in_reach_all_along_outruns_nothing() {
+    let ordered = json!({"mined": {"at_us": 3 * SECOND, "node": 0, "hash": hash(3)}});
+    let mut run = arriving_at(4);
+    run.confirm_in_block(4, 0).split(&[1], [0, 2]).add(ordered).fails(&["rescues/passed-over"]);
+}
+
+#[test]
 fn nor_is_a_builder_that_has_just_restarted() {
     arriving_at(0).confirm_in_block(4, 0).kill(0, [1, 2]).fails(&["rescues/restarted-builder"]);
 }
