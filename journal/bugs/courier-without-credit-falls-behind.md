@@ -1,20 +1,31 @@
 # courier-without-credit-falls-behind
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** `a_busy_courier_that_is_read_slowly_gets_a_rescue_through`
+- **Tests:** `a_busy_courier_that_is_read_slowly_gets_a_rescue_through`, `a_busy_courier_that_is_read_slowly_keeps_up`, `a_rescue_does_not_wait_behind_a_burst_that_is_read_slowly`, `a_besieged_intake_that_reads_promptly_does_not_hold_rescues_back`
 
-## Known issue
+## How it showed
 
-A builder that is flooded and short of CPU reads only about two messages a second from a courier that has brought it no fees, as is so of every courier after the builder restarts. A node that sends more falls ever further behind, so its receipts are late, and its packages reach that builder only by gossip. If `holding` stays low for ten seconds, submit through a quieter node as well.
+A builder that was flooded and short of CPU read about two messages a second from a courier that had brought it no fees, as is so of every courier after the builder restarts.
+A node that sent more fell ever further behind, so its receipts were late, and its packages reached that builder only by gossip.
 
 ## Cause
 
-Up to 1,024 offers wait in the link, in the order in which they were sent. Credit goes only to whoever brings a package first, and a builder forgets it at a restart.
+Up to 1,024 offers waited in the link, in the order in which they were sent. Nearly all were of packages that gossip had brought meanwhile, so they earned no credit either.
 
-## Tried
+## Fix
 
-Nothing was built. A window that shrinks when answers are late would keep the best
-parcel in front, but answers are also late while a builder's intake is besieged, and there it would hold rescues back. That needs the hostile benchmark to judge it.
+The backlog now waits [at the sender](../../crates/relay/src/courier/backlog.rs), where the best go first. Once a request has lain unread for a second, new parcels leave sixteen to a message, as checks.
+Only those that the builder lacks are offered, and those earn credit. A burst that left before the link was known to be slow is given up for a new link.
+
+A besieged intake also makes receipts late, and holding rescues back would only harm there. But it answers a check as soon as it reads it, which shows that all before it was read, and opens the window again.
+
+Two simpler forms failed the test of keeping up. With a narrow window alone, the rounds took most of the builder's reads. With one check at a time beside the offers, 20 reads a second carried only 50 packages.
+
+## Cost
+
+- On a link that has been late, a rescue that comes with others can take one round trip more, until prompt answers have opened the window.
+- Two reads a second carry about 16 receipts a second. A node that sends more than that serves its best packages first.
+- A builder of revision 0 knows no checks, and is treated as before.

@@ -23,7 +23,7 @@ Seeing the twin was not enough, since no pool would take the lighter witness wit
 
 A reviewer found three holes in that:
 
-- A builder that gossip did not reach never got the payment if the other two did. Now a new payment also goes if one of the three is ready, has a floor that lets it in, and has not listed it. That leaves [the other builders](payment-misses-an-unheard-builder.md).
+- A builder that gossip did not reach never got the payment if the other two did. Now a new payment also goes if one of the three is ready, has a floor that lets it in, and has not listed it. [The other builders](payment-misses-an-unheard-builder.md) came later.
 - A payment that waited under the floors was shown if gossip delivered it before the node had heard that a floor fell. The last five summaries are now searched for it.
 - A builder could send summaries without limit, and each cost the node a look at every payment. It now loses its link beyond two a second.
 

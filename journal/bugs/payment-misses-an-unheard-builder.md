@@ -1,20 +1,37 @@
 # payment-misses-an-unheard-builder
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** `a_payment_that_gossip_brings_to_three_builders_of_four_reaches_the_fourth`
+- **Tests:** `a_payment_that_gossip_brings_to_three_builders_of_four_reaches_the_fourth`, `every_payment_reaches_a_builder_that_has_no_link_to_the_others_even_if_it_restarts`, `builders_that_gossip_misses_are_noticed_even_if_they_have_no_room_for_us`, `a_payment_goes_once_a_floor_has_fallen_and_gossip_has_not_brought_it`, `one_builder_of_forty_cannot_draw_a_payment_out`, `a_builders_evidence_is_taken_back_in_slices`
 
-## Known issue
+## How it showed
 
-A node follows a `sendrawtransaction` at only three builders. If gossip brings it to those and fails to bring it to others, or fails to bring it back to one that has restarted, those builders lack it until three blocks have left it out. It still confirms when a builder that has it makes a block. Use `submitpackage` for whatever has a deadline, since that checks every builder.
+A node followed a `sendrawtransaction` at only three builders. If gossip brought it to those and not to others, or not back to one that had restarted, those lacked it until three blocks had left it out.
 
 ## Cause
 
-Asking a builder about a payment shows where the payment came from, so the node reads summaries of everyone's payments instead. Those of all 40 builders would cost each builder some 900 Mbit/s at 12,000 nodes.
+Asking a builder about a payment shows where it came from, so the node reads summaries of everyone's payments instead. Those would cost each builder some 900 Mbit/s if 12,000 nodes read them all.
 
-## Tried
+## Fix
 
-A payment now goes by courier if [any of the three](payment-is-watched-once.md) never got it. With a fifth of the builders cut off, that notices half of the time.
-`courier.every_transaction` closes the gap, and shows the source of every payment.
+A node now [hears from every builder](../../crates/relay/src/courier/sources.rs). It reads the summaries of each that has under 128 subscribers, and insists on three.
+Each builder also says, in 16 bytes and only when that changes, which builders it has a gossip link to. Nobody can come between two builders on such a link, and gossip must keep promise 3 over it.
+So a builder counts as lacking a payment unless it has shown it, or has links to two that have. Its own summaries overrule its links. The payment then goes by courier.
+A node that keeps no links warm dials just the builders that its three do not name. Nothing that a node sends for all this depends on its payments.
+
+Whenever a link, a floor or the tip changes, every open payment is judged again, 512 to a turn. That replaces three special cases, two of which went through all payments in one turn.
+
+One builder could draw a payment out by leaving it out of its summaries. Of 30 or more, that now takes two, since promise 3 holds without one. Of fewer it cannot be helped:
+an honest builder that gossip has missed sends the same bytes, and may be over 5% of the honest ones.
+
+We did not let nodes ask for the part of a summary that would hold their payment. At peak a part that is cheap enough has a dozen payments a second, and in a quiet network the question alone shows the source.
+
+## Cost
+
+- Two messages of wire revision 2. An older builder is heard only if it is one of the three, and so are none beyond the first 128 of the network file.
+- A node takes 9 kB a second at peak from each builder that has room, where it took that from three. In a small network of 40 builders that is a third more traffic.
+- Of fewer than 30 builders, any one can now draw payments out, and not only one of three.
+- While two builders are cut off from the rest, every payment in the network goes by courier and shows its source.
+- Where a builder has no room, or did not hold the link when the payment came, the node relies on gossip between builders. A courier steps in beside such a direct link for four payments a second at most.

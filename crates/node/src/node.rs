@@ -8,7 +8,7 @@ use ferro_chain::{Chain, ChainStore, ChainView, NextTip, Retention, StandInVerif
 use ferro_pool::{Limits, Pool};
 use ferro_relay::blocks::Blocks;
 use ferro_relay::courier::{
-    ArrivalFeed, Courier, DeliveryMonitor, Endpoint, News, ParcelId, Reporter,
+    ArrivalFeed, Courier, DeliveryMonitor, Endpoint, News, ParcelId, Reporter, builder_bit,
 };
 use ferro_relay::forks::Forks;
 use ferro_relay::gossip::Gossip;
@@ -117,13 +117,17 @@ impl Node {
         let mut saved = Saved::load(&saved, disk.saved, &chain, seeds.random())?;
         saved.recall_undone(chain.lately_undone());
         let me = peers.membership();
-        let courier =
-            Courier::new(&settings.courier, (&me.network, me.id), seeds.random(), clock.now);
-        let reporters = (courier.builder_count(), me.network.builders.len());
+        let others = me.network.published.iter().filter(|it| it.id != me.id);
+        let builders =
+            Vec::from_iter(others.map(|it| (*it, builder_bit(&me.network.builders, it.id))));
+        let courier = &settings.courier;
+        let reporters =
+            (if courier.enabled { builders.len() } else { 0 }, me.network.builders.len());
         let going =
             GoingPrice::new(pool.limits().min_relay_feerate(), reporters, priced_blocks(&chain));
+        let keeps_watch = courier.enabled && courier.when_gossip_fails;
         let monitor = DeliveryMonitor::new(
-            if settings.courier.when_gossip_fails { courier.builder_count() } else { 0 },
+            if keeps_watch { builders.len() } else { 0 },
             seeds.random(),
             clock.now,
         );
@@ -145,7 +149,7 @@ impl Node {
             following: Following::NEW,
             orders,
             saved,
-            courier,
+            courier: Courier::new(&settings.courier, builders, seeds.random(), clock.now),
             endpoint: Endpoint::new(seeds.random()),
             forks: Forks::default(),
             intake: Intake::new(seeds.random(), clock.now),

@@ -18,10 +18,8 @@ use super::route::{CourierStats, Route, RouteContext};
 use super::sources::SOURCES;
 use super::{
     BuilderLink, BuilderSet, BuildersTip, Contents, CourierMessage, ParcelId, Priority, Settings,
-    builder_bit,
 };
 use crate::parts::childless;
-use crate::peers::Network;
 use crate::wire::MAX_MESSAGE_BYTES;
 use crate::{CloseReason, Contact, LinkId, Moment, NodeId, Outbox};
 
@@ -75,17 +73,15 @@ pub struct News {
 }
 
 impl Courier {
-    /// A courier to the builders that publish an address, other than the node itself.
+    /// A courier to `builders`, each with its bit, among which the node itself must not be.
     pub fn new(
         settings: &Settings,
-        (network, me): (&Network, NodeId),
+        builders: Vec<(Contact, BuilderSet)>,
         seed: u64,
         now: Moment,
     ) -> Self {
         let warm_for = Duration::from_secs(settings.warm_s);
-        let others = network.published.iter().filter(|it| settings.enabled && it.id != me);
-        let builders =
-            Vec::from_iter(others.map(|it| (*it, builder_bit(&network.builders, it.id))));
+        let builders = if settings.enabled { builders } else { Vec::new() };
         let standing = if settings.when_gossip_fails { SOURCES.min(builders.len()) } else { 0 };
         let mut rng = SmallRng::seed_from_u64(seed);
         Self {

@@ -124,11 +124,9 @@ impl Builder {
 impl Network {
     fn new(builders: u8, settings: &Settings) -> Self {
         let contact = |k| Contact { id: NodeId([k; 32]), address: ([127, 0, 0, k], 1).into() };
-        let published: Vec<Contact> = (0..builders).map(contact).collect();
-        let ids = published.iter().map(|it| it.id).collect();
-        let file = crate::peers::Network { id: 1, builders: ids, published };
+        let contacts = (0..builders).map(|k| (contact(k), 1 << k)).collect();
         let mut network = Self {
-            courier: Courier::new(settings, (&file, NodeId([0xff; 32])), 1, Moment::START),
+            courier: Courier::new(settings, contacts, 1, Moment::START),
             outbox: Outbox::default(),
             builders: (0..builders).map(|_| Builder::new()).collect(),
             chain: MemoryView::new(),
