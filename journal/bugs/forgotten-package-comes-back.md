@@ -8,13 +8,16 @@
 
 ## Known issue
 
-An old backup, or a node that was long away, can bring back a package or ladder whose replacement the nodes have since forgotten. They remember the last 64 replacements, fewer of packages over 4 KB and only two at 90 KB, and none of those may supersede it: they all pay less, are all rungs of that ladder, or replace only its parent. Abandon a ladder before you replace it, which holds for good.
+An old backup, or a node that was long away, can bring back a package or ladder whose replacement the nodes have since forgotten. It takes over 256 later replacements, or about 1 MiB of large ones, with nothing confirmed, and none of those that are kept may supersede it; for a ladder, 256 KiB of its own rungs submitted one by one will do. Abandon a ladder before you replace it, which holds for good.
 
 ## Cause
 
-A node keeps [only so many superseded records](replaced-package-comes-back.md) with the same outside coins. Where fees only rise, those end all that the earlier ones did.
-But a ladder ends others at its dearest rung and is ended at its cheapest, so fees can fall. And a ladder's own rung does not end it.
+A node keeps [only so many superseded records](dearer-record-is-forgotten.md) with the same outside coins.
 
-## Tried
+## Why no fix is possible
 
-Without a cap, a loop of bumps fills the disk, since a bump is never refused for the quota. With any cap, a forgotten package looks like an acknowledged one that this node has missed.
+The specification never refuses a bump for the quota, and a disk is finite. So a loop of bumps must run in bounded space, and some two different loops must leave a node with the same
+state. Give each bump of the loops a parent of its own, and let them differ in one parent. A lone child of that parent, saved early and then missed by this node, was superseded in one loop.
+In the other nothing has ended it, and it was acknowledged. When a backup brings it, the node must answer both alike, and it keeps the package.
+
+That leaves only the choice of the bound. A higher one would cure any given history and not the next, and each of 900,000 channels may use all of it.

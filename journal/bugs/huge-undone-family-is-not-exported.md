@@ -1,19 +1,27 @@
 # huge-undone-family-is-not-exported
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** lost data
 - **Cases:** none
-- **Tests:** `ancestors_that_fit_in_no_record_move_with_it`
+- **Tests:** `ancestors_that_fit_in_no_record_move_ahead_of_it`, `a_backup_has_the_undone_ancestors_that_fit_in_no_record`
 
-## Known issue
+## How it showed
 
-A package that is restored from a backup, or copied to an emptied node, can wait for a missing input. It takes a reorganization that undoes over 8 MiB of its ancestors, which no peer and no builder still has. Keep the directory of a node that saw the reorganization until the package confirms. Such a node keeps at most 256 MiB of large ancestors, and 512 for one package.
+A reorganization undid over 8 MiB of a package's ancestors. Restored from a backup, or copied to an emptied node, the package waited for a missing input.
 
 ## Cause
 
-A record moves in one call, so it [takes its shared ancestors along](records-grow-in-a-reorganization.md) only if they all fit in one record.
+A record moves in one call, so it [took its shared ancestors along](records-grow-in-a-reorganization.md) only if they all fitted in one record.
 
-## Tried
+## Fix
 
-Ancestors up to that size now move. Sending the nearest 8 MiB of a larger family was rejected: those cannot confirm without the furthest, and every record would pay for them. A whole cure would move shared ancestors as items of their own.
+An entry names the ancestors that do not fit. The [one way of moving records](../../crates/gateway/src/transfer/fetch.rs) fetches each with `exportancestor`, once for a page, and
+`importpackage` takes it like a record. They go first, so a transfer that breaks off leaves no record without them. A node answers once the ancestor is on its disk, and keeps
+it for ten minutes although nothing borrows it yet.
+
+Sending the nearest 8 MiB was rejected: those cannot confirm without the furthest.
+
+## Cost
+
+One new method, and a new kind of line in such a backup. An earlier program refuses those lines and says so. It does not write them.

@@ -24,4 +24,4 @@ A bound on bytes alone was rejected: it drops the furthest ancestors, which are 
 
 ## Cost
 
-Shared ancestors are in memory as well as on the disk. A backup has them once for each unconfirmed record that borrows them, and [not at all beyond 8 MiB](huge-undone-family-is-not-exported.md). Beyond their bound, as beyond 512 transactions, an ancestor is left to the pools. The store has a new kind of key.
+Shared ancestors are in memory as well as on the disk. A backup has them once for each unconfirmed record that borrows them, or [beyond 8 MiB](huge-undone-family-is-not-exported.md) once for each page of records. Beyond their bound, as beyond 512 transactions, an ancestor is left to the pools. The store has a new kind of key.

@@ -22,4 +22,4 @@ At first it kept 64 of any size, and a loop of large bumps then freed no disk. A
 
 ## Cost
 
-Each bump leaves a record on disk, and about 235 bytes in memory, until blocks end it. The cap has [a remainder](forgotten-package-comes-back.md).
+Each bump leaves a record on disk, and about 235 bytes in memory, until blocks end it. The cap [forgot too much](dearer-record-is-forgotten.md) at first.

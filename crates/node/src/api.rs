@@ -100,6 +100,8 @@ pub enum Call {
     Batched(BatchId, Box<Call>),
     /// Save a record that some node has listed, whether or not the pool takes it now.
     Import(Box<Import>),
+    /// Save an ancestor that the next imports will need.
+    ImportAncestor(crate::Ancestor),
     /// Make, add or rule out a block.
     Block(BlockCall),
     /// Turn gossip and the courier on or off, until the next restart.

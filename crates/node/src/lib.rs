@@ -37,9 +37,9 @@ pub use prices::{Confidence, estimate_feerate};
 pub use readiness::Unready;
 pub use return_job::ReturnJob;
 pub use saved::{
-    AbandonError, BadLadder, BatchId, Builders, Digests, Ending, Event, EventKind, Export,
-    GivenStamp, Import, ImportOutcome, LadderPosition, LadderSubmission, LadderVerdict, Listed,
-    Listing, LoadError, Mark, MemorySaved, PackageId, PackageState, PackageStatus, Query,
+    AbandonError, Ancestor, BadLadder, BatchId, Builders, Digests, Ending, Event, EventKind,
+    Export, GivenStamp, Import, ImportOutcome, LadderPosition, LadderSubmission, LadderVerdict,
+    Listed, Listing, LoadError, Mark, MemorySaved, PackageId, PackageState, PackageStatus, Query,
     RecordKind, SavedReader, SavedSettings, SavedStats, Stamp, Submission,
 };
 pub use settings::{ChainSettings, Settings};

@@ -303,6 +303,9 @@ impl Node {
             Call::Ladder(it) => self.handle_request(id, Request::Ladder(it), sequence),
             Call::Abandon(txid) => self.handle_request(id, Request::Abandon(txid), sequence),
             Call::Import(it) => self.handle_request(id, Request::Import(it), sequence),
+            Call::ImportAncestor(it) => {
+                self.drive_saved(|saved, cx| saved.import_ancestor(id, it, cx.clock.now))
+            }
             Call::Test { txs, max_feerate } => self.handle_test(id, txs, max_feerate),
             Call::PackageStatus(txid) => self.handle_status(id, txid),
         }

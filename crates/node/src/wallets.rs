@@ -50,6 +50,11 @@ impl Node {
         self.saved.digest(digests)
     }
 
+    /// An ancestor that an [`Export`](crate::Export) names and does not have.
+    pub fn saved_ancestor(&self, txid: &Txid) -> Option<crate::Ancestor> {
+        self.saved.export_ancestor(txid)
+    }
+
     /// A saved transaction that only this pool's floor or cap keeps out of it.
     pub fn saved_tx_kept_out(&self, txid: Txid) -> Result<Option<Tx>, StorageError> {
         Ok(self.saved.kept_out(txid, &self.pool, &self.chain)?.into_iter().next())

@@ -23,7 +23,7 @@ impl Lane {
         match call {
             Call::Submit(submission) if !submission.by_courier => Self::Payments,
             // A refill must not take the places of rescues.
-            Call::Import(_) => Self::Payments,
+            Call::Import(_) | Call::ImportAncestor(_) => Self::Payments,
             Call::Stamped(_, call) => Self::of(call),
             _ => Self::Packages,
         }

@@ -211,3 +211,23 @@ fn a_listing_has_an_acknowledged_package_that_the_quickest_nodes_pool_refused() 
     let page = gateway.call("listpackages", json!([{"txid": id(&package[1])}]));
     assert_eq!(page["total"], 1);
 }
+
+#[test]
+fn a_backup_has_the_undone_ancestors_that_fit_in_no_record() {
+    let network = Network::solo();
+    let (node, file) = (&network[0], network.dir().join("backup"));
+    let fund = |at| TxBuilder::new(vec![Utxo::genesis(at)]).fee_sat(200_000).pad(90_000).build();
+    let funds = Vec::from_iter((0..100).map(fund));
+    let payout = TxBuilder::new(Vec::from_iter(funds.iter().map(|tx| Utxo::of(tx, 0))));
+    let payout = payout.fee_sat(50_000).build();
+    let block = node.mine_only(funds.iter().chain([&payout]));
+    node.accept([&child_of(&payout, 0, 1_000)]);
+    node.call("invalidateblock", json!([block]));
+    until("the ancestors", || {
+        node.call("listpackages", json!([]))["packages"][0]["ancestors"].is_array()
+    });
+    succeed("backup", &node.entry, &file);
+    empty(node);
+    succeed("restore", &node.entry, &file);
+    until("the ancestors to be pooled", || node.holds(&funds));
+}

@@ -16,18 +16,23 @@ pub const RECORDS_PER_FETCH: usize = 4_000;
 const MAX_VAIN_TRIES: usize = 100;
 /// Finding each unreadable record takes a dozen requests, which a dead disk is not worth.
 const MAX_UNREADABLE: usize = 100;
+/// Each may be as large as a transaction.
+const ANCESTORS_PER_CALL: usize = 16;
 
 /// Records that are being read from a node. Each is given once, or fails, or turns out to be gone.
 pub struct Fetch {
     /// The last is next.
     parts: Vec<BTreeSet<u64>>,
+    /// A page that has been read, and the txids of the ancestors that must still go ahead of it.
+    page: Vec<Fetched>,
+    ancestors: BTreeSet<String>,
     /// Those that the node no longer has.
     pub gone: BTreeSet<u64>,
     /// Those that it cannot read.
     pub failures: Failures,
 }
 
-/// One record.
+/// One record, or an ancestor that moves by itself. That has no id and no version.
 pub struct Fetched {
     /// Its name on every node.
     pub id: u64,
@@ -50,14 +55,35 @@ impl Fetch {
     pub fn new(listed: &[Listed]) -> Self {
         let parts = listed.chunks(RECORDS_PER_FETCH).rev();
         let parts = parts.map(|part| part.iter().map(|it| it.id).collect()).collect();
-        Self { parts, gone: BTreeSet::new(), failures: Failures::default() }
+        let (page, ancestors, gone, failures) = Default::default();
+        Self { parts, page, ancestors, gone, failures }
     }
 
-    /// As many as the node gives at once, or `None` when all are accounted for.
-    ///
+    /// As many as the node gives at once, or `None` when all are accounted for. Ancestors come before
+    /// their records, so that a transfer which breaks off leaves no record without them.
+    pub async fn next(&mut self, port: &impl Port) -> Result<Option<Vec<Fetched>>, CallError> {
+        if self.page.is_empty() {
+            let Some(page) = self.next_page(port).await? else { return Ok(None) };
+            self.page = page;
+        }
+        if self.ancestors.is_empty() {
+            return Ok(Some(std::mem::take(&mut self.page)));
+        }
+        let txids = std::iter::from_fn(|| self.ancestors.pop_first());
+        let params = Vec::from_iter(txids.take(ANCESTORS_PER_CALL).map(|txid| [txid]));
+        let mut fetched = Vec::new();
+        for reply in port.call_each("exportancestor", &params).await? {
+            match reply.parse() {
+                Ok(entry) => fetched.push(self.take(entry)?),
+                Err(error) => self.failures.note(error),
+            }
+        }
+        Ok(Some(fetched))
+    }
+
     /// A page leaves out what does not fit, and what was repeated while it was being read. So the rest
     /// is asked for again, until the node's own count says that it has no more of them.
-    pub async fn next(&mut self, port: &impl Port) -> Result<Option<Vec<Fetched>>, CallError> {
+    async fn next_page(&mut self, port: &impl Port) -> Result<Option<Vec<Fetched>>, CallError> {
         let mut vain_tries = 0;
         while let Some(mut ids) = self.parts.pop() {
             let names: Vec<String> = ids.iter().map(|id| format!("{id:016x}")).collect();
@@ -69,7 +95,7 @@ impl Fetch {
                 }
                 page => page?,
             };
-            let fetched = page.packages.into_iter().map(Fetched::new);
+            let fetched = page.packages.into_iter().map(|entry| self.take(entry));
             let fetched = fetched.collect::<Result<Vec<_>, _>>()?;
             fetched.iter().for_each(|it| _ = ids.remove(&it.id));
             if page.total <= fetched.len() {
@@ -98,19 +124,21 @@ impl Fetch {
             None => self.failures.note(error),
         }
     }
-}
 
-impl Fetched {
-    fn new(entry: Box<RawValue>) -> Result<Self, CallError> {
+    /// Reads an entry, and notes the ancestors that it names.
+    fn take(&mut self, entry: Box<RawValue>) -> Result<Fetched, CallError> {
         #[derive(Deserialize)]
         struct Fields {
-            #[serde(deserialize_with = "from_hex")]
+            #[serde(default, deserialize_with = "from_hex")]
             id: u64,
-            #[serde(deserialize_with = "from_hex")]
+            #[serde(default, deserialize_with = "from_hex")]
             version: u64,
             record: String,
+            #[serde(default)]
+            ancestors: Vec<String>,
         }
-        let Fields { id, version, record } = serde_json::from_str(entry.get())?;
-        Ok(Self { id, version, record, entry })
+        let Fields { id, version, record, ancestors } = serde_json::from_str(entry.get())?;
+        self.ancestors.extend(ancestors);
+        Ok(Fetched { id, version, record, entry })
     }
 }

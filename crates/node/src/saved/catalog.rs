@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, Range};
 
-use ferro_chain::{OutPoint, prefetch};
+use ferro_chain::prefetch;
 use ferro_pool::blockers::Subject;
 use ferro_relay::courier::Priority;
 
@@ -12,7 +12,7 @@ use super::disk::format::Serial;
 use super::index::SubjectIndex;
 use super::order::{Mark, Order, Stamp, mix};
 use super::record::{PackageId, Record, RecordKind};
-use super::supersede::{outside_coins, successors_kept};
+use super::supersede::{Bid, UNBEATEN_FACTOR, hash_of, outside_coins, successors_kept};
 
 /// A confirmed payment is kept for no more blocks than this: nobody's deadline hangs on it.
 const PAYMENT_KEEP_BLOCKS: u32 = 24;
@@ -45,7 +45,7 @@ pub(super) struct RecordSlot(u32);
 /// Orders records best first.
 pub(super) type Rank = (Reverse<Priority>, RecordSlot);
 
-/// One record, in 72 bytes.
+/// One record, in 80 bytes.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Entry {
     pub(super) serial: Serial,
@@ -56,6 +56,7 @@ pub(super) struct Entry {
     pub(super) seen: u32,
     /// A hash of the coins that it spends and does not create.
     pub(super) coins: u32,
+    pub(super) bid: Bid,
     /// See [`successors_kept`].
     pub(super) successors_kept: u8,
     pub(super) priority: Priority,
@@ -136,7 +137,8 @@ impl Entry {
             mark: record.order.only_mark().unwrap_or(SEVERAL),
             seen: record.order.marks().fold(0, |sum, it| mix(mix(sum ^ it.writer) ^ it.tick))
                 as u32,
-            coins: outside_coins(record).map(hash_of).fold(0, u64::wrapping_add) as u32,
+            coins: hash_of(outside_coins(record)),
+            bid: Bid::of(record),
             successors_kept: successors_kept(record),
             priority: record.priority,
             disk_bytes: u32::try_from(disk_bytes).unwrap_or(u32::MAX),
@@ -319,10 +321,16 @@ impl Catalog {
         let filed = coin.into_iter().flat_map(|coin| self.find(Subject::Coin(coin)));
         let like = filed.filter(|(_, it)| it.is_superseded && it.coins == self[slot].coins);
         let like: BTreeSet<_> = like.map(|(slot, it)| (it.stamp, it.id, slot)).collect();
-        let latest_first = like.into_iter().rev().map(|(.., slot)| slot).zip(0..);
-        let surplus =
-            latest_first.filter(|(slot, later)| *later >= usize::from(self[*slot].successors_kept));
-        surplus.map(|(slot, _)| slot).collect()
+        let (mut later, mut surplus) = (Vec::<Bid>::new(), Vec::new());
+        for (.., slot) in like.into_iter().rev() {
+            let (bid, kept) = (self[slot].bid, usize::from(self[slot].successors_kept));
+            let is_outdone = || later.iter().filter(|it| it.outdoes(bid)).count() >= kept;
+            match later.len() >= UNBEATEN_FACTOR * kept || later.len() >= kept && is_outdone() {
+                true => surplus.push(slot),
+                false => later.push(bid),
+            }
+        }
+        surplus
     }
 
     /// Whether [`next_buried`](Self::next_buried) has anything to look at.
@@ -440,11 +448,6 @@ impl Index<RecordSlot> for Catalog {
     fn index(&self, slot: RecordSlot) -> &Entry {
         self.get(slot).expect("the slot is in use")
     }
-}
-
-fn hash_of(coin: OutPoint) -> u64 {
-    let txid: &[u8; 32] = coin.txid.as_ref();
-    mix(u64::from_le_bytes(*txid.first_chunk().expect("it has 32")) ^ u64::from(coin.vout))
 }
 
 fn end_height((keep_blocks, settled_height): (u32, u32)) -> u32 {

@@ -271,8 +271,8 @@ impl Listed {
         let body =
             body.map_err(|why| StorageError::Failed(format!("a record is damaged: {why}")))?;
         let Some(mut body) = body else { return Ok(None) };
-        self.shared.iter().for_each(|shared| shared.complete(&mut body.record));
-        Ok(Some(Export::new(body, self.note)))
+        let ancestors = self.shared.as_ref().map(|shared| shared.complete(&mut body.record));
+        Ok(Some(Export::new(body, self.note, ancestors.unwrap_or_default())))
     }
 }
 

@@ -97,7 +97,7 @@ use schedule::Schedule;
 pub use settings::SavedSettings;
 pub(crate) use status::LocalStatus;
 pub use status::{Builders, PackageState, PackageStatus};
-pub use transfer::{Export, Import};
+pub use transfer::{Ancestor, Export, Import};
 use work_queue::WorkQueue;
 
 /// Every saved package of one node.
@@ -140,6 +140,14 @@ impl Saved {
         cx: &mut Context<'_>,
     ) {
         self.calls.handle_request(id, request, sequence, &mut self.reconciler, cx);
+    }
+
+    pub(crate) fn import_ancestor(&mut self, id: CallId, Ancestor(tx): Ancestor, now: Moment) {
+        self.calls.handle_ancestor(id, &tx, &mut self.reconciler.records, now);
+    }
+
+    pub(crate) fn export_ancestor(&self, txid: &Txid) -> Option<Ancestor> {
+        self.reconciler.records.shared.get(txid).cloned().map(Ancestor)
     }
 
     pub(crate) fn handle_written(

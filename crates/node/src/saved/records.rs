@@ -5,6 +5,7 @@ use std::sync::Arc;
 use ferro_chain::{Tx, Txid};
 use ferro_pool::Pool;
 use ferro_pool::blockers::Subject;
+use ferro_relay::Moment;
 
 use super::ancestors::pooled_tx;
 use super::cache::Cache;
@@ -170,9 +171,9 @@ impl Records {
     }
 
     /// Deletes the shared ancestors that nobody needs. No record may be due for a look.
-    pub(super) fn sweep_shared(&mut self) {
+    pub(super) fn sweep_shared(&mut self, now: Moment) {
         if self.catalog.stats().unjudged == 0 {
-            self.shared.sweep(&mut self.store);
+            self.shared.sweep(&mut self.store, now);
         }
     }
 

@@ -76,7 +76,7 @@ impl Schedule {
             }
             self.census = self.census.take().and_then(|walk| walk.advance(&mut reconciler.records));
             work += bury(WORK_PER_SLICE.saturating_sub(work), reconciler, cx);
-            reconciler.records.sweep_shared();
+            reconciler.records.sweep_shared(now);
         }
         if work == 0 {
             self.resend_slice(reconciler, cx);

@@ -7,8 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use ferro_chain::{Tx, Txid};
+use ferro_relay::Moment;
 use ferro_relay::wire::{Reader, WireError, Writer};
 
 use super::ancestors::missing_from;
@@ -18,12 +20,17 @@ use super::disk::format::FIRST_SHARED_KEY;
 use super::limits::Size;
 use super::record::Record;
 
+/// How long an imported ancestor waits for the records that follow it.
+const WAIT_FOR_RECORDS: Duration = Duration::from_secs(600);
+
 /// The shared ancestors. All are on the disk and in memory.
 #[derive(Debug)]
 pub(super) struct SharedAncestors {
     kept: Arc<BTreeMap<Txid, Kept>>,
     loans: BTreeMap<RecordSlot, Vec<Tx>>,
     unborrowed: BTreeSet<Txid>,
+    /// Until then records that will borrow those may be on their way.
+    no_sweep_before: Moment,
     next_key: u64,
     bytes: u64,
     max_bytes: u64,
@@ -43,7 +50,15 @@ struct Kept {
 impl SharedAncestors {
     pub(super) fn new(max_bytes: u64) -> Self {
         let (kept, loans, unborrowed, bytes) = Default::default();
-        Self { kept, loans, unborrowed, next_key: FIRST_SHARED_KEY, bytes, max_bytes }
+        Self {
+            kept,
+            loans,
+            unborrowed,
+            no_sweep_before: Moment::START,
+            next_key: FIRST_SHARED_KEY,
+            bytes,
+            max_bytes,
+        }
     }
 
     /// Takes one that the disk holds. It may be there twice, if it was kept again before its deletion.
@@ -89,6 +104,13 @@ impl SharedAncestors {
         }
     }
 
+    /// Keeps an ancestor that has come ahead of its records. Returns its key, if there was room.
+    pub(super) fn import(&mut self, tx: &Tx, store: &mut Store, now: Moment) -> Option<u64> {
+        self.no_sweep_before = now + WAIT_FOR_RECORDS;
+        self.keep(tx, store);
+        Some(self.kept.get(&tx.txid())?.key)
+    }
+
     /// Keeps `tx` and lends it to a record. Returns whether there was room.
     pub(super) fn lend(&mut self, slot: RecordSlot, tx: &Tx, store: &mut Store) -> bool {
         self.keep(tx, store);
@@ -110,7 +132,10 @@ impl SharedAncestors {
     }
 
     /// Deletes what nobody borrows. Every record must have had a look since it was loaded or repeated.
-    pub(super) fn sweep(&mut self, store: &mut Store) {
+    pub(super) fn sweep(&mut self, store: &mut Store, now: Moment) {
+        if now < self.no_sweep_before {
+            return;
+        }
         for txid in std::mem::take(&mut self.unborrowed) {
             store.delete_later(self.remove(&txid).expect("it was kept"));
         }
@@ -133,14 +158,17 @@ impl SharedAncestors {
 
 impl SharedView {
     /// Gives a record that is to leave this node the ancestors that it borrows, if they all fit.
-    pub(super) fn complete(&self, record: &mut Record) {
+    /// Otherwise it returns their txids.
+    pub(super) fn complete(&self, record: &mut Record) -> Vec<Txid> {
         if self.0.is_empty() {
-            return;
+            return Vec::new();
         }
         let borrowed = missing_from(record, |txid| Some(self.0.get(txid)?.tx.clone()));
         let add = |size: Size, tx| size.with(tx, record.rung_count());
-        if borrowed.iter().fold(Size::of(record), add).check().is_ok() {
-            record.ancestors = [&*record.ancestors, &borrowed].concat().into();
+        if borrowed.iter().fold(Size::of(record), add).check().is_err() {
+            return borrowed.iter().map(Tx::txid).collect();
         }
+        record.ancestors = [&*record.ancestors, &borrowed].concat().into();
+        Vec::new()
     }
 }

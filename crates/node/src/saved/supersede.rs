@@ -11,11 +11,38 @@ use std::collections::BTreeSet;
 use ferro_chain::{OutPoint, Tx, Txid};
 
 use super::ancestors::parents;
+use super::order::mix;
 use super::record::{MAX_RUNGS, Record};
 
 /// About what the superseded records with the same outside coins may take, without their witnesses.
 /// Stops a loop of bumps, which no quota refuses, from filling the disk.
 const KEPT_BYTES: u64 = 256 << 10;
+
+/// However little later records with the same outside coins pay, a record outlasts only this many times
+/// its [`successors_kept`]. That bounds a loop of bumps whose parents change or whose fees fall.
+pub(super) const UNBEATEN_FACTOR: usize = 4;
+
+/// What the dearest rung of a record spends and pays, as far as it takes to compare two of them.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Bid {
+    /// A hash of all the coins that it spends, those of its own members too.
+    shape: u32,
+    /// The low bits of what its outputs hold, which is less by as much as its fee is more.
+    left_sat: u32,
+}
+
+impl Bid {
+    pub(super) fn of(record: &Record) -> Self {
+        let outputs = dearest(record).flat_map(Tx::outputs).map(|it| it.value_sat as u32);
+        let shape = hash_of(dearest(record).flat_map(Tx::outpoints));
+        Self { shape, left_sat: outputs.fold(0, u32::wrapping_add) }
+    }
+
+    /// Whether it spends the same coins and pays no less, and so ends whatever `other` does.
+    pub(super) fn outdoes(self, other: Self) -> bool {
+        self.shape == other.shape && other.left_sat.wrapping_sub(self.left_sat).cast_signed() >= 0
+    }
+}
 
 /// Whether `later` ends `earlier`, if it has seen it. A later ladder counts at its dearest
 /// rung, and an earlier one at its cheapest.
@@ -76,13 +103,22 @@ pub(super) fn outside_coins(record: &Record) -> impl Iterator<Item = OutPoint> {
     dearest(record).flat_map(Tx::outpoints).filter(|coin| is_outside(coin, record))
 }
 
-/// A superseded record is forgotten once this many later ones with the same outside coins are
-/// superseded too. What it ended is then ended by those, which spend the same coins for more, unless
-/// all are rungs of an old ladder. So there are as many as a ladder can have, if they are small.
+/// A superseded record is forgotten once this many later ones that [outdo](Bid::outdoes) it are superseded
+/// too. What it ended is then ended by those, unless all are rungs of an old ladder. So there are as
+/// many as a ladder can have, if they are small.
 pub(super) fn successors_kept(record: &Record) -> u8 {
     // Nodes may hold different witnesses, and must forget the same records.
     let bytes: u64 = dearest(record).map(|tx| u64::from((tx.weight() - tx.size()) / 3)).sum();
     (KEPT_BYTES / bytes.max(1)).clamp(2, MAX_RUNGS as u64) as u8
+}
+
+/// The same in any order, and on every node.
+pub(super) fn hash_of(coins: impl Iterator<Item = OutPoint>) -> u32 {
+    let hash = |coin: OutPoint| {
+        let txid: &[u8; 32] = coin.txid.as_ref();
+        mix(u64::from_le_bytes(*txid.first_chunk().expect("it has 32")) ^ u64::from(coin.vout))
+    };
+    coins.map(hash).fold(0, u64::wrapping_add) as u32
 }
 
 /// The members of `later` that `earlier` neither has nor descends from.

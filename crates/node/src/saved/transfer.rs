@@ -16,6 +16,8 @@ pub struct Export {
     pub txids: Vec<Txid>,
     /// A ladder's children, cheapest first.
     pub rungs: Vec<Txid>,
+    /// The [`Ancestor`]s that it needs and does not have.
+    pub ancestors: Vec<Txid>,
     /// What [`Import::decode`] takes.
     pub bytes: Vec<u8>,
 }
@@ -30,8 +32,16 @@ pub struct Import {
     pub is_awaited: bool,
 }
 
+/// An undone ancestor that moves by itself, ahead of the records whose families fit in none.
+#[derive(Clone, Debug)]
+pub struct Ancestor(pub(crate) Tx);
+
 impl Export {
-    pub(super) fn new(Body { record, confirmed_ancestors, .. }: Body, note: Note) -> Self {
+    pub(super) fn new(
+        Body { record, confirmed_ancestors, .. }: Body,
+        note: Note,
+        ancestors: Vec<Txid>,
+    ) -> Self {
         let txids = record.txids(note.progress.shown.into()).collect();
         let rungs = record.rungs().iter().map(|rung| &rung.child).map(Tx::txid).collect();
         let (body, mut bytes) = (Body::new(record, confirmed_ancestors).encode(), Vec::new());
@@ -39,7 +49,7 @@ impl Export {
         let note = Note { is_superseded: false, ..note };
         bytes.varint(body.len() as u64).bytes(&body).bytes(&note.encode());
         bytes.extend(checksum(&bytes));
-        Self { txids, rungs, bytes }
+        Self { txids, rungs, ancestors, bytes }
     }
 }
 
@@ -59,6 +69,29 @@ impl Import {
         record.is_verified = false;
         let note = Note { is_superseded: false, ..note };
         Ok(Self { body: Body::new(record, confirmed_ancestors), note, is_awaited: false })
+    }
+}
+
+impl Ancestor {
+    /// It looks like the export of a record of no length.
+    const HEAD: [u8; 2] = [0, VERSION];
+
+    /// What [`decode`](Self::decode) takes.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Self::HEAD.to_vec();
+        bytes.tx(&self.0);
+        bytes.extend(checksum(&bytes));
+        bytes
+    }
+
+    /// `None` if these are not the bytes of an ancestor, and so may be a record's.
+    pub fn decode(bytes: &[u8]) -> Option<Result<Self, WireError>> {
+        let read = || {
+            let mut reader = Reader::new(checked(bytes)?);
+            let tx = reader.bytes(Self::HEAD.len()).and_then(|_| reader.tx())?;
+            reader.finish().map(|()| Self(tx))
+        };
+        bytes.starts_with(&Self::HEAD).then(read)
     }
 }
 

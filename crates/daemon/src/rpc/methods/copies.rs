@@ -1,12 +1,13 @@
 //! Listing, comparing and importing saved records: for backups, and for a gateway that keeps several
 //! nodes alike.
 
+use std::fmt::Display;
 use std::ops::{ControlFlow, RangeInclusive};
 
 use ferro_chain::Txid;
 use ferro_node::{
-    Call, Digests, Ending, Import, Listed, Listing, Mark, PackageId, PackageState, Query, Reply,
-    Stamp,
+    Ancestor, Call, Digests, Ending, Import, Listed, Listing, Mark, PackageId, PackageState, Query,
+    Reply, Stamp,
 };
 use ferro_rpc::Identity;
 use ferro_rpc::stamp::Marks;
@@ -42,11 +43,19 @@ pub(super) const METHODS: &[Method] = &[
              `buckets` with `in_buckets`, a list of bucket numbers",
         )],
         result: "`{packages: [{id, version, stamp, kind, state, feerate, ladder?: {rung, rungs, \
-                 deadline_height}, txids?, children?, record?}], next?, total}`. `id` is the same \
+                 deadline_height}, txids?, children?, record?, ancestors?}], next?, total}`. `id` is the same \
                  on every node, and `version` on those that have the same copy. `kind` is `payment`, `package`, `ladder` or `abandonment`. `state` \
                  is as in `getpackagestatus`, `abandoned` or `superseded`. `feerate` is in sat/vB. `total` counts \
-                 this page and those after it.",
+                 this page and those after it. `ancestors` are the txids of undone ones that do not \
+                 fit in the record: import each from `exportancestor` before it.",
         plan: listpackages,
+    },
+    Method {
+        name: "exportancestor",
+        about: "Gives an ancestor that moves apart from its records. Error -5 if no record needs it.",
+        params: &[Param::required("txid", Kind::Text, "one of an entry's `ancestors`")],
+        result: "`{record}`, which `importpackage` takes.",
+        plan: exportancestor,
     },
     Method {
         name: "importpackage",
@@ -132,14 +141,36 @@ fn listpackages(args: &Args) -> Result<Plan, RpcError> {
     }))
 }
 
+fn exportancestor(args: &Args) -> Result<Plan, RpcError> {
+    #[derive(Serialize)]
+    struct Entry {
+        record: Hex<Vec<u8>>,
+    }
+    let txid = args.required("txid")?;
+    Ok(Plan::read(move |node| {
+        let ancestor = node.saved_ancestor(&txid);
+        let ancestor =
+            ancestor.ok_or_else(|| Code::NotFound.because("No such ancestor is saved"))?;
+        Answer::later(usize::MAX, move || Ok(Entry { record: Hex(ancestor.encode()) }))
+    }))
+}
+
 fn importpackage(args: &Args) -> Result<Plan, RpcError> {
     #[derive(Serialize)]
     struct Imported {
         outcome: &'static str,
     }
-    let mut import: Import = args.required("package")?;
-    import.is_awaited = args.optional("awaited")?.unwrap_or(false);
-    Ok(Plan::submit(Call::Import(Box::new(import)), |reply| match reply {
+    let Exported(bytes) = args.required("package")?;
+    let is_awaited = args.optional("awaited")?.unwrap_or(false);
+    let call = match Ancestor::decode(&bytes) {
+        Some(ancestor) => Call::ImportAncestor(ancestor.map_err(not_a_record)?),
+        None => {
+            let mut import = Import::decode(&bytes).map_err(not_a_record)?;
+            import.is_awaited = is_awaited;
+            Call::Import(Box::new(import))
+        }
+    };
+    Ok(Plan::submit(call, |reply| match reply {
         Reply::Imported(outcome) => Answer::of(Imported { outcome: outcome.as_str() }),
         other => Err(unexpected(&other)),
     }))
@@ -275,6 +306,7 @@ struct Entry {
     txids: Option<Vec<Id>>,
     children: Option<Vec<Id>>,
     record: Option<Hex<Vec<u8>>>,
+    ancestors: Option<Vec<Id>>,
 }
 
 #[derive(Serialize)]
@@ -301,7 +333,8 @@ impl Page {
                     continue;
                 };
                 let ids = |txids: &[Txid]| txids.iter().copied().map(Id::from).collect();
-                bytes += export.bytes.len();
+                bytes += export.bytes.len() + size_of_val(&*export.ancestors);
+                entry.ancestors = (!export.ancestors.is_empty()).then(|| ids(&export.ancestors));
                 entry.txids = Some(ids(&export.txids));
                 entry.children = listed.ladder.map(|_| ids(&export.rungs));
                 entry.record = Some(Hex(export.bytes));
@@ -330,6 +363,7 @@ impl Entry {
             txids: None,
             children: None,
             record: None,
+            ancestors: None,
         }
     }
 }
@@ -355,7 +389,10 @@ impl FromArg for Stamp {
     }
 }
 
-impl FromArg for Import {
+/// The `record` of an entry.
+struct Exported(Vec<u8>);
+
+impl FromArg for Exported {
     fn from_arg(json: &RawValue) -> Result<Self, RpcError> {
         #[derive(Deserialize)]
         struct Listed<'a> {
@@ -363,9 +400,11 @@ impl FromArg for Import {
             record: &'a RawValue,
         }
         let record = serde_json::from_str::<Listed>(json.get()).map_or(json, |it| it.record);
-        let failed = |why: String| Code::Undecodable.because(format!("Not a record: {why}"));
         let bytes = faster_hex::hex_decode_vec(String::from_arg(record)?.as_bytes());
-        let bytes = bytes.map_err(|_| failed("not hexadecimal".into()))?;
-        Self::decode(&bytes).map_err(|why| failed(why.to_string()))
+        bytes.map(Self).map_err(|_| not_a_record("not hexadecimal"))
     }
+}
+
+fn not_a_record(why: impl Display) -> RpcError {
+    Code::Undecodable.because(format!("Not a record: {why}"))
 }

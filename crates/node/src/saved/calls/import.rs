@@ -27,7 +27,7 @@ pub(super) fn draft(
         relate(&mut body.record, Caller::Gateway, reconciler, cx)??;
     }
     if let Some((slot, held)) = repeat_of(&body.record, &reconciler.records)? {
-        merge(&mut body, &mut note, (slot, &held), reconciler)?;
+        merge(&mut body, &mut note, (slot, &held), reconciler, cx)?;
     }
     let relations = Relations::of(&body.record, None, reconciler, cx)?;
     note.is_abandoned |= relations.is_abandoned;
@@ -50,6 +50,7 @@ fn merge(
     note: &mut Note,
     (slot, held): (RecordSlot, &Record),
     reconciler: &Reconciler,
+    cx: &Context<'_>,
 ) -> Result<(), Stop> {
     let entry = &reconciler.records.catalog[slot];
     let mut copies = [(held, entry.is_abandoned), (&body.record, note.is_abandoned)];
@@ -75,9 +76,10 @@ fn merge(
     }
     if is_newer {
         // Its node may not have seen the reorganization that gave this one its ancestors.
-        let own = reconciler.records.read(slot)?.record.ancestors;
-        let lacking = missing_from(&body.record, |txid| find_tx(&own, txid));
+        let own = reconciler.records.read(slot)?.record;
+        let lacking = missing_from(&body.record, |txid| find_tx(&own.ancestors, txid));
         body.record.ancestors = [&*body.record.ancestors, &lacking].concat().into();
+        keep_witnesses(&mut body.record, &own, cx);
         shed_excess(&mut body.record);
     } else {
         *body = reconciler.records.read(slot)?;
@@ -89,6 +91,15 @@ fn merge(
     }
     (note.is_abandoned, note.is_superseded) = (is_abandoned, is_stale && entry.is_superseded);
     Ok(())
+}
+
+/// Gives an import the witnesses of `own` that are known to be valid. A forged one in their place would
+/// keep the package out for good.
+fn keep_witnesses(import: &mut Record, own: &Record, cx: &Context<'_>) {
+    let txs = Vec::from_iter(own.all_txs().cloned());
+    let proven = if own.is_verified { txs } else { cx.pool.sendable(&txs, false, cx.chain) };
+    import.take_witnesses(&proven);
+    import.is_verified = own.is_verified && import.all_txs().all(|tx| proven.contains(tx));
 }
 
 /// What the chain has made of the record, if anything.

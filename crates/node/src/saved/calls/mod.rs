@@ -20,6 +20,7 @@ use std::collections::VecDeque;
 use ferro_chain::Tx;
 use ferro_linearize::FeeRate;
 use ferro_pool::{Reason, Refusal, SignatureCheck};
+use ferro_relay::Moment;
 
 use super::catalog::Entry;
 use super::checks::{Checks, Owner};
@@ -27,6 +28,7 @@ use super::context::{ClientPackage, Context};
 use super::disk::format::{Note, Serial};
 use super::order::Stamp;
 use super::reconciler::Reconciler;
+use super::records::Records;
 use super::settings::SavedSettings;
 use crate::{CallId, Reply, StorageError, WriteId};
 use commit::{commit, revise_note};
@@ -34,7 +36,7 @@ use draft::{Draft, Stop, Then, ancestors_kept_out};
 use line::{CallQueue, Ticket};
 use pairing::{Paired, Pairing};
 use relations::{Caller, Relations};
-use request::{AbandonError, LadderVerdict, Request, Sequence};
+use request::{AbandonError, ImportOutcome, LadderVerdict, Request, Sequence};
 use stamping::{Stamper, Stamping};
 
 /// The most times that a ladder's note is rewritten before the reply, in case the price keeps
@@ -81,6 +83,7 @@ enum Pending {
     Undo(Box<Undoing>),
     /// Deletes a record that was drafted too early, so that its call can start again.
     Retract(Ticket, Box<Waiting>, Entry),
+    Ancestor(CallId),
 }
 
 struct Saving {
@@ -158,6 +161,29 @@ impl Calls {
         self.advance(ready, reconciler, cx);
     }
 
+    /// Saves an ancestor for the records that will follow. It bears on no other call, so it skips the line.
+    pub(super) fn handle_ancestor(
+        &mut self,
+        id: CallId,
+        tx: &Tx,
+        records: &mut Records,
+        now: Moment,
+    ) {
+        let Records { shared, store, .. } = records;
+        let reply = match shared
+            .import(tx, store, now)
+            .map(|key| (key, store.unwritten(key).cloned()))
+        {
+            Some((key, Some(bytes))) => {
+                let write = store.write(vec![(key, Some(bytes.to_vec()))]);
+                return self.pending.push_back((write, Pending::Ancestor(id)));
+            }
+            Some((_, None)) => Reply::Imported(ImportOutcome::Known),
+            None => Reply::StorageFailed(StorageError::Failed("no room for more ancestors".into())),
+        };
+        self.replies.push_back((id, reply));
+    }
+
     pub(super) fn handle_written(
         &mut self,
         id: WriteId,
@@ -175,6 +201,10 @@ impl Calls {
                 self.fail(*saving, error, reconciler, cx);
                 let ready = self.line.leave(ticket);
                 self.advance(ready, reconciler, cx);
+            }
+            (Pending::Ancestor(id), result) => {
+                let saved = |()| Reply::Imported(ImportOutcome::Saved);
+                self.replies.push_back((id, result.map_or_else(Reply::StorageFailed, saved)));
             }
             (Pending::Undo(it), Ok(())) => self.replies.push_back((it.id, it.reply)),
             (Pending::Undo(it), Err(error)) => self.doubt(it.id, it.entry, &error, reconciler, cx),

@@ -1,8 +1,8 @@
 //! Ancestors that a reorganization takes out of the chain.
 
 use super::*;
-use crate::ImportOutcome;
 use crate::saved::PackageState::{Confirmed, Conflicted, Waiting};
+use crate::{Ancestor, ImportOutcome, Query};
 
 /// Large transactions, and after them one that spends them all and pays this many wallets.
 fn payout(funds: u32, wallets: usize) -> Vec<Tx> {
@@ -151,11 +151,21 @@ fn a_borrowed_ancestor_is_not_taken_for_verified() {
 }
 
 #[test]
-#[should_panic(expected = "known bug huge-undone-family-is-not-exported")]
-fn ancestors_that_fit_in_no_record_move_with_it() {
+fn ancestors_that_fit_in_no_record_move_ahead_of_it() {
     let (mut rig, family) = (Rig::new(Limits::default()), payout(100, 1));
     undo(&mut rig, &family);
-    let restored = restored_from(&rig);
-    let has_all = family[..100].iter().all(|tx| restored.pool.contains(&tx.txid()));
-    assert!(has_all, "known bug huge-undone-family-is-not-exported");
+    let export = rig.list(Query::default(), 1)[0].export().unwrap().unwrap();
+    let mut restored = Rig::new(Limits::default());
+    restored.submit(&[&spend(&[coin(0)], 1_000).build()]).unwrap();
+    for (id, txid) in (100..).map(CallId).zip(&export.ancestors) {
+        let bytes = rig.saved.export_ancestor(txid).unwrap().encode();
+        let ancestor = Ancestor::decode(&bytes).unwrap().unwrap();
+        restored.with(|saved, cx| saved.import_ancestor(id, ancestor, cx.clock.now));
+        assert!(!restored.replies.contains_key(&id), "it is not on the disk yet");
+    }
+    restored.mine(&[]);
+    restored.import(&export.bytes);
+    restored.restart();
+    restored.settle();
+    assert!(family[..100].iter().all(|tx| restored.pool.contains(&tx.txid())));
 }

@@ -3,6 +3,7 @@
 use super::copies::{package, rig};
 use super::*;
 use crate::saved::PackageState::Pooled;
+use crate::saved::order::Order;
 use crate::saved::record::MAX_RUNGS;
 use crate::{Import, ImportOutcome, LadderSubmission, Listing, Mark, Query, RecordKind};
 
@@ -245,10 +246,9 @@ fn a_call_that_has_only_heard_of_a_package_is_told_to_get_above_its_stamp() {
     assert!(matches!(rig.answer(package(10_000), Some(given)), Reply::Judged(Ok(_))));
 }
 
-/// A ladder ends others at its dearest rung, and is ended at its cheapest. So what ends it may pay less.
-#[test]
-#[should_panic(expected = "known bug forgotten-package-comes-back")]
-fn a_package_stays_ended_when_only_forgotten_records_had_ended_it() {
+/// Whether a package comes back from a backup, if a ladder has replaced it and so many cheaper ones have
+/// followed. A ladder ends others at its dearest rung, and is ended at its cheapest, so fees can fall.
+fn comes_back_after(ladders: u64, top_sat: fn(u64) -> u64) -> bool {
     let saved = |tick, request| {
         let mut rig = rig();
         rig.through(1, tick, request);
@@ -262,7 +262,35 @@ fn a_package_stays_ended_when_only_forgotten_records_had_ended_it() {
     let (mut rig, backup) = (rig(), saved(1, package(50_000)));
     rig.import_all(&backup);
     rig.import_all(&saved(2, ladder(90_000)));
-    (3..MAX_RUNGS as u64 + 4).for_each(|it| rig.import_all(&saved(it, ladder(3_000 + it))));
+    (3..ladders + 3).for_each(|it| rig.import_all(&saved(it, ladder(top_sat(it)))));
     rig.import_all(&backup);
-    assert_eq!(rig.state(&rescue(50_000, 1).1), None, "known bug forgotten-package-comes-back");
+    rig.state(&rescue(50_000, 1).1).is_some()
+}
+
+#[test]
+fn a_record_is_remembered_for_as_long_as_the_later_ones_pay_less() {
+    assert!(!comes_back_after(5 * MAX_RUNGS as u64, |tick| 3_000 + tick));
+}
+
+#[test]
+#[should_panic(expected = "known bug forgotten-package-comes-back")]
+fn a_package_stays_ended_when_only_forgotten_records_had_ended_it() {
+    let is_back = comes_back_after(5 * MAX_RUNGS as u64, |tick| 9_000 - tick);
+    assert!(!is_back, "known bug forgotten-package-comes-back");
+}
+
+#[test]
+fn a_newer_import_does_not_put_a_forged_witness_in_the_place_of_a_valid_one() {
+    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
+    let forged = spend(&[Utxo::anchor_of(&parent), coin(1)], 10_000).version(3).bad_signature();
+    rig.through(1, 1, package(10_000));
+    let mut import = Import::decode(&rig.exports()[0]).unwrap();
+    import.body.record.take_witnesses(&[forged.build()]);
+    for tick in [2, 3] {
+        import.body.record.order = Order::new(Mark { writer: 1, tick });
+        rig.answer(Request::Import(Box::new(import.clone())), None);
+        rig.restart();
+        rig.settle();
+        assert!(rig.pool.contains(&child.txid()));
+    }
 }
