@@ -8,15 +8,26 @@
 
 ## Known issue
 
-A node that keeps running and still reaches the network, but that its gateway cannot reach, goes on climbing a ladder that you replace or abandon meanwhile, and that can confirm. The same goes for a node that returns near or after the ladder's deadline. If that would cost you money, stop a node that the gateway's `/health` names as down, and empty its `saved` directory before you start it.
+A running node that its gateway cannot reach goes on climbing a ladder that you abandon meanwhile, for which you get error -20, or that you replace without showing it a rival that spends one of your keys' coins from every rung. Such a node, or one that returns, also shows the top rung of any ended ladder that is still unconfirmed two blocks before its deadline. If that would cost you money, stop a node that the gateway's `/health` names as down, and empty its `saved` directory before you start it.
 
 ## Cause
 
-The node sees exactly the same whether its gateway is cut off from it and has ended the ladder at the other nodes, or is switched off and has
-ended nothing. In the second case it must climb: a ladder exists so that the wallet need not be there. No rule at the node can be right in
-both, so the deadline comes before thrift.
+The ending is on the other nodes only. The usual replacement [gives itself away](cut-off-node-outbids-its-wallet.md), and these do not. An abandonment shows nothing on the
+network. A rival that spends only a script or an anchor may be the counterparty's.
+
+## Why no fix is possible
+
+Take two histories. In one the ladder has ended, and the gateway and the other nodes die or are cut off just afterwards. In the other they die just before, nothing has ended, and
+any rival is the counterparty's. The node has the same messages in both. In the second it must climb, since a ladder exists so that the wallet need not be there.
+
+Near the deadline even the wallet's own rival proves nothing. The wallet may have broadcast it elsewhere, and kept the ladder as its safeguard. Then the top rung is promised, and
+waiting can lose the channel. In each pair, climbing costs at most a fee that the wallet has signed for.
+
+The gateway cannot help by withholding its answer: it already gives -20 for the abandonment, and a replacement must not wait for a node that may be dead.
 
 ## Tried
 
-A node that has been [down or paused](returning-node-climbs-ended-ladders.md) does know that it may have missed something, and now waits. Climbing
-only while a gateway is heard would close the rest, but would leave every ladder on its rung whenever the wallet's machine is off.
+Holding a ladder for its wallet's own rival, and after [a start or a pause](returning-node-climbs-ended-ladders.md), cured the cases in which the node has any evidence. Holding near the deadline too
+was built and undone: the outside check found ladders below their top rungs.
+
+While the other nodes live, they could send word by way of the builders. That would make the bug rarer and not close it, since the node cannot wait for word that may never come. It was not built.

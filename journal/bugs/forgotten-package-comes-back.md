@@ -17,7 +17,7 @@ A node keeps [only so many superseded records](dearer-record-is-forgotten.md) wi
 ## Why no fix is possible
 
 The specification never refuses a bump for the quota, and a disk is finite. So a loop of bumps must run in bounded space, and some two different loops must leave a node with the same
-state. Give each bump of the loops a parent of its own, and let them differ in one parent. A lone child of that parent, saved early and then missed by this node, was superseded in one loop.
+state. Let each bump have a parent of its own, so that one loop has a parent which the other lacks. A lone child of that parent, saved early and then missed by this node, was superseded in one loop.
 In the other nothing has ended it, and it was acknowledged. When a backup brings it, the node must answer both alike, and it keeps the package.
 
 That leaves only the choice of the bound. A higher one would cure any given history and not the next, and each of 900,000 channels may use all of it.

@@ -8,7 +8,7 @@
 
 ## Known issue
 
-A package or ladder can stay open beside its bump or abandonment, and so be offered again or climb, if no word of its submission reached the node or gateway that took the later call in time. That takes a copy brought from a node or backup that no gateway had linked to it, two direct calls to different nodes within 0.2 s, or a submission whose gateway and nodes all died or were cut off before they had told another. Restore a backup before you bump; afterwards, repeat the bump or the abandonment.
+A package or ladder can stay open beside its bump or abandonment, and so be offered again or climb, if no word of its submission reached the node or gateway that took the later call in time. That takes a copy brought from a node or backup that no gateway had linked to it, two direct calls to different nodes within 0.2 s, or a submission whose gateway and nodes all died or were cut off before they had told one that kept running. Restore a backup before you bump; afterwards, repeat the bump or the abandonment.
 
 ## Cause
 
@@ -21,4 +21,7 @@ sent P again and had it acknowledged by A, which had heard nothing of Q: P must 
 Every process has had the same messages in both histories, and with one clock set wrong it has read the same times. So any rule that ends P in the first loses it in the second.
 
 Q could wait for word from everybody. But a node that is dead looks like one that is slow, and a rescue must not wait for either. Any bound on the wait leaves the same two histories.
-Keeping P costs at most the fees that its wallet signed for, and losing it can cost the channel. So P is kept. `ferro faults --gateway` reports this case on a line of its own.
+Keeping P costs at most the fees that its wallet signed for, and losing it can cost the channel. So P is kept.
+
+The argument leaves out one case: news that had arrived, and was forgotten because every node and gateway that had it was restarted. It could be written down, at the price of a steady trickle of writes.
+`ferro faults --gateway` reports this bug on a line of its own.

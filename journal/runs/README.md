@@ -17,4 +17,5 @@ Measurements of earlier commits, with their commands, as they were written down 
 | [The fixes](cost-of-the-fixes.md) | What they cost under attack |
 | [Power](power.md) | 109 power cuts and 20 destroyed machines |
 | [The gateway](gateway.md) | Wrong clocks, five nodes, large records, reorganizations and old backups, all at once |
+| [Hearsay](hearsay.md) | Packages that their bumps had not seen, before and after |
 | [Fuzzing](fuzzing.md) | What it found, and the dearest message of each kind |

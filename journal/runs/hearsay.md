@@ -1,3 +1,19 @@
 # Packages that their bumps had not seen
 
     ferro faults --gateway --nodes 4 --builders 1 --block-interval 0 --rate 0 --silence-ms 1500 --seed S
+
+Seeds 1 to 11 and 7144, two at a time on two busy cores, before and after [gateways passed on the writers' ticks](../bugs/bump-misses-a-package-in-doubt.md).
+
+| Commit | Passed | Failed |
+|---|---|---|
+| 999a5e3 | 4, 7, 8, 11, 7144 | 1, 2, 3, 5, 6, 9, 10 |
+| 3647f7c, before its last rebase | all twelve | |
+
+Every failure was a package that a call through the other gateway had not seen.
+
+| Seeds | The package | The call that should have ended it |
+|---|---|---|
+| 1, 10 | got -20 with no copy known, and turned up later | a bump, 1.3 and 0.16 s after the -20 |
+| 2, 3, 9 | got -20, and was on one node | a bump, 0.08 to 1.2 s after the -20 |
+| 5, 6 | got no answer, because its gateway was killed | a bump, 0.09 to 0.2 s later |
+| 6 | was acknowledged 17 s before | an abandonment that got -20, and counted a node which had just been emptied |

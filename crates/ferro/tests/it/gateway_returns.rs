@@ -96,7 +96,7 @@ fn a_ladder_outbids_its_own_wallet_once_the_gateway_has_found_that_it_has_not_en
     until("the climb", || network[0].holds([&rungs[1]]));
 }
 
-/// The node cannot tell this from a gateway that is switched off, and then it must climb.
+/// An abandonment shows nothing on the network. With a gateway that is only switched off, it must climb.
 #[test]
 #[should_panic(expected = "known bug cut-off-node-climbs-ended-ladders")]
 fn a_running_node_that_its_gateway_cannot_reach_climbs_no_ladder_that_has_ended() {
