@@ -6,7 +6,7 @@ repeated for a pass. Each had a release build and 60 s of faults. The light prof
 
     python3 tests/outside/promises/promise_check.py --profile PROFILE --seed SEED
 
-These 70 runs had 1123 faults. The last seventeen are one pass over every profile, at 999a5e3.
+These 99 runs had 1446 faults. Seeds 7401 to 7417 are one pass over every profile, at 999a5e3. Seeds 8101 to 8129 are a second, by another reviewer, with five seeds each of `cold`, `pruned` and `builders`.
 
 | Commit | Profile | Seed | Faults | Acknowledged | Verdict | Why |
 |---|---|--:|--:|--:|---|---|
@@ -80,6 +80,35 @@ These 70 runs had 1123 faults. The last seventeen are one pass over every profil
 | 999a5e3 | `stacked` | 7415 | 8 | 168,095 | held |  |
 | 999a5e3 | `reorg` | 7416 | 9 | 190,971 | held |  |
 | 999a5e3 | `builders` | 7417 | 6 | 152,655 | held |  |
+| 999a5e3 | `gateway` | 8101 | 22 | 23,510 | held |  |
+| 999a5e3 | `mixed` | 8102 | 29 | 22,651 | held |  |
+| 999a5e3 | `gossip` | 8103 | 17 | 22,150 | held |  |
+| 999a5e3 | `lost-chain` | 8104 | 1 | 9,782 | **B3, R6 broken** | The same as 7104. Neither builder answered a call with anything but -28 |
+| 999a5e3 | `cold` | 8105 | 10 | 17,469 | held |  |
+| 999a5e3 | `pruned` | 8106 | 10 | 25,540 | held |  |
+| 999a5e3 | `disks` | 8107 | 35 | 24,237 | held |  |
+| 999a5e3 | `gossip+floors` | 8108 | 4 | 14,353 | **B3 broken** | [child-waits-although-its-parent-is-paid-for](../bugs/child-waits-although-its-parent-is-paid-for.md): one package took 18 s |
+| 999a5e3 | `island` | 8109 | 7 | 11,978 | held |  |
+| 999a5e3 | `scarce` | 8110 | 24 | 15,546 | held |  |
+| 999a5e3 | `floors` | 8111 | 8 | 13,832 | held |  |
+| 999a5e3 | `timer` | 8112 | 23 | 20,821 | held |  |
+| 999a5e3 | `quota` | 8113 | 25 | 21,476 | held |  |
+| 999a5e3 | `calm` | 8114 | 0 | 24,919 | held |  |
+| 999a5e3 | `cold` | 8115 | 7 | 21,728 | held |  |
+| 999a5e3 | `pruned` | 8116 | 11 | 24,245 | held |  |
+| 999a5e3 | `cold` | 8117 | 7 | 21,681 | held |  |
+| 999a5e3 | `pruned` | 8118 | 8 | 24,249 | held |  |
+| 999a5e3 | `cold` | 8119 | 8 | 17,306 | held |  |
+| 999a5e3 | `pruned` | 8120 | 9 | 29,398 | held |  |
+| 999a5e3 | `cold` | 8121 | 7 | 21,474 | held |  |
+| 999a5e3 | `pruned` | 8122 | 7 | 29,563 | held |  |
+| 999a5e3 | `stacked` | 8123 | 8 | 198,898 | **B3, B4 broken** | [Stacked faults](#stacked-faults-delay-rich-ladders-too) |
+| 999a5e3 | `reorg` | 8124 | 8 | 169,929 | held |  |
+| 999a5e3 | `builders` | 8125 | 5 | 130,292 | held |  |
+| 999a5e3 | `builders` | 8126 | 7 | 144,119 | held |  |
+| 999a5e3 | `builders` | 8127 | 6 | 134,993 | held |  |
+| 999a5e3 | `builders` | 8128 | 4 | 152,296 | held |  |
+| 999a5e3 | `builders` | 8129 | 6 | 157,339 | held |  |
 
 ## A confirmed ladder is called invalid
 
@@ -102,6 +131,12 @@ With no faults, 10 of 10 packages came back at 14a839f, and none at 33d1d67. See
 
 With no courier, a cheap rival and its rich parent replaced a saved package at both builders. They would have taken it back at once, but its own node had kept it, and
 offered nothing. With no faults and pools of 6,000, it was still missing after 28 s, at 33d1d67 too. At 4e9780e, with [the fix](../bugs/displaced-payment-needs-a-courier.md), it was back at the first look, after 3 s.
+
+## Stacked faults delay rich ladders too
+
+A partition healed with the builders tied, one of them restarted twice, and 12% of packets were lost for 11 s. The other had 60,000 transactions to take in, and about 9,500 of them took up to 12.4 s from the heal.
+That is [slow-disk-or-stacked-faults-are-late](../bugs/slow-disk-or-stacked-faults-are-late.md), but two ladders at over 200 sat/vB were among them. The one that was traced had confirmed in the second block
+of the other branch, and its node had restarted since. It arrived with the rest of that block, after the 24,682 transactions of the first.
 
 ## The project's own fault runs
 
@@ -137,8 +172,12 @@ These had four or five cores. *Ample* and *scarce* are `tools/campaign`. *Mishap
 | 999a5e3 | scarce | 7438 | 25 | passed |
 | 999a5e3 | ample | 7439 | 23 | passed |
 | 999a5e3 | mishaps | 7441 | 41 | passed |
+| 999a5e3 | ample | 8141 | 21 | passed |
+| 999a5e3 | scarce | 8142 | 19 | passed |
+| 999a5e3 | ample | 8143 | 21 | passed |
+| 999a5e3 | scarce | 8144 | 20 | passed |
 
-Two more, with seeds 7133 and 7135, were started by mistake in a network whose loopback was down, and never began.
+Two more, with seeds 7133 and 7135, were started by mistake in a network whose loopback was down, and never began. Nor did 8131 to 8136, which were given a list of expected failures that was newer than the program.
 
 **7137.** Eight rescues missed their deadlines. In the one that was traced, the only node that had saved it could reach the builder for 0.3 s, between a heal and its own
 stop, and the block was ordered 0.35 s after that heal. That is [blocks-outrun-a-rescue](../bugs/blocks-outrun-a-rescue.md). The judge gave it another name, because that builder
