@@ -109,7 +109,14 @@ impl Node {
 
     pub(crate) fn handle_status(&mut self, id: CallId, txid: Txid) {
         self.courier.keep_warm(self.clock.now);
-        let reply = match self.drive_saved(|saved, cx| saved.status(txid, cx)) {
+        let status = self.drive_saved(|saved, cx| saved.status(txid, cx));
+        if let Ok(Some(LocalStatus { status, .. })) = &status
+            && status.builders.asked
+            && status.state == PackageState::Confirmed
+        {
+            self.courier.seek_tips();
+        }
+        let reply = match status {
             Ok(status) => Reply::PackageStatus(status.map(|local| {
                 Box::new(PackageStatus { builders: self.builders(&local), ..local.status })
             })),

@@ -441,3 +441,20 @@ fn a_builder_does_not_count_itself_for_a_heavier_twin() {
     };
     assert_eq!((status.builders.holding, status.builders.refusing.len()), (BUILDERS - 1, 1));
 }
+
+#[test]
+fn a_builder_that_was_long_away_soon_counts_as_holding_a_confirmed_package() {
+    for away_s in (40..70).step_by(6) {
+        let (mut rig, tx) = (connected(), payment(0, 5_000));
+        submit(&mut rig, &[&tx]);
+        make_block(&mut rig, &[&tx]);
+        rig.call(1, Call::SetNetworkActive(false));
+        run_ms(&mut rig, 1_000 * away_s);
+        rig.call(1, Call::SetNetworkActive(true));
+        for _ in 0..8 {
+            receipts(&mut rig, &tx);
+            run_ms(&mut rig, 1_000);
+        }
+        assert_eq!(receipts(&mut rig, &tx), (BUILDERS, 0), "{away_s}");
+    }
+}

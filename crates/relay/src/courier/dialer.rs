@@ -132,6 +132,11 @@ impl Dialer {
         }
     }
 
+    /// Waits no longer than if there were a parcel, unless the builder sent us away.
+    pub(super) fn shorten_wait(&mut self) {
+        (self.wait, self.idle_wait) = (self.wait.min(LONGEST_WAIT_IN_USE), Duration::ZERO);
+    }
+
     pub(super) fn poll_timeout(&self, need: Need) -> Moment {
         match (self.link, need) {
             (Some(_), Need::None) => Moment::START,

@@ -168,6 +168,12 @@ impl Courier {
         }
     }
 
+    /// A wallet wants to know the builders' [tips](Self::tips), so links that are wanted come back soon.
+    pub fn seek_tips(&mut self) {
+        self.routes.iter_mut().for_each(|route| route.dialer.shorten_wait());
+        self.next_timeout = Moment::START;
+    }
+
     /// Turns dialling off, or on again.
     pub fn set_active(&mut self, is_active: bool) {
         self.is_active = is_active;
