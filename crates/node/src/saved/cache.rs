@@ -9,7 +9,7 @@ use std::sync::Arc;
 use ferro_chain::Tx;
 use ferro_chain::table::ShardedMap;
 use ferro_relay::Moment;
-use ferro_relay::courier::{Contents, ParcelId, connected_parts};
+use ferro_relay::courier::{Contents, ParcelId, Priority, connected_parts};
 
 use super::catalog::{Catalog, Rank, RecordSlot, State};
 use super::context::Context;
@@ -52,6 +52,7 @@ pub(crate) enum Effect {
 pub(super) struct Cache {
     held: ShardedMap<RecordSlot, Held>,
     pooled: BTreeSet<Rank>,
+    next_in_turn: Option<Rank>,
     waiting: BTreeSet<Rank>,
     waiting_bytes: usize,
     /// While one of these waits, it is in neither order.
@@ -105,6 +106,7 @@ impl Cache {
         Self {
             held: ShardedMap::new(seed),
             pooled: BTreeSet::new(),
+            next_in_turn: None,
             waiting: BTreeSet::new(),
             waiting_bytes: 0,
             visits: Visits::default(),
@@ -215,6 +217,18 @@ impl Cache {
 
     pub(super) fn best_pooled(&self) -> impl Iterator<Item = &Shown> {
         self.pooled.iter().filter_map(|(_, slot)| self.get(*slot))
+    }
+
+    /// The next `count` pooled records that beat `price`. Each call goes on where the last one ended, and after
+    /// the end starts again below the `count` best.
+    pub(super) fn pooled_in_turn(&mut self, count: usize, price: Priority) -> Vec<Arc<[Tx]>> {
+        let Some(&first) = self.pooled.iter().nth(count) else { return Vec::new() };
+        let from = self.next_in_turn.filter(|it| *it > first).unwrap_or(first);
+        let mut ranks = self.pooled.range(from..).take_while(|(it, _)| it.0 >= price);
+        let shown = ranks.by_ref().take(count).filter_map(|(_, slot)| self.get(*slot));
+        let packages = shown.map(|it| it.txs.clone()).collect();
+        self.next_in_turn = ranks.next().copied();
+        packages
     }
 
     pub(super) fn best_waiting(&self) -> impl Iterator<Item = RecordSlot> {

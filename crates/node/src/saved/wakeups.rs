@@ -20,8 +20,8 @@ use super::work_queue::Urgency;
 
 /// After this many looks in a row that changed nothing, a record no longer answers each change at once.
 const PROMPT_WAKINGS: u8 = 4;
-/// How many records are announced again after a block. A node with more has paid too little for the
-/// rest, and announcing them all every minute would be a flood.
+/// This many of the best records are announced again after a block, and as many others in turn. Announcing
+/// them all every minute would be a flood.
 const REOFFERS_PER_BLOCK: usize = 64;
 
 type Slots = SmallVec<[RecordSlot; 4]>;
@@ -86,9 +86,11 @@ pub(super) fn tip_followed(reconciler: &mut Reconciler, cx: &Context<'_>) {
         let picked = reconciler.pushes.pick(&reconciler.records, cx.saving_price.into());
         picked.into_iter().for_each(|slot| reconciler.make_due(slot));
     }
-    let pooled = reconciler.records.cache.best_pooled().take(REOFFERS_PER_BLOCK);
-    let effects: Vec<Effect> = pooled.map(|it| Effect::Remind(it.txs.clone())).collect();
-    reconciler.records.cache.ask_for(effects.into_iter().chain([Effect::Audit]));
+    let cache = &mut reconciler.records.cache;
+    let others = cache.pooled_in_turn(REOFFERS_PER_BLOCK, cx.saving_price.into());
+    let best = cache.best_pooled().take(REOFFERS_PER_BLOCK).map(|it| it.txs.clone());
+    let effects: Vec<Effect> = best.chain(others).map(Effect::Remind).collect();
+    cache.ask_for(effects.into_iter().chain([Effect::Audit]));
 }
 
 /// Takes the courier's news of a package, with all that the builders now say about it.

@@ -514,3 +514,20 @@ fn a_note_that_a_salvage_brings_back_does_not_end_a_later_package() {
     rig.settle();
     assert!(rig.pool.contains(&new.txid()));
 }
+
+#[test]
+fn every_pooled_record_that_blocks_leave_out_is_announced_again_in_turn() {
+    let mut rig = rig();
+    let txs = Vec::from_iter((0..200).map(|at| spend(&[coin(at)], 5_000 + u64::from(at)).build()));
+    txs.iter().for_each(|tx| _ = rig.submit(&[tx]).unwrap());
+    let mut unannounced = txs.clone();
+    for _ in 0..3 {
+        rig.mine(&[]);
+        while let Some(effect) = rig.saved.poll_effect() {
+            if let crate::saved::Effect::Remind(package) = effect {
+                unannounced.retain(|tx| !package.contains(tx));
+            }
+        }
+    }
+    assert_eq!(unannounced.len(), 0);
+}
