@@ -1,17 +1,25 @@
 # child-waits-although-its-parent-is-paid-for
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Cases:** `a_child_follows_the_parent_that_its_sibling_paid_for`
-- **Tests:** none
+- **Tests:** `a_child_follows_the_parent_that_its_sibling_has_paid_for`
 
-## Known issue
+## How it showed
 
-If a full pool refuses a child together with its cheap parent, and another child then pays for that parent, gossip does not bring the first child again. It can stay out until the next block, although it now beats the floor. Leave the courier on, or pay enough for the parent as well.
+A full pool refused a child together with its cheap parent. Another child then paid for that parent, and gossip did not bring the first one again, although it now beat the floor.
+The [promise check](../runs/promises.md) found it, as a package that was 18 s late at every builder. With two nodes and no fault it was still missing after 30 s. 33d1d67 does the same.
 
 ## Cause
 
-The refusal was right when it was made. When the parent enters with another child, the neighbour has no reason to offer the first one again, and the full pool does not ask for it. Only a routine page of pool sync, or the refill after a block, finds it.
+The refusal was right when it was made. The neighbour offered only what entered its pool, and the orphanage did not wait for a refused package's own members.
 
-The [promise check](../runs/promises.md) found it, as a package that was 18 s late at every builder. With two nodes and no fault it was still missing after 30 s. 33d1d67 does the same.
+## Fix
+
+When a transaction enters whose ancestor is paid for by a child, that ancestor's other descendants are offered to whoever has not lately been told of them. One that has been told keeps
+the package as an orphan, which now wakes when one of its ancestors enters. Offering only to neighbours whose floors had kept it out was tried first, and missed a full pool whose floor had not risen.
+
+## Cost
+
+Eight bytes on each link for each such relative, at most once in four seconds. They pass through the pacer.

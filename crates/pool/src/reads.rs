@@ -129,6 +129,11 @@ impl Pool {
         self.relatives(key, |cluster, _| cluster.all())
     }
 
+    /// Whether it entered in one package with others, whose fees it may need elsewhere too.
+    pub fn is_joint(&self, key: TxKey) -> bool {
+        self.graph.slot(key).is_some_and(|slot| self.graph.payload(slot).is_joint)
+    }
+
     /// The chunks of its cluster, best first.
     pub fn cluster_chunks(&self, key: TxKey) -> impl Iterator<Item = Chunk<'_>> {
         self.graph.slot(key).into_iter().flat_map(|slot| {

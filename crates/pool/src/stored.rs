@@ -14,6 +14,8 @@ pub(crate) struct Stored {
     pub locks: Locks,
     /// Whether it has displaced or kept out something that other pools may hold.
     pub is_winner: bool,
+    /// Whether it entered together with others.
+    pub is_joint: bool,
 }
 
 /// What a reorganization must check again.
@@ -30,7 +32,15 @@ impl Stored {
     pub fn new(tx: &Tx, locks: Locks, credit_sat: u64, unix_s: u64, height: u32) -> Self {
         let saturated = |value| u32::try_from(value).unwrap_or(u32::MAX);
         let (unix_s, credit_sat) = (saturated(unix_s), saturated(credit_sat));
-        Self { tx: tx.clone(), unix_s, height, credit_sat, locks, is_winner: false }
+        Self {
+            tx: tx.clone(),
+            unix_s,
+            height,
+            credit_sat,
+            locks,
+            is_winner: false,
+            is_joint: false,
+        }
     }
 }
 

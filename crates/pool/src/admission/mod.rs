@@ -319,8 +319,9 @@ impl Pool {
         let is_winner = self.are_winners(&stage, newcomers.clone());
         let (displaced, inherited_sat) = self.worth_keeping(&stage, newcomers);
         let credit_sat = fee_sat - conflict_fee_sat + inherited_sat;
+        let is_joint = resolved.newcomers.len() > 1;
         // One transaction alone must outbid all that it replaces.
-        let held = if resolved.newcomers.len() > 1 { self.held_coins(&stage) } else { Vec::new() };
+        let held = if is_joint { self.held_coins(&stage) } else { Vec::new() };
 
         self.begin_commit(&stage, RemoveCause::Replaced);
         for twin in &resolved.lighter[..swaps] {
@@ -331,7 +332,7 @@ impl Pool {
             let share_sat = (share_sat / u128::from(fee_sat.max(1))) as u64;
             let locks = Locks::of(new.tx, &new.sources.coins);
             let stored = Stored::new(new.tx, locks, share_sat, unix_s, height);
-            self.store(&mut stage, node, Stored { is_winner, ..stored }, cause);
+            self.store(&mut stage, node, Stored { is_winner, is_joint, ..stored }, cause);
         }
         self.graph.attach(stage);
         self.note_cheaper(held);

@@ -7,7 +7,7 @@
 //! more than a link can carry. During such a flood the pacer ranks every offer. This node's own transactions
 //! are also put first, though only for peers that it chose and for builders, since that shows which they are.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ferro_chain::{Tx, Txid};
@@ -20,7 +20,7 @@ use super::inventory::{Inventory, TIP_SETTLES, find_pooled};
 use super::listing::Listing;
 use super::message::{GossipMessage, MAX_ITEMS};
 use super::pacer::{LIGHT_BYTES, LIGHT_SPEED, Pacer};
-use super::packing::{bytes_at, lineage_and_chunk};
+use super::packing::{bytes_at, has_child_in_chunk, lineage_and_chunk};
 use super::ranking::Way;
 use super::requests::{DIGEST_BYTES, REQUEST_BYTES};
 use super::slots::{PeerSlot, PeerSlotSet, PerPeer};
@@ -179,6 +179,7 @@ impl Announcer {
         everyone.iter().for_each(|slot| self.tell_floor(slot, common, cx));
         let (pool, now) = (&*cx.pool, cx.clock.now);
         pool.prefetch_entries(self.backlog.iter().copied());
+        self.backlog.extend(lifted(&self.backlog, common, pool));
         let fresh: Vec<_> = self.backlog.iter().filter_map(|key| Listing::of(*key, pool)).collect();
         let questions_bytes = fresh.iter().map(|it| questions_bytes(it.key, pool)).sum();
         let bytes = std::mem::take(&mut self.fresh_bytes) + questions_bytes;
@@ -342,6 +343,26 @@ impl Announcer {
             common.send(slot, GossipMessage::Floor { sat_per_kvb }, cx.outbox);
         }
     }
+}
+
+/// The other descendants of the ancestors that `fresh` may have paid for, unless the neighbours have lately been
+/// told of them. A full pool may have had no use for them until now, and nothing else would offer them again.
+fn lifted(fresh: &[TxKey], common: &mut Common, pool: &Pool) -> Vec<TxKey> {
+    let ancestors: BTreeSet<_> = fresh.iter().flat_map(|key| pool.ancestors(*key)).collect();
+    let paid_for = ancestors.into_iter().filter(|key| has_child_in_chunk(*key, pool));
+    let mut others: BTreeSet<_> = paid_for.flat_map(|key| pool.descendants(key)).collect();
+    fresh.iter().for_each(|key| _ = others.remove(key));
+    let is_news = |listing: &Listing| {
+        let audience = common.neighbours.select(|it| it.floor_sat_per_kvb <= listing.sat_per_kvb);
+        let known = common.inventory.recent.find(listing.fingerprint).map(|it| it.known);
+        !audience.without(known.unwrap_or_default()).is_empty()
+    };
+    others
+        .into_iter()
+        .filter_map(|key| Listing::of(key, pool))
+        .filter(is_news)
+        .map(|it| it.key)
+        .collect()
 }
 
 /// What a transaction counts for toward a flood. Heavy junk is cheap to make and a slow uplink is soon full

@@ -63,7 +63,7 @@ struct Link {
     reviewed: PeerStats,
 }
 
-/// What goes to each neighbour that lacks a transaction, beside its ancestors.
+/// What goes to each neighbour that lacks a transaction, beside its ancestors and companions.
 struct Outgoing {
     listing: Listing,
     mates: Package,
@@ -79,7 +79,8 @@ impl Outgoing {
             pool.chunk_of(listing.key).filter(|it| it.tx_count() > 1 && chunks.insert(it.cursor()));
         let mates = chunk.iter().flat_map(Chunk::keys).filter(|key| !line.contains(key));
         let mates = packing::package_of(mates, pool);
-        let most_bytes = bytes_of(&mates) + bytes_of(&packing::package_of(line, pool));
+        let others = line.into_iter().chain(packing::companions(listing.key, pool));
+        let most_bytes = bytes_of(&mates) + packing::bytes_at(others, pool);
         Self { listing, mates, most_bytes }
     }
 }
@@ -189,8 +190,10 @@ impl Eager {
                     continue;
                 }
                 recent.known.insert(slot);
+                let to = (slot, neighbour.is_builder);
                 let mut package =
-                    packing::with_unknown_ancestors(listing.key, slot, recents, cx.pool);
+                    packing::with_unknown_ancestors(listing.key, to, recents, cx.pool);
+                package.retain(|tx| !mates.contains(tx));
                 package.extend(mates.iter().cloned());
                 *credit -= bytes_of(&package);
                 sent_bytes += bytes_of(&package);

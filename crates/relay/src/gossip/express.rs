@@ -388,7 +388,8 @@ impl Link {
             && self.can_push(demand, cx.clock.now)
         {
             known.insert(slot);
-            let package = packing::with_unknown_ancestors(listing.key, slot, recents, cx.pool);
+            let to = (slot, common.neighbours[slot].is_builder);
+            let package = packing::with_unknown_ancestors(listing.key, to, recents, cx.pool);
             self.push(slot, package, common, cx);
             return 0;
         }

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::id::{Fingerprint, Magnitude, Salt, sat_per_kvb};
 use super::message::Offer;
-use super::packing::{bytes_at, is_relayable};
+use super::packing::{bytes_at, companions, has_child_in_chunk, is_relayable};
 
 /// An [`Offer`] before it is salted for a link.
 #[derive(Clone, Copy)]
@@ -22,15 +22,15 @@ pub(super) struct Listing {
 impl Listing {
     /// Lists a pooled transaction, unless its chunk may not be relayed or it has a child in that
     /// chunk. Whoever holds the child holds the parent too, so one offer does for both. Its size is that of what
-    /// it descends from in the chunk, since anyone may give it a heavy sibling.
+    /// it descends from in the chunk, and of its companions, since anyone may give it a heavy sibling.
     pub(super) fn of(key: TxKey, pool: &Pool) -> Option<Self> {
         let (tx, chunk) = (pool.tx(key)?, pool.chunk_of(key)?);
-        let mut bytes = u64::from(tx.size());
+        let mut bytes = u64::from(tx.size()) + bytes_at(companions(key, pool).into_iter(), pool);
         if chunk.feerate().size != tx.vsize() {
-            let mates: SmallVec<[TxKey; 4]> = chunk.keys().collect();
-            if pool.descendants(key).any(|descendant| mates.contains(&descendant)) {
+            if has_child_in_chunk(key, pool) {
                 return None;
             }
+            let mates: SmallVec<[TxKey; 4]> = chunk.keys().collect();
             bytes += bytes_at(pool.ancestors(key).filter(|it| mates.contains(it)), pool);
         }
         Self::new(key, tx, (chunk.feerate(), bytes), pool)

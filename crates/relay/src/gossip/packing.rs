@@ -7,14 +7,16 @@ use smallvec::SmallVec;
 
 use super::id::{Fingerprint, sat_per_kvb};
 use super::message::{Package, Scope};
+use super::pacer::LIGHT_BYTES;
 use super::recent::Recents;
 use super::slots::PeerSlot;
 
 /// A transaction with the ancestors that rode along with its offer, or that the peer has not been
-/// told of. An ancestor that is no longer recent has had time to reach everyone.
+/// told of. An ancestor that is no longer recent has had time to reach everyone. A builder also gets its
+/// [`companions`], or gossip that overtakes a courier could spoil its parcel.
 pub(super) fn with_unknown_ancestors(
     key: TxKey,
-    slot: PeerSlot,
+    (slot, is_builder): (PeerSlot, bool),
     recents: &mut Recents,
     pool: &Pool,
 ) -> Package {
@@ -29,8 +31,29 @@ pub(super) fn with_unknown_ancestors(
             rides || is_unknown
         })
     });
+    if is_builder {
+        package.extend(package_of(companions(key, pool), pool));
+    }
     package.push(tx.clone());
     package
+}
+
+/// The relatives that entered together with a transaction, if it is the first of them to be offered. One of
+/// them may need its fee to outbid a conflict, and that counts only in the same package. They are also offered
+/// by themselves, so they must be light: anyone can give a rescue a heavy sibling.
+pub(super) fn companions(key: TxKey, pool: &Pool) -> SmallVec<[TxKey; 4]> {
+    let mut joint = SmallVec::new();
+    if pool.is_joint(key) {
+        joint.extend(pool.cluster_of(key).filter(|it| pool.is_joint(*it)));
+    }
+    let is_first = joint.iter().find(|it| !has_child_in_chunk(**it, pool)) == Some(&key);
+    joint.retain(|it| is_first && lineage(key, pool).all(|other| other != *it));
+    if bytes_at(joint.iter().copied(), pool) > LIGHT_BYTES { SmallVec::new() } else { joint }
+}
+
+pub(super) fn has_child_in_chunk(key: TxKey, pool: &Pool) -> bool {
+    let chunk: SmallVec<[TxKey; 4]> = pool.chunk_of(key).iter().flat_map(Chunk::keys).collect();
+    pool.descendants(key).any(|descendant| chunk.contains(&descendant))
 }
 
 /// A transaction with its ancestors in its chunk.

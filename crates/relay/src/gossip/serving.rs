@@ -404,7 +404,13 @@ impl Client {
             let package = match (request, key) {
                 (PackageRequest::Fetch { whole_chunk, .. }, key) => {
                     let fetch = |key| {
-                        self.fetch(slot, (key, whole_chunk), &mut inventory.recent, pool, now)
+                        self.fetch(
+                            (slot, neighbour.is_builder),
+                            (key, whole_chunk),
+                            &mut inventory.recent,
+                            pool,
+                            now,
+                        )
                     };
                     let package = key.map_or_else(Package::new, fetch);
                     let bytes = if is_free { 0 } else { bytes_of(&package) };
@@ -431,7 +437,7 @@ impl Client {
 
     fn fetch(
         &mut self,
-        slot: PeerSlot,
+        to: (PeerSlot, bool),
         (key, whole_chunk): (TxKey, bool),
         recents: &mut Recents,
         pool: &Pool,
@@ -456,7 +462,7 @@ impl Client {
         };
         let most_bytes = || self.allowance.left(now).saturating_add_signed(self.credit_bytes);
         let missed = missed.filter(|it| bytes_of(it) <= most_bytes().max(LIGHT_BYTES));
-        missed.unwrap_or_else(|| packing::with_unknown_ancestors(key, slot, recents, pool))
+        missed.unwrap_or_else(|| packing::with_unknown_ancestors(key, to, recents, pool))
     }
 
     /// Returns all of `package` if that can be paid for, or else what is [`needed`] of it. Failing

@@ -101,6 +101,9 @@ impl Intake {
         };
         let mut blockers = Blockers::default();
         blockers.add_refusal(&refused.txs, refusal, cx.pool);
+        // Another child may pay for one of its ancestors.
+        let ancestors = refused.txs.iter().filter(|tx| **tx != refused.target);
+        blockers.txids.extend(ancestors.filter(|_| refusal.reason.is_fee()).map(Tx::txid));
         self.orphanage.insert(&retry(refused.clone()), &blockers, cx.clock.now);
         // Only the first refusal leaves remainders, or they would multiply.
         if refused.token.is_none() {

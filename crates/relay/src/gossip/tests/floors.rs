@@ -115,3 +115,26 @@ fn a_full_pool_takes_as_much_of_a_chunk_as_fits() {
     mesh.submit(0, &chain);
     assert_arrives(&mut mesh, (1, &chain[..12]), 1_000, |_| {});
 }
+
+/// The full pool either refuses the first child with its parent, or has a floor that keeps it from being offered.
+#[test]
+fn a_child_follows_the_parent_that_its_sibling_has_paid_for() {
+    let pauses_and_fees = [(500, 900_000), (500, 9_000_000), (20_000, 9_000_000)];
+    for (rise_sat, (pause_ms, fee_sat)) in
+        [0, 1].into_iter().flat_map(|rise| pauses_and_fees.map(|it| (rise, it)))
+    {
+        let mut mesh = ending_in_a_small_pool(3, 10_000);
+        for coin in 1..10 {
+            let cheap = TxBuilder::new([Utxo::genesis(coin)]).pad(2_000);
+            mesh.submit_verified(2, &cheap.fee_sat(200_000 + rise_sat * u64::from(coin)).build());
+        }
+        let parent = TxBuilder::new([Utxo::genesis(0)]).outputs(2).pad(2_000).build();
+        let first = child(&parent, 0, 50_000);
+        mesh.run_ms(500);
+        mesh.submit(0, &[&parent, &first]);
+        mesh.run_ms(pause_ms);
+        assert!(!mesh.holds(2, &[&parent]));
+        mesh.submit(0, &[&child(&parent, 1, fee_sat)]);
+        assert_arrives(&mut mesh, (2, &[&parent, &first]), 1_000, |_| {});
+    }
+}

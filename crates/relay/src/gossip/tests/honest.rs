@@ -171,3 +171,29 @@ fn a_loser_gets_in_when_any_of_its_conflicts_goes_however_late() {
         assert!(mesh.holds(1, &[&victim]), "conflict {leaving}, after {wait_ms} ms");
     }
 }
+
+/// Only the builder, member 0, has the conflict. One child does not outbid it, and the package does.
+fn crosses_whole(count: u8) -> bool {
+    let (mut mesh, last) = (Mesh::with_builders(count, 1), usize::from(count) - 1);
+    (1..=last).for_each(|member| mesh.link(member, member - 1));
+    let parent = TxBuilder::new([Utxo::genesis(0)]).outputs(2).fee_sat(250).build();
+    let coins = [Utxo::of(&parent, 1), Utxo::genesis(1)];
+    (1..=last).for_each(|member| mesh.submit(member, &[&payment(1, 10_000)]));
+    mesh.submit(0, &[&parent, &TxBuilder::new(coins).fee_sat(10_000).build()]);
+    mesh.run_ms(10_000);
+    let package = [&parent, &child(&parent, 1, 9_000), &child(&parent, 0, 60_000)];
+    mesh.submit(last, &package);
+    mesh.run_ms(PROMISED_MS);
+    mesh.holds(0, &package)
+}
+
+#[test]
+fn a_child_reaches_a_builder_with_the_sibling_that_pays_for_its_conflict() {
+    assert!(crosses_whole(2));
+}
+
+#[test]
+#[should_panic(expected = "known bug relays-split-a-package")]
+fn a_child_crosses_relays_with_the_sibling_that_pays_for_its_conflict() {
+    assert!(crosses_whole(4), "known bug relays-split-a-package");
+}
