@@ -11,13 +11,11 @@ use ferro_pool::{Pool, TxKey};
 use super::id::Magnitude;
 use super::line::Line;
 use super::listing::Listing;
-use super::packing::{bytes_at, lineage};
+use super::packing::{LIGHT_BYTES, bytes_at, lineage};
 use super::ranking::{Ranker, Way, claimed_wait, rank};
 use crate::Moment;
 use crate::budget::Budget;
 
-/// Payments and nearly all rescues are at most this large, and never wait behind anything larger.
-pub(super) const LIGHT_BYTES: u64 = 2 << 10;
 /// What each lane offers in a second, and at once. The light one is as fast as a core can admit
 /// payments. The heavy one is twice what ample blocks could confirm if they held only witnesses.
 const LIGHT_RATE: (u64, u64) = (40 << 20, 32 << 20);

@@ -7,9 +7,11 @@ use smallvec::SmallVec;
 
 use super::id::{Fingerprint, sat_per_kvb};
 use super::message::{Package, Scope};
-use super::pacer::LIGHT_BYTES;
 use super::recent::Recents;
 use super::slots::PeerSlot;
+
+/// Payments and nearly all rescues are at most this large, and never wait behind anything larger.
+pub(super) const LIGHT_BYTES: u64 = 2 << 10;
 
 /// A transaction with the ancestors that rode along with its offer, or that the peer has not been
 /// told of. An ancestor that is no longer recent has had time to reach everyone. A builder also gets its

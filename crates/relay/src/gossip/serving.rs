@@ -26,8 +26,7 @@ use super::message::{
     GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, PageStart, Scope, bytes_of,
 };
 use super::neighbour::Neighbour;
-use super::pacer::LIGHT_BYTES;
-use super::packing::{self, is_relayable};
+use super::packing::{self, LIGHT_BYTES, is_relayable};
 use super::recent::Recents;
 use super::relatives::{RELATIVES_BYTES, Relatives};
 use super::slots::{PeerSlot, PerPeer};
