@@ -1,19 +1,27 @@
 # rung-is-lost-with-a-full-disk
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** `a_ladder_that_climbed_on_a_full_disk_stays_up_after_a_restart`
+- **Tests:** `a_ladder_that_climbed_on_a_full_disk_stays_up_after_a_restart`, `a_climb_does_not_wait_for_a_full_disks_next_try_and_later_blocks_count_from_it`, `a_full_disk_takes_a_climb_into_its_reserve_or_else_as_a_spare`, `a_ladder_keeps_its_rung_although_its_node_dies_on_a_full_disk`
 
-## Known issue
+## How it showed
 
-If a ladder climbs past a rival while its node's disk is full, and the node is killed before the disk has room again, it comes back on the lower rung. It climbs again when it meets the rival or its own higher rung, and it still goes to the top for its deadline. Free the disk before you restart the node.
+In one short fault run a ladder was outbid on a full disk, and its node was killed 0.14 s after the disk had room. It came back on rung 0.
 
 ## Cause
 
-A rung is shown at once, and its note is written in the background, and tried again each second. In one short fault run a ladder was outbid on a full disk, and its node was killed 0.14 s after the disk had room. It showed rung 0 for 0.1 s after its start, and was then back on rung 2.
+A rung is shown at once, and its note was written like any other: it needed free space, and after a failure it waited a second. We had argued that no fix exists, but that took a full disk for one that takes nothing.
 
-No fix keeps both promises. A disk that takes nothing is the same after a climb as before, so a start cannot tell the two apart. And a ladder that waited for its disk would lose to a rival, or miss its deadline, whenever that was full.
+## Fix
 
-`ferro faults` names it `rungs/unwritten` or `climbs/unwritten`, which are expected to fail. That takes a full disk from before the higher rung was first looked at until 2 s or less before the node went down. Any other fall fails the run.
+A climb is tried at once, and may use the [reserve](../../crates/store/src/saved/reserve.rs) that deletions have. If that fails too, its note becomes the
+[name of an empty file](../../crates/store/src/saved/spares.rs), and a start takes whichever rung is higher. An overwrite in place would not have done: it fails under a limit on file size, and on file systems that copy on write.
+
+`ferro faults` no longer has the names `rungs/unwritten` and `climbs/unwritten`: any fall fails a run.
+
+## Cost
+
+Even a small store now sets 1 MiB aside, and saves nothing if it cannot. Files that end in `.spare` appear in `saved` while the disk is full. An older program ignores them.
+[A disk that takes nothing at all](rung-is-lost-on-a-disk-that-takes-nothing.md) remains.

@@ -36,7 +36,7 @@ impl Storage {
         // Jobs and merges write to the chain until the very end, and only that is sure to come after them all.
         std::mem::forget(dir.clone());
         let saved = SavedStore::open(&path.join(SAVED_DIR))?;
-        let records = Arc::new(Records(saved.reader()));
+        let records = Arc::new(Records(saved.reader(), saved.spares().to_vec()));
         let chain = Arc::new(open_chain(&path.join("chain"))?);
         let contacts = dir.recall(CONTACTS_FILE).unwrap_or_default();
         let contacts = String::from_utf8_lossy(&contacts);
@@ -65,7 +65,7 @@ impl Storage {
 
     /// Starts a write, and tells the node when it is synced or has failed.
     pub(crate) fn write(&self, write: Write, node: NodeHandle) {
-        self.saved.write(write.changes, move |result| {
+        self.saved.write_or_spare(write.changes, write.spares, move |result| {
             node.request(Request::Input(Input::Written(write.id, result.map_err(storage_error))));
         });
     }
@@ -87,9 +87,9 @@ pub fn salvage(path: &Path) -> Result<Salvaged, StartError> {
     Ok(SavedStore::salvage(&path.join(SAVED_DIR))?)
 }
 
-/// The saved store, as the node reads it.
+/// The saved store, as the node reads it, and its spares.
 #[derive(Debug)]
-struct Records(ferro_store::SavedReader);
+struct Records(ferro_store::SavedReader, Vec<(u64, Vec<u8>)>);
 
 impl SavedReader for Records {
     fn get(&self, key: u64) -> Result<Option<Vec<u8>>, StorageError> {
@@ -102,6 +102,10 @@ impl SavedReader for Records {
             ControlFlow::Continue(())
         };
         self.0.scan(0, visit_all).map_err(storage_error)
+    }
+
+    fn spares(&self) -> Vec<(u64, Vec<u8>)> {
+        self.1.clone()
     }
 
     fn position(&self) -> u64 {

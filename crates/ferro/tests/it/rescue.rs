@@ -54,6 +54,26 @@ fn a_package_that_was_cycled_out_while_its_node_was_down_is_heard_again() {
 }
 
 #[test]
+fn a_ladder_keeps_its_rung_although_its_node_dies_on_a_full_disk() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let (builder, wallet, parent) = (&network[0], &network[1], commitment(0));
+    let rungs: [Tx; 3] = [2_000, 8_000, 32_000].map(|fee| bump(&parent, 1, fee).build());
+    wallet.call("submitladder", json!([[hex(&parent)], hexes(&rungs), 50]));
+    until("the cheapest rung", || builder.holds([&rungs[0]]));
+
+    wallet.fill_disk();
+    builder.accept([&bump(&parent, 2, 10_000).pad(800).build()]);
+    until("the top rung", || wallet.holds([&rungs[2]]));
+    // Writes end in order. The climb's may have to wait for one that was under way.
+    (3..6).for_each(|coin| _ = wallet.refuse("storage-failed", [&payment(coin, 1_000)]));
+    [builder, wallet].iter().for_each(|node| node.kill());
+    builder.wipe();
+    [builder, wallet].iter().for_each(|node| node.spawn());
+    until("the restart", || wallet.answers());
+    assert_eq!(wallet.status(&parent)["txids"][1], id(&rungs[2]));
+}
+
+#[test]
 fn a_ladder_climbs_only_as_far_as_it_must() {
     let network = Network::start("--nodes 5 --builders 2");
     let (builder, attacker, wallet) = (&network[0], &network[3], &network[4]);

@@ -79,6 +79,7 @@ pub(super) fn load(
         }
     })?;
     loader.finish_last();
+    reader.spares().iter().for_each(|(key, bytes)| loader.take_spare(*key, bytes, chain));
     loader.finish_background_writes(chain);
     // A deleted record's serial is not used again: a salvage can bring back its note, or what it ended.
     result.map(|()| next_serial.max(Serial(reader.position())))
@@ -171,6 +172,22 @@ impl Loader<'_> {
             self.reconciler.work_queue.postpone(self.reconciler.records.catalog.rank(slot));
         }
         self.slots.push((entry.serial, slot));
+    }
+
+    /// Takes the rung that a ladder climbed to while its disk was full. Writing the key ends the spare.
+    fn take_spare(&mut self, key: u64, bytes: &[u8], chain: &dyn ChainView) {
+        let at = self.slots.binary_search_by_key(&Serial::of_key(key), |(serial, _)| *serial);
+        let Ok(slot) = at.map(|at| self.slots[at].1) else {
+            return self.reconciler.records.store.delete_later(Serial::of_key(key).note_key());
+        };
+        if let Some(mut climb) = self.reconciler.ladders.get(slot)
+            && let Ok(note) = Note::decode(bytes, climb.rung_count())
+            && note.progress.is_above(&climb.progress)
+        {
+            climb.progress = note.progress;
+            self.reconciler.set_climb(slot, climb, None, chain);
+        }
+        self.reconciler.records.write_note(slot, self.reconciler.note(slot, chain));
     }
 
     /// Does what a later record says was done to an earlier, if the last run did not get to it.

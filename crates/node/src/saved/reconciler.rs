@@ -338,10 +338,13 @@ impl Reconciler {
         alarm: Option<Alarm>,
         chain: &dyn ChainView,
     ) {
-        let has_moved = self.ladders.get(slot).is_none_or(|old| old.progress != climb.progress);
+        let old = self.ladders.get(slot).map(|old| old.progress);
         self.ladders.set(slot, climb, self.records.catalog[slot].is_open(), alarm);
-        if has_moved {
+        if old != Some(climb.progress) {
             self.records.write_note(slot, self.note(slot, chain));
+        }
+        if old.is_some_and(|old| climb.progress.is_above(&old)) {
+            self.records.store.note_climb(self.records.catalog[slot].serial.note_key());
         }
     }
 

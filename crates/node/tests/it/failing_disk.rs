@@ -198,9 +198,34 @@ fn rung_after_a_restart(health: Health) -> Option<usize> {
 }
 
 #[test]
-#[should_panic(expected = "known bug rung-is-lost-with-a-full-disk")]
 fn a_ladder_that_climbed_on_a_full_disk_stays_up_after_a_restart() {
     assert_eq!(rung_after_a_restart(Health::Sound), Some(2));
-    let rung = rung_after_a_restart(Health::Full);
-    assert_eq!(rung, Some(2), "known bug rung-is-lost-with-a-full-disk");
+    assert_eq!(rung_after_a_restart(Health::Full), Some(2));
+}
+
+#[test]
+fn a_climb_does_not_wait_for_a_full_disks_next_try_and_later_blocks_count_from_it() {
+    let mut world = World::new(1, 12, 1);
+    let wallet = world.wallet;
+    world.submit(100);
+    world.run_s(5);
+    world.rig.hosts[wallet].saved.health = Health::Full;
+    world.pass_over(false);
+    world.run_ms(300);
+    world.rig.push_as_stranger(wallet, &[vec![world.rungs[5].clone()]]);
+    world.run_ms(300);
+    world.rig.kill(wallet, 0);
+    world.pass_over(false);
+    world.rig.hosts[wallet].saved.health = Health::Sound;
+    world.rig.start(wallet);
+    world.run_s(20);
+    assert_eq!(world.rung_at(wallet), Some(6));
+    assert_eq!(ferro_node::SavedReader::spares(&*world.rig.hosts[wallet].saved.reader()), []);
+}
+
+#[test]
+#[should_panic(expected = "known bug rung-is-lost-on-a-disk-that-takes-nothing")]
+fn a_ladder_that_climbed_on_a_read_only_disk_stays_up_after_a_restart() {
+    let rung = rung_after_a_restart(Health::ReadOnly);
+    assert_eq!(rung, Some(2), "known bug rung-is-lost-on-a-disk-that-takes-nothing");
 }

@@ -16,6 +16,7 @@ mod replay;
 mod reserve;
 mod salvage;
 mod segment;
+mod spares;
 #[cfg(test)]
 mod tests;
 mod upgrade;
@@ -35,6 +36,7 @@ pub use reader::SavedReader;
 use reserve::Reserve;
 pub use salvage::Salvaged;
 use segment::Segment;
+use spares::Spares;
 
 /// A group stops taking writes at this size, so that a backlog is answered as it is worked off.
 const GROUP_BYTES: usize = 1 << 20;
@@ -57,6 +59,7 @@ pub type Change = (u64, Option<Vec<u8>>);
 #[derive(Debug)]
 pub struct SavedStore {
     reader: SavedReader,
+    spares: Vec<Record>,
     /// Bounded by the caller, who has a client waiting on each write.
     queue: Option<Sender<Write>>,
     writer: Option<JoinHandle<()>>,
@@ -64,6 +67,7 @@ pub struct SavedStore {
 
 struct Write {
     changes: Vec<Change>,
+    spares: Vec<Record>,
     done: Box<dyn FnOnce(Result<(), SavedError>) + Send>,
 }
 
@@ -76,10 +80,12 @@ impl SavedStore {
         let open = || {
             let log = open_log(Box::new(OsDirectory::create(path)?), path)?;
             let reader = log.reader().clone();
+            let kept = Spares::read(log.directory())?;
+            let spares = kept.records();
             let (queue, writes) = mpsc::channel();
             let thread = thread::Builder::new().name("saved".into());
-            let writer = thread.spawn(move || run_writer(log, &writes))?;
-            Ok(Self { reader, queue: Some(queue), writer: Some(writer) })
+            let writer = thread.spawn(move || run_writer(log, kept, &writes))?;
+            Ok(Self { reader, spares, queue: Some(queue), writer: Some(writer) })
         };
         open().map_err(|failure: Failure| failure.at(path))
     }
@@ -96,6 +102,11 @@ impl SavedStore {
         self.reader.clone()
     }
 
+    /// The spares that it found when it was opened. Each may be older or newer than its record.
+    pub fn spares(&self) -> &[Record] {
+        &self.spares
+    }
+
     /// Makes `changes` together or not at all, after all earlier writes. Does not block.
     ///
     /// `done` runs on the store's thread, in the order of the writes: with `Ok` once the changes
@@ -106,8 +117,21 @@ impl SavedStore {
         changes: Vec<Change>,
         done: impl FnOnce(Result<(), SavedError>) + Send + 'static,
     ) {
+        self.write_or_spare(changes, Vec::new(), done);
+    }
+
+    /// The same for a write that matters more than a full disk. It may use the reserve. If it fails even so,
+    /// `spares` of about 100 bytes each are [kept aside](Self::spares) until their keys are next written.
+    pub fn write_or_spare(
+        &self,
+        changes: Vec<Change>,
+        spares: Vec<Record>,
+        done: impl FnOnce(Result<(), SavedError>) + Send + 'static,
+    ) {
         let queue = self.queue.as_ref().expect("only dropping takes the queue");
-        queue.send(Write { changes, done: Box::new(done) }).expect("the writer outlives the queue");
+        queue
+            .send(Write { changes, spares, done: Box::new(done) })
+            .expect("the writer outlives the queue");
     }
 }
 
@@ -151,7 +175,7 @@ fn salvage_log(
 }
 
 /// Takes turns between a group of writes and a step of cleaning, so that neither starves.
-fn run_writer(mut log: Log, writes: &Receiver<Write>) {
+fn run_writer(mut log: Log, mut spares: Spares, writes: &Receiver<Write>) {
     let mut clean_from = Instant::now();
     let (mut written_bytes, mut reserve) = (0, Reserve::default());
     let mut sync_note_at: Option<Instant> = None;
@@ -175,7 +199,7 @@ fn run_writer(mut log: Log, writes: &Receiver<Write>) {
         written_bytes = match first {
             Ok(first) => {
                 sync_note_at.get_or_insert_with(|| Instant::now() + NOTE_DELAY);
-                commit_group(&mut log, &mut reserve, first, writes)
+                commit_group(&mut log, &mut reserve, &mut spares, first, writes)
             }
             Err(RecvTimeoutError::Timeout) => 0,
             Err(RecvTimeoutError::Disconnected) => return,
@@ -187,15 +211,17 @@ fn run_writer(mut log: Log, writes: &Receiver<Write>) {
 fn commit_group(
     log: &mut Log,
     reserve: &mut Reserve,
+    spares: &mut Spares,
     first: Write,
     writes: &Receiver<Write>,
 ) -> u64 {
     let (mut draft, mut group) = (Draft::new(), Vec::new());
-    let may_borrow = reserve.is_short() && first.changes.iter().any(|(_, record)| record.is_none());
+    let deletes = first.changes.iter().any(|(_, record)| record.is_none());
+    let may_borrow = reserve.is_short() && (deletes || !first.spares.is_empty());
     let others = writes.try_iter().take(if reserve.is_short() { 0 } else { usize::MAX });
     for write in [first].into_iter().chain(others) {
         write.changes.iter().for_each(|(key, record)| draft.push(*key, record.as_deref()));
-        group.push(write.done);
+        group.push(write);
         if draft.size() >= GROUP_BYTES {
             break;
         }
@@ -206,6 +232,14 @@ fn commit_group(
         false => reserve.keep(log, |log| log.commit(draft)),
     };
     let result = result.map_err(|failure| failure.at(log.reader().path()));
-    group.into_iter().for_each(|done| done(result.clone()));
+    for write in group {
+        match result {
+            Ok(()) => {
+                write.changes.iter().for_each(|(key, _)| spares.forget(*key, log.directory()))
+            }
+            Err(_) => spares.keep(write.spares, log.directory()),
+        }
+        (write.done)(result.clone());
+    }
     bytes
 }

@@ -1,4 +1,4 @@
-//! Room on the disk that only deleting may use.
+//! Room on the disk that only deleting, and a ladder's climb, may use.
 //!
 //! A deletion is an entry too, and a file can go only once its live records have been copied. So a log
 //! that had filled its disk could never give any of it back.
@@ -54,11 +54,11 @@ impl Reserve {
     }
 
     fn fill(&mut self, log: &Log) -> Result<(), Failure> {
-        // A log that is too small to be cleaned has nothing to give back.
+        // A log that is too small to be cleaned has nothing to give back, and needs room only for climbs.
         let size_bytes = Some(log.size_bytes()).filter(|it| *it > SLACK_BYTES);
         let wanted =
             |size: u64| (SLACK_BYTES + size / BYTES_PER_RESERVED).next_multiple_of(STEP_BYTES);
-        let wanted_bytes = size_bytes.map_or(0, wanted);
+        let wanted_bytes = size_bytes.map_or(STEP_BYTES, wanted);
         if self.held_bytes > 2 * wanted_bytes {
             self.held_bytes = 0;
             _ = log.directory().reserve(0);

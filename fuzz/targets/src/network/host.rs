@@ -65,7 +65,7 @@ impl Host {
 
     /// Makes the oldest write, or fails it.
     pub fn write(&mut self, succeeds: bool) -> Option<Input> {
-        let Write { id, changes } = self.writes.pop_front()?;
+        let Write { id, changes, .. } = self.writes.pop_front()?;
         if !succeeds {
             return Some(Input::Written(id, Err(StorageError::Failed("the disk is full".into()))));
         }

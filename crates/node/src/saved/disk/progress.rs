@@ -37,6 +37,10 @@ pub(in crate::saved) struct Cutoff {
 }
 
 impl Progress {
+    pub fn is_above(&self, other: &Self) -> bool {
+        (self.least, self.shown) > (other.least, other.shown)
+    }
+
     /// What older nodes did not write is left out if it is empty, so that they can import the rest.
     pub fn write(&self, bytes: &mut Vec<u8>) {
         let Self { shown, least, counted_height, counted_s, begun, left, lone_reach, .. } = *self;

@@ -18,6 +18,9 @@ pub trait SavedReader: Debug + Send + Sync {
     /// Shows `visit` every key and value, in the order of the keys.
     fn scan(&self, visit: &mut dyn FnMut(u64, &[u8])) -> Result<(), StorageError>;
 
+    /// What failed writes left as [spares](crate::Write::spares), in earlier runs. Some may be out of date.
+    fn spares(&self) -> Vec<(u64, Vec<u8>)>;
+
     /// A number that every change has raised, in this run or an earlier one.
     fn position(&self) -> u64;
 
@@ -31,15 +34,17 @@ pub trait SavedReader: Debug + Send + Sync {
 #[derive(Debug, Default)]
 pub struct MemorySaved {
     records: Mutex<BTreeMap<u64, Vec<u8>>>,
+    spares: Mutex<BTreeMap<u64, Vec<u8>>>,
     changes: AtomicU64,
 }
 
 impl MemorySaved {
     /// Makes the changes of a [`Write`](crate::Write).
     pub fn apply(&self, changes: impl IntoIterator<Item = (u64, Option<Vec<u8>>)>) {
-        let mut records = self.lock();
+        let mut records = lock(&self.records);
         for (key, value) in changes {
             self.changes.fetch_add(1, Ordering::Relaxed);
+            lock(&self.spares).remove(&key);
             match value {
                 Some(bytes) => records.insert(key, bytes),
                 None => records.remove(&key),
@@ -47,14 +52,19 @@ impl MemorySaved {
         }
     }
 
-    /// A copy of every key and value.
-    pub fn records(&self) -> BTreeMap<u64, Vec<u8>> {
-        self.lock().clone()
+    /// Keeps the spares of a [`Write`](crate::Write) that has failed.
+    pub fn keep_spares(&self, spares: Vec<(u64, Vec<u8>)>) {
+        lock(&self.spares).extend(spares);
     }
 
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<u64, Vec<u8>>> {
-        self.records.lock().expect("nothing panics while it holds the lock")
+    /// A copy of every key and value.
+    pub fn records(&self) -> BTreeMap<u64, Vec<u8>> {
+        lock(&self.records).clone()
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while it holds the lock")
 }
 
 impl FromIterator<(u64, Vec<u8>)> for MemorySaved {
@@ -65,12 +75,16 @@ impl FromIterator<(u64, Vec<u8>)> for MemorySaved {
 
 impl SavedReader for MemorySaved {
     fn get(&self, key: u64) -> Result<Option<Vec<u8>>, StorageError> {
-        Ok(self.lock().get(&key).cloned())
+        Ok(lock(&self.records).get(&key).cloned())
     }
 
     fn scan(&self, visit: &mut dyn FnMut(u64, &[u8])) -> Result<(), StorageError> {
-        self.lock().iter().for_each(|(key, bytes)| visit(*key, bytes));
+        lock(&self.records).iter().for_each(|(key, bytes)| visit(*key, bytes));
         Ok(())
+    }
+
+    fn spares(&self) -> Vec<(u64, Vec<u8>)> {
+        lock(&self.spares).clone().into_iter().collect()
     }
 
     fn position(&self) -> u64 {

@@ -30,6 +30,10 @@ pub(in crate::saved) struct Store {
     /// record is deleted before any later one that lists it as ended.
     puts: BTreeMap<u64, Arc<[u8]>>,
     put_bytes: usize,
+    /// Those of `puts` that record a climb, which a restart must not undo even if the disk is full.
+    climbs: BTreeSet<u64>,
+    /// Whether one of them has yet to be tried.
+    has_new_climb: bool,
     deletions: BTreeSet<u64>,
     writing: Option<BackgroundWrites>,
     not_before: Moment,
@@ -53,6 +57,8 @@ impl Store {
             reader,
             puts: BTreeMap::new(),
             put_bytes: 0,
+            climbs: BTreeSet::new(),
+            has_new_climb: false,
             deletions: BTreeSet::new(),
             writing: None,
             not_before: Moment::START,
@@ -89,17 +95,19 @@ impl Store {
 
     /// Starts a write that a client waits for.
     pub fn write(&mut self, changes: Vec<(u64, Option<Vec<u8>>)>) -> WriteId {
-        let id = self.next_write;
-        self.next_write.0 += 1;
-        self.writes.push_back(Write { id, changes });
-        id
+        self.write_or_spare(changes, Vec::new())
     }
 
     pub fn put_later(&mut self, key: u64, bytes: Vec<u8>) {
         self.deletions.remove(&key);
-        self.forget_put(key);
         self.put_bytes += bytes.len();
-        self.puts.insert(key, bytes.into());
+        self.put_bytes -= self.puts.insert(key, bytes.into()).map_or(0, |old| old.len());
+    }
+
+    /// The put under `key` records a climb.
+    pub fn note_climb(&mut self, key: u64) {
+        self.climbs.insert(key);
+        self.has_new_climb = true;
     }
 
     /// A key is deleted only after every put that was asked for before this.
@@ -130,7 +138,8 @@ impl Store {
         let room = if has_all_puts { CHANGES_PER_WRITE.saturating_sub(puts.len()) } else { 0 };
         let deletions: Vec<u64> = self.deletions.iter().copied().take(room).collect();
         let changes = puts.iter().map(|(key, bytes)| (*key, Some(bytes.to_vec())));
-        let id = self.write(changes.chain(deletions.iter().map(|key| (*key, None))).collect());
+        let id = self
+            .write_with_climbs(changes.chain(deletions.iter().map(|key| (*key, None))).collect());
         self.writing = Some(BackgroundWrites { id, puts, deletions });
     }
 
@@ -139,7 +148,7 @@ impl Store {
         let puts = self.puts.iter().map(|(key, bytes)| (*key, Some(bytes.to_vec())));
         let changes: Vec<_> = puts.collect();
         if !changes.is_empty() {
-            self.write(changes);
+            self.write_with_climbs(changes);
         }
     }
 
@@ -178,14 +187,33 @@ impl Store {
 
     pub fn poll_timeout(&self) -> Moment {
         let is_done = self.puts.is_empty() && self.deletions.is_empty();
-        if is_done || self.writing.is_some() { Moment::NEVER } else { self.not_before }
+        let due_at = if self.has_new_climb { Moment::START } else { self.not_before };
+        if is_done || self.writing.is_some() { Moment::NEVER } else { due_at }
     }
 
     pub fn failed_unix_s(&self) -> Option<u32> {
         self.failed_unix_s
     }
 
+    fn write_with_climbs(&mut self, changes: Vec<(u64, Option<Vec<u8>>)>) -> WriteId {
+        self.has_new_climb = false;
+        let spares = self.climbs.iter().map(|key| (*key, self.puts[key].to_vec())).collect();
+        self.write_or_spare(changes, spares)
+    }
+
+    fn write_or_spare(
+        &mut self,
+        changes: Vec<(u64, Option<Vec<u8>>)>,
+        spares: Vec<(u64, Vec<u8>)>,
+    ) -> WriteId {
+        let id = self.next_write;
+        self.next_write.0 += 1;
+        self.writes.push_back(Write { id, changes, spares });
+        id
+    }
+
     fn forget_put(&mut self, key: u64) {
+        self.climbs.remove(&key);
         self.put_bytes -= self.puts.remove(&key).map_or(0, |bytes| bytes.len());
     }
 }

@@ -175,7 +175,7 @@ impl Rig {
 
     /// Finishes every write.
     fn sync(&mut self) {
-        while let Some(Write { id, changes }) = self.writes.pop_front() {
+        while let Some(Write { id, changes, .. }) = self.writes.pop_front() {
             let result =
                 if self.is_disk_full { Err(StorageError::Failed("full".into())) } else { Ok(()) };
             self.disk.apply(changes.into_iter().filter(|_| result.is_ok()));

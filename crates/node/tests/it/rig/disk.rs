@@ -12,8 +12,10 @@ use ferro_relay::Moment;
 pub enum Health {
     #[default]
     Sound,
-    /// The write fails and leaves no trace.
+    /// The write fails and leaves only its spares.
     Full,
+    /// The write fails and leaves no trace.
+    ReadOnly,
     /// The write fails but stays, so that the next start finds it.
     InDoubt,
 }
@@ -61,7 +63,11 @@ impl SavedDisk {
                 self.in_doubt = Some(write);
                 Err(StorageError::InDoubt("the disk is gone".into()))
             }
-            _ => Err(StorageError::Failed("the disk is full".into())),
+            Health::Full => {
+                self.records.keep_spares(write.spares);
+                Err(StorageError::Failed("the disk is full".into()))
+            }
+            _ => Err(StorageError::Failed("the disk takes nothing".into())),
         };
         Input::Written(id, result)
     }

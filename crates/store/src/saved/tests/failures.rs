@@ -194,26 +194,52 @@ fn a_read_only_disk_gives_its_records_and_takes_none() {
     assert!(matches!(fixture.commit(&[put(99, 700)]), Err(Failure::Io(_))));
 }
 
-#[test]
-fn a_full_disk_takes_deletions_and_then_records_again() {
+/// Fills a disk with records. `test` gets a way to write, and the first key that is free.
+fn on_a_full_disk(test: impl FnOnce(&Disk, &dyn Fn(Vec<Change>, Vec<Record>) -> bool, u64)) {
     let Fixture { disk, log, .. } = Fixture::new();
     disk.set_capacity(3 << 20);
     let (queue, writes) = mpsc::channel();
-    let writer = thread::spawn(move || run_writer(log, &writes));
-    let write = |changes| {
+    let writer = thread::spawn(move || run_writer(log, Spares::default(), &writes));
+    let write = |changes, spares| {
         let (done, result) = mpsc::channel();
         let done = Box::new(move |it| done.send(it).unwrap());
-        queue.send(Write { changes, done }).unwrap();
+        queue.send(Write { changes, spares, done }).unwrap();
         result.recv().unwrap().is_ok()
     };
     let mut keys = 0..;
     for len in [20_000, 700, 1] {
-        _ = keys.find(|key| !write(vec![put(*key, len)]));
+        _ = keys.find(|key| !write(vec![put(*key, len)], Vec::new()));
     }
-    let delete_all = || write((0..keys.start).map(|key| (key, None)).collect());
-    assert!(delete_all() || delete_all());
-    // A step of cleaning comes between any two writes.
-    assert!((0..1_000).any(|_| write(vec![put(0, 20_000)])));
+    test(&disk, &write, keys.start);
     drop(queue);
     writer.join().unwrap();
+}
+
+#[test]
+fn a_full_disk_takes_deletions_and_then_records_again() {
+    on_a_full_disk(|_, write, free_key| {
+        let write = |changes| write(changes, Vec::new());
+        let delete_all = || write((0..free_key).map(|key| (key, None)).collect());
+        assert!(delete_all() || delete_all());
+        // A step of cleaning comes between any two writes.
+        assert!((0..1_000).any(|_| write(vec![put(0, 20_000)])));
+    });
+}
+
+#[test]
+fn a_full_disk_takes_a_climb_into_its_reserve_or_else_as_a_spare() {
+    on_a_full_disk(|disk, write, _| {
+        let climb = |rung: u8| write(vec![(1, Some(vec![rung; 50]))], vec![(1, vec![rung; 50])]);
+        let spares = || Spares::read(&Disk::holding(disk.after_kill())).unwrap().records();
+        assert!(climb(1) && spares().is_empty());
+
+        disk.set_capacity(0);
+        let first = (2..).map(|it: u32| it as u8).find(|rung| !climb(*rung)).unwrap();
+        assert_eq!(spares(), [(1, vec![first; 50])]);
+        assert!(!climb(!first));
+        assert_eq!(spares(), [(1, vec![!first; 50])]);
+
+        disk.set_capacity(30 << 20);
+        assert!(climb(0) && spares().is_empty());
+    });
 }

@@ -1,0 +1,60 @@
+//! Spare copies of tiny records that the log could not take, kept as the names of empty files.
+//!
+//! A disk with no room for data usually still has room for a name. A spare can be older than the record
+//! in the log, if a crash came just after that was written, so whoever reads both must tell which is later.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bitcoin::hex::{DisplayHex, FromHex};
+
+use super::Record;
+use super::disk::Directory;
+
+const SUFFIX: &str = ".spare";
+
+/// The spares in one directory, by key.
+#[derive(Debug, Default)]
+pub struct Spares(BTreeMap<u64, Vec<u8>>);
+
+impl Spares {
+    pub fn read(dir: &dyn Directory) -> io::Result<Self> {
+        let parse = |name: &String| {
+            let (key, bytes) = name.strip_suffix(SUFFIX)?.split_once('-')?;
+            Some((key.parse().ok()?, Vec::from_hex(bytes).ok()?))
+        };
+        Ok(Self(dir.names()?.iter().filter_map(parse).collect()))
+    }
+
+    pub fn records(&self) -> Vec<Record> {
+        self.0.clone().into_iter().collect()
+    }
+
+    /// Keeps as many of these as it can. The log's failure has been reported, and they will be tried again.
+    pub fn keep(&mut self, records: Vec<Record>, dir: &dyn Directory) {
+        let mut has_changed = false;
+        for (key, bytes) in records {
+            let kept = match self.0.get(&key) {
+                Some(old) if *old == bytes => continue,
+                Some(old) => dir.rename(&name_of(key, old), &name_of(key, &bytes)),
+                None => dir.open(&name_of(key, &bytes)).map(drop),
+            };
+            has_changed |= kept.is_ok();
+            self.0.extend(kept.ok().map(|()| (key, bytes)));
+        }
+        if has_changed {
+            _ = dir.sync();
+        }
+    }
+
+    /// The log has taken a change to this key.
+    pub fn forget(&mut self, key: u64, dir: &dyn Directory) {
+        if self.0.get(&key).is_some_and(|bytes| dir.remove(&name_of(key, bytes)).is_ok()) {
+            self.0.remove(&key);
+        }
+    }
+}
+
+fn name_of(key: u64, bytes: &[u8]) -> String {
+    format!("{key}-{}{SUFFIX}", bytes.as_hex())
+}
