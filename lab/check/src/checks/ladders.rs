@@ -9,15 +9,10 @@ use super::origins::{Origin, origins};
 use crate::chain::Branch;
 use crate::event::{Block, Event, Ladder, Notice};
 use crate::line::Line;
-use crate::outages::Outages;
 use crate::{Check, History, Report};
-
-/// A node tries a failing disk again each second, and the write may take as long.
-const REWRITE_US: u64 = 2_000_000;
 
 pub(super) struct Ladders<'a> {
     history: &'a History,
-    outages: &'a Outages<'a>,
     /// No pool was seen full and no block was half full, so any rung would have made the next block.
     is_roomy: bool,
     origins: HashMap<&'a BlockHash, Origin>,
@@ -46,7 +41,7 @@ struct Look<'a> {
 }
 
 impl<'a> Ladders<'a> {
-    pub fn new(history: &'a History, outages: &'a Outages<'a>) -> Self {
+    pub fn new(history: &'a History) -> Self {
         let is_spare = |txids: &[Txid]| {
             history.block_vbytes.is_some_and(|limit| history.ledger.total_vbytes(txids) < limit / 2)
         };
@@ -70,7 +65,7 @@ impl<'a> Ladders<'a> {
                 txids.iter().for_each(|txid| _ = shown.entry((node, *txid)).or_insert(first));
             }
         }
-        Self { history, outages, is_roomy, origins: origins(history), shown, heights, restarts }
+        Self { history, is_roomy, origins: origins(history), shown, heights, restarts }
     }
 
     pub fn judge(&self, ladder: &Ladder, lookups: &[Lookup<'_>], line: &Line, report: &mut Report) {
@@ -162,36 +157,22 @@ impl<'a> Ladders<'a> {
             then.answered_us < now.lookup.asked_us
                 && !self.history.lost_disk(*node, then.asked_us, then.answered_us)
         });
-        let mut judge = |check, witnesses: Vec<&Look<'_>>, what| {
-            let written = witnesses.iter().find(|it| !self.is_unwritten(*node, it, now));
-            let Some(witness) = written.or(witnesses.first()) else {
-                return report.judge(check, None, []);
-            };
-            let problem = format!("the ladder of {parent} {what} {}", now.rung);
-            let evidence = [line, witness.lookup.line, now.lookup.line];
-            match written {
-                Some(_) => report.judge(check, Some(problem), evidence),
-                None => report.fail(check, "unwritten", problem, evidence),
-            }
+        let mut judge = |check, witness: Option<&Look<'_>>, what| {
+            let problem = witness.map(|_| format!("the ladder of {parent} {what} {}", now.rung));
+            report.judge(
+                check,
+                problem,
+                [line, witness.unwrap_or(now).lookup.line, now.lookup.line],
+            );
         };
-        let higher = earlier.clone().filter(|it| is_short_of(it.rung));
-        judge(Check::Rungs, higher.collect(), "came down to rung");
+        judge(Check::Rungs, earlier.clone().find(|it| is_short_of(it.rung)), "came down to rung");
 
         let is_passed = |it: &&Look<'_>| it.height < now.height && branch.contains(it.lookup.tip);
         let mut passed = earlier.filter(is_passed).peekable();
         if passed.peek().is_some() {
-            let behind = passed.filter(|it| is_short_of(self.rung_due(ladder, it, branch)));
-            judge(Check::Climbs, behind.collect(), "has got only to rung");
+            let behind = passed.find(|it| is_short_of(self.rung_due(ladder, it, branch)));
+            judge(Check::Climbs, behind, "has got only to rung");
         }
-    }
-
-    /// Whether the node showed `then` on a full disk, and went down before `now` with no time to write it.
-    /// That is the known bug `rung-is-lost-with-a-full-disk`. It fails, under a name of its own.
-    fn is_unwritten(&self, node: usize, then: &Look<'_>, now: &Look<'_>) -> bool {
-        let down_us = self.outages.next_down_us(node, then.lookup.answered_us);
-        let since_us = down_us.saturating_sub(REWRITE_US);
-        let full = self.outages.full_disk(node, since_us, then.lookup.answered_us);
-        full.is_some() && down_us < now.lookup.answered_us
     }
 
     /// The least rung at the tip of `branch`, given a look at one of its ancestors. Each block since

@@ -41,7 +41,7 @@ pub fn judge(history: &History, rules: Rules) -> Report {
     calls::judge(history, &outages, &mut report);
     contents::judge(history, &mut report);
     saved::judge(history, rules.record_blocks, &mut report);
-    wallets::judge(history, &outages, &mut report);
+    wallets::judge(history, &mut report);
     nodes::judge(history, &mut report);
     tips::judge(history, &mut report);
     if rules.timed {

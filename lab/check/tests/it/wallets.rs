@@ -98,7 +98,7 @@ fn a_ladder_that_comes_down_on_the_disk_that_it_climbed_on() {
 }
 
 #[test]
-fn a_rung_that_its_disk_had_no_time_to_take_fails_under_a_name_of_its_own() {
+fn a_full_disk_is_no_excuse_for_a_lost_rung() {
     let failures = |node: usize, [from_s, until_s]: [u64; 2], restarts: bool| {
         let mut story = story();
         story.set("ladder", "/ladder/deadline", json!(9));
@@ -116,8 +116,7 @@ fn a_rung_that_its_disk_had_no_time_to_take_fails_under_a_name_of_its_own() {
         Vec::from_iter(report.failures().filter(|it| it.starts_with("rungs")).map(str::to_owned))
     };
     // The higher rung is seen at 2 s, and the node is killed at 20 s.
-    assert_eq!(failures(1, [1, 19], true), ["rungs/unwritten"]);
-    for (node, full_s) in [(0, [1, 19]), (1, [3, 19]), (1, [1, 17])] {
+    for (node, full_s) in [(1, [1, 19]), (0, [1, 19]), (1, [3, 19]), (1, [1, 17])] {
         assert_eq!(failures(node, full_s, true), ["rungs"]);
     }
     assert_eq!(failures(1, [1, 30], false), ["rungs"]);
