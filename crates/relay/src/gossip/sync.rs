@@ -61,6 +61,9 @@ pub(super) struct PoolSync {
     peers: PerPeer<Progress>,
     /// The digests of our latest tips, newest first.
     tips: VecDeque<u64>,
+    /// The height of our tip, and the one at which it outgrows any branch that it has gone down from.
+    height: u32,
+    recovered_height: u32,
     /// When to ask about the coins that have become cheaper to spend.
     vacancies_due: Moment,
     /// A page that was asked for before this no longer shows the best of a pool.
@@ -118,6 +121,8 @@ impl PoolSync {
         Self {
             peers: PerPeer::default(),
             tips: VecDeque::new(),
+            height: 0,
+            recovered_height: 0,
             vacancies_due: Moment::NEVER,
             stale_before: Moment::START,
         }
@@ -199,6 +204,14 @@ impl PoolSync {
         // A tip from before a restart is not remembered, and no neighbour will recognize 0.
         if is_reorganization {
             self.tell_of_branch(self.tips.front().copied().unwrap_or(0), common, cx);
+        }
+        // While our tip was lower we dropped and refused what was not final there. A neighbour that never
+        // went down has kept that, and has no reason to offer it again.
+        let former = std::mem::replace(&mut self.height, cx.view.tip().height);
+        if self.height < former {
+            self.recovered_height = self.recovered_height.max(former + 1);
+        } else if former < self.recovered_height {
+            self.peers.slots().iter().for_each(|slot| self.note_missed(slot, cx.clock.now));
         }
         self.tips.truncate(REMEMBERED_TIPS - 1);
         self.tips.push_front(digest(cx.view.tip().hash));

@@ -164,6 +164,16 @@ impl Mesh {
         });
     }
 
+    /// One member's tip goes down, as after `invalidateblock`.
+    pub(super) fn undo_empty_block(&mut self, index: usize) {
+        self.members[index].view.disconnect();
+        self.drive(index, |gossip, cx| {
+            cx.pool.apply_tip_change(&[&[]], &[], cx.view, 0);
+            cx.intake.handle_tip_change();
+            gossip.handle_tip_change(true, cx);
+        });
+    }
+
     /// An empty block reaches one member.
     pub(super) fn connect_block(&mut self, index: usize) {
         self.mine(index, &[]);

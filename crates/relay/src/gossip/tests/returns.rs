@@ -61,3 +61,18 @@ fn a_payment_that_a_package_displaces_at_the_far_end_returns() {
     assert!(!mesh.holds(2, &[&tx]));
     assert_arrives(&mut mesh, (2, &[&tx]), 10_000, |_| {});
 }
+
+#[test]
+fn what_was_not_final_while_a_tip_was_lower_comes_back_from_a_neighbour_that_kept_it() {
+    let mut mesh = crowded_line(2);
+    (0..6).for_each(|at| mesh.connect_block(at % 2));
+    let tx = TxBuilder::new([Utxo::genesis(0)]).fee_sat(2_000).lock_time(3).build();
+    mesh.submit(0, &[&tx]);
+    assert_arrives(&mut mesh, (1, &[&tx]), 1_000, |_| {});
+    mesh.run_ms(20_000);
+    (0..2).for_each(|_| mesh.undo_empty_block(1));
+    mesh.run_ms(1_000);
+    assert!(!mesh.holds(1, &[&tx]));
+    (0..2).for_each(|_| mesh.connect_block(1));
+    assert_arrives(&mut mesh, (1, &[&tx]), 3_000, |_| {});
+}
