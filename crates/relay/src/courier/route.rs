@@ -44,6 +44,9 @@ const LONG_SHOTS_PER_ROUND: usize = 16;
 /// A link that has been silent about a new parcel for this long, which is well over any round trip, may
 /// have been cut. When its path is back, a new dial gets through sooner than TCP sends lost bytes again.
 const SILENCE: Duration = Duration::from_secs(1);
+/// The same for a repeat, beyond any wait that the builder asked for. With the time between rounds, it leaves
+/// a second or so of the ten to mend a loss whose notice was lost too.
+const SILENCE_ON_REPEATS: Duration = Duration::from_secs(5);
 /// A builder that owes answers and is silent for this long is dialled afresh.
 const PATIENCE: Duration = Duration::from_secs(15);
 
@@ -79,7 +82,7 @@ pub(super) struct Route {
     checks: VecDeque<(Vec<ParcelId>, Request)>,
     in_flight_bytes: u64,
     owes_since: Moment,
-    /// Whether a new parcel would be read sooner on a new link.
+    /// Whether what it has sent would be read sooner on a new link.
     is_stuck: bool,
     /// Whether this link took the place of a stuck one, and has had new parcels waiting ever since.
     /// Then the builder is slow, and yet another link would only lose our place.
@@ -296,8 +299,8 @@ impl Route {
         if self.rounds.advance(at.parcels, |id, it| answers.is_done(id, it), may_walk, at.now) {
             self.long_shots_left = LONG_SHOTS_PER_ROUND;
         }
-        let is_stuck = self.repeats.is_link_stuck(at.now) || self.stuck_at() <= at.now;
-        self.is_stuck = is_stuck && self.has_new_parcel();
+        let is_paused = self.has_new_parcel() && self.repeats.is_link_stuck(at.now);
+        self.is_stuck = is_paused || self.stuck_at() <= at.now;
         self.dialer.seek_replacement(self.is_stuck, at.now, at.outbox);
         while self.has_room_for_repeat() {
             let may_check = self.rounds.has_due(false) && at.now >= self.checks_resume_at();
@@ -326,7 +329,7 @@ impl Route {
         let has_room = self.has_room_for_repeat();
         let timers = [
             (self.in_flight() > 0, self.owes_since + PATIENCE),
-            (self.has_new_parcel() && !self.is_stuck, self.stuck_at()),
+            (!self.is_stuck, self.stuck_at()),
             (self.answers.knows_checks(), self.backlog.probes_at()),
             (self.is_stuck, self.dialer.may_replace_at()),
             (!self.resting.is_empty(), self.rest_ends_at),
@@ -463,11 +466,16 @@ impl Route {
         self.offers.len() + self.checks.len()
     }
 
-    /// When a new link will be quicker for a new parcel, unless more answers come.
+    /// When a new link will be quicker, unless more answers come.
     fn stuck_at(&self) -> Moment {
         let is_patient = self.is_second_try || self.in_flight() == 0;
-        let silent_at = if is_patient { Moment::NEVER } else { self.owes_since + SILENCE };
-        silent_at.min(self.repeats.stuck_at()).min(self.backlog.stuck_at())
+        let silent_at = |time| if is_patient { Moment::NEVER } else { time };
+        if !self.has_new_parcel() {
+            return silent_at(self.owes_since.max(self.repeats.resume_at()) + SILENCE_ON_REPEATS);
+        }
+        silent_at(self.owes_since + SILENCE)
+            .min(self.repeats.stuck_at())
+            .min(self.backlog.stuck_at())
     }
 
     fn has_new_parcel(&self) -> bool {

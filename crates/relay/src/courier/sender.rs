@@ -191,7 +191,7 @@ impl Courier {
     pub fn handle_peer_up(&mut self, link: LinkId, outbox: &mut Outbox, now: Moment) {
         let Some(index) = self.route_of(link) else { return };
         if let Some(old) = self.routes[index].dialer.handle_up(link) {
-            outbox.close(old, CloseReason::Unwanted("a new parcel is stuck on the link"));
+            outbox.close(old, CloseReason::Unwanted("a parcel is stuck on the link"));
             self.routes[index].handle_link_down(self.parcels.len());
         }
         self.routes[index].rounds.hurry(self.parcels.len());

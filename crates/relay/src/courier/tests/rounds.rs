@@ -42,6 +42,17 @@ fn the_receipt_of_a_builder_that_has_vanished_expires() {
 }
 
 #[test]
+fn a_loss_is_mended_in_time_although_its_notice_is_lost_with_the_link() {
+    let mut network = Network::new(1, &Settings::default());
+    network.send(0, &rescue(10_000, 1));
+    network.run_ms(100);
+    // Nothing that is sent on the old link arrives.
+    network.builders[0] = Builder::new();
+    network.run_ms(10_000);
+    assert_eq!((network.builders[0].pool.len(), network.dials), (2, 2));
+}
+
+#[test]
 fn the_best_of_many_parcels_are_mended_at_once_and_the_rest_in_turn() {
     let mut network = Network::new(1, &Settings::default());
     let ids = network.resume_many(10_000);
