@@ -37,6 +37,9 @@ impl Node {
             if matches!(message, PeerMessage::Goodbye(GoodbyeReason::Busy)) {
                 self.courier.handle_dismissal(link);
             }
+            if let PeerMessage::Revision(revision) = message {
+                self.gossip.handle_revision(link, revision);
+            }
             self.compare_clocks(link, &message);
             if let Some(peer) = self.peers.handle_message(&mut self.outbox, now, link, message) {
                 self.handle_peer_up(&peer);

@@ -35,6 +35,10 @@ fn commitment(outputs: usize) -> Tx {
 /// Gives the builder at one end of a line of nodes a pin, and at once gives the node at the other end a
 /// ladder. Returns the rung in the builder's pool a second later, and the rung in the wallet's.
 fn contest(pin: Vec<Tx>, builder_is_honest: bool) -> [Option<usize>; 2] {
+    contest_with([16_000, 24_000, 45_000, 90_000], pin, builder_is_honest)
+}
+
+fn contest_with(fees_sat: [u64; 4], pin: Vec<Tx>, builder_is_honest: bool) -> [Option<usize>; 2] {
     let mut settings = network(1, WALLET, 1_000_000, false);
     for (host, settings) in settings.iter_mut().enumerate() {
         settings.peers.bootstrap = host.checked_sub(1).map(contact).into_iter().collect();
@@ -46,7 +50,7 @@ fn contest(pin: Vec<Tx>, builder_is_honest: bool) -> [Option<usize>; 2] {
     run(&mut rig, 20);
 
     let parent = commitment(2);
-    let rungs = [16_000, 24_000, 45_000, 90_000].map(|fee| child(&parent, 1, fee).ecdsa().build());
+    let rungs = fees_sat.map(|fee| child(&parent, 1, fee).ecdsa().build());
     if builder_is_honest {
         rig.push_as_stranger(BUILDER, &connected_parts(&pin));
     } else {
@@ -71,13 +75,24 @@ fn a_ladder_climbs_over_two_pins_together() {
 }
 
 #[test]
-#[should_panic(expected = "known bug large-pin-does-not-come-back")]
 fn a_ladder_climbs_over_a_pin_of_64_transactions() {
     let spend = |coin| TxBuilder::new([coin]).fee_sat(500).build();
     let chain =
         std::iter::successors(Some(spend(Utxo::genesis(0))), |it| Some(spend(Utxo::of(it, 0))));
     let [at_builder, _] = contest(chain.take(64).collect(), true);
-    assert_eq!(at_builder, Some(2), "known bug large-pin-does-not-come-back");
+    assert_eq!(at_builder, Some(2));
+}
+
+#[test]
+#[should_panic(expected = "known bug large-pin-does-not-come-back")]
+fn a_ladder_climbs_over_pins_that_are_heavier_than_a_message() {
+    let rung_over = |witness_bytes| {
+        let pin = |coin| TxBuilder::new([Utxo::genesis(coin)]).witness_pad(witness_bytes);
+        let pins = [0, 1].map(|coin| pin(coin).fee_sat(75_000).build());
+        contest_with([16_000, 24_000, 200_000, 400_000], pins.into(), true)[0]
+    };
+    assert_eq!(rung_over(40_000), Some(2));
+    assert_eq!(rung_over(280_000), Some(2), "known bug large-pin-does-not-come-back");
 }
 
 #[test]

@@ -30,7 +30,10 @@ use super::context::{Common, Context};
 use super::id::{Fingerprint, ShortId, sat_per_kvb};
 use super::inventory::find_pooled;
 use super::listing::Listing;
-use super::message::{GossipMessage, MAX_ITEMS, MAX_PACKAGE_TXS, Offer, Package, Scope, bytes_of};
+use super::message::{
+    GossipMessage, MAX_ITEMS, MAX_PACKAGE_TXS, MAX_RIVAL_TXS, MAX_SHORT_RIVAL_TXS, Offer, Package,
+    Scope, bytes_of,
+};
 use super::neighbour::{MESSAGE_COST_BYTES, Neighbour};
 use super::packing;
 use super::ranking::{Ranker, Way, rank};
@@ -67,8 +70,6 @@ const SENT_PER_TURN: usize = 512;
 const WATCHED_COINS: usize = 16_384;
 /// The carried packages that are remembered, so that none goes round a loop of routes.
 const CARRIED: usize = 8_192;
-/// A rival travels as a package, with the loser twice at its end.
-const MAX_RIVAL_TXS: usize = MAX_PACKAGE_TXS - 2;
 
 pub(super) struct Express {
     is_enabled: bool,
@@ -90,6 +91,8 @@ struct Link {
     allowance: Budget,
     /// Offers that wait for the allowance to cover a message, at the latest until the tick.
     offers: Vec<Offer>,
+    /// The longest rival that the neighbour can read.
+    most_rival_txs: usize,
 }
 
 struct Outgoing {
@@ -131,7 +134,15 @@ impl Express {
         let is_friend = self.is_builder || neighbour.direction == Direction::Inbound;
         let (per_second, burst) = if is_friend { AS_FRIEND_BYTES } else { AS_STRANGER_BYTES };
         let allowance = Budget::new(per_second, burst, now);
-        self.links.insert(slot, Link { allowance, offers: Vec::new() });
+        self.links.insert(
+            slot,
+            Link { allowance, offers: Vec::new(), most_rival_txs: MAX_SHORT_RIVAL_TXS },
+        );
+    }
+
+    pub(super) fn handle_revision(&mut self, slot: PeerSlot, revision: u8) {
+        self.links[slot].most_rival_txs =
+            if revision < 2 { MAX_SHORT_RIVAL_TXS } else { MAX_RIVAL_TXS };
     }
 
     pub(super) fn remove_peer(&mut self, slot: PeerSlot) {
@@ -223,7 +234,7 @@ impl Express {
             let key = cx.pool.key_of(txid).filter(|_| rival.iter().all(|tx| tx.txid() != *txid));
             let Some(key) = key else { continue };
             let cluster = packing::with_relatives(key, Scope::Cluster, 0, cx.pool);
-            if rival.len() + cluster.len() > MAX_RIVAL_TXS {
+            if rival.len() + cluster.len() > self.links[to].most_rival_txs {
                 break;
             }
             let news: Package = cluster.into_iter().filter(|tx| !rival.contains(tx)).collect();
@@ -348,7 +359,7 @@ impl Express {
         let bytes = bytes_of(&rival) + 2 * u64::from(loser.size());
         let demand = Demand { bytes, wait_bytes: Some(0) };
         let fits = self.links.get(to).is_some_and(|link| link.can_push(demand, cx.clock.now));
-        if fits && rival.len() <= MAX_RIVAL_TXS {
+        if fits && rival.len() <= self.links[to].most_rival_txs {
             self.links[to].allowance.spend(MESSAGE_COST_BYTES + bytes, cx.clock.now);
             common.send(to, GossipMessage::Rival { loser, rival }, cx.outbox);
         }

@@ -12,6 +12,10 @@ use crate::wire::{Reader, WireError, Writer};
 pub const MAX_ITEMS: usize = 2048;
 /// The most transactions in one package.
 pub(super) const MAX_PACKAGE_TXS: usize = 64;
+/// The most transactions of a rival: three full clusters. It bounds the work of judging one.
+pub(super) const MAX_RIVAL_TXS: usize = 3 * MAX_PACKAGE_TXS;
+/// The most that revision 1 reads, since a rival then travels as a package with the loser twice at its end.
+pub(super) const MAX_SHORT_RIVAL_TXS: usize = MAX_PACKAGE_TXS - 2;
 /// The most digests in [`GossipMessage::Complete`]: a package, and the cluster that it would join.
 pub(super) const MAX_HAVE: usize = 128;
 
@@ -74,12 +78,12 @@ pub enum GossipMessage {
     Push(Package),
     /// Answers a package that came by express, and that lost to a conflict.
     ///
-    /// For the reason given at [`Express`](Self::Express), it is written as a push of the rival followed
-    /// by the loser twice. An earlier version sees that it has the last member, and drops it.
+    /// For the reason given at [`Express`](Self::Express), a short one is written as a push of the rival
+    /// followed by the loser twice. An earlier version sees that it has the last member, and drops it.
     Rival {
         /// The transaction that the refused package was about.
         loser: Tx,
-        /// The cluster that keeps it out. It has at most 62 members.
+        /// The clusters that keep it out.
         rival: Package,
     },
     /// Offers on the express path, which the receiver passes on once it has them, as it would a push.
@@ -224,6 +228,10 @@ impl GossipMessage {
                 Ok((read_offer(reader)?, read_package(reader)?, reader.flag()?))
             })?),
             13 => Self::Shortlist(reader.list(MAX_ITEMS, read_offer)?),
+            14 => Self::Rival {
+                loser: reader.tx()?,
+                rival: reader.list(MAX_RIVAL_TXS, Reader::tx)?.into(),
+            },
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -250,6 +258,9 @@ impl GossipMessage {
                 })
             }
             Self::Push(package) => write_package(writer.u8(6), package),
+            Self::Rival { loser, rival } if rival.len() > MAX_SHORT_RIVAL_TXS => {
+                writer.u8(14).tx(loser).list(rival, Writer::tx)
+            }
             Self::Rival { loser, rival } => {
                 write_package(writer.u8(6), &rival.iter().chain([loser; 2]).cloned().collect())
             }
@@ -311,4 +322,24 @@ fn read_package(reader: &mut Reader<'_>) -> Result<Package, WireError> {
 fn write_package<'w, W: Writer>(writer: &'w mut W, package: &Package) -> &'w mut W {
     writer.u8(package.len() as u8);
     package.iter().fold(writer, Writer::tx)
+}
+
+#[cfg(test)]
+mod tests {
+    use ferro_chain::wallet::{TxBuilder, Utxo};
+
+    use super::*;
+    use crate::wire::Message;
+
+    #[test]
+    fn a_rival_of_any_length_survives_the_wire() {
+        let tx = |coin| TxBuilder::new([Utxo::genesis(coin as u32)]).build();
+        for length in [1, MAX_SHORT_RIVAL_TXS, MAX_SHORT_RIVAL_TXS + 1, MAX_RIVAL_TXS] {
+            let rival =
+                GossipMessage::Rival { loser: tx(0), rival: (1..=length).map(tx).collect() };
+            let (message, mut bytes) = (Message::from(rival), Vec::new());
+            message.encode_compact(&mut bytes);
+            assert_eq!(Message::decode(&bytes), Ok(message));
+        }
+    }
 }
