@@ -17,3 +17,6 @@ Every failure was a package that a call through the other gateway had not seen.
 | 2, 3, 9 | got -20, and was on one node | a bump, 0.08 to 1.2 s after the -20 |
 | 5, 6 | got no answer, because its gateway was killed | a bump, 0.09 to 0.2 s later |
 | 6 | was acknowledged 17 s before | an abandonment that got -20, and counted a node which had just been emptied |
+
+At 93a0d19, seeds 1 to 6 passed with `--wide` too, and so did seed 1 of the promise check's profile `gateway`. Twenty packages were each given directly to two nodes behind a gateway, and at once
+[abandoned at the second](../bugs/abandonment-at-one-node-is-undone.md). All came back at 999a5e3, and none at 93a0d19.

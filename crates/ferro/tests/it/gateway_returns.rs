@@ -75,7 +75,8 @@ fn a_node_climbs_again_once_its_gateway_has_refilled_it() {
 
 #[test]
 fn a_node_that_is_cut_off_from_its_gateway_does_not_outbid_the_replacement_of_a_ladder() {
-    let network = Network::start("--nodes 3 --builders 1");
+    // A builder's refusal would start a wait for gossip, which a busy machine could outlast.
+    let network = Network::start("--nodes 3 --builders 1 --courier off");
     let (first, ended) = (network.gateway(1.., 2), ladder(0));
     first.call("submitladder", json!([[], hexes(&ended), 50]));
     until_first_refill(&network[1]);
