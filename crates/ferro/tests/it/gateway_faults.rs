@@ -1,4 +1,4 @@
-//! A short run of two gateways against the model, with late and lost calls and broken nodes.
+//! Short runs of two gateways against the model, with late and lost calls and broken nodes.
 
 use std::process::Command;
 
@@ -7,9 +7,25 @@ use ferro_check::gateway::{Promise, judge};
 
 use crate::faults::EXPECTED;
 use crate::harness::FERRO;
+use crate::tools;
 
 const FLAGS: &str = "faults --gateway --nodes 4 --builders 1 --block-interval 0 --rate 0 \
                      --seconds 10 --wallets 16 --gap-ms 500 --silence-ms 1000 --dir";
+const WIDE_FLAGS: &str = "faults --gateway --nodes 6 --builders 1 --block-interval 0 --rate 0 \
+                          --seconds 10 --wallets 12 --gap-ms 500 --silence-ms 1000 \
+                          --fronted 5 --copies 3 --wide --dir";
+
+/// The history of a run, whether it passed, and what it printed.
+fn run(flags: &str) -> (Vec<Entry>, bool, String) {
+    let (dir, mut command) = (tempfile::tempdir().unwrap(), Command::new(FERRO));
+    command.args(flags.split(' ')).arg(dir.path()).args(["--expect", EXPECTED]);
+    let output = command.output().unwrap();
+    let printed = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    let printed = format!("ferro {flags} DIR\n{}", printed.concat());
+    let text = std::fs::read_to_string(dir.path().join("gateway.jsonl")).expect(&printed);
+    let history = text.lines().map(|it| serde_json::from_str(it).unwrap()).collect();
+    (history, output.status.success(), printed)
+}
 
 /// Whether `promise` is found broken once `tamper` has been at every line of `history`.
 fn catches(history: &[Entry], promise: Promise, tamper: impl Fn(&mut Entry)) -> bool {
@@ -26,21 +42,9 @@ fn at_the_end(entry: &mut Entry, change: impl Fn(&mut Vec<Held>)) {
 
 #[test]
 fn gateways_keep_their_promises_and_the_judge_would_notice_if_not() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut command = Command::new(FERRO);
-    let output = command
-        .args(FLAGS.split(' '))
-        .arg(dir.path())
-        .args(["--expect", EXPECTED])
-        .output()
-        .unwrap();
-    let printed = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
-    let printed = format!("ferro {FLAGS} DIR\n{}", printed.concat());
-
-    let text = std::fs::read_to_string(dir.path().join("gateway.jsonl")).expect(&printed);
-    let history: Vec<Entry> = text.lines().map(|it| serde_json::from_str(it).unwrap()).collect();
+    let (history, has_passed, printed) = run(FLAGS);
+    assert!(has_passed, "{printed}");
     let report = judge(&history, 2);
-    assert!(output.status.success(), "{printed}");
     for (promise, words) in
         Promise::ALL.into_iter().filter(|it| it.0 != Promise::Unseen && it.0 < Promise::Fresh)
     {
@@ -54,4 +58,16 @@ fn gateways_keep_their_promises_and_the_judge_would_notice_if_not() {
         Entry::Call(call) if call.outcome == Outcome::Done => call.outcome = Outcome::NotReady,
         _ => {}
     }));
+}
+
+#[test]
+fn gateways_keep_their_promises_with_wrong_clocks_large_records_and_reorganizations() {
+    if !tools::has("faketime", &["faketime", "--version"]) {
+        return;
+    }
+    let (history, _, printed) = run(WIDE_FLAGS);
+    // Eight processes on busy cores may be late to tell of a gap or a tip, or be unready for a backup.
+    let timed = [Promise::Events, Promise::Fresh, Promise::Backups];
+    let broken = judge(&history, 3).broken();
+    assert!(broken.iter().all(|it| timed.contains(it) || *it == Promise::Unseen), "{printed}");
 }

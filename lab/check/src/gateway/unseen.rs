@@ -1,13 +1,22 @@
 //! Recognizes the known bug `unseen-package-stays-open`, so that it is reported under its own name.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use super::history::{Call, Child, Entry, Held, Outcome, Request};
 use super::model::{holds, may_take_effect, supersedes};
 
+/// Word of a call gets from a gateway to a node, or back, within this time, though some calls are lost.
+const NEWS_US: u64 = 2_000_000;
+/// For so long at least it is kept.
+const MEMORY_US: u64 = 50_000_000;
+
 /// The faults that can keep a call from seeing an earlier one.
+#[derive(Default)]
 pub(super) struct Faults {
-    /// Each disk that was lost: its node, and from when until when that was down.
+    /// Each fault of a node: which, and from when until when.
+    outages: Vec<(usize, u64, u64)>,
+    /// Those in which a disk was lost.
     losses: Vec<(usize, u64, u64)>,
     /// Each gateway that was restarted, and when.
     restarts: Vec<(usize, u64)>,
@@ -19,12 +28,12 @@ pub(super) struct Faults {
 
 impl Faults {
     pub fn of(history: &[Entry], copies: usize) -> Self {
-        let mut faults =
-            Self { losses: Vec::new(), restarts: Vec::new(), shown: BTreeMap::new(), copies };
+        let mut faults = Self { copies, ..Self::default() };
         for entry in history {
             match *entry {
-                Entry::Fault { node, at_us, until_us, loses_disk: true, .. } => {
-                    faults.losses.push((node, at_us, until_us))
+                Entry::Fault { node, at_us, until_us, loses_disk, .. } => {
+                    faults.outages.push((node, at_us, until_us));
+                    faults.losses.extend(loses_disk.then_some((node, at_us, until_us)));
                 }
                 Entry::Restart { gateway, at_us } => faults.restarts.push((gateway, at_us)),
                 Entry::Call(Call { channel, ref looks, .. })
@@ -61,7 +70,7 @@ impl Faults {
             let is_copy =
                 |copy: &Held| copy.children == held.children && copy.stamp >= it.least_stamp();
             let has_had = it.looks[node].iter().flatten().any(is_copy);
-            self.is_other_run(later, it)
+            self.can_be_unheard(later, it)
                 && (!has_had || self.lost_disk(node, it.sent_us, later.answered_us))
         })
     }
@@ -83,15 +92,15 @@ impl Faults {
         )
     }
 
-    /// It takes another run of a gateway, and that all the nodes which acknowledged `later` can have
-    /// lacked `earlier`. An abandonment succeeds only on every node, so it misses only a call in doubt
+    /// It takes a gateway that had not heard of `earlier`, and that all the nodes which acknowledged `later` can have
+    /// lacked it. An abandonment succeeds only on every node, so it misses only a call in doubt
     /// whose disk was lost.
     fn can_miss(&self, later: &Call, earlier: &Call, calls: &[&Call]) -> bool {
         let (from_us, to_us) = (earlier.sent_us, later.answered_us);
         let was_in_doubt = earlier.outcome != Outcome::Done;
         let was_lost = self.losses.iter().any(|it| it.1 <= to_us && it.2 >= from_us);
         let keepers = self.keepers(earlier, later, calls);
-        self.is_other_run(later, earlier)
+        self.can_be_unheard(later, earlier)
             && match later.request {
                 Request::Abandon(_) => was_in_doubt && was_lost && keepers == 0,
                 _ if later.looks.len() - keepers < self.copies => false,
@@ -122,10 +131,27 @@ impl Faults {
         (0..later.looks.len()).filter(|node| before().any(|call| shows(call, *node))).count()
     }
 
-    fn is_other_run(&self, later: &Call, earlier: &Call) -> bool {
-        let between = earlier.sent_us..=later.answered_us;
-        later.gateway != earlier.gateway
-            || self.restarts.iter().any(|it| it.0 == later.gateway && between.contains(&it.1))
+    /// Whether the calls came through different runs of a gateway, and no word need have passed.
+    fn can_be_unheard(&self, later: &Call, earlier: &Call) -> bool {
+        let was_restarted = |call: &Call, during: RangeInclusive<u64>| {
+            self.restarts.iter().any(|it| it.0 == call.gateway && during.contains(&it.1))
+        };
+        if later.gateway == earlier.gateway
+            && !was_restarted(later, earlier.sent_us..=later.answered_us)
+        {
+            return false;
+        }
+        let (from_us, to_us) = (earlier.answered_us, later.sent_us);
+        let has_carried = |node: usize| {
+            !self
+                .outages
+                .iter()
+                .any(|it| it.0 == node && it.1 <= to_us && it.2 + NEWS_US >= from_us)
+        };
+        !(from_us + NEWS_US..earlier.sent_us + MEMORY_US).contains(&to_us)
+            || was_restarted(earlier, earlier.sent_us..=from_us + NEWS_US)
+            || was_restarted(later, to_us - NEWS_US..=later.answered_us)
+            || !(0..later.looks.len()).any(has_carried)
     }
 
     /// The most nodes that can have lacked an acknowledged submission just afterwards.
@@ -207,6 +233,20 @@ mod tests {
         };
         let found = [broken(2, &abandon(1)), broken(3, &abandon(1)), broken(2, &abandon(0))];
         assert_eq!(found, [Promise::Unseen, Promise::Doubts, Promise::Doubts]);
+    }
+
+    #[test]
+    fn nor_is_a_bump_excused_once_word_of_the_package_must_have_reached_its_gateway() {
+        let broken = |at_us, fault: Option<Entry>| {
+            let package =
+                call(0, 10, Request::Submit(vec![OLD]), Outcome::InDoubt(1), looks(OLD, 1));
+            let bump = call(1, at_us, Request::Submit(vec![BUMP]), Outcome::Done, looks(BUMP, 0));
+            let end = Entry::Final { channel: 0, looks: looks(OLD, 3) };
+            let history = Vec::from_iter([package, bump, end].into_iter().chain(fault));
+            judge(&history, 2).broken().contains(&Promise::Ended)
+        };
+        assert!(!broken(NEWS_US, None) && broken(2 * NEWS_US, None));
+        assert!(!broken(2 * NEWS_US, Some(Entry::Restart { gateway: 0, at_us: 20 })));
     }
 
     #[test]
