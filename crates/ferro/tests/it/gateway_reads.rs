@@ -223,6 +223,17 @@ fn a_refill_does_not_wait_for_a_source_whose_disk_hangs() {
 }
 
 #[test]
+fn a_gap_in_the_events_is_told_for_as_long_as_a_refill_keeps_it_open() {
+    let network = Network::start("--nodes 2 --builders 1");
+    network[0].accept([&payment(0, 500)]);
+    let unrepaired = Tap::new(&network[1], "importpackage", 2 * PATIENCE);
+    let entries = [network[0].entry.clone(), unrepaired.entry.clone()];
+    let gateway = network.gateway_with_patience(&entries, 1, 400);
+    let mut events = Events::open(&gateway, "", None);
+    (0..4).for_each(|_| _ = events.next("missed"));
+}
+
+#[test]
 fn a_child_is_not_refused_for_an_acknowledged_parent_that_the_node_on_the_tip_lacks() {
     let network = Network::start("--nodes 2 --builders 2");
     let unrepaired = Tap::new(&network[1], "importpackage", PATIENCE);

@@ -17,6 +17,8 @@ use crate::nodes::{Node, Nodes, View};
 use echoes::Echoes;
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+/// A gap that lasts is told again after so many times the allowed silence.
+const SILENCES_BETWEEN_GAPS: u32 = 2;
 
 /// The merged stream.
 #[derive(Default)]
@@ -112,6 +114,7 @@ async fn read_stream(node: &Node, events: &Events, has_been_away: bool) -> Resul
 }
 
 /// Tells clients when too few nodes are heard to be sure of every event, and again when that ends.
+/// In between it keeps telling them while enough nodes are up, since changes go on then.
 pub async fn report_gaps(nodes: Nodes, events: Arc<Events>) {
     // None, some, or enough.
     let coverage = |view: &View| {
@@ -121,7 +124,14 @@ pub async fn report_gaps(nodes: Nodes, events: Arc<Events>) {
     };
     let mut known = nodes.view(coverage);
     loop {
-        known = coverage(&nodes.until_view(|view| coverage(view) != known).await);
+        let change = nodes.until_view(|view| coverage(view) != known);
+        let change = timeout(nodes.silence() * SILENCES_BETWEEN_GAPS, change).await;
+        let up = nodes.view(|view| view.all.iter().filter(|it| it.is_up).count());
+        match change {
+            Ok(view) => known = coverage(&view),
+            Err(_) if known.1 || up < nodes.quorum() => continue,
+            Err(_) => {}
+        }
         events.log.push(Told::new(&missed("unreachable")));
     }
 }

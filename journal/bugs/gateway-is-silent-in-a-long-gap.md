@@ -1,0 +1,23 @@
+# gateway-is-silent-in-a-long-gap
+
+- **State:** fixed
+- **Rank:** 3
+- **Kind:** wrong answer
+- **Cases:** none
+- **Tests:** `a_gap_in_the_events_is_told_for_as_long_as_a_refill_keeps_it_open`
+
+## How it showed
+
+In seed 8217 of [the wide test](../runs/gateway.md), a gateway told nothing of an acknowledged package, and `missed` came only 6 s later.
+
+## Cause
+
+A node's events are ignored while it is being refilled, and for ten seconds that left too few. The gateway told `missed` when such a gap began and when it ended. A wallet that asked for its statuses at the first then heard nothing, for as long as the refills took.
+
+## Fix
+
+The gateway repeats `missed` every two seconds while enough nodes are up and too few are heard. If too few are up, it does not: that can last for days, and the wallets' questions would all go to the last node.
+
+## Cost
+
+Wallets that ask for statuses at each `missed` ask more often during such refills.
