@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Cases:** none
-- **Tests:** `a_courier_that_reads_summaries_keeps_its_receipts_true_without_watches`, `receipts_that_a_lapse_has_voided_are_renewed_without_waiting_for_rounds`
+- **Tests:** `a_courier_that_reads_summaries_keeps_its_receipts_true_without_watches`, `receipts_that_a_lapse_has_voided_are_renewed_without_waiting_for_rounds`, `subscribing_does_not_get_a_courier_paused_in_a_flood`
 
 ## How it showed
 
@@ -19,6 +19,8 @@ Each check of a package that the builder had no room to watch counted as a lapse
 
 A builder's summaries already name all that leaves its pool. A node with over 2,048 parcels now reads every builder's, and takes back the receipts that they name. The builder counts no lapse for such a reader.
 After a lapse that does count, the node checks everything at once, as it does on a new link.
+
+A subscriber is charged for the last five summaries, which it gets at once. At a flooded builder that would have paused each new link of such a node, so it now gets only as many as its share pays for.
 
 More watches would have let a stranger take hundreds of megabytes from a builder.
 

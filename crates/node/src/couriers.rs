@@ -3,6 +3,7 @@
 use ferro_chain::ChainView;
 use ferro_relay::blocks::Blocks;
 use ferro_relay::courier::{ArrivalFeed, Courier, CourierMessage, Endpoint, EndpointContext};
+use ferro_relay::intake::Origin;
 use ferro_relay::{Direction, Moment, Peer};
 
 use crate::Node;
@@ -50,7 +51,9 @@ impl Node {
                     arrival_feed.unsubscribe(link);
                 } else {
                     let insists = message != CourierMessage::Listen;
-                    ops = arrival_feed.subscribe(peer, insists, &mut self.outbox) as u64;
+                    // In a flood the whole history would have the link paused, and its rescues with it.
+                    let max_bytes = self.intake.left_ops(Origin::Courier(link)) as usize / 4;
+                    ops = arrival_feed.subscribe(peer, insists, max_bytes, &mut self.outbox) as u64;
                 }
                 let is_served = arrival_feed.serves(link);
                 self.peers.set_in_use(link, is_served);

@@ -365,3 +365,27 @@ fn second_copies_at_the_builder_do_not_keep_back_a_distant_node_s_payment() {
 fn second_copies_at_the_builder_do_not_keep_back_its_neighbour_s_payment() {
     cross_among_second_copies(1);
 }
+
+/// Each summary has 3,000 transactions, and 2,000 strangers in debt leave everyone a small share.
+#[test]
+fn subscribing_does_not_get_a_courier_paused_in_a_flood() {
+    let mut rig = Rig::new(network(1, 0, 30_000_000, true), 1);
+    run_ms(&mut rig, 20_000);
+    let subscribe = |rig: &mut Rig| {
+        let revision = PeerMessage::Revision(ferro_relay::wire::REVISION).into();
+        let messages = [revision, CourierMessage::WantArrivals(true).into()];
+        let link = rig.say_as_stranger(0, Purpose::Courier, messages);
+        run_ms(rig, 0);
+        link
+    };
+    for second in 0..5 {
+        let txs: Vec<Tx> = (0..3_000).map(|at| payment(3_000 * second + at, 1_000)).collect();
+        txs.chunks(64).for_each(|txs| _ = rig.say_as_stranger(0, Purpose::Courier, [offer(txs)]));
+        run_ms(&mut rig, 1_000);
+    }
+    (0..2_000).for_each(|_| _ = subscribe(&mut rig));
+    rig.to_strangers = Some(Vec::new());
+    let link = subscribe(&mut rig);
+    let is_pause = |it: &Message| matches!(it, Message::Courier(CourierMessage::Paused(_)));
+    assert!(!rig.to_strangers.unwrap().iter().any(|(to, it)| to.1 == link && is_pause(it)));
+}

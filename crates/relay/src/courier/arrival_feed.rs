@@ -79,9 +79,15 @@ impl ArrivalFeed {
         }
     }
 
-    /// A courier asks for summaries. Returns the bytes that it was sent at once. It is charged for those, so
-    /// it gets no history unless it `insists`: a flooded builder would pause each new link for that.
-    pub fn subscribe(&mut self, peer: &Peer, insists: bool, outbox: &mut Outbox) -> usize {
+    /// A courier asks for summaries. If it `insists`, it also gets as many of the last as fit in `max_bytes`.
+    /// Returns their bytes.
+    pub fn subscribe(
+        &mut self,
+        peer: &Peer,
+        insists: bool,
+        max_bytes: usize,
+        outbox: &mut Outbox,
+    ) -> usize {
         let (link, form) = (peer.link, usize::from(peer.revision > 0));
         if self.subscribers.contains_key(&link) {
             return 0;
@@ -91,11 +97,14 @@ impl ArrivalFeed {
             return 0;
         }
         self.subscribers.insert(link, form);
-        let send = |forms: &[Message; 2]| {
-            outbox.send(link, forms[form].clone());
-            forms[form].encoded_len()
-        };
-        self.history.iter().filter(|_| insists).map(send).sum()
+        let mut history =
+            Vec::from_iter(self.history.iter().filter(|_| insists).map(|it| &it[form]));
+        let bytes = |history: &[&Message]| history.iter().map(|it| it.encoded_len()).sum();
+        while bytes(&history) > max_bytes {
+            history.remove(0);
+        }
+        history.iter().for_each(|it| outbox.send(link, (*it).clone()));
+        bytes(&history)
     }
 
     /// Whether a link gets summaries.

@@ -198,6 +198,11 @@ impl Intake {
         self.meter.time_to_repay(origin)
     }
 
+    /// How much more an origin can waste before it is over its share.
+    pub fn left_ops(&self, origin: Origin) -> u64 {
+        self.meter.left_ops(origin)
+    }
+
     /// Whether an origin's link is up, and has not been closed for an invalid package.
     pub fn is_open(&self, origin: Origin) -> bool {
         self.meter.standing(origin).is_some()
