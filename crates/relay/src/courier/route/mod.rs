@@ -1,21 +1,23 @@
 //! What one builder has been sent, and what it is to be sent next.
 
+mod requests;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::answers::Answers;
 use super::backlog::{Backlog, Mark};
-use super::check::{Checked, MAX_QUESTIONS, Question};
+use super::check::Checked;
 use super::dialer::Dialer;
-use super::parcel::{Parcel, check_cost_bytes};
+use super::parcel::Parcel;
 use super::prefixes::Prefixes;
 use super::repeats::Repeats;
 use super::rounds::Rounds;
 use super::turns::Turns;
-use super::{Answer, BuilderSet, BuildersTip, CourierMessage, ParcelId, Priority, Summary};
+use super::{Answer, BuilderSet, BuildersTip, ParcelId, Priority, Summary};
 use crate::budget::Budget;
 use crate::fingerprint::Fingerprint;
-use crate::{CloseReason, LinkId, Moment, Outbox};
+use crate::{CloseReason, Moment, Outbox};
 
 /// Unanswered requests allowed for new parcels: 2,000 a second on the longest path fit. The bounds
 /// keep a builder that does not read from filling our send buffer.
@@ -33,11 +35,6 @@ const REST: Duration = Duration::from_millis(400);
 /// large parcels that stay pinned do not hold them up.
 const WASTE_BYTES_PER_S: u64 = 96 << 10;
 const WASTE_BYTES_BURST: u64 = 1 << 20;
-/// A check takes no more parcels once it names this many transactions. Four such checks fit the least
-/// waste that any builder tolerates.
-const NAMES_PER_CHECK: usize = 16;
-/// A probe goes alone, so it can name more: sixteen rescues.
-const NAMES_PER_PROBE: usize = 32;
 /// The parcels under the builder's floor that are offered all the same in each round, since what a
 /// parcel pays changes with its relatives.
 const LONG_SHOTS_PER_ROUND: usize = 16;
@@ -340,126 +337,12 @@ impl Route {
         set.fold(self.rounds.next_at(), |min, it| min.min(it.1))
     }
 
-    fn send_new(&mut self, link: LinkId, at: &mut RouteContext<'_>) {
-        // A builder that refuses much of what we send reads our link slowly. So less is kept in
-        // flight, or the best parcels would queue behind the rest.
-        let window = if at.now < self.waste.solvent_at() { WINDOW_FOR_REPEATS } else { WINDOW };
-        if self.answers.knows_checks() {
-            self.backlog.review(at.now);
-        }
-        while self.has_room(window) {
-            let may_offer = self.backlog.has_room(self.fresh.len());
-            let next =
-                self.wanted.pop_first().or_else(|| may_offer.then(|| self.fresh.pop_first())?);
-            let Some(id) = next else { break };
-            self.offer(link, id, false, at);
-        }
-        while self.answers.knows_checks()
-            && (self.wanted.is_empty() && self.backlog.may_probe(self.fresh.len())
-                || self.backlog.probes_at() <= at.now)
-        {
-            self.probe(link, at);
-        }
-    }
-
-    /// Asks after the best of the new parcels, if there are any.
-    fn probe(&mut self, link: LinkId, at: &mut RouteContext<'_>) {
-        let (mut questions, mut names) = (Vec::new(), 0);
-        while questions.len() < MAX_QUESTIONS
-            && names < NAMES_PER_PROBE
-            && let Some(id) = self.fresh.pop_first()
-        {
-            let question = at.parcels.get(&id).and_then(|it| Question::new(id, &it.contents.txs));
-            names += question.as_ref().map_or(NAMES_PER_PROBE, |it| it.names.len());
-            self.wanted.extend(question.is_none().then_some(id));
-            questions.extend(question);
-        }
-        self.ask(link, questions, false, at);
-        self.backlog.note_probe(at.now);
-    }
-
-    fn offer(&mut self, link: LinkId, id: ParcelId, is_repeat: bool, at: &mut RouteContext<'_>) {
-        let Some(parcel) = at.parcels.get(&id).filter(|_| !self.offers.contains_key(&id)) else {
-            return;
-        };
-        let request = self.begin_request(parcel.contents.cost_bytes(), is_repeat, at.now);
-        self.offers.insert(id, request);
-        at.stats.offers += 1;
-        at.outbox.send(link, CourierMessage::Offer(id, parcel.contents.whole()));
-    }
-
-    /// Asks after the next few parcels that are due. One that cannot be asked after is offered instead.
-    fn check(&mut self, link: LinkId, at: &mut RouteContext<'_>) {
-        let (mut questions, mut names) = (Vec::new(), 0);
-        while questions.len() < MAX_QUESTIONS
-            && names < NAMES_PER_CHECK
-            && let Some(id) = self.rounds.pop()
-        {
-            let is_wanted =
-                |it: &&Parcel| !self.offers.contains_key(&id) && !self.answers.is_done(id, it);
-            let Some(parcel) = at.parcels.get(&id).filter(is_wanted) else { continue };
-            if !self.answers.knows_checks() {
-                return self.offer(link, id, true, at);
-            }
-            let Some(question) = Question::new(id, &parcel.contents.txs) else {
-                self.again.insert(id);
-                continue;
-            };
-            names += question.names.len();
-            questions.push(question);
-        }
-        if !questions.is_empty() {
-            self.ask(link, questions, true, at);
-        }
-    }
-
-    fn ask(
-        &mut self,
-        link: LinkId,
-        questions: Vec<Question>,
-        is_repeat: bool,
-        at: &mut RouteContext<'_>,
-    ) {
-        let bytes = check_cost_bytes(questions.iter().map(|it| it.names.len()).sum());
-        let request = self.begin_request(bytes, is_repeat, at.now);
-        self.checks.push_back((questions.iter().map(|it| it.id).collect(), request));
-        self.asking.spend(bytes, at.now);
-        at.stats.asks += questions.len() as u64;
-        at.outbox.send(link, CourierMessage::Check(questions));
-    }
-
     /// Returns whether that is news.
     fn note_held(&mut self, id: ParcelId, parcel: &Parcel, now: Moment) -> bool {
         let is_news = !self.answers.was_held(parcel);
         self.answers.note_held(id, parcel, now);
         self.again.remove(id);
         is_news
-    }
-
-    fn begin_request(&mut self, bytes: u64, is_repeat: bool, now: Moment) -> Request {
-        if self.in_flight() == 0 {
-            self.owes_since = now;
-        }
-        if is_repeat {
-            self.repeats.note_request()
-        } else {
-            self.repeats.note_new_parcel(now);
-            self.backlog.note_request(now);
-        }
-        self.in_flight_bytes += bytes;
-        Request { bytes, is_repeat, mark: self.backlog.mark() }
-    }
-
-    fn end_request(&mut self, Request { bytes, is_repeat, mark }: Request, now: Moment) {
-        self.backlog.note_answer(mark, now);
-        if is_repeat {
-            self.repeats.note_answer(now)
-        } else {
-            self.repeats.note_new_parcel_answered()
-        }
-        self.in_flight_bytes -= bytes;
-        self.owes_since = now;
-        self.is_second_try &= self.has_new_parcel();
     }
 
     fn in_flight(&self) -> usize {
