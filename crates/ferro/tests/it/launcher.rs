@@ -8,7 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::harness::{FERRO, Network, RUNTIME, hexes, payment, until};
+use crate::harness::{FERRO, Network, Node, RUNTIME, hexes, payment, until};
 
 fn gossip_links(node: &NodeEntry) -> Option<usize> {
     let peers = RUNTIME.block_on(node.client().unwrap().call("getpeerinfo", ()));
@@ -49,28 +49,51 @@ fn no_node_outlives_its_launcher_even_if_paused() {
     }
 }
 
+/// Kills the node, and zeroes one of its blocks.
+fn damage(node: &Node, block: &str) {
+    node.kill();
+    let body = node.entry.datadir.join(format!("chain/{block}.block"));
+    fs::write(&body, vec![0; body.metadata().unwrap().len() as usize]).unwrap();
+}
+
 #[test]
 fn a_node_whose_job_meets_damage_says_so_and_starts_over() {
-    let network = Network::solo();
-    let node = &network[0];
-    let blocks = node.mine(2);
+    let network = Network::start("--nodes 2 --builders 2");
+    let (node, other) = (&network[0], &network[1]);
+    network.mine(1);
+    other.call("setnetworkactive", json!([false]));
+    let blocks = node.mine(1);
     node.accept([&payment(0, 1_000)]);
-    node.kill();
-    let body = node.entry.datadir.join(format!("chain/{}.block", blocks[1]));
-    fs::write(&body, vec![0; body.metadata().unwrap().len() as usize]).unwrap();
+    damage(node, &blocks[0]);
     let mut command = Command::new(&node.entry.command[0]);
-    let process = command.args(&node.entry.command[1..]).stderr(Stdio::piped()).spawn().unwrap();
-    until("the node to answer", || node.answers());
-    // Undoing the block is a job, and the first to read it.
-    assert!(node.try_call("invalidateblock", json!([blocks[1]])).is_err());
-    let output = process.wait_with_output().unwrap();
-    let said = String::from_utf8(output.stderr).unwrap();
-    assert_eq!(output.status.code(), Some(1), "{said}");
+    let mut process =
+        command.args(&node.entry.command[1..]).stderr(Stdio::piped()).spawn().unwrap();
+    let stderr = process.stderr.take().unwrap();
+    let said = std::thread::spawn(|| std::io::read_to_string(stderr).unwrap());
+    // Serving the block to the other builder is a job, and the first to read it.
+    other.call("setnetworkactive", json!([true]));
+    until("the node to stop", || process.try_wait().unwrap().is_some());
+    let said = said.join().unwrap();
+    assert_eq!(process.wait().unwrap().code(), Some(1), "{said}");
     assert!(said.contains("error: the chain's data is damaged") && said.contains("Restart"));
 
     node.start();
-    assert_eq!(node.call("getblockcount", json!([])), 0);
+    assert_eq!(node.call("getblockcount", json!([])), 1);
     until("the saved package", || node.holds([&payment(0, 1_000)]));
+}
+
+#[test]
+fn a_lone_node_refuses_to_undo_a_damaged_block_and_keeps_its_chain() {
+    let network = Network::solo();
+    let node = &network[0];
+    let blocks = node.mine(2);
+    damage(node, &blocks[1]);
+    node.start();
+    assert!(node.try_call("invalidateblock", json!([blocks[1]])).is_err());
+    node.kill();
+    node.spawn();
+    until("the operator's order", || node.try_call("assumeready", json!([])).is_ok());
+    assert_eq!(node.call("getblockhash", json!([1])), blocks[0]);
 }
 
 #[test]
