@@ -8,10 +8,16 @@
 
 ## Known issue
 
-When faults follow each other at peak, or a partition of minutes heals, cheap payments can take over ten seconds: 13.2 s was seen. So can any package while a node's disk is very slow and its cache is cold: 18.7 s at 40 operations a second. Nothing is lost, so leave a margin before a deadline, and keep the data on an SSD.
+When a partition of a minute or more heals in a tie at peak, or faults follow each other, what was sent meanwhile can take over ten seconds to reach the other side's builders: 13.2 s was seen, and 19 s was simulated. Packages that the other side has confirmed cross in the order of its blocks, so a high fee may not help. Nothing is lost, so leave a margin before a deadline.
 
 ## Cause
 
-What piled up during the faults must all cross the same links at once, and the cheapest goes last. The test shows that, with a partition of two minutes.
+All that piled up must cross the same links at once. Past some length of partition no order can help: a minute of peak traffic is about 50 MB, so the other side's half of ten minutes takes a builder's 100 Mbit/s twenty seconds.
+The test's two minutes are near that bound, since each builder must also serve its own branch to the others.
 
-Coins and old records are read on the main loop, which waits for the disk ([power.md](../runs/power.md#a-slow-disk-with-a-cold-cache-stalls-the-main-loop)). The simulator does not model reads, so no test shows that half.
+The slow disk was a bug of its own, and is now [slow-disk-stalls-the-main-loop](slow-disk-stalls-the-main-loop.md) and [slow-disk-is-late](slow-disk-is-late.md).
+
+## Tried
+
+A block starts with its best. So we fetched all the blocks of a rival branch side by side, judged each from its start as it came, and judged the later ones again once the earlier were whole.
+In the test, 1,950 of 18,409 packages were then late instead of 1,986 of 18,413, and the last rescue took 18.2 s instead of 18.9. That was not worth judging much of a branch twice, and was not kept.

@@ -50,4 +50,4 @@ pub use store::{
     StoredOutput, TxLocation, UndoneBlock, UndoneTxs,
 };
 pub use tx::{DecodeError, Input, Output, Tx, Witness};
-pub use view::{ChainView, MemoryView, Tip};
+pub use view::{ChainView, DiskAllowance, MemoryView, Tip};

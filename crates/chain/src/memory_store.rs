@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use bitcoin::{BlockHash, OutPoint, Txid};
 
@@ -28,6 +29,8 @@ struct State {
     ruled_out: Vec<BlockHash>,
     is_full: bool,
     is_unreadable: bool,
+    read_time: Duration,
+    time_waited: Duration,
 }
 
 /// One copy of each block, for all the stores that share the library.
@@ -56,9 +59,20 @@ impl MemoryStore {
         lock(&self.state).is_unreadable = is_unreadable;
     }
 
+    /// Has each lookup count as a wait of this long, as on a slow disk with a cold cache.
+    pub fn set_read_time(&self, read_time: Duration) {
+        lock(&self.state).read_time = read_time;
+    }
+
     /// Loses a block's body, as a bad disk might.
     pub fn lose_body(&self, hash: &BlockHash) {
         lock(&self.state).bodies.remove(hash);
+    }
+
+    fn look_up(&self) -> MutexGuard<'_, State> {
+        let mut state = lock(&self.state);
+        state.time_waited = state.time_waited + state.read_time;
+        state
     }
 
     fn writable(&self) -> Result<MutexGuard<'_, State>, StoreError> {
@@ -96,7 +110,7 @@ impl ChainStore for MemoryStore {
     }
 
     fn output(&self, outpoint: &OutPoint) -> Result<Option<StoredOutput>, StoreError> {
-        let state = lock(&self.state);
+        let state = self.look_up();
         Ok(state.coin(outpoint).map(|coin| {
             let since = &state.active[coin.height.saturating_sub(1) as usize..];
             StoredOutput { coin, is_spent: since.iter().any(|block| block.spends(outpoint)) }
@@ -104,7 +118,11 @@ impl ChainStore for MemoryStore {
     }
 
     fn locate(&self, txid: &Txid) -> Result<Option<TxLocation>, StoreError> {
-        Ok(lock(&self.state).locate(txid))
+        Ok(self.look_up().locate(txid))
+    }
+
+    fn time_waited(&self) -> Duration {
+        lock(&self.state).time_waited
     }
 
     fn open_body(&self, hash: &BlockHash) -> Result<Arc<dyn StoredBody>, StoreError> {

@@ -1,6 +1,7 @@
 //! What the pool may ask of the chain.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Txid};
@@ -45,6 +46,30 @@ pub trait ChainView {
     /// A transaction that is confirmed at `min_height` or above, if its block can be read.
     fn confirmed_tx(&self, _txid: &Txid, _min_height: u32) -> Option<Tx> {
         None
+    }
+
+    /// See [`ChainStore::time_waited`](crate::ChainStore::time_waited).
+    fn time_waited(&self) -> Duration {
+        Duration::ZERO
+    }
+}
+
+/// How long one slice of the main loop's work may wait for the chain's disk. Slices are sized for coins that
+/// are cached. On a slow disk with a cold cache one would take many seconds, and a rescue would wait for it.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskAllowance(Duration);
+
+impl DiskAllowance {
+    const PER_SLICE: Duration = Duration::from_millis(20);
+
+    /// For a slice that starts now.
+    pub fn new(view: &dyn ChainView) -> Self {
+        Self(view.time_waited() + Self::PER_SLICE)
+    }
+
+    /// Whether the slice may take on more.
+    pub fn is_left(self, view: &dyn ChainView) -> bool {
+        view.time_waited() < self.0
     }
 }
 

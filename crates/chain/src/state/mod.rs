@@ -15,6 +15,7 @@ mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bitcoin::{BlockHash, OutPoint, Txid};
 
@@ -465,6 +466,10 @@ impl ChainView for Chain {
 
     fn confirmed_height(&self, txid: &Txid) -> Option<u32> {
         self.locate(txid).map(|place| place.height)
+    }
+
+    fn time_waited(&self) -> Duration {
+        self.coins.store.time_waited()
     }
 
     fn hash_at(&self, height: u32) -> Option<BlockHash> {

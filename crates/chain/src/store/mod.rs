@@ -5,6 +5,7 @@ mod undone;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bitcoin::{BlockHash, OutPoint, Txid};
 
@@ -37,6 +38,11 @@ pub trait ChainStore: Send + Sync {
 
     /// Where a transaction is in the active chain, even if its block is pruned.
     fn locate(&self, txid: &Txid) -> Result<Option<TxLocation>, StoreError>;
+
+    /// How long the calling thread has spent in reads so far.
+    fn time_waited(&self) -> Duration {
+        Duration::ZERO
+    }
 
     /// The body of a stored block.
     fn open_body(&self, hash: &BlockHash) -> Result<Arc<dyn StoredBody>, StoreError>;

@@ -1,7 +1,7 @@
 //! The background work, a slice at a time: read new blocks, look at the records that are due, end
 //! those that are buried, and when there is nothing else to do, recheck the waiting ones.
 
-use ferro_chain::Tx;
+use ferro_chain::{DiskAllowance, Tx};
 use ferro_relay::Moment;
 
 use super::cache::Shown;
@@ -60,8 +60,9 @@ impl Schedule {
             reconciler.work_queue.make_all_due(reconciler.ladders.check_market(cx));
         }
         reconciler.work_queue.begin_slice(&reconciler.records.catalog, cx.pool, now);
-        let mut work = 0;
+        let (mut work, disk) = (0, DiskAllowance::new(cx.chain));
         while work < WORK_PER_SLICE
+            && disk.is_left(cx.chain)
             && let Some(slot) = reconciler.work_queue.next(cx.pool, reconciler.can_check(), now)
         {
             work += self.look(slot, reconciler, cx);
@@ -110,11 +111,13 @@ impl Schedule {
     /// Gives the courier the next few open records, without a look at them.
     pub(super) fn carry_slice(&mut self, reconciler: &mut Reconciler, cx: &Context<'_>) {
         let Reconciler { records, ladders, .. } = reconciler;
-        let slots = self.carried..self.carried + WORK_PER_SLICE;
-        self.carried = slots.end.min(records.catalog.slot_count());
-        let entries = records.catalog.range(slots);
-        let open = entries.filter(|(_, it)| it.is_open() && it.kind.is_by_courier());
-        for slot in open.map(|(slot, _)| slot).collect::<Vec<_>>() {
+        let end = records.catalog.slot_count().min(self.carried + WORK_PER_SLICE);
+        let disk = DiskAllowance::new(cx.chain);
+        while self.carried < end && disk.is_left(cx.chain) {
+            self.carried += 1;
+            let entry = records.catalog.range(self.carried - 1..self.carried).next();
+            let open = entry.filter(|(_, it)| it.is_open() && it.kind.is_by_courier());
+            let Some((slot, _)) = open else { continue };
             let (Ok(record), rung) = (records.get(slot), ladders.shown(slot)) else { continue };
             let outlook = RungOutlook::of(record.txids(rung), &record, cx.pool, cx.chain);
             if outlook.is_open() {
@@ -189,8 +192,9 @@ impl Schedule {
     /// Looks at records that nothing has woken, until one of them changes the pool. One that is not in
     /// memory stays for a while, so that the builders are asked about it.
     fn recheck(&mut self, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
-        let mut work = 0;
+        let (mut work, disk) = (0, DiskAllowance::new(cx.chain));
         while work < WORK_PER_SLICE
+            && disk.is_left(cx.chain)
             && reconciler.records.cache.visit_at() <= cx.clock.now
             && let Some(slot) = self.rechecker.next(
                 &reconciler.records.catalog,

@@ -15,3 +15,4 @@ mod rig;
 mod rivals;
 mod rulings;
 mod signatures;
+mod slow_disk;

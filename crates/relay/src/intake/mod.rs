@@ -30,7 +30,7 @@ mod verifier;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use ferro_chain::ChainView;
+use ferro_chain::{ChainView, DiskAllowance};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Change, Pool, Reason, RemoveCause, SignatureCheck};
 
@@ -253,7 +253,9 @@ impl Intake {
             self.enqueue(orphan);
         }
         let (mut spent_ops, wasted_ops) = (0, self.stats.wasted_ops);
+        let disk = DiskAllowance::new(cx.view);
         while spent_ops < SLICE_OPS
+            && disk.is_left(cx.view)
             && let Some(ops) = self.take_turn(cx)
         {
             spent_ops += ops;

@@ -45,6 +45,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, RwLock};
+use std::time::Duration;
 
 use ferro_chain::{
     BlockHash, ChainStore, Commit, OutPoint, Outline, StoreError, StoredBody, StoredChain,
@@ -241,6 +242,10 @@ impl ChainStore for DiskChainStore {
     fn locate(&self, txid: &Txid) -> Result<Option<TxLocation>, StoreError> {
         let found = self.index().find(txid, 0).map_err(|fault| self.report(fault))?;
         Ok(found.map(|found| found.place))
+    }
+
+    fn time_waited(&self) -> Duration {
+        file::TIME_WAITED.get()
     }
 
     fn open_body(&self, hash: &BlockHash) -> Result<Arc<dyn StoredBody>, StoreError> {
