@@ -23,4 +23,4 @@ Waiting without limit failed: a cut-off relay that stalled for 3 s then refused 
 
 ## Cost
 
-A stall of a second delays calls by a round trip. They wait 3 s at most, and then get -28. A starved relay that is three blocks behind refuses its wallets. What remains is [cut-off-node-answers-from-its-old-tip](cut-off-node-answers-from-its-old-tip.md).
+A stall of a second delays calls by a round trip. They wait 3 s at most, and then get -28. A starved relay that is three blocks behind refuses its wallets, though [not in a rush of blocks](rush-of-blocks-refuses-wallets.md). What remains is [cut-off-node-answers-from-its-old-tip](cut-off-node-answers-from-its-old-tip.md).

@@ -24,7 +24,7 @@ use std::time::{Duration, SystemTime};
 
 use cpu_time::ThreadTime;
 use ferro_chain::StoreError;
-use ferro_node::{CallId, Input, Node, Output, Reply, Write};
+use ferro_node::{CallId, HOLD, Input, Node, Output, Reply, Write};
 use ferro_relay::wire::Message;
 use ferro_relay::{Clock, Contact, LinkAction, LinkId, Moment};
 use ferro_transport::{Event, Transport};
@@ -50,10 +50,6 @@ const STRANGERS_TURN: Duration = Duration::from_micros(500);
 /// After a slice of the node's own work, proven links and other threads may take this many times as long
 /// before the next. A slice that was interrupted for longer counts only up to the limit.
 const INPUTS_SHARE: (u32, Duration) = (2, Duration::from_millis(30));
-
-/// Clients of a node that has ceased to be ready wait this long before they are told so. After a pause it
-/// is usually ready again within a round trip.
-const HOLD: Duration = Duration::from_secs(3);
 
 /// How a node's run ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

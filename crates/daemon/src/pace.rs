@@ -63,7 +63,7 @@ impl Pace {
 
     /// When to read the links again, after a turn that began at `started`.
     pub(crate) fn next_turn(&self, started: Moment, next_tick: Moment) -> Moment {
-        let before_tick = Moment::START + (next_tick - (Moment::START + TICK_LEAD));
+        let before_tick = next_tick.earlier_by(TICK_LEAD);
         let due = started + self.gap(started);
         if started < before_tick { due.min(before_tick) } else { due }
     }

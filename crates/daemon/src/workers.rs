@@ -17,6 +17,7 @@ const BACKGROUND_NICENESS: u8 = 10;
 pub(crate) struct Workers {
     pub(crate) main: Runtime,
     urgent: Runtime,
+    overdue: Runtime,
     background: Runtime,
 }
 
@@ -32,6 +33,7 @@ impl Workers {
         Ok(Self {
             main: threads("worker", MAX_WORKERS, niceness).enable_all().build()?,
             urgent: threads("verifier", LIGHT_THREADS, 0).build()?,
+            overdue: threads("overdue", MAX_WORKERS, 0).build()?,
             background: threads("background", MAX_BACKGROUND_WORKERS, lowest).build()?,
         })
     }
@@ -39,6 +41,7 @@ impl Workers {
     pub(crate) fn spawn(&self, urgency: Urgency, job: impl FnOnce() + Send + 'static) {
         let runtime = match urgency {
             Urgency::Urgent => &self.urgent,
+            Urgency::Overdue => &self.overdue,
             Urgency::Usual => &self.main,
             Urgency::Background => &self.background,
         };

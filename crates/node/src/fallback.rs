@@ -15,7 +15,9 @@ impl Node {
         if self.courier.carries(id) {
             self.courier.resume(id, contents);
         } else {
-            self.monitor.watch(id, contents, is_new, self.clock.now);
+            // A node that is short of CPU was slow to save it and will be slow to send it. Gossip gets that much less.
+            let since = self.clock.now.earlier_by(2 * self.gossip.grace());
+            self.monitor.watch(id, contents, is_new, since);
         }
     }
 

@@ -13,6 +13,9 @@ use crate::{Job, Node, Output};
 /// The pace of [`Chain::tick`]: how soon a failed disk is tried again.
 const TICK: Duration = Duration::from_secs(2);
 
+/// Half a block interval. Even on a crowded machine a rush of full blocks is over sooner, and gossip must go on then.
+const LATE_TIP: Duration = Duration::from_secs(30);
+
 /// What the node remembers between looks at the chain.
 pub(crate) struct Following {
     tick_at: Moment,
@@ -20,11 +23,17 @@ pub(crate) struct Following {
     look_at: Moment,
     /// The pool's transactions so far, while a block waits to be matched against them.
     listing: Option<Listing>,
+    /// See [`Node::trails_for`].
+    trails_since: Moment,
 }
 
 impl Following {
-    pub(crate) const NEW: Self =
-        Self { tick_at: Moment::NEVER, look_at: Moment::NEVER, listing: None };
+    pub(crate) const NEW: Self = Self {
+        tick_at: Moment::NEVER,
+        look_at: Moment::NEVER,
+        listing: None,
+        trails_since: Moment::NEVER,
+    };
 }
 
 impl Node {
@@ -36,6 +45,16 @@ impl Node {
     /// The block protocol: the peers' tips, and totals.
     pub fn blocks(&self) -> &Blocks {
         &self.blocks
+    }
+
+    /// For how long better blocks than the tip have been on their way, or waiting to be validated.
+    pub(crate) fn trails_for(&self) -> Duration {
+        self.clock.now - self.following.trails_since
+    }
+
+    /// Whether that is so long that blocks must come before gossip.
+    pub(crate) fn is_tip_late(&self) -> bool {
+        self.trails_for() >= LATE_TIP
     }
 
     /// Gives the block protocol an input, and acts on what that changed.
@@ -102,6 +121,9 @@ impl Node {
     pub(crate) fn follow(&mut self) {
         let now = self.clock.now;
         let blocks_until = self.blocks.awaits_blocks_until(&self.chain, now);
+        let trails = blocks_until.is_some() || !self.chain.is_settled();
+        self.following.trails_since =
+            if trails { self.following.trails_since.min(now) } else { Moment::NEVER };
         let mut look_at = blocks_until.unwrap_or(Moment::NEVER).min(self.review_readiness());
         if self.has_started() {
             look_at = look_at.min(self.advance_orders(blocks_until.is_some()));

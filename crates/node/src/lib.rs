@@ -34,7 +34,7 @@ pub use api::{Call, CallId, Input, Job, JobOutcome, Output, Reply, Urgency};
 pub use building::{Assembly, BlockCall, BlockRefusal};
 pub use node::{Disk, DiskError, Node};
 pub use prices::{Confidence, estimate_feerate};
-pub use readiness::Unready;
+pub use readiness::{HOLD, Unready};
 pub use return_job::ReturnJob;
 pub use saved::{
     AbandonError, Ancestor, BadLadder, BatchId, Builders, Digests, Ending, Event, EventKind,

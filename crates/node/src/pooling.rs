@@ -38,6 +38,7 @@ impl Node {
         let mut context = Context {
             clock: self.clock,
             is_ready: self.is_relaying(),
+            is_tip_late: self.is_tip_late(),
             block_price: self.recent_block_price(),
             pool: &mut self.pool,
             view: &self.chain,

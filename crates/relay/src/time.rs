@@ -22,6 +22,11 @@ impl Moment {
     pub const fn as_micros(self) -> u64 {
         self.0
     }
+
+    /// The moment that long before, or else the start.
+    pub fn earlier_by(self, span: Duration) -> Self {
+        Self::START + (self - (Self::START + span))
+    }
 }
 
 impl Add<Duration> for Moment {

@@ -28,10 +28,16 @@ use seeking::Seeking;
 pub(crate) const PAUSE: Duration = Duration::from_secs(1);
 /// An idle node runs this often, or it could not tell a short pause from its own sleep.
 const PULSE: Duration = Duration::from_millis(250);
-/// A rush of blocks that is over sooner than this does not make a node unready.
+/// A node that catches up sooner than this does not become unready.
 const LAG: Duration = Duration::from_secs(1);
+/// The same for a rush of up to this many blocks, at a node that has not been away. Its tip is then no older
+/// than when it lacks one ordinary block, and every node would refuse its wallets at the same time.
+const RUSH: (Duration, u32) = (Duration::from_secs(60), 12);
 /// A start that takes longer than this does not keep the saved packages from the builders.
 const SLOW_START: Duration = Duration::from_secs(1);
+/// A driver keeps the clients of a node that has ceased to be ready waiting for this long, before they are told
+/// so. After a pause it is usually ready again within a round trip.
+pub const HOLD: Duration = Duration::from_secs(3);
 /// How often a node in doubt looks at its links again.
 const LOOK: Duration = Duration::from_millis(50);
 
@@ -188,13 +194,24 @@ impl Node {
         // Strangers do not count: one builder could send them to every node, with a chain that has no end.
         let is_fetching = self.blocks.is_fetching_far_chain(LAG, now)
             && self.peers_words(None).any(|it| it.is_ahead() && it.counts());
+        let is_rush = self.is_in_rush();
         let state = &mut self.readiness;
         let lags = self.chain.held_back_from().unwrap_or(best) >= tip + FAR_BEHIND;
         state.lags_since = if lags { state.lags_since.min(now) } else { Moment::NEVER };
-        state.is_behind =
-            now >= state.lags_since + LAG || is_fetching || state.is_behind && best > tip;
+        let is_far = now >= state.lags_since + LAG || is_fetching;
+        state.is_behind = if state.is_behind { is_far || best > tip } else { is_far && !is_rush };
         let seeks_at = self.seek();
         if self.is_ready() && !lags { seeks_at } else { now + LOOK }
+    }
+
+    /// Whether the blocks that the node lacks are few, and are news.
+    fn is_in_rush(&self) -> bool {
+        let highest = self.chain.tree()[self.chain.best_header()].height();
+        self.readiness.doubt.is_none()
+            && self.chain.held_back_from().is_none()
+            && self.trails_for() < RUSH.0
+            && highest <= self.chain.tip().height + RUSH.1
+            && self.blocks.is_led_on_old_link(&self.chain, self.clock.now)
     }
 
     fn other_builders(&self) -> usize {

@@ -95,6 +95,13 @@ impl Blocks {
         self.far_blocks.is_some_and(|(first, last)| last >= first + least && now < last + SILENCE)
     }
 
+    /// Whether a peer that is no stranger has gone beyond our tip, on a link too old to have ended a partition.
+    pub fn is_led_on_old_link(&self, chain: &Chain, now: Moment) -> bool {
+        let next = chain.tree()[chain.tip_id()].height() + 1;
+        let mut old = self.neighbours.values().filter(|it| !it.is_stranger() && !it.is_new(now));
+        old.any(|it| !it.is_below(next, chain))
+    }
+
     pub(super) fn note_whole_block(&mut self, id: HeaderId, chain: &Chain, now: Moment) {
         self.wait.start_over(now);
         let (tree, best) = (chain.tree(), chain.tree()[chain.best_block()].height());

@@ -19,6 +19,9 @@ const NARROWEST: usize = 2;
 const LATE: Duration = Duration::from_secs(1);
 /// An answer within this time opens it to so many times the requests that were unread with its own.
 const PROMPT: (Duration, usize) = (Duration::from_millis(500), 4);
+/// So do this many answers within this time of each other. A builder that is short of CPU answers late, but it
+/// reads all that has come, so a narrow window would only add to the wait.
+const BURST: (usize, Duration) = (8, Duration::from_millis(100));
 /// A link that has been slow is not again taken for quick until the window is this wide.
 const WIDE: usize = 128;
 /// More than this many were sent before the link was known to be slow. If reading them would take
@@ -35,13 +38,16 @@ pub(super) struct Backlog {
     unread: VecDeque<(Moment, usize)>,
     read: usize,
     window: usize,
+    /// When the latest burst of answers began, and how many it has had.
+    burst: (Moment, usize),
     /// The probes that have no answer yet: when each was sent, and how many had been read by then.
     probes: VecDeque<(Moment, usize)>,
 }
 
 impl Backlog {
     pub(super) fn new() -> Self {
-        Self { unread: VecDeque::new(), read: 0, window: usize::MAX, probes: VecDeque::new() }
+        let (unread, burst, probes) = Default::default();
+        Self { unread, read: 0, window: usize::MAX, burst, probes }
     }
 
     /// Closes the window if the link is slow.
@@ -105,6 +111,11 @@ impl Backlog {
         self.read = self.read.max(read);
         if let Some((_, depth)) = newly_read.filter(|(sent_at, _)| now - *sent_at < PROMPT.0) {
             self.window = self.window.max(PROMPT.1 * depth);
+        }
+        let (began_at, answers) = self.burst;
+        self.burst = if now - began_at < BURST.1 { (began_at, answers + 1) } else { (now, 1) };
+        if self.burst.1 >= BURST.0 {
+            self.window = self.window.max(PROMPT.1 * self.burst.1);
         }
     }
 

@@ -28,6 +28,8 @@ pub struct Context<'a> {
     pub forks: &'a Forks,
     /// Whether the node has caught up with the chain. Until then it fetches nothing.
     pub is_ready: bool,
+    /// Whether the node has been fetching or validating blocks for too long.
+    pub is_tip_late: bool,
     /// What recent blocks have cost. Express carries what beats this, whatever the floors on its way.
     pub block_price: FeeRate,
     /// Where messages go.

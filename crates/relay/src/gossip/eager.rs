@@ -7,7 +7,7 @@
 //!
 //! An invitation is for so many bytes, and is renewed only while the neighbour's request window has room.
 //! Without one the neighbour offers as usual. So junk cannot pile up in a link ahead of a rescue, and a
-//! node that is behind goes back to taking the best first.
+//! node that is behind, or short of CPU, goes back to taking the best first.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -114,10 +114,11 @@ impl Eager {
             let doubt = link.doubt + NEEDLESS * (stats.needless - last.needless);
             link.doubt = doubt.saturating_sub(stats.accepted - last.accepted + fading).min(DOUBT.2);
             let room_bytes = tracker.room_bytes(slot) / 2;
-            let bytes = if link.doubt >= bar && link.invited_bytes > 0 {
+            let is_welcome = link.doubt < bar && !tracker.is_shedding(slot);
+            let bytes = if !is_welcome && link.invited_bytes > 0 {
                 link.invited_bytes = 0;
                 Magnitude(0)
-            } else if link.doubt < bar && link.invited_bytes < room_bytes * 3 / 4 {
+            } else if is_welcome && link.invited_bytes < room_bytes * 3 / 4 {
                 Magnitude::of(room_bytes - link.invited_bytes)
             } else {
                 continue;

@@ -473,7 +473,7 @@ impl Gossip {
         let (common, now) = (&mut self.common, cx.clock.now);
         self.downloads.recall_premature(common, cx.forks);
         let tracker = &mut self.downloads.tracker;
-        let silent = tracker.tick(now, now - self.ticker.next, |slot, late| {
+        let silent = tracker.tick(now, (now - self.ticker.next, cx.is_tip_late), |slot, late| {
             common.neighbours[slot].stats.timeouts += late;
             common.stats.timeouts += late;
         });

@@ -2,6 +2,7 @@
 
 mod building;
 mod marooning;
+mod rushes;
 mod sources;
 mod starts;
 mod waking;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::{MemoryStore, StoreError};
-use ferro_node::{Call, CallId, Disk, Event, Input, Job, Node, Output, Reply, Settings};
+use ferro_node::{Call, CallId, Disk, Event, Input, Job, Node, Output, Reply, Settings, Urgency};
 use ferro_relay::courier::CourierMessage;
 use ferro_relay::gossip::{GossipMessage, Package};
 use ferro_relay::wire::Message;
@@ -69,6 +69,8 @@ pub struct Host {
     /// While this is set, a commit of the chain never ends.
     pub is_chain_hung: bool,
     pub wants_restart: bool,
+    /// How many of its jobs were [`Urgency::Overdue`].
+    pub overdue_jobs: usize,
     /// If this is set, it gathers the reasons that the node gives for stopping. Otherwise a stop fails the test.
     pub stops: Option<Vec<StoreError>>,
     /// How long its jobs take for each signature, one after another.
@@ -93,6 +95,7 @@ impl Rig {
             is_paused: false,
             is_chain_hung: false,
             wants_restart: false,
+            overdue_jobs: 0,
             stops: None,
             signature_time: Duration::ZERO,
             clock_error_ms: 0,
@@ -235,7 +238,9 @@ impl Rig {
     }
 
     fn run_job(&mut self, index: usize, job: Job) {
+        let is_overdue = self.node(index).urgency_of(&job) == Urgency::Overdue;
         let (host, mut done_at) = (&mut self.hosts[index], self.now);
+        host.overdue_jobs += usize::from(is_overdue);
         if host.is_chain_hung && format!("{job:?}").contains("ChainJob::Save") {
             return;
         }

@@ -28,6 +28,7 @@ use std::time::Duration;
 use ferro_chain::hashing::KeyedHasher;
 use smallvec::SmallVec;
 
+use self::quota::Pressure;
 use self::want::Queue;
 pub(super) use self::want::{Question, Source, WantedOffer};
 pub(super) use self::window::{Answered, DIGEST_BYTES, Outcome};
@@ -370,7 +371,7 @@ impl Tracker {
     pub(super) fn tick(
         &mut self,
         now: Moment,
-        late_by: Duration,
+        (late_by, is_tip_late): (Duration, bool),
         mut report_late: impl FnMut(PeerSlot, u64),
     ) -> PeerSlotSet {
         self.grace = late_by.saturating_mul(GRACE.0).min(GRACE.1).max(self.grace * 15 / 16);
@@ -379,9 +380,11 @@ impl Tracker {
         if late_by > GRACE.1 || !self.settings.move_on {
             return silent;
         }
-        self.horizon = self.horizon.max(Moment::START + (now - (Moment::START + self.grace)));
+        self.horizon = self.horizon.max(now.earlier_by(self.grace));
+        let pressure = Pressure::new(late_by, self.grace / GRACE.0, is_tip_late);
         for slot in self.peers.slots().iter() {
             let window = &mut self.peers[slot].window;
+            window.tick_quota(pressure);
             report_late(slot, window.expire(now, self.grace) as u64);
             if window.longest_wait(now) > ABANDON {
                 silent.insert(slot);
@@ -456,6 +459,11 @@ impl Tracker {
     pub(super) fn is_behind(&self) -> bool {
         let chosen = || self.peers.values().filter(|peer| !peer.is_stranger);
         4 * chosen().filter(|peer| peer.queue.is_long()).count() > chosen().count()
+    }
+
+    /// Whether the node has been pressed, and has yet to give this peer its usual quota again.
+    pub(super) fn is_shedding(&self, slot: PeerSlot) -> bool {
+        self.peers[slot].window.is_trickle()
     }
 
     pub(super) fn has_queue(&self, slot: PeerSlot) -> bool {

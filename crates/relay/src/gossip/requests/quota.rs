@@ -4,6 +4,9 @@
 //! peer that offered it. A node that is behind would then do more for each transaction, and stay behind.
 //! So a peer's quota follows the speed of its verdicts, and the backlog stays in the queues of offers.
 //! There it takes a few bytes, the best goes first, and what a block takes is never fetched.
+//!
+//! That keeps the main loop busy with gossip, and a node that is short of CPU needs it for its wallets and
+//! for blocks. So while it is *pressed* the quotas fall to a trickle, which is the best that each peer offers.
 
 use std::time::Duration;
 
@@ -11,6 +14,8 @@ use crate::Moment;
 
 /// The least quota. Those of all peers together must be judged well within the wait of an offer.
 const LEAST: usize = 16;
+/// The same while the node is pressed.
+const TRICKLE: usize = 2;
 /// The quota of a new link, and what an unused one falls back to.
 const FIRST: usize = 256;
 const IDLE: usize = 64;
@@ -20,6 +25,28 @@ const BACKLOG: Duration = Duration::from_millis(100);
 const SMOOTHING: u32 = 64;
 /// The second copies that one slow outcome can explain, and the most that are remembered.
 const EXPLAINED_COPIES: (usize, usize) = (8, 512);
+/// A node is pressed if its tick is this late. So is one whose tip is late, if recent ticks were late by the
+/// second figure. A late tip alone does not count, or a builder could throttle all gossip with a slow block.
+const PRESSED: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(25));
+/// The later a tick, the more the quotas are cut. But a pause is one tick, and they must soon be back after it.
+const DEEPEST_CUT: usize = 8;
+
+/// How short of CPU the node is, at one tick.
+#[derive(Clone, Copy)]
+pub(super) struct Pressure {
+    /// What every quota is divided by.
+    cut: usize,
+    /// Whether it has lately been pressed. A trickle then stays one, or each round trip would undo the cut.
+    is_recent: bool,
+}
+
+impl Pressure {
+    pub(super) fn new(late_by: Duration, lately_late_by: Duration, is_tip_late: bool) -> Self {
+        let least = 1 + usize::from(is_tip_late && lately_late_by > PRESSED.1);
+        let cut = 1 + (late_by.as_millis() / PRESSED.0.as_millis()) as usize;
+        Self { cut: cut.clamp(least, DEEPEST_CUT), is_recent: lately_late_by > PRESSED.0 }
+    }
+}
 
 pub(super) struct Quota {
     /// In halves of a request.
@@ -33,17 +60,24 @@ pub(super) struct Quota {
     waiting_since: Moment,
     /// How many more second copies are put down to our own slowness.
     explained_copies: usize,
+    /// Whether it must not grow before the next tick.
+    is_held: bool,
 }
 
 impl Quota {
     pub(super) fn new() -> Self {
-        let (open, answered, pace, waiting_since, explained_copies) = Default::default();
-        Self { halves: 2 * FIRST, open, answered, pace, waiting_since, explained_copies }
+        let (open, answered, pace, waiting_since, explained_copies, is_held) = Default::default();
+        Self { halves: 2 * FIRST, open, answered, pace, waiting_since, explained_copies, is_held }
     }
 
     /// How many more requests may be opened.
     pub(super) fn left(&self) -> usize {
         (self.halves / 2).saturating_sub(self.open)
+    }
+
+    /// Whether it is so low only because the node has been pressed.
+    pub(super) fn is_trickle(&self) -> bool {
+        self.halves < 2 * LEAST
     }
 
     pub(super) fn note_request(&mut self) {
@@ -63,7 +97,7 @@ impl Quota {
         self.pace = (self.pace * (SMOOTHING - 1) + gap) / SMOOTHING;
         if self.pace * (self.halves / 2) as u32 > round_trip + BACKLOG {
             self.shrink();
-        } else if is_wanted || self.halves < self.halves_in_use() {
+        } else if !self.is_held && (is_wanted || self.halves < self.halves_in_use()) {
             self.halves += 2;
         }
         self.open -= 1;
@@ -89,15 +123,17 @@ impl Quota {
     }
 
     /// Shrinks a quota that is not being used. Otherwise every idle peer could add a full queue to
-    /// an overload.
-    pub(super) fn tick(&mut self) {
+    /// an overload. Pressure shrinks any quota.
+    pub(super) fn tick(&mut self, pressure: Pressure) {
+        self.is_held = pressure.cut > 1 || pressure.is_recent && self.is_trickle();
         self.halves -= self.halves.saturating_sub(self.halves_in_use()) / 16;
+        self.halves = (self.halves / pressure.cut).max(2 * TRICKLE);
     }
 
     /// Lowers the quota at half the rate at which requests finish, so that new requests never stop
     /// altogether.
     fn shrink(&mut self) {
-        self.halves = (self.halves - 1).max(2 * LEAST);
+        self.halves -= usize::from(self.halves > 2 * LEAST);
     }
 
     /// Twice what is open, since offers come in batches.

@@ -140,7 +140,7 @@ impl Rig {
     fn step(&mut self) {
         self.now += STEP;
         if u128::from(self.now.as_micros()).is_multiple_of(TICK.as_micros()) {
-            self.tracker.tick(self.now, Duration::ZERO, |_, _| {});
+            self.tracker.tick(self.now, Default::default(), |_, _| {});
             let unjudged = self.unjudged.iter().enumerate();
             let unjudged =
                 unjudged.flat_map(|(n, all)| all.iter().map(move |it| (PeerSlot::nth(n), it.want)));

@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::quota::Quota;
+use super::quota::{Pressure, Quota};
 use super::want::{Question, WantedOffer};
 use super::{MAX_WAIT, REQUEST_BYTES};
 use crate::Moment;
@@ -238,9 +238,16 @@ impl Window {
         }
     }
 
+    pub(super) fn tick_quota(&mut self, pressure: Pressure) {
+        self.quota.tick(pressure);
+    }
+
+    pub(super) fn is_trickle(&self) -> bool {
+        self.quota.is_trickle()
+    }
+
     /// Marks the requests that have taken too long even with `grace`, and says how many are new.
     pub(super) fn expire(&mut self, now: Moment, grace: Duration) -> usize {
-        self.quota.tick();
         let patience = self.patience() + grace;
         let late = self.owed.partition_point(|(_, sent)| now - *sent > patience).max(self.overdue);
         if late > 0 && self.overdue == 0 {

@@ -27,6 +27,7 @@ pub(super) struct Member {
     pub(super) job_ms: u64,
     /// It gets round to its timer only once in this many milliseconds.
     pub(super) timer_ms: u64,
+    pub(super) is_tip_late: bool,
     view: MemoryView,
     outbox: Outbox,
 }
@@ -67,6 +68,7 @@ impl Mesh {
             signatures_left: 0,
             job_ms: 1,
             timer_ms: 1,
+            is_tip_late: false,
             view: MemoryView::new(),
             outbox: Outbox::default(),
         };
@@ -249,12 +251,23 @@ impl Mesh {
 
     /// Does what a node does around each call into gossip, and gives the intake one slice.
     pub(super) fn drive(&mut self, index: usize, call: impl FnOnce(&mut Gossip, &mut Context<'_>)) {
-        let Member { pool, gossip, intake, forks, view, outbox, jobs, .. } =
+        let Member { pool, gossip, intake, forks, view, outbox, jobs, is_tip_late, .. } =
             &mut self.members[index];
+        let is_tip_late = *is_tip_late;
         let (clock, block_price) = (Clock { now: self.now, unix_ms: 0 }, self.block_price);
         call(
             gossip,
-            &mut Context { clock, pool, view, intake, forks, is_ready: true, block_price, outbox },
+            &mut Context {
+                clock,
+                pool,
+                view,
+                intake,
+                forks,
+                is_ready: true,
+                is_tip_late,
+                block_price,
+                outbox,
+            },
         );
         intake.handle_timeout(&mut intake::Context { clock, pool, view, outbox });
         let (of_forks, verdicts): (Vec<_>, Vec<_>) =
@@ -263,8 +276,17 @@ impl Mesh {
             forks.handle_verdict(verdict, intake, pool, |tx| gossip.keep_quiet(tx));
         }
         let untold = forks.poll_untold();
-        let mut cx =
-            Context { clock, pool, view, intake, forks, is_ready: true, block_price, outbox };
+        let mut cx = Context {
+            clock,
+            pool,
+            view,
+            intake,
+            forks,
+            is_ready: true,
+            is_tip_late,
+            block_price,
+            outbox,
+        };
         gossip.handle_verdicts(verdicts, &mut cx);
         untold.into_iter().for_each(|tip| gossip.tell_of_branch(tip, &mut cx));
         forks.poll_adopted().inspect(|links| gossip.handle_adopted(links, self.now));

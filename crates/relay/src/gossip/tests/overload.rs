@@ -103,6 +103,45 @@ fn a_node_that_is_short_of_cpu_waits_longer_for_a_peer_but_not_for_ever() {
     }
 }
 
+/// How many requests member 0 has open after a while with a peer that offers plenty, and answers
+/// each tenth of a second. Its ticks run up to `timer_ms` late.
+fn open_requests(timer_ms: u64, is_tip_late: bool) -> usize {
+    let mut mesh = Mesh::new(1);
+    (mesh.members[0].timer_ms, mesh.members[0].is_tip_late) = (timer_ms, is_tip_late);
+    mesh.link(1, 0);
+    mesh.say(1, 0, GossipMessage::Open(SALT));
+    let offered: Vec<Tx> = (0..20_000).map(|coin| payment(coin, 5_000)).collect();
+    offered.iter().for_each(|tx| mesh.say(1, 0, announce(SALT.short_id(tx))));
+    let (mut unasked, mut open) = (offered.iter(), 0);
+    for _ in 0..30 {
+        if unasked.len() < 10_000 {
+            break;
+        }
+        mesh.run_ms(100);
+        let asked = mesh.to_puppets.drain(..).map(|(_, message)| match message {
+            GossipMessage::Fetch { ids, .. } => ids.len(),
+            _ => 0,
+        });
+        open = asked.sum();
+        let packages: Vec<_> =
+            unasked.by_ref().take(open).map(|it| smallvec![it.clone()]).collect();
+        mesh.say(1, 0, GossipMessage::Deliver(packages));
+    }
+    open
+}
+
+#[test]
+fn a_node_that_is_short_of_cpu_sheds_gossip_and_sooner_if_its_tip_is_late() {
+    for (timer_ms, is_tip_late) in [(1, true), (70, false)] {
+        let open = open_requests(timer_ms, is_tip_late);
+        assert!(open > 100, "{timer_ms}: {open}");
+    }
+    for (timer_ms, is_tip_late) in [(70, true), (300, false)] {
+        let open = open_requests(timer_ms, is_tip_late);
+        assert!((1..16).contains(&open), "{timer_ms}: {open}");
+    }
+}
+
 #[test]
 fn a_node_with_few_turns_keeps_up_with_several_peers_that_fetch_all_it_offers() {
     let mut mesh = Mesh::new(1);

@@ -1,0 +1,62 @@
+//! A running node that gets blocks faster than it can fetch them.
+
+use std::time::Duration;
+
+use ferro_node::Call;
+
+use super::{chain_of, layout};
+use crate::rig::Rig;
+
+const RELAY: usize = 1;
+
+/// A relay whose link is a minute old, and so slow that a block takes two seconds to fetch.
+fn far_relay() -> Rig {
+    let mut rig = chain_of(layout(1, 1, &[(RELAY, 0)]), 1);
+    rig.run_s(60);
+    rig.delay = Duration::from_millis(700);
+    rig
+}
+
+/// Makes blocks this far apart, and says after how many the relay first ceased to be ready.
+fn rush(rig: &mut Rig, blocks: u32, gap_ms: u64) -> Option<u32> {
+    (1..=blocks).find(|_| {
+        rig.mine(0, 1);
+        let end = rig.now + Duration::from_millis(gap_ms);
+        while rig.node(RELAY).is_ready() && rig.turn(end).is_some() {}
+        !rig.node(RELAY).is_ready()
+    })
+}
+
+#[test]
+fn a_node_that_was_never_away_serves_its_wallets_through_a_rush_of_blocks() {
+    let mut rig = far_relay();
+    for _ in 0..2 {
+        assert_eq!(rush(&mut rig, 30, 300), None);
+        assert!(!rig.happens(60, |rig| !rig.node(RELAY).is_ready()));
+        assert_eq!(rig.height(RELAY), rig.height(0));
+    }
+}
+
+#[test]
+fn a_rush_is_no_excuse_on_a_new_link() {
+    let mut rig = far_relay();
+    rig.ask(RELAY, Call::SetNetworkActive(false));
+    rig.ask(RELAY, Call::SetNetworkActive(true));
+    assert!(rush(&mut rig, 30, 300).is_some());
+}
+
+#[test]
+fn a_rush_is_no_excuse_for_many_blocks_or_for_over_a_minute() {
+    assert!(rush(&mut far_relay(), 200, 20).is_some());
+    let blocks = rush(&mut far_relay(), 300, 300);
+    assert!(blocks.is_some_and(|blocks| blocks > 150), "{blocks:?}");
+}
+
+#[test]
+fn blocks_cease_to_give_way_once_the_tip_is_late() {
+    let mut rig = far_relay();
+    rush(&mut rig, 30, 300);
+    assert_eq!(rig.hosts[RELAY].overdue_jobs, 0);
+    rush(&mut rig, 150, 300);
+    assert!(rig.hosts[RELAY].overdue_jobs > 0);
+}
