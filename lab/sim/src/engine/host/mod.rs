@@ -3,12 +3,12 @@
 mod siege;
 mod wiring;
 
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use ferro_attack::Move;
 use ferro_chain::Tx;
-use ferro_node::{Call, CallId, Input, Node, Output, Reply};
+use ferro_node::{Call, CallId, HOLD, Input, Node, Output, Reply};
 use ferro_relay::wire::{MAX_MESSAGE_BYTES, Message, WireError};
 use ferro_relay::{Clock, LinkId, Moment};
 
@@ -36,6 +36,9 @@ pub struct Host {
     /// The processor is busy, or the process frozen, until then.
     now: Moment,
     last_sync: Moment,
+    /// Calls that wait for the node to be ready again, and until when any do.
+    held: VecDeque<Input>,
+    holds_until: Option<Moment>,
     /// The links written to in this turn.
     written: Vec<LinkId>,
     usage: Usage,
@@ -86,6 +89,8 @@ impl Host {
             siege: None,
             now: Moment::START,
             last_sync: Moment::START,
+            held: VecDeque::new(),
+            holds_until: None,
             written: Vec::new(),
             usage: Usage::default(),
         }
@@ -136,6 +141,7 @@ impl Host {
     pub fn cut_power(&mut self) {
         self.process = None;
         self.life += 1;
+        (self.held, self.holds_until) = Default::default();
         self.links = Links::default();
     }
 
@@ -214,6 +220,27 @@ impl Host {
             } else if let Some(scheduled) = self.queue.pop() {
                 self.handle(*scheduled.event, scheduled.at, world);
             }
+            self.release_held(world);
+        }
+    }
+
+    /// Gives the node its calls, but holds them for a while if it has ceased to be ready, as the daemon does.
+    fn release_held(&mut self, world: &mut Surroundings<'_>) {
+        let turn = world.atlas.costs.turn;
+        loop {
+            if !self.held.is_empty() && self.node().is_some_and(|it| it.was_paused(self.clock())) {
+                self.holds_until = None;
+                self.feed(Input::Timer, turn, world);
+            }
+            if self.node().is_none_or(|node| node.is_ready() || !node.has_started()) {
+                self.holds_until = None;
+            } else if !self.held.is_empty()
+                && self.now < *self.holds_until.get_or_insert(self.now + HOLD)
+            {
+                return;
+            }
+            let Some(call) = self.held.pop_front() else { return };
+            self.feed(call, turn, world);
         }
     }
 
@@ -258,6 +285,7 @@ impl Host {
             Event::Local { life, input } if life == self.life => {
                 if matches!(*input, Input::Call(..)) {
                     self.usage.cpu += costs.call;
+                    return self.held.push_back(*input);
                 }
                 self.feed(*input, costs.turn, world);
             }
