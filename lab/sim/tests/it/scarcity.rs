@@ -2,6 +2,8 @@
 //!
 //! These runs have a twentieth of the peak's traffic, rescues included, on hosts that have a twentieth of what is scarce.
 
+use std::time::Duration;
+
 use ferro_sim::engine::Costs;
 use ferro_sim::{Plan, Summary};
 
@@ -18,12 +20,20 @@ fn run(arguments: &str, costs: Costs) -> Summary {
 
 /// Each main loop has a hundredth of a core for its transactions, and gets through half of them.
 #[test]
-#[should_panic(expected = "known bug starved-relay-makes-payments-late")]
 fn nodes_that_cannot_keep_up_with_the_traffic_deliver_payments_in_time() {
     let transaction = Costs::default().transaction * THINNING * 100;
     let costs = Costs { transaction, ..Costs::default() };
     let summary = run("peak --nodes 8 --builders 2 --seconds 40", costs);
-    assert!(summary.late == 0, "known bug starved-relay-makes-payments-late");
+    assert!(summary.passed());
+}
+
+/// Pooling the packages that are timed would alone take each builder three times the CPU that it has.
+#[test]
+#[should_panic(expected = "known bug node-too-slow-for-its-own-work")]
+fn builders_that_cannot_judge_even_the_best_packages_hold_them_in_time() {
+    let costs = Costs { pool_change: Duration::from_millis(30), ..Costs::default() };
+    let summary = run("peak --nodes 4 --builders 2 --seconds 20", costs);
+    assert!(summary.late == 0, "known bug node-too-slow-for-its-own-work");
 }
 
 /// Two minutes of traffic must cross every link at once, in blocks that tie.
