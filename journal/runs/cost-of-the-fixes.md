@@ -25,6 +25,36 @@ courier's budget. Its [recorded profile](../profile-guided.md) is still that of 
 
 The host was busy, and more so for 5bcf3a1, so most differences prove nothing. Two showed in every run. A rescue by courier takes over a second during the
 six-block reorganization, against a goal of 0.5 s. And some ordinary calls get no verdict. The likely cause of both is that a node which is three blocks behind, or
-has been stalled for a second, now holds its calls and then answers -28. That was not traced.
+has been stalled for a second, now holds its calls and then answers -28.
 
 The calm benchmark, the time to start and the memory of a full pool have not been measured again.
+
+## The refusals, traced
+
+    ferro bench --hostile --nodes 10 --builders 4 --rate RATE --seconds 10 --program FERRO --history FILE
+
+One run each, on six cores of a machine whose other cores were overloaded. Every -28 in the histories said that the node was several blocks behind: see
+[the bug](../bugs/rush-of-blocks-refuses-wallets.md). The load counts such a node as stopped, so the calls that were open there are unanswered too. No run here filled its pools, so none passes the gates.
+A *quick* build has no link-time optimization and is much slower, so compare it only with its like.
+
+| Build | Rate | Unanswered | p99 in the reorganization, s: courier, gossip, `sendrawtransaction` | The same before it (`storm`) | Late: rescues, ordinary |
+|---|--:|--:|---|---|---|
+| 33d1d67 | 3,000 | 1 | 0.41, 1.26, 1.54 | 0.45, 0.80, 0.91 | 0, 0 |
+| 999a5e3 | 3,000 | 1,135 | 0.60, 3.13, 3.29 | 0.29, 0.60, 0.70 | 0, 0 |
+| 999a5e3, quick | 3,000 | 5,842 | the branches were not ready in time | 0.59, 5.49, 4.52 | 0, 234 |
+| A draft with a tip late after 5 s, quick | 3,000 | 6 | 1.28, 14.8, 10.2 | 1.27, 5.42, 2.59 | 19, 214 |
+| The same again | 3,000 | 13 | 0.86, never, 13.9 | 0.88, 2.62, 2.54 | 40, 192 |
+| A draft with 30 s, quick | 3,000 | 2 | 0.59, 7.85, 8.01 | 0.60, 3.29, 3.39 | 0, 164 |
+| 999a5e3, quick | 1,800 | 10,742 | 5.46, 11.2, 5.93 | 0.63, 1.98, 2.02 | 6, 1 |
+| The draft with 30 s, quick | 1,800 | 0 | 0.66, 3.33, 4.07 | 0.66, 4.10, 3.01 | 0, 18 |
+
+The few calls that the drafts and 33d1d67 left unanswered were broken connections, nearly all at a node whose RPC port is flooded. The benchmark at its full size has not been run again.
+
+## A starved relay
+
+One relay of six nodes shares a core with 22 busy loops, under 3,000 tx/s and a block every 20 s. Its own wallets send 40 tx/s. One run of 80 s each, with quick builds.
+
+| | Its tip | Its slowest rescue and payment, s |
+|---|---|---|
+| 999a5e3 | fell further behind with each block, and was at 2 of 5 in the end | 0.7, 3.1 |
+| A draft with a tip late after 5 s | had each block within 10 to 15 s | 1.7, 3.1 |
