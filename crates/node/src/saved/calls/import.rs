@@ -53,12 +53,19 @@ fn merge(
     cx: &Context<'_>,
 ) -> Result<(), Stop> {
     let entry = &reconciler.records.catalog[slot];
+    // Once two unrelated calls are one record, nothing that has seen only one of them can end either.
+    let mut is_superseded = false;
+    if !held.order.has_seen(&body.record.order) && !body.record.order.has_seen(&held.order) {
+        let relations = Relations::of(&body.record, None, reconciler, cx)?;
+        note.is_abandoned |= relations.is_abandoned;
+        is_superseded = relations.is_superseded;
+    }
     let mut copies = [(held, entry.is_abandoned), (&body.record, note.is_abandoned)];
     let (order, is_abandoned) = Order::merge(copies.map(|(it, flag)| (&it.order, flag)));
     let is_stale = held.order.has_seen(&body.record.order);
-    let rank = |(it, is_abandoned): (&Record, bool)| (Reverse(is_abandoned), it.stamp);
-    let is_newer =
-        !is_stale && (body.record.order.has_seen(&held.order) || rank(copies[1]) > rank(copies[0]));
+    let own_rank = (Reverse((entry.is_abandoned, entry.is_superseded)), held.stamp);
+    let rank = (Reverse((note.is_abandoned, is_superseded)), body.record.stamp);
+    let is_newer = !is_stale && (body.record.order.has_seen(&held.order) || rank > own_rank);
     copies.swap(0, usize::from(is_newer));
     // A package stays in the courier's hands, unless it was abandoned before it became a payment.
     let [(newer, _), (older, was_abandoned)] = copies;

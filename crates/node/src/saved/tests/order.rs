@@ -294,3 +294,32 @@ fn a_newer_import_does_not_put_a_forged_witness_in_the_place_of_a_valid_one() {
         assert!(rig.pool.contains(&child.txid()));
     }
 }
+
+/// Two gateways that have not heard of each other each save a payment at a node of their own. The second
+/// replaces it, and the first ends it with `ending`. Returns its state once the second node has all that.
+fn state_after_two_endings(ending: impl Fn(&Tx) -> Request) -> Option<PackageState> {
+    let payment = spend(&[coin(0)], 1_000).build();
+    let (mut first, mut emptied, mut second) = (rig(), rig(), rig());
+    first.through(1, 10, send_alone(&payment));
+    emptied.through(1, 20, ending(&payment));
+    second.through(3, 30, send_alone(&payment));
+    second.through(3, 40, send_alone(&spend(&[coin(0)], 9_000).build()));
+    second.import_all(&[emptied.exports(), first.exports()].concat());
+    second.state(&payment)
+}
+
+fn send_alone(tx: &Tx) -> Request {
+    Request::Submit(Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: false })
+}
+
+#[test]
+fn a_payment_that_was_abandoned_once_and_replaced_once_stays_ended() {
+    assert_eq!(state_after_two_endings(|payment| Request::Abandon(payment.txid())), None);
+}
+
+#[test]
+#[should_panic(expected = "known bug copies-ended-apart-come-back-together")]
+fn a_payment_that_two_gateways_replaced_apart_stays_ended() {
+    let state = state_after_two_endings(|_| send_alone(&spend(&[coin(0)], 5_000).build()));
+    assert_eq!(state, None, "known bug copies-ended-apart-come-back-together");
+}

@@ -1,0 +1,1 @@
+# The models of saved packages and ladders
