@@ -187,7 +187,15 @@ impl History {
     }
 
     pub fn wait_until_ready(&mut self) {
-        self.run_until(Duration::from_secs(600), |it| it.node().is_ready());
+        let wait =
+            |it: &mut Self| it.run_until(Duration::from_secs(600), |it| it.node().is_ready());
+        wait(self);
+        // A pruned node can find at its start that it must start over, which a daemon would do.
+        if !self.node().is_ready() && self.rig.hosts[self.setup.subject()].wants_restart {
+            self.kill();
+            self.boot();
+            wait(self);
+        }
         assert!(self.node().is_ready(), "the node never catches up with the chain");
     }
 
@@ -240,13 +248,17 @@ impl History {
     }
 
     pub fn start(&mut self) {
+        self.boot();
+        self.wait_until_ready();
+    }
+
+    fn boot(&mut self) {
         self.rig.now += START_TIME;
         self.rig.start(self.setup.subject());
         self.pool_changes = u64::MAX;
         self.tip.height = u32::MAX;
         self.observe_chain(false);
         self.observe_pool();
-        self.wait_until_ready();
     }
 
     /// `is_seen` is false if the node has started on an older tip, without undoing any block.
