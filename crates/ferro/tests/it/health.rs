@@ -123,6 +123,7 @@ fn alerts_fire_for_packages_that_are_in_danger() {
         let parent = commitment(0);
         let rungs = [2_000, 8_000].map(|fee_sat| bump(&parent, 1, fee_sat).build());
         relay.call("submitladder", json!([hexes([&parent]), hexes(&rungs), 4]));
+        until("the ladder to reach the builder", || builder.holds([&parent]));
         fire_after(&["FerroDeadlineNear"], relay, || {
             (0..2).for_each(|_| _ = builder.mine_only([]));
         });
