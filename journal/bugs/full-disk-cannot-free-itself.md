@@ -22,4 +22,4 @@ Only stale blocks are kept for the records' sake. An undone block that is active
 
 ## Cost
 
-Saved packages of over 4 MiB set aside 4 MiB and a sixteenth of their size, on Linux, where the file system can. Another program can take that room in the moment when it is lent. A relay with a small `keep_bytes` does not fetch one large block while it validates another.
+Saved packages of over 4 MiB set aside 4 MiB and a sixteenth of their size, on Linux, where the file system can. A relay with a small `keep_bytes` does not fetch one large block while it validates another.

@@ -22,6 +22,8 @@ pub trait Directory: Debug + Send {
     fn sync(&self) -> io::Result<()>;
     /// Sets at least this much room aside, or with 0, gives it all back.
     fn reserve(&self, bytes: u64) -> io::Result<()>;
+    /// The room that nobody has taken or set aside.
+    fn free_bytes(&self) -> io::Result<u64>;
 }
 
 /// An open file. Until it is synced, each 512-byte sector of a write may be lost with the power.
@@ -91,6 +93,11 @@ impl Directory for OsDirectory {
             fallocate(file, FallocateFlags::KEEP_SIZE, 0, bytes)?;
         }
         Ok(())
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let disk = rustix::fs::fstatvfs(&self.handle)?;
+        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 }
 

@@ -11,7 +11,7 @@ use super::error::Failure;
 use super::index::Index;
 use super::reader::SavedReader;
 use super::replay::replay;
-use super::segment::Segment;
+use super::segment::{GROWTH_BYTES, Segment};
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, strip_checksum};
 
 /// Holds the log's end as of the last acknowledgement. It is not synced with each commit, which
@@ -162,11 +162,19 @@ impl Log {
         self.end - self.reader.index().segments[0].start
     }
 
-    /// Whether enough of the log is dead to be worth [cleaning](Self::clean), or some is unsealed.
+    /// Whether enough of the log is dead to be worth [cleaning](Self::clean), or some can be sealed.
     pub fn wants_cleaning(&self) -> bool {
         let live_bytes = self.reader.index().live_bytes();
         self.size_bytes() - live_bytes > live_bytes / LIVE_PER_DEAD + SLACK_BYTES
-            || !self.reader.index().segments[0].is_sealed
+            || self.can_seal_oldest()
+    }
+
+    /// Sealing frees nothing, so it must not take the room that a nearly full disk has for new records.
+    fn can_seal_oldest(&self) -> bool {
+        let index = self.reader.index();
+        let end = index.segments.get(1).map_or(self.end, |next| next.start);
+        let needed_bytes = 2 * (end - self.cleaned_to + GROWTH_BYTES);
+        !index.segments[0].is_sealed && self.dir.free_bytes().is_ok_and(|it| it >= needed_bytes)
     }
 
     /// Goes through about `max_bytes` of the oldest segment and commits its live records again.

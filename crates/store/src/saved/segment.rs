@@ -15,7 +15,7 @@ use crate::checksum::{CHECKSUM_BYTES, append_checksum, strip_checksum};
 /// A file is made under this name, so that one with a segment's name is always complete.
 const DRAFT_FILE: &str = "segment.new";
 /// A file grows by this much at a time, so that few syncs have a change of size to wait for.
-const GROWTH_BYTES: u64 = 256 << 10;
+pub const GROWTH_BYTES: u64 = 256 << 10;
 /// Starts a file. It is followed by the store's secret and a checksum.
 const FORMAT: &[u8; 16] = b"ferro saved 3\n\0\0";
 /// The format before it, whose records have no seal. Such a file is read, and then cleaned away.

@@ -34,11 +34,17 @@ struct State {
 }
 
 impl State {
+    fn taken_bytes(&self) -> usize {
+        let sizes = self.names.cached.values().map(|at| self.contents[*at].cached.len());
+        self.reserved + sizes.sum::<usize>()
+    }
+
+    fn free_bytes(&self) -> usize {
+        self.capacity.map_or(usize::MAX, |it| it.saturating_sub(self.taken_bytes()))
+    }
+
     fn check_room(&self, more: usize) -> io::Result<()> {
-        let used: usize =
-            self.names.cached.values().map(|at| self.contents[*at].cached.len()).sum();
-        let is_full = self.capacity.is_some_and(|it| more > 0 && used + self.reserved + more > it);
-        if is_full { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+        if more > self.free_bytes() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 }
 
@@ -80,6 +86,12 @@ impl Disk {
 
     pub fn set_capacity(&self, bytes: usize) {
         self.0.lock().unwrap().capacity = Some(bytes);
+    }
+
+    /// Has something else take all of the disk's room but this much.
+    pub fn leave_free(&self, bytes: usize) {
+        let mut state = self.0.lock().unwrap();
+        state.capacity = Some(state.taken_bytes() + bytes.min(state.free_bytes()));
     }
 
     pub fn set_read_only(&self) {
@@ -172,8 +184,12 @@ impl Directory for Disk {
     fn reserve(&self, bytes: u64) -> io::Result<()> {
         let mut state = self.0.lock().unwrap();
         state.check_room((bytes as usize).saturating_sub(state.reserved))?;
-        state.reserved = bytes as usize;
+        state.reserved = if bytes == 0 { 0 } else { state.reserved.max(bytes as usize) };
         Ok(())
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(self.0.lock().unwrap().free_bytes() as u64)
     }
 }
 

@@ -243,3 +243,26 @@ fn a_full_disk_takes_a_climb_into_its_reserve_or_else_as_a_spare() {
         assert!(climb(0) && spares().is_empty());
     });
 }
+
+#[test]
+fn whatever_fills_the_disk_does_not_get_the_reserve_that_was_lent() {
+    let Fixture { disk, mut log, .. } = Fixture::new();
+    let mut reserve = Reserve::default();
+    let draft_of = |(key, record): Change| {
+        let mut draft = Draft::new();
+        draft.push(key, record.as_deref());
+        draft
+    };
+    disk.set_capacity(6 << 20);
+    let mut keys = 100..;
+    _ = keys
+        .find(|key| reserve.keep(&mut log, |log| log.commit(draft_of(put(*key, 900)))).is_err());
+    for key in (100..keys.start).rev().filter(|key| key % 4 > 0) {
+        disk.leave_free(0);
+        reserve.lend(&mut log, |log| log.commit(draft_of((key, None)))).unwrap();
+    }
+    while log.wants_cleaning() {
+        disk.leave_free(0);
+        reserve.lend(&mut log, |log| log.clean(CLEANING_BYTES)).unwrap();
+    }
+}

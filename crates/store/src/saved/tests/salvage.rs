@@ -168,3 +168,15 @@ fn an_unsealed_store_is_sealed_by_cleaning_and_loses_nothing_at_any_step() {
         assert_eq!(lost_by(&old, left), [0; 0], "step {step}, without a header");
     }
 }
+
+#[test]
+fn sealing_leaves_a_nearly_full_disk_its_room() {
+    let mut fixture = unsealed();
+    fixture.commit(&Vec::from_iter((20..120).map(|key| put(key, 10_000)))).unwrap();
+    fixture.disk.leave_free(600_000);
+    _ = fixture.clean();
+    assert_eq!(fixture.disk.free_bytes().unwrap(), 600_000);
+    fixture.disk.set_capacity(4 << 20);
+    fixture.clean().unwrap();
+    assert!(fixture.log.reader().index().segments.iter().all(|it| it.is_sealed));
+}
