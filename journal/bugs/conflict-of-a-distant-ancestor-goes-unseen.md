@@ -8,14 +8,20 @@
 
 ## Known issue
 
-A package can read as `waiting` for a missing input when it is really `conflicted`. It takes a node that loses its chain, and a reorganization meanwhile that replaces an ancestor which had over six confirmations when the package was saved, or was too large to be saved with it. Ask a node that kept its chain, and abandon the package.
+A package can read as `waiting` for a missing input when it is really `conflicted`. It takes a node that loses its chain, and a reorganization meanwhile that replaces an ancestor of which the record holds nothing: one that had over six confirmations when the package was saved, or one of a very large family. Ask a node that kept its chain, and abandon the package.
 
 ## Cause
 
-The node never sees the undone ancestor again, so it cannot know what that spent. A record keeps only 32 KiB of its confirmed ancestors.
+The node never sees the undone ancestor again, so it cannot know what that spent. A record keeps 32 KiB of its young ancestors, [whole](conflicted-record-reads-as-waiting.md) or [sketched](conflict-of-a-large-ancestor-goes-unseen.md), and at most 16 beyond its parents.
 
 A pruned node has a harmless relative of this. It keeps a settled record that a bump has superseded, if the bump leaves out a spent coin whose value the node has forgotten.
 
-## Tried
+## Why no fix is possible
 
-[Saving every young parent](conflicted-record-reads-as-waiting.md) cures the common case. Saving what every ancestor spent has no bound, and a pruned node cannot read old parents at all. A whole cure would fetch the undone blocks from a builder.
+Take a record, and an ancestor A of which it holds nothing. The node loses its chain, and comes back to a branch without A, on which coin X is spent. If A spent X, the record is `conflicted`. If it spent another coin, the record must wait, since anyone may broadcast A again.
+A txid does not tell which. Nor can the peers be relied on: one that has pruned, or that fetched its chain after the reorganization, never has the undone block. Calling both `conflicted` would end a record that can still confirm.
+
+So the record would have to hold what every ancestor spent. Those can be most of the chain, a record must fit in one call of `importpackage`, and a pruned node cannot read them in the first place. Some A is always left out.
+
+That leaves only the choice of the bound, and a higher one would cure any given history and not the next. This one is the six blocks of the deepest reorganization that the node is built for. Going beyond them would make nearly every
+submission read an old block for each of its inputs, and [such reads](slow-disk-or-stacked-faults-are-late.md) already make rescues late on a slow disk.

@@ -3,20 +3,27 @@
 //! A record keeps its unconfirmed ancestors, so that it can be offered to an empty pool. It also keeps
 //! those that had only just confirmed. A node that sees a reorganization undo these finds them in the
 //! old blocks, but one whose chain data was lost meanwhile never sees those blocks. It could not
-//! broadcast the ancestors again, nor tell whether the new chain conflicts with them.
+//! broadcast the ancestors again, nor tell whether the new chain conflicts with them. Of those that
+//! are too large it keeps a [`Sketch`], which is enough for the second.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ferro_chain::{ChainView, GENESIS_TXID, OutPoint, Tx, Txid};
 use ferro_pool::Pool;
 
-use super::limits::{MAX_CONFIRMED_BYTES, Size};
+use super::limits::{MAX_CONFIRMED_BYTES, MAX_SKETCHES, Size};
 use super::record::Record;
 
 /// Ancestors with more confirmations than this are taken to be there for good.
 const MAX_CONFIRMATIONS: u32 = 6;
 /// Limits the search beyond a record's own parents, so that the end of a long chain stays cheap to save.
 const MAX_CONFIRMED_LOOKUPS: usize = 16;
+
+/// As much of an ancestor as shows whether the chain conflicts with it.
+pub(super) struct Sketch {
+    pub(super) txid: Txid,
+    pub(super) coins: Vec<OutPoint>,
+}
 
 /// The ancestors of `record` that it lacks and that `source` has, nearest first.
 pub(super) fn missing_from(
@@ -43,16 +50,16 @@ pub(super) fn missing_from(
     found
 }
 
-/// The ancestors of `record` that confirmed in the last few blocks.
-pub(super) fn recently_confirmed(record: &Record, chain: &dyn ChainView) -> Vec<Tx> {
+/// The ancestors of `record` that confirmed in the last few blocks: whole, or sketched in what room is left.
+pub(super) fn recently_confirmed(record: &Record, chain: &dyn ChainView) -> (Vec<Tx>, Vec<Sketch>) {
     let min_height = (chain.tip().height + 1).saturating_sub(MAX_CONFIRMATIONS);
     let (mut lookups_left, mut bytes_left) = (MAX_CONFIRMED_LOOKUPS, MAX_CONFIRMED_BYTES);
-    let mut misfits = 0;
+    let mut misfits = Vec::new();
     let coins = record.all_txs().flat_map(Tx::outpoints);
     let coins: BTreeMap<Txid, OutPoint> = coins.map(|coin| (coin.txid, coin)).collect();
-    missing_from(record, |txid| {
+    let whole = missing_from(record, |txid| {
         match coins.get(txid) {
-            _ if misfits == MAX_CONFIRMED_LOOKUPS => return None,
+            _ if misfits.len() == MAX_SKETCHES => return None,
             None => lookups_left = lookups_left.checked_sub(1)?,
             // The pool has just read these coins, and most are old enough to save a search of the disk.
             Some(coin) if chain.coin(coin).is_some_and(|it| it.height < min_height) => return None,
@@ -61,12 +68,38 @@ pub(super) fn recently_confirmed(record: &Record, chain: &dyn ChainView) -> Vec<
         let tx = chain.confirmed_tx(txid, min_height)?;
         // One that is too large has cost a read too.
         let Some(left) = bytes_left.checked_sub(tx.bytes().len()) else {
-            misfits += 1;
+            misfits.push(tx);
             return None;
         };
         bytes_left = left;
         Some(tx)
-    })
+    });
+    let further = |txid: &Txid| {
+        lookups_left = lookups_left.checked_sub(1)?;
+        chain.confirmed_tx(txid, min_height)
+    };
+    (whole, sketch(misfits, further, bytes_left))
+}
+
+/// Sketches of as many of `txs` as fit, and then of the ancestors of those that `source` has.
+fn sketch(
+    txs: Vec<Tx>,
+    mut source: impl FnMut(&Txid) -> Option<Tx>,
+    mut bytes_left: usize,
+) -> Vec<Sketch> {
+    let mut asked: BTreeSet<Txid> = txs.iter().map(Tx::txid).collect();
+    let (mut txs, mut sketches) = (VecDeque::from(txs), Vec::new());
+    while let Some(tx) = txs.pop_front().filter(|_| sketches.len() < MAX_SKETCHES) {
+        let coins = Vec::from_iter(tx.outpoints());
+        // A txid with its count and any heading takes no more than two coins.
+        let Some(left) = bytes_left.checked_sub((coins.len() + 2) * size_of::<OutPoint>()) else {
+            continue;
+        };
+        bytes_left = left;
+        txs.extend(parents(&tx).filter(|it| asked.insert(*it)).filter_map(|it| source(&it)));
+        sketches.push(Sketch { txid: tx.txid(), coins });
+    }
+    sketches
 }
 
 pub(super) fn pooled_tx(pool: &Pool, txid: &Txid) -> Option<Tx> {

@@ -4,6 +4,7 @@ use ferro_chain::{ChainView, GENESIS_TXID, OutPoint, Tx, Txid};
 use ferro_pool::Pool;
 use smallvec::SmallVec;
 
+use super::ancestors::Sketch;
 use super::record::Record;
 
 /// What the chain has made of a whole record.
@@ -137,6 +138,27 @@ impl RungOutlook {
         self.confirmed_height.is_none() && self.lost_coins.is_empty()
     }
 
+    /// Adds the lost coins of sketched ancestors that are neither confirmed nor pooled.
+    pub(super) fn check_sketches(
+        &mut self,
+        sketches: &[Sketch],
+        pool: &Pool,
+        chain: &dyn ChainView,
+    ) {
+        let (mut unseen, mut unconfirmed) =
+            (Vec::from_iter(sketches), self.unknown_parents.clone());
+        while let Some(txid) = unconfirmed.pop() {
+            let at = unseen.iter().position(|it| it.txid == txid && !pool.contains(&txid));
+            let coins = at.iter().flat_map(|at| &unseen.swap_remove(*at).coins);
+            for coin in coins.filter(|coin| chain.coin(coin).is_none()) {
+                match is_in_chain(&coin.txid, chain) {
+                    true => self.lost_coins.push(*coin),
+                    false => unconfirmed.push(coin.txid),
+                }
+            }
+        }
+    }
+
     fn check_coins(&mut self, pool: &Pool, chain: &dyn ChainView) {
         let inside = TxIndex::new(self.unconfirmed.iter());
         let is_inside = |coin: &OutPoint| inside.find(&coin.txid).is_some();
@@ -147,8 +169,7 @@ impl RungOutlook {
                     self.unknown_parents.push(coin.txid);
                 } else if is_pooled || chain.coin(&coin).is_some() {
                     continue;
-                } else if coin.txid == *GENESIS_TXID || chain.confirmed_height(&coin.txid).is_some()
-                {
+                } else if is_in_chain(&coin.txid, chain) {
                     self.lost_coins.push(coin);
                 } else {
                     // A coin that the chain never had is no conflict: the chain may be behind.
@@ -157,6 +178,10 @@ impl RungOutlook {
             }
         }
     }
+}
+
+fn is_in_chain(txid: &Txid, chain: &dyn ChainView) -> bool {
+    *txid == *GENESIS_TXID || chain.confirmed_height(txid).is_some()
 }
 
 /// Whether `tx` is pooled, or a coin of it is unspent. Asking the chain for a txid that it does not have

@@ -11,6 +11,8 @@ use super::record::Record;
 pub(super) const MAX_TXS: usize = 512;
 /// The ancestors that were confirmed when it was saved.
 pub(super) const MAX_CONFIRMED_BYTES: usize = 32 << 10;
+/// Of those, the ones that are only sketched. Each has cost a read of the disk.
+pub(super) const MAX_SKETCHES: usize = 16;
 /// Its other transactions. With those and the rest of its encoding, a record stays under 8 MiB.
 const MAX_TX_BYTES: usize = (8 << 20) - (256 << 10);
 /// A look asks the chain about each input of each rung. A ladder can have 64 rungs over a cluster

@@ -386,7 +386,8 @@ impl Reconciler {
         let height_of = |txid: &Txid| self.scanner.height_in_tip(txid);
         let mut outlook = Outlook::knowing(&record, height_of, cx.pool, cx.chain);
         if outlook.unknown_parents().next().is_some() {
-            let once_confirmed = self.records.read(slot)?.confirmed_ancestors.decode();
+            let saved = self.records.read(slot)?.confirmed_ancestors;
+            let (once_confirmed, sketches) = (saved.decode(), saved.sketches());
             let found = missing_from(&record, |txid| {
                 pooled_tx(cx.pool, txid).or_else(|| {
                     cx.chain.confirmed_height(txid).is_none().then_some(())?;
@@ -401,6 +402,7 @@ impl Reconciler {
                 record = self.records.add_ancestors(slot, found, undone_height)?;
                 outlook = Outlook::of(&record, cx.pool, cx.chain);
             }
+            outlook.rungs.iter_mut().for_each(|it| it.check_sketches(&sketches, cx.pool, cx.chain));
         }
         Ok(Judged { slot, record, outlook })
     }

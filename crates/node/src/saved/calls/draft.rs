@@ -350,6 +350,6 @@ fn has_verified(record: &Record, txs: &[Tx]) -> bool {
 }
 
 fn body_of(record: Record, cx: &Context<'_>) -> Body {
-    let confirmed_ancestors = EncodedTxs::new(&recently_confirmed(&record, cx.chain));
-    Body::new(record, confirmed_ancestors)
+    let (whole, sketches) = recently_confirmed(&record, cx.chain);
+    Body::new(record, EncodedTxs::new(&whole, &sketches))
 }

@@ -4,11 +4,13 @@
 //! `2 × serial`. That is rewritten only to add ancestors. What changes more often, and cannot be
 //! learned again from the chain, is in a small [`Note`] under the next key.
 
-use ferro_chain::{BlockHash, ChainView, Tx};
+use ferro_chain::{BlockHash, ChainView, OutPoint, Tx};
 use ferro_relay::courier::Priority;
 use ferro_relay::wire::{Reader, WireError, Writer};
 
 use super::progress::{Progress, read_block, write_block};
+use crate::saved::ancestors::Sketch;
+use crate::saved::limits::MAX_SKETCHES;
 use crate::saved::order::{Order, Stamp};
 use crate::saved::record::{MAX_RUNGS, Record, Rung, Terms};
 
@@ -22,6 +24,8 @@ pub(in crate::saved) const FIRST_SHARED_KEY: u64 = 1 << 63;
 pub(in crate::saved) const CENSUS_KEY: u64 = u64::MAX;
 /// More members than a package may have, and few enough to count in a byte.
 const MAX_MEMBERS: usize = 255;
+/// Comes before sketches. No transaction starts with it, since none has such a version.
+const SKETCHES_FOLLOW: u8 = 0;
 
 /// Numbers the records of one node, in the order of their writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,7 +44,7 @@ pub(in crate::saved) struct Body {
     pub ends: Vec<Serial>,
 }
 
-/// Transactions, one after another.
+/// Any [`Sketch`]es, and then transactions, one after another.
 #[derive(Clone, Debug, Default)]
 pub(in crate::saved) struct EncodedTxs(pub Vec<u8>);
 
@@ -124,8 +128,15 @@ impl Body {
 }
 
 impl EncodedTxs {
-    pub fn new(txs: &[Tx]) -> Self {
-        Self(txs.iter().map(Tx::bytes).collect::<Vec<_>>().concat())
+    pub fn new(txs: &[Tx], sketches: &[Sketch]) -> Self {
+        let mut bytes = Vec::new();
+        if !sketches.is_empty() {
+            bytes.u8(SKETCHES_FOLLOW).list(sketches, |bytes, Sketch { txid, coins }| {
+                bytes.txid(txid).list(coins, |bytes, coin| bytes.txid(&coin.txid).u32(coin.vout))
+            });
+        }
+        txs.iter().for_each(|tx| bytes.extend_from_slice(tx.bytes()));
+        Self(bytes)
     }
 
     /// Reads them from behind their length.
@@ -134,10 +145,27 @@ impl EncodedTxs {
         Ok(Self(reader.bytes(len)?.to_vec()))
     }
 
-    /// As many as can be decoded.
+    /// As many transactions as can be decoded.
     pub fn decode(&self) -> Vec<Tx> {
-        let mut reader = Reader::new(&self.0);
+        let (_, mut reader) = self.split();
         std::iter::from_fn(|| reader.tx().ok()).collect()
+    }
+
+    pub fn sketches(&self) -> Vec<Sketch> {
+        self.split().0
+    }
+
+    /// The sketches, and what follows them.
+    fn split(&self) -> (Vec<Sketch>, Reader<'_>) {
+        let Some(rest) = self.0.strip_prefix(&[SKETCHES_FOLLOW]) else {
+            return (Vec::new(), Reader::new(&self.0));
+        };
+        let coin = |it: &mut Reader<'_>| Ok(OutPoint::new(it.txid()?, it.u32()?));
+        let sketch = |it: &mut Reader<'_>| {
+            Ok(Sketch { txid: it.txid()?, coins: it.list(usize::MAX, coin)? })
+        };
+        let mut reader = Reader::new(rest);
+        (reader.list(MAX_SKETCHES, sketch).unwrap_or_default(), reader)
     }
 }
 

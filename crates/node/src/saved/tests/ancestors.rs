@@ -93,6 +93,39 @@ fn a_record_with_many_parents_is_conflicted_although_the_chain_was_lost() {
 }
 
 #[test]
+fn the_conflict_of_a_large_ancestor_comes_and_goes_although_the_chain_was_lost() {
+    let funding = spend(&[coin(0)], 500).build();
+    let commitment = spend(&[Utxo::of(&funding, 0), coin(1)], 50_000).pad(42_000).build();
+    let claim = spend(&[Utxo::of(&commitment, 0)], 1_000).build();
+    let mut first = Rig::new(Limits::default());
+    first.mine(&[&funding, &commitment]);
+    first.submit(&[&claim]).unwrap();
+    for contested in [0, 1].map(coin) {
+        let mut rig = restored_from(&first);
+        assert_eq!(rig.saved.stats().waiting, 1);
+        rig.mine(&[&spend(&[contested], 900).build()]);
+        assert_eq!((rig.saved.stats().conflicted, rig.state(&claim)), (1, Some(Conflicted)));
+        rig.reorganize(1, &[vec![funding.clone()], vec![commitment.clone()]]);
+        rig.settle();
+        assert!(rig.pool.contains(&claim.txid()));
+    }
+}
+
+#[test]
+fn sketches_leave_a_record_small_enough_to_be_imported() {
+    let inputs = |at: u32| Vec::from_iter((0..454).map(|it| coin(1_000 * at + it)));
+    let mut parents = Vec::from_iter((1..4).map(|at| spend(&inputs(at), 90_000).build()));
+    parents.push(spend(&[coin(0)], 500).build());
+    let mut rig = Rig::new(Limits::default());
+    rig.mine(&Vec::from_iter(&parents));
+    let child = spend(&Vec::from_iter(parents.iter().map(|tx| Utxo::of(tx, 0))), 9_000).build();
+    rig.submit(&[&child]).unwrap();
+    let mut rig = restored_from(&rig);
+    rig.mine(&[&spend(&[coin(0)], 900).build()]);
+    assert_eq!(rig.state(&child), Some(Conflicted));
+}
+
+#[test]
 #[should_panic(expected = "known bug conflict-of-a-distant-ancestor-goes-unseen")]
 fn a_record_with_a_deep_parent_is_conflicted_although_the_chain_was_lost() {
     let state = state_after_losing_the_chain(vec![spend(&[coin(0)], 500).build()], 7);
