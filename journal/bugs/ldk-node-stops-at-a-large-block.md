@@ -14,4 +14,14 @@ a few hundred transactions a second. Use it only on a network whose `block_vbyte
 ## Cause
 
 `lightning-block-sync` refuses any reply of over 8 MB, which is Bitcoin's largest block in hex. It asks for a block whole, and checks it against its
-header. So no answer that a node could give would do: the limit is the client's. The node logs a warning when it serves such a block.
+header. The node logs a warning when it serves such a block.
+
+## Why no fix is possible
+
+This is from the source of ldk-node 0.7.1 and `lightning-block-sync` 0.2.0. Over RPC it asks only for `getblock HASH 0`, and takes only a string of hex. It reads 8,032,000 bytes of a reply, chunked or not, and knows neither compression nor redirects.
+It goes on only when the block's hash and merkle root are right. The root fixes every byte but the witnesses, and the specification allows 30,000,000 of those. So no reply that it can read is that block. Core's REST interface, which it can also use, has the same limit in binary.
+
+Two untrue answers would pass its checks. One is the block without any witness, if the rest is under 4 MB. But a Lightning node learns preimages from witnesses, so it would follow the chain and lose money. The other is a made-up chain of smaller blocks, which must drop
+transactions or change heights, and the node does not know which the wallet needs.
+
+The only setting that helps is the network's `block_vbytes`, and no node can choose that for itself. ldk-node fetches no whole blocks from an Esplora or Electrum server, but such a server is another program, with an index of every script: see [the clients](../../docs/clients.md).
