@@ -24,6 +24,8 @@ A besieged intake also makes receipts late, and holding rescues back would only 
 
 Two simpler forms failed the test of keeping up. With a narrow window alone, the rounds took most of the builder's reads. With one check at a time beside the offers, 20 reads a second carried only 50 packages.
 
+All this was shown in virtual time. [Real floods on three cores](../runs/checking.md#other-runs-of-that-code) did not slow a builder enough to show the bug.
+
 ## Cost
 
 - On a link that has been late, a rescue that comes with others can take one round trip more, until prompt answers have opened the window.

@@ -30,7 +30,7 @@ We did not let nodes ask for the part of a summary that would hold their payment
 
 ## Cost
 
-- Two messages of wire revision 2. An older builder is heard only if it is one of the three, and so are none beyond the first 128 of the network file.
+- Two messages of wire revision 2. An older builder is heard only if it is one of the three. Builders beyond the first 128 of the network file are not heard at all.
 - A node takes 9 kB a second at peak from each builder that has room, where it took that from three. In a small network of 40 builders that is a third more traffic.
 - Of fewer than 30 builders, any one can now draw payments out, and not only one of three.
 - While two builders are cut off from the rest, every payment in the network goes by courier and shows its source.

@@ -32,5 +32,5 @@ Measured on shared cores, with an unoptimized profile, so only the sizes mean mu
 | 12,000 couriers with one package each (`tools/many-couriers --carrying`) | 4,000 small messages a second, and about a tenth of a core |
 | One node with 867,000 open packages | 16 kB and 4 ms a second; 100 kB and 43 ms while it catches up |
 
-After that builder's restart it had the best package again within 5 s, and 385,000 within 31 s, with gossip's help. The simulator was not run at 12,000 nodes.
+After that builder's restart it had the best package again within 5 s, and 385,000 within 31 s, with gossip's help. [Later runs](../runs/checking.md) have 12,000 simulated nodes, and the receipts of 900,000 packages.
 Checks count as waste, so a builder slows all of them down before they take a fifth of its time. They use up a millisecond of a courier's credit in five minutes.

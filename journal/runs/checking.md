@@ -1,0 +1,44 @@
+# What checking costs a builder
+
+All on three shared cores of a busy machine, without link-time optimization, and once each. So only the sizes mean much.
+*Before* is `999a5e3`. *After* has the courier of `5fe1d3c` in the simulator and for 900,000 packages, and that of `9b2e8f0` elsewhere.
+
+## 12,000 nodes
+
+`ferro sim peak --nodes 12000 --seconds 14 --tx-per-s 30`, seed 1. It has 40 builders and wallets at 400 nodes, and takes 6.6 GB.
+
+| | Before | After |
+|---|--:|--:|
+| Late, of 403; violations | 0; 0 | 0; 0 |
+| Rescue p99; the slowest package, s | 0.32; 0.91 | 0.37; 1.00 |
+| A builder's CPU in the whole run, s | 0.93 | 0.94 |
+| Bytes that it received, MB | 2.1 | 2.1 |
+
+The simulator thins the traffic, and most of its nodes carry nothing. So a real builder got 12,000 links that each check a package every round, at 3,000 transactions a second:
+`tools/many-couriers FERRO IDLE_COURIERS --carrying --net "--nodes 4 --builders 2"`. It answered 4,000 checks and sent 1,010 summaries a second, for 194 ms of CPU a second. One with 400 links took 111. Nothing was late.
+
+## One node with 900,000 packages
+
+`tools/watchtower-receipts FERRO`. Both pools hold them all. The counts are of 1,000 packages, taken evenly.
+
+| | Before | After |
+|---|--:|--:|
+| The builder has, 20 s after the last was saved | 1,000 | 1,000 |
+| Receipts then, and after 120 s | **63, 65** | 942, 992 |
+| Meanwhile the builder takes, each second | 24 to 31 ms, 92 to 157 kB | 20 to 33 ms, 92 to 135 kB |
+| After its restart it has, at 20, 60 and 120 s | 210, 563, 1,000 | 214, 574, 1,000 |
+| Receipts then | 29, 82, **85** | 31, 85, 388 |
+| Meanwhile it takes, each second | up to 66 ms, 1.5 MB | up to 92 ms, 1.7 MB |
+| Receipts for what it lacked, in 12 looks | 0 | 0 |
+
+Every record got its turn, and the builder was never swamped. The missing receipts were [a bug](../bugs/receipts-expire-without-watches.md).
+A builder that restarts needs two minutes to get that many back, with gossip's help, and their receipts take longer: the run ended before all had one.
+
+## Other runs of that code
+
+| Command | Result |
+|---|---|
+| `ferro bench --hostile --nodes 10 --builders 4 --rate 300 --seconds 15 --scale 25` | Passed. None of 1,273 was late. By courier the p99 was 0.58 s at the flooded builder, and 1.35 s in the reorganization. |
+| `ferro sim faults --seed 35001 --seeds 60` | The first 34 passed. It was stopped there for lack of time. |
+| `ferro faults --seed 625 --rate 500 --latency world --builders 3 --kinds pause,partition,kill,restart --at-once 3 --gap-ms 300`, at `cae0c14` | Passed, with no `rescues/outrun`. |
+| `tools/starved-builder FERRO --no-credit --cut-every 100`, with its four attacks: `--busy 6 --rate 1000 --each-second 5`, and `--busy 10 --rate 3000 --each-second 10` | **It did not show [the bug](../bugs/courier-without-credit-falls-behind.md), before or after.** Every package had its receipt within 1.3 s. The attackers had only two cores, which they shared with the load. |
