@@ -22,6 +22,8 @@ Only those that the builder lacks are offered, and those earn credit. A burst th
 
 A besieged intake also makes receipts late, and holding rescues back would only harm there. But it answers a check as soon as it reads it, which shows that all before it was read, and opens the window again.
 
+At first only a prompt answer opened it. A builder that is short of CPU answers a second late but reads all that has come, and in the simulator a fifth of its packages were then late. A burst of answers now opens it too.
+
 Two simpler forms failed the test of keeping up. With a narrow window alone, the rounds took most of the builder's reads. With one check at a time beside the offers, 20 reads a second carried only 50 packages.
 
 All this was shown in virtual time. [Real floods on three cores](../runs/checking.md#other-runs-of-that-code) did not slow a builder enough to show the bug.
