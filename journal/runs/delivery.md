@@ -1,0 +1,53 @@
+# Delivery, judged as one invariant
+
+All on one busy machine, with three cores for the real processes. No run was dropped or repeated to make it pass.
+
+## Random histories
+
+    FERRO=target/release/ferro python3 tests/outside/bugs/delivery_cases.py --seeds 35001 35100
+
+Nothing was ignored. Each seed is played in four kinds of network.
+
+| Commit | Ordinary | Scarce | Courier off | Island | Failed |
+|---|--:|--:|--:|--:|---|
+| 999a5e3 | 98 | 100 | 100 | 100 | 35009: [gossip-overtakes-a-parcel](../bugs/gossip-overtakes-a-parcel.md). 35018: [returned-builder-is-not-counted](../bugs/returned-builder-is-not-counted.md) |
+| 6bced87 | 100 | 100 | 100 | 100 | |
+
+At 9b2e8f0 the 40 fixed seeds and the 9 short cases passed.
+
+## Simulated faults at the full rate
+
+`ferro sim faults --nodes 16 --tx-per-s 3000` passed seeds 340001 to 340040, at 999a5e3 and at 6bced87.
+
+## The promise check, without couriers
+
+| Commit | Profile | Seed | Result |
+|---|---|--:|---|
+| just before 3077971 | `gossip` | 7322 | held |
+| just before 3077971 | `gossip` | 7403 | **B3 broken**: [lowered-tip-loses-what-was-final](../bugs/lowered-tip-loses-what-was-final.md) |
+| 9b2e8f0 | `gossip` | 7403 | held |
+| 9b2e8f0 | `gossip+floors` | 8108 | held |
+
+## Attacks
+
+Just before 3077971, with the shortlist and without the limits on a peer's verdict, these were withstood: `flight_jam.py` in three ways, `door_quotes.py` in two, `push_clog.py`, `twin_signatures.py`,
+`door_signatures.py`, `split_flush.py` and `empty_records.py`. At 9b2e8f0, `ferro bench --hostile --nodes 10 --builders 4 --rate 300 --seconds 15 --scale 25` passed its gates. Its worst p99 was 1.06 s by courier,
+and 5.10 s for a `sendrawtransaction`.
+
+## Whether second copies still hold a congested node back
+
+A second copy now shrinks a link's quota [only if its offer had waited](../bugs/junk-starves-a-gossip-link.md). That loosened a guard against downloading everything twice.
+
+    ferro sim peak|bumps --nodes 16 --seconds 14 --tx-per-s 12000 --courier off --seed 35
+
+| Commit | Downloads for each transaction | Slowest, s | Late |
+|---|--:|--:|--:|
+| 33d1d67 | 1.05, 1.06 | 1.98, 1.93 | 0 |
+| 999a5e3 | 1.08, 1.12 | 1.88, 1.90 | 0 |
+| just before 3077971 | 1.14, 1.09 | 2.08, 1.99 | 0 |
+
+At 3,000 tx/s all three downloaded 0.93 and 0.95. `everything` with these options proves nothing, since its pools do not fill.
+
+At 7e203d1, `peak` with 12 nodes and 1,000 tx/s ran with the old rule and the new, and with the main loop's cost of a transaction multiplied. At 60 and 100 times they hardly differed, and nothing was late.
+At 200 times, which [no node keeps up with](../bugs/starved-relay-makes-payments-late.md), two seeds downloaded 1.31 and 1.37 against 1.24 and 1.21 with the old rule. Of about 600, 20 and 111 were late, against 21 and 98.
+So the looser rule costs a starved node up to a seventh more downloads, and there was no collapse.
