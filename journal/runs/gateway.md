@@ -1,3 +1,42 @@
 # The wide test of the gateway
 
-[Reliability](../../docs/reliability.md#the-gateway) says what it does and judges.
+[Reliability](../../docs/reliability.md#the-gateway) says what it does and judges. These runs were real, two or three at a time on four cores of a machine with a load of 50 to 130.
+33d1d67 was a release build, and the others were test builds. Each run is 60 s of this, with odd seeds on five nodes (`--nodes 6 --fronted 5 --copies 3`) and even ones on three (`--nodes 4`):
+
+    ferro faults --gateway --dir DIR --builders 1 --block-interval 0 --rate 0 --silence-ms 1500 --wide --seed SEED
+
+## At 33d1d67
+
+With `--program`. The figures count what was broken.
+
+| Seed | Nodes | Parts | Result |
+|--:|--:|---|---|
+| 1 | 5 | all | **Failed** ten promises: 77 acknowledged records were missing on some node, 18 ended ones were open, 3 waits for a refill and 12 backups or restores failed, and 9 reads were wrong |
+| 2 | 5 | all | **Failed** eleven, with 81, 6, 3, 6 and 12 of those |
+| 3 | 3 | `stale-node,reads,reorgs`, 4 wallets, no mishaps, 40 s | Passed. One answer from a far node is enough to move that gateway on, and here there were many |
+| 4 | 3 | `clocks,lone-children,backups` | **Failed**: 4 ended records were open, and 4 statuses wrong |
+| 5 | 3 | `stale-node,reads`, no wallets, mishaps or other faults, 30 s | **Failed**: 96 of 437 reads were stale |
+
+## Since
+
+| Code | Seeds | Result |
+|---|---|---|
+| 3af3606 | 1, for 40 s with 16 wallets | Passed |
+| About fa5781c, before [gateways passed on ticks](../bugs/bump-misses-a-package-in-doubt.md) | 8101 to 8108 | 8101, 8102, 8104, 8107 and 8108 **failed** with `gateway/unseen`, once or twice each |
+| 2ec1c38 | 8201 to 8220 | 19 passed. 8217 **failed** with `gateway/events`: [a gap was told late](../bugs/gateway-is-silent-in-a-long-gap.md) |
+| 9b2e8f0, with that fixed | 8217, and 8301 to 8320 | 20 passed. 8320 **failed** with `gateway/kept`: the package was on all nodes, but [its stamp had fallen](../bugs/repeat-lowers-a-stamp.md) |
+
+Each set of twenty had about 133,000 calls, 40,000 acknowledged submissions, 12,000 records that had to be kept, 300 backups and restores, and 600 faults, of which 75 lost a disk.
+In neither was a package lost or a read wrong, and `gateway/unseen` did not occur. A seed does not fix the timing, so a run that is repeated is another run.
+
+## Under load
+
+The command in [the watchtower's guide](../../docs/watchtower.md#three-nodes-measured), with a release build of 2ec1c38. [Before](promises.md#the-projects-own-fault-runs), both seeds failed on hundreds of errors -20,
+because the gateway was [slow to see a node again](../bugs/gateway-is-slow-to-see-a-reboot.md).
+
+| Seed | Faults | Slowest rescue | Result |
+|--:|--:|--:|---|
+| 7142 | 10 | 0.129 s | **Failed**: 2 of 171,000 calls got -28, and none got -20 |
+| 7145 | 12 | 0.193 s | Passed |
+
+That -28 is the documented answer in place of "missing inputs" while every node on the tip has missed some acknowledged change. The benchmark's measurement allows no error at all.

@@ -86,6 +86,11 @@ pub(super) fn relate(
     loop {
         let mut relations = Relations::of(record, Some(caller), reconciler, cx)?;
         let Some(Obstacles { stamp, marks, has_seen_it }) = relations.obstacles.take() else {
+            // A gateway is told to rise only once, and that may have been for another record.
+            let catalog = &reconciler.records.catalog;
+            if let Some(repeated) = relations.repeats.and_then(|it| it.slot(catalog)) {
+                record.stamp = record.stamp.max(catalog[repeated].stamp);
+            }
             return Ok(Ok(relations));
         };
         match caller {

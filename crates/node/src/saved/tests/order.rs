@@ -246,6 +246,16 @@ fn a_call_that_has_only_heard_of_a_package_is_told_to_get_above_its_stamp() {
     assert!(matches!(rig.answer(package(10_000), Some(given)), Reply::Judged(Ok(_))));
 }
 
+#[test]
+fn a_repeat_that_has_risen_too_little_does_not_lower_its_records_stamp() {
+    let mut rig = rig();
+    rig.through(1, 1 << 60, package(10_000));
+    let (mark, seen) = (Some(Mark { writer: 3, tick: 100 }), rig.saved.share_marks(&[]).into());
+    let given = GivenStamp { stamp: Stamp(101), mark, seen };
+    assert!(matches!(rig.answer(package(10_000), Some(given)), Reply::Judged(Ok(_))));
+    assert_eq!(rig.status(rescue(0, 1).0.txid()).unwrap().stamp, Stamp(1 << 60));
+}
+
 /// Whether a package comes back from a backup, if a ladder has replaced it and so many cheaper ones have
 /// followed. A ladder ends others at its dearest rung, and is ended at its cheapest, so fees can fall.
 fn comes_back_after(ladders: u64, top_sat: fn(u64) -> u64) -> bool {

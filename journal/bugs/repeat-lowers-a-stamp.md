@@ -1,0 +1,23 @@
+# repeat-lowers-a-stamp
+
+- **State:** fixed
+- **Rank:** 3
+- **Kind:** wrong answer
+- **Cases:** none
+- **Tests:** `a_repeat_that_has_risen_too_little_does_not_lower_its_records_stamp`
+
+## How it showed
+
+In seed 8320 of [the wide test](../runs/gateway.md), an acknowledged package ended on all nodes with a lower stamp than it had been acknowledged with. The package itself was kept, but a status goes by the highest stamp.
+
+## Cause
+
+It came with [the passing on of ticks](bump-misses-a-package-in-doubt.md). A gateway with a slower clock repeated the package. One node told it to rise above an older record, and a call is told that only once. So the next node took the repeat in place of its own copy, with a stamp in between.
+
+## Fix
+
+A repeat keeps its record's stamp if that is higher, as two copies do when they are merged.
+
+## Cost
+
+Nodes can differ on that stamp until they are next compared, and meanwhile a status says that it may be stale.
