@@ -46,8 +46,24 @@ A second copy now shrinks a link's quota [only if its offer had waited](../bugs/
 | 999a5e3 | 1.08, 1.12 | 1.88, 1.90 | 0 |
 | just before 3077971 | 1.14, 1.09 | 2.08, 1.99 | 0 |
 
-At 3,000 tx/s all three downloaded 0.93 and 0.95. `everything` with these options proves nothing, since its pools do not fill.
+At 3,000 tx/s all three downloaded 0.93 and 0.95.
 
 At 7e203d1, `peak` with 12 nodes and 1,000 tx/s ran with the old rule and the new, and with the main loop's cost of a transaction multiplied. At 60 and 100 times they hardly differed, and nothing was late.
 At 200 times, which [no node keeps up with](../bugs/starved-relay-makes-payments-late.md), two seeds downloaded 1.31 and 1.37 against 1.24 and 1.21 with the old rule. Of about 600, 20 and 111 were late, against 21 and 98.
 So the looser rule costs a starved node up to a seventh more downloads, and there was no collapse.
+
+## `everything` has become slower, and that is not traced
+
+    ferro sim everything --nodes 16 --seconds 14 --tx-per-s RATE --courier off --seed 35
+
+Every one of these runs fails its own set-up, since a pool is only about three quarters full. Their times still differ a great deal. It is one seed.
+
+| Commit | At 3,000 tx/s: p99 and slowest, s | Late | At 12,000: p99 and slowest, s | Late |
+|---|--:|--:|--:|--:|
+| 33d1d67 | 1.5, 2.1 | 0 | 2.9, 3.6 | 0 |
+| 999a5e3 | 5.6, 6.8 | 0 | 11.8, 13.9 | **178** |
+| just before 3077971 | 4.2, 4.9 | 0 | 10.5, 12.0 | **83** |
+| 9b2e8f0 | 6.2, 6.2 | 0 | | |
+| a926e158, with the old rule for second copies | 6.9, 11.5 | **1** | | |
+
+So the quota's rule is not the cause. The reorganization also reaches the builders about two seconds later than at 33d1d67, and relays receive more bytes. Refills after a fallen floor are a suspect, which has not been tested.
