@@ -21,4 +21,5 @@ Measurements of earlier commits, with their commands, as they were written down 
 | [The disk](disk.md) | Simulated power cuts, upgrades of real directories, and a backup of 900,000 channels |
 | [The gateway](gateway.md) | Wrong clocks, five nodes, large records, reorganizations and old backups, all at once |
 | [Hearsay](hearsay.md) | Packages that their bumps had not seen, before and after |
+| [Ladders](ladders.md) | Ten million steps of the model, and what they found |
 | [Fuzzing](fuzzing.md) | What it found, and the dearest message of each kind |

@@ -1,1 +1,27 @@
 # The models of saved packages and ladders
+
+All from seed 0, in virtual time. Ten million steps are seeds 0 to 99,999, and take about 70 minutes of one core.
+
+    FERRO_STEPS=10000000 FERRO_THREADS=32 cargo test -p ferro-node --test it one_node_keeps -- --nocapture
+    FERRO_STEPS=100000 cargo test -p ferro-node --test it -- among_liars copies_of_a --nocapture
+
+| Commit | Model | Steps | Histories that broke a promise |
+|---|---|--:|---|
+| a5e67341 | one node | 9,999,571 | 11, see below |
+| a5e67341 | copies | 100,000 | 0 |
+| a5e67341 | among liars | 100,000 | 0 |
+| cae0c14f with the two cures | one node | 10,000,000 | 0 |
+| **d9a6b1dd** | **one node** | **10,000,000** | **0** |
+
+- **Seeds 27887 and 46497** were [a bug of imports](../bugs/import-revives-a-record-that-was-ended-twice.md). Tracing it found [another, which is open](../bugs/copies-ended-apart-come-back-together.md) and which the model does not reach.
+- **Nine, from seed 39481 on,** were the model's mistake. A pruned relay lost power in a reorganization below its blocks, and at its start asked to start over. A daemon does that, and the model waited for ever.
+  It now does so once, and then demands what it did before.
+
+All eleven are [replayed with every run of the tests](../../crates/node/tests/it/model/failed-seeds.txt).
+
+## Real nodes
+
+Eight short fault runs passed at a5e67341, with no excuse for a skipped climb or a lost rung. They judged 7,880 looks for `rungs` and 303 for `climbs`.
+Seeds 1 to 4 had `--kinds full-disk`, 5 and 6 the usual kinds, and 7 and 8 `--kinds isolation,pause,kill`. That is too few to show that a failure of one run in 200 is gone: the bugs' own tests show that.
+
+    ferro faults --dir DIR --expect tools/expected-failures --nodes 4 --rate 100 --seconds 30 --gap-ms 200 --at-once 3 --untimed --seed SEED
