@@ -43,7 +43,7 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, RwLock};
 use std::time::Duration;
 
@@ -79,6 +79,8 @@ pub struct DiskChainStore {
     bodies: Mutex<VecDeque<Arc<OpenBody>>>,
     writer: Mutex<Writer>,
     size_bytes: AtomicU64,
+    /// Whether the files are those of a chain that is only being kept.
+    hides_files: AtomicBool,
     damage: OnceLock<StoreError>,
     on_unrecorded_damage: fn(),
     is_set_aside: bool,
@@ -116,6 +118,7 @@ impl DiskChainStore {
             index: RwLock::new(writer.index()),
             bodies: Mutex::default(),
             size_bytes: AtomicU64::new(writer.size_bytes()),
+            hides_files: AtomicBool::new(writer.may_be_only_copy),
             writer: Mutex::new(writer),
             damage: OnceLock::new(),
             on_unrecorded_damage: || {},
@@ -143,6 +146,7 @@ impl DiskChainStore {
         drop(old);
         self.close_bodies();
         self.size_bytes.store(writer.size_bytes(), Ordering::Relaxed);
+        self.hides_files.store(writer.may_be_only_copy, Ordering::Relaxed);
     }
 
     fn close_bodies(&self) {
@@ -177,26 +181,27 @@ fn open_writer(path: &Path) -> Result<Writer, Fault> {
         is_suspect.then(|| writer.read_through()).transpose()?;
         Ok(writer)
     });
-    let start_over = |fault: Fault| {
-        tracing::warn!(?path, "the chain is damaged ({fault}), and will be fetched again");
-        Writer::start_over(path)
-    };
-    let writer = match opened {
-        Ok(writer) => writer,
-        Err(fault @ Fault::Io(_)) => return Err(fault),
-        Err(fault @ Fault::Unreadable(_)) if !is_suspect => {
-            match file::open_or_create(&suspect_file) {
-                // The next start would know no more than this one.
-                Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => start_over(fault)?,
-                _ => return Err(fault),
-            }
+    let fault = match opened {
+        Ok(writer) => {
+            _ = fs::remove_file(suspect_file);
+            return Ok(writer);
         }
-        Err(fault) => start_over(fault)?,
+        Err(fault) => fault,
     };
-    if is_suspect {
-        _ = fs::remove_file(suspect_file);
-    }
-    Ok(writer)
+    let writer = match fault {
+        Fault::Io(_) => return Err(fault),
+        Fault::Damaged(_) => Writer::start_over(path),
+        Fault::Unreadable(_) if is_suspect => Writer::start_over_in_doubt(path),
+        Fault::Unreadable(_) => match file::open_or_create(&suspect_file) {
+            // The next start would know no more than this one.
+            Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => {
+                Writer::start_over_in_doubt(path)
+            }
+            _ => return Err(fault),
+        },
+    };
+    tracing::warn!(?path, "the chain is damaged ({fault}), and will be fetched again");
+    writer
 }
 
 /// A block's file, with the ledger that has its outputs.
@@ -249,6 +254,9 @@ impl ChainStore for DiskChainStore {
     }
 
     fn open_body(&self, hash: &BlockHash) -> Result<Arc<dyn StoredBody>, StoreError> {
+        if self.hides_files.load(Ordering::Relaxed) {
+            return Err(StoreError::MissingBlock(*hash));
+        }
         if let Some(open) = lock(&self.bodies).iter().find(|open| open.hash == *hash) {
             return Ok(open.clone());
         }

@@ -45,6 +45,8 @@ pub struct Writer {
     superseded: Vec<String>,
     /// The files of a commit that has not succeeded, until they are cleared away.
     unfinished: Option<Vec<String>>,
+    /// Whether those are a chain that could not be read, and that no peer has yet shown to have.
+    pub may_be_only_copy: bool,
 }
 
 impl Writer {
@@ -56,6 +58,11 @@ impl Writer {
     /// The same, for the time before any commit. It works on a disk that cannot be written.
     pub fn start_over(dir: &Path) -> Result<Self, Fault> {
         Self::open_up_to(dir, 0)
+    }
+
+    /// The same, where the disk may only be away. Its files stay until a commit brings blocks from a peer.
+    pub fn start_over_in_doubt(dir: &Path) -> Result<Self, Fault> {
+        Ok(Self { may_be_only_copy: true, ..Self::start_over(dir)? })
     }
 
     fn open_up_to(dir: &Path, log_bytes: u64) -> Result<Self, Fault> {
@@ -100,6 +107,7 @@ impl Writer {
             merges: Vec::new(),
             superseded: Vec::new(),
             unfinished: Some(found.into_keys().collect()),
+            may_be_only_copy: false,
         })
     }
 
@@ -142,6 +150,7 @@ impl Writer {
 
     /// Writes and syncs `commit`. If that fails, it gives back the room that it took.
     pub fn commit(&mut self, commit: &Commit) -> Result<(), Fault> {
+        self.may_be_only_copy &= !self.is_from_a_peer(commit);
         self.clear_unfinished()?;
         self.finish_merges()?;
         if let Err(fault) = self.write(commit) {
@@ -154,6 +163,12 @@ impl Writer {
         remove_files(&self.dir, self.superseded.drain(..));
         self.start_merge();
         Ok(())
+    }
+
+    /// A builder's own blocks are new, and come one to a commit.
+    fn is_from_a_peer(&self, commit: &Commit) -> bool {
+        let is_old = |name| self.unfinished.iter().flatten().any(|it| *it == name);
+        commit.blocks.len() > 1 || commit.blocks.iter().any(|it| is_old(Body::name(&it.hash())))
     }
 
     /// Writes everything that the log record will name, and then the record.
@@ -202,6 +217,10 @@ impl Writer {
     /// The log goes first: a record whose sync failed may be there all the same, and must not
     /// outlive what it names.
     pub fn clear_unfinished(&mut self) -> Result<(), Fault> {
+        if self.may_be_only_copy {
+            let why = "it could not be read, and no peer has sent it. Mend the disk or empty it, and restart";
+            return Err(Fault::Io(std::io::Error::other(why)));
+        }
         if self.unfinished.is_some() {
             let log = file::open_to_write(&self.dir.join(log::FILE))?;
             file::truncate(&log, self.log_end.offset)?;

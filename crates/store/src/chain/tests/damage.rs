@@ -78,6 +78,49 @@ fn coins_that_cannot_be_read_are_given_up_only_if_that_outlasts_a_restart() {
 }
 
 #[test]
+fn a_chain_that_cannot_be_read_is_kept_until_a_peer_sends_blocks() {
+    let mut fixture = Fixture::new(28, 0);
+    let first = fixture.history.commit_of(Vec::new());
+    fixture.commit(&first).unwrap();
+    fixture.advance();
+    let after_two_failed_starts = |dir: &TempDir| {
+        FAILING_READS.set(u32::MAX);
+        assert!(DiskChainStore::open(dir.path()).is_err());
+        let store = DiskChainStore::open(dir.path()).unwrap();
+        FAILING_READS.set(0);
+        store
+    };
+    let mut other = History::new(29);
+    let own = other.commit_of(vec![TxBuilder::new([Utxo::genesis(0)]).build()]);
+    let headers = Commit { blocks: Vec::new(), steps: Vec::new(), ..first.clone() };
+    let store = after_two_failed_starts(&fixture.dir);
+    assert!(store.commit(&headers).is_err() && store.commit(&own).is_err());
+    let fixture = fixture.reopen();
+    fixture.check();
+
+    let mut two_new = own;
+    two_new.blocks.extend(other.commit_of(Vec::new()).blocks);
+    for from_a_peer in [first, two_new] {
+        let copy = fixture.copy();
+        after_two_failed_starts(&copy).commit(&from_a_peer).unwrap();
+        let tip = DiskChainStore::open(copy.path()).unwrap().load().unwrap().tip;
+        assert_eq!(tip, Some(from_a_peer.tip));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug damaged-coins-cost-every-block")]
+fn a_damaged_index_costs_no_block() {
+    let fixture = Fixture::new(30, 1);
+    let hash = tip(&fixture);
+    let paths = fs::read_dir(fixture.dir.path()).unwrap().map(|entry| entry.unwrap().path());
+    let runs = paths.filter(|path| path.extension().is_some_and(|it| it == "run"));
+    runs.for_each(|path| fs::write(path, []).unwrap());
+    let read = fixture.reopen().store.open_body(&hash).and_then(|body| body.transactions(0..1));
+    assert!(read.is_ok(), "known bug damaged-coins-cost-every-block");
+}
+
+#[test]
 fn pruned_blocks_can_go_before_a_commit_says_so() {
     let mut fixture = Fixture::new(23, 8);
     let mut commit = fixture.history.next_commit();
