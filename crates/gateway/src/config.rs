@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use ferro_daemon::config::{ConfigError, Source};
+use ferro_rpc::client::Client;
 use serde::Deserialize;
 
 /// Sets of nodes are kept as bits. Three to five is usual.
@@ -59,7 +60,8 @@ impl Config {
             "nodes",
             "lists a node twice, and one disk is not two",
         )?;
-        let are_urls = urls.iter().all(|url| url.starts_with("http://"));
+        let are_urls =
+            urls.iter().all(|url| url.starts_with("http://") && Client::new(url, "").is_ok());
         let has_login = urls.iter().any(|url| url.contains('@'));
         source.require(
             !has_login,

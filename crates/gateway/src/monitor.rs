@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ferro_rpc::client::CallError;
 use ferro_rpc::unix_us;
+use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
 use crate::nodes::{Call, Node, Tip};
@@ -13,13 +14,22 @@ const PERIOD: Duration = Duration::from_millis(50);
 /// Clocks that differ by more than this are reported.
 pub const CLOCK_TOLERANCE_S: f64 = 1.0;
 
+/// What a probe reads of `getblockchaininfo`.
+#[derive(Deserialize)]
+struct Info {
+    #[serde(flatten)]
+    tip: Tip,
+    #[serde(default)]
+    warnings: Vec<String>,
+}
+
 pub async fn run(node: Node) {
     let mut has_complained = false;
     loop {
         let known_tip = node.standing().tip;
         let answer = timeout(node.nodes.silence(), probe(&node)).await;
         match answer.unwrap_or(Err(CallError::TimedOut)) {
-            Ok((tip, clock_offset_s)) => node.nodes.change(|view| {
+            Ok((Info { tip, mut warnings }, clock_offset_s)) => node.nodes.change(|view| {
                 if view.objection(node.index).is_some() {
                     return false;
                 }
@@ -38,6 +48,8 @@ pub async fn run(node: Node) {
                     );
                 }
                 (it.is_up, it.clock_offset_s) = (true, clock_offset_s);
+                warnings.retain(|warning| warning.contains("packages"));
+                it.saving_troubles = warnings;
                 // A read may have brought a later tip meanwhile.
                 if it.tip == known_tip || tip.work > it.tip.work {
                     it.tip = tip;
@@ -57,8 +69,8 @@ pub async fn run(node: Node) {
     }
 }
 
-/// The node's tip, and by how much its clock is outside the time that the call took.
-async fn probe(node: &Node) -> Result<(Tip, f64), CallError> {
+/// The node's answer, and by how much its clock is outside the time that the call took.
+async fn probe(node: &Node) -> Result<(Info, f64), CallError> {
     let sent_us = unix_us();
     let mut answer = node.client().stamped_batch(None, [(Call::tip().method.as_str(), ())]).await?;
     // An older node may ignore stamps, and cannot be told from its twin.
@@ -71,9 +83,9 @@ async fn probe(node: &Node) -> Result<(Tip, f64), CallError> {
         }
         is_news
     });
-    let tip = answer.replies.remove(0).parse()?;
+    let info = answer.replies.remove(0).parse()?;
     let clock_us = answer.clock_us.ok_or_else(too_old)?;
     let offset_us = clock_us as f64 - clock_us.clamp(sent_us, unix_us().max(sent_us)) as f64;
     // Rounded, so that the standing changes seldom.
-    Ok((tip, (offset_us / 1e5).round() / 10.0))
+    Ok((info, (offset_us / 1e5).round() / 10.0))
 }

@@ -28,6 +28,8 @@ pub fn health(nodes: &Nodes) -> (StatusCode, Value) {
             warnings
                 .push(format!("{url} may lack copies: it has not been compared since it came up"));
         }
+        let troubles = it.saving_troubles.iter().filter(|_| it.is_up);
+        warnings.extend(troubles.map(|trouble| format!("at {url}, {trouble}")));
         if let Some(error) = it.repair_error.as_ref().filter(|_| it.is_up) {
             warnings.push(format!("the repair of {url} fails: {error}"));
         }

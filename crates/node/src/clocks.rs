@@ -1,4 +1,4 @@
-//! How far other nodes' clocks are from ours, so that a ladder can tell when a block was made.
+//! How far other nodes' clocks are from ours, so that ladders and the pool can tell when a block was made.
 //!
 //! No block can show that: an old one that comes late looks like a new one under a fast clock. So the node
 //! asks. A builder's answer applies to that builder's blocks alone, so a lie gains it nothing: it could
@@ -16,6 +16,8 @@ use crate::Node;
 
 /// How often a node with a ladder to climb asks again, since any clock may be set.
 const ASK_EVERY: Duration = Duration::from_secs(30);
+/// Every node asks again if its own clock is set by more than this.
+const JUMP_MS: u64 = 2_000;
 /// The revision of the wire that has these messages.
 const REVISION: u8 = 2;
 
@@ -29,6 +31,8 @@ pub(crate) struct Clocks {
     /// As much as all of those agree on.
     agreed_ms: i64,
     ask_at: Moment,
+    /// What our clock says of the moment at which the node's own time began.
+    origin_ms: Option<u64>,
 }
 
 impl Clocks {
@@ -93,7 +97,10 @@ impl Node {
     }
 
     pub(crate) fn ask_for_times(&mut self) {
-        if self.clock.now >= self.clocks.ask_at && self.saved.has_ladders_to_climb() {
+        let origin_ms = self.clock.unix_ms.saturating_sub(self.clock.now.as_micros() / 1_000);
+        let before_ms = self.clocks.origin_ms.replace(origin_ms);
+        let has_jumped = before_ms.is_some_and(|it| it.abs_diff(origin_ms) > JUMP_MS);
+        if has_jumped || self.clock.now >= self.clocks.ask_at && self.saved.has_ladders_to_climb() {
             self.clocks.ask_at = self.clock.now + ASK_EVERY;
             for info in self.peers.iter().filter(|info| is_asked(&info.peer)) {
                 self.outbox.send(info.peer.link, PeerMessage::AskTime(self.clock.unix_ms));

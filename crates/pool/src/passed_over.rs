@@ -33,7 +33,7 @@ pub struct BlockEvidence {
     pub builder: u16,
     /// Its height.
     pub height: u32,
-    /// When it was made, or when it arrived if that is earlier.
+    /// When it was made by this node's clock, or when it arrived if that is earlier.
     pub unix_s: u64,
     /// What space in it cost.
     pub prices: BlockPrices,

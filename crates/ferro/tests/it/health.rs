@@ -154,6 +154,20 @@ fn alerts_fire_for_a_disk_that_takes_nothing() {
 }
 
 #[test]
+fn a_gateway_is_not_healthy_while_its_nodes_cannot_save() {
+    let network = Network::solo();
+    let gateway = network.gateway(0.., 1);
+    let health = || gateway.http("GET /health", "", "").text();
+    until("the gateway to be healthy", || health().contains(r#""ok""#));
+    network[0].fill_disk();
+    until("the warning", || {
+        _ = gateway.try_call("submitpackage", json!([hexes(&rescue(0, 1, 5_000))]));
+        health().contains("packages cannot be saved")
+    });
+    assert!(!health().contains(r#""ok""#));
+}
+
+#[test]
 fn a_gateways_alerts_fire_as_its_nodes_go_wrong() {
     if has_promtool() && tools::has("faketime", &["faketime", "-f", "+0", "true"]) {
         let network = Network::start("--nodes 4 --builders 1");

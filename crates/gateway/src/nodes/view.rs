@@ -48,6 +48,8 @@ pub struct Standing {
     pub behind_since: Option<Instant>,
     /// The least by which its clock is ahead of ours, or behind if negative.
     pub clock_offset_s: f64,
+    /// Its own warnings that a package might not be saved.
+    pub saving_troubles: Vec<String>,
     /// The records that it is known to lack. Those not yet compared are not counted.
     pub missing: u64,
     /// Why its last repair did not give it all, if it did not.

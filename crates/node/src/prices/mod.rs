@@ -77,13 +77,11 @@ impl Node {
             let block = &self.chain.tree()[self.chain.active_at(height).expect("it has joined")];
             // A builder will mine what it holds, whatever other builders do.
             if !self.is_builder() {
-                let unix_s = block.header().header().time.min(self.clock.unix_s()).into();
-                self.pool.note_evidence(BlockEvidence {
-                    builder: block.header().builder(),
-                    height,
-                    unix_s,
-                    prices,
-                });
+                let (builder, now_ms) = (block.header().builder(), self.clock.unix_ms);
+                let builders_now_s = self.clocks.at_builder_ms(builder, now_ms) / 1_000;
+                let age_s = builders_now_s.saturating_sub(block.header().header().time.into());
+                let unix_s = (now_ms / 1_000).saturating_sub(age_s);
+                self.pool.note_evidence(BlockEvidence { builder, height, unix_s, prices });
             }
             self.pool.note_block_price(prices.price);
         }

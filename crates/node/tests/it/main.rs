@@ -6,6 +6,7 @@ mod delivery;
 mod failing_disk;
 mod fallback;
 mod islands;
+mod junk;
 mod ladders;
 mod lost_blocks;
 mod model;
