@@ -8,7 +8,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 
 <!-- Written by tests/outside/bugs/list. -->
 
-104 of 137 are fixed.
+151 of 178 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -18,6 +18,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [clock-ends-an-acknowledged-package](clock-ends-an-acknowledged-package.md) | 1 | lost data | fixed |
 | [damaged-chain-acknowledges](damaged-chain-acknowledges.md) | 1 | lost data | fixed |
 | [damaged-saved-store-acknowledges](damaged-saved-store-acknowledges.md) | 1 | lost data | fixed |
+| [lost-block-costs-the-only-chain](lost-block-costs-the-only-chain.md) | 1 | lost data, security | fixed |
 | [one-damaged-record-costs-all](one-damaged-record-costs-all.md) | 1 | lost data | fixed |
 | [one-disk-counts-as-two](one-disk-counts-as-two.md) | 1 | lost data, wrong answer | fixed |
 | [records-grow-in-a-reorganization](records-grow-in-a-reorganization.md) | 1 | lost data, crash or hang, security | fixed |
@@ -37,13 +38,16 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [stranger-holds-a-node-back](stranger-holds-a-node-back.md) | 1 | crash or hang, security | fixed |
 | [unverified-bytes-get-a-node-banned](unverified-bytes-get-a-node-banned.md) | 1 | security, broken promise | fixed |
 | [checksums-accept-foreign-pages](checksums-accept-foreign-pages.md) | 1 | wrong answer | fixed |
+| [copies-ended-apart-come-back-together](copies-ended-apart-come-back-together.md) | 1 | wrong answer | **open** |
 | [cut-off-node-climbs-ended-ladders](cut-off-node-climbs-ended-ladders.md) | 1 | wrong answer | **open** |
+| [cut-off-node-outbids-its-wallet](cut-off-node-outbids-its-wallet.md) | 1 | wrong answer | fixed |
 | [error-27-saves-a-record](error-27-saves-a-record.md) | 1 | wrong answer | fixed |
 | [event-stream-loses-a-ladder](event-stream-loses-a-ladder.md) | 1 | wrong answer | fixed |
 | [full-disk-keeps-a-ladder-from-its-deadline](full-disk-keeps-a-ladder-from-its-deadline.md) | 1 | broken promise, wrong answer | fixed |
 | [gateway-goes-by-a-stale-node](gateway-goes-by-a-stale-node.md) | 1 | wrong answer | fixed |
 | [gateway-misses-its-own-writes](gateway-misses-its-own-writes.md) | 1 | wrong answer | fixed |
 | [holding-is-untrue](holding-is-untrue.md) | 1 | wrong answer | fixed |
+| [import-revives-a-record-that-was-ended-twice](import-revives-a-record-that-was-ended-twice.md) | 1 | wrong answer | fixed |
 | [ladder-counts-old-blocks](ladder-counts-old-blocks.md) | 1 | wrong answer | fixed |
 | [lock-released-before-the-last-write](lock-released-before-the-last-write.md) | 1 | wrong answer | fixed |
 | [ready-without-evidence](ready-without-evidence.md) | 1 | wrong answer | fixed |
@@ -51,6 +55,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [replaced-package-comes-back](replaced-package-comes-back.md) | 1 | wrong answer, broken promise | fixed |
 | [returning-node-climbs-ended-ladders](returning-node-climbs-ended-ladders.md) | 1 | wrong answer | fixed |
 | [tip-dips-in-a-large-reorganization](tip-dips-in-a-large-reorganization.md) | 1 | wrong answer | fixed |
+| [unproven-price-raises-a-submitted-ladder](unproven-price-raises-a-submitted-ladder.md) | 1 | wrong answer | fixed |
 | [waiting-quote-follows-junk](waiting-quote-follows-junk.md) | 1 | wrong answer | fixed |
 | [woken-node-answers-from-its-old-tip](woken-node-answers-from-its-old-tip.md) | 1 | wrong answer | fixed |
 | [wrong-status-says-it-is-sure](wrong-status-says-it-is-sure.md) | 1 | wrong answer | fixed |
@@ -62,6 +67,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
 | [waiting-records-are-not-sent-again](waiting-records-are-not-sent-again.md) | 1 | broken promise | fixed |
 | [invalidation-is-forgotten](invalidation-is-forgotten.md) | 2 | lost data | fixed |
+| [read-outage-wipes-the-chain](read-outage-wipes-the-chain.md) | 2 | lost data | fixed |
 | [small-files-are-not-durable](small-files-are-not-durable.md) | 2 | lost data, crash or hang | fixed |
 | [builder-floods-a-builder](builder-floods-a-builder.md) | 2 | security | fixed |
 | [displaced-payment-needs-a-courier](displaced-payment-needs-a-courier.md) | 2 | broken promise, security | fixed |
@@ -70,13 +76,15 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [pruned-relay-is-made-to-start-over](pruned-relay-is-made-to-start-over.md) | 2 | crash or hang, security | fixed |
 | [silent-sockets-freeze-the-tip](silent-sockets-freeze-the-tip.md) | 2 | security, wrong answer | fixed |
 | [stranger-rewrites-a-blocks-signer](stranger-rewrites-a-blocks-signer.md) | 2 | security | fixed |
-| [abandonment-at-one-node-is-undone](abandonment-at-one-node-is-undone.md) | 2 | wrong answer, broken promise | **open** |
+| [abandonment-at-one-node-is-undone](abandonment-at-one-node-is-undone.md) | 2 | wrong answer, broken promise | fixed |
 | [batch-is-not-in-order](batch-is-not-in-order.md) | 2 | wrong answer | fixed |
+| [bump-misses-a-package-in-doubt](bump-misses-a-package-in-doubt.md) | 2 | wrong answer | fixed |
 | [confirmed-ladder-is-called-invalid](confirmed-ladder-is-called-invalid.md) | 2 | wrong answer | fixed |
 | [conflicted-record-reads-as-waiting](conflicted-record-reads-as-waiting.md) | 2 | wrong answer | fixed |
 | [directory-of-another-network](directory-of-another-network.md) | 2 | wrong answer | fixed |
 | [displaced-names-its-own-members](displaced-names-its-own-members.md) | 2 | wrong answer | fixed |
 | [doubtful-write-is-misreported](doubtful-write-is-misreported.md) | 2 | wrong answer, crash or hang | fixed |
+| [gateway-believes-a-lone-stranger](gateway-believes-a-lone-stranger.md) | 2 | wrong answer | fixed |
 | [gateway-drops-and-repeats-events](gateway-drops-and-repeats-events.md) | 2 | wrong answer | fixed |
 | [generateblock-returns-an-invalid-block](generateblock-returns-an-invalid-block.md) | 2 | wrong answer | fixed |
 | [health-and-alerts-stay-silent](health-and-alerts-stay-silent.md) | 2 | wrong answer | fixed |
@@ -97,7 +105,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [self-restart-goes-wrong](self-restart-goes-wrong.md) | 2 | crash or hang | fixed |
 | [template-is-invalid-at-extremes](template-is-invalid-at-extremes.md) | 2 | crash or hang, broken promise | fixed |
 | [unservable-branch-stops-builders](unservable-branch-stops-builders.md) | 2 | crash or hang, broken promise | fixed |
-| [courier-without-credit-falls-behind](courier-without-credit-falls-behind.md) | 2 | broken promise | **open** |
+| [courier-without-credit-falls-behind](courier-without-credit-falls-behind.md) | 2 | broken promise | fixed |
 | [documents-say-what-is-untrue](documents-say-what-is-untrue.md) | 2 | broken promise | fixed |
 | [evicted-courier-stays-away](evicted-courier-stays-away.md) | 2 | broken promise | fixed |
 | [fallen-floor-is-not-refilled](fallen-floor-is-not-refilled.md) | 2 | broken promise | fixed |
@@ -105,48 +113,81 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [full-disk-cannot-free-itself](full-disk-cannot-free-itself.md) | 2 | broken promise | fixed |
 | [gossip-misses-events](gossip-misses-events.md) | 2 | broken promise | fixed |
 | [import-weakens-a-package](import-weakens-a-package.md) | 2 | broken promise | fixed |
-| [junk-starves-a-gossip-link](junk-starves-a-gossip-link.md) | 2 | broken promise | **open** |
+| [junk-starves-a-gossip-link](junk-starves-a-gossip-link.md) | 2 | broken promise | fixed |
 | [ladder-shows-no-rung](ladder-shows-no-rung.md) | 2 | broken promise | fixed |
-| [late-old-blocks-count-at-an-unproven-clock](late-old-blocks-count-at-an-unproven-clock.md) | 2 | broken promise | **open** |
+| [late-old-blocks-count-at-an-unproven-clock](late-old-blocks-count-at-an-unproven-clock.md) | 2 | broken promise | fixed |
 | [ldk-node-stops-at-a-large-block](ldk-node-stops-at-a-large-block.md) | 2 | broken promise | **open** |
 | [open-record-waits-after-a-start](open-record-waits-after-a-start.md) | 2 | broken promise | fixed |
 | [parcel-differs-from-its-record](parcel-differs-from-its-record.md) | 2 | broken promise | fixed |
-| [payment-misses-an-unheard-builder](payment-misses-an-unheard-builder.md) | 2 | broken promise | **open** |
+| [payment-misses-an-unheard-builder](payment-misses-an-unheard-builder.md) | 2 | broken promise | fixed |
 | [rescue-is-dropped-as-junk](rescue-is-dropped-as-junk.md) | 2 | broken promise | fixed |
-| [starved-relay-makes-payments-late](starved-relay-makes-payments-late.md) | 2 | broken promise | **open** |
+| [rush-of-blocks-refuses-wallets](rush-of-blocks-refuses-wallets.md) | 2 | broken promise | fixed |
+| [starved-relay-makes-payments-late](starved-relay-makes-payments-late.md) | 2 | broken promise | fixed |
 | [wallet-examples-give-up](wallet-examples-give-up.md) | 2 | broken promise | fixed |
 | [copied-segments-are-not-synced](copied-segments-are-not-synced.md) | 3 | lost data | fixed |
-| [huge-undone-family-is-not-exported](huge-undone-family-is-not-exported.md) | 3 | lost data | **open** |
-| [salvage-believes-a-forged-record](salvage-believes-a-forged-record.md) | 3 | lost data, security | **open** |
+| [damaged-coins-cost-every-block](damaged-coins-cost-every-block.md) | 3 | lost data | **open** |
+| [huge-undone-family-is-not-exported](huge-undone-family-is-not-exported.md) | 3 | lost data | fixed |
+| [import-overwrites-a-valid-witness](import-overwrites-a-valid-witness.md) | 3 | lost data | fixed |
+| [salvage-believes-a-forged-record](salvage-believes-a-forged-record.md) | 3 | lost data, security | fixed |
 | [zeroed-sectors-go-unseen](zeroed-sectors-go-unseen.md) | 3 | lost data | **open** |
 | [ended-records-have-no-quota](ended-records-have-no-quota.md) | 3 | crash or hang, security | fixed |
 | [unchecked-branch-empties-a-pruned-relay](unchecked-branch-empties-a-pruned-relay.md) | 3 | crash or hang, security | **open** |
-| [builders-that-meet-only-at-relays](builders-that-meet-only-at-relays.md) | 3 | wrong answer | **open** |
+| [builders-that-meet-only-at-relays](builders-that-meet-only-at-relays.md) | 3 | wrong answer | fixed |
 | [conflict-of-a-distant-ancestor-goes-unseen](conflict-of-a-distant-ancestor-goes-unseen.md) | 3 | wrong answer | **open** |
+| [conflict-of-a-large-ancestor-goes-unseen](conflict-of-a-large-ancestor-goes-unseen.md) | 3 | wrong answer | fixed |
 | [cut-off-node-answers-from-its-old-tip](cut-off-node-answers-from-its-old-tip.md) | 3 | wrong answer | **open** |
+| [dearer-record-is-forgotten](dearer-record-is-forgotten.md) | 3 | wrong answer | fixed |
 | [emptied-builders-that-name-nobody](emptied-builders-that-name-nobody.md) | 3 | wrong answer | **open** |
 | [forgotten-package-comes-back](forgotten-package-comes-back.md) | 3 | wrong answer | **open** |
+| [gateway-is-healthy-but-cannot-save](gateway-is-healthy-but-cannot-save.md) | 3 | wrong answer | fixed |
+| [gateway-is-silent-in-a-long-gap](gateway-is-silent-in-a-long-gap.md) | 3 | wrong answer | fixed |
+| [idle-relay-misses-a-short-pause](idle-relay-misses-a-short-pause.md) | 3 | wrong answer | fixed |
 | [read-races-pruning](read-races-pruning.md) | 3 | wrong answer | fixed |
+| [receipts-expire-without-watches](receipts-expire-without-watches.md) | 3 | wrong answer | fixed |
+| [repeat-lowers-a-stamp](repeat-lowers-a-stamp.md) | 3 | wrong answer | fixed |
+| [returned-builder-is-not-counted](returned-builder-is-not-counted.md) | 3 | wrong answer | fixed |
 | [start-beside-silent-peers](start-beside-silent-peers.md) | 3 | wrong answer | **open** |
-| [damaged-read-only-chain-stops-the-node](damaged-read-only-chain-stops-the-node.md) | 3 | crash or hang | **open** |
+| [unpaired-child-outlives-its-abandoned-parent](unpaired-child-outlives-its-abandoned-parent.md) | 3 | wrong answer | fixed |
+| [damaged-read-only-chain-stops-the-node](damaged-read-only-chain-stops-the-node.md) | 3 | crash or hang | fixed |
 | [failed-upgrade-looks-damaged](failed-upgrade-looks-damaged.md) | 3 | crash or hang | fixed |
 | [ranking-a-branch-overflows](ranking-a-branch-overflows.md) | 3 | crash or hang | fixed |
+| [slow-clients-hold-the-room-for-replies](slow-clients-hold-the-room-for-replies.md) | 3 | crash or hang | fixed |
 | [blocks-outrun-a-rescue](blocks-outrun-a-rescue.md) | 3 | broken promise | **open** |
-| [builders-refuse-what-a-wallets-node-takes](builders-refuse-what-a-wallets-node-takes.md) | 3 | broken promise | **open** |
+| [builders-refuse-what-a-wallets-node-takes](builders-refuse-what-a-wallets-node-takes.md) | 3 | broken promise | fixed |
+| [child-waits-although-its-parent-is-paid-for](child-waits-although-its-parent-is-paid-for.md) | 3 | broken promise | fixed |
+| [courier-costs-a-builder-its-gossip-link](courier-costs-a-builder-its-gossip-link.md) | 3 | broken promise | fixed |
 | [dropped-junk-returns-too-cheaply](dropped-junk-returns-too-cheaply.md) | 3 | broken promise | fixed |
+| [fast-clock-keeps-junk](fast-clock-keeps-junk.md) | 3 | broken promise | fixed |
+| [gateway-is-slow-to-see-a-reboot](gateway-is-slow-to-see-a-reboot.md) | 3 | broken promise | fixed |
+| [gossip-overtakes-a-parcel](gossip-overtakes-a-parcel.md) | 3 | broken promise | fixed |
+| [hung-source-holds-up-a-refill](hung-source-holds-up-a-refill.md) | 3 | broken promise | fixed |
 | [idle-node-shows-a-payments-source](idle-node-shows-a-payments-source.md) | 3 | broken promise | fixed |
 | [imitation-holds-a-rescue-in-gossip](imitation-holds-a-rescue-in-gossip.md) | 3 | broken promise | **open** |
+| [junk-starves-a-link-off-the-routes](junk-starves-a-link-off-the-routes.md) | 3 | broken promise | **open** |
 | [ladder-forgets-its-rung](ladder-forgets-its-rung.md) | 3 | broken promise | fixed |
+| [ladder-misdates-a-block-it-cannot-check](ladder-misdates-a-block-it-cannot-check.md) | 3 | broken promise | **open** |
 | [ladder-misses-a-climb](ladder-misses-a-climb.md) | 3 | broken promise | fixed |
-| [ladder-skips-a-block-of-its-own-second](ladder-skips-a-block-of-its-own-second.md) | 3 | broken promise | **open** |
-| [large-child-keeps-its-parent-out](large-child-keeps-its-parent-out.md) | 3 | broken promise | **open** |
+| [ladder-skips-a-block-of-its-own-second](ladder-skips-a-block-of-its-own-second.md) | 3 | broken promise | fixed |
+| [large-child-keeps-its-parent-out](large-child-keeps-its-parent-out.md) | 3 | broken promise | fixed |
 | [large-pin-does-not-come-back](large-pin-does-not-come-back.md) | 3 | broken promise | **open** |
 | [last-builder-needs-a-named-peer](last-builder-needs-a-named-peer.md) | 3 | broken promise | **open** |
+| [lent-reserve-is-taken](lent-reserve-is-taken.md) | 3 | broken promise | fixed |
+| [long-pin-does-not-come-back](long-pin-does-not-come-back.md) | 3 | broken promise | fixed |
+| [long-ruled-out-branch-hides-its-payments](long-ruled-out-branch-hides-its-payments.md) | 3 | broken promise | **open** |
+| [lost-notice-waits-for-a-dead-link](lost-notice-waits-for-a-dead-link.md) | 3 | broken promise | fixed |
+| [lowered-tip-loses-what-was-final](lowered-tip-loses-what-was-final.md) | 3 | broken promise | fixed |
+| [node-too-slow-for-its-own-work](node-too-slow-for-its-own-work.md) | 3 | broken promise | **open** |
 | [one-honest-link-is-too-slow-at-full-size](one-honest-link-is-too-slow-at-full-size.md) | 3 | broken promise | **open** |
-| [ruled-out-branch-hides-its-payments](ruled-out-branch-hides-its-payments.md) | 3 | broken promise | **open** |
-| [rung-is-lost-with-a-full-disk](rung-is-lost-with-a-full-disk.md) | 3 | broken promise | **open** |
+| [only-the-best-records-are-repeated](only-the-best-records-are-repeated.md) | 3 | broken promise | fixed |
+| [relays-split-a-package](relays-split-a-package.md) | 3 | broken promise | **open** |
+| [ruled-out-branch-hides-its-payments](ruled-out-branch-hides-its-payments.md) | 3 | broken promise | fixed |
+| [rung-is-lost-on-a-disk-that-takes-nothing](rung-is-lost-on-a-disk-that-takes-nothing.md) | 3 | broken promise | **open** |
+| [rung-is-lost-with-a-full-disk](rung-is-lost-with-a-full-disk.md) | 3 | broken promise | fixed |
+| [second-restart-hides-a-climb](second-restart-hides-a-climb.md) | 3 | broken promise | fixed |
 | [settings-break-the-ten-seconds](settings-break-the-ten-seconds.md) | 3 | broken promise | fixed |
+| [slow-disk-is-late](slow-disk-is-late.md) | 3 | broken promise | **open** |
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 3 | broken promise | **open** |
+| [slow-disk-stalls-the-main-loop](slow-disk-stalls-the-main-loop.md) | 3 | broken promise | fixed |
 | [two-pruned-relays-carry-no-branch](two-pruned-relays-carry-no-branch.md) | 3 | broken promise | **open** |
 | [unsaved-package-is-not-restored](unsaved-package-is-not-restored.md) | 3 | broken promise | fixed |
 
