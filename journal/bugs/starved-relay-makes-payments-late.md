@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** `nodes_that_cannot_keep_up_with_the_traffic_deliver_payments_in_time`, `a_node_that_is_short_of_cpu_sheds_gossip_and_sooner_if_its_tip_is_late`, `blocks_cease_to_give_way_once_the_tip_is_late`
+- **Tests:** `nodes_that_cannot_keep_up_with_the_traffic_deliver_payments_in_time`, `a_node_that_is_short_of_cpu_sheds_gossip_and_sooner_if_its_tip_is_late`, `blocks_cease_to_give_way_once_the_tip_is_late`, `blocks_do_not_give_way_at_a_node_whose_ticks_run_late`
 
 ## How it showed
 
@@ -19,7 +19,7 @@ the little CPU that was left. And a payment got its full 8 s of gossip, although
 ## Fix
 
 - Each tick that is 100 ms late halves the requests that every peer may have open, and a later one cuts them more. That goes down to two, and ends eager relay. The best offers still go first, so gossip never stops. It doubles again with each round trip once ticks have been on time for a second or so.
-- Once the tip has trailed for 30 s, ticks that are 25 ms late do the same, and blocks are validated at full priority.
+- Once the tip has trailed for 30 s, ticks that are 25 ms late do the same, and blocks are validated at full priority. So they are while ticks run 40 ms late.
 - A payment's wait for gossip is shorter by sixteen times the lateness of recent ticks, and by 4 s at most.
 - A courier's [narrow window](courier-without-credit-falls-behind.md) also opens when eight answers come together. A starved builder answers late but reads everything, and the narrow window made a fifth of the packages late.
 

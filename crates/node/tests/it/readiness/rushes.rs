@@ -60,3 +60,15 @@ fn blocks_cease_to_give_way_once_the_tip_is_late() {
     rush(&mut rig, 150, 300);
     assert!(rig.hosts[RELAY].overdue_jobs > 0);
 }
+
+#[test]
+fn blocks_do_not_give_way_at_a_node_whose_ticks_run_late() {
+    let mut rig = far_relay();
+    rig.mine(0, 1);
+    for is_paused in [true, false].repeat(10) {
+        rig.hosts[RELAY].is_paused = is_paused;
+        let end = rig.now + Duration::from_millis(if is_paused { 600 } else { 10 });
+        while rig.turn(end).is_some() {}
+    }
+    assert!(rig.height(RELAY) == 2 && rig.hosts[RELAY].overdue_jobs > 0);
+}
