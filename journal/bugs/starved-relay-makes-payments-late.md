@@ -29,5 +29,5 @@ Halving without stopping the quota's growth did nothing on a real relay. Only ha
 
 ## Cost
 
-A starved node's pool lacks the cheaper traffic, which it then fetches with the block, and it passes less on. Its payments show their source to the builders sooner.
+A starved node's pool lacks the cheaper traffic, which it then fetches with the block, and it passes less on. Its payments show their source to the builders sooner. Where many nodes share few cores, blocks at full priority may make gossip later.
 What no shedding cures is [node-too-slow-for-its-own-work](node-too-slow-for-its-own-work.md).

@@ -27,7 +27,23 @@ The host was busy, and more so for 5bcf3a1, so most differences prove nothing. T
 six-block reorganization, against a goal of 0.5 s. And some ordinary calls get no verdict. The likely cause of both is that a node which is three blocks behind, or
 has been stalled for a second, now holds its calls and then answers -28.
 
-The calm benchmark, the time to start and the memory of a full pool have not been measured again.
+The calm benchmark has not been measured again.
+
+## Starts and memory
+
+    ferro bench-saved --packages 400000 --seconds 10 --rate 200
+
+One run each on a busy machine, so go by the CPU time. The empty starts are five of one builder, until its first answer.
+
+| | 33d1d67 | 999a5e3 |
+|---|--:|--:|
+| An empty start: the median, ms | 61 | 64 |
+| Its memory, MiB | 19 | 21 |
+| From a kill to the first answer with 402,000 records, s | 3.50 | 1.77 |
+| The CPU time of that, s | 1.61 | 1.63 |
+| Peak memory with those records, half of them pooled, MiB | 528 | 547 |
+| The same after the restart | 499 | 519 |
+| That is, for each record with its share of the pool, bytes | 1,250 | 1,300 |
 
 ## The refusals, traced
 
@@ -47,14 +63,28 @@ A *quick* build has no link-time optimization and is much slower, so compare it 
 | A draft with 30 s, quick | 3,000 | 2 | 0.59, 7.85, 8.01 | 0.60, 3.29, 3.39 | 0, 164 |
 | 999a5e3, quick | 1,800 | 10,742 | 5.46, 11.2, 5.93 | 0.63, 1.98, 2.02 | 6, 1 |
 | The draft with 30 s, quick | 1,800 | 0 | 0.66, 3.33, 4.07 | 0.66, 4.10, 3.01 | 0, 18 |
+| 5a62fa6, quick | 1,800 | 0 | 0.60, 2.18, 2.15 | 0.36, 0.66, 0.77 | 0, 10 |
+| With full priority when starved, quick, beside another network on the same cores | 1,800 | 4 | 2.60, 14.3, 14.7 | 0.55, 1.69, 1.72 | 17, 175 |
+| The same, alone | 1,800 | 4 | 1.21, 5.55, 5.55 | 0.62, 1.36, 1.32 | 0, 139 |
 
-The few calls that the drafts and 33d1d67 left unanswered were broken connections, nearly all at a node whose RPC port is flooded. The benchmark at its full size has not been run again.
+The few calls that the drafts and 33d1d67 left unanswered were broken connections, nearly all at a node whose RPC port is flooded. 
+Ordinary payments are late in these runs, and more often than at 999a5e3 at the same rate. That one refused many of them instead, and its builders did not count while they said -28.
+Whether shedding or full priority adds to it is not known: the machine's load changed too much between runs.
+The benchmark at its full size has not been run again.
 
 ## A starved relay
 
-One relay of six nodes shares a core with 22 busy loops, under 3,000 tx/s and a block every 20 s. Its own wallets send 40 tx/s. One run of 80 s each, with quick builds.
+One relay of six nodes shares a core with 22 busy loops, under 3,000 tx/s and a block every 20 s. Its own wallets send 40 tx/s. One run of 80 or 120 s each, with quick builds.
 
 | | Its tip | Its slowest rescue and payment, s |
 |---|---|---|
 | 999a5e3 | fell further behind with each block, and was at 2 of 5 in the end | 0.7, 3.1 |
 | A draft with a tip late after 5 s | had each block within 10 to 15 s | 1.7, 3.1 |
+| 5a62fa6 | stood still for the last 45 s, since a block's job had started at low priority | 1.3, 4.5 |
+| With full priority when starved | had each of six blocks within 20 s | 1.6, 2.4 |
+
+## The tests that CI leaves out
+
+- `shape_at_full_size` passed: a relay has 8 to 55 links, and the mean path is 4.1 to 4.4 hops.
+- `full_split` **failed**, on a quick build of the last of those. Both rescues by courier confirmed in the first block, but the first by the express path took two. The test allows 4 s
+  for a rescue, and a hostile benchmark had the same six cores. It has not been traced or run on idle cores, and its last three parts did not run.
