@@ -42,6 +42,8 @@ struct World {
     nodes: [Rig; 3],
     /// The last call of each.
     gateways: [Mark; 2],
+    /// Whether they trade ticks with the nodes. Those of earlier versions do not.
+    has_hearsay: bool,
     /// What each has heard from the nodes since its start.
     heard: [Vec<Mark>; 2],
     late: Vec<(usize, Request, GivenStamp)>,
@@ -133,7 +135,8 @@ impl World {
                 }
                 match node.answer(act.request(), Some(given.clone())) {
                     Reply::LaterStamp(Stamp(stamp), marks) => {
-                        (above, is_overruled) = (above.max(stamp + 1).max(mark.tick + 2), true);
+                        let lead = if self.has_hearsay { mark.tick + 2 } else { 0 };
+                        (above, is_overruled) = (above.max(stamp + 1).max(lead), true);
                         seen.extend(marks);
                     }
                     Reply::Judged(it) => copies += usize::from(it.is_ok()),
@@ -160,7 +163,7 @@ impl World {
 
     fn fault(&mut self) {
         let index = self.rng.random_range(0..3);
-        match self.rng.random_range(0..12) {
+        match self.rng.random_range(0..if self.has_hearsay { 12 } else { 8 }) {
             0 => self.restart_gateway(index % 2),
             1 => self.backups.extend(self.nodes[index].exports()),
             2 => _ = self.backups.choose(&mut self.rng).map(|it| self.nodes[index].import(it)),
@@ -170,7 +173,7 @@ impl World {
             }
             4 => self.nodes[index].restart(),
             5 => self.repair(),
-            choice @ 6..10 => self.share_marks(index, choice % 2),
+            choice @ 6..10 if self.has_hearsay => self.share_marks(index, choice % 2),
             _ => {
                 self.late.shuffle(&mut self.rng);
                 if let Some((index, request, given)) = self.late.pop() {
@@ -230,6 +233,16 @@ impl World {
 
 #[test]
 fn whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_back() {
+    run(false, 4);
+}
+
+#[test]
+fn hearsay_loses_nothing_acknowledged_and_ends_all_that_was_heard_of() {
+    run(true, 6);
+}
+
+/// Each call is followed by fewer than `faults`.
+fn run(has_hearsay: bool, faults: i32) {
     let seeds = std::env::var("FERRO_STEPS").map_or(300, |it| it.parse().unwrap());
     let mut judged = [0; 2];
     for seed in 0..seeds {
@@ -237,6 +250,7 @@ fn whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_
             rng: ChaCha8Rng::seed_from_u64(seed),
             nodes: [(); 3].map(|()| rig()),
             gateways: Default::default(),
+            has_hearsay,
             heard: Default::default(),
             late: Vec::new(),
             backups: Vec::new(),
@@ -248,7 +262,7 @@ fn whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_
         for step in 0..world.rng.random_range(2..9) {
             let (act, gateway) = (Act::draw(&mut world.rng, step), world.rng.random_bool(0.3));
             world.call(act, gateway.into());
-            (0..world.rng.random_range(0..6)).for_each(|_| world.fault());
+            (0..world.rng.random_range(0..faults)).for_each(|_| world.fault());
         }
         world.repair();
         judged.iter_mut().zip(world.judge(seed)).for_each(|(sum, more)| *sum += more);
