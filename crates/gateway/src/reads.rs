@@ -44,7 +44,7 @@ impl Reader {
 
     /// Whether `method` only reads, so that it is safe to ask several nodes.
     pub fn takes(method: &str) -> bool {
-        ["get", "list", "estimate", "test", "decode", "help", "uptime"]
+        ["get", "list", "export", "estimate", "test", "decode", "help", "uptime"]
             .iter()
             .any(|start| method.starts_with(start))
     }

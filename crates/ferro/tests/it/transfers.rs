@@ -212,10 +212,8 @@ fn a_listing_has_an_acknowledged_package_that_the_quickest_nodes_pool_refused() 
     assert_eq!(page["total"], 1);
 }
 
-#[test]
-fn a_backup_has_the_undone_ancestors_that_fit_in_no_record() {
-    let network = Network::solo();
-    let (node, file) = (&network[0], network.dir().join("backup"));
+/// Has `node` save a child of more undone ancestors than fit in a record, and returns the furthest.
+fn save_huge_family(node: &Node) -> Vec<Tx> {
     let fund = |at| TxBuilder::new(vec![Utxo::genesis(at)]).fee_sat(200_000).pad(90_000).build();
     let funds = Vec::from_iter((0..100).map(fund));
     let payout = TxBuilder::new(Vec::from_iter(funds.iter().map(|tx| Utxo::of(tx, 0))));
@@ -226,7 +224,29 @@ fn a_backup_has_the_undone_ancestors_that_fit_in_no_record() {
     until("the ancestors", || {
         node.call("listpackages", json!([]))["packages"][0]["ancestors"].is_array()
     });
+    funds
+}
+
+#[test]
+fn a_backup_has_the_undone_ancestors_that_fit_in_no_record() {
+    let network = Network::solo();
+    let (node, file) = (&network[0], network.dir().join("backup"));
+    let funds = save_huge_family(node);
     succeed("backup", &node.entry, &file);
+    empty(node);
+    succeed("restore", &node.entry, &file);
+    until("the ancestors to be pooled", || node.holds(&funds));
+}
+
+#[test]
+fn a_backup_through_a_gateway_has_the_ancestors_too() {
+    let network = Network::solo();
+    let (node, file) = (&network[0], network.dir().join("backup"));
+    let funds = save_huge_family(node);
+    let gateway = network.gateway_with_patience(&[node.entry.clone()], 1, 10_000);
+    until_healthy(&gateway);
+    succeed("backup", &gateway.entry, &file);
+    gateway.kill();
     empty(node);
     succeed("restore", &node.entry, &file);
     until("the ancestors to be pooled", || node.holds(&funds));

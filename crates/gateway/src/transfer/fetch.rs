@@ -26,9 +26,11 @@ pub struct Fetch {
     /// A page that has been read, and the txids of the ancestors that must still go ahead of it.
     page: Vec<Fetched>,
     ancestors: BTreeSet<String>,
+    /// How many failures there were before those ancestors.
+    earlier_failures: usize,
     /// Those that the node no longer has.
     pub gone: BTreeSet<u64>,
-    /// Those that it cannot read.
+    /// Those that it cannot read. Whoever imports what it gives counts its own failures here too.
     pub failures: Failures,
 }
 
@@ -42,6 +44,7 @@ pub struct Fetched {
     pub record: String,
     /// All that the node said of it.
     pub entry: Box<RawValue>,
+    needs_ancestors: bool,
 }
 
 #[derive(Deserialize)]
@@ -55,8 +58,8 @@ impl Fetch {
     pub fn new(listed: &[Listed]) -> Self {
         let parts = listed.chunks(RECORDS_PER_FETCH).rev();
         let parts = parts.map(|part| part.iter().map(|it| it.id).collect()).collect();
-        let (page, ancestors, gone, failures) = Default::default();
-        Self { parts, page, ancestors, gone, failures }
+        let (page, ancestors, earlier_failures, gone, failures) = Default::default();
+        Self { parts, page, ancestors, earlier_failures, gone, failures }
     }
 
     /// As many as the node gives at once, or `None` when all are accounted for. Ancestors come before
@@ -64,9 +67,14 @@ impl Fetch {
     pub async fn next(&mut self, port: &impl Port) -> Result<Option<Vec<Fetched>>, CallError> {
         if self.page.is_empty() {
             let Some(page) = self.next_page(port).await? else { return Ok(None) };
-            self.page = page;
+            (self.page, self.earlier_failures) = (page, self.failures.count);
         }
         if self.ancestors.is_empty() {
+            // With the record the nodes would look alike, and no repair would bring the ancestor again.
+            if self.failures.count > self.earlier_failures {
+                let stranded = self.page.extract_if(.., |it| it.needs_ancestors);
+                stranded.for_each(|_| self.failures.note("an ancestor did not move"));
+            }
             return Ok(Some(std::mem::take(&mut self.page)));
         }
         let txids = std::iter::from_fn(|| self.ancestors.pop_first());
@@ -138,7 +146,52 @@ impl Fetch {
             ancestors: Vec<String>,
         }
         let Fields { id, version, record, ancestors } = serde_json::from_str(entry.get())?;
+        let needs_ancestors = !ancestors.is_empty();
         self.ancestors.extend(ancestors);
-        Ok(Fetched { id, version, record, entry })
+        Ok(Fetched { id, version, record, entry, needs_ancestors })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ferro_rpc::client::Reply;
+    use serde::Serialize;
+
+    use super::super::import;
+    use super::*;
+
+    /// Lists two records, of which the first names an ancestor. It is not ready for this one method.
+    struct Flaky(&'static str);
+
+    impl Port for Flaky {
+        async fn call_each(
+            &self,
+            method: &str,
+            _: &[impl Serialize + Sync],
+        ) -> Result<Vec<Reply>, CallError> {
+            let reply = match method {
+                _ if method == self.0 => json!({"error": {"code": -28, "message": ""}}),
+                "listpackages" => json!({"result": {"total": 2, "packages": [
+                    {"id": "1", "record": "01", "ancestors": ["aa"]},
+                    {"id": "2", "record": "02"},
+                ]}}),
+                _ => json!({"result": {"record": "00", "outcome": "saved"}}),
+            };
+            Ok(vec![serde_json::from_str(&reply.to_string())?])
+        }
+    }
+
+    #[tokio::test]
+    async fn a_record_stays_behind_if_one_of_its_ancestors_did_not_move() {
+        let cases = [("", vec![1, 2]), ("exportancestor", vec![2]), ("importpackage", vec![2])];
+        for (method, ids) in cases {
+            let (port, mut fetch) = (Flaky(method), Fetch::new(&[]));
+            fetch.parts.push([1, 2].into());
+            let ancestors = fetch.next(&port).await.unwrap().unwrap();
+            let ancestors = Vec::from_iter(ancestors.iter().map(|it| it.record.as_str()));
+            import(&port, &ancestors, &mut fetch.failures).await.unwrap();
+            let page = fetch.next(&port).await.unwrap().unwrap();
+            assert_eq!(Vec::from_iter(page.iter().map(|it| it.id)), ids);
+        }
     }
 }

@@ -144,6 +144,7 @@ impl Saved {
 
     pub(crate) fn import_ancestor(&mut self, id: CallId, Ancestor(tx): Ancestor, now: Moment) {
         self.calls.handle_ancestor(id, &tx, &mut self.reconciler.records, now);
+        wakeups::ancestor_came(&mut self.reconciler, &tx);
     }
 
     pub(crate) fn export_ancestor(&self, txid: &Txid) -> Option<Ancestor> {

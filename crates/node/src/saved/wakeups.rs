@@ -55,6 +55,14 @@ pub(super) fn pool_changed(reconciler: &mut Reconciler, change: &Change, pool: &
     woken.into_iter().for_each(|slot| wake(reconciler, slot, now));
 }
 
+/// An ancestor has been imported. Its records may have come first, in a restore that failed.
+pub(super) fn ancestor_came(reconciler: &mut Reconciler, tx: &Tx) {
+    let coins = (0..tx.output_count() as u32).map(|vout| OutPoint { txid: tx.txid(), vout });
+    let spenders = coins.flat_map(|coin| reconciler.records.catalog.find(Subject::Coin(coin)));
+    let open: Slots = spenders.filter(|(_, entry)| entry.is_open()).map(|it| it.0).collect();
+    open.into_iter().for_each(|slot| reconciler.make_due(slot));
+}
+
 /// Follows the chain to the tip of `cx`. Both lists are lowest block first.
 pub(super) fn tip_changed(
     reconciler: &mut Reconciler,

@@ -202,3 +202,16 @@ fn ancestors_that_fit_in_no_record_move_ahead_of_it() {
     restored.settle();
     assert!(family[..100].iter().all(|tx| restored.pool.contains(&tx.txid())));
 }
+
+#[test]
+fn a_second_restore_brings_the_ancestors_that_the_first_could_not() {
+    let (mut rig, family) = (Rig::new(Limits::default()), payout(100, 1));
+    undo(&mut rig, &family);
+    let mut restored = restored_from(&rig);
+    for (id, tx) in (100..).map(CallId).zip(family.iter().rev()) {
+        restored.with(|saved, cx| saved.import_ancestor(id, Ancestor(tx.clone()), cx.clock.now));
+        restored.settle();
+    }
+    assert_eq!(restored.import(&rig.exports()[0]), ImportOutcome::Known);
+    assert!(family[..100].iter().all(|tx| restored.pool.contains(&tx.txid())));
+}
