@@ -163,8 +163,9 @@ fn is_unsaved(txid: Txid, catalog: &Catalog) -> bool {
     catalog.find(Subject::Tx(txid)).next().is_none()
 }
 
-/// Whether `rival` is signed as a whole by a key that signs every rung, and brings in no other confirmed
-/// coin. A script or an anchor proves nothing, and nor does a parent's input: others can spend those.
+/// Whether `rival` is signed as a whole by a key that signs a rung, double-spends every rung, and brings in
+/// no other confirmed coin. A script or an anchor proves nothing, and nor does a parent's input: others can
+/// spend those.
 fn is_own(rival: &Tx, ladder: &Record, cx: &Context<'_>) -> bool {
     let spends = |tx: &Tx, coin: OutPoint| tx.outpoints().any(|it| it == coin);
     let kind = |coin: OutPoint| match ladder.find(&coin.txid) {
@@ -173,11 +174,13 @@ fn is_own(rival: &Tx, ladder: &Record, cx: &Context<'_>) -> bool {
     };
     let is_signed = rival.inputs().any(|input| {
         matches!(input.witness.iter().next(), Some([0, ..] | [.., SIGHASH_ALL]))
-            && ladder.rungs().iter().all(|rung| spends(&rung.child, input.outpoint))
+            && ladder.rungs().iter().any(|rung| spends(&rung.child, input.outpoint))
             && kind(input.outpoint) == Some(ScriptKind::P2wpkh)
     });
     let is_covered = |coin: OutPoint| {
         cx.chain.coin(&coin).is_none() || ladder.submitted_txs().any(|tx| spends(tx, coin))
     };
-    is_signed && rival.outpoints().all(is_covered)
+    let is_beaten =
+        |rung| ladder.package(rung).any(|tx| rival.outpoints().any(|coin| spends(tx, coin)));
+    is_signed && (0..ladder.rung_count()).all(is_beaten) && rival.outpoints().all(is_covered)
 }

@@ -80,3 +80,16 @@ fn neither_a_stranger_nor_a_builder_can_stop_a_ladder_whose_gateway_is_gone() {
     rig.hear_of(&rescue(9_000, 2).1, 2_000);
     assert!(rig.shows(2), "it waits only once in a block");
 }
+
+#[test]
+fn a_replacement_is_known_by_any_rungs_key_if_it_leaves_no_rung_standing() {
+    let rungs = [rescue(2_000, 1).1, rescue(32_000, 2).1];
+    for (rival, is_outbid) in [(replacement(), false), (spend(&[coin(1)], 10_000).build(), true)] {
+        let mut rig = Rig::new(Limits::default());
+        rig.try_ladder(&rungs, 50).unwrap();
+        rig.saved.release_ladders(0);
+        assert!(rig.relay(&[&rival]));
+        rig.run_for(Duration::from_secs(1));
+        assert_eq!(rig.pool.contains(&rungs[1].txid()), is_outbid);
+    }
+}
