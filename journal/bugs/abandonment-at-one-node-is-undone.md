@@ -24,4 +24,4 @@ Letting an abandonment win over any copy that it has not seen was rejected: the 
 
 ## Cost
 
-That wait, only at a node that a gateway has spoken to since its start. Between nodes that no gateway reaches, [no word passes](unseen-package-stays-open.md).
+That wait, only at a node that a gateway has spoken to since its start. Such an abandonment also ends a repeat that is acknowledged elsewhere before it is itself answered, which can be long if its node is paused. It is dropped if its client hangs up first. Between nodes that no gateway reaches, [no word passes](unseen-package-stays-open.md).

@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Cases:** none
-- **Tests:** `a_bump_ends_a_package_that_an_earlier_gateway_left_in_doubt_on_another_node`, `a_call_is_in_doubt_no_sooner_than_other_gateways_can_have_heard_of_it`, `a_call_has_seen_what_was_heard_while_a_node_may_lack_it`, `a_call_that_has_only_heard_of_a_package_is_told_to_get_above_its_stamp`, `whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_back`
+- **Tests:** `a_bump_ends_a_package_that_an_earlier_gateway_left_in_doubt_on_another_node`, `a_call_is_in_doubt_no_sooner_than_other_gateways_can_have_heard_of_it`, `a_call_has_seen_what_was_heard_while_a_node_may_lack_it`, `a_call_that_has_only_heard_of_a_package_is_told_to_get_above_its_stamp`, `hearsay_loses_nothing_acknowledged_and_ends_all_that_was_heard_of`
 
 ## How it showed
 
@@ -28,5 +28,5 @@ Counting on from a tick that was heard, by the time that has passed since, would
 
 ## Cost
 
-One new method, and 25 small calls a second from each gateway to each node. A record takes 17 bytes more for each other writer that has made a call in the last minute, and while a node
-is down for earlier ones too, up to 16. Nodes and gateways of earlier versions pass on nothing. [A corner](unseen-package-stays-open.md) is left.
+One new method, and 25 small calls a second from each gateway to each node. A record takes 17 bytes more for each other writer that has made a call in the last minute, and for earlier ones too while a node
+is down or the gateway has just started, up to 16. A call that comes to such a node directly names the last 16 that the node has heard of, however old. Nodes and gateways of earlier versions pass on nothing. [A corner](unseen-package-stays-open.md) is left.

@@ -1,20 +1,28 @@
 # copies-ended-apart-come-back-together
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
 - **Cases:** none
-- **Tests:** `a_payment_that_two_gateways_replaced_apart_stays_ended`
+- **Tests:** `a_payment_that_two_gateways_replaced_apart_stays_ended`, `endings_count_together_in_any_order_and_only_once_each_call_has_one`, `endings_that_arrive_at_once_count_together_and_no_export_says_so`
 
-## Known issue
+## How it showed
 
-If the same package is submitted twice by calls that know nothing of each other, as on both sides of a split or before and after a lost disk, and each copy is then replaced by a call that knows only that one, merging the copies makes the package live again. It can then be offered, and confirm if its replacements leave the pools. Abandon it once the nodes have been refilled or restored.
+A payment was submitted twice by calls that knew nothing of each other, as on both sides of a split. Each copy was then replaced by a call that knew only that one. Merging the copies made the payment live again.
 
 ## Cause
 
-A merged record belongs to both calls, and ends only by one call that has seen both.
+A merged record belongs to both calls, and was ended only by one call that had seen both.
 
-## Tried
+## Fix
 
-[Judging an import before it is merged](import-revives-a-record-that-was-ended-twice.md) cured it where one ending is an abandonment that has arrived first. The rest needs endings to count together:
-a record ends once each of its calls has been seen by some ending, which must also be asked when an ending arrives. That was not built.
+A record ends once each of its calls has been seen by some ending. That is asked when the record arrives, and when an ending does. Two endings that are written at the same time need share no coin or txid,
+so the second is judged again after its write.
+
+A record that took several endings counts as superseded, and never as abandoned. "Abandoned" is copied, and one of the endings may be a bump that is on one disk and then lost.
+
+[Judging an import before it is merged](import-revives-a-record-that-was-ended-twice.md) had cured only an abandonment that arrived first.
+
+## Cost
+
+One more search for an import that has seen only some calls of a record.

@@ -8,14 +8,14 @@
 
 ## Known issue
 
-A running node that its gateway cannot reach goes on climbing a ladder that you abandon meanwhile, for which you get error -20, or that you replace without showing it a rival that spends one of your keys' coins from every rung. Such a node, or one that returns, also shows the top rung of any ended ladder that is still unconfirmed two blocks before its deadline. If that would cost you money, stop a node that the gateway's `/health` names as down, and empty its `saved` directory before you start it.
+A running node that its gateway cannot reach goes on climbing a ladder that you abandon meanwhile, for which you get error -20, or that you replace without showing it a rival that spends one of your keys' coins from a rung. Such a node, or one that returns, also shows the top rung of any ended ladder that is still unconfirmed two blocks before its deadline. If that would cost you money, stop a node that the gateway's `/health` names as down, and empty its `saved` directory before you start it.
 
 ## Cause
 
 The ending is on the other nodes only. The usual replacement [gives itself away](cut-off-node-outbids-its-wallet.md), and these do not. An abandonment shows nothing on the
 network. A rival that spends only a script or an anchor may be the counterparty's.
 
-## Why no fix is possible
+## What no fix can cure
 
 Take two histories. In one the ladder has ended, and the gateway and the other nodes die or are cut off just afterwards. In the other they die just before, nothing has ended, and
 any rival is the counterparty's. The node has the same messages in both. In the second it must climb, since a ladder exists so that the wallet need not be there.
@@ -30,4 +30,8 @@ The gateway cannot help by withholding its answer: it already gives -20 for the 
 Holding a ladder for its wallet's own rival, and after [a start or a pause](returning-node-climbs-ended-ladders.md), cured the cases in which the node has any evidence. Holding near the deadline too
 was built and undone: the outside check found ladders below their top rungs.
 
-While the other nodes live, they could send word by way of the builders. That would make the bug rarer and not close it, since the node cannot wait for word that may never come. It was not built.
+## Left to try
+
+The two histories need the other nodes dead or cut off. Usually they live, and reach the same builders as the node that the gateway cannot. They could tell each builder that a ladder has ended, and the
+builder could tell those who offer its rungs. A hash of an unshown rung would prove that the word comes from a copy of the ladder, and the node would hold it as for its wallet's own rival.
+That would cure the usual case. It takes two new messages and a bounded table at each builder, and was not built.

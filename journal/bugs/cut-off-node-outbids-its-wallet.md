@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** wrong answer
 - **Cases:** none
-- **Tests:** `a_node_that_is_cut_off_from_its_gateway_does_not_outbid_the_replacement_of_a_ladder`, `a_ladder_outbids_its_own_wallet_once_the_gateway_has_found_that_it_has_not_ended`, `a_ladder_outbids_its_own_wallet_only_on_its_gateways_word_or_near_its_deadline`, `a_builder_may_name_the_replacement_before_gossip_brings_it`, `neither_a_stranger_nor_a_builder_can_stop_a_ladder_whose_gateway_is_gone`
+- **Tests:** `a_node_that_is_cut_off_from_its_gateway_does_not_outbid_the_replacement_of_a_ladder`, `a_ladder_outbids_its_own_wallet_once_the_gateway_has_found_that_it_has_not_ended`, `a_ladder_outbids_its_own_wallet_only_on_its_gateways_word_or_near_its_deadline`, `a_builder_may_name_the_replacement_before_gossip_brings_it`, `neither_a_stranger_nor_a_builder_can_stop_a_ladder_whose_gateway_is_gone`, `a_replacement_is_known_by_any_rungs_key_if_it_leaves_no_rung_standing`
 
 ## How it showed
 
@@ -17,9 +17,10 @@ A node doubted its ladders only after [a start or a pause](returning-node-climbs
 
 ## Fix
 
-A rival that spends a key's coin which every rung spends too, and no other confirmed coin, is the wallet's own. If a node behind a gateway has no record of such a
+A rival that double-spends every rung, spends a key's coin of one of them, and brings in no other confirmed coin, is the wallet's own. If a node behind a gateway has no record of such a
 rival, it [holds that ladder](../../crates/node/src/saved/ladder/hold.rs) as after a pause: until the gateway has compared it with the others, or the deadline is near.
 No stranger can make such a rival. A script, an anchor, a parent's input and a signature that does not cover the whole transaction all count for nothing.
+At first the coin had to be in every rung, which missed the replacement of a ladder whose rungs are paid from different coins.
 
 A builder often names the rival before gossip brings it, and gives only its txid. The ladder waits for that for up to two seconds, and only once in a block, so a
 liar or a row of pins delays it no more than that.
@@ -28,5 +29,5 @@ Climbing only while a gateway is heard was rejected. It would leave every ladder
 
 ## Cost
 
-Only behind a gateway. A rival of the wallet's own that has not ended the ladder is outbid about a second later, or at the deadline if no gateway runs. The first pin of
+Only behind a gateway. A rival of the wallet's own that has not ended the ladder is outbid about a second later, or at the deadline if no gateway runs. That goes for the rival of anybody who has co-signed a rung with a key's coin, too. The first pin of
 each block that only builders hold is outbid about a second later, and at most two and a half. [A corner](cut-off-node-climbs-ended-ladders.md) is left.

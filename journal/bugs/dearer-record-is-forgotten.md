@@ -21,4 +21,4 @@ Only the later records that spend the very same coins, and pay no less, count to
 
 ## Cost
 
-Eight bytes more memory for each record. A loop of bumps whose parents change keeps up to 256 records, or about 1 MiB. [Beyond that](forgotten-package-comes-back.md) a record is still forgotten.
+Eight bytes more memory for each record. A loop of bumps whose parents change keeps up to 256 records, or about 1 MiB. A node of an earlier version forgets sooner, so until it is upgraded a gateway keeps copying such records to it. [Beyond that](forgotten-package-comes-back.md) a record is still forgotten.

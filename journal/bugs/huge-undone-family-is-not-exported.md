@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Kind:** lost data
 - **Cases:** none
-- **Tests:** `ancestors_that_fit_in_no_record_move_ahead_of_it`, `a_backup_has_the_undone_ancestors_that_fit_in_no_record`
+- **Tests:** `ancestors_that_fit_in_no_record_move_ahead_of_it`, `a_backup_has_the_undone_ancestors_that_fit_in_no_record`, `a_backup_through_a_gateway_has_the_ancestors_too`, `a_record_stays_behind_if_one_of_its_ancestors_did_not_move`, `a_second_restore_brings_the_ancestors_that_the_first_could_not`
 
 ## How it showed
 
@@ -19,6 +19,9 @@ A record moves in one call, so it [took its shared ancestors along](records-grow
 An entry names the ancestors that do not fit. The [one way of moving records](../../crates/gateway/src/transfer/fetch.rs) fetches each with `exportancestor`, once for a page, and
 `importpackage` takes it like a record. They go first, so a transfer that breaks off leaves no record without them. A node answers once the ancestor is on its disk, and keeps
 it for ten minutes although nothing borrows it yet.
+
+A reviewer found three holes in that. A gateway did not serve `exportancestor`, so a backup through it failed. A record was copied although one of its ancestors had failed, and then
+the nodes looked alike for good: it now stays behind, and the next repair tries again. And an ancestor that came after its record, as in a second restore, did not wake it.
 
 Sending the nearest 8 MiB was rejected: those cannot confirm without the furthest.
 

@@ -21,4 +21,4 @@ If neither copy has seen the other, the import is first judged alone. An abandon
 
 ## Cost
 
-One more search for such an import. [Other orders and endings](copies-ended-apart-come-back-together.md) remain.
+One more search for such an import. [Other orders and endings](copies-ended-apart-come-back-together.md) needed another fix.

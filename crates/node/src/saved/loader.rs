@@ -13,6 +13,7 @@ use super::disk::format::{Body, CENSUS_KEY, FIRST_SHARED_KEY, Note, Serial};
 use super::disk::legacy::{self, OldRecord};
 use super::event::Ending;
 use super::limits::{MAX_TXS, shed_excess};
+use super::order::Order;
 use super::reconciler::Reconciler;
 use super::records::Records;
 use crate::StorageError;
@@ -42,7 +43,7 @@ struct Loader<'a> {
     /// Every record so far, in order.
     slots: Vec<(Serial, RecordSlot)>,
     replaced: Vec<RecordSlot>,
-    ended: Vec<(RecordSlot, Ending)>,
+    ended: Vec<(RecordSlot, Ending, Order)>,
     /// The ancestors that were taken out of records which an older program let grow too large.
     shed: BTreeMap<Txid, Tx>,
     census: Census,
@@ -166,7 +167,8 @@ impl Loader<'_> {
         };
         self.replaced.extend(body.replaces.iter().filter_map(slot_of));
         let ended = body.ends.iter().filter_map(slot_of);
-        self.ended.extend(ended.map(|slot| (slot, Ending::by(entry.kind))));
+        self.ended
+            .extend(ended.map(|slot| (slot, Ending::by(entry.kind), body.record.order.clone())));
         let slot = self.reconciler.add(entry, &Arc::new(body.record), note, None);
         if self.census.was_settled(entry.serial) {
             self.reconciler.work_queue.postpone(self.reconciler.records.catalog.rank(slot));
@@ -194,8 +196,8 @@ impl Loader<'_> {
     fn finish_background_writes(self, chain: &dyn ChainView) {
         let Records { shared, store, .. } = &mut self.reconciler.records;
         self.shed.values().for_each(|tx| shared.keep(tx, store));
-        for (slot, ending) in self.ended {
-            self.reconciler.retire(slot, ending, chain);
+        for (slot, ending, order) in self.ended {
+            self.reconciler.retire_by(slot, (ending, &order), chain);
         }
         for slot in self.replaced {
             if self.reconciler.records.catalog.get(slot).is_some() {

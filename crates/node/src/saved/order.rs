@@ -174,7 +174,8 @@ impl Order {
         joined
     }
 
-    fn own_marks(&self) -> impl Iterator<Item = Mark> {
+    /// The calls that saved the record.
+    pub(super) fn own_marks(&self) -> impl Iterator<Item = Mark> {
         self.0.iter().filter(|it| it.is_own).map(|it| it.mark)
     }
 

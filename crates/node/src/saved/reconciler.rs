@@ -25,6 +25,7 @@ use super::ladder::climb::{self, Climb};
 use super::ladder::hold::pooled_spenders;
 use super::ladder::{Alarm, Ladders};
 use super::offer::offer;
+use super::order::Order;
 use super::pushes::Pushes;
 use super::record::{Record, RecordKind, Terms};
 use super::records::Records;
@@ -296,6 +297,19 @@ impl Reconciler {
         self.withdraw(slot);
         self.records.write_note(slot, self.note(slot, chain));
         self.make_due(slot);
+    }
+
+    /// Retires a record that a later one ends, which has this `order`. If that took other endings too, it
+    /// counts as superseded, which is not copied: one of those may be a bump that only this disk has.
+    pub(super) fn retire_by(
+        &mut self,
+        slot: RecordSlot,
+        (ending, order): (Ending, &Order),
+        chain: &dyn ChainView,
+    ) {
+        let is_joint = self.records.catalog[slot].mark().is_none()
+            && self.records.get(slot).is_ok_and(|it| !order.has_seen(&it.order));
+        self.retire(slot, if is_joint { Ending::Superseded } else { ending }, chain);
     }
 
     /// Forgets a record for good. `record` is its contents, if they can be read.

@@ -90,7 +90,7 @@ pub(super) fn commit(
     reconciler.tell_of_saving(slot, &record, cx);
     for old in relations.ends {
         old.slot(&reconciler.records.catalog)
-            .inspect(|old| reconciler.retire(*old, ending, cx.chain));
+            .inspect(|old| reconciler.retire_by(*old, (ending, &record.order), cx.chain));
     }
     // An import waits for its turn, so that the best of many go first.
     if is_submission {

@@ -93,7 +93,7 @@ struct Saving {
     draft: Draft,
     /// How often its note has been written again. From the first time on, its record is on disk.
     revisions: u8,
-    /// The call, if it was drafted before the earlier ones of its batch were over.
+    /// The call, if it was drafted while others that bear on it may have been under way.
     early: Option<Waiting>,
 }
 
@@ -310,7 +310,8 @@ impl Calls {
         let draft = draft(paired, &call.stamping, reconciler, cx);
         let reply = match draft.and_then(|draft| self.write(draft, reconciler)) {
             Ok((write, entry, draft)) => {
-                let early = (!self.line.is_first(ticket)).then_some(call);
+                let is_early = !self.line.is_first(ticket) || draft.relations.ends_a_part;
+                let early = is_early.then_some(call);
                 let saving = Box::new(Saving { id, failure, entry, draft, revisions: 0, early });
                 self.pending.push_back((write, Pending::Save(ticket, saving)));
                 return false;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use ferro_chain::{Coin, GENESIS_TXID, OutPoint, Tx};
 use ferro_pool::blockers::Subject;
+use smallvec::SmallVec;
 
 use crate::StorageError;
 use crate::saved::ancestors::pooled_tx;
@@ -53,7 +54,10 @@ pub(super) struct Relations {
     /// The records that it abandons or supersedes. They stay on disk, idle, and go on ending others:
     /// what supersedes a record need not supersede what that record did.
     pub ends: Vec<Handle>,
-    /// Whether a later record supersedes it.
+    /// Whether it has seen only some of the calls of a record that it would end. Another ending, which
+    /// shares nothing with this one, may be on its way with the rest.
+    pub ends_a_part: bool,
+    /// Whether a later record supersedes it, or several endings have seen its calls between them.
     pub is_superseded: bool,
     /// Whether a later abandonment names one of its members.
     pub is_abandoned: bool,
@@ -78,6 +82,11 @@ struct Search<'a> {
     /// Absent for a copy, which only has the effects that its call had.
     caller: Option<Caller>,
     records: &'a Records,
+    value_sat: &'a dyn Fn(&OutPoint) -> Option<u64>,
+    /// The calls that saved the record, and that no ending has seen. Merged copies have several.
+    standing: SmallVec<[Mark; 1]>,
+    /// Whether only `standing` is wanted.
+    is_nested: bool,
     found: Relations,
 }
 
@@ -96,7 +105,8 @@ impl Relations {
         cx: &Context<'_>,
     ) -> Result<Self, StorageError> {
         let records = &reconciler.records;
-        let mut search = Search { record, caller, records, found: Self::default() };
+        let value_sat = |coin: &OutPoint| value_sat(coin, &reconciler.scanner, cx);
+        let mut search = Search::new(record, caller, records, &value_sat);
         if let Some((slot, other)) = repeat_of(record, records)? {
             search.found.repeats = Some(handle(slot, records));
             // The same mark again is the same call again.
@@ -107,7 +117,7 @@ impl Relations {
         } else {
             search.find_abandonments()?;
             search.find_namesakes()?;
-            search.find_rivals(|coin| value_sat(coin, &reconciler.scanner, cx))?;
+            search.find_rivals()?;
         }
         Ok(search.found)
     }
@@ -138,14 +148,24 @@ fn twins<'a>(
     child.into_iter().flat_map(move |txid| records.named(txid, is_twin))
 }
 
-impl Search<'_> {
+impl<'a> Search<'a> {
+    fn new(
+        record: &'a Record,
+        caller: Option<Caller>,
+        records: &'a Records,
+        value_sat: &'a dyn Fn(&OutPoint) -> Option<u64>,
+    ) -> Self {
+        let (standing, found) = (record.order.own_marks().collect(), Relations::default());
+        Self { record, caller, records, value_sat, standing, is_nested: false, found }
+    }
+
     fn find_holders(&mut self) -> Result<(), StorageError> {
         let Self { record, records, .. } = *self;
         let may_hold = |it: &Entry| it.kind != RecordKind::Abandonment && !it.is_abandoned;
         for found in record.names().flat_map(|txid| records.named(txid, may_hold)) {
             let (slot, holder) = found?;
             self.meet(&holder, false);
-            if record.order.has_seen(&holder.order) {
+            if self.outlasts(&holder)? {
                 self.found.ends.push(handle(slot, records));
                 for twin in twins(&holder, records, may_hold) {
                     let (slot, twin) = twin?;
@@ -165,9 +185,11 @@ impl Search<'_> {
             let (_, abandonment) = found?;
             self.meet(&abandonment, true);
             self.found.is_abandoned |= abandonment.order.has_seen(&record.order);
+            self.count_ending(&abandonment);
         }
         let twin = twins(record, records, |it| it.is_abandoned).next().transpose()?;
         self.found.is_abandoned |= twin.is_some();
+        self.found.is_superseded &= !self.found.is_abandoned;
         Ok(())
     }
 
@@ -188,11 +210,8 @@ impl Search<'_> {
         Ok(())
     }
 
-    fn find_rivals(
-        &mut self,
-        value_sat: impl Fn(&OutPoint) -> Option<u64> + Copy,
-    ) -> Result<(), StorageError> {
-        let Self { record, records, caller, .. } = *self;
+    fn find_rivals(&mut self) -> Result<(), StorageError> {
+        let Self { record, records, caller, value_sat, .. } = *self;
         let spenders = |coin: OutPoint| {
             let filed = records.catalog.find(Subject::Coin(coin));
             filed.filter(|(_, entry)| entry.kind != RecordKind::Abandonment)
@@ -202,8 +221,9 @@ impl Search<'_> {
         if all_spenders().next().is_none() {
             return Ok(());
         }
-        // One that it has seen cannot end it.
-        let unseen = all_spenders().filter(|(_, it)| !it.is_seen_by(&record.order));
+        // One that it has seen cannot end it, unless it was another of its calls that saw that.
+        let is_merged = record.order.only_mark().is_none();
+        let unseen = all_spenders().filter(|(_, it)| is_merged || !it.is_seen_by(&record.order));
         let mut unseen: BTreeMap<RecordSlot, &Entry> = unseen.collect();
         self.meet_crowd(&mut unseen);
         let coins = telling_coins(record, |coin| spenders(coin).take(CROWD).count());
@@ -217,18 +237,41 @@ impl Search<'_> {
             let other = records.get(slot)?;
             let [saw, was_seen] = [(record, &*other), (&other, record)]
                 .map(|(later, earlier)| later.order.has_seen(&earlier.order));
-            if !saw && supersedes(&other, record, value_sat) {
+            if (!saw || is_merged && !was_seen) && supersedes(&other, record, value_sat) {
                 self.meet(&other, false);
                 self.found.is_superseded |= was_seen;
+                self.count_ending(&other);
             }
             if supersedes(record, &other, value_sat) {
                 self.meet(&other, true);
-                if saw && !was_seen && live.contains(&slot) {
+                if !was_seen && live.contains(&slot) && self.outlasts(&other)? {
                     self.found.ends.push(handle(slot, records));
                 }
             }
         }
         Ok(())
+    }
+
+    /// Takes note of a record that ends those of this one's calls that it has seen.
+    fn count_ending(&mut self, ending: &Record) {
+        let was_standing = !self.standing.is_empty();
+        self.standing.retain(|mark| !ending.order.reaches(*mark));
+        self.found.is_superseded |= was_standing && self.standing.is_empty();
+    }
+
+    /// Whether the record has seen each call of `other` that no other ending has.
+    fn outlasts(&mut self, other: &Record) -> Result<bool, StorageError> {
+        let order = &self.record.order;
+        let has_seen = order.has_seen(&other.order);
+        if has_seen || self.is_nested || !other.order.own_marks().any(|mark| order.reaches(mark)) {
+            return Ok(has_seen);
+        }
+        self.found.ends_a_part = true;
+        let mut search = Search::new(other, None, self.records, self.value_sat);
+        search.is_nested = true;
+        search.find_abandonments()?;
+        search.find_rivals()?;
+        Ok(search.standing.iter().all(|mark| order.reaches(*mark)))
     }
 
     /// Puts the earlier of these in a call's way, and takes them out, if they are too many to read.

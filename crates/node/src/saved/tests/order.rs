@@ -328,8 +328,60 @@ fn a_payment_that_was_abandoned_once_and_replaced_once_stays_ended() {
 }
 
 #[test]
-#[should_panic(expected = "known bug copies-ended-apart-come-back-together")]
 fn a_payment_that_two_gateways_replaced_apart_stays_ended() {
     let state = state_after_two_endings(|_| send_alone(&spend(&[coin(0)], 5_000).build()));
-    assert_eq!(state, None, "known bug copies-ended-apart-come-back-together");
+    assert_eq!(state, None);
+}
+
+/// Two gateways that have not heard of each other each save the payment, and end it by an abandonment or
+/// else a replacement. Returns the two copies, and then the two endings.
+fn ended_apart(payment: &Tx, are_abandoned: [bool; 2]) -> Vec<Vec<u8>> {
+    let made = |writer: u64, tick, request| {
+        let mut rig = rig();
+        rig.through(writer, tick, request);
+        rig.exports().remove(0)
+    };
+    let ending = |at: usize| match are_abandoned[at] {
+        true => Request::Abandon(payment.txid()),
+        false => send_alone(&spend(&[coin(0)], [5_000, 9_000][at]).build()),
+    };
+    let copies = [1, 3].map(|writer| made(writer, 10, send_alone(payment)));
+    [copies, [made(1, 20, ending(0)), made(3, 20, ending(1))]].concat()
+}
+
+#[test]
+fn endings_count_together_in_any_order_and_only_once_each_call_has_one() {
+    let payment = spend(&[coin(0)], 1_000).build();
+    for are_abandoned in [[false, false], [false, true], [true, true]] {
+        let exports = ended_apart(&payment, are_abandoned);
+        for order in [[0, 1, 2, 3], [0, 1, 3, 2], [0, 2, 1, 3], [2, 0, 3, 1], [2, 3, 0, 1]] {
+            let mut rig = rig();
+            order[..3].iter().for_each(|at| _ = rig.import(&exports[*at]));
+            assert_eq!(rig.state(&payment).is_some(), order[3] > 1, "{are_abandoned:?} {order:?}");
+            rig.import(&exports[order[3]]);
+            assert_eq!(rig.state(&payment), None, "{are_abandoned:?} {order:?}");
+            rig.restart();
+            assert_eq!(rig.state(&payment), None);
+        }
+    }
+}
+
+#[test]
+fn endings_that_arrive_at_once_count_together_and_no_export_says_so() {
+    let (mut home, payment) = (rig(), spend(&[coin(0)], 1_000).build());
+    let exports = ended_apart(&payment, [false, true]);
+    home.import_all(&exports[..2]);
+    for bytes in &exports[2..] {
+        home.call(Request::Import(Box::new(Import::decode(bytes).unwrap())));
+    }
+    home.settle();
+    home.restart();
+    assert_eq!(home.state(&payment), None);
+    // The replacement may be on this disk alone.
+    let mut other = rig();
+    let query = Query { txid: Some(payment.txid()), with_superseded: true, ..Query::default() };
+    home.list(query, 9)
+        .iter()
+        .for_each(|it| _ = other.import(&it.export().unwrap().unwrap().bytes));
+    assert!(other.state(&payment).is_some());
 }

@@ -233,17 +233,17 @@ impl World {
 
 #[test]
 fn whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_back() {
-    run(false, 4);
+    run(false, 4, 300);
 }
 
 #[test]
 fn hearsay_loses_nothing_acknowledged_and_ends_all_that_was_heard_of() {
-    run(true, 6);
+    run(true, 6, 1_000);
 }
 
 /// Each call is followed by fewer than `faults`.
-fn run(has_hearsay: bool, faults: i32) {
-    let seeds = std::env::var("FERRO_STEPS").map_or(300, |it| it.parse().unwrap());
+fn run(has_hearsay: bool, faults: i32, seeds: u64) {
+    let seeds = std::env::var("FERRO_STEPS").map_or(seeds, |it| it.parse().unwrap());
     let mut judged = [0; 2];
     for seed in 0..seeds {
         let mut world = World {
