@@ -243,7 +243,7 @@ fn a_backup_through_a_gateway_has_the_ancestors_too() {
     let network = Network::solo();
     let (node, file) = (&network[0], network.dir().join("backup"));
     let funds = save_huge_family(node);
-    let gateway = network.gateway_with_patience(&[node.entry.clone()], 1, 10_000);
+    let gateway = network.gateway_with_patience(std::slice::from_ref(&node.entry), 1, 10_000);
     until_healthy(&gateway);
     succeed("backup", &gateway.entry, &file);
     gateway.kill();
