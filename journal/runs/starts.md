@@ -39,3 +39,10 @@ A first run stopped at the check that the commitment is saved with its child: th
 
 The profile `lost-chain` of the [promise check](promises.md), seed 8311, at 999a5e3, with 7,163 acknowledgements. B3 and R6 broke, in every instance because the builders answer -28, as
 [lost-blocks-stop-the-builders](../bugs/lost-blocks-stop-the-builders.md) says. They gave that reason. Nothing was answered wrongly.
+
+## Two odd verdicts, traced
+
+- `withheld_blocks_take_no_builder_out_of_service` proved nothing in 2 runs of 12. To read the ten headers, it starts their builder for a tenth of a second, at the address that the other two keep
+  redialling. If they get through, they fetch the blocks, and ask for nothing later. That happened in 3 of 60 runs of the set-up, and in 6 of 60 with 33d1d67. Our copy now starts it on another port.
+- `emptied_nodes_do_not_answer_or_build_from_nothing` failed once, and its message was not kept. It then passed 49 times of 49. It does fail if the shell that put it in the background exits meanwhile, since the
+  kernel then resumes the nodes that it has paused. The answers are right in that run: height 20 of 20. That is the likely cause, and not a proven one.
