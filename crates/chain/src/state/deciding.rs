@@ -20,7 +20,7 @@ pub enum InvalidateError {
     /// It is the genesis block, or is pruned.
     #[error("the block cannot be disconnected")]
     Irreversible,
-    /// That could not be written down, or else the tip cannot leave it until the store works again.
+    /// That could not be written down, or the block could not be read, or else the tip cannot leave it until the store works again.
     #[error("the chain's disk is failing")]
     StorageFailed,
 }
@@ -89,7 +89,10 @@ impl Chain {
             return None;
         };
         *has_job = true;
-        Some(Work::RuleOut(self.coins.store.clone(), self.tree[*id].hash()))
+        let id = *id;
+        let from = if self.is_active(id) { self.height_of(id) as usize } else { self.active.len() };
+        let undone = self.active[from..].iter().filter_map(|it| self.reader(*it)).collect();
+        Some(Work::RuleOut(self.coins.store.clone(), self.tree[id].hash(), undone))
     }
 
     pub(super) fn has_own_block(&self) -> bool {

@@ -17,7 +17,8 @@ pub struct ChainJob(pub(super) Work);
 pub(super) enum Work {
     Move(Box<Move>),
     Save(Arc<dyn ChainStore>, Commit),
-    RuleOut(Arc<dyn ChainStore>, BlockHash),
+    /// With the blocks that the ruling will undo.
+    RuleOut(Arc<dyn ChainStore>, BlockHash, Vec<BlockReader>),
     /// Freeing 180,000 transactions takes long enough to be noticed.
     Free(Vec<Arc<Block>>),
 }
@@ -44,7 +45,11 @@ impl ChainJob {
             Work::Save(store, commit) => {
                 Done::Saved(store.commit(&commit).inspect_err(|_| store.make_room(&commit.pruned)))
             }
-            Work::RuleOut(store, hash) => Done::RuledOut(store.rule_out(&hash)),
+            Work::RuleOut(store, hash, undone) => {
+                // A ruling is for good, so the tip must be able to obey it.
+                let read = undone.iter().try_for_each(|it| it.block().map(drop));
+                Done::RuledOut(read.and_then(|()| store.rule_out(&hash)))
+            }
             Work::Free(blocks) => {
                 drop(blocks);
                 Done::Freed

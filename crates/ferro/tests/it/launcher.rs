@@ -80,6 +80,8 @@ fn a_node_whose_job_meets_damage_says_so_and_starts_over() {
     node.start();
     assert_eq!(node.call("getblockcount", json!([])), 1);
     until("the saved package", || node.holds([&payment(0, 1_000)]));
+    // The other builder could have filled the pool, but not the store.
+    node.call("getpackagestatus", json!([payment(0, 1_000).txid().to_string()]));
 }
 
 #[test]
@@ -91,9 +93,9 @@ fn a_lone_node_refuses_to_undo_a_damaged_block_and_keeps_its_chain() {
     node.start();
     assert!(node.try_call("invalidateblock", json!([blocks[1]])).is_err());
     node.kill();
-    node.spawn();
-    until("the operator's order", || node.try_call("assumeready", json!([])).is_ok());
-    assert_eq!(node.call("getblockhash", json!([1])), blocks[0]);
+    node.start();
+    assert_eq!(node.call("getbestblockhash", json!([])), blocks[1]);
+    node.mine(1);
 }
 
 #[test]

@@ -50,6 +50,8 @@ pub enum Unready {
     Missing(NodeId),
     /// It has just started, and knows of blocks that it lacks.
     Lacking,
+    /// It has just started, and its tip waits for a block that its disk has lost.
+    Damaged,
     /// It was paused, and its peers have yet to answer.
     Woken,
     /// It is several blocks behind.
@@ -129,6 +131,7 @@ impl Node {
         let (tree, state) = (self.chain.tree(), &self.readiness);
         let tip = tree[self.chain.tip_id()].height();
         match state.doubt {
+            Some(Doubt::Starting) if self.chain.awaits_lost_body() => Some(Unready::Damaged),
             Some(Doubt::Starting) if tree[self.chain.best_header()].height() > tip => {
                 Some(Unready::Lacking)
             }
@@ -158,7 +161,8 @@ impl Node {
         self.in_touch_from = now + 2 * PAUSE;
         self.orders.handle_pause();
         self.saved.note_absence();
-        if self.has_started() && self.other_builders() > 0 && !self.peers.roll().is_empty() {
+        let can_ask = !self.peers.roll().is_empty() || self.peers_words(None).any(|it| it.counts());
+        if self.has_started() && self.other_builders() > 0 && can_ask {
             self.readiness.doubt = Some(Doubt::Woken(now));
             self.readiness.evidence_since = Moment::NEVER;
             self.peers.ping_all(&mut self.outbox, now);
@@ -237,6 +241,9 @@ impl fmt::Display for Unready {
             Self::Lacking => write!(
                 f,
                 "it is starting, and lacks blocks whose headers it has. If every copy of them {gone}"
+            ),
+            Self::Damaged => f.write_str(
+                "it is starting, and needs a block that its disk has lost. If no peer has it, restore or empty chain/",
             ),
             Self::Woken => f.write_str("it was paused, and is asking its peers for their tips"),
             Self::Behind => f.write_str("it is several blocks behind"),

@@ -1,7 +1,7 @@
 //! When a node that cannot read one of its blocks gives up its chain.
 
-use ferro_chain::{Block, ChainView};
-use ferro_node::{BlockCall, Call, Settings};
+use ferro_chain::{Block, ChainStore, ChainView};
+use ferro_node::{BlockCall, Call, Reply, Settings, Unready};
 
 use super::{chain_of, layout};
 use crate::rig::{Rig, contact};
@@ -121,7 +121,25 @@ fn a_lost_body_that_nobody_sends_does_not_hold_the_tip_for_ever() {
 #[test]
 fn a_reorganization_that_needs_a_lost_block_does_not_cost_the_only_chain() {
     let mut rig = chain_of(layout(1, 0, &[]), 30);
+    // The block is lost between the ruling and the move.
+    rig.hosts[0].chain.rule_out(&rig.node(0).chain().tip().hash).unwrap();
     rig.lose_block(0, 30);
-    rig.call(0, Call::Block(BlockCall::Invalidate(rig.node(0).chain().tip().hash)));
     assert!(!rig.gives_up(0, 600));
+    assert_eq!(rig.node(0).why_not_ready(), Some(Unready::Damaged));
+}
+
+#[test]
+fn a_ruling_that_is_refused_for_a_lost_block_is_not_kept() {
+    for lost in [29, 30] {
+        let mut rig = chain_of(layout(1, 0, &[]), 30);
+        let hash = rig.node(0).chain().hash_at(29).unwrap();
+        rig.lose_block(0, lost);
+        rig.run_s(1);
+        rig.call(0, Call::Block(BlockCall::Invalidate(hash)));
+        rig.run_s(1);
+        assert!(matches!(rig.replies.back(), Some((_, Reply::Invalidated(Err(_))))));
+        rig.restart(0);
+        assert_eq!(rig.first_answer(0, 5), Some(30));
+        rig.mine(0, 1);
+    }
 }
