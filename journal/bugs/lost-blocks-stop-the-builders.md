@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Kind:** crash or hang, broken promise
 - **Cases:** none
-- **Tests:** `builders_that_lose_the_only_whole_chains_come_back_unaided`, `a_builder_that_goes_on_without_lost_blocks_is_offered_the_rescues_that_they_held`
+- **Tests:** `builders_that_lose_the_only_whole_chains_come_back_unaided`, `a_builder_that_goes_on_without_lost_blocks_is_offered_the_rescues_that_they_held`, `a_rescue_that_lost_blocks_had_conflicted_is_offered`, `a_rescue_is_offered_with_the_parent_that_lost_blocks_held`, `a_payment_that_lost_blocks_held_is_offered`, `an_abandoned_rescue_that_lost_blocks_held_is_not_offered`
 
 ## Known issue
 
@@ -18,7 +18,10 @@ At 33d1d67 they gave up after a minute and built on an empty chain, which was [a
 The `lost-chain` profile of the [promise check](../runs/promises.md) shows it in every run, and breaks nothing else. The error says that blocks are lacking, and what to do.
 
 What could be cured was the time after `assumeready`. A rescue that had confirmed in the lost blocks was offered to nobody until the new chain overtook the old, by when its deadline could have passed. Now a relay
-that sees most builders stay below its tip for 10 s offers them its newest 16,384 confirmed packages and ladders again. Payments, and records that the lost blocks had conflicted, still wait for the reorganization.
+that sees most builders stay below its tip for 10 s offers them its records as they stand without the blocks above the fork: 16,384 at most, which is what the courier keeps, and rescues before payments.
+Those builders so learn where the payments began, as they do whenever gossip fails. A ladder is offered at the rung that it has, and climbs again only after the reorganization.
+
+The first version offered only confirmed packages, and those without the parents that the lost blocks had held, so that a builder refused them. It also offered packages that their wallets had abandoned.
 
 ## Why no fix is possible
 

@@ -1,6 +1,6 @@
 //! Builders that go on without blocks that we have, because those are lost or cannot reach them.
 //!
-//! Their branch will win. A rescue that has confirmed on ours must not wait for that to be offered to them
+//! Their branch will win. A rescue that ours has settled must not wait for that to be offered to them
 //! again, since its deadline may pass on theirs.
 
 use std::time::Duration;

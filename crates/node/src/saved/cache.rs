@@ -99,6 +99,10 @@ impl Shown {
         let txs = cx.pool.sendable(txs, record.is_verified, cx.chain).into();
         Self { record, rung, txs, joints: joints.into() }
     }
+
+    fn contents(&self) -> Contents {
+        Contents { txs: self.txs.clone(), joints: self.joints.clone() }
+    }
 }
 
 impl Cache {
@@ -204,6 +208,12 @@ impl Cache {
         self.effects.extend(parcel.map(Effect::Confirmed));
     }
 
+    /// Has the courier offer this to each builder until it has answered, whatever is held of the record.
+    pub(super) fn offer_once(&mut self, shown: &Shown) {
+        let id = self.new_parcel(shown);
+        self.effects.extend([Effect::Resume(id, shown.contents()), Effect::Confirmed(id)]);
+    }
+
     /// Takes the new contents of a record, if it is here. Its next look counts their size.
     pub(super) fn replace(&mut self, slot: RecordSlot, record: &Arc<Record>) {
         if let Some(held) = self.held.get_mut(&slot) {
@@ -229,6 +239,11 @@ impl Cache {
         let packages = shown.map(|it| it.txs.clone()).collect();
         self.next_in_turn = ranks.next().copied();
         packages
+    }
+
+    /// The pooled records and then the waiting ones, each best first.
+    pub(super) fn slots(&self) -> impl Iterator<Item = RecordSlot> {
+        self.pooled.iter().chain(&self.waiting).map(|(_, slot)| *slot)
     }
 
     pub(super) fn best_waiting(&self) -> impl Iterator<Item = RecordSlot> {
@@ -263,14 +278,10 @@ impl Cache {
         }
         let (id, is_up_to_date) = match carried {
             Some((id, old)) => (id, old.txs == new.txs && old.joints == new.joints),
-            None => {
-                self.parcels_made += 1;
-                let priority = new.record.priority_of(new.rung);
-                (ParcelId { priority, serial: self.parcels_made }, false)
-            }
+            None => (self.new_parcel(new), false),
         };
         if is_news || !is_up_to_date {
-            let contents = Contents { txs: new.txs.clone(), joints: new.joints.clone() };
+            let contents = new.contents();
             self.effects.push_back(match (new.record.kind().is_by_courier(), is_news) {
                 (true, true) => Effect::Send(id, contents),
                 (true, false) => Effect::Resume(id, contents),
@@ -278,6 +289,11 @@ impl Cache {
             });
         }
         Some(id)
+    }
+
+    fn new_parcel(&mut self, shown: &Shown) -> ParcelId {
+        self.parcels_made += 1;
+        ParcelId { priority: shown.record.priority_of(shown.rung), serial: self.parcels_made }
     }
 }
 

@@ -124,11 +124,6 @@ pub struct SavedStats {
 }
 
 impl Entry {
-    /// Whether it is a package or a ladder that has confirmed.
-    pub(super) fn is_rescued(&self) -> bool {
-        self.kind.is_by_courier() && matches!(self.state, State::Confirmed { .. })
-    }
-
     pub(super) fn new(serial: Serial, record: &Record, disk_bytes: usize) -> Self {
         Self {
             serial,
@@ -352,23 +347,20 @@ impl Catalog {
 
     /// The conflicted records whose conflicts are noted above this height.
     pub(super) fn conflicted_above(&self, height: u32) -> impl Iterator<Item = RecordSlot> {
-        self.settled_above(height, |it| matches!(it.state, State::Conflicted { .. }))
+        let is_conflicted = |it: &Entry| matches!(it.state, State::Conflicted { .. });
+        self.settled_above(RecordKind::Package, height)
+            .filter(move |it| self.get(*it).is_some_and(is_conflicted))
     }
 
-    /// The packages and ladders that have confirmed above this height, lowest first.
-    pub(super) fn rescued_above(&self, height: u32) -> impl DoubleEndedIterator<Item = RecordSlot> {
-        self.settled_above(height, Entry::is_rescued)
-    }
-
-    fn settled_above(
+    /// The slots that are listed above this height, lowest first, among those kept as long as a confirmed `kind`.
+    pub(super) fn settled_above(
         &self,
+        kind: RecordKind,
         height: u32,
-        is_wanted: fn(&Entry) -> bool,
     ) -> impl DoubleEndedIterator<Item = RecordSlot> {
-        let terms =
-            self.settled.range((self.keep_blocks, height + 1)..=(self.keep_blocks, u32::MAX));
-        let slots = terms.flat_map(|(_, slots)| slots).copied();
-        slots.filter(move |it| self.get(*it).is_some_and(is_wanted))
+        let keep = if kind == RecordKind::Payment { self.payment_keep() } else { self.keep_blocks };
+        let terms = self.settled.range((keep, height + 1)..=(keep, u32::MAX));
+        terms.flat_map(|(_, slots)| slots).copied()
     }
 
     /// The lowest block whose undoing could revive a record, leaving confirmed payments aside.

@@ -48,6 +48,7 @@ mod rechecker;
 mod reconciler;
 mod record;
 mod records;
+mod resending;
 mod rivals;
 mod scanner;
 mod schedule;
@@ -92,6 +93,7 @@ pub use order::{GivenStamp, Mark, Stamp};
 use reconciler::{Checked, Reconciler};
 pub use record::{PackageId, RecordKind};
 use records::Records;
+use resending::Resending;
 pub(crate) use scanner::Joined;
 use schedule::Schedule;
 pub use settings::SavedSettings;
@@ -245,9 +247,9 @@ impl Saved {
         self.schedule.carry_slice(&mut self.reconciler, cx);
     }
 
-    /// The builders lack our blocks above this height, and may have forgotten the rescues in them.
+    /// The builders lack our blocks above this height, and may have forgotten what those held.
     pub(crate) fn resend_above(&mut self, height: u32) {
-        self.schedule.resend_above(height, &self.reconciler.records);
+        self.schedule.resending = Resending::above(height, &self.reconciler.records);
     }
 
     /// Does one slice of the work that is due.

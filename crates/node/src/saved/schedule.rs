@@ -1,11 +1,11 @@
 //! The background work, a slice at a time: read new blocks, look at the records that are due, end
 //! those that are buried, and when there is nothing else to do, recheck the waiting ones.
 
-use ferro_chain::{DiskAllowance, Tx};
+use ferro_chain::DiskAllowance;
 use ferro_relay::Moment;
 
 use super::cache::Shown;
-use super::catalog::{Entry, RecordSlot, State};
+use super::catalog::{RecordSlot, State};
 use super::census::{Census, CensusTaker};
 use super::context::Context;
 use super::event::Ending;
@@ -13,6 +13,7 @@ use super::fate::RungOutlook;
 use super::rechecker::Rechecker;
 use super::reconciler::Reconciler;
 use super::records::Records;
+use super::resending::Resending;
 use super::wakeups;
 
 /// The work of one turn, after which other inputs get theirs: under a millisecond, and at most 64
@@ -20,8 +21,6 @@ use super::wakeups;
 const WORK_PER_SLICE: usize = 256;
 const READ_WORK: usize = 3;
 const OFFER_WORK: usize = 3;
-/// Confirmed records that are offered again to builders which lack their blocks. The courier keeps no more.
-const MAX_RESENT: usize = 16_384;
 
 /// Shares out the background work.
 pub(super) struct Schedule {
@@ -32,8 +31,7 @@ pub(super) struct Schedule {
     is_read_failing: bool,
     /// The slots that were gone through for the courier before the node was ready.
     carried: usize,
-    /// A height that the builders have, and the records confirmed above it that are yet to be offered to them.
-    resending: (u32, Vec<RecordSlot>),
+    pub(super) resending: Resending,
 }
 
 impl Schedule {
@@ -44,7 +42,7 @@ impl Schedule {
             missed_wakeups: 0,
             is_read_failing: false,
             carried: 0,
-            resending: (0, Vec::new()),
+            resending: Resending::default(),
         }
     }
 
@@ -80,31 +78,8 @@ impl Schedule {
             reconciler.records.sweep_shared(now);
         }
         if work == 0 {
-            self.resend_slice(reconciler, cx);
+            self.resending.run_slice(reconciler, cx);
             self.recheck(reconciler, cx);
-        }
-    }
-
-    /// Has the courier offer the newest of the rescues that have confirmed above `height`.
-    pub(super) fn resend_above(&mut self, height: u32, records: &Records) {
-        let newest_first = records.catalog.rescued_above(height).rev();
-        self.resending = (height, newest_first.take(MAX_RESENT).collect());
-    }
-
-    fn resend_slice(&mut self, reconciler: &mut Reconciler, cx: &Context<'_>) {
-        let (Reconciler { records, ladders, .. }, (height, slots)) =
-            (reconciler, &mut self.resending);
-        let is_lacking =
-            |tx: &&Tx| cx.chain.confirmed_height(&tx.txid()).is_some_and(|it| it > *height);
-        for slot in std::iter::from_fn(|| slots.pop()).take(WORK_PER_SLICE / (1 + READ_WORK)) {
-            let is_rescued = records.catalog.get(slot).is_some_and(Entry::is_rescued);
-            let Some(Ok(record)) = is_rescued.then(|| records.get(slot)) else { continue };
-            let (rank, rung) = (records.catalog.rank(slot), ladders.shown(slot));
-            let family = record.ancestors.iter().chain(record.package(rung));
-            let txs: Vec<Tx> = family.filter(is_lacking).cloned().collect();
-            // It only passes through, so like a pooled one it takes no waiting record's room.
-            records.cache.hold(rank, Shown::new(record, rung, &txs, cx), true, false);
-            records.cache.release_confirmed(rank);
         }
     }
 
@@ -145,7 +120,7 @@ impl Schedule {
         } else if !is_ready {
             Moment::NEVER
         } else if !scanner.is_idle()
-            || !self.resending.1.is_empty()
+            || !self.resending.is_over()
             || catalog.has_buried(tip_height)
             || self.census.is_some()
         {

@@ -1,6 +1,7 @@
 //! When a node answers and builds: after a start, after a pause, and beside peers that hold it back.
 
 mod building;
+mod lagging_builders;
 mod marooning;
 mod rushes;
 mod sources;

@@ -6,7 +6,7 @@ use ferro_chain::{Block, ChainView};
 use ferro_node::{Call, Submission, Unready};
 use ferro_relay::blocks::BlockResponse;
 
-use super::{chain_of, generate, layout, payment, publish};
+use super::{chain_of, layout, payment, publish};
 use crate::rig::{Rig, contact};
 
 /// Host 0 is silent for two minutes, during which `host` must give no answer. Then it has the right one.
@@ -144,25 +144,6 @@ fn builders_that_lose_the_only_whole_chains_come_back_unaided() {
     rig.run_s(5);
     assert_eq!(rig.first_answer(1, 1), Some(12));
     assert_eq!(unaided, Some(10), "known bug lost-blocks-stop-the-builders");
-}
-
-#[test]
-fn a_builder_that_goes_on_without_lost_blocks_is_offered_the_rescues_that_they_held() {
-    let mut settings = layout(1, 1, &[(0, 1), (1, 0)]);
-    settings[1].chain.keep_bytes = Some(1);
-    let mut rig = chain_of(settings, 1);
-    let txs = vec![payment(0, 1_000)];
-    rig.call(1, Call::Submit(Submission { txs: txs.clone(), max_feerate: None, by_courier: true }));
-    rig.run_s(5);
-    let order = rig.call(0, generate(None));
-    assert_eq!(rig.block_for(order, 30).unwrap().txs().len(), 2);
-    rig.mine(0, 10);
-    rig.run_s(5);
-    rig.restart_emptied(0);
-    assert_eq!(rig.first_answer(0, 60), None);
-    assert_eq!(rig.node(0).why_not_ready(), Some(Unready::Lacking));
-    rig.ask(0, Call::AssumeReady);
-    assert!(rig.happens(20, |rig| rig.node(0).pool().contains(&txs[0].txid())));
 }
 
 #[test]

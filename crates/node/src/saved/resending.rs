@@ -1,0 +1,69 @@
+//! Offering records to builders that lack our newest blocks, as they stand without those blocks.
+
+use ferro_chain::{DiskAllowance, Tx, Txid};
+
+use super::ancestors::{find_tx, missing_from};
+use super::cache::Shown;
+use super::catalog::RecordSlot;
+use super::context::Context;
+use super::reconciler::Reconciler;
+use super::record::RecordKind;
+use super::records::Records;
+
+/// The courier keeps no more for builders on another branch.
+const MAX_RECORDS: usize = 16_384;
+const RECORDS_PER_SLICE: usize = 64;
+
+/// The records that are yet to be offered, last first.
+#[derive(Default)]
+pub(super) struct Resending {
+    /// The builders have our blocks up to here.
+    height: u32,
+    slots: Vec<RecordSlot>,
+}
+
+impl Resending {
+    /// Takes the rescues that blocks above `height` have settled, the best open ones, and then the payments
+    /// in those blocks. The newest come first.
+    pub(super) fn above(height: u32, Records { catalog, cache, .. }: &Records) -> Self {
+        let settled = |kind| catalog.settled_above(kind, height).rev();
+        let by_courier = |slot| catalog.get(slot).map(|it| it.kind.is_by_courier());
+        let rescues = settled(RecordKind::Package).chain(cache.slots());
+        let slots = (rescues.filter(|it| by_courier(*it) == Some(true)))
+            .chain(settled(RecordKind::Payment).filter(|it| by_courier(*it) == Some(false)));
+        Self { height, slots: slots.take(MAX_RECORDS).collect() }
+    }
+
+    pub(super) fn is_over(&self) -> bool {
+        self.slots.is_empty()
+    }
+
+    pub(super) fn run_slice(&mut self, reconciler: &mut Reconciler, cx: &Context<'_>) {
+        let disk = DiskAllowance::new(cx.chain);
+        for _ in 0..RECORDS_PER_SLICE {
+            let Some(slot) = self.slots.pop_if(|_| disk.is_left(cx.chain)) else { return };
+            if let Some(shown) = self.lacking(slot, reconciler, cx) {
+                reconciler.records.cache.offer_once(&shown);
+            }
+        }
+    }
+
+    /// What the builders need of a record, unless the courier is giving them just that.
+    fn lacking(
+        &self,
+        slot: RecordSlot,
+        Reconciler { records, ladders, .. }: &Reconciler,
+        cx: &Context<'_>,
+    ) -> Option<Shown> {
+        let entry = records.catalog.get(slot).filter(|it| it.is_wanted())?;
+        let (record, rung) = (records.get(slot).ok()?, ladders.shown(slot));
+        let young = records.read(slot).ok()?.confirmed_ancestors.decode();
+        let height_of = |txid: &Txid| cx.chain.confirmed_height(txid);
+        let is_lacking = |tx: &Tx| height_of(&tx.txid()).is_none_or(|it| it > self.height);
+        let young = missing_from(&record, |txid| find_tx(&young, txid).filter(is_lacking));
+        let family = record.ancestors.iter().chain(record.package(rung)).cloned();
+        let txs: Vec<Tx> = young.into_iter().chain(family.filter(is_lacking)).collect();
+        let is_carried = entry.is_open() && txs.iter().all(|it| height_of(&it.txid()).is_none());
+        (!is_carried).then(|| Shown::new(record, rung, &txs, cx)).filter(|it| !it.txs.is_empty())
+    }
+}

@@ -1,0 +1,88 @@
+//! What a builder is offered when it goes on without blocks that a relay has.
+
+use ferro_chain::Tx;
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_node::{Call, Submission, Unready};
+
+use super::{chain_of, generate, layout, payment};
+use crate::rig::Rig;
+
+/// The only builder, and a relay that keeps two blocks.
+fn builder_and_relay() -> Rig {
+    let mut settings = layout(1, 1, &[(0, 1), (1, 0)]);
+    settings[1].chain.keep_bytes = Some(1);
+    chain_of(settings, 1)
+}
+
+impl Rig {
+    fn save_rescue(&mut self, tx: &Tx) {
+        let submission = Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: true };
+        self.call(1, Call::Submit(submission));
+        assert!(self.happens(5, |rig| rig.node(0).pool().contains(&tx.txid())));
+    }
+
+    fn confirm(&mut self, tx: &Tx) {
+        let order = self.call(0, generate(Some(vec![tx.clone()])));
+        self.block_for(order, 30).unwrap();
+        self.run_s(1);
+    }
+
+    /// The builder loses its chain and is told to go on. Says whether it then gets `tx`.
+    fn is_offered_after_the_loss(&mut self, tx: &Tx) -> bool {
+        self.mine(0, 10);
+        self.run_s(5);
+        self.restart_emptied(0);
+        assert_eq!(self.first_answer(0, 60), None);
+        assert_eq!(self.node(0).why_not_ready(), Some(Unready::Lacking));
+        self.ask(0, Call::AssumeReady);
+        self.happens(20, |rig| rig.node(0).pool().contains(&tx.txid()))
+    }
+}
+
+#[test]
+fn a_builder_that_goes_on_without_lost_blocks_is_offered_the_rescues_that_they_held() {
+    let (mut rig, rescue) = (builder_and_relay(), payment(0, 1_000));
+    rig.save_rescue(&rescue);
+    rig.confirm(&rescue);
+    assert!(rig.is_offered_after_the_loss(&rescue));
+}
+
+#[test]
+fn a_rescue_that_lost_blocks_had_conflicted_is_offered() {
+    let (mut rig, rescue) = (builder_and_relay(), payment(0, 1_000));
+    rig.save_rescue(&rescue);
+    rig.confirm(&payment(0, 500));
+    assert!(rig.is_offered_after_the_loss(&rescue));
+}
+
+#[test]
+fn a_rescue_is_offered_with_the_parent_that_lost_blocks_held() {
+    for has_confirmed in [true, false] {
+        let (mut rig, parent) = (builder_and_relay(), payment(0, 1_000));
+        let rescue = TxBuilder::new([Utxo::of(&parent, 0)]).fee_sat(1_000).build();
+        rig.confirm(&parent);
+        rig.save_rescue(&rescue);
+        has_confirmed.then(|| rig.confirm(&rescue));
+        assert!(rig.is_offered_after_the_loss(&rescue), "{has_confirmed}");
+    }
+}
+
+#[test]
+fn a_payment_that_lost_blocks_held_is_offered() {
+    let (mut rig, tx) = (builder_and_relay(), payment(0, 1_000));
+    let submission = Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: false };
+    rig.call(1, Call::Submit(submission));
+    rig.run_s(5);
+    rig.confirm(&tx);
+    assert!(rig.is_offered_after_the_loss(&tx));
+}
+
+#[test]
+fn an_abandoned_rescue_that_lost_blocks_held_is_not_offered() {
+    let (mut rig, rescue) = (builder_and_relay(), payment(0, 1_000));
+    rig.save_rescue(&rescue);
+    rig.call(1, Call::Abandon(rescue.txid()));
+    rig.run_s(1);
+    rig.confirm(&rescue);
+    assert!(!rig.is_offered_after_the_loss(&rescue));
+}
