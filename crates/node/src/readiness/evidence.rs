@@ -26,10 +26,7 @@ const STALE_INTERVALS: u32 = 10;
 impl Node {
     pub(super) fn is_dispelled(&mut self, doubt: Doubt) -> bool {
         let now = self.clock.now;
-        let words = match doubt {
-            Doubt::Woken(at) => self.peers_words(Some(at)).collect(),
-            Doubt::Starting => self.words(),
-        };
+        let words = self.fresh_words();
         let roll = self.peers.roll();
         let is_seen = |id| {
             words.iter().any(|it| it.id == id && it.standing == Standing::Had)
@@ -41,7 +38,7 @@ impl Node {
         let is_coming = self.blocks.awaits_blocks_until(&self.chain, now).is_some();
         let is_asking = self.peers.is_dialling(Purpose::Gossip)
             || words.iter().any(|it| it.counts() && it.standing == Standing::Unknown);
-        let grace = match roll.is_empty() {
+        let grace = match roll.is_empty() && doubt == Doubt::Starting {
             true => Some(Duration::ZERO),
             false => self.grace(doubt, &words, is_coming, is_asking),
         };
@@ -50,7 +47,8 @@ impl Node {
         }
         let is_proven = grace.is_some_and(|it| now >= self.readiness.evidence_since + it);
         let limit = if is_asking || is_coming { WAKING_LIMIT } else { SHORT_GRACE };
-        let is_cut_off = matches!(doubt, Doubt::Woken(at) if now >= at + limit);
+        let is_being_led = is_coming && words.iter().any(|it| it.says(Standing::Ahead));
+        let is_cut_off = matches!(doubt, Doubt::Woken(at) if now >= at + limit) && !is_being_led;
         let is_still = self.chain.is_settled() || self.has_started() && self.chain.is_stuck();
         (is_proven || is_cut_off) && is_still
     }

@@ -25,7 +25,7 @@ impl Node {
         if self.vouches() {
             return;
         }
-        let mut words = self.words();
+        let mut words = self.fresh_words();
         if words.iter().any(|it| it.trust == Trust::Named && it.says(Standing::Had)) {
             self.readiness.is_presuming = false;
         }

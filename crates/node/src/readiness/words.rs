@@ -6,6 +6,7 @@ use ferro_relay::courier::BuildersTip;
 use ferro_relay::peers::Trust;
 use ferro_relay::{Moment, NodeId};
 
+use super::Doubt;
 use crate::Node;
 
 /// What one of them has said.
@@ -47,6 +48,14 @@ impl Node {
             }
         }
         words
+    }
+
+    /// The same, without what a node that has just woken heard before its pause.
+    pub(super) fn fresh_words(&self) -> Vec<Word> {
+        match self.readiness.doubt {
+            Some(Doubt::Woken(at)) => self.peers_words(Some(at)).collect(),
+            _ => self.words(),
+        }
     }
 
     /// What each gossip peer has said. After a pause, only what it has stood by since.

@@ -92,7 +92,12 @@ impl Blocks {
     /// Whether whole blocks of a chain that is far ahead have been arriving for `least`, and still are.
     /// Bare headers do not count, or one builder could stop all the others with them.
     pub fn is_fetching_far_chain(&self, least: Duration, now: Moment) -> bool {
-        self.far_blocks.is_some_and(|(first, last)| last >= first + least && now < last + SILENCE)
+        self.far_run(now).is_some_and(|(first, last)| last >= first + least)
+    }
+
+    /// When the first and the last of those came. The pieces of a slow block keep the run going.
+    fn far_run(&self, now: Moment) -> Option<(Moment, Moment)> {
+        self.far_blocks.filter(|(_, last)| now < self.wait.pieces_since(*last) + SILENCE)
     }
 
     /// Whether a peer that is no stranger has gone beyond our tip, on a link too old to have ended a partition.
@@ -103,11 +108,11 @@ impl Blocks {
     }
 
     pub(super) fn note_whole_block(&mut self, id: HeaderId, chain: &Chain, now: Moment) {
+        let run = self.far_run(now);
         self.wait.start_over(now);
         let (tree, best) = (chain.tree(), chain.tree()[chain.best_block()].height());
         let mut tips = self.neighbours.values().filter_map(|it| it.better_block(chain));
         if tips.any(|tip| tree[tip].height() >= best + FAR_BEHIND && tree.leads_to(id, tip)) {
-            let run = self.far_blocks.filter(|(_, last)| now < *last + SILENCE);
             self.far_blocks = Some((run.map_or(now, |(first, _)| first), now));
         }
     }

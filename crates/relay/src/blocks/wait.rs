@@ -43,6 +43,12 @@ impl Wait {
         self.progress_at = now;
     }
 
+    /// Until when pieces have earned time, if they began soon after the whole block that came at `last`.
+    pub(super) fn pieces_since(&self, last: Moment) -> Moment {
+        let has_followed = self.first_piece_at.is_some_and(|at| at < last + SILENCE);
+        if has_followed { self.progress_at.max(last) } else { last }
+    }
+
     /// When something last earned time.
     pub(super) fn progress_at(&self) -> Moment {
         self.progress_at

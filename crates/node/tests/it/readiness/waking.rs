@@ -6,7 +6,7 @@ use ferro_chain::ChainView;
 use ferro_node::{Call, Input};
 use ferro_relay::{Direction, Purpose};
 
-use super::{chain_of, generate, layout};
+use super::{chain_of, generate, layout, payment, publish};
 use crate::fallback::run_ms;
 
 #[test]
@@ -25,6 +25,67 @@ fn a_woken_node_neither_answers_nor_builds_before_it_has_caught_up() {
             assert_eq!(rig.node(0).chain().hash_at(31), Some(block.header().parent()));
         }
     }
+}
+
+#[test]
+fn a_relay_that_wakes_with_a_builder_tells_it_nothing_from_before_the_pause() {
+    // The builders meet only at the relay, which names nobody, or else the one that is paused with it.
+    for links in [&[(0, 2), (1, 2)][..], &[(0, 2), (1, 2), (2, 1)]] {
+        for host in [1, 2] {
+            let mut settings = layout(2, 1, links);
+            settings.iter_mut().for_each(|it| publish(it, &[]));
+            let mut rig = chain_of(settings, 1);
+            rig.hosts[1..].iter_mut().for_each(|it| it.is_paused = true);
+            rig.run_s(3);
+            rig.delay = Duration::from_millis(500);
+            rig.mine(0, 2);
+            rig.delay = Duration::from_millis(50);
+            // The first builder is slow to answer, and its news comes before its answer.
+            rig.hosts.iter_mut().for_each(|it| it.is_paused = !it.is_paused);
+            rig.call(host, active());
+            let end = rig.now + Duration::from_millis(600);
+            while rig.turn(end).is_some() {
+                assert!(!rig.node(host).is_ready(), "{links:?} {host}");
+            }
+            rig.hosts[0].is_paused = false;
+            assert_eq!(rig.first_answer(host, 10), Some(3), "{links:?} {host}");
+        }
+    }
+}
+
+#[test]
+fn a_woken_node_is_not_cut_off_while_the_blocks_that_it_lacks_are_coming() {
+    for blocks in [1, 5] {
+        let mut rig = chain_of(layout(1, 1, &[(1, 0)]), 1);
+        rig.run_s(60);
+        rig.hosts[1].is_paused = true;
+        // It has none of their payments, so a block takes three round trips, of five seconds each.
+        rig.delay = Duration::from_millis(2_500);
+        for coin in 0..blocks {
+            let order = rig.call(0, generate(Some(vec![payment(coin, 1_000)])));
+            rig.block_for(order, 30).unwrap();
+        }
+        rig.run_s(3);
+        rig.hosts[1].is_paused = false;
+        rig.call(1, active());
+        assert_eq!(rig.first_answer(1, 120), Some(1 + blocks));
+    }
+}
+
+#[test]
+fn a_node_is_behind_however_long_each_block_of_a_far_chain_takes() {
+    let mut rig = chain_of(layout(1, 1, &[(1, 0)]), 0);
+    rig.ask(1, Call::SetNetworkActive(false));
+    for coin in 0..100 {
+        let order = rig.call(0, generate(Some(vec![payment(coin, 1_000)])));
+        rig.block_for(order, 30).unwrap();
+    }
+    rig.ask(1, active());
+    assert!(rig.happens(10, |rig| rig.node(1).blocks().knows_a_peers_tip()));
+    rig.delay = Duration::from_millis(2_500);
+    // The blocks come in lots, ten seconds apart.
+    assert!(rig.happens(20, |rig| !rig.node(1).is_ready()));
+    assert_eq!(rig.first_answer(1, 600), Some(100));
 }
 
 fn active() -> Call {
