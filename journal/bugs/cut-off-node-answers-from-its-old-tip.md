@@ -8,7 +8,7 @@
 
 ## Known issue
 
-A running node that is cut off, or that wakes and reaches nobody for 10 s, goes on answering from the tip that it has, and may save a package whose coin has since been spent. `/health` says that it has no peers, or that its tip is stale. Choose nodes by their health, or use a gateway.
+A running node that is cut off, or that wakes and reaches no ready node for 10 s (2 s if no answer is outstanding), goes on answering from the tip that it has, and may save a package whose coin has since been spent. `/health` says that it has no peers, or that its tip is stale. Choose nodes by their health, or use a gateway.
 
 ## Cause
 

@@ -18,3 +18,6 @@ Nothing tells it that there is anybody to wait for.
 
 The first builder of a new network has a key, a network file, an empty disk and nobody to ask, and the specification (§5) says that it answers at once. A builder that has lost its disk, and whose peers have yet to dial it, has
 the same files byte for byte and receives nothing either. The same goes for an old disk, and one that is simply the newest. A mark kept outside the data directory would only move the problem to the loss of the machine.
+
+Listing other builders changes nothing: without addresses they never link to this one, and whoever else dials it is a stranger. If it waited, it would wait after every restart, for a word that cannot come.
+A relay that names nobody cannot tell whether any builder names it, so the same holds there.

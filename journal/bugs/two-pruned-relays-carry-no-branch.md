@@ -17,4 +17,6 @@ A relay fetches pruned blocks again only for a builder, only from a peer that ha
 ## Tried
 
 A relay that sees a builder stuck, and has no peer with the blocks, now dials the published builders and the bootstrap nodes in turn. That cures it wherever one of those can be reached, at the cost of an outbound slot.
-Passing the request along a row of relays was not built.
+
+A fix is left to try: passing the request along the row. It needs a new message that names the builder's tip, a proof that a builder is really stuck there, so that strangers cannot send it,
+and a rule that keeps relays from fetching for each other in a circle.

@@ -8,7 +8,7 @@
 
 ## Known issue
 
-A dishonest builder can make a pruning relay fetch the whole chain again for an invalid branch, if that relay hears from no more than one other builder. The relay answers -28 and climbs no ladder meanwhile. Keep the courier on, or keep every block.
+A dishonest builder can make a pruning relay fetch the whole chain again for an invalid branch, if that relay has no courier or hears from no more than one other builder. The relay answers -28 and climbs no ladder meanwhile. Keep the courier on, or keep every block.
 
 ## Cause
 
@@ -23,4 +23,6 @@ Take a relay that hears two builders. One shows a longer branch that forks below
 so the relay must follow it (spec §2), and may be the only way for it to reach the other builder. In the other history the branch spends a coin that was already spent at the fork. The relay has deleted
 the blocks that would tell it which, and can learn it only by fetching the chain again, which is the harm.
 
-Refusing would not even stop the builder. Work costs nothing here, so it can sign a *valid* longer branch from any depth, and then every pruning relay must start over.
+Without a courier, any two peers that the relay chose outweigh the builders that it gossips with, since that is also how a real branch reaches it.
+
+Neither refusing nor validating the branch beside the old chain would stop the builder. Work costs nothing here, so it can sign a *valid* longer branch from any depth, and then every pruning relay must start over.
