@@ -354,6 +354,14 @@ impl Node {
         kill_process(self.pid(), Signal::CONT).unwrap();
     }
 
+    /// Waits for error -28.
+    pub fn until_it_is_not_ready(&self) {
+        until("-28", || {
+            let reply = self.try_call("getblockcount", json!([]));
+            matches!(reply, Err(CallError::Rpc(error)) if error.code == -28)
+        });
+    }
+
     /// Waits for the launcher to reap the original process.
     pub fn until_gone(&self) {
         until("the process to end", || rustix::process::test_kill_process(self.pid()).is_err());

@@ -84,7 +84,15 @@ fn the_glue_sends_everything_through_a_gateway_that_has_too_few_nodes() {
         network[0].holds(packages.iter().flatten())
     });
 
-    network[2].spawn();
+    // The gateway restarts, and then has no node at all.
+    gateway.kill();
+    network[1].kill();
+    assert!(RUNTIME.block_on(ferro.flush()).is_empty());
+    gateway.spawn();
+    gateway.until_it_is_not_ready();
+    assert!(RUNTIME.block_on(ferro.flush()).is_empty());
+
+    network[1..3].iter().for_each(Node::spawn);
     let mut answered = Vec::new();
     until("both to be saved", || {
         answered.extend(RUNTIME.block_on(ferro.flush()));

@@ -3,7 +3,6 @@
 use std::path::Path;
 use std::{fs, thread};
 
-use ferro_rpc::client::CallError;
 use serde_json::json;
 
 use crate::harness::*;
@@ -68,10 +67,7 @@ fn through_a_troubled_gateway(example: fn(&Path) -> String) -> String {
         gateway.kill();
         network[3].kill();
         gateway.spawn();
-        until("-28", || {
-            let reply = gateway.try_call("getblockcount", json!([]));
-            matches!(reply, Err(CallError::Rpc(error)) if error.code == -28)
-        });
+        gateway.until_it_is_not_ready();
         network[3..].iter().for_each(Node::spawn);
         wallet.join().unwrap()
     })
