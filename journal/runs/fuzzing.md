@@ -67,6 +67,26 @@ Up to 0.2 ms, and 14 bytes for each byte, is what the node's timers take anyway.
 
 ## Results
 
+### On the fixes
+
+`fuzz/run --seconds 600` ran each target twice, on busy cores. The first time, at 16d0a22 or a draft of d9a6b1d, it found nothing. The second is of 62797bb, and started from the first's inputs:
+
+| Target | Inputs | CPU, s | Edges | Findings |
+|---|--:|--:|--:|--:|
+| `network` | 20,762 | 375 | 37,859 | 0 |
+| `rpc` | 17,019 | 377 | 18,223 | 0 |
+| `cost` | 18,601 | 389 | 8,373 | 0 |
+| `saved_store` | 97,527 | 130 | 1,221 | 0 |
+| `chain_store` | 31,238 | 263 | 4,020 | 0 |
+| `wire` | 16,391,363 | 353 | 1,908 | **93** |
+| `transaction` | 14,980,793 | 423 | 1,498 | 0 |
+| `linearizer` | 4,519,124 | 399 | 355 | 0 |
+| `block` | 689,821 | 396 | 1,226 | 0 |
+
+All 93 are [one bug](../bugs/short-rival-has-two-encodings.md), and pass with its fix.
+
+The scripts in [`tests/outside/attacks`](../../tests/outside/attacks/README.md) ran once each on 2683549 before its last rebase, and `flight_jam.py` in its three ways. All were withstood. `split_relay.py`, which only measures, still got junk across for 0.0009 sat a byte.
+
 ### In the last check
 
 `fuzz/run` had **21.6 CPU-hours**: 16.7 over all nine targets at 42f53de, and 4.9 at 508bba0. `network` had 10.3 of them. [The output is kept](../../results/fuzzing.txt). The seven findings have three causes.

@@ -228,9 +228,11 @@ impl GossipMessage {
                 Ok((read_offer(reader)?, read_package(reader)?, reader.flag()?))
             })?),
             13 => Self::Shortlist(reader.list(MAX_ITEMS, read_offer)?),
-            14 => Self::Rival {
-                loser: reader.tx()?,
-                rival: reader.list(MAX_RIVAL_TXS, Reader::tx)?.into(),
+            14 => match (reader.tx()?, reader.list(MAX_RIVAL_TXS, Reader::tx)?) {
+                (loser, rival) if rival.len() > MAX_SHORT_RIVAL_TXS => {
+                    Self::Rival { loser, rival: rival.into() }
+                }
+                _ => return Err(WireError::Invalid("length of a long rival")),
             },
             kind => return Err(WireError::UnknownKind(kind)),
         })
@@ -340,6 +342,16 @@ mod tests {
             let (message, mut bytes) = (Message::from(rival), Vec::new());
             message.encode_compact(&mut bytes);
             assert_eq!(Message::decode(&bytes), Ok(message));
+        }
+    }
+
+    #[test]
+    fn a_short_rival_has_no_long_form() {
+        let tx = TxBuilder::new([Utxo::genesis(0)]).build();
+        for length in [0, MAX_SHORT_RIVAL_TXS] {
+            let mut bytes = vec![1, 14];
+            bytes.tx(&tx).list(&vec![tx.clone(); length], Writer::tx);
+            assert!(Message::decode(&bytes).is_err(), "{length}");
         }
     }
 }

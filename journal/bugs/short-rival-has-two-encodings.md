@@ -1,0 +1,23 @@
+# short-rival-has-two-encodings
+
+- **State:** fixed
+- **Rank:** 3
+- **Kind:** broken promise
+- **Cases:** none
+- **Tests:** `a_short_rival_has_no_long_form`
+
+## How it showed
+
+The fuzzer's `wire` target found a message that was not written again as it had been read. No harm to a node was seen.
+
+## Cause
+
+LongRival, which is for 63 transactions or more, was read at any length.
+
+## Fix
+
+A shorter one is refused. No node has ever sent one.
+
+## Cost
+
+None.
