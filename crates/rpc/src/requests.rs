@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use axum::body::{Body, Bytes, HttpBody, to_bytes};
+use axum::body::{Body, BodyDataStream, Bytes, HttpBody, to_bytes};
 use axum::extract::Request;
 use axum::http::header::{HOST, ORIGIN};
 use axum::http::{HeaderMap, StatusCode};
@@ -14,16 +14,22 @@ use tokio::time::timeout;
 pub const MAX_REQUEST_BYTES: usize = 32 << 20;
 /// A request up to this size never waits to be read. The limit on connections bounds those.
 const SMALL_REQUEST_BYTES: usize = 128 << 10;
-/// All larger requests together. Stops many clients with long batches from exhausting memory.
-const LARGE_REQUESTS_BYTES: usize = 64 << 20;
+/// Any package fits in a request of this size, and those wait only for each other.
+const PACKAGE_REQUEST_BYTES: usize = 2 << 20;
+/// All those together, and as much for all longer ones. Stops many clients with long batches from
+/// exhausting memory.
+const LANE_BYTES: usize = 64 << 20;
 /// Stops a client that is paused or cut off half way from keeping its place, or that room.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same while others are waiting for that room.
+const STALL: Duration = Duration::from_secs(5);
 
 /// Reads requests. Large ones take turns.
 #[derive(Debug)]
 pub struct Requests {
     limit_bytes: usize,
-    large_requests: Semaphore,
+    /// The longest request of each lane, and its free room.
+    lanes: [(usize, Semaphore); 2],
 }
 
 /// The room that a large request takes. Keep it until the request is answered.
@@ -32,7 +38,8 @@ pub type Room<'a> = Option<SemaphorePermit<'a>>;
 impl Requests {
     /// Reads requests of up to `limit_bytes`.
     pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, large_requests: Semaphore::new(LARGE_REQUESTS_BYTES) }
+        let longest = [PACKAGE_REQUEST_BYTES.min(limit_bytes), limit_bytes];
+        Self { limit_bytes, lanes: longest.map(|bytes| (bytes, Semaphore::new(LANE_BYTES))) }
     }
 
     /// The request's body, or why it is turned away. Its `Content-Type` is ignored: clients send
@@ -59,30 +66,43 @@ impl Requests {
             let bytes = timeout(UPLOAD_TIMEOUT, to_bytes(body, SMALL_REQUEST_BYTES)).await;
             return Some((bytes.ok()?.ok()?, None));
         }
+        if announced.is_some_and(|bytes| bytes > self.limit_bytes) {
+            return None;
+        }
         let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
-        // One that gives no length counts as small until it is not, and then as the longest.
-        while announced.is_none() && bytes.len() <= SMALL_REQUEST_BYTES {
-            let Some(chunk) = timeout(UPLOAD_TIMEOUT, chunks.next()).await.ok()? else {
-                return Some((bytes.into(), None));
-            };
-            bytes.extend_from_slice(&chunk.ok()?);
-        }
-        let most_bytes =
-            Some(announced.unwrap_or(self.limit_bytes)).filter(|it| *it <= self.limit_bytes)?;
-        let room = self
-            .large_requests
-            .acquire_many(most_bytes.min(LARGE_REQUESTS_BYTES) as u32)
-            .await
-            .ok()?;
-        bytes.reserve_exact(announced.unwrap_or(0));
-        while let Some(chunk) = timeout(UPLOAD_TIMEOUT, chunks.next()).await.ok()? {
-            bytes.extend_from_slice(&chunk.ok()?);
-            if bytes.len() > most_bytes {
-                return None;
+        // One that gives no length counts as small until it is not, and then as the longest of each size.
+        let (mut most_bytes, mut lane, mut room) = (SMALL_REQUEST_BYTES, None, None);
+        loop {
+            let known_bytes = announced.unwrap_or(0).max(bytes.len());
+            if known_bytes > most_bytes {
+                let (longest_bytes, free) = self.lanes.iter().find(|it| known_bytes <= it.0)?;
+                most_bytes = announced.unwrap_or(*longest_bytes).max(known_bytes);
+                room = Some(free.acquire_many(most_bytes.min(LANE_BYTES) as u32).await.ok()?);
+                lane = Some(free);
+                bytes.reserve_exact(announced.unwrap_or(0));
             }
+            let Some(chunk) = next_chunk(&mut chunks, lane).await? else {
+                return Some((bytes.into(), room));
+            };
+            bytes.extend_from_slice(&chunk);
         }
-        Some((bytes.into(), Some(room)))
     }
+}
+
+/// The inner `None` is the body's end. One that has stalled makes way as soon as its `lane` is full.
+async fn next_chunk(
+    chunks: &mut BodyDataStream,
+    lane: Option<&Semaphore>,
+) -> Option<Option<Bytes>> {
+    for _ in 0..UPLOAD_TIMEOUT.as_secs() / STALL.as_secs() {
+        match timeout(STALL, chunks.next()).await {
+            Ok(chunk) => return chunk.transpose().ok(),
+            // Whoever waits has been promised all that is free.
+            Err(_) if lane.is_some_and(|it| it.available_permits() == 0) => break,
+            Err(_) => {}
+        }
+    }
+    None
 }
 
 /// A browser that has opened the dashboard adds the password to every request for this address,
@@ -98,12 +118,13 @@ fn is_from_another_site(headers: &HeaderMap) -> bool {
 mod tests {
     use std::io;
 
-    use futures_util::future::join;
+    use futures_util::future::{join, join_all};
     use futures_util::{FutureExt, stream};
+    use tokio::task::yield_now;
 
     use super::*;
 
-    const LIMIT: usize = LARGE_REQUESTS_BYTES;
+    const LIMIT: usize = LANE_BYTES;
 
     fn announced(bytes: usize) -> Body {
         vec![0; bytes].into()
@@ -120,10 +141,34 @@ mod tests {
             let read = |bytes| requests.read_body(body(bytes)).now_or_never();
             let (block, _room) = read(LIMIT).flatten().unwrap();
             assert_eq!(block.len(), LIMIT);
+            assert!(read(PACKAGE_REQUEST_BYTES + 1).is_none());
+            let packages = (0..LIMIT / PACKAGE_REQUEST_BYTES).map(|_| read(PACKAGE_REQUEST_BYTES));
+            let _rooms = Vec::from_iter(packages.map(|it| it.flatten().unwrap()));
             assert!(read(SMALL_REQUEST_BYTES + 1).is_none());
             assert!(read(SMALL_REQUEST_BYTES).flatten().is_some());
         }
         assert!(requests.read_body(chunked(LIMIT + 1)).await.is_none());
+    }
+
+    /// How long a package of the greatest size waits behind uploads that stall after so many bytes.
+    async fn wait_behind(count: usize, bytes: usize) -> Duration {
+        let requests = Requests::new(MAX_REQUEST_BYTES);
+        let stalled = |_| {
+            let start = stream::iter([io::Result::Ok(vec![0; bytes])]);
+            requests.read_body(Body::from_stream(start.chain(stream::pending())))
+        };
+        let start = tokio::time::Instant::now();
+        let package = async {
+            requests.read_body(announced(1 << 20)).await.unwrap();
+            start.elapsed()
+        };
+        join(join_all((0..count).map(stalled)), yield_now().then(|()| package)).await.1
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_package_waits_for_no_long_upload_and_only_briefly_for_others_of_its_size() {
+        assert_eq!(wait_behind(3, MAX_REQUEST_BYTES / 2).await, Duration::ZERO);
+        assert!(wait_behind(32, 1 << 20).await < Duration::from_secs(6));
     }
 
     #[tokio::test(start_paused = true)]
