@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Cases:** none
-- **Tests:** `a_repeat_that_has_risen_too_little_does_not_lower_its_records_stamp`
+- **Tests:** `a_repeat_that_has_risen_too_little_does_not_lower_its_records_stamp`, `a_call_that_has_risen_too_little_still_gives_its_parent_its_status`
 
 ## How it showed
 
@@ -17,6 +17,9 @@ It came with [the passing on of ticks](bump-misses-a-package-in-doubt.md). A gat
 ## Fix
 
 A repeat keeps its record's stamp if that is higher, as two copies do when they are merged.
+
+That was one case of a kind. A new child of the same parent could end below an older one in the same way, and the parent's status was then of the older for good. So a node also puts a call above every live record with one of its members that the call has seen.
+Telling the gateway again would keep the nodes alike, but a rescue with a busy parent could then use up its tries and not be saved at all.
 
 ## Cost
 

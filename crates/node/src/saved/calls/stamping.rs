@@ -1,10 +1,12 @@
 //! A call's place in the order: who gave it, and what the call does about records that it has not seen.
 
 use super::relations::{Caller, Obstacles, Relations};
+use crate::saved::catalog::Entry;
 use crate::saved::context::Context;
 use crate::saved::order::{GivenStamp, Mark, Order, Stamp, mix};
 use crate::saved::reconciler::Reconciler;
 use crate::saved::record::Record;
+use crate::saved::records::Records;
 use crate::{Reply, StorageError};
 
 /// The writers that a node remembers for its gateways, of which its own calls name the first few.
@@ -86,11 +88,7 @@ pub(super) fn relate(
     loop {
         let mut relations = Relations::of(record, Some(caller), reconciler, cx)?;
         let Some(Obstacles { stamp, marks, has_seen_it }) = relations.obstacles.take() else {
-            // A gateway is told to rise only once, and that may have been for another record.
-            let catalog = &reconciler.records.catalog;
-            if let Some(repeated) = relations.repeats.and_then(|it| it.slot(catalog)) {
-                record.stamp = record.stamp.max(catalog[repeated].stamp);
-            }
+            record.stamp = least_stamp(record, &relations, &reconciler.records)?;
             return Ok(Ok(relations));
         };
         match caller {
@@ -116,4 +114,26 @@ pub(super) fn relate(
             return Ok(Ok(relations));
         }
     }
+}
+
+/// A gateway is told to rise only once, perhaps by a node that lacked the highest stamp. So a call is
+/// put no lower than the record that it repeats, and above the others with its members that it has seen.
+fn least_stamp(
+    record: &Record,
+    relations: &Relations,
+    records: &Records,
+) -> Result<Stamp, StorageError> {
+    let repeated = relations.repeats.and_then(|it| it.slot(&records.catalog));
+    let mut stamp = repeated.map_or(record.stamp, |it| records.catalog[it].stamp.max(record.stamp));
+    let own = record.order.only_mark().filter(|it| it.writer != 0 && record.stamp.0 > it.tick);
+    let is_earlier = |it: &Entry| {
+        it.is_wanted() && it.stamp >= record.stamp && it.mark() != own && it.id != record.id()
+    };
+    for txid in record.names().filter(|_| own.is_some()) {
+        let mut seen = records.named(txid, |it| is_earlier(it) && it.is_seen_by(&record.order));
+        if let Some((_, other)) = seen.next().transpose()? {
+            stamp = stamp.max(Stamp(other.stamp.0.saturating_add(1)));
+        }
+    }
+    Ok(stamp)
 }

@@ -256,6 +256,23 @@ fn a_repeat_that_has_risen_too_little_does_not_lower_its_records_stamp() {
     assert_eq!(rig.status(rescue(0, 1).0.txid()).unwrap().stamp, Stamp(1 << 60));
 }
 
+#[test]
+fn a_call_that_has_risen_too_little_still_gives_its_parent_its_status() {
+    let package = |wallet| {
+        let txs = <[Tx; 2]>::from(rescue(10_000 * u64::from(wallet), wallet)).into();
+        Request::Submit(Submission { txs, max_feerate: None, by_courier: true })
+    };
+    // Another node, which lacks the first package, has told it of a lower stamp.
+    for stamp in [101, 1 << 60].map(Stamp) {
+        let mut rig = rig();
+        rig.through(1, 1 << 60, package(1));
+        let (mark, seen) = (Some(Mark { writer: 3, tick: 100 }), rig.saved.share_marks(&[]).into());
+        let reply = rig.answer(package(2), Some(GivenStamp { stamp, mark, seen }));
+        assert!(matches!(reply, Reply::Judged(Ok(_))));
+        assert_eq!(rig.status(rescue(0, 1).0.txid()).unwrap().stamp, Stamp((1 << 60) + 1));
+    }
+}
+
 /// Whether a package comes back from a backup, if a ladder has replaced it and so many cheaper ones have
 /// followed. A ladder ends others at its dearest rung, and is ended at its cheapest, so fees can fall.
 fn comes_back_after(ladders: u64, top_sat: fn(u64) -> u64) -> bool {
