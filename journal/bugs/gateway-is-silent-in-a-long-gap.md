@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Cases:** none
-- **Tests:** `a_gap_in_the_events_is_told_for_as_long_as_a_refill_keeps_it_open`
+- **Tests:** `a_gap_in_the_events_is_told_for_as_long_as_a_refill_keeps_it_open`, `nodes_on_an_old_tip_do_not_cover_for_the_one_that_has_the_blocks`
 
 ## How it showed
 
@@ -18,6 +18,8 @@ A node's events are ignored while it is being refilled, and for ten seconds that
 
 The gateway repeats `missed` every two seconds while enough nodes are up and too few are heard. If too few are up, it does not: that can last for days, and the wallets' questions would all go to the last node.
 
+A reviewer found another silent gap. Two nodes that were cut off from their peers counted as enough, although only the third had the blocks. What was confirmed while that one was away or being refilled was never told. Now there is a gap too while no node on the gateway's tip is heard.
+
 ## Cost
 
-Wallets that ask for statuses at each `missed` ask more often during such refills.
+Wallets that ask for statuses at each `missed` ask more often during such refills, and twice if a node that is being refilled is the first to get a block.

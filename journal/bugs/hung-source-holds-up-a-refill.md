@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** `a_refill_does_not_wait_for_a_source_whose_disk_hangs`
+- **Tests:** `a_refill_does_not_wait_for_a_source_whose_disk_hangs`, `a_record_that_only_a_hung_disk_has_holds_up_no_refill_and_no_later_repair`
 
 ## How it showed
 
@@ -16,8 +16,10 @@ A repair takes its sources in turn, and waited 15 minutes for each call.
 
 ## Fix
 
-A source that gives no page within five times the allowed silence goes to the back of the queue. When its turn comes again it has no such limit, since it may only be slow, and by then it usually has nothing left to give.
+A source that gives no page within five times the allowed silence is no longer waited for. It may only be slow, so copying from it goes on by itself. Until that ends, repairs of that node leave it out, and `/health` says so.
+
+At first it only went to the back of the queue. But a hung disk soon lists something that no other has, if only the old copy of a record that has been abandoned since. Then no refill ended, and no other repair began, for 15 minutes.
 
 ## Cost
 
-Over a link that takes more than 5 s for a page, each source is listed twice. A record that only the hung disk has is still waited for.
+Over a link that takes more than 5 s for a page, each source is listed twice. A record that only the hung disk has is not copied until that answers.

@@ -4,7 +4,7 @@
 //! the two. So a repair only copies: the node that imports a record works out for itself what that
 //! ends. Nodes are compared by digests, and only the buckets whose digests differ are listed.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -34,8 +34,8 @@ const FETCHES_AT_ONCE: usize = 3;
 const TRIES: usize = 3;
 /// A stamp that is further ahead than this is not that of a change on its way, but of a wrong clock.
 const LEEWAY_US: u64 = 2_000_000;
-/// After so many times the allowed silence, a source that has not given a page goes to the back of the
-/// queue. Its disk may hang, and the others may have the same records.
+/// After so many times the allowed silence, a source that has not given a page is no longer waited
+/// for. Its disk may hang, and the others may have the same records.
 const SILENCES_FOR_A_PAGE: u32 = 5;
 /// How long a node is taken at its word that blocks have ended a record. They may yet be undone.
 const BURIED_FOR: Duration = Duration::from_secs(600);
@@ -43,6 +43,9 @@ const BURIED_FOR: Duration = Duration::from_secs(600);
 /// The sources, ids and versions that one node has called buried. A node on an old tip goes on listing
 /// them. Another source's copy may name a later block for its conflict, and so not be buried.
 type Buried = Arc<Mutex<HashSet<(usize, u64, u64)>>>;
+
+/// For each source of one node, a lock that is held while records are copied from it.
+type Turns = Arc<[Arc<tokio::sync::Mutex<()>>]>;
 
 impl Port for Node {
     async fn call_each(
@@ -66,6 +69,8 @@ pub async fn run(nodes: Nodes) {
     let mut repairs: Vec<Option<JoinHandle<()>>> = nodes.all().map(|_| None).collect();
     let (mut horizon, mut differed) = (unix_us(), false);
     let mut buried: Vec<_> = nodes.all().map(|_| (Buried::default(), Instant::now())).collect();
+    let turns: Vec<Turns> =
+        nodes.all().map(|_| nodes.all().map(|_| Arc::default()).collect()).collect();
     let mut horizon_at = Instant::now();
     loop {
         // Changes that were stamped since the last survey may still be on their way.
@@ -90,7 +95,8 @@ pub async fn run(nodes: Nodes) {
             // Nodes end records when a block reaches them, so a difference seen once may be nothing.
             if !standing.is_current || has_missed || can_complete || (differs && differed) {
                 let window = window.filter(|_| standing.is_complete && !has_missed);
-                *repair = Some(tokio::spawn(repair_node(node, window, since, buried.clone())));
+                let (buried, turns) = (buried.clone(), turns[node.index].clone());
+                *repair = Some(tokio::spawn(repair_node(node, window, since, buried, turns)));
             } else if !differs {
                 node.update(|it| (it.missing, it.repair_error) = (0, None));
                 if surveyed.contains(&node.index) && surveyed.len() >= nodes.quorum() {
@@ -120,18 +126,19 @@ async fn survey(nodes: &Nodes, all: &[Standing], window: Window) -> (u64, bool, 
 
 /// Gives `node` what the others had at `since`. If that succeeds with any that is trusted, it is
 /// current.
-async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried) {
+async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried, turns: Turns) {
     let (outages, mut sources, mut is_current) =
         (node.standing().outages, 0, node.nodes.count() == 1);
     let mut last_error = None;
     // One that is not trusted may still have the only other copy of a package.
     let others = node.nodes.all().filter(|it| it.index != node.index);
-    let mut queue: VecDeque<_> =
-        others.map(|it| (it, node.nodes.silence() * SILENCES_FOR_A_PAGE)).collect();
-    while let Some((source, patience)) = queue.pop_front() {
-        if !source.standing().is_up {
+    let patience = node.nodes.silence() * SILENCES_FOR_A_PAGE;
+    for source in others.filter(|it| it.standing().is_up) {
+        let slow = || Some(format!("{} gives no records, or too slowly", source.url()));
+        let Ok(turn) = turns[source.index].clone().try_lock_owned() else {
+            last_error = slow();
             continue;
-        }
+        };
         let (is_trusted, is_complete) = (source.is_trusted(), source.standing().is_complete);
         let problem = match copy_missing(&source, &node, window, &buried, patience).await {
             Ok(failures) if failures.count == 0 => {
@@ -144,8 +151,14 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried)
                 });
                 continue;
             }
-            Err(CallError::TimedOut) if patience != Duration::MAX => {
-                queue.push_back((source, Duration::MAX));
+            // It may only be slow, so it goes on by itself, and repairs leave it out until it is done.
+            Err(CallError::TimedOut) if source.standing().is_up => {
+                last_error = slow();
+                let (node, buried) = (node.clone(), buried.clone());
+                tokio::spawn(async move {
+                    _ = copy_missing(&source, &node, window, &buried, Duration::MAX).await;
+                    drop(turn);
+                });
                 continue;
             }
             Ok(failures) => failures.to_string(),

@@ -223,6 +223,33 @@ fn a_refill_does_not_wait_for_a_source_whose_disk_hangs() {
 }
 
 #[test]
+fn a_record_that_only_a_hung_disk_has_holds_up_no_refill_and_no_later_repair() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let hung = Tap::new(&network[0], r#""ids""#, 2 * PATIENCE);
+    network[0].accept([&payment(0, 500)]);
+    let entries = [&hung.entry, &network[1].entry, &network[2].entry].map(Clone::clone);
+    let gateway = network.gateway_with_patience(&entries, 2, 400);
+    until_warned(&gateway, "gives no records");
+    until("the refills", || (1..3).all(|at| health(&gateway).1["nodes"][at]["refilled"] == true));
+    network[1].accept([&payment(1, 500)]);
+    until("the copy", || knows(&network[2], &payment(1, 500)));
+}
+
+#[test]
+fn nodes_on_an_old_tip_do_not_cover_for_the_one_that_has_the_blocks() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let (gateway, tx) = (network.gateway(0.., 2), payment(0, 500));
+    until_healthy(&gateway);
+    gateway.accept([&tx]);
+    network[1..].iter().for_each(cut_off);
+    network[0].mine_only([]);
+    until("the block", || gateway.tip() == network[0].tip());
+    let mut events = Events::open(&gateway, "", None);
+    network[0].kill();
+    events.next("missed");
+}
+
+#[test]
 fn a_gap_in_the_events_is_told_for_as_long_as_a_refill_keeps_it_open() {
     let network = Network::start("--nodes 2 --builders 1");
     network[0].accept([&payment(0, 500)]);
@@ -248,6 +275,23 @@ fn a_child_is_not_refused_for_an_acknowledged_parent_that_the_node_on_the_tip_la
     until("the other branch", || gateway.tip() == network[1].tip());
     let child = json!([hex(&child_of(&parent, 0, 500))]);
     assert_eq!(gateway.error("sendrawtransaction", child).code, -28);
+}
+
+#[test]
+fn a_child_waits_for_the_repair_that_brings_its_parent_to_the_node_on_the_tip() {
+    let network = Network::start("--nodes 2 --builders 2");
+    let slow = Tap::new(&network[1], "importpackage", 6 * FAR);
+    let entries = [network[0].entry.clone(), slow.entry.clone()];
+    let gateway = network.gateway_with_patience(&entries, 1, 4_000);
+    until_healthy(&gateway);
+    cut_off(&network[1]);
+    network[0].mine_only([]);
+    until("the first branch", || gateway.tip() == network[0].tip());
+    let parent = payment(0, 500);
+    gateway.accept([&parent]);
+    network[1].mine(2);
+    until("the other branch", || gateway.tip() == network[1].tip());
+    gateway.accept([&child_of(&parent, 0, 500)]);
 }
 
 #[test]

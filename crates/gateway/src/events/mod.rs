@@ -116,20 +116,21 @@ async fn read_stream(node: &Node, events: &Events, has_been_away: bool) -> Resul
 /// Tells clients when too few nodes are heard to be sure of every event, and again when that ends.
 /// In between it keeps telling them while enough nodes are up, since changes go on then.
 pub async fn report_gaps(nodes: Nodes, events: Arc<Events>) {
-    // None, some, or enough.
+    // Whether any on the tip is heard, since only those tell of blocks, and whether enough are.
     let coverage = |view: &View| {
         let is_heard = |at: &usize| view.all[*at].is_streaming && view.is_trusted(*at);
-        let heard = (0..nodes.count()).filter(is_heard).count();
-        (heard > 0, heard >= nodes.quorum())
+        let heard = || (0..nodes.count()).filter(is_heard);
+        (heard().any(|at| view.is_on_tip(at)), heard().count() >= nodes.quorum())
     };
     let mut known = nodes.view(coverage);
     loop {
         let change = nodes.until_view(|view| coverage(view) != known);
         let change = timeout(nodes.silence() * SILENCES_BETWEEN_GAPS, change).await;
         let up = nodes.view(|view| view.all.iter().filter(|it| it.is_up).count());
+        let is_covered = known.1 && (known.0 || !nodes.view(View::is_served));
         match change {
             Ok(view) => known = coverage(&view),
-            Err(_) if known.1 || up < nodes.quorum() => continue,
+            Err(_) if is_covered || up < nodes.quorum() => continue,
             Err(_) => {}
         }
         events.log.push(Told::new(&missed("unreachable")));

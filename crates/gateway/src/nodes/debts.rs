@@ -27,7 +27,12 @@ impl Debts {
     /// Whether it lacks any change that had been acknowledged by then.
     pub fn owes_from(&self, moment: Instant) -> bool {
         self.awaited.first_key_value().is_some_and(|(at, _)| *at <= moment)
-            || self.missed.as_ref().is_some_and(|missed| *missed.start() <= moment)
+            || self.has_missed_by(moment)
+    }
+
+    /// The same, for the changes that only a repair can bring it.
+    pub fn has_missed_by(&self, moment: Instant) -> bool {
+        self.missed.as_ref().is_some_and(|missed| *missed.start() <= moment)
     }
 
     pub fn has_missed(&self) -> bool {

@@ -3,14 +3,18 @@
 //! A node on another tip may accept a double spend, and its record would then spread and end the
 //! right one. So it is not asked while a node on the gateway's tip can be.
 
+use std::time::Duration;
+
 use ferro_rpc::error::Code;
 use futures_util::future::join_all;
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use ferro_rpc::stamp::Stamp;
 
 use super::tally::{Answer, MISSING_INPUTS, Tally};
 use crate::nodes::{Call, Node, Nodes, View, outcome_of};
+
+const CHECK_PERIOD: Duration = Duration::from_millis(20);
 
 /// What to do with a node that is on another tip.
 #[derive(Clone, Copy, PartialEq)]
@@ -21,14 +25,20 @@ pub enum Choice {
     Anyway,
 }
 
-/// Gives `calls` to `node`, and returns where it stands on each.
-pub async fn ask(node: &Node, stamp: &Stamp, calls: &[Call], choice: Choice) -> Vec<Answer> {
+/// Gives `calls`, which were made at `start`, to `node`, and returns where it stands on each.
+pub async fn ask(
+    node: &Node,
+    stamp: &Stamp,
+    calls: &[Call],
+    start: Instant,
+    choice: Choice,
+) -> Vec<Answer> {
     let counts = !calls.iter().any(Call::is_judged) || gets_to_the_tip(node).await;
     if !counts && choice == Choice::OnTip {
         let answer = if node.standing().is_up { Answer::Behind } else { Answer::Skipped };
         return vec![answer; calls.len()];
     }
-    let may_lack_parents = !has_informed_judge(&node.nodes);
+    let may_lack_parents = !has_informed_judge(&node.nodes, start);
     let answers = match node.send(Some(stamp), calls).await {
         Ok(replies) => replies.into_iter().map(|reply| Answer::new(outcome_of(reply))).collect(),
         Err(error) => vec![Answer::new(Err(error)); calls.len()],
@@ -65,11 +75,30 @@ pub async fn pass_on_parents(nodes: &Nodes, calls: &[Call], tallies: &[Tally]) {
     join_all(nodes.all().map(pass_on)).await;
 }
 
-/// Whether some node on the tip has missed no acknowledged change, such as a submission's parent.
-fn has_informed_judge(nodes: &Nodes) -> bool {
+/// Whether a call has gone without a verdict, as its parent may be among what the nodes have missed.
+pub fn is_undecided(tally: &Tally) -> bool {
+    let is_doubt =
+        |it: &Answer| matches!(it, Answer::Refused(Err(error)) if error.code == Code::NotReady);
+    tally.count(is_doubt) > 0 && !tally.may_be_saved()
+}
+
+/// Waits a while for a repair or a block to bring such a verdict within reach, and says whether it has.
+pub async fn gets_informed_judge(nodes: &Nodes, start: Instant) -> bool {
+    while Instant::now() < start + nodes.silence() * 2 {
+        if has_informed_judge(nodes, start) {
+            return true;
+        }
+        sleep(CHECK_PERIOD).await;
+    }
+    false
+}
+
+/// Whether some node on the tip has missed nothing that was acknowledged by `start`, such as a
+/// submission's parent.
+fn has_informed_judge(nodes: &Nodes, start: Instant) -> bool {
     nodes.all().any(|node| {
         nodes.view(|view| view.all[node.index].is_up && view.is_on_tip(node.index))
-            && !node.debts(|it| it.has_missed())
+            && !node.debts(|it| it.has_missed_by(start))
     })
 }
 

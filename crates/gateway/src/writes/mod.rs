@@ -40,16 +40,19 @@ impl Writer {
         let nodes: Vec<_> = self.nodes.all().collect();
         let urls: Vec<_> = nodes.iter().map(|node| node.url()).collect();
         let (mut outcomes, mut were_tried) = (Vec::new(), vec![false; calls.len()]);
-        let mut seen = Seen::default();
+        let (mut seen, mut start) = (Seen::default(), Instant::now());
         for round in 1..=MAX_ROUNDS {
             let first = outcomes.len();
             let stamp = self.stamps.take(calls.len() - first, &seen);
             let known_at = Instant::now() + SPREAD;
-            let tallies = Round::start(&self.nodes, &calls[first..], stamp).finish().await;
+            let tallies = Round::start(&self.nodes, &calls[first..], start, stamp).finish().await;
             tallies.iter().flat_map(|it| it.unseen()).for_each(|it| seen.add(it));
             // The round may have ended early. So it is repeated from the first call that is not
             // acknowledged, with all that follow it, which keeps their order.
-            let is_repeated = round < MAX_ROUNDS && tallies.iter().any(|it| it.is_overruled());
+            let is_repeated = round < MAX_ROUNDS
+                && (tallies.iter().any(|it| it.is_overruled())
+                    || tallies.iter().any(judges::is_undecided)
+                        && judges::gets_informed_judge(&self.nodes, start).await);
             let stands = |tally: &&tally::Tally| {
                 !is_repeated || (tally.is_acknowledged() && !tally.is_overruled())
             };
@@ -64,6 +67,10 @@ impl Writer {
                     sleep_until(known_at).await;
                 }
                 break;
+            }
+            // What has just been acknowledged may be a parent of the rest.
+            if outcomes.len() > first {
+                start = Instant::now();
             }
             were_tried[first..]
                 .iter_mut()

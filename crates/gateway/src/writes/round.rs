@@ -40,6 +40,8 @@ enum News {
 pub struct Round<'a> {
     nodes: &'a Nodes,
     calls: Arc<[Call]>,
+    /// When the client made them.
+    made_at: Instant,
     stamp: Stamp,
     tallies: Vec<Tally>,
     requests: FuturesUnordered<BoxFuture<'static, News>>,
@@ -51,7 +53,7 @@ pub struct Round<'a> {
 
 impl<'a> Round<'a> {
     /// Sends `calls`. Each request runs to its end, whether or not the round waits for it.
-    pub fn start(nodes: &'a Nodes, calls: &[Call], stamp: Stamp) -> Self {
+    pub fn start(nodes: &'a Nodes, calls: &[Call], made_at: Instant, stamp: Stamp) -> Self {
         let needed = |call: &Call| match &*call.method {
             // A node that missed it would go on offering the package.
             "abandonpackage" => nodes.count(),
@@ -63,6 +65,7 @@ impl<'a> Round<'a> {
         let mut round = Self {
             nodes,
             calls: calls.into(),
+            made_at,
             stamp,
             tallies: calls.iter().map(tally).collect(),
             requests: FuturesUnordered::new(),
@@ -107,7 +110,9 @@ impl<'a> Round<'a> {
     fn ask(&mut self, node: Node, choice: Choice) {
         let (index, stamp, calls) = (node.index, self.stamp.clone(), self.calls.clone());
         self.tallies.iter_mut().for_each(|tally| tally.answers[index] = Answer::Awaited);
-        let request = tokio::spawn(async move { judges::ask(&node, &stamp, &calls, choice).await });
+        let made_at = self.made_at;
+        let request =
+            tokio::spawn(async move { judges::ask(&node, &stamp, &calls, made_at, choice).await });
         let news =
             move |it: Result<_, _>| News::Answers(index, it.expect("a panic ends the process"));
         self.requests.push(request.map(news).boxed());
