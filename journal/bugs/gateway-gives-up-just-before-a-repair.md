@@ -21,3 +21,4 @@ It waits up to twice the allowed silence for a node on the tip that has all that
 ## Cost
 
 Such a call, and the reply to the rest of its batch, can take 2 s longer. The rest is saved and sent at once.
+The answer is still -28 if the only node that had everything fails while both others are being refilled, since the parent may be on that one alone.

@@ -41,3 +41,4 @@ because the gateway was [slow to see a node again](../bugs/gateway-is-slow-to-se
 | 7145 | 12 | 0.193 s | Passed |
 
 That -28 is the documented answer in place of "missing inputs" while every node on the tip has missed some acknowledged change. The benchmark's measurement allows no error at all.
+The gateway [now waits for the repair](../bugs/gateway-gives-up-just-before-a-repair.md). With test builds on four cores, seed 7142 **failed** without that on 106 such errors, and passed with it on none. Each was run once.
