@@ -46,3 +46,9 @@ The profile `lost-chain` of the [promise check](promises.md), seed 8311, at 999a
   redialling. If they get through, they fetch the blocks, and ask for nothing later. That happened in 3 of 60 runs of the set-up, and in 6 of 60 with 33d1d67. Our copy now starts it on another port.
 - `emptied_nodes_do_not_answer_or_build_from_nothing` failed once, and its message was not kept. It then passed 49 times of 49. It does fail if the shell that put it in the background exits meanwhile, since the
   kernel then resumes the nodes that it has paused. The answers are right in that run: height 20 of 20. That is the likely cause, and not a proven one.
+
+## After the review
+
+At 06c423db, with a development build. Of the 14 bugs about catching up, none showed in the reviewers' own cases, and three proved nothing. Two of those [found a network with a builder absent](../bugs/ready-without-evidence.md#cost).
+In the third, `six_block_reorganization_of_heavy_blocks_is_one_move`, the control expects a ladder to climb for a block that is older than itself, which [it no longer did](../bugs/ladder-skips-a-block-of-its-own-second.md).
+The 13 cases of `readiness_cases.py` passed, and so did `ferro sim faults --seed 9100 --seeds 10` and `ferro faults --seconds 45 --rate 100` with seeds 9201 and 9202.
