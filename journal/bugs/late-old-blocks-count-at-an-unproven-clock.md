@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** `old_blocks_cost_nothing_at_a_node_that_has_seen_no_fresh_one`, `a_wrong_clock_at_the_relay_or_at_a_builder_changes_no_climb`, `one_builders_clock_does_not_date_anothers_blocks`, `a_ladder_climbs_again_after_its_nodes_clock_is_set_back`
+- **Tests:** `old_blocks_cost_nothing_at_a_node_that_has_seen_no_fresh_one`, `a_wrong_clock_at_the_relay_or_at_a_builder_changes_no_climb`, `one_builders_clock_does_not_date_anothers_blocks`, `a_ladder_climbs_again_after_its_nodes_clock_is_set_back`, `what_a_builders_clock_once_said_is_forgotten_when_it_cannot_be_asked_again`, `a_peer_that_does_not_tell_the_time_does_not_keep_up_an_earlier_peers_lie`
 
 ## How it showed
 
@@ -19,6 +19,9 @@ Old blocks that come late look just like new ones under a fast clock. The node t
 It [asks](../../crates/node/src/clocks.rs). An answer bounds the other clock between the question and the reply, and the estimate moves only as far as that proves it wrong.
 A builder's answer dates only that builder's blocks, so its lie gains no more than making the block later would. For a builder that has not answered, the node goes by its own clock,
 unless every peer that it dialled says otherwise. The proving of clocks and the lapse after 30 s are gone.
+
+A reviewer found two ways in which an answer outlived its truth, so that no block raised a ladder for an hour. A builder's was kept for good after its link had gone, although its clock had been put right.
+And a peer that never answers took over the estimate of those before it, so one lie at a start stayed. Each round of questions now forgets the builders that cannot be asked, and takes silence for agreement with the node's own clock.
 
 Counting only blocks above the heights at which builders acknowledged the rung was considered. It needs no clock, but a node that is down, cut off or without a courier has no
 such receipt, and still owes a rung for each block.

@@ -23,6 +23,9 @@ each undone and each pooled transaction, and the records read those blocks from 
 
 Keeping aside only what fails for its locks would have been less. But a stage also trims clusters and evicts, for transactions that the next stage confirms.
 
+The case with heavy blocks used to save its ladder after the winning blocks were made, and still wanted a rung for the last of them. [An older block costs none](ladder-counts-old-blocks.md).
+It now saves the ladder before them, and 33d1d67 fails it as before.
+
 ## Cost
 
 The node answers -28 and takes no packages from peers until the stages are over, and that lasts while its disk fails. The undone blocks are read once more.

@@ -5,7 +5,7 @@
 //! as well have made its block at another time. For the blocks of a builder that has not answered, the node
 //! goes by its own clock, unless every peer that it chose says that this is wrong.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -26,8 +26,8 @@ const REVISION: u8 = 2;
 pub(crate) struct Clocks {
     /// By the index that signs their blocks.
     builders: BTreeMap<u16, i64>,
-    /// The gossip links that we dialled.
-    peers: BTreeMap<LinkId, i64>,
+    /// The gossip links that we dialled. A new one has no say until it answers, or the next round begins.
+    peers: BTreeMap<LinkId, Option<i64>>,
     /// As much as all of those agree on.
     agreed_ms: i64,
     ask_at: Moment,
@@ -51,7 +51,7 @@ impl Clocks {
 
     pub(crate) fn handle_peer_up(&mut self, peer: &Peer) {
         if is_chosen(peer) {
-            self.peers.insert(peer.link, self.agreed_ms);
+            self.peers.insert(peer.link, None);
         }
     }
 
@@ -66,9 +66,24 @@ impl Clocks {
         if let Some(builder) = builder {
             correct(self.builders.entry(builder).or_default());
         }
-        self.peers.get_mut(&link).map(correct);
-        if let Some((least, most)) = self.peers.values().min().zip(self.peers.values().max()) {
-            self.agreed_ms = 0.clamp(*least, *most);
+        if let Some(peer) = self.peers.get_mut(&link) {
+            correct(peer.get_or_insert(0));
+        }
+        self.agree();
+    }
+
+    /// No answer may outlast those who can correct it: not that of a builder which is out of `reach`,
+    /// whose clock or ours may have been set since, nor that of a peer which has only silent successors.
+    fn begin_round(&mut self, reach: &BTreeSet<u16>) {
+        self.builders.retain(|builder, _| reach.contains(builder));
+        self.peers.values_mut().for_each(|it| _ = it.get_or_insert(0));
+        self.agree();
+    }
+
+    fn agree(&mut self) {
+        let all = || self.peers.values().map(|it| it.unwrap_or(self.agreed_ms));
+        if let Some((least, most)) = all().min().zip(all().max()) {
+            self.agreed_ms = 0.clamp(least, most);
         }
     }
 }
@@ -86,10 +101,9 @@ impl Node {
                 self.outbox.send(link, PeerMessage::Time { asked_ms, unix_ms: now_ms });
             }
             PeerMessage::Time { asked_ms, unix_ms } if asked_ms <= now_ms && is_asked(&peer) => {
-                let builder = self.chain.params().builders.iter().position(|it| *it == peer.id.0);
                 let ahead_of = |ours_ms: u64| unix_ms.checked_signed_diff(ours_ms);
                 if let Some((least, most)) = ahead_of(now_ms).zip(ahead_of(asked_ms)) {
-                    self.clocks.hear(link, builder.map(|it| it as u16), least..=most);
+                    self.clocks.hear(link, self.builder_index_of(&peer), least..=most);
                 }
             }
             _ => {}
@@ -102,10 +116,20 @@ impl Node {
         let has_jumped = before_ms.is_some_and(|it| it.abs_diff(origin_ms) > JUMP_MS);
         if has_jumped || self.clock.now >= self.clocks.ask_at && self.saved.has_ladders_to_climb() {
             self.clocks.ask_at = self.clock.now + ASK_EVERY;
+            let mut reach = BTreeSet::from_iter(self.orders.builder_index());
             for info in self.peers.iter().filter(|info| is_asked(&info.peer)) {
+                reach.extend(self.builder_index_of(&info.peer));
                 self.outbox.send(info.peer.link, PeerMessage::AskTime(self.clock.unix_ms));
             }
+            // A node that is cut off will need what it knew, for the blocks that it has missed.
+            if self.peers.iter().next().is_some() {
+                self.clocks.begin_round(&reach);
+            }
         }
+    }
+
+    fn builder_index_of(&self, peer: &Peer) -> Option<u16> {
+        self.chain.params().builders.iter().position(|it| *it == peer.id.0).map(|it| it as u16)
     }
 }
 

@@ -3,8 +3,8 @@
 use std::mem;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{Script, Tx};
-use ferro_node::{BlockCall, Call, LadderSubmission};
+use ferro_chain::{ChainView, Script, Tx};
+use ferro_node::{BlockCall, Call, LadderSubmission, Reply};
 
 use crate::fallback::run_ms;
 use crate::rig::{Rig, network};
@@ -20,19 +20,24 @@ fn start(rig: &mut Rig) {
     run_ms(rig, 5_000);
 }
 
-/// A lone builder that is down, and the rungs of its ladder.
-fn with_a_lost_block() -> (Rig, [Tx; 3]) {
+/// A lone builder at height 1, and the rungs of its ladder.
+fn with_a_ladder() -> (Rig, [Tx; 4]) {
     let mut rig = Rig::new(network(1, 0, 1_000_000, false), 1);
     run_ms(&mut rig, 1_000);
     mine_nothing(&mut rig);
     let parent = TxBuilder::new([Utxo::genesis(0)]).version(3).anchor().build();
     let coins = [Utxo::anchor_of(&parent), Utxo::genesis(1)];
     let child = |fee_sat| TxBuilder::new(coins.clone()).version(3).fee_sat(fee_sat).build();
-    let rungs = [2_000, 4_000, 8_000].map(child);
+    let rungs = [2_000, 4_000, 8_000, 16_000].map(child);
     let (parents, children) = (vec![parent], rungs.to_vec());
     rig.call(0, Call::Ladder(LadderSubmission { parents, children, deadline_height: 100 }));
     run_ms(&mut rig, 5_000);
+    (rig, rungs)
+}
 
+/// The same, once it is down and has lost its chain.
+fn with_a_lost_block() -> (Rig, [Tx; 4]) {
+    let (mut rig, rungs) = with_a_ladder();
     rig.kill(0, usize::MAX);
     rig.hosts[0].chain = Default::default();
     (rig, rungs)
@@ -76,4 +81,32 @@ fn a_second_restart_does_not_hide_the_blocks_in_the_place_of_a_lost_one() {
         start(&mut rig);
         assert_eq!(shown(&rig, &rungs), Some(blocks));
     }
+}
+
+#[test]
+fn a_block_that_was_dated_after_its_child_does_not_count_again_when_it_is_fetched_again() {
+    let (mut rig, rungs) = with_a_ladder();
+    rig.kill(0, usize::MAX);
+    // As if two builders had made them while it was down, the first with a fast clock.
+    let saved = mem::take(&mut rig.hosts[0].saved);
+    start(&mut rig);
+    for error_ms in [60_000, 0] {
+        rig.hosts[0].clock_error_ms = error_ms;
+        mine_nothing(&mut rig);
+    }
+    rig.kill(0, usize::MAX);
+    rig.hosts[0].saved = saved;
+    start(&mut rig);
+    assert_eq!(shown(&rig, &rungs), Some(2));
+
+    rig.kill(0, usize::MAX);
+    rig.hosts[0].chain = Default::default();
+    start(&mut rig);
+    for (_, reply) in mem::take(&mut rig.replies) {
+        if let Reply::Block(block) = reply {
+            rig.call(0, Call::Block(BlockCall::Submit(block.unwrap().encode())));
+            run_ms(&mut rig, 5_000);
+        }
+    }
+    assert_eq!((rig.node(0).chain().tip().height, shown(&rig, &rungs)), (3, Some(2)));
 }

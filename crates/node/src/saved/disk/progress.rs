@@ -13,7 +13,7 @@ pub(in crate::saved) struct Progress {
     pub least: u8,
     /// The tip up to which the blocks that passed it over are counted, while that matters.
     pub counted_height: Option<u32>,
-    /// The latest timestamp of such a tip, if it is known.
+    /// The latest date of a counted block, if it is known.
     pub counted_s: Option<u32>,
     /// Whether the tip was below the counted height at the last look.
     pub has_lost_blocks: bool,

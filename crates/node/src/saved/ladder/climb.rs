@@ -199,7 +199,9 @@ impl Climb {
         self.has_been_level |= counted <= tip_height;
         progress.counted_height = Some(counted.max(tip_height));
         if progress.counted_s.is_some() || counted <= tip_height {
-            progress.counted_s = progress.counted_s.max(Some(made_s(tip_height)));
+            // Builders' clocks differ, so the tip need not be the latest.
+            let latest_s = (first.min(tip_height)..=tip_height).map(made_s).max();
+            progress.counted_s = progress.counted_s.max(latest_s);
         }
         first..=tip_height
     }

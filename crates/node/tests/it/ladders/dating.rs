@@ -5,7 +5,7 @@ use ferro_node::Call;
 
 use super::FAR_DEADLINE;
 use super::world::{BLOCK_VBYTES, World};
-use crate::rig::{contact, network};
+use crate::rig::{Liar, contact, network};
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -199,6 +199,43 @@ fn a_ladder_climbs_again_after_its_nodes_clock_is_set_back() {
         world.run_s(3);
         assert_eq!(world.rung_at(0), Some(rung));
     }
+}
+
+#[test]
+fn what_a_builders_clock_once_said_is_forgotten_when_it_cannot_be_asked_again() {
+    let mut hosts = network(1, 2, BLOCK_VBYTES, false);
+    hosts[2].peers.addnode = vec![contact(0), contact(1)];
+    let mut world = with_wrong_clock(World::on(hosts, 12, 1), 0, HOUR_MS);
+    world.rig.cut(0, world.wallet);
+    let mut world = with_wrong_clock(world, 0, 0);
+    world.submit(FAR_DEADLINE);
+    world.run_s(5);
+    world.pass_over(false);
+    world.run_s(5);
+    assert_eq!(world.rung_at(0), Some(1));
+}
+
+#[test]
+fn a_peer_that_does_not_tell_the_time_does_not_keep_up_an_earlier_peers_lie() {
+    let mut hosts = network(1, 3, BLOCK_VBYTES, false);
+    for (host, dialled) in hosts.iter_mut().zip([&[][..], &[0], &[0], &[1, 2]]) {
+        let (peers, addnode) = (&mut host.peers, dialled.iter().copied().map(contact).collect());
+        (peers.bootstrap, peers.outbound, peers.addnode) = (Vec::new(), 0, addnode);
+    }
+    let mut world = World::on(hosts, 12, 1);
+    (1..3).for_each(|host| world.rig.cut(host, 3));
+    world.rig.liar = Some(Liar::new(2));
+    world.liar().is_timeless = true;
+    let mut world = with_wrong_clock(world, 1, HOUR_MS);
+    for host in [1, 2] {
+        world.rig.cuts.retain(|ends| !ends.contains(&host));
+        world.run_s(120);
+    }
+    world.submit(FAR_DEADLINE);
+    world.run_s(5);
+    world.pass_over(false);
+    world.run_s(5);
+    assert_eq!(world.rung_at(0), Some(1));
 }
 
 #[test]

@@ -4,6 +4,7 @@ use ferro_linearize::FeeRate;
 use ferro_node::Input;
 use ferro_pool::Refusal;
 use ferro_relay::courier::{Answer, CourierMessage, Report};
+use ferro_relay::peers::PeerMessage;
 use ferro_relay::wire::Message;
 
 use super::{End, Rig};
@@ -15,6 +16,8 @@ pub struct Liar {
     pub price: Option<FeeRate>,
     /// What it answers to every parcel.
     pub refusal: Option<Refusal>,
+    /// Whether it keeps its clock to itself, as an older node does.
+    pub is_timeless: bool,
     /// The last report that it sent, and where to.
     reports: Vec<(End, Report)>,
 }
@@ -47,6 +50,9 @@ impl Rig {
             }
             (Message::Courier(CourierMessage::Receipt(_, answer)), Some(refusal)) => {
                 *answer = Answer::Refused(Box::new(refusal.clone()));
+            }
+            (Message::Peer(time @ PeerMessage::Time { .. }), _) if liar.is_timeless => {
+                *time = PeerMessage::Pong(0);
             }
             _ => {}
         }

@@ -49,7 +49,7 @@ pub struct Rig {
     links: BTreeMap<End, End>,
     strangers: Vec<End>,
     /// The pairs of hosts that cannot reach each other.
-    cuts: Vec<[usize; 2]>,
+    pub cuts: Vec<[usize; 2]>,
     /// Counts calls, starts and strangers, to give each a name of its own.
     serial: u64,
 }
