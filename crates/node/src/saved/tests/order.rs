@@ -1,5 +1,9 @@
 //! Which call ends which, whatever the clocks say, and what stays ended.
 
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
 use super::copies::{package, rig};
 use super::*;
 use crate::saved::PackageState::Pooled;
@@ -401,4 +405,50 @@ fn endings_that_arrive_at_once_count_together_and_no_export_says_so() {
         .iter()
         .for_each(|it| _ = other.import(&it.export().unwrap().unwrap().bytes));
     assert!(other.state(&payment).is_some());
+}
+
+#[test]
+fn a_payment_that_three_gateways_saved_apart_is_live_only_while_one_of_them_wants_it() {
+    let payment = spend(&[coin(0)], 1_000).build();
+    for seed in 0..300 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let (mut exports, mut is_wanted) = (Vec::new(), false);
+        for writer in [1, 3, 5] {
+            let (mut home, mut wants) = (rig(), false);
+            for tick in 1..rng.random_range(3..5) {
+                let choice = if tick == 1 { 0 } else { rng.random_range(0..6) };
+                let request = match choice {
+                    0 => send_alone(&payment),
+                    1 | 2 => Request::Abandon(payment.txid()),
+                    _ => send_alone(&spend(&[coin(0)], 3_000 * choice).build()),
+                };
+                // Its disk is lost, or its pool would refuse the payment.
+                if choice == 0 || choice > 2 || rng.random() {
+                    home = rig();
+                }
+                home.through(writer, 10 * tick, request);
+                exports.extend(home.exports());
+                wants = choice == 0;
+            }
+            is_wanted |= wants;
+        }
+        let mut nodes = [rig(), rig()];
+        for node in &mut nodes {
+            exports.shuffle(&mut rng);
+            for bytes in &exports {
+                node.call(Request::Import(Box::new(Import::decode(bytes).unwrap())));
+                if rng.random() {
+                    node.settle();
+                    rng.random::<bool>().then(|| node.restart());
+                }
+            }
+            node.settle();
+            assert_eq!(node.state(&payment).is_some(), is_wanted, "seed {seed}");
+        }
+        for (from, to) in [(0, 1), (1, 0), (0, 1)] {
+            nodes[to].import_all(&nodes[from].exports());
+            assert_eq!(nodes[to].state(&payment).is_some(), is_wanted, "seed {seed}");
+        }
+        assert_eq!(nodes[0].digests(), nodes[1].digests(), "seed {seed}");
+    }
 }
