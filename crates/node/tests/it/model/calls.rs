@@ -44,7 +44,12 @@ impl History {
     pub fn submit_ladder(&mut self, parents: Vec<Tx>, children: Vec<Tx>) {
         let blocks = if self.rng.random() { self.rng.random_range(1..10) } else { 1_000 };
         let deadline_height = self.ledger.height() + blocks;
-        let paired = self.paired_parents(&[&parents[..], &children].concat());
+        // One that only some rungs need is their ancestor, and no member.
+        let mut paired = self.paired_parents(&[&parents[..], &children].concat());
+        for child in &children {
+            let own = self.paired_parents(&[&parents[..], std::slice::from_ref(child)].concat());
+            paired.retain(|tx| own.contains(tx));
+        }
         let record =
             Record::ladder(&[paired, parents.clone()].concat(), &children, deadline_height);
         let call = Call::Ladder(LadderSubmission { parents, children, deadline_height });
