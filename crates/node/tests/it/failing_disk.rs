@@ -1,12 +1,14 @@
 //! What a node does while the disk of its chain, or of its records, fails.
 
+use std::time::Duration;
+
 use ferro_chain::{BlockHash, ChainStore, ChainView, InvalidateError, Script};
 use ferro_node::{BlockCall, BlockRefusal, Call, LadderSubmission, Reply};
 
 use crate::fallback::run_ms;
 use crate::ladders::world::World;
 use crate::reorganizations::{BUILDER, RELAY, call, run};
-use crate::rig::{Health, Rig, contact, network};
+use crate::rig::{Health, Rig, SavedDisk, contact, network};
 
 fn try_block(rig: &mut Rig) -> Result<BlockHash, BlockRefusal> {
     let order = BlockCall::Generate { payout: Script::faucet(), txs: None, submit: true };
@@ -179,13 +181,17 @@ fn a_ladder_meets_its_deadline_while_the_disk_holds_the_tip_back() {
     }
 }
 
-/// The wallet's ladder follows a copy to its third rung, and then every node restarts without that copy.
 fn rung_after_a_restart(health: Health) -> Option<usize> {
+    rung_after_a_restart_with(|disk| disk.health = health)
+}
+
+/// The wallet's ladder follows a copy to its third rung, and then every node restarts without that copy.
+fn rung_after_a_restart_with(fault: impl FnOnce(&mut SavedDisk)) -> Option<usize> {
     let mut world = World::new(1, 4, 1);
     let wallet = world.wallet;
     world.submit(100);
     world.run_s(5);
-    world.rig.hosts[wallet].saved.health = health;
+    fault(&mut world.rig.hosts[wallet].saved);
     let (parents, children) = (vec![world.parent.clone()], world.rungs[2..].to_vec());
     world.rig.call(0, Call::Ladder(LadderSubmission { parents, children, deadline_height: 100 }));
     world.run_s(5);
@@ -227,5 +233,12 @@ fn a_climb_does_not_wait_for_a_full_disks_next_try_and_later_blocks_count_from_i
 #[should_panic(expected = "known bug rung-is-lost-on-a-disk-that-takes-nothing")]
 fn a_ladder_that_climbed_on_a_read_only_disk_stays_up_after_a_restart() {
     let rung = rung_after_a_restart(Health::ReadOnly);
+    assert_eq!(rung, Some(2), "known bug rung-is-lost-on-a-disk-that-takes-nothing");
+}
+
+#[test]
+#[should_panic(expected = "known bug rung-is-lost-on-a-disk-that-takes-nothing")]
+fn a_ladder_stays_up_although_its_node_dies_while_the_climb_is_being_written() {
+    let rung = rung_after_a_restart_with(|disk| disk.delay = Duration::from_secs(6));
     assert_eq!(rung, Some(2), "known bug rung-is-lost-on-a-disk-that-takes-nothing");
 }

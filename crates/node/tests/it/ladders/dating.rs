@@ -246,3 +246,18 @@ fn a_wrong_clock_at_a_builder_that_cannot_be_asked_changes_no_climb() {
     assert_eq!(rung(0), Some(1));
     assert_eq!(rung(-HOUR_MS), Some(1), "known bug ladder-misdates-a-block-it-cannot-check");
 }
+
+#[test]
+#[should_panic(expected = "known bug ladder-misdates-a-block-it-cannot-check")]
+fn old_blocks_cost_nothing_although_the_nodes_clock_is_put_forward_before_they_come() {
+    let rung = |error_ms| {
+        let mut world = partitioned();
+        world.rig.hosts[world.wallet].clock_error_ms = error_ms;
+        world.run_s(3);
+        world.submit(FAR_DEADLINE);
+        world.rig.hosts[world.wallet].clock_error_ms = 0;
+        rung_after_a_late_healing(world)
+    };
+    assert_eq!(rung(0), Some(0));
+    assert_eq!(rung(-HOUR_MS), Some(0), "known bug ladder-misdates-a-block-it-cannot-check");
+}
