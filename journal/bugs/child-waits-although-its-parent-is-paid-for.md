@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Kind:** broken promise
 - **Cases:** `a_child_follows_the_parent_that_its_sibling_paid_for`
-- **Tests:** `a_child_follows_the_parent_that_its_sibling_has_paid_for`
+- **Tests:** `a_child_follows_the_parent_that_its_sibling_has_paid_for`, `small_children_cannot_make_a_flood_of_their_heavy_siblings`
 
 ## How it showed
 
@@ -20,6 +20,8 @@ The refusal was right when it was made. The neighbour offered only what entered 
 When a transaction enters whose ancestor is paid for by a child, that ancestor's other descendants are offered to whoever has not lately been told of them. One that has been told keeps
 the package as an orphan, which now wakes when one of its ancestors enters. Offering only to neighbours whose floors had kept it out was tried first, and missed a full pool whose floor had not risen.
 
+At first there was no bound. A reviewer's 60 small children then had 23 MB of siblings offered again, which counts as a flood at every node that they reach.
+
 ## Cost
 
-Eight bytes on each link for each such relative, at most once in four seconds. They pass through the pacer.
+Eight bytes on each link for each such relative, at most once in four seconds. They pass through the pacer. Those of over 2 KiB are held to 256 KiB a second, and the rest of them are left to pool sync.

@@ -33,5 +33,5 @@ Two corners remain. Strangers at the node before can [imitate the rescue](imitat
 
 ## Cost
 
-Two more messages, which older nodes ignore or are never sent. An outbound peer or a builder can now ask which of the last seconds' payments came by a quiet way, and a quiet wallet's
-rank best. It used to need a flood for that. A node that is overloaded gives up to 80 requests a second on each link to the shortlist, whatever they pay.
+Two more messages, which older nodes ignore or are never sent. Any peer can now ask which of the last seconds' payments came by a quiet way, which used to need a flood.
+At first that [gave a wallet's payments away](shortlist-shows-a-payment-s-source.md). A node that is overloaded gives up to 80 requests a second on each link to the shortlist, whatever they pay.

@@ -12,10 +12,14 @@ If no chain of honest outbound links leads from your node to a builder, a paymen
 
 ## Cause
 
-The [shortlist](junk-starves-a-gossip-link.md) that a stranger gets leaves out the node's own payments, and a stranger's word that it is behind goes no further. So it helps only a
+The [shortlist](junk-starves-a-gossip-link.md) that a stranger gets does not rank the node's own payments by their way, and a stranger's word that it is behind goes no further. So it helps only a
 payment that reached the sender by a quiet link.
 
 ## Tried
 
 Nothing more was built. Telling strangers would let anyone ask any node which payments are its own. Passing their word on has no direction to follow, so one stranger
 would keep the whole network listing, and every outbound peer would learn the same.
+
+## Left to try
+
+A node whose operator has turned the courier off could tell strangers too, or one that has no route could pass their word on.

@@ -14,3 +14,7 @@ Once `invalidateblock` has kept nodes on different branches for over 24 blocks, 
 
 [Crossing a fork](ruled-out-branch-hides-its-payments.md) reads the other branch from where it forks, and lists ours. Pruned nodes keep only 24 blocks, and the bodies of a branch that forks below those would never be deleted.
 A stranger that stays apart is not synced with, since any of them can claim an old tip.
+
+## Left to try
+
+Nothing has been built. A pool could be synced at the peer's height without its branch, at the cost of fetching what our side has confirmed. The branch's newest blocks could be read without being stored.

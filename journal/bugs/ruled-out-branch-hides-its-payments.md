@@ -25,3 +25,4 @@ Like a tie, that is [limited to 24 blocks](long-ruled-out-branch-hides-its-payme
 ## Cost
 
 A node stores up to 24 blocks of a branch that it has ruled out, and reads them again after each block of its own. An outbound peer that lags for four seconds makes it list up to a million confirmed transactions, in a job.
+It can have that done again by claiming a lower tip, up to 24 times for each block. Only one such job runs at a time.

@@ -52,7 +52,7 @@ At 7e203d1, `peak` with 12 nodes and 1,000 tx/s ran with the old rule and the ne
 At 200 times, which [no node keeps up with](../bugs/starved-relay-makes-payments-late.md), two seeds downloaded 1.31 and 1.37 against 1.24 and 1.21 with the old rule. Of about 600, 20 and 111 were late, against 21 and 98.
 So the looser rule costs a starved node up to a seventh more downloads, and there was no collapse.
 
-## `everything` has become slower, and that is not traced
+## `everything` had become slower
 
     ferro sim everything --nodes 16 --seconds 14 --tx-per-s RATE --courier off --seed 35
 
@@ -66,4 +66,17 @@ Every one of these runs fails its own set-up, since a pool is only about three q
 | 9b2e8f0 | 6.2, 6.2 | 0 | | |
 | a926e158, with the old rule for second copies | 6.9, 11.5 | **1** | | |
 
-So the quota's rule is not the cause. The reorganization also reaches the builders about two seconds later than at 33d1d67, and relays receive more bytes. Refills after a fallen floor are a suspect, which has not been tested.
+So the quota's rule is not the cause. The reorganization also reaches the builders about two seconds later than at 33d1d67, and relays receive more bytes.
+
+The cause was that [full relays fetched what they could not hold](../bugs/full-relay-fetches-what-it-cannot-hold.md). These are p99s in seconds at 3,000 tx/s.
+
+| Build | Seed 35 | Seed 36 | Set-up |
+|---|--:|--:|---|
+| 33d1d67 | 1.5 | 0.72 | fails |
+| 999a5e3 | 5.6 | 2.2 | fails |
+| 369422f6 or 65450f15 | 4.5 | 2.8 | fails |
+| 65450f15 without refills | 4.6 | | fails |
+| With the fix | 0.54 | 0.61 | passes |
+
+
+With the fix, seed 35 at 12,000 tx/s had a p99 of 1.3 s and nothing late. `ferro sim faults --nodes 16 --tx-per-s 3000` passed seeds 340001 to 340008.

@@ -26,6 +26,9 @@ impl Node {
         if now < self.monitor.poll_timeout() {
             return;
         }
+        for txs in self.monitor.take_slow(now) {
+            self.gossip.show_own(txs, now);
+        }
         let (links, floor) = (|| self.courier.links_with_summaries(), self.courier.lowest_floor());
         let lost = self.monitor.handle_timeout(links, floor, &mut self.outbox, now);
         for Lost { id, contents, is_new } in lost {

@@ -98,6 +98,9 @@ impl Node {
         self.courier.keep_warm(self.clock.now);
         if let Request::Submit(submission) = &request {
             self.gossip.note_own(&submission.txs, self.clock.now);
+            if submission.by_courier || !self.monitor.can_watch() {
+                self.gossip.show_own(&submission.txs, self.clock.now);
+            }
         }
         self.drive_saved(|saved, cx| saved.handle_request(id, request, sequence, cx));
     }

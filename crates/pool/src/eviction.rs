@@ -62,7 +62,14 @@ impl Pool {
         self.price_within(self.limits.max_vbytes)
     }
 
-    /// The least feerate that gets it into both this pool and its next block. This is cheap.
+    /// The same without the room that is left, if that would not hold the largest package.
+    pub fn price_when_full(&self) -> Option<FeeRate> {
+        let is_full =
+            self.vbytes() + u64::from(self.limits.cluster_vbytes) > self.limits.max_vbytes;
+        is_full.then(|| self.price_within(self.vbytes().min(self.limits.max_vbytes)))
+    }
+
+    /// The least feerate that gets a small package into both this pool and its next block. This is cheap.
     pub fn next_block_price(&self) -> FeeRate {
         self.price_within(self.limits.block_vbytes.min(self.limits.max_vbytes))
     }

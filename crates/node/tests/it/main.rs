@@ -5,6 +5,7 @@ mod deep_reorganizations;
 mod delivery;
 mod failing_disk;
 mod fallback;
+mod hidden_sources;
 mod islands;
 mod junk;
 mod ladders;

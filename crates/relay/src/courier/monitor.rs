@@ -15,6 +15,8 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ferro_chain::Tx;
+
 use super::arrival_feed::PERIOD;
 use super::prefixes::Prefixes;
 use super::sources::{SOURCES, Sources};
@@ -28,6 +30,8 @@ use crate::{LinkId, Moment, Outbox};
 const PATIENCE: Duration = Duration::from_secs(8);
 /// And for any other, whose loss has taken a summary to notice, and which is asked after before it is sent.
 const PATIENCE_AGAIN: Duration = Duration::from_secs(6);
+/// A new payment is slow if the builders have not shown it in this time. The next review finds that.
+const SLOW: Duration = Duration::from_millis(2_500);
 /// Evidence ends once this many blocks have left out a payment that outbid them. It was a false match,
 /// or a lie.
 const PASSES: u8 = 3;
@@ -59,6 +63,8 @@ pub struct DeliveryMonitor {
     next_review: Moment,
     /// After a stall of ours, nothing is decided until the summaries that waited have been read.
     decides_from: Moment,
+    /// The doubts that are decided before this have been looked at for slowness.
+    slow_until: Moment,
 }
 
 /// A payment that is to go by courier.
@@ -120,12 +126,30 @@ impl DeliveryMonitor {
             beside_gossip: Budget::new(BESIDE_GOSSIP.0, BESIDE_GOSSIP.1, now),
             next_review: now + PERIOD,
             decides_from: now,
+            slow_until: now,
         }
+    }
+
+    /// Whether it watches anything.
+    pub fn can_watch(&self) -> bool {
+        self.sources.are_wanted()
+    }
+
+    /// The new payments that have become slow since the last call. Their source will soon be shown anyway.
+    pub fn take_slow(&mut self, now: Moment) -> impl Iterator<Item = &[Tx]> {
+        let until = now + (PATIENCE - SLOW);
+        let first = |at| (at, ParcelId { priority: Priority(u32::MAX), serial: 0 });
+        let from = std::mem::replace(&mut self.slow_until, until).min(until);
+        self.doubts.range(first(from)..first(until)).filter_map(|((_, id), _)| {
+            let payment = &self.payments[id];
+            let is_slow = payment.is_new && !self.sources.is_quorum(payment.shown);
+            (is_slow && id.priority >= self.floor).then_some(&payment.contents.txs[..])
+        })
     }
 
     /// Watches a payment until it is forgotten or lost, or takes the new contents of one that is watched.
     pub fn watch(&mut self, id: ParcelId, contents: Contents, is_new: bool, now: Moment) {
-        let last = childless(&contents.txs).first().filter(|_| self.sources.are_wanted()).copied();
+        let last = childless(&contents.txs).first().filter(|_| self.can_watch()).copied();
         let Some(tx) = contents.txs.iter().find(|tx| Some(tx.txid()) == last) else { return };
         let name = Fingerprint::of(tx);
         if let Some(payment) = self.payments.get_mut(&id).filter(|it| it.name == name) {

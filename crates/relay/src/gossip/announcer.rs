@@ -41,6 +41,11 @@ const OWN: (Duration, usize) = (Duration::from_secs(2), 1_024);
 const FLOOD_BYTES: (u64, u64) = (5 << 20, 2 << 20);
 /// A flood is over at most this long after it has stopped and the pacer is empty.
 const FLOOD_LINGERS: Duration = Duration::from_secs(8);
+/// A full pool's floor does not rise for what it refuses. Once a relay has fetched this much of that, it names
+/// its real price, or it would fetch all of a builder's larger pool after each block.
+const ROOMLESS_BYTES: u64 = 4 << 20;
+/// The heavy relatives that are offered again, each second and at once. Whoever lifts them has not paid for that.
+const LIFTED_BYTES: (u64, u64) = (256 << 10, 1 << 20);
 /// The questions that can follow a fetch, if the transaction has ancestors.
 const FURTHER_QUESTIONS: u64 = 2;
 
@@ -65,6 +70,7 @@ pub(super) struct Announcer {
     calm: Budget,
     /// What the backlog is to cost it, but for questions about relatives.
     fresh_bytes: u64,
+    lifting: Budget,
     /// What local wallets have just submitted, and when.
     own: VecDeque<(Txid, Moment)>,
 }
@@ -91,6 +97,7 @@ impl Announcer {
             told_floors: PerPeer::default(),
             calm: Budget::new(FLOOD_BYTES.0, FLOOD_BYTES.1, now),
             fresh_bytes: 0,
+            lifting: Budget::new(LIFTED_BYTES.0, LIFTED_BYTES.1, now),
         }
     }
 
@@ -179,7 +186,9 @@ impl Announcer {
         everyone.iter().for_each(|slot| self.tell_floor(slot, common, cx));
         let (pool, now) = (&*cx.pool, cx.clock.now);
         pool.prefetch_entries(self.backlog.iter().copied());
-        self.backlog.extend(lifted(&self.backlog, common, pool));
+        let mut lifted = lifted(&self.backlog, common, pool);
+        lifted.retain(|it| it.bytes() <= LIGHT_BYTES || self.lifting.try_spend(it.bytes(), now));
+        self.backlog.extend(lifted.iter().map(|it| it.key));
         let fresh: Vec<_> = self.backlog.iter().filter_map(|key| Listing::of(*key, pool)).collect();
         let questions_bytes = fresh.iter().map(|it| questions_bytes(it.key, pool)).sum();
         let bytes = std::mem::take(&mut self.fresh_bytes) + questions_bytes;
@@ -336,9 +345,13 @@ impl Announcer {
     }
 
     fn tell_floor(&mut self, slot: PeerSlot, common: &Common, cx: &mut Context<'_>) {
-        let (told, sat_per_kvb) = (&mut self.told_floors[slot], sat_per_kvb(cx.pool.floor()));
+        let is_crowded = !self.is_builder && common.inventory.roomless_bytes > ROOMLESS_BYTES;
+        let price = is_crowded.then(|| cx.pool.price_when_full()).flatten();
+        let told = &mut self.told_floors[slot];
+        let sat_per_kvb = sat_per_kvb(price.unwrap_or(cx.pool.floor()));
         // A full pool's floor creeps up with every eviction, which is not worth a message each.
-        if !(*told..=*told + *told / 64).contains(&sat_per_kvb) {
+        let creep = if price.is_some() { 0 } else { *told / 64 };
+        if !(*told..=*told + creep).contains(&sat_per_kvb) {
             *told = sat_per_kvb;
             common.send(slot, GossipMessage::Floor { sat_per_kvb }, cx.outbox);
         }
@@ -347,7 +360,7 @@ impl Announcer {
 
 /// The other descendants of the ancestors that `fresh` may have paid for, unless the neighbours have lately been
 /// told of them. A full pool may have had no use for them until now, and nothing else would offer them again.
-fn lifted(fresh: &[TxKey], common: &mut Common, pool: &Pool) -> Vec<TxKey> {
+fn lifted(fresh: &[TxKey], common: &mut Common, pool: &Pool) -> Vec<Listing> {
     let ancestors: BTreeSet<_> = fresh.iter().flat_map(|key| pool.ancestors(*key)).collect();
     let paid_for = ancestors.into_iter().filter(|key| has_child_in_chunk(*key, pool));
     let mut others: BTreeSet<_> = paid_for.flat_map(|key| pool.descendants(key)).collect();
@@ -357,12 +370,7 @@ fn lifted(fresh: &[TxKey], common: &mut Common, pool: &Pool) -> Vec<TxKey> {
         let known = common.inventory.recent.find(listing.fingerprint).map(|it| it.known);
         !audience.without(known.unwrap_or_default()).is_empty()
     };
-    others
-        .into_iter()
-        .filter_map(|key| Listing::of(key, pool))
-        .filter(is_news)
-        .map(|it| it.key)
-        .collect()
+    others.into_iter().filter_map(|key| Listing::of(key, pool)).filter(is_news).collect()
 }
 
 /// What a transaction counts for toward a flood. Heavy junk is cheap to make and a slow uplink is soon full

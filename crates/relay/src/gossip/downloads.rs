@@ -13,7 +13,7 @@
 use std::time::Duration;
 
 use ferro_chain::Tx;
-use ferro_pool::{Accepted, Pool, Refusal, Standing};
+use ferro_pool::{Accepted, Pool, Reason, Refusal, Standing};
 
 use super::context::{Common, Context};
 use super::id::{Fingerprint, Magnitude, ShortId, prefix_of};
@@ -481,6 +481,9 @@ impl Downloads {
     ) -> (Outcome, Option<Question>) {
         if let Some(txids) = self.undefended_txids.as_mut().filter(|it| it.len() < MAX_ITEMS) {
             txids.extend(verdict.txs.iter().map(|tx| prefix_of(tx.txid())));
+        }
+        if refusal.reason == Reason::MempoolMinFee {
+            common.inventory.roomless_bytes += bytes_of(&verdict.txs);
         }
         let package = (&verdict.target, &verdict.txs[..]);
         let is_remembered =

@@ -170,7 +170,7 @@ impl Express {
         &mut self,
         slot: PeerSlot,
         packages: &[Arc<[Tx]>],
-        common: &Common,
+        common: &mut Common,
         cx: &mut Context<'_>,
     ) -> u64 {
         let (link, salt) = (&mut self.links[slot], common.neighbours[slot].our_salt);
@@ -178,7 +178,10 @@ impl Express {
             let keys = childless(package).into_iter().filter_map(|txid| cx.pool.key_of(&txid));
             let listings =
                 keys.filter_map(|key| Listing::with_bytes(key, bytes_of(package), cx.pool));
-            link.offers.extend(listings.map(|listing| listing.put_first().offer(salt)));
+            for listing in listings {
+                common.inventory.recent.touch(listing.fingerprint).is_expressed = true;
+                link.offers.push(listing.put_first().offer(salt));
+            }
         }
         let bytes = link.offers.iter().map(Offer::most_bytes).sum();
         link.send_offers(slot, common, cx);

@@ -28,6 +28,8 @@ pub(super) struct Inventory {
     /// split into unsorted lists by prefix, and a search reads one list.
     confirmed: Vec<Vec<Fingerprint>>,
     tip_changed: Moment,
+    /// What has been fetched on this tip, only to find no room in the pool.
+    pub(super) roomless_bytes: u64,
 }
 
 impl Inventory {
@@ -39,6 +41,7 @@ impl Inventory {
             quiet: BTreeSet::new(),
             confirmed: Vec::new(),
             tip_changed: now,
+            roomless_bytes: 0,
         }
     }
 
@@ -62,7 +65,7 @@ impl Inventory {
         if is_reorganization {
             self.recent.doubt_all();
         }
-        self.tip_changed = now;
+        (self.tip_changed, self.roomless_bytes) = (now, 0);
         self.confirmed = Vec::new();
         self.refusals.doubt_all();
         self.refusals.age();

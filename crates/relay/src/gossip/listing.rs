@@ -25,7 +25,7 @@ impl Listing {
     /// it descends from in the chunk, and of its companions, since anyone may give it a heavy sibling.
     pub(super) fn of(key: TxKey, pool: &Pool) -> Option<Self> {
         let (tx, chunk) = (pool.tx(key)?, pool.chunk_of(key)?);
-        let mut bytes = u64::from(tx.size()) + bytes_at(companions(key, pool).into_iter(), pool);
+        let mut bytes = u64::from(tx.size());
         if chunk.feerate().size != tx.vsize() {
             if has_child_in_chunk(key, pool) {
                 return None;
@@ -33,6 +33,7 @@ impl Listing {
             let mates: SmallVec<[TxKey; 4]> = chunk.keys().collect();
             bytes += bytes_at(pool.ancestors(key).filter(|it| mates.contains(it)), pool);
         }
+        bytes += bytes_at(companions(key, pool).into_iter(), pool);
         Self::new(key, tx, (chunk.feerate(), bytes), pool)
     }
 

@@ -267,7 +267,8 @@ impl Gossip {
     pub fn offer_first(&mut self, link: LinkId, packages: &[Arc<[Tx]>], cx: &mut Context<'_>) {
         let slot = self.common.neighbours.slot_of(link);
         if let Some(slot) = slot.filter(|slot| !self.common.neighbours[*slot].is_stranger()) {
-            self.serving.credit(slot, self.express.offer_first(slot, packages, &self.common, cx));
+            let bytes = self.express.offer_first(slot, packages, &mut self.common, cx);
+            self.serving.credit(slot, bytes);
         }
     }
 
@@ -277,6 +278,11 @@ impl Gossip {
             self.announcer.note_own(tx.txid(), now);
             self.shortlist.note_own(tx, now);
         }
+    }
+
+    /// Lets shortlists rank these by their true way, which shows all but strangers that they are this node's own.
+    pub fn show_own(&mut self, txs: &[Tx], now: Moment) {
+        txs.iter().for_each(|tx| self.shortlist.show_own(tx, now));
     }
 
     /// Offers a pooled transaction's chunk to every neighbour once more.

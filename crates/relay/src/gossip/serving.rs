@@ -19,7 +19,7 @@ use ferro_pool::{ChunkCursor, Pool, TxKey};
 use smallvec::SmallVec;
 
 use super::context::{Common, Context};
-use super::id::{Fingerprint, ShortId};
+use super::id::{Fingerprint, ShortId, sat_per_kvb};
 use super::inventory::find_pooled;
 use super::listing::Listing;
 use super::message::{
@@ -402,6 +402,8 @@ impl Client {
             let key = find_pooled((request.id(), neighbour.our_salt), pool).filter(may_relay);
             let package = match (request, key) {
                 (PackageRequest::Fetch { whole_chunk, .. }, key) => {
+                    let key = key
+                        .filter(|key| !is_outdated(*key, neighbour, &mut inventory.recent, pool));
                     let fetch = |key| {
                         self.fetch(
                             (slot, neighbour.is_builder),
@@ -549,6 +551,14 @@ impl Client {
         };
         Some(GossipMessage::Page { end, offers: std::mem::take(&mut list.offers) })
     }
+}
+
+/// Whether the peer's floor has passed what we offered it. It cannot always tell, since an offer's feerate is
+/// rounded or is a rank. Express goes through floors.
+fn is_outdated(key: TxKey, peer: &Neighbour, recents: &mut Recents, pool: &Pool) -> bool {
+    let is_express = |tx| recents.find(Fingerprint::of(tx)).is_some_and(|it| it.is_expressed);
+    pool.chunk_feerate(key).is_some_and(|it| sat_per_kvb(it) < peer.floor_sat_per_kvb)
+        && !pool.tx(key).is_some_and(is_express)
 }
 
 /// What a question about relatives gets when not all can be sent.

@@ -7,6 +7,9 @@
 //! So the receiver says that it is behind, and is offered the shortlist once more, with ranks. The junk may
 //! have joined the payment some links earlier. So the word goes back along the routes to the builders, and a
 //! rank that comes in answer is kept.
+//!
+//! Anyone may ask, and a wallet's payment would stand out by its rank, or by its absence. So it is listed as if
+//! the link that last brought one had brought it too. Its true rank is told only when the node says so.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -47,13 +50,22 @@ pub(super) struct Shortlist {
     links: PerPeer<Link>,
     /// The neighbours that have said that they are behind, and have had no answer.
     behind: PeerSlotSet,
+    /// Of the neighbours that we chose, the last to have brought something.
+    cover: Option<PeerSlot>,
 }
 
 struct Entry {
     name: (ShortId, Salt),
     came: Moment,
-    is_own: bool,
+    audience: Audience,
     told: PeerSlotSet,
+}
+
+#[derive(Clone, Copy)]
+enum Audience {
+    Nobody,
+    AllButStrangers,
+    All,
 }
 
 #[derive(Default)]
@@ -64,8 +76,8 @@ struct Link {
 
 impl Shortlist {
     pub(super) fn new(now: Moment) -> Self {
-        let (entries, arrivals, links, behind) = Default::default();
-        Self { ranker: Ranker::new(now), entries, arrivals, links, behind }
+        let (entries, arrivals, links, behind, cover) = Default::default();
+        Self { ranker: Ranker::new(now), entries, arrivals, links, behind, cover }
     }
 
     pub(super) fn add_peer(&mut self, slot: PeerSlot) {
@@ -79,7 +91,22 @@ impl Shortlist {
 
     pub(super) fn note_own(&mut self, tx: &Tx, now: Moment) {
         let (feerate, size) = (Magnitude(0), Magnitude::of(tx.size().into()));
-        self.note(Way::Wallet, (Offer { id: OWN_SALT.short_id(tx), feerate, size }, OWN_SALT), now);
+        let offer = (Offer { id: OWN_SALT.short_id(tx), feerate, size }, OWN_SALT);
+        // Busy wallets must not make the link seem loud.
+        if self.note(Way::Wallet, offer, now)
+            && let Some(slot) = self.cover
+        {
+            self.note(Way::Link(slot), offer, now);
+        }
+    }
+
+    pub(super) fn show_own(&mut self, tx: &Tx, now: Moment) {
+        let name = (OWN_SALT.short_id(tx), OWN_SALT);
+        for entry in self.entries.values_mut().filter(|it| it.name == name) {
+            if let Audience::Nobody = entry.audience {
+                (entry.audience, entry.came) = (Audience::AllButStrangers, now);
+            }
+        }
     }
 
     pub(super) fn handle_behind(&mut self, slot: PeerSlot) {
@@ -102,6 +129,9 @@ impl Shortlist {
             for offer in &neighbour.vouched {
                 self.note(Way::Link(slot), (*offer, neighbour.salt()), now);
             }
+            if !neighbour.vouched.is_empty() && !neighbour.is_stranger() {
+                self.cover = Some(slot);
+            }
             let link = &mut self.links[slot];
             link.queued_since = link.queued_since.or(Some(now)).filter(|_| has_queue(slot));
             let is_behind = link.queued_since.is_some_and(|since| now - since >= BACKLOG)
@@ -122,17 +152,19 @@ impl Shortlist {
     ) {
         for slot in std::mem::take(&mut self.behind).iter() {
             let neighbour = &common.neighbours[slot];
-            let untold = self.entries.iter_mut().filter(|(_, entry)| {
-                // Anyone could otherwise ask a node which payments are its own.
-                !(entry.told.contains(slot) || entry.is_own && neighbour.is_stranger())
+            let untold = self.entries.iter_mut().filter(|(_, entry)| match entry.audience {
+                _ if entry.told.contains(slot) => false,
+                Audience::Nobody => false,
+                Audience::AllButStrangers => !neighbour.is_stranger(),
+                Audience::All => true,
             });
             let offers = untold.filter_map(|((rank, _), entry)| {
-                let listing = Listing::of_any(find_pooled(entry.name, cx.pool)?, cx.pool)?;
                 // What has yet to be offered may be held by the pacer, or be under the peer's floor.
-                common.inventory.recent.find(listing.fingerprint)?.known.contains(slot).then(|| {
-                    entry.told.insert(slot);
-                    listing.ranked(rank.0).offer(neighbour.our_salt)
-                })
+                let recent = common.inventory.recent.find_offered(entry.name.0, entry.name.1);
+                recent.filter(|it| it.known.contains(slot))?;
+                entry.told.insert(slot);
+                let listing = Listing::of_any(find_pooled(entry.name, cx.pool)?, cx.pool)?;
+                Some(listing.ranked(rank.0).offer(neighbour.our_salt))
             });
             let offers: Vec<Offer> = offers.take(OFFERS_AT_ONCE).collect();
             if !offers.is_empty() {
@@ -142,19 +174,22 @@ impl Shortlist {
         }
     }
 
-    fn note(&mut self, way: Way, (offer, salt): (Offer, Salt), now: Moment) {
+    /// Lists a package if its way is quiet, and says whether it was.
+    fn note(&mut self, way: Way, (offer, salt): (Offer, Salt), now: Moment) -> bool {
         // No link is believed that something must go before all else.
         let (claim, bytes) = (claimed_wait(offer.feerate).map(|it| it.max(1)), offer.size.value());
         let wait_bytes = self.ranker.join_way((way, claim), bytes, now);
         if wait_bytes > QUIET_BYTES + bytes {
-            return;
+            return false;
         }
-        let (name, is_own, told) = ((offer.id, salt), way == Way::Wallet, PeerSlotSet::default());
+        let audience = if way == Way::Wallet { Audience::Nobody } else { Audience::All };
+        let (name, told) = ((offer.id, salt), PeerSlotSet::default());
         self.arrivals += 1;
         let place = (Reverse(rank(wait_bytes)), self.arrivals);
-        self.entries.insert(place, Entry { name, came: now, is_own, told });
+        self.entries.insert(place, Entry { name, came: now, audience, told });
         if self.entries.len() > ENTRIES {
             self.entries.pop_last();
         }
+        true
     }
 }

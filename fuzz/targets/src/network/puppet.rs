@@ -136,7 +136,10 @@ impl World {
             }
             GossipMessage::SyncPool { .. } => self.page(choices),
             GossipMessage::Invite(_) => self.eager(choices),
-            GossipMessage::Announce { offers, .. } | GossipMessage::Page { offers, .. } => {
+            GossipMessage::Behind => GossipMessage::Shortlist(self.offers(choices)),
+            GossipMessage::Announce { offers, .. }
+            | GossipMessage::Page { offers, .. }
+            | GossipMessage::Shortlist(offers) => {
                 let ids: Vec<ShortId> = offers.iter().map(|offer| offer.id).collect();
                 match (choices.below(4), ids.first()) {
                     (0, Some(&id)) => complete(id, choices),
@@ -202,7 +205,12 @@ impl World {
         let ids = |txs: Vec<Tx>| txs.iter().map(|tx| SALT.short_id(tx)).collect::<Vec<_>>();
         let mut package = |it: &mut Choices| self.wallet.package(it).into_iter().take(64).collect();
         let kind = choices.byte();
-        match if kind < 224 { kind % 14 } else { 14 + kind % 4 } {
+        let kind = match kind {
+            ..224 => kind % 14,
+            224..244 | 252.. => 14 + kind % 4,
+            _ => 18 + kind % 2,
+        };
+        match kind {
             0 => GossipMessage::Open(Salt(choices.number())),
             1 => GossipMessage::Floor { sat_per_kvb: choices.number() },
             2 => GossipMessage::Route { hops: choices.byte(), millis: choices.number() as u16 },
@@ -240,6 +248,8 @@ impl World {
                     None => GossipMessage::Push(rival),
                 }
             }
+            18 => GossipMessage::Behind,
+            19 => GossipMessage::Shortlist(self.offers(choices)),
             _ => GossipMessage::Announce { again: choices.flag(), offers: self.offers(choices) },
         }
     }

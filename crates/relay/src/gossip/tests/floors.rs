@@ -138,3 +138,50 @@ fn a_child_follows_the_parent_that_its_sibling_has_paid_for() {
         assert_arrives(&mut mesh, (2, &[&parent, &first]), 1_000, |_| {});
     }
 }
+
+/// The cheap ones pay just under the pool's worst, so their offers look no different.
+#[test]
+fn a_full_relay_does_not_fetch_all_of_a_larger_pool_in_vain() {
+    let filler = |coin, fee_sat| TxBuilder::new([Utxo::genesis(coin)]).pad(20_000).fee_sat(fee_sat);
+    let dear = Vec::from_iter((0..50).map(|coin| filler(coin, 22_900).build()));
+    let cheap = Vec::from_iter((50..2_000).map(|coin| filler(coin, 22_000).build()));
+    let mut mesh = Mesh::new(2);
+    let limits = Limits { max_vbytes: vbytes(&dear) + 1_000, ..Limits::default() };
+    mesh.members[1].pool = Pool::new(limits, Arc::new(StandInVerifier::new(0)), 0);
+    mesh.link(1, 0);
+    dear.iter().chain(&cheap).for_each(|tx| mesh.submit_verified(0, tx));
+    for blocks in 1..=2 {
+        mesh.run_ms(30_000);
+        let bodies = mesh.members[1].gossip.stats().bodies;
+        assert!(bodies < 600 * blocks, "{bodies}");
+        mine_everywhere(&mut mesh, &[]);
+    }
+    mesh.run_ms(30_000);
+    mine_everywhere(&mut mesh, &dear);
+    mesh.run_ms(3_000);
+    assert_eq!(mesh.members[1].pool.len(), dear.len());
+}
+
+/// Each small child has its heavy sibling offered again, at every node that it reaches.
+#[test]
+fn small_children_cannot_make_a_flood_of_their_heavy_siblings() {
+    let mut mesh = Mesh::new(2);
+    mesh.link(0, 1);
+    let parent = |coin| TxBuilder::new([Utxo::genesis(coin)]).outputs(2).fee_sat(200).build();
+    let parents = Vec::from_iter((0..60).map(parent));
+    for parent in &parents {
+        let heavy = TxBuilder::new([Utxo::of(parent, 0)]).witness_pad(380_000).fee_sat(400_000);
+        [parent, &heavy.build()].into_iter().for_each(|tx| mesh.submit_verified(0, tx));
+        mesh.run_ms(500);
+    }
+    // A node that is idle forgets nothing.
+    for coin in 100..130 {
+        mesh.submit_verified(0, &payment(coin, 500));
+        mesh.run_ms(500);
+    }
+    parents.iter().for_each(|parent| mesh.submit_verified(0, &child(parent, 1, 5_000)));
+    for _ in 0..20 {
+        mesh.run_ms(50);
+        assert!(mesh.members.iter().all(|it| !it.gossip.common.is_flood));
+    }
+}

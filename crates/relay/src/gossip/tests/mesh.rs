@@ -135,6 +135,7 @@ impl Mesh {
         let txs: Vec<Tx> = txs.iter().copied().cloned().collect();
         self.drive(index, |gossip, cx| {
             gossip.note_own(&txs, cx.clock.now);
+            gossip.show_own(&txs, cx.clock.now);
             cx.pool.submit(&txs, cx.view, Options::default()).expect("the pool accepts");
         });
     }

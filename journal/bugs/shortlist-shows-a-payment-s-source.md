@@ -1,0 +1,26 @@
+# shortlist-shows-a-payment-s-source
+
+- **State:** fixed
+- **Rank:** 3
+- **Kind:** broken promise
+- **Cases:** none
+- **Tests:** `a_payment_stands_out_in_a_shortlist_neither_by_its_rank_nor_by_its_absence`, `a_payment_gets_its_true_rank_once_the_builders_are_slow_to_show_it`
+
+## How it showed
+
+A reviewer found it in the [shortlist](junk-starves-a-gossip-link.md), before that was released. Any builder could dial a node, say that it was behind, and see which payments were the node's own.
+In a quiet network a stranger could too.
+
+## Cause
+
+A builder's answer gave them the best rank. A stranger's left them out, and had every other payment.
+
+## Fix
+
+A wallet's payment is listed to everyone as if it had come by the chosen link that last brought one. It gets its true rank, for outbound peers and builders, only where its source is shown anyway:
+it goes by courier, or the builders have not shown it in about three seconds. A node without a courier gives that rank at once. It has always shown its saved packages to each such peer that connects.
+
+## Cost
+
+If junk starves the very first link of a `sendrawtransaction`, that takes up to 3.5 s longer. The cover is a likeness and no proof. An outbound peer that pays for junk can make its own link the loud one,
+as it could always make a flood, and wallets that send over 50 payments a second get no cover.
