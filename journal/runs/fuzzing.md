@@ -83,7 +83,7 @@ Up to 0.2 ms, and 14 bytes for each byte, is what the node's timers take anyway.
 | `linearizer` | 4,519,124 | 399 | 355 | 0 |
 | `block` | 689,821 | 396 | 1,226 | 0 |
 
-All 93 are [one bug](../bugs/short-rival-has-two-encodings.md), and pass with its fix.
+All 93 are [one bug](../bugs/short-rival-has-two-encodings.md), and pass with its fix. Ten more minutes of `wire` with that fix, 24,430,848 inputs, found nothing.
 
 The scripts in [`tests/outside/attacks`](../../tests/outside/attacks/README.md) ran once each on 2683549 before its last rebase, and `flight_jam.py` in its three ways. All were withstood. `split_relay.py`, which only measures, still got junk across for 0.0009 sat a byte.
 
