@@ -138,6 +138,7 @@ fn a_ruling_that_is_refused_for_a_lost_block_is_not_kept() {
         rig.call(0, Call::Block(BlockCall::Invalidate(hash)));
         rig.run_s(1);
         assert!(matches!(rig.replies.back(), Some((_, Reply::Invalidated(Err(_))))));
+        assert!(!rig.gives_up(0, 600));
         rig.restart(0);
         assert_eq!(rig.first_answer(0, 5), Some(30));
         rig.mine(0, 1);
