@@ -13,6 +13,7 @@ A running node that is cut off, or that wakes and reaches no ready node for 10 s
 ## Cause
 
 It cannot tell that from a network in which no block has been made. The specification requires each side of a partition to go on saving packages and making blocks.
+It gives a woken node 10 s, and one with no answer outstanding does not wait that long, since its wallets' calls are held for only 3 s.
 
 ## Tried
 
