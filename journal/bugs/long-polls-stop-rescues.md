@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** crash or hang, broken promise
 - **Cases:** `long_polls_do_not_stop_a_rescue`
-- **Tests:** `long_polls_reach_no_node_and_later_calls_of_a_batch_wait_for_them`
+- **Tests:** `long_polls_reach_no_node_and_later_calls_of_a_batch_wait_for_them`, `only_a_request_with_a_package_takes_a_place_from_rescues`
 
 ## How it showed
 
@@ -17,6 +17,7 @@ Each long poll was sent to every node, and held a place in the lane that rescues
 ## Fix
 
 Long polls wait for the gateway's own tip, and reach no node. Rescues, payments, reads and the gateway's own copying each have a lane.
+At first a client's imports and abandonments went with the rescues. They now go with the payments.
 
 ## Cost
 

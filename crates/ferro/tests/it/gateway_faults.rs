@@ -13,7 +13,7 @@ const FLAGS: &str = "faults --gateway --nodes 4 --builders 1 --block-interval 0 
                      --seconds 10 --wallets 16 --gap-ms 500 --silence-ms 1000 --dir";
 const WIDE_FLAGS: &str = "faults --gateway --nodes 6 --builders 1 --block-interval 0 --rate 0 \
                           --seconds 10 --wallets 12 --gap-ms 500 --silence-ms 1000 \
-                          --fronted 5 --copies 3 --wide --dir";
+                          --fronted 5 --copies 3 --untimed --wide --dir";
 
 /// The history of a run, whether it passed, and what it printed.
 fn run(flags: &str) -> (Vec<Entry>, bool, String) {
@@ -65,9 +65,6 @@ fn gateways_keep_their_promises_with_wrong_clocks_large_records_and_reorganizati
     if !tools::has("faketime", &["faketime", "--version"]) {
         return;
     }
-    let (history, _, printed) = run(WIDE_FLAGS);
-    // Eight processes on busy cores may be late to tell of a gap or a tip, or be unready for a backup.
-    let timed = [Promise::Events, Promise::Fresh, Promise::Backups];
-    let broken = judge(&history, 3).broken();
-    assert!(broken.iter().all(|it| timed.contains(it) || *it == Promise::Unseen), "{printed}");
+    let (_, has_passed, printed) = run(WIDE_FLAGS);
+    assert!(has_passed, "{printed}");
 }

@@ -42,6 +42,7 @@ pub struct Call {
 #[derive(Clone, Copy)]
 enum Lane {
     Rescues,
+    /// And a client's other changes.
     Payments,
     Reads,
     /// The gateway's own comparing and copying.
@@ -89,6 +90,13 @@ impl Call {
 
     pub fn tip() -> Self {
         Self { method: "getblockchaininfo".to_owned(), params: None }
+    }
+}
+
+impl Lane {
+    fn of_changes(calls: &[Call]) -> Self {
+        let is_rescue = |it: &Call| ["submitpackage", "submitladder"].contains(&it.method.as_str());
+        if calls.iter().any(is_rescue) { Self::Rescues } else { Self::Payments }
     }
 }
 
@@ -284,11 +292,7 @@ impl Node {
         stamp: Option<&Stamp>,
         calls: &[Call],
     ) -> Result<Vec<Reply>, CallError> {
-        let lane = match stamp {
-            None => Lane::Copies,
-            Some(_) if calls.iter().all(|it| it.method == "sendrawtransaction") => Lane::Payments,
-            Some(_) => Lane::Rescues,
-        };
+        let lane = if stamp.is_some() { Lane::of_changes(calls) } else { Lane::Copies };
         self.send_in(lane, stamp, calls).await
     }
 
@@ -348,5 +352,20 @@ pub fn outcome_of(reply: Reply) -> Result<Outcome, CallError> {
             Ok(Err(error.data.iter().fold(passed_on, RpcError::with_data)))
         }
         Err(error) => Err(error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_request_with_a_package_takes_a_place_from_rescues() {
+        let takes_one = |methods: [&str; 2]| {
+            let calls = methods.map(|method| Call::new(method, Value::Null));
+            matches!(Lane::of_changes(&calls), Lane::Rescues)
+        };
+        assert!(!takes_one(["importpackage", "abandonpackage"]));
+        assert!(takes_one(["sendrawtransaction", "submitladder"]));
     }
 }
