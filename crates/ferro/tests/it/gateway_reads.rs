@@ -226,11 +226,15 @@ fn a_refill_does_not_wait_for_a_source_whose_disk_hangs() {
 fn a_record_that_only_a_hung_disk_has_holds_up_no_refill_and_no_later_repair() {
     let network = Network::start("--nodes 3 --builders 1");
     let hung = Tap::new(&network[0], r#""ids""#, 2 * PATIENCE);
-    network[0].accept([&payment(0, 500)]);
     let entries = [&hung.entry, &network[1].entry, &network[2].entry].map(Clone::clone);
-    let gateway = network.gateway_with_patience(&entries, 2, 400);
+    let gateway = network.gateway_to(&entries, 2);
+    until_healthy(&gateway);
+    network[0].accept([&payment(0, 500)]);
     until_warned(&gateway, "gives no records");
-    until("the refills", || (1..3).all(|at| health(&gateway).1["nodes"][at]["refilled"] == true));
+    network[2].kill();
+    until_down(&gateway, 2);
+    network[2].start();
+    until("the refill", || health(&gateway).1["nodes"][2]["refilled"] == true);
     network[1].accept([&payment(1, 500)]);
     until("the copy", || knows(&network[2], &payment(1, 500)));
 }
