@@ -18,7 +18,8 @@ A climb does not wait for the disk, since the deadline comes first.
 
 A disk that is only full [now keeps the rung](rung-is-lost-with-a-full-disk.md).
 
-A climb could wait a little for its write, which would close the gap on a sound disk and slow every climb by a sync. That was not built.
+A disk that stalled for a second [failed one short fault run of 118](../runs/ladders.md#real-nodes). Two cures for a sound disk are left, and neither was built. A climb could wait a little for its write, which would slow
+every climb by a sync. Or another thread could make the spare whenever the log is slow, which would outlast a kill and not a power cut.
 
 ## Why no fix is possible on a disk that takes nothing
 

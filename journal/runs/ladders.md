@@ -25,3 +25,16 @@ Eight short fault runs passed at a5e67341, with no excuse for a skipped climb or
 Seeds 1 to 4 had `--kinds full-disk`, 5 and 6 the usual kinds, and 7 and 8 `--kinds isolation,pause,kill`. That is too few to show that a failure of one run in 200 is gone: the bugs' own tests show that.
 
     ferro faults --dir DIR --expect tools/expected-failures --nodes 4 --rate 100 --seconds 30 --gap-ms 200 --at-once 3 --untimed --seed SEED
+
+A reviewer then repeated the two runs that CI makes, in turn, three at a time on two cores and a very busy disk. The second has `--seed 2 --block-vbytes 100000 --pool-vbytes 200000 --builder-pool-vbytes 400000`.
+
+| Commit | Runs | Failed |
+|---|--:|---|
+| 369422f6 | 79 | 1, on `rungs` |
+| just before 9d3c0550 | 39 | 0 |
+
+In that one a builder's disk took no write for a second. A ladder climbed meanwhile, and its node was killed 0.3 s later: [an open bug](../bugs/rung-is-lost-on-a-disk-that-takes-nothing.md). The judge has no excuse for it.
+
+On a tmpfs and an ext4 that were really full, 200 ladders each climbed three times and kept their rungs through a kill. So did 5,000 on ext4, and 200 on a tmpfs beside a program that took every free byte.
+
+Seeds 501252 and 501752 of the model, which were found later, were its own mistake. It made a remembered parent a member of a ladder although only some rungs needed it.
