@@ -26,9 +26,12 @@ With `--program`. The figures count what was broken.
 | 2ec1c38 | 8201 to 8220 | 19 passed. 8217 **failed** with `gateway/events`: [a gap was told late](../bugs/gateway-is-silent-in-a-long-gap.md) |
 | 9b2e8f0, with that fixed | 8217, and 8301 to 8320 | 20 passed. 8320 **failed** with `gateway/kept`: the package was on all nodes, but [its stamp had fallen](../bugs/repeat-lowers-a-stamp.md) |
 | 2870b0b, with that fixed too | 8320, and 8401 to 8404 | Passed |
+| About 2aea794, after a review | 8501 to 8508, two to a core | Passed |
 
 Each set of twenty had about 133,000 calls, 40,000 acknowledged submissions, 12,000 records that had to be kept, 300 backups and restores, and 600 faults, of which 75 lost a disk.
 In neither was a package lost or a read wrong, and `gateway/unseen` did not occur. A seed does not fix the timing, so a run that is repeated is another run.
+
+CI's two runs of ten seconds were repeated with one to five of them on a core: the wide one 138 times and the other 78 times, half at 773a534 and half with the fixes of a794877. All passed, with every promise judged.
 
 ## Under load
 

@@ -4,6 +4,7 @@ use std::net::TcpStream;
 use std::thread;
 use std::time::Duration;
 
+use ferro_chain::Tx;
 use ferro_launcher::NodeEntry;
 use serde_json::{Value, json};
 
@@ -264,12 +265,9 @@ fn a_gap_in_the_events_is_told_for_as_long_as_a_refill_keeps_it_open() {
     (0..4).for_each(|_| _ = events.next("missed"));
 }
 
-#[test]
-fn a_child_is_not_refused_for_an_acknowledged_parent_that_the_node_on_the_tip_lacks() {
-    let network = Network::start("--nodes 2 --builders 2");
-    let unrepaired = Tap::new(&network[1], "importpackage", PATIENCE);
-    let gateway = network.gateway_to(&[network[0].entry.clone(), unrepaired.entry.clone()], 1);
-    until_healthy(&gateway);
+/// Has a payment acknowledged while only the first builder is on the tip. The second then overtakes it.
+fn parent_that_the_tip_lacks(network: &Network, gateway: &Node) -> Tx {
+    until_healthy(gateway);
     cut_off(&network[1]);
     network[0].mine_only([]);
     until("the first branch", || gateway.tip() == network[0].tip());
@@ -277,6 +275,15 @@ fn a_child_is_not_refused_for_an_acknowledged_parent_that_the_node_on_the_tip_la
     gateway.accept([&parent]);
     network[1].mine(2);
     until("the other branch", || gateway.tip() == network[1].tip());
+    parent
+}
+
+#[test]
+fn a_child_is_not_refused_for_an_acknowledged_parent_that_the_node_on_the_tip_lacks() {
+    let network = Network::start("--nodes 2 --builders 2");
+    let unrepaired = Tap::new(&network[1], "importpackage", PATIENCE);
+    let gateway = network.gateway_to(&[network[0].entry.clone(), unrepaired.entry.clone()], 1);
+    let parent = parent_that_the_tip_lacks(&network, &gateway);
     let child = json!([hex(&child_of(&parent, 0, 500))]);
     assert_eq!(gateway.error("sendrawtransaction", child).code, -28);
 }
@@ -287,14 +294,7 @@ fn a_child_waits_for_the_repair_that_brings_its_parent_to_the_node_on_the_tip() 
     let slow = Tap::new(&network[1], "importpackage", 6 * FAR);
     let entries = [network[0].entry.clone(), slow.entry.clone()];
     let gateway = network.gateway_with_patience(&entries, 1, 4_000);
-    until_healthy(&gateway);
-    cut_off(&network[1]);
-    network[0].mine_only([]);
-    until("the first branch", || gateway.tip() == network[0].tip());
-    let parent = payment(0, 500);
-    gateway.accept([&parent]);
-    network[1].mine(2);
-    until("the other branch", || gateway.tip() == network[1].tip());
+    let parent = parent_that_the_tip_lacks(&network, &gateway);
     gateway.accept([&child_of(&parent, 0, 500)]);
 }
 
