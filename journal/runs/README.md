@@ -17,6 +17,7 @@ Measurements of earlier commits, with their commands, as they were written down 
 | [Starts](starts.md) | Cold starts with lost packets, 40 builders, 3,000 nodes and ldk-node |
 | [The fixes](cost-of-the-fixes.md) | What they cost under attack |
 | [Checking](checking.md) | What 12,000 nodes, or one with 900,000 packages, cost a builder by asking |
+| [Mixed versions](mixed.md) | Three revisions of the wire in one network |
 | [Power](power.md) | 109 power cuts and 20 destroyed machines |
 | [The disk](disk.md) | Simulated power cuts, upgrades of real directories, and a backup of 900,000 channels |
 | [The gateway](gateway.md) | Wrong clocks, five nodes, large records, reorganizations and old backups, all at once |
