@@ -6,6 +6,7 @@ use ferro_node::{
     BlockCall, Call, CallId, Input, LadderSubmission, PackageState, PackageStatus, Reply,
     Submission,
 };
+use ferro_pool::Standing;
 
 use super::World;
 use crate::choices::Choices;
@@ -76,7 +77,11 @@ impl World {
     pub(super) fn take_reply(&mut self, index: usize, id: CallId, reply: Reply) {
         let host = &mut self.hosts[index];
         let txids = host.calls.remove(&id).expect("a call has one reply");
+        let is_payment = host.payments.remove(&id);
         match reply {
+            // The wallet gets error -27 for this.
+            Reply::Judged(Ok(it))
+                if is_payment && it.members[0].standing == Standing::Confirmed => {}
             Reply::Judged(Ok(_)) => host.promised.extend(txids),
             Reply::Block(Ok(block)) => self.blocks.push(block),
             Reply::PackageStatus(Some(status)) => self.check_status(index, &status),
@@ -104,6 +109,8 @@ impl World {
     fn send_call(&mut self, index: usize, call: Call, txids: Vec<Txid>) {
         self.calls_made += 1;
         let id = CallId(2 * self.calls_made + u64::from(matches!(call, Call::Abandon(_))));
+        let is_payment = matches!(&call, Call::Submit(it) if !it.by_courier && it.txs.len() == 1);
+        self.hosts[index].payments.extend(is_payment.then_some(id));
         self.hosts[index].calls.insert(id, txids);
         self.feed(index, Input::Call(id, call));
     }

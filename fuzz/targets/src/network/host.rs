@@ -1,6 +1,6 @@
 //! One node, with its settings, its disk and what it owes.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, LazyLock};
 
 use ferro_chain::{BuilderKey, ChainParams, MemoryStore, Txid};
@@ -24,6 +24,8 @@ pub(super) struct Host {
     pub writes: VecDeque<Write>,
     /// The calls that have no reply yet, with the txids that accepting them would promise to keep.
     pub calls: BTreeMap<CallId, Vec<Txid>>,
+    /// Those of them that are a `sendrawtransaction`.
+    pub payments: BTreeSet<CallId>,
     /// What was acknowledged, and has not been said to have ended.
     pub promised: Vec<Txid>,
     records: Arc<MemorySaved>,
@@ -42,6 +44,7 @@ impl Host {
             jobs: Vec::new(),
             writes: VecDeque::new(),
             calls: BTreeMap::new(),
+            payments: BTreeSet::new(),
             promised: Vec::new(),
             records,
             settings,
