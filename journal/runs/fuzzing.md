@@ -156,3 +156,8 @@ findings are in the corpus:
   it made no blocks. This was fixed after the run, and the ten hours were not repeated.
 - **A package seemed to be stuck,** which was the target's mistake. Its obstacle had gone 2 ms before
   the input ended, and its turn was due 98 ms later. The target now looks twice, 200 ms apart.
+
+## The messages of revisions 1 and 2
+
+The stranger in `network` knew none of them, and never stated a revision. It now says them all. 239,000 random inputs that were rich in them, without guidance by coverage, gave one finding.
+It was the target's mistake: it took a `sendrawtransaction` of a confirmed payment for acknowledged, although that gets error -27 and saves nothing. Sixteen inputs of the corpus had a byte changed, so that they mean what they did.

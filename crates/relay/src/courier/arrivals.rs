@@ -38,7 +38,7 @@ struct Numbers {
 
 impl Summary {
     /// Lists as many of the `digests` as fit.
-    pub(super) fn new(digests: &[u64], departures: Vec<u32>, salt: u64) -> Self {
+    pub fn new(digests: &[u64], departures: Vec<u32>, salt: u64) -> Self {
         let listed = &digests[..digests.len().min(MAX_TXS)];
         let arrivals = Arrivals::hashing(listed, salt, SPARSENESS_BITS);
         Self { arrivals, departures: Numbers::new(departures) }

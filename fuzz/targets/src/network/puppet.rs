@@ -107,7 +107,7 @@ impl World {
             }
             Message::Courier(CourierMessage::WantPrices) => prices(choices).into(),
             Message::Gossip(said) => self.answer_gossip(said, choices)?.into(),
-            _ => return None,
+            said => self.answer_revised(&said, choices)?,
         })
     }
 
@@ -271,7 +271,7 @@ impl World {
     }
 
     /// Real transactions, and now and then a flood of ids that name nothing.
-    fn offers(&mut self, choices: &mut Choices) -> Vec<Offer> {
+    pub(super) fn offers(&mut self, choices: &mut Choices) -> Vec<Offer> {
         let (feerate, size) = (Magnitude(!choices.byte()), Magnitude(choices.byte()));
         let mut ids: Vec<_> =
             self.wallet.package(choices).iter().map(|tx| SALT.short_id(tx)).collect();

@@ -1,0 +1,124 @@
+//! The messages that revisions have added to the wire, as the fuzzer says them.
+
+use ferro_chain::Tx;
+use ferro_relay::blocks::{BlockMessage, Roll};
+use ferro_relay::courier::{
+    BuildersTip, Checked, CourierMessage, ParcelId, Priority, Question, Summary,
+};
+use ferro_relay::gossip::GossipMessage;
+use ferro_relay::peers::PeerMessage;
+use ferro_relay::wire::{Message, REVISION};
+
+use super::World;
+use super::host::contact;
+use crate::choices::Choices;
+
+impl World {
+    /// Says a few of them unasked, on any link.
+    pub(super) fn speak_revised(&mut self, choices: &mut Choices) {
+        let Some(end) = self.pick_link(choices, |_| true) else { return };
+        let family = choices.below(4);
+        for _ in 0..=choices.below(4) {
+            let message = match family {
+                0 => self.clock_message(choices).into(),
+                1 => self.neighbours_message(choices),
+                2 => self.senders_message(choices).into(),
+                _ => self.builders_message(choices).into(),
+            };
+            self.inject(end, &message, choices);
+        }
+    }
+
+    /// Answers what a node says only to a peer of a later revision.
+    pub(super) fn answer_revised(&self, said: &Message, choices: &mut Choices) -> Option<Message> {
+        Some(match said {
+            Message::Peer(PeerMessage::AskTime(asked_ms)) => {
+                PeerMessage::Time { asked_ms: *asked_ms, unix_ms: self.any_time(choices) }.into()
+            }
+            Message::Courier(CourierMessage::Check(_)) => checked(choices).into(),
+            Message::Courier(CourierMessage::Listen | CourierMessage::WantArrivals(true)) => {
+                self.summary(choices).into()
+            }
+            _ => return None,
+        })
+    }
+
+    fn clock_message(&self, choices: &mut Choices) -> PeerMessage {
+        match choices.below(5) {
+            0 | 1 => PeerMessage::Revision(REVISION),
+            2 => PeerMessage::Revision(choices.byte()),
+            3 => PeerMessage::AskTime(self.any_time(choices)),
+            _ => PeerMessage::Time {
+                asked_ms: self.any_time(choices),
+                unix_ms: self.any_time(choices),
+            },
+        }
+    }
+
+    fn any_time(&self, choices: &mut Choices) -> u64 {
+        let base_ms = if choices.flag() { self.clock.unix_ms } else { 0 };
+        base_ms.wrapping_add(choices.number())
+    }
+
+    fn neighbours_message(&mut self, choices: &mut Choices) -> Message {
+        match choices.below(4) {
+            0 => GossipMessage::Behind.into(),
+            1 => GossipMessage::Shortlist(self.offers(choices)).into(),
+            2 => {
+                let (txs, length) = (self.wallet.package(choices), 63 + choices.below(130));
+                let rival = txs.into_iter().cycle().take(length).collect();
+                match self.wallet.old(choices).pop() {
+                    Some(loser) => GossipMessage::Rival { loser, rival }.into(),
+                    None => GossipMessage::Behind.into(),
+                }
+            }
+            _ => {
+                let builders = choices.list(5, |choices| contact(choices.below(5)).id);
+                BlockMessage::Roll(Roll { builders, height: choices.number() as u32 }).into()
+            }
+        }
+    }
+
+    fn senders_message(&self, choices: &mut Choices) -> CourierMessage {
+        let question = |choices: &mut Choices| {
+            let priority = Priority(choices.number() as u32);
+            let id = ParcelId { priority, serial: choices.number() };
+            Question::new(id, &self.wallet.old(choices))
+        };
+        match choices.below(5) {
+            0 => CourierMessage::WantPrices,
+            1 => CourierMessage::WantArrivals(choices.flag()),
+            2 => CourierMessage::Listen,
+            _ => CourierMessage::Check(choices.list(17, question).into_iter().flatten().collect()),
+        }
+    }
+
+    fn builders_message(&self, choices: &mut Choices) -> CourierMessage {
+        match choices.below(4) {
+            0 => checked(choices),
+            1 => CourierMessage::Fellows(choices.number().into()),
+            2 => {
+                let hash = choices.pick(&self.blocks).expect("there is genesis").hash();
+                CourierMessage::Tip(BuildersTip { hash, height: choices.number() as u32 })
+            }
+            _ => self.summary(choices),
+        }
+    }
+
+    fn summary(&self, choices: &mut Choices) -> CourierMessage {
+        let start = |hash: &[u8]| u64::from_le_bytes(*hash.first_chunk().expect("32 bytes"));
+        let digest = |tx: &Tx| start(tx.wtxid().as_ref());
+        let arrived = Vec::from_iter(self.wallet.old(choices).iter().map(digest));
+        let prefix = |tx: &Tx| start(tx.txid().as_ref()) as u32;
+        let mut left = Vec::from_iter(self.wallet.old(choices).iter().map(prefix));
+        if choices.byte() == u8::MAX {
+            // Too many to list.
+            left.extend(0..20_000);
+        }
+        CourierMessage::Summary(Summary::new(&arrived, left, choices.number()).into())
+    }
+}
+
+fn checked(choices: &mut Choices) -> CourierMessage {
+    CourierMessage::Checked(Checked { held: choices.number() as u16, lapses: choices.number() })
+}
