@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** `a_payment_that_gossip_brings_to_three_builders_of_four_reaches_the_fourth`, `every_payment_reaches_a_builder_that_has_no_link_to_the_others_even_if_it_restarts`, `builders_that_gossip_misses_are_noticed_even_if_they_have_no_room_for_us`, `a_payment_goes_once_a_floor_has_fallen_and_gossip_has_not_brought_it`, `one_builder_of_forty_cannot_draw_a_payment_out`, `a_builders_evidence_is_taken_back_in_slices`
+- **Tests:** `a_payment_that_gossip_brings_to_three_builders_of_four_reaches_the_fourth`, `every_payment_reaches_a_builder_that_has_no_link_to_the_others_even_if_it_restarts`, `builders_that_gossip_misses_are_noticed_even_if_they_have_no_room_for_us`, `a_payment_goes_once_a_floor_has_fallen_and_gossip_has_not_brought_it`, `one_builder_of_forty_cannot_draw_a_payment_out`, `a_builders_evidence_is_taken_back_in_slices`, `one_builder_of_forty_cannot_draw_a_payment_out_of_a_node_that_keeps_no_links_warm`, `gossip_between_builders_brings_every_payment_back_to_one_that_restarts_unheard`
 
 ## How it showed
 
@@ -26,6 +26,8 @@ Whenever a link, a floor or the tip changes, every open payment is judged again,
 One builder could draw a payment out by leaving it out of its summaries. Of 30 or more, that now takes two, since promise 3 holds without one. Of fewer it cannot be helped:
 an honest builder that gossip has missed sends the same bytes, and may be over 5% of the honest ones.
 
+At first a node counted only the builders that it had links to. So one of 40 could draw every payment out of a node that kept no links warm, by dropping its own gossip links. Such a node now counts the builders that most of its links name.
+
 We did not let nodes ask for the part of a summary that would hold their payment. At peak a part that is cheap enough has a dozen payments a second, and in a quiet network the question alone shows the source.
 
 ## Cost
@@ -33,5 +35,5 @@ We did not let nodes ask for the part of a summary that would hold their payment
 - Two messages of wire revision 2. An older builder is heard only if it is one of the three. Builders beyond the first 128 of the network file are not heard at all.
 - A node takes 9 kB a second at peak from each builder that has room, where it took that from three. In a small network of 40 builders that is a third more traffic.
 - Of fewer than 30 builders, any one can now draw payments out, and not only one of three.
-- While two builders are cut off from the rest, every payment in the network goes by courier and shows its source.
+- While two builders are cut off from the rest, every payment in the network goes by courier and shows its source. Two liars can do the same. [It does not swamp the builders](../runs/checking.md#every-payment-by-courier), but more than doubles their work.
 - Where a builder has no room, or did not hold the link when the payment came, the node relies on gossip between builders. A courier steps in beside such a direct link for four payments a second at most.

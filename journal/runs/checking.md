@@ -42,3 +42,27 @@ A builder that restarts needs two minutes to get that many back, with gossip's h
 | `ferro sim faults --seed 35001 --seeds 60` | The first 34 passed. It was stopped there for lack of time. |
 | `ferro faults --seed 625 --rate 500 --latency world --builders 3 --kinds pause,partition,kill,restart --at-once 3 --gap-ms 300`, at `cae0c14` | Passed, with no `rescues/outrun`. |
 | `tools/starved-builder FERRO --no-credit --cut-every 100`, with its four attacks: `--busy 6 --rate 1000 --each-second 5`, and `--busy 10 --rate 3000 --each-second 10` | **It did not show [the bug](../bugs/courier-without-credit-falls-behind.md), before or after.** Every package had its receipt within 1.3 s. The attackers had only two cores, which they shared with the load. |
+
+## Every payment by courier
+
+Two builders that are cut off, or that lie, make every node send every payment by courier. A reviewer's build gave up on gossip for each payment, and ran `ferro sim peak --block-interval 60`, seed 1.
+
+| | Late | Rescue p99, s | A builder's CPU, µs a transaction | Bytes that it received for each byte |
+|---|--:|--:|--:|--:|
+| `--nodes 12 --builders 3 --tx-per-s 3000 --seconds 30`, as usual | 0 | 0.16 | 12 | 1.15 |
+| The same, with every payment by courier | 0 | 0.16 | 29 | 1.95 |
+| `--nodes 300 --builders 6 --tx-per-s 1000 --seconds 20`, likewise | 0 | 0.18 | 69 | 2.81 |
+
+## Builders that are seconds late
+
+`ferro sim hostile --nodes 16 --builders 3 --tx-per-s 3000 --seconds 30 --block-interval 60`, seed 1. That is every attack with traffic that is not thinned, and **every version fails it**: even a block takes 18 s to cross the network. Why was not traced.
+
+| | Late, of about 900 | Rescue p50, s | Rescue p99, s |
+|---|--:|--:|--:|
+| `33d1d67` | 203 | 4.4 | 12.3 |
+| `999a5e3` | 212 | 4.6 | 19.7 |
+| `369422f`, which [takes a late link for slow](../bugs/courier-without-credit-falls-behind.md) | **633** | 13.4 | 24.1 |
+| The same, with every payment by courier | 600 | 13.6 | 23.0 |
+| The same, with the narrow window and the new reasons to dial turned off | 222 | 4.9 | 18.6 |
+| The window stays open for 15 s after a burst of answers | 271 | 5.1 | 23.2 |
+| A link is slow only if a pair is answered apart, as now | 226 | 5.1 | 17.7 |

@@ -390,18 +390,38 @@ fn a_payment_that_gossip_brings_to_three_builders_of_four_reaches_the_fourth() {
     assert_eq!((0..4).filter(has_arrived).count(), 4);
 }
 
-/// Five builders with no room to spare for listeners, one of which cannot reach the others. The relay
-/// keeps no link warm, and its gossip carries only blocks.
-fn builder_apart(apart: usize) -> Rig {
+/// Five builders with no room to spare for listeners, and a relay that keeps no link warm. One builder dials it.
+fn crowded_builders(dialler: usize) -> Rig {
     let mut settings = network(5, 1, 30_000_000, true);
     settings[5].courier.warm_from_start = false;
-    settings[apart].peers.addnode = vec![contact(5)];
+    settings[dialler].peers.addnode = vec![contact(5)];
     let mut rig = Rig::new(settings, 1);
     for builder in (0..5).flat_map(|builder| [builder; 128]) {
         rig.say_as_stranger(builder, Purpose::Courier, [CourierMessage::WantArrivals(true).into()]);
         run_ms(&mut rig, 0);
     }
     run_ms(&mut rig, 5_000);
+    rig
+}
+
+/// The relay is down by then, so no courier can have done it.
+#[test]
+fn gossip_between_builders_brings_every_payment_back_to_one_that_restarts_unheard() {
+    for restarted in 0..5 {
+        let mut rig = settled(crowded_builders(0));
+        (0..2_000).for_each(|coin| send_raw(&mut rig, 5, &payment(coin, 5_000)));
+        run_ms(&mut rig, 20_000);
+        assert_eq!(rig.node(5).fallback_payments(), 0);
+        rig.kill(5, 0);
+        restart(&mut rig, restarted..restarted + 1);
+        run_ms(&mut rig, 10_000);
+        assert_eq!(rig.node(restarted).pool().len(), 2_000, "{restarted}");
+    }
+}
+
+/// One of them cannot reach the others, and the relay's gossip carries only blocks.
+fn builder_apart(apart: usize) -> Rig {
+    let mut rig = crowded_builders(apart);
     (0..5).filter(|it| *it != apart).for_each(|other| rig.cut(apart, other));
     rig.carries_gossip = false;
     settled(rig)

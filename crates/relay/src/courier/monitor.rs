@@ -35,9 +35,6 @@ const SLOW: Duration = Duration::from_millis(2_500);
 /// Evidence ends once this many blocks have left out a payment that outbid them. It was a false match,
 /// or a lie.
 const PASSES: u8 = 3;
-/// Among this many builders one is under 5% of the honest, even if a third are not. So promise 3 holds
-/// without it, and it cannot draw a payment out by saying that it lacks it.
-const MANY_BUILDERS: usize = 30;
 /// The payments that go, each second and at once, for builders that gossip has a direct way to. Otherwise
 /// one that is overloaded would have all the traffic sent to every builder a second time.
 const BESIDE_GOSSIP: (u64, u64) = (4, 256);
@@ -341,8 +338,7 @@ impl Payment {
         }
         let apart = sources.apart_from(self.shown);
         let lacking = (self.dropped | apart) & !self.shown & sources.taking(priority);
-        let ready = sources.taking(Priority(u32::MAX)).count_ones() as usize;
-        if lacking.count_ones() <= u32::from(ready >= MANY_BUILDERS) {
+        if lacking.count_ones() <= u32::from(sources.are_many()) {
             Finding::Safe
         } else if lacking & apart == 0 {
             Finding::Missed

@@ -21,6 +21,9 @@ use crate::{CloseReason, LinkId, Moment, Outbox};
 
 /// The builders whose summaries a node insists on.
 pub(super) const SOURCES: usize = 3;
+/// Among this many builders one is under 5% of the honest, even if a third are not. So promise 3 holds
+/// without it, and it cannot draw a payment out by saying that it lacks it.
+const MANY_BUILDERS: u32 = 30;
 /// A builder that has been silent for this many reviews is stalled. Our own stalls do not count.
 const SILENT_REVIEWS: u8 = 3;
 /// The summaries that a builder may send each second, and at once after a stall. Each can cost us a look
@@ -49,7 +52,7 @@ pub(super) struct Sources {
     listening: BTreeMap<LinkId, Source>,
     /// The links whose builders have had no room for us.
     turned_away: Vec<LinkId>,
-    wanted: usize,
+    builders: usize,
     rng: SmallRng,
 }
 
@@ -66,18 +69,26 @@ struct Source {
 impl Sources {
     pub(super) fn new(builders: usize, seed: u64) -> Self {
         let (links, listening, turned_away) = Default::default();
-        let (wanted, rng) = (builders.min(SOURCES), SmallRng::seed_from_u64(seed));
-        Self { links, listening, turned_away, wanted, rng }
+        Self { links, listening, turned_away, builders, rng: SmallRng::seed_from_u64(seed) }
     }
 
     /// Whether there is any builder to listen to.
     pub(super) fn are_wanted(&self) -> bool {
-        self.wanted > 0
+        self.builders > 0
+    }
+
+    /// Whether so many builders are running that one does not matter. A node that keeps no links warm
+    /// cannot count them, and takes the word of most of those that it has.
+    pub(super) fn are_many(&self) -> bool {
+        let has_many = |fellows: BuilderSet| fellows.count_ones() + 1 >= MANY_BUILDERS;
+        let saying = self.linked(|builder| builder.fellows.is_some_and(has_many)).count_ones();
+        self.taking(Priority(u32::MAX)).count_ones() >= MANY_BUILDERS
+            || self.builders >= MANY_BUILDERS as usize && 2 * saying as usize > self.links.len()
     }
 
     /// Whether these are enough to be believed: two of three, so that one liar cannot hide an island.
     pub(super) fn is_quorum(&self, builders: BuilderSet) -> bool {
-        2 * builders.count_ones() as usize > self.wanted
+        2 * builders.count_ones() as usize > self.wanted()
     }
 
     pub(super) fn links(&self) -> &[BuilderLink] {
@@ -104,7 +115,7 @@ impl Sources {
         }
         self.turned_away.retain(|link| links.iter().any(|it| it.link == *link));
         let unheard = links.iter().filter(|it| !self.listening.contains_key(&it.link));
-        let missing = self.wanted.saturating_sub(self.listening.len());
+        let missing = self.wanted().saturating_sub(self.listening.len());
         for builder in unheard.choose_multiple(&mut self.rng, missing) {
             outbox.send(builder.link, CourierMessage::WantArrivals(true));
             self.listening.insert(builder.link, Source::new(builder.bit, now));
@@ -169,6 +180,10 @@ impl Sources {
     /// The builders that have no gossip link to a quorum of these.
     pub(super) fn apart_from(&self, holders: BuilderSet) -> BuilderSet {
         self.linked(|builder| builder.fellows.is_some_and(|it| !self.is_quorum(it & holders)))
+    }
+
+    fn wanted(&self) -> usize {
+        self.builders.min(SOURCES)
     }
 
     fn heard(&self, is_so: impl Fn(&Source) -> bool) -> BuilderSet {

@@ -39,7 +39,12 @@ fn describe(speakers: &[Speaker], millis: u64) -> Vec<BuilderLink> {
 
 /// A payment is sent at 3 s. Returns how long it was until the node gave up on gossip.
 fn time_to_notice(speakers: &[Speaker]) -> Option<u64> {
-    let mut monitor = DeliveryMonitor::new(speakers.len(), 1, Moment::START);
+    time_to_notice_among(speakers.len(), speakers)
+}
+
+/// The same where the node has no link to the rest of the builders.
+fn time_to_notice_among(builders: usize, speakers: &[Speaker]) -> Option<u64> {
+    let mut monitor = DeliveryMonitor::new(builders, 1, Moment::START);
     let ([tx], mut outbox) = (payment(0, 1_000), Outbox::default());
     (0..30_000).step_by(100).find_map(|millis| {
         let now = Moment::from_micros(millis * 1_000);
@@ -131,6 +136,20 @@ fn one_builder_of_forty_cannot_draw_a_payment_out() {
         speakers[liar] = Speaker { has_room, fellows: Some(0), ..LACKING };
         assert_eq!(time_to_notice(&speakers), None);
     }
+}
+
+/// Such a node has links to three builders, and to any that those do not name.
+#[test]
+fn one_builder_of_forty_cannot_draw_a_payment_out_of_a_node_that_keeps_no_links_warm() {
+    let with_liars = |others: u32, liars: usize| {
+        let honest = ((1 << others) - 1) << liars;
+        let mut speakers = vec![Speaker { fellows: Some(0), ..LACKING }; liars];
+        speakers.extend([Speaker { fellows: Some(honest), ..HOLDING }; 3]);
+        time_to_notice_among(40, &speakers)
+    };
+    assert_eq!(with_liars(39, 1), None);
+    assert_eq!(with_liars(38, 2), Some(8_000));
+    assert_eq!(with_liars(19, 1), Some(8_000));
 }
 
 /// A monitor that listens to one builder, and the time.
