@@ -1,11 +1,11 @@
 //! How many requests about new parcels may lie unread at a builder.
 //!
 //! A flooded builder reads a link without credit a few times a second, and nothing overtakes within a link.
-//! So once a request has lain unread for long, parcels wait here instead, where the best go first. They
-//! leave sixteen to a message, as a *probe*: a check that finds the few which gossip has not brought.
+//! On such a link parcels wait here instead, where the best go first. They leave sixteen to a message, as
+//! a *probe*: a check that finds the few which gossip has not brought.
 //!
-//! A late receipt does not show that a link is read slowly, since the offer may wait for the intake. But
-//! a probe is answered as soon as it is read, and any answer shows that all before it was read too.
+//! Lateness does not show that a link is read slowly. A besieged intake or a full line delays all alike, and
+//! probes would multiply that wait. What shows it is two requests that leave together and are answered apart.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,15 +13,16 @@ use std::time::Duration;
 use super::repeats::FIRST_WINDOW;
 use crate::Moment;
 
-/// The window closes to this once a request has lain unread for so long. A builder reads that
-/// few ahead of those who have a backlog.
+/// The window of a link that is read slowly. A builder reads that few ahead of those who have a backlog.
 const NARROWEST: usize = 2;
+/// It narrows only once a request has lain unread for so long.
 const LATE: Duration = Duration::from_secs(1);
-/// An answer within this time opens it to so many times the requests that were unread with its own.
+/// A link is tested as soon as an answer is not prompt. That takes two reads, so a narrow one waits this long.
+const LATE_WHEN_NARROW: Duration = Duration::from_secs(3);
+/// Two answers come together if less than this lies between them.
+const TOGETHER: Duration = Duration::from_millis(25);
+/// An answer within this time opens the window to so many times the requests that were unread with its own.
 const PROMPT: (Duration, usize) = (Duration::from_millis(500), 4);
-/// So do this many answers within this time of each other. A builder that is short of CPU answers late, but it
-/// reads all that has come, so a narrow window would only add to the wait.
-const BURST: (usize, Duration) = (8, Duration::from_millis(100));
 /// A link that has been slow is not again taken for quick until the window is this wide.
 const WIDE: usize = 128;
 /// More than this many were sent before the link was known to be slow. If reading them would take
@@ -38,21 +39,25 @@ pub(super) struct Backlog {
     unread: VecDeque<(Moment, usize)>,
     read: usize,
     window: usize,
-    /// When the latest burst of answers began, and how many it has had.
-    burst: (Moment, usize),
-    /// The probes that have no answer yet: when each was sent, and how many had been read by then.
-    probes: VecDeque<(Moment, usize)>,
+    /// How many will have been read when the latest test is over.
+    tested: usize,
+    /// When the last request to be read was sent, and when that became known.
+    last_read: Option<(Moment, Moment)>,
+    /// Present while the link is taken to be read slowly: the time between two answers that showed it.
+    gap: Option<Duration>,
+    /// The probes that have no answer yet.
+    probes: usize,
 }
 
 impl Backlog {
     pub(super) fn new() -> Self {
-        let (unread, burst, probes) = Default::default();
-        Self { unread, read: 0, window: usize::MAX, burst, probes }
+        let (unread, last_read, gap, probes) = Default::default();
+        Self { unread, read: 0, window: usize::MAX, tested: 0, last_read, gap, probes }
     }
 
-    /// Closes the window if the link is slow.
+    /// Closes the window again if a link that is read slowly has fallen behind.
     pub(super) fn review(&mut self, now: Moment) {
-        if self.late_at() <= now {
+        if self.gap.is_some() && self.unread.front().is_some_and(|it| now - it.0 >= LATE) {
             self.window = NARROWEST;
         }
     }
@@ -70,22 +75,21 @@ impl Backlog {
 
     /// Whether this many are to be asked after instead. One probe may always go.
     pub(super) fn may_probe(&self, waiting: usize) -> bool {
-        waiting > 0 && !self.has_room(waiting) && (self.probes.is_empty() || self.has_room(1))
+        waiting > 0 && !self.has_room(waiting) && (self.probes == 0 || self.has_room(1))
     }
 
-    /// When to probe even if none waits, to learn whether those that have left are stuck.
-    pub(super) fn probes_at(&self) -> Moment {
-        let is_deep = self.unread.len() > DEEP.0 && self.probes.is_empty();
-        if is_deep { self.late_at() } else { Moment::NEVER }
+    /// When to send two probes even if no parcel waits, to learn how the link is read.
+    pub(super) fn tests_at(&self) -> Moment {
+        let is_under_way = self.read < self.tested;
+        let late = if self.window == NARROWEST { LATE_WHEN_NARROW } else { PROMPT.0 };
+        let oldest = self.unread.front().filter(|_| !is_under_way);
+        oldest.map_or(Moment::NEVER, |(sent_at, _)| *sent_at + late)
     }
 
-    /// When a new link will be quicker, unless more is read.
-    pub(super) fn stuck_at(&self) -> Moment {
-        let Some(&(sent_at, read)) = self.probes.front().filter(|_| self.unread.len() > DEEP.0)
-        else {
-            return Moment::NEVER;
-        };
-        sent_at + LATE.max(DEEP.1 * (self.read - read) as u32 / self.unread.len() as u32)
+    /// Whether a new link would be quicker.
+    pub(super) fn is_stuck(&self) -> bool {
+        let count = self.unread.len();
+        count > DEEP.0 && self.gap.is_some_and(|gap| gap * count as u32 > DEEP.1)
     }
 
     pub(super) fn mark(&self) -> Mark {
@@ -97,34 +101,37 @@ impl Backlog {
     }
 
     /// The last request was a probe.
-    pub(super) fn note_probe(&mut self, now: Moment) {
-        self.probes.push_back((now, self.read));
+    pub(super) fn note_probe(&mut self) {
+        self.probes += 1;
+    }
+
+    /// The last two were a test.
+    pub(super) fn note_test(&mut self) {
+        self.tested = self.mark().0;
     }
 
     pub(super) fn note_probe_answered(&mut self) {
-        self.probes.pop_front();
+        self.probes -= 1;
     }
 
     /// Takes the answer to what was sent at this place.
     pub(super) fn note_answer(&mut self, Mark(read): Mark, now: Moment) {
-        let newly_read = self.unread.drain(..read.saturating_sub(self.read)).next_back();
-        self.read = self.read.max(read);
-        if let Some((_, depth)) = newly_read.filter(|(sent_at, _)| now - *sent_at < PROMPT.0) {
+        let count = read.saturating_sub(self.read);
+        let Some((sent_at, depth)) = self.unread.drain(..count).next_back() else { return };
+        self.read = read;
+        let last = self.last_read.replace((sent_at, now));
+        if now - sent_at < PROMPT.0 {
             self.window = self.window.max(PROMPT.1 * depth);
         }
-        let (began_at, answers) = self.burst;
-        self.burst = if now - began_at < BURST.1 { (began_at, answers + 1) } else { (now, 1) };
-        if self.burst.1 >= BURST.0 {
-            self.window = self.window.max(PROMPT.1 * self.burst.1);
+        match last.filter(|it| count == 1 && it.0 == sent_at).map(|(_, read_at)| now - read_at) {
+            Some(gap) if gap < TOGETHER => (self.window, self.gap) = (usize::MAX, None),
+            Some(gap) if now - sent_at >= LATE => (self.window, self.gap) = (NARROWEST, Some(gap)),
+            _ => {}
         }
     }
 
-    /// Keeps the window, since the next link is to the same builder.
+    /// Keeps what is known, since the next link is to the same builder.
     pub(super) fn handle_link_down(&mut self) {
-        *self = Self { window: self.window, ..Self::new() };
-    }
-
-    fn late_at(&self) -> Moment {
-        self.unread.front().map_or(Moment::NEVER, |(sent_at, _)| *sent_at + LATE)
+        *self = Self { window: self.window, gap: self.gap, ..Self::new() };
     }
 }

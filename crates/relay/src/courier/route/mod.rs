@@ -269,11 +269,13 @@ impl Route {
             self.answers.note_lapse(at.now);
             return self.rounds.handle_lapse(at.parcels.len());
         };
-        for (prefix, id) in departures.iter().flat_map(|prefix| prefixes.with(*prefix)) {
+        for (_, id) in departures.iter().flat_map(|prefix| prefixes.with(*prefix)) {
             let parcel = &at.parcels[&id];
+            // A child can be back already, with a heavier twin of its parent.
             let mut names = parcel.contents.txs.iter().map(Fingerprint::of);
             if self.answers.was_held(parcel)
-                && names.any(|it| it.prefix == prefix && !summary.has_arrived(it.digest))
+                && names
+                    .any(|it| summary.may_have_left(it.prefix) && !summary.has_arrived(it.digest))
             {
                 self.answers.note_lacking(parcel);
                 self.rounds.add(id, at.parcels.len());
@@ -327,7 +329,7 @@ impl Route {
         let timers = [
             (self.in_flight() > 0, self.owes_since + PATIENCE),
             (!self.is_stuck, self.stuck_at()),
-            (self.answers.knows_checks(), self.backlog.probes_at()),
+            (self.answers.knows_checks(), self.backlog.tests_at()),
             (self.is_stuck, self.dialer.may_replace_at()),
             (!self.resting.is_empty(), self.rest_ends_at),
             (has_room && !self.again.is_empty(), self.offers_resume_at()),
@@ -356,9 +358,10 @@ impl Route {
         if !self.has_new_parcel() {
             return silent_at(self.owes_since.max(self.repeats.resume_at()) + SILENCE_ON_REPEATS);
         }
-        silent_at(self.owes_since + SILENCE)
-            .min(self.repeats.stuck_at())
-            .min(self.backlog.stuck_at())
+        if self.backlog.is_stuck() && !self.is_second_try {
+            return Moment::START;
+        }
+        silent_at(self.owes_since + SILENCE).min(self.repeats.stuck_at())
     }
 
     fn has_new_parcel(&self) -> bool {

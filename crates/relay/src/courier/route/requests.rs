@@ -17,21 +17,25 @@ impl Route {
         // A builder that refuses much of what we send reads our link slowly. So less is kept in
         // flight, or the best parcels would queue behind the rest.
         let window = if at.now < self.waste.solvent_at() { WINDOW_FOR_REPEATS } else { WINDOW };
-        if self.answers.knows_checks() {
-            self.backlog.review(at.now);
-        }
+        self.backlog.review(at.now);
         while self.has_room(window) {
-            let may_offer = self.backlog.has_room(self.fresh.len());
+            // No room is left to probes until the builder has shown that it knows them.
+            let waiting = if self.answers.knows_checks() { self.fresh.len() } else { 1 };
+            let may_offer = self.backlog.has_room(waiting);
             let next =
                 self.wanted.pop_first().or_else(|| may_offer.then(|| self.fresh.pop_first())?);
             let Some(id) = next else { break };
             self.offer(link, id, false, at);
         }
-        while self.answers.knows_checks()
-            && (self.wanted.is_empty() && self.backlog.may_probe(self.fresh.len())
-                || self.backlog.probes_at() <= at.now)
-        {
+        if !self.answers.knows_checks() {
+            return;
+        }
+        while self.wanted.is_empty() && self.backlog.may_probe(self.fresh.len()) {
             self.probe(link, at);
+        }
+        if self.backlog.tests_at() <= at.now {
+            (0..2).for_each(|_| self.probe(link, at));
+            self.backlog.note_test();
         }
     }
 
@@ -48,7 +52,7 @@ impl Route {
             questions.extend(question);
         }
         self.ask(link, questions, false, at);
-        self.backlog.note_probe(at.now);
+        self.backlog.note_probe();
     }
 
     pub(super) fn offer(

@@ -260,3 +260,45 @@ fn a_besieged_intake_that_reads_promptly_does_not_hold_rescues_back() {
         assert!(due.is_none_or(|txid| network.builders[0].pool.contains(&txid)), "{coin}");
     }
 }
+
+/// The link is still taken for slow, and this builder knows no checks.
+#[test]
+fn rescues_reach_a_slow_builder_that_comes_back_with_its_older_program() {
+    let mut network = Network::new(1, &Settings::default());
+    network.builders[0].reads_every = Duration::from_millis(1_500);
+    network.send_known(3);
+    network.restart(0);
+    network.builders[0].revision = 0;
+    network.run_ms(10_000);
+    (200..300).for_each(|coin| _ = network.send(coin.into(), &payment(coin, 1_000)));
+    network.assert_rescue_arrives_within(500);
+    assert_eq!(network.builders[0].pool.len(), 105);
+}
+
+/// How long a rescue takes to a builder whose line is full, from a node that sends a payment every `sent_ms`.
+fn rescue_ms_with_a_lag_of_five_seconds(sent_ms: u64) -> u64 {
+    let mut network = Network::new(1, &Settings::default());
+    let txs = rescue(10_000, 1);
+    for step in 1..=60_000 / sent_ms {
+        let millis = step * sent_ms;
+        network.builders[0].lag = Duration::from_millis((millis / 2).min(5_000));
+        network.send(step, &payment(100 + step as u32, 1_000));
+        if let Some(serial) = step.checked_sub(6_000 / sent_ms).filter(|it| *it > 0) {
+            network.courier.forget(ParcelId { serial, ..FIRST });
+        }
+        if millis == 30_000 {
+            network.send(0, &txs);
+        }
+        network.run_ms(sent_ms);
+        if network.builders[0].pool.contains(&txs[1].txid()) {
+            return millis - 30_000;
+        }
+    }
+    u64::MAX
+}
+
+#[test]
+fn a_link_that_is_late_but_not_slow_holds_no_rescue_back() {
+    let times = [5, 20, 100, 500, 1_000].map(rescue_ms_with_a_lag_of_five_seconds);
+    assert!(times.iter().all(|it| *it < 5_100), "{times:?}");
+}

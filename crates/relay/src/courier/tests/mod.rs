@@ -33,6 +33,8 @@ struct Builder {
     is_crowded: bool,
     /// How long an offer waits for the intake. Questions do not.
     backlog: Duration,
+    /// How long every message waits on its way there.
+    lag: Duration,
     /// The least time between the messages that it reads, and when it reads the last that was sent.
     reads_every: Duration,
     reads_last_at: Moment,
@@ -68,6 +70,7 @@ impl Builder {
             is_frozen: false,
             is_crowded: false,
             backlog: Duration::ZERO,
+            lag: Duration::ZERO,
             reads_every: Duration::ZERO,
             reads_last_at: Moment::START,
         }
@@ -188,7 +191,7 @@ impl Network {
                     let (message, mut at) = (over_the_wire(&message), self.now + ONE_WAY);
                     if let Some(builder) = self.builders.iter_mut().find(|it| it.link == Some(link))
                     {
-                        at = at.max(builder.reads_last_at + builder.reads_every);
+                        at = (at + builder.lag).max(builder.reads_last_at + builder.reads_every);
                         builder.reads_last_at = at;
                         at += builder.backlog
                             * u32::from(matches!(message, CourierMessage::Offer(..)));

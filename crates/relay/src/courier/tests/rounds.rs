@@ -216,3 +216,21 @@ fn receipts_that_a_lapse_has_voided_are_renewed_without_waiting_for_rounds() {
     network.run_ms(25_000);
     assert!(ids.iter().all(|id| network.holding(*id) == 1));
 }
+
+/// Only the parent's name shows the change, since the child is back as it was.
+#[test]
+fn a_summary_takes_back_the_receipt_of_a_child_that_has_returned_with_a_heavier_parent() {
+    let mut network = Network::new(1, &Settings::default());
+    let parent = TxBuilder::new([Utxo::genesis(0)]).fee_sat(0);
+    let (own, twin) = (parent.build(), parent.witness_pad(5_000).build());
+    let child = TxBuilder::new([Utxo::of(&own, 0)]).fee_sat(15_000).build();
+    let id = network.send(0, &[own.clone(), child.clone()]);
+    network.run_ms(200);
+    let link = network.builders[0].link.unwrap();
+    for (parent, holding) in [(&own, 1), (&twin, 0)] {
+        let names = [parent, &child].map(crate::fingerprint::Fingerprint::of);
+        let summary = Summary::new(&names.map(|it| it.digest), names.map(|it| it.prefix).into(), 1);
+        network.deliver(Packet::ToCourier(link, CourierMessage::Summary(summary.into())));
+        assert_eq!(network.holding(id), holding);
+    }
+}
