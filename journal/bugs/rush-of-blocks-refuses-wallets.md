@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** `a_node_that_was_never_away_serves_its_wallets_through_a_rush_of_blocks`, `a_rush_is_no_excuse_on_a_new_link`, `a_rush_is_no_excuse_for_many_blocks_or_for_over_a_minute`
+- **Tests:** `a_node_that_was_never_away_serves_its_wallets_through_a_rush_of_blocks`, `a_rush_is_no_excuse_on_a_new_link`, `a_rush_is_no_excuse_for_blocks_that_were_made_behind_a_cut`, `a_rush_is_no_excuse_for_many_blocks_or_for_over_a_minute`
 
 ## How it showed
 
@@ -21,8 +21,12 @@ once, so a wallet had nowhere to turn. Nor did it make an answer right: a node t
 A node stays ready while the blocks that it lacks are news: there are twelve at most, it has trailed for under a minute, and a builder or a peer that it dialled shows them on a link
 that is over 20 s old. After a start, a pause or a cut, and when its disk holds the tip back, the second applies as before.
 
+At first the link's age alone made blocks news. But a node keeps its link to a neighbour that is cut off with it, and after the heal it answered from its old tip while twelve old blocks came in.
+So the first block that it lacks must also be dated no more than 10 s before it began to trail, and that must have been after its last pause.
+
 Holding calls for longer was not built. It would have made the rescue late instead of refused.
 
 ## Cost
 
-During such a rush a node answers from the tip that it has, as it does while one block is on its way. If a link is silent for a while without breaking, and three to twelve blocks are made meanwhile, those count as news too.
+During such a rush a node answers from the tip that it has, as it does while one block is on its way. A silence of under 10 s cannot be told from a slow path, so blocks made in it count as news too; a gossip link that is silent for longer is closed.
+A node whose clock is over 10 s ahead of the builder's answers -28 in a rush.

@@ -8,7 +8,7 @@
 
 ## Known issue
 
-When a partition of a minute or more heals in a tie at peak, or faults follow each other, what was sent meanwhile can take over ten seconds to reach the other side's builders: 13.2 s was seen, and 19 s was simulated. Packages that the other side has confirmed cross in the order of its blocks, so a high fee may not help. Nothing is lost, so leave a margin before a deadline.
+When a partition of a minute or more heals in a tie at peak, or faults follow each other, what was sent meanwhile can take over ten seconds to reach the other side's builders: 13.2 s was seen, and 19 s was simulated. What the other side has confirmed crosses in the order of its blocks unless a courier brings it, so a high fee may not help a payment. Nothing is lost, so leave a margin before a deadline.
 
 ## Cause
 
@@ -21,3 +21,9 @@ The slow disk was a bug of its own, and is now [slow-disk-stalls-the-main-loop](
 
 A block starts with its best. So we fetched all the blocks of a rival branch side by side, judged each from its start as it came, and judged the later ones again once the earlier were whole.
 In the test, 1,950 of 18,409 packages were then late instead of 1,986 of 18,413, and the last rescue took 18.2 s instead of 18.9. That was not worth judging much of a branch twice, and was not kept.
+
+A rescue need not wait for that, since its courier keeps it for the builders that it could not reach. A restart lost those, which is [a bug of its own](restart-forgets-rescues-for-a-rival-branch.md).
+
+## Left to try
+
+The bound covers the backlog as a whole, and not its dearest payments. Those could go first if a node asked for the start of each rival block before the rest of any, and judged at once those whose coins it has.

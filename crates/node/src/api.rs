@@ -205,7 +205,7 @@ pub enum Urgency {
     /// A rescue may, so it must not queue behind other jobs. Such jobs are short, and need
     /// [`intake::LIGHT_THREADS`] threads.
     Urgent,
-    /// The tip of a node that is starved or already late does, so it must not give way to the main loop or to other programs.
+    /// A tip that is already late does, so it must not give way to the main loop or to other programs.
     Overdue,
     /// A tip, a peer or a client does.
     Usual,

@@ -15,8 +15,6 @@ const TICK: Duration = Duration::from_secs(2);
 
 /// Half a block interval. Even on a crowded machine a rush of full blocks is over sooner, and gossip must go on then.
 const LATE_TIP: Duration = Duration::from_secs(30);
-/// Gossip's grace when recent ticks have been 40 ms late, as they are with a fifteenth of a core.
-const STARVED_GRACE: Duration = Duration::from_millis(320);
 
 /// What the node remembers between looks at the chain.
 pub(crate) struct Following {
@@ -57,12 +55,6 @@ impl Node {
     /// Whether that is so long that blocks must come before gossip.
     pub(crate) fn is_tip_late(&self) -> bool {
         self.trails_for() >= LATE_TIP
-    }
-
-    /// Whether a job for the next tip must not give way. Its priority is fixed when it starts, so a starved node
-    /// cannot wait until its tip is late.
-    pub(crate) fn is_tip_overdue(&self) -> bool {
-        self.is_tip_late() || self.gossip.grace() >= STARVED_GRACE
     }
 
     /// Gives the block protocol an input, and acts on what that changed.
@@ -138,6 +130,7 @@ impl Node {
         }
         self.following.look_at =
             look_at.min(self.review_marooning()).min(self.review_lagging_builders());
+        self.review_rival_builders();
 
         // Peers hear of a block before it is validated, unless a local client chose its contents.
         let is_in_doubt = self.orders.has_untrusted_block();

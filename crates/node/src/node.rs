@@ -237,7 +237,7 @@ impl Node {
         match job {
             Job::Verify(job) if job.is_light() => Urgency::Urgent,
             Job::Chain(job) if job.can_wait() && !self.is_builder() => Urgency::Background,
-            Job::Chain(_) | Job::Blocks(_) | Job::Return(_) if self.is_tip_overdue() => {
+            Job::Chain(_) | Job::Blocks(_) | Job::Return(_) if self.is_tip_late() => {
                 Urgency::Overdue
             }
             _ => Urgency::Usual,

@@ -481,10 +481,8 @@ impl ChainView for Chain {
     }
 
     fn origin_at(&self, height: u32) -> (u16, Date) {
-        let signed = self.tree[self.active[height as usize]].header();
-        let (header, median_time) =
-            (signed.header(), self.median_time_at(height.saturating_sub(1)));
-        (signed.builder(), Date::of(header.time, header.nonce, median_time))
+        let id = self.active[height as usize];
+        (self.tree[id].header().builder(), self.tree.date(id))
     }
 
     fn confirmed_tx(&self, txid: &Txid, min_height: u32) -> Option<Tx> {

@@ -33,4 +33,19 @@ impl Node {
         }
         *resend_at
     }
+
+    /// The courier keeps what has confirmed for the builders that it could not reach, but a restart loses that. So
+    /// it is offered once more if a builder turns out to be on a branch from before the start.
+    pub(crate) fn review_rival_builders(&mut self) {
+        let (tree, tip) = (self.chain.tree(), self.chain.tip_id());
+        let tips = self.readiness.builders_tips.values().flatten();
+        let others =
+            tips.filter(|it| self.chain.hash_at(it.height).is_some_and(|ours| ours != it.hash));
+        let forks =
+            others.filter_map(|it| Some(tree[tree.fork(tip, tree.find(&it.hash)?)].height()));
+        if let Some(fork) = forks.min().filter(|it| *it < self.readiness.unoffered_height) {
+            self.readiness.unoffered_height = 0;
+            self.saved.resend_above(fork);
+        }
+    }
 }

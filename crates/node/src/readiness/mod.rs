@@ -33,6 +33,9 @@ const LAG: Duration = Duration::from_secs(1);
 /// The same for a rush of up to this many blocks, at a node that has not been away. Its tip is then no older
 /// than when it lacks one ordinary block, and every node would refuse its wallets at the same time.
 const RUSH: (Duration, u32) = (Duration::from_secs(60), 12);
+/// Blocks that were older than this when the node began to trail are no rush. They were made behind a cut, though
+/// it may have been a neighbour's.
+const NEWS: Duration = Duration::from_secs(10);
 /// A start that takes longer than this does not keep the saved packages from the builders.
 const SLOW_START: Duration = Duration::from_secs(1);
 /// A driver keeps the clients of a node that has ceased to be ready waiting for this long, before they are told
@@ -82,6 +85,8 @@ pub(crate) struct Readiness {
     pub(crate) builders_tips: BTreeMap<LinkId, Option<BuildersTip>>,
     /// Present while most of those tips are lower than ours: when to act on that, unless it has been.
     resend_at: Option<Moment>,
+    /// The tip's height when the start ended, until the records up to there have been offered to a rival branch.
+    unoffered_height: u32,
     seeking: Seeking,
     /// Since when a lost block has kept the node apart from a chain that it could fetch.
     marooned_since: Moment,
@@ -99,6 +104,7 @@ impl Readiness {
             lags_since: Moment::NEVER,
             builders_tips: BTreeMap::new(),
             resend_at: None,
+            unoffered_height: 0,
             seeking: Seeking::new(seed, now),
             marooned_since: Moment::NEVER,
         }
@@ -190,6 +196,7 @@ impl Node {
         if self.readiness.doubt.is_some_and(|doubt| self.is_dispelled(doubt)) {
             if !self.has_started() {
                 tracing::info!(height = tip, "caught up with the chain");
+                self.readiness.unoffered_height = tip;
                 self.readiness.is_presuming = !self.is_builder() && self.peers.roll().is_empty();
             }
             self.readiness.doubt = None;
@@ -198,23 +205,30 @@ impl Node {
         // Strangers do not count: one builder could send them to every node, with a chain that has no end.
         let is_fetching = self.blocks.is_fetching_far_chain(LAG, now)
             && self.peers_words(None).any(|it| it.is_ahead() && it.counts());
-        let is_rush = self.is_in_rush();
         let state = &mut self.readiness;
         let lags = self.chain.held_back_from().unwrap_or(best) >= tip + FAR_BEHIND;
         state.lags_since = if lags { state.lags_since.min(now) } else { Moment::NEVER };
         let is_far = now >= state.lags_since + LAG || is_fetching;
-        state.is_behind = if state.is_behind { is_far || best > tip } else { is_far && !is_rush };
+        self.readiness.is_behind = match state.is_behind {
+            true => is_far || best > tip,
+            false => is_far && !self.is_in_rush(),
+        };
         let seeks_at = self.seek();
         if self.is_ready() && !lags { seeks_at } else { now + LOOK }
     }
 
     /// Whether the blocks that the node lacks are few, and are news.
     fn is_in_rush(&self) -> bool {
-        let highest = self.chain.tree()[self.chain.best_header()].height();
+        let (tree, highest) = (self.chain.tree(), self.chain.best_header());
+        let fork = tree.fork(self.chain.tip_id(), highest);
+        let made_ms = *tree.date(tree.ancestor(highest, tree[fork].height() + 1)).span_ms().start();
+        let age = Duration::from_millis(self.clock.unix_ms.saturating_sub(made_ms));
         self.readiness.doubt.is_none()
             && self.chain.held_back_from().is_none()
             && self.trails_for() < RUSH.0
-            && highest <= self.chain.tip().height + RUSH.1
+            && self.in_touch_from + self.trails_for() <= self.clock.now
+            && age <= self.trails_for() + NEWS
+            && tree[highest].height() <= self.chain.tip().height + RUSH.1
             && self.blocks.is_led_on_old_link(&self.chain, self.clock.now)
     }
 

@@ -86,3 +86,24 @@ fn an_abandoned_rescue_that_lost_blocks_held_is_not_offered() {
     rig.confirm(&rescue);
     assert!(!rig.is_offered_after_the_loss(&rescue));
 }
+
+/// No gossip link reaches that builder, so it cannot take the rescue from the other branch's block.
+#[test]
+fn a_restarted_relay_offers_a_confirmed_rescue_to_a_builder_on_a_tied_branch() {
+    const RELAY: usize = 2;
+    let (mut rig, rescue) = (chain_of(layout(2, 1, &[(RELAY, 0)]), 1), payment(0, 1_000));
+    rig.cut(1, 0);
+    rig.cut(1, RELAY);
+    let submission = Submission { txs: vec![rescue.clone()], max_feerate: None, by_courier: true };
+    rig.call(RELAY, Call::Submit(submission));
+    rig.run_s(1);
+    rig.confirm(&rescue);
+    let order = rig.call(1, generate(Some(Vec::new())));
+    let rival = rig.block_for(order, 30).unwrap();
+    rig.restart(RELAY);
+    assert_eq!(rig.first_answer(RELAY, 30), Some(2));
+
+    rig.cuts.retain(|ends| !ends.contains(&RELAY));
+    rig.show(RELAY, [rival.header().clone()]);
+    assert!(rig.happens(10, |rig| rig.node(1).pool().contains(&rescue.txid())));
+}

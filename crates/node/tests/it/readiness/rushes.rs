@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use ferro_node::Call;
+use ferro_chain::ChainView;
+use ferro_node::{BlockCall, Call};
 
 use super::{chain_of, layout};
 use crate::rig::Rig;
@@ -45,6 +46,21 @@ fn a_rush_is_no_excuse_on_a_new_link() {
     assert!(rush(&mut rig, 30, 300).is_some());
 }
 
+/// The relay's own link never breaks. Its peer was cut off, and passes on what it has missed as that comes.
+#[test]
+fn a_rush_is_no_excuse_for_blocks_that_were_made_behind_a_cut() {
+    let mut rig = far_relay();
+    let missed = rig.branch(0, rig.node(0).chain().tip(), 12, &[]);
+    rig.run_s(30);
+    for block in missed {
+        rig.call(0, Call::Block(BlockCall::Submit(block.encode())));
+        let end = rig.now + Duration::from_millis(300);
+        while rig.turn(end).is_some() {}
+    }
+    assert!(rig.happens(60, |rig| !rig.node(RELAY).is_ready()));
+    assert_eq!(rig.first_answer(RELAY, 60), Some(13));
+}
+
 #[test]
 fn a_rush_is_no_excuse_for_many_blocks_or_for_over_a_minute() {
     assert!(rush(&mut far_relay(), 200, 20).is_some());
@@ -59,16 +75,4 @@ fn blocks_cease_to_give_way_once_the_tip_is_late() {
     assert_eq!(rig.hosts[RELAY].overdue_jobs, 0);
     rush(&mut rig, 150, 300);
     assert!(rig.hosts[RELAY].overdue_jobs > 0);
-}
-
-#[test]
-fn blocks_do_not_give_way_at_a_node_whose_ticks_run_late() {
-    let mut rig = far_relay();
-    rig.mine(0, 1);
-    for is_paused in [true, false].repeat(10) {
-        rig.hosts[RELAY].is_paused = is_paused;
-        let end = rig.now + Duration::from_millis(if is_paused { 600 } else { 10 });
-        while rig.turn(end).is_some() {}
-    }
-    assert!(rig.height(RELAY) == 2 && rig.hosts[RELAY].overdue_jobs > 0);
 }
