@@ -70,7 +70,19 @@ A *quick* build has no link-time optimization and is much slower, so compare it 
 The few calls that the drafts and 33d1d67 left unanswered were broken connections, nearly all at a node whose RPC port is flooded. 
 Ordinary payments are late in these runs, and more often than at 999a5e3 at the same rate. That one refused many of them instead, and its builders did not count while they said -28.
 Whether shedding or full priority adds to it is not known: the machine's load changed too much between runs.
-The benchmark at its full size has not been run again.
+
+At full size, 39380fd then **failed** its gates in three runs of three, alternated with 33d1d67, which passed. No call was unanswered and no rescue late, but 21, 2 and 15 of some 800 timed ordinary transactions were.
+The p99 by courier in the reorganization was 3.39, 1.92 and 1.47 s, against 0.31 to 0.42. It had full priority for blocks once ticks ran 40 ms late, which is now undone.
+These quick builds ran two at a time, with ten or eleven nodes on seven cores each, `--without split-relay,split-flush`:
+
+| Build | Rate | p99 in the reorganization, s | The same before it | Late: rescues, ordinary |
+|---|--:|---|---|---|
+| Without that priority | 2,100 | 0.33, 0.78, 0.86 | 0.38, 0.57, 0.71 | 0, 0 |
+| And without shedding | 2,100 | 0.47, 1.85, 1.08 | 0.24, 0.53, 0.61 | 0, 0 |
+| Without that priority | 2,500 | 1.04, 2.28, 2.59 | 0.43, 0.74, 0.82 | 0, 0 |
+| With it | 2,500 | 0.83, 2.80, 2.94 | 0.53, 1.29, 1.20 | 0, 34 |
+| Without that priority | 3,000 | 2.92, 8.91, 8.87 | 0.94, 3.86, 4.28 | 0, 25 |
+| And without shedding | 3,000 | the branches were not ready in time, and three answers were counted wrong, which was not traced | 1.98, 5.67, 4.59 | 0, 71 |
 
 ## A starved relay
 
@@ -81,10 +93,10 @@ One relay of six nodes shares a core with 22 busy loops, under 3,000 tx/s and a 
 | 999a5e3 | fell further behind with each block, and was at 2 of 5 in the end | 0.7, 3.1 |
 | A draft with a tip late after 5 s | had each block within 10 to 15 s | 1.7, 3.1 |
 | 5a62fa6 | stood still for the last 45 s, since a block's job had started at low priority | 1.3, 4.5 |
-| With full priority when starved | had each of six blocks within 20 s | 1.6, 2.4 |
+| With full priority when starved, since undone | had each of six blocks within 20 s | 1.6, 2.4 |
 
 ## The tests that CI leaves out
 
 - `shape_at_full_size` passed: a relay has 8 to 55 links, and the mean path is 4.1 to 4.4 hops.
 - `full_split` **failed**, on a quick build of the last of those. Both rescues by courier confirmed in the first block, but the first by the express path took two. The test allows 4 s
-  for a rescue, and a hostile benchmark had the same six cores. It has not been traced or run on idle cores, and its last three parts did not run.
+  for a rescue, and a hostile benchmark had the same six cores. With the six cores to itself, the same build passed all six parts.

@@ -16,7 +16,7 @@ impl Node {
             self.courier.resume(id, contents);
         } else {
             // A node that is short of CPU was slow to save it and will be slow to send it. Gossip gets that much less.
-            let since = self.clock.now.earlier_by(2 * self.gossip.grace());
+            let since = self.clock.now.earlier_by(2 * self.gossip.lasting_grace());
             self.monitor.watch(id, contents, is_new, since);
         }
     }

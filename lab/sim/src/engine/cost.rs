@@ -18,6 +18,8 @@ pub struct Costs {
     pub offer: Duration,
     /// Decoding, judging and passing on one transaction.
     pub transaction: Duration,
+    /// What that takes at a builder besides.
+    pub builders_transaction: Duration,
     /// One transaction entering or leaving the pool, for any reason.
     pub pool_change: Duration,
     /// One counted operation of the pool's graph.
@@ -43,6 +45,7 @@ impl Default for Costs {
             kilobyte: Duration::from_nanos(1500),
             offer: Duration::from_nanos(60),
             transaction: Duration::from_micros(6),
+            builders_transaction: Duration::ZERO,
             pool_change: Duration::from_nanos(700),
             linearizer_op: Duration::from_nanos(15),
             job_transaction: Duration::from_micros(3),

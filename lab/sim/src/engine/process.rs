@@ -67,6 +67,7 @@ fn work_done(node: &Node, costs: &Costs) -> Duration {
     let times = |cost: Duration, count: u64| Duration::from_nanos(cost.as_nanos() as u64 * count);
     times(costs.offer, gossip.offers)
         + times(costs.transaction, gossip.bodies)
+        + times(costs.builders_transaction, gossip.bodies * u64::from(node.is_builder()))
         + times(costs.pool_change, pool.totals().stats.changes)
         + times(costs.linearizer_op, pool.spent_ops())
 }

@@ -27,6 +27,30 @@ fn nodes_that_cannot_keep_up_with_the_traffic_deliver_payments_in_time() {
     assert!(summary.passed());
 }
 
+/// In the first a payment was saved between two spells of late ticks, and then met a courier's narrow window.
+/// In the others a quota grew so far that one delivery stalled its node.
+#[test]
+fn starved_nodes_deliver_in_time_with_other_seeds() {
+    let transaction = Costs::default().transaction * THINNING * 100;
+    for seed in [4, 20, 31] {
+        let costs = Costs { transaction, ..Costs::default() };
+        let arguments = format!("peak --nodes 8 --builders 2 --seconds 40 --seed {seed}");
+        assert!(run(&arguments, costs).passed(), "{seed}");
+    }
+}
+
+/// The relays' own ticks are on time, so they give gossip its full eight seconds.
+#[test]
+#[should_panic(expected = "known bug starved-builders-make-payments-late")]
+fn payments_reach_starved_builders_in_time_from_relays_that_are_not_starved() {
+    let builders_transaction = Costs::default().transaction * THINNING * 100;
+    let late = |seed| {
+        let costs = Costs { builders_transaction, ..Costs::default() };
+        run(&format!("peak --nodes 8 --builders 2 --seconds 40 --seed {seed}"), costs).late
+    };
+    assert!((1..=8).all(|seed| late(seed) == 0), "known bug starved-builders-make-payments-late");
+}
+
 /// Pooling the packages that are timed would alone take each builder three times the CPU that it has.
 #[test]
 #[should_panic(expected = "known bug node-too-slow-for-its-own-work")]

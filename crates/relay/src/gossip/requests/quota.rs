@@ -36,15 +36,15 @@ const DEEPEST_CUT: usize = 8;
 pub(super) struct Pressure {
     /// What every quota is divided by.
     cut: usize,
-    /// Whether it has lately been pressed. A trickle then stays one, or each round trip would undo the cut.
-    is_recent: bool,
+    /// How late recent ticks were.
+    lately: Duration,
 }
 
 impl Pressure {
     pub(super) fn new(late_by: Duration, lately_late_by: Duration, is_tip_late: bool) -> Self {
         let least = 1 + usize::from(is_tip_late && lately_late_by > PRESSED.1);
         let cut = 1 + (late_by.as_millis() / PRESSED.0.as_millis()) as usize;
-        Self { cut: cut.clamp(least, DEEPEST_CUT), is_recent: lately_late_by > PRESSED.0 }
+        Self { cut: cut.clamp(least, DEEPEST_CUT), lately: lately_late_by }
     }
 }
 
@@ -60,14 +60,22 @@ pub(super) struct Quota {
     waiting_since: Moment,
     /// How many more second copies are put down to our own slowness.
     explained_copies: usize,
-    /// Whether it must not grow before the next tick.
-    is_held: bool,
+    /// What `halves` may grow to before the next tick.
+    most: usize,
 }
 
 impl Quota {
     pub(super) fn new() -> Self {
-        let (open, answered, pace, waiting_since, explained_copies, is_held) = Default::default();
-        Self { halves: 2 * FIRST, open, answered, pace, waiting_since, explained_copies, is_held }
+        let (open, answered, pace, waiting_since, explained_copies) = Default::default();
+        Self {
+            halves: 2 * FIRST,
+            open,
+            answered,
+            pace,
+            waiting_since,
+            explained_copies,
+            most: usize::MAX,
+        }
     }
 
     /// How many more requests may be opened.
@@ -97,8 +105,8 @@ impl Quota {
         self.pace = (self.pace * (SMOOTHING - 1) + gap) / SMOOTHING;
         if self.pace * (self.halves / 2) as u32 > round_trip + BACKLOG {
             self.shrink();
-        } else if !self.is_held && (is_wanted || self.halves < self.halves_in_use()) {
-            self.halves += 2;
+        } else if is_wanted || self.halves < self.halves_in_use() {
+            self.halves = self.most.min(self.halves + 2);
         }
         self.open -= 1;
         self.answered -= 1;
@@ -125,9 +133,16 @@ impl Quota {
     /// Shrinks a quota that is not being used. Otherwise every idle peer could add a full queue to
     /// an overload. Pressure shrinks any quota.
     pub(super) fn tick(&mut self, pressure: Pressure) {
-        self.is_held = pressure.cut > 1 || pressure.is_recent && self.is_trickle();
+        // A trickle stays one for a while, or each round trip would undo the cut.
+        let is_held = pressure.cut > 1 || pressure.lately > PRESSED.0 && self.is_trickle();
         self.halves -= self.halves.saturating_sub(self.halves_in_use()) / 16;
         self.halves = (self.halves / pressure.cut).max(2 * TRICKLE);
+        // Answers that cost nothing would otherwise open it so far that one delivery stalls the node.
+        self.most = match (is_held, pressure.lately > PRESSED.1) {
+            (true, _) => self.halves,
+            (false, true) => self.halves + self.halves.max(2 * LEAST) / 4,
+            (false, false) => usize::MAX,
+        };
     }
 
     /// Lowers the quota at half the rate at which requests finish, so that new requests never stop
