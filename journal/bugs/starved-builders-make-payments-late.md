@@ -8,12 +8,12 @@
 
 ## Known issue
 
-If the builders have CPU for only half of the traffic while a wallet's node has plenty, a `sendrawtransaction` can take over ten seconds to reach them: 14.4 s was simulated. Nothing is lost. Use `submitpackage` for anything with a deadline, and give builders cores of their own.
+If the builders have CPU for only half of the traffic while a wallet's node has plenty, a `sendrawtransaction` can take over ten seconds to reach them: 19 s was simulated. Nothing is lost. Use `submitpackage` for anything with a deadline, and give builders cores of their own.
 
 ## Cause
 
 Such a builder [sheds gossip](starved-relay-makes-payments-late.md), so the payment must go by courier. Its node shortens the 8 s that gossip gets only for its own lateness, and a starved builder can take more than the two seconds that are left.
-In twelve simulated runs, 41 of some 13,000 timed packages were late.
+In 56 simulated runs, 25 of some 61,000 timed packages were late.
 
 ## Left to try
 

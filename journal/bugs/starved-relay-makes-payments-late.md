@@ -29,7 +29,7 @@ That passed the test's seed, but 6 of 24 seeds had late payments, of up to 14.4 
 - A courier closed its window whenever answers were late, even those that lay unread at its own node.
 - Empty answers cost nothing, and opened a quota so far that one delivery stalled the node for over a second. After a late tick a quota now grows by a quarter a tick at most.
 
-No package is then late with any of 42 seeds. The slowest of a run takes 7.6 s in the median, and 9.4 s at worst. The simulator now also holds calls after a stall, as the daemon always did. [The runs](../runs/cost-of-the-fixes.md#a-starved-relay) have a real relay.
+No package is then late with any of 56 seeds. The slowest of a run takes 7.6 s in the median, and 8.8 s at worst. The simulator now also holds calls after a stall, as the daemon always did. [The runs](../runs/cost-of-the-fixes.md#a-starved-relay) have a real relay.
 
 Halving without stopping the quota's growth did nothing on a real relay. Only halving, however late the tick, was undone by each round trip. Calling a tip late after 5 s throttled gossip on a crowded machine in every rush of blocks, and made 18 and more of 40 rescues by gossip late.
 

@@ -39,7 +39,7 @@ fn starved_nodes_deliver_in_time_with_other_seeds() {
     }
 }
 
-/// The relays' own ticks are on time, so they give gossip its full eight seconds.
+/// The relays' own ticks are on time, so they give gossip its full eight seconds. One seed in five shows it.
 #[test]
 #[should_panic(expected = "known bug starved-builders-make-payments-late")]
 fn payments_reach_starved_builders_in_time_from_relays_that_are_not_starved() {
@@ -48,7 +48,7 @@ fn payments_reach_starved_builders_in_time_from_relays_that_are_not_starved() {
         let costs = Costs { builders_transaction, ..Costs::default() };
         run(&format!("peak --nodes 8 --builders 2 --seconds 40 --seed {seed}"), costs).late
     };
-    assert!((1..=8).all(|seed| late(seed) == 0), "known bug starved-builders-make-payments-late");
+    assert!((9..=56).all(|seed| late(seed) == 0), "known bug starved-builders-make-payments-late");
 }
 
 /// Pooling the packages that are timed would alone take each builder three times the CPU that it has.
