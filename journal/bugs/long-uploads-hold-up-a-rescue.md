@@ -20,4 +20,4 @@ Requests of up to 2 MiB have 64 MiB of their own. The largest package takes 0.8 
 
 ## Cost
 
-Requests can take 64 MiB more. What a request is cannot be known before it is read, so the lanes go by size: a package of over 128 KiB still waits its turn among 32 or more other requests of about its size, and a ladder of over 2 MiB among the longest. Only clients with the password can send those.
+Requests can take 64 MiB more. What a request is cannot be known before it is read, so the lanes go by size: a package of over 128 KiB still waits its turn among 32 or more other requests of about its size, and a ladder of over 2 MiB among the longest. Only clients with the password can send those, and they [can make that last](trickled-uploads-hold-up-a-large-rescue.md).

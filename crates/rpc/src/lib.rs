@@ -16,6 +16,7 @@ pub mod files;
 mod identity;
 pub mod requests;
 pub mod server;
+mod slots;
 mod stalls;
 pub mod stamp;
 mod strangers;

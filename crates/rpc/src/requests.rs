@@ -121,6 +121,7 @@ mod tests {
     use futures_util::future::{join, join_all};
     use futures_util::{FutureExt, stream};
     use tokio::task::yield_now;
+    use tokio::time::sleep;
 
     use super::*;
 
@@ -169,6 +170,24 @@ mod tests {
     async fn a_package_waits_for_no_long_upload_and_only_briefly_for_others_of_its_size() {
         assert_eq!(wait_behind(3, MAX_REQUEST_BYTES / 2).await, Duration::ZERO);
         assert!(wait_behind(32, 1 << 20).await < Duration::from_secs(6));
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known bug trickled-uploads-hold-up-a-large-rescue")]
+    async fn a_large_package_is_read_while_others_of_its_size_trickle_in() {
+        let requests = Requests::new(MAX_REQUEST_BYTES);
+        let trickle = |_| {
+            let start = stream::iter([vec![0; SMALL_REQUEST_BYTES + 1]]);
+            let rest = stream::repeat(vec![0]).then(|byte| sleep(STALL / 2).map(|()| byte));
+            requests.read_body(Body::from_stream(start.chain(rest).map(io::Result::Ok)))
+        };
+        let trickles = join_all((0..LANE_BYTES / PACKAGE_REQUEST_BYTES).map(trickle));
+        let package = sleep(STALL).then(|()| requests.read_body(announced(1 << 20)));
+        let is_read = tokio::select! {
+            read = timeout(UPLOAD_TIMEOUT * 2, package) => read.is_ok(),
+            _ = trickles => true,
+        };
+        assert!(is_read, "known bug trickled-uploads-hold-up-a-large-rescue");
     }
 
     #[tokio::test(start_paused = true)]

@@ -19,7 +19,6 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -27,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 use crate::accept_queue::AcceptQueue;
 use crate::auth::{Authenticator, Role};
 use crate::files::room_for_strangers;
+use crate::slots::{Activity, Slots};
 use crate::stalls::Impatient;
 use crate::strangers::{Caller, Dismissal, Strangers};
 use crate::text::Budget;
@@ -86,22 +86,15 @@ pub async fn serve<C, F>(
             None if path != "/health" => turn_away().boxed(),
             _ => routes.call(request).map(|Ok(response)| response).boxed(),
         };
-        let is_stranger = !caller.is_admitted();
-        async move {
-            let mut response = response.await;
-            if is_stranger {
-                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-            }
-            Ok::<_, Infallible>(response)
-        }
+        finish(response, !caller.is_admitted())
     };
 
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).title_case_headers(true);
     http.max_header_size(MAX_HEAD_BYTES);
     let room = room_for_strangers();
-    let slot_count = MAX_CONNECTIONS + room;
-    let (slots, strangers) = (Arc::new(Semaphore::new(slot_count)), Strangers::new(room));
+    let slots = Slots::new(if cfg!(test) { 3 } else { MAX_CONNECTIONS + room });
+    let strangers = Strangers::new(room);
     let accept = async {
         let mut accept_queue =
             AcceptQueue::new(listener, room / 4).expect("a new process has a descriptor to spare");
@@ -109,7 +102,7 @@ pub async fn serve<C, F>(
             if attempt.is_multiple_of(ACCEPTS_PER_TURN) {
                 yield_now().await;
             }
-            let Ok(slot) = slots.clone().acquire_owned().await else { return };
+            let slot = slots.take().await;
             let Ok((stream, address)) = accept_queue.next(strangers.is_full()).await else {
                 if !strangers.evict() {
                     sleep(ACCEPT_RETRY).await;
@@ -121,11 +114,18 @@ pub async fn serve<C, F>(
             stream.set_nodelay(true).ok();
             let caller = Arc::new(strangers.enter(address));
             let (respond, context, asker) = (respond.clone(), C::default(), caller.clone());
-            let service = service_fn(move |request| respond(&asker, &context, request));
+            let activity = Activity::new();
+            let answers = activity.clone();
+            let service = service_fn(move |request| {
+                let answers = answers.clone();
+                respond(&asker, &context, request).inspect(move |_| answers.note())
+            });
             let stream = Impatient::new(stream, IDLE_TIMEOUT, budget.clone());
             let mut connection = http.serve_connection(TokioIo::new(stream), service);
             let stopping = stopping.child_token();
             tokio::spawn(async move {
+                let must_leave =
+                    slot.until_wanted(|| caller.is_admitted() && activity.has_paused());
                 // The connection is polled first, so a request that has arrived always counts.
                 tokio::select! {
                     biased;
@@ -133,7 +133,7 @@ pub async fn serve<C, F>(
                     dismissal = caller.overstayed() => if dismissal == Dismissal::Silent {
                         connection.into_parts().io.inner().stream.try_write(NO_REQUEST).ok();
                     },
-                    () = stopping.cancelled() => {
+                    _ = stopping.run_until_cancelled(must_leave) => {
                         std::pin::Pin::new(&mut connection).graceful_shutdown();
                         connection.await.ok();
                     }
@@ -143,7 +143,7 @@ pub async fn serve<C, F>(
         }
     };
     stopping.run_until_cancelled(accept).await;
-    timeout(SHUTDOWN_GRACE, slots.acquire_many(slot_count as u32)).await.ok();
+    timeout(SHUTDOWN_GRACE, slots.until_all_free()).await.ok();
 }
 
 /// Decided from the head alone, so that a stranger's body is never read.
@@ -152,8 +152,87 @@ fn admit(authenticator: &Authenticator, caller: &Caller, headers: &HeaderMap) ->
     authenticator.role(headers.get(AUTHORIZATION)?.as_bytes()).inspect(|_| caller.admit())
 }
 
+/// A stranger gets one answer on each connection.
+async fn finish(
+    response: impl Future<Output = Response>,
+    is_stranger: bool,
+) -> Result<Response, Infallible> {
+    let mut response = response.await;
+    if is_stranger {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    Ok(response)
+}
+
 async fn turn_away() -> Response {
     sleep(WRONG_PASSWORD_DELAY).await;
     let challenge = [(WWW_AUTHENTICATE, r#"Basic realm="jsonrpc""#)];
     (StatusCode::UNAUTHORIZED, challenge, "Wrong or missing credentials\n").into_response()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+    use std::io::Write;
+
+    use tokio::io::AsyncReadExt;
+    use tokio::net::TcpStream;
+
+    use super::*;
+    use crate::auth::Auth;
+
+    /// More than a socket's buffers hold.
+    const LONG_REPLY_BYTES: usize = 32 << 20;
+
+    /// A server with three slots. A request's query says how it is answered.
+    fn start() -> SocketAddr {
+        let listener = TcpListener::from_std(bind(([127, 0, 0, 1], 0).into()).unwrap()).unwrap();
+        let address = listener.local_addr().unwrap();
+        let authenticator = Authenticator::new(&Auth::Password("a:b".into())).unwrap();
+        let call = |(), _, request: Request| async move {
+            match request.uri().query() {
+                Some("never") => pending().await,
+                Some("long") => vec![1; LONG_REPLY_BYTES].into_response(),
+                _ => ().into_response(),
+            }
+        };
+        let (routes, budget, stopping) = Default::default();
+        tokio::spawn(serve(listener, authenticator, call, routes, budget, stopping));
+        address
+    }
+
+    /// Does not yield, so the request is there before the server looks.
+    fn ask(address: SocketAddr, query: &str) -> TcpStream {
+        let mut stream = std::net::TcpStream::connect(address).unwrap();
+        let head = format!("POST /?{query} HTTP/1.1\r\nAuthorization: Basic YTpi\r\n\r\n");
+        stream.write_all(head.as_bytes()).unwrap();
+        stream.set_nonblocking(true).unwrap();
+        TcpStream::from_std(stream).unwrap()
+    }
+
+    async fn is_served_within(address: SocketAddr, seconds: u64) -> bool {
+        let (mut stream, mut status) = (ask(address, "now"), [0; 12]);
+        timeout(Duration::from_secs(seconds), stream.read_exact(&mut status)).await.ok();
+        status == *b"HTTP/1.1 200"
+    }
+
+    #[tokio::test]
+    async fn an_idle_connection_makes_way_and_no_reply_is_cut_short() {
+        let address = start();
+        let [mut slow, _waiting, _idle] = ["long", "never", "now"].map(|it| ask(address, it));
+        assert!(is_served_within(address, 60).await);
+        let mut reply = vec![0; LONG_REPLY_BYTES];
+        slow.read_exact(&mut reply).await.unwrap();
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "known bug busy-connections-keep-a-rescue-out")]
+    async fn a_newcomer_is_served_while_every_connection_waits_for_an_answer() {
+        let address = start();
+        let _polls = ["never"; 3].map(|it| ask(address, it));
+        assert!(
+            is_served_within(address, 10).await,
+            "known bug busy-connections-keep-a-rescue-out"
+        );
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::net::TcpStream;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ferro_chain::Tx;
 use ferro_launcher::NodeEntry;
@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::gateway::{health, knows, until_down, until_healthy};
 use crate::harness::*;
-use crate::tap::{Tap, with_wrong_clock};
+use crate::tap::{Tap, with_hung_disk, with_wrong_clock};
 use crate::watching::Events;
 
 /// Longer than a read is left to one node.
@@ -238,6 +238,33 @@ fn a_record_that_only_a_hung_disk_has_holds_up_no_refill_and_no_later_repair() {
     until("the refill", || health(&gateway).1["nodes"][2]["refilled"] == true);
     network[1].accept([&payment(1, 500)]);
     until("the copy", || knows(&network[2], &payment(1, 500)));
+}
+
+#[test]
+#[should_panic(expected = "known bug refills-wait-for-the-only-refilled-node")]
+fn nodes_are_refilled_while_the_disk_of_the_only_refilled_one_hangs() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let entries = [with_hung_disk(&network[0]), network[1].entry.clone(), network[2].entry.clone()];
+    let gateway = network.gateway_with_patience(&entries, 2, 200);
+    until_healthy(&gateway);
+    network[0].accept([&payment(0, 500)]);
+    // If the first node misses a probe, the others go on. It then lacks this for ever, so that
+    // chance cannot pass for a cure.
+    network[1..].iter().for_each(|node| drop(node.accept([&payment(1, 500)])));
+    for at in 1..3 {
+        network[at].kill();
+        until_down(&gateway, at);
+    }
+    network[1..].iter().for_each(Node::start);
+    until("the restarts", || network[1..].iter().all(Node::answers));
+    let are_refilled = || {
+        let report = health(&gateway).1;
+        (0..3).all(|at| report["nodes"][at]["refilled"] == true)
+    };
+    // Three times as long as a page is waited for.
+    let end = Instant::now() + Duration::from_secs(15);
+    until("the refills", || are_refilled() || Instant::now() > end);
+    assert!(are_refilled(), "known bug refills-wait-for-the-only-refilled-node");
 }
 
 #[test]

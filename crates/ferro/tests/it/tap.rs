@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ferro_launcher::NodeEntry;
 
-use crate::harness::Node;
+use crate::harness::{Node, PATIENCE};
 
 pub struct Tap {
     pub entry: NodeEntry,
@@ -52,6 +52,17 @@ impl Tap {
     pub fn count(&self) -> usize {
         self.count.load(Relaxed)
     }
+}
+
+/// An address at which `node` neither gives nor takes a record, and answers all else.
+pub fn with_hung_disk(node: &Node) -> NodeEntry {
+    let hold = |request: &mut [u8]| {
+        let request = String::from_utf8_lossy(request);
+        if request.contains(r#""ids""#) || request.contains("importpackage") {
+            thread::sleep(4 * PATIENCE);
+        }
+    };
+    forward(node, Arc::default(), hold, |_| {})
 }
 
 /// An address at which the clock of `node` is centuries ahead.
