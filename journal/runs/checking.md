@@ -55,7 +55,7 @@ Two builders that are cut off, or that lie, make every node send every payment b
 
 ## Builders that are seconds late
 
-`ferro sim hostile --nodes 16 --builders 3 --tx-per-s 3000 --seconds 30 --block-interval 60`, seed 1. That is every attack with traffic that is not thinned, and **every version fails it**: even a block takes 18 s to cross the network. Why was not traced.
+`ferro sim hostile --nodes 16 --builders 3 --tx-per-s 3000 --seconds 30 --block-interval 60`, seed 1. That is every attack with traffic that is not thinned, and **every version fails it**: even a block takes 18 s to cross the network. At 300 tx/s, where 154 of 944 are late, the cause is that [hostile couriers fill one builder's downlink](../bugs/flood-fills-a-builder-s-downlink.md): none is late if that alone is ten times as fast. The runs below were not traced separately.
 
 | | Late, of about 900 | Rescue p50, s | Rescue p99, s |
 |---|--:|--:|--:|

@@ -1,6 +1,6 @@
 //! Hosts that are short of processor time or of bandwidth.
 //!
-//! These runs have a twentieth of the peak's traffic, rescues included, on hosts that have a twentieth of what is scarce.
+//! Most of these runs have a twentieth of the peak's traffic, rescues included, on hosts that have a twentieth of what is scarce.
 
 use std::time::Duration;
 
@@ -69,4 +69,17 @@ fn what_faults_have_piled_up_is_delivered_in_time() {
     let summary = run("splits --nodes 7 --builders 3 --seconds 160 --seed 19", costs);
     assert!(summary.max_s.is_finite(), "something never arrived");
     assert!(summary.late == 0, "known bug slow-disk-or-stacked-faults-are-late");
+}
+
+/// Hostile couriers fill one builder's downlink, which has a quarter of the usual bandwidth.
+/// Nearly half of the packages are late, and none if that downlink alone is ten times as wide.
+#[test]
+#[should_panic(expected = "known bug flood-fills-a-builder-s-downlink")]
+fn packages_reach_a_builder_in_time_while_couriers_flood_its_downlink() {
+    let costs = Costs { bits_per_s: Costs::default().bits_per_s / 4, ..Costs::default() };
+    let plan = plan("hostile --nodes 8 --builders 2 --tx-per-s 40 --seconds 16");
+    let summary = ferro_sim::run(&Plan { costs, ..plan }, |_| ());
+    println!("{summary}");
+    assert!(summary.max_s.is_finite(), "something never arrived");
+    assert!(summary.late == 0, "known bug flood-fills-a-builder-s-downlink");
 }

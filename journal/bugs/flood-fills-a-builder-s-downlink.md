@@ -1,0 +1,40 @@
+# flood-fills-a-builder-s-downlink
+
+- **State:** open
+- **Rank:** 3
+- **Kind:** broken promise
+- **Cases:** none
+- **Tests:** `packages_reach_a_builder_in_time_while_couriers_flood_its_downlink`
+
+## Known issue
+
+Strangers who send a builder large packages as fast as its connection carries them can make honest packages take over ten seconds to reach it: 21 s was simulated at 100 Mbit/s. With fewer than 20 builders, one flooded builder is enough to break the promise, though in these runs everything arrived in the end. Give builders far more inbound bandwidth than their traffic needs, or filter floods upstream.
+
+## Cause
+
+The attackers' inbound bytes fill one builder's downlink. What the nodes serve and relay is not what makes packages late.
+
+`ferro sim hostile --nodes 16 --builders 3 --tx-per-s 300 --seconds 30 --block-interval 60`, seed 1, at `6e5f521`. A temporary patch counted the bytes at each network card, and made chosen cards ten times as fast as `Costs::bits_per_s`.
+
+| Ten times as fast | Late, of about 945 |
+|---|--:|
+| Nothing | 154 |
+| Every card, the attackers' too | 0 |
+| The honest nodes' cards | 0 |
+| Their uplinks only | 130 |
+| Their downlinks only | 0 |
+| The downlink of builder 0 only | 0 |
+
+Builder 0's downlink took 514 MB. Of that, 373 MB were courier offers from the `door-signatures` crowd, which is 100 Mbit/s for 30 s, and 51 MB were honest peers' deliveries. Its queue reached 6.8 s, which each message of an exchange waits anew. No other downlink's passed 0.7 s.
+
+Our own serving does fill one uplink, that of relay 15: 495 MB, of which 303 MB were deliveries to honest peers, with a queue of 3.3 s. Once the downlinks were fast that queue was still there, and nothing was late.
+
+The test is a smaller run at 25 Mbit/s. It has 215 of 459 late, and none if every card, or only builder 0's downlink, is ten times as fast. Seeds 2 to 4 have 3, 263 and 242 late.
+Its `Undelivered` violations are transactions that the builders lacked ten seconds after the traffic ended. All of the ordinary traffic was confirmed later.
+
+A simulated card has one queue for all links, of any length, and senders never back off. TCP would drop packets and share the wire otherwise, so real figures will differ. No real network was measured.
+
+## Tried
+
+Nothing has been built, and **a fix is left to try**. No node can stop a sender that ignores TCP's window, but this crowd keeps to the protocol: each link waits for a receipt before it offers again.
+A builder could limit the bytes that it reads from all couriers without credit together, or answer them more slowly, so that they leave part of the wire free. That would also delay honest couriers without credit, and each new link could still send its first window.
