@@ -6,7 +6,8 @@ repeated for a pass. Each had a release build and 60 s of faults. The light prof
 
     python3 tests/outside/promises/promise_check.py --profile PROFILE --seed SEED
 
-These 99 runs had 1446 faults. Seeds 7401 to 7417 are one pass over every profile, at 999a5e3. Seeds 8101 to 8129 are a second, by another reviewer, with five seeds each of `cold`, `pruned` and `builders`.
+These 116 runs had 1700 faults. Seeds 7401 to 7417 are one pass over every profile, at 999a5e3. Seeds 8101 to 8129 are a second, by another reviewer, with five seeds each of `cold`, `pruned` and `builders`.
+Seeds 8501 to 8517 are a third, at c3c7329, by yet another.
 
 | Commit | Profile | Seed | Faults | Acknowledged | Verdict | Why |
 |---|---|--:|--:|--:|---|---|
@@ -109,6 +110,23 @@ These 99 runs had 1446 faults. Seeds 7401 to 7417 are one pass over every profil
 | 999a5e3 | `builders` | 8127 | 6 | 134,993 | held |  |
 | 999a5e3 | `builders` | 8128 | 4 | 152,296 | held |  |
 | 999a5e3 | `builders` | 8129 | 6 | 157,339 | held |  |
+| c3c7329 | `gateway` | 8501 | 26 | 26,317 | held |  |
+| c3c7329 | `gossip` | 8502 | 18 | 22,932 | held |  |
+| c3c7329 | `mixed` | 8503 | 29 | 22,629 | held |  |
+| c3c7329 | `pruned` | 8504 | 8 | 27,407 | held |  |
+| c3c7329 | `gossip+floors` | 8505 | 6 | 14,946 | held |  |
+| c3c7329 | `cold` | 8506 | 9 | 20,858 | held |  |
+| c3c7329 | `disks` | 8507 | 37 | 24,039 | held |  |
+| c3c7329 | `island` | 8508 | 11 | 11,881 | held |  |
+| c3c7329 | `scarce` | 8509 | 25 | 16,551 | **S10 broken** | [A reorganization between two readings](#a-reorganization-between-two-readings) |
+| c3c7329 | `floors` | 8510 | 5 | 14,474 | held |  |
+| c3c7329 | `timer` | 8511 | 32 | 22,041 | held |  |
+| c3c7329 | `quota` | 8512 | 25 | 19,965 | held |  |
+| c3c7329 | `calm` | 8513 | 0 | 24,797 | held |  |
+| c3c7329 | `lost-chain` | 8514 | 1 | 9,632 | **B3, R6 broken** | The same as 7104 |
+| c3c7329 | `stacked` | 8515 | 9 | 185,043 | held |  |
+| c3c7329 | `reorg` | 8516 | 8 | 169,649 | held |  |
+| c3c7329 | `builders` | 8517 | 5 | 148,841 | held |  |
 
 ## A confirmed ladder is called invalid
 
@@ -137,6 +155,12 @@ offered nothing. With no faults and pools of 6,000, it was still missing after 2
 A partition healed with the builders tied, one of them restarted twice, and 12% of packets were lost for 11 s. The other had 60,000 transactions to take in, and about 9,500 of them took up to 12.4 s from the heal.
 That is [slow-disk-or-stacked-faults-are-late](../bugs/slow-disk-or-stacked-faults-are-late.md), but two ladders at over 200 sat/vB were among them. The one that was traced had confirmed in the second block
 of the other branch, and its node had restarted since. It arrived with the rest of that block, after the 24,682 transactions of the first.
+
+## A reorganization between two readings
+
+In one of 385 trials, a full relay saved a package at 7.27 sat/vB, under its floor of 7.75 and a going price of 16.09. It did not pool it. A reorganization had returned a block to its pool 0.9 s before, and no block had
+come since, so it [went on saving what it took before](../../docs/spec-notes.md), as 33d1d67 does. The check allows for that, but looks for reorganizations only in its readings of the pool. This relay was on the losing block for
+0.2 s, between two of them. Its log, three of its status replies and its `revived` events all show that. So the report is the check's mistake. The check was not changed, and can make it again.
 
 ## The project's own fault runs
 
@@ -176,6 +200,8 @@ These had four or five cores. *Ample* and *scarce* are `tools/campaign`. *Mishap
 | 999a5e3 | scarce | 8142 | 19 | passed |
 | 999a5e3 | ample | 8143 | 21 | passed |
 | 999a5e3 | scarce | 8144 | 20 | passed |
+| c3c7329 | ample | 8541 | 23 | passed |
+| c3c7329 | scarce | 8542 | 19 | passed |
 
 Two more, with seeds 7133 and 7135, were started by mistake in a network whose loopback was down, and never began. Nor did 8131 to 8136, which were given a list of expected failures that was newer than the program.
 
