@@ -8,7 +8,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 
 <!-- Written by tests/outside/bugs/list. -->
 
-157 of 183 are fixed.
+159 of 190 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -112,6 +112,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [first-block-passes-over-rescues](first-block-passes-over-rescues.md) | 2 | broken promise | fixed |
 | [full-disk-cannot-free-itself](full-disk-cannot-free-itself.md) | 2 | broken promise | fixed |
 | [gossip-misses-events](gossip-misses-events.md) | 2 | broken promise | fixed |
+| [idle-connections-keep-a-rescue-out](idle-connections-keep-a-rescue-out.md) | 2 | broken promise | fixed |
 | [import-weakens-a-package](import-weakens-a-package.md) | 2 | broken promise | fixed |
 | [junk-starves-a-gossip-link](junk-starves-a-gossip-link.md) | 2 | broken promise | fixed |
 | [ladder-shows-no-rung](ladder-shows-no-rung.md) | 2 | broken promise | fixed |
@@ -155,10 +156,12 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [slow-clients-hold-the-room-for-replies](slow-clients-hold-the-room-for-replies.md) | 3 | crash or hang | fixed |
 | [blocks-outrun-a-rescue](blocks-outrun-a-rescue.md) | 3 | broken promise | **open** |
 | [builders-refuse-what-a-wallets-node-takes](builders-refuse-what-a-wallets-node-takes.md) | 3 | broken promise | fixed |
+| [busy-connections-keep-a-rescue-out](busy-connections-keep-a-rescue-out.md) | 3 | broken promise | **open** |
 | [child-waits-although-its-parent-is-paid-for](child-waits-although-its-parent-is-paid-for.md) | 3 | broken promise | fixed |
 | [courier-costs-a-builder-its-gossip-link](courier-costs-a-builder-its-gossip-link.md) | 3 | broken promise | fixed |
 | [dropped-junk-returns-too-cheaply](dropped-junk-returns-too-cheaply.md) | 3 | broken promise | fixed |
 | [fast-clock-keeps-junk](fast-clock-keeps-junk.md) | 3 | broken promise | fixed |
+| [flood-fills-a-builder-s-downlink](flood-fills-a-builder-s-downlink.md) | 3 | broken promise | **open** |
 | [full-relay-fetches-what-it-cannot-hold](full-relay-fetches-what-it-cannot-hold.md) | 3 | broken promise | fixed |
 | [gateway-gives-up-just-before-a-repair](gateway-gives-up-just-before-a-repair.md) | 3 | broken promise | fixed |
 | [gateway-is-slow-to-see-a-reboot](gateway-is-slow-to-see-a-reboot.md) | 3 | broken promise | fixed |
@@ -182,7 +185,9 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [node-too-slow-for-its-own-work](node-too-slow-for-its-own-work.md) | 3 | broken promise | **open** |
 | [one-honest-link-is-too-slow-at-full-size](one-honest-link-is-too-slow-at-full-size.md) | 3 | broken promise | **open** |
 | [only-the-best-records-are-repeated](only-the-best-records-are-repeated.md) | 3 | broken promise | fixed |
+| [refills-wait-for-the-only-refilled-node](refills-wait-for-the-only-refilled-node.md) | 3 | broken promise | **open** |
 | [relays-split-a-package](relays-split-a-package.md) | 3 | broken promise | **open** |
+| [restart-forgets-rescues-for-a-rival-branch](restart-forgets-rescues-for-a-rival-branch.md) | 3 | broken promise | fixed |
 | [ruled-out-branch-hides-its-payments](ruled-out-branch-hides-its-payments.md) | 3 | broken promise | fixed |
 | [rung-is-lost-on-a-disk-that-takes-nothing](rung-is-lost-on-a-disk-that-takes-nothing.md) | 3 | broken promise | **open** |
 | [rung-is-lost-with-a-full-disk](rung-is-lost-with-a-full-disk.md) | 3 | broken promise | fixed |
@@ -193,6 +198,8 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [slow-disk-is-late](slow-disk-is-late.md) | 3 | broken promise | **open** |
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 3 | broken promise | **open** |
 | [slow-disk-stalls-the-main-loop](slow-disk-stalls-the-main-loop.md) | 3 | broken promise | fixed |
+| [starved-builders-make-payments-late](starved-builders-make-payments-late.md) | 3 | broken promise | **open** |
+| [trickled-uploads-hold-up-a-large-rescue](trickled-uploads-hold-up-a-large-rescue.md) | 3 | broken promise | **open** |
 | [two-pruned-relays-carry-no-branch](two-pruned-relays-carry-no-branch.md) | 3 | broken promise | **open** |
 | [unsaved-package-is-not-restored](unsaved-package-is-not-restored.md) | 3 | broken promise | fixed |
 
