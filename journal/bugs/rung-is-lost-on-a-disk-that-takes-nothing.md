@@ -8,7 +8,7 @@
 
 ## Known issue
 
-If a ladder climbs past a rival while its node's disk takes no change at all, as when it is read-only or hung, and the node ends before the disk is mended, it comes back on the lower rung. So does a node with a sound disk that dies in the moment between a climb and its write. It climbs again as soon as it meets the rival or its own higher rung, and it still goes to the top for its deadline. Mend the disk before you restart the node.
+If a ladder climbs past a rival while its node's disk takes no change at all, as when it is read-only or hung, and the node ends before the disk is mended, it comes back on the lower rung. So does a node with a sound disk that dies in the moment between a climb and its write. By then the network, the event stream and `listpackages` may have seen the higher rung, but a status names it only if the write has failed or has taken over 5 s. It climbs again as soon as it meets the rival or its own higher rung, and it still goes to the top for its deadline. Mend the disk before you restart the node.
 
 ## Cause
 
@@ -18,10 +18,9 @@ A climb does not wait for the disk, since the deadline comes first.
 
 A disk that is only full [now keeps the rung](rung-is-lost-with-a-full-disk.md).
 
-A disk that stalled for a second [failed one short fault run of 118](../runs/ladders.md#real-nodes). Two cures for a sound disk are left, and neither was built. A climb could wait a little for its write, which would slow
-every climb by a sync. Or another thread could make the spare whenever the log is slow, which would outlast a kill and not a power cut.
+A status [now waits for the write](status-tells-of-an-unwritten-rung.md). The climb itself does not: that would slow every rescue by a sync, to keep a rung that the node finds again wherever it still matters.
 
 ## Why no fix is possible on a disk that takes nothing
 
 Take two histories on such a disk. In one a rival came and the ladder outbid it, and in the other none came. Then the node is killed, and the rival and the higher rung leave every pool. The node starts with the same disk
-and hears the same from everyone, yet must show the higher rung in the first history and must not in the second. The only other way is not to climb on such a disk, which breaks the promise to climb when outbid.
+and hears the same from everyone, yet must show the higher rung in the first history and must not in the second. The only other way is not to climb on such a disk, which breaks the promise to climb when outbid. A disk that is slow looks the same until its write ends, so any bound on the wait leaves such a moment.

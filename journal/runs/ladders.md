@@ -33,7 +33,7 @@ A reviewer then repeated the two runs that CI makes, in turn, three at a time on
 | 369422f6 | 79 | 1, on `rungs` |
 | just before 9d3c0550 | 39 | 0 |
 
-In that one a builder's disk took no write for a second. A ladder climbed meanwhile, and its node was killed 0.3 s later: [an open bug](../bugs/rung-is-lost-on-a-disk-that-takes-nothing.md). The judge has no excuse for it.
+In that one a builder's disk took no write for a second. A ladder climbed meanwhile, and its node was killed 0.3 s later: [a bug that is now fixed](../bugs/status-tells-of-an-unwritten-rung.md). The judge has no excuse for it.
 
 On a tmpfs and an ext4 that were really full, 200 ladders each climbed three times and kept their rungs through a kill. So did 5,000 on ext4, and 200 on a tmpfs beside a program that took every free byte.
 

@@ -23,7 +23,7 @@ use crate::clocks::Clocks;
 use crate::following::Following;
 use crate::prices::{GoingPrice, priced_blocks};
 use crate::readiness::Readiness;
-use crate::saved::{Request, Saved, Sequence};
+use crate::saved::{Question, Request, Saved, Sequence};
 use crate::{
     Call, CallId, ChainSettings, Input, Job, JobOutcome, LoadError, Output, Reply, SavedReader,
     SavedSettings, Settings, Urgency,
@@ -210,6 +210,13 @@ impl Node {
             }
         }
         self.settle();
+        for question in self.saved.release_questions(self.clock.now) {
+            match self.why_not_ready() {
+                Some(why) => self.reply(question.id, Reply::NotReady(why)),
+                None => self.handle_status(question),
+            }
+            self.settle();
+        }
     }
 
     /// Takes the oldest output.
@@ -310,7 +317,9 @@ impl Node {
                 self.drive_saved(|saved, cx| saved.import_ancestor(id, it, cx.clock.now))
             }
             Call::Test { txs, max_feerate } => self.handle_test(id, txs, max_feerate),
-            Call::PackageStatus(txid) => self.handle_status(id, txid),
+            Call::PackageStatus(txid) => {
+                self.handle_status(Question { id, txid, until: Moment::NEVER })
+            }
         }
     }
 

@@ -5,7 +5,7 @@ use ferro_linearize::FeeRate;
 use ferro_relay::LinkId;
 use ferro_relay::courier::Receipts;
 
-use crate::saved::{Coming, Context, Effect, LocalStatus, Request, Saved, Sequence};
+use crate::saved::{Coming, Context, Effect, LocalStatus, Question, Request, Saved, Sequence};
 use crate::{
     Builders, CallId, Digests, Listing, Node, PackageState, PackageStatus, Reply, SavedStats,
     StorageError,
@@ -110,9 +110,15 @@ impl Node {
         self.drive_saved(|saved, cx| saved.handle_test(id, txs, max_feerate, cx));
     }
 
-    pub(crate) fn handle_status(&mut self, id: CallId, txid: Txid) {
+    pub(crate) fn handle_status(&mut self, question: Question) {
+        let Question { id, txid, .. } = question;
         self.courier.keep_warm(self.clock.now);
         let status = self.drive_saved(|saved, cx| saved.status(txid, cx));
+        if let Ok(Some(answer)) = &status
+            && self.saved.hold_question(question, answer, self.clock.now)
+        {
+            return;
+        }
         if let Ok(Some(LocalStatus { status, .. })) = &status
             && status.builders.asked
             && status.state == PackageState::Confirmed
@@ -211,7 +217,7 @@ impl Node {
     }
 
     /// A builder's own node counts itself.
-    fn builders(&self, LocalStatus { status, parcel, own_refusal }: &LocalStatus) -> Builders {
+    fn builders(&self, LocalStatus { status, parcel, own_refusal, .. }: &LocalStatus) -> Builders {
         let me = self.peers.membership();
         let total = me.network.builders.len();
         let can_ask = self.courier.builder_count() > 0 || total == usize::from(self.is_builder());

@@ -42,7 +42,8 @@ struct Loader<'a> {
     last: Option<Unfinished>,
     /// Every record so far, in order.
     slots: Vec<(Serial, RecordSlot)>,
-    replaced: Vec<RecordSlot>,
+    /// The records that were repeated, each with its repeat.
+    replaced: Vec<(RecordSlot, RecordSlot)>,
     ended: Vec<(RecordSlot, Ending, Order)>,
     /// The ancestors that were taken out of records which an older program let grow too large.
     shed: BTreeMap<Txid, Tx>,
@@ -165,11 +166,12 @@ impl Loader<'_> {
         let slot_of = |serial: &Serial| {
             Some(self.slots[self.slots.binary_search_by_key(serial, |it| it.0).ok()?].1)
         };
-        self.replaced.extend(body.replaces.iter().filter_map(slot_of));
+        let replaced: Vec<_> = body.replaces.iter().filter_map(slot_of).collect();
         let ended = body.ends.iter().filter_map(slot_of);
         self.ended
             .extend(ended.map(|slot| (slot, Ending::by(entry.kind), body.record.order.clone())));
         let slot = self.reconciler.add(entry, &Arc::new(body.record), note, None);
+        self.replaced.extend(replaced.into_iter().map(|old| (old, slot)));
         if self.census.was_settled(entry.serial) {
             self.reconciler.work_queue.postpone(self.reconciler.records.catalog.rank(slot));
         }
@@ -199,8 +201,16 @@ impl Loader<'_> {
         for (slot, ending, order) in self.ended {
             self.reconciler.retire_by(slot, (ending, &order), chain);
         }
-        for slot in self.replaced {
-            if self.reconciler.records.catalog.get(slot).is_some() {
+        for (slot, repeat) in self.replaced {
+            if let Some(entry) = self.reconciler.records.catalog.get(slot) {
+                // A ladder may have climbed while its repeat was being written.
+                let ladders = &self.reconciler.ladders;
+                if let Some((old, mut climb)) = ladders.get(slot).zip(ladders.get(repeat))
+                    && entry.is_wanted()
+                {
+                    climb.import(old.progress);
+                    self.reconciler.set_climb(repeat, climb, None, chain);
+                }
                 let record = self.reconciler.records.get(slot).ok();
                 self.reconciler.end(slot, record.as_deref(), Ending::Superseded);
             }

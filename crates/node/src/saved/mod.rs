@@ -97,8 +97,9 @@ use resending::Resending;
 pub(crate) use scanner::Joined;
 use schedule::Schedule;
 pub use settings::SavedSettings;
-pub(crate) use status::LocalStatus;
+use status::HeldQuestions;
 pub use status::{Builders, PackageState, PackageStatus};
+pub(crate) use status::{LocalStatus, Question};
 pub use transfer::{Ancestor, Export, Import};
 use work_queue::WorkQueue;
 
@@ -107,6 +108,7 @@ pub(crate) struct Saved {
     reconciler: Reconciler,
     calls: Calls,
     schedule: Schedule,
+    questions: HeldQuestions,
 }
 
 impl Saved {
@@ -130,7 +132,7 @@ impl Saved {
         reconciler.ladders.set_height(chain.tip().height);
         let calls = Calls::new(loader::load(&mut reconciler, chain)?, settings, seed);
         let schedule = Schedule::new(if settings.restore { settings.rechecks_per_s } else { 0 });
-        Ok(Self { reconciler, calls, schedule })
+        Ok(Self { reconciler, calls, schedule, questions: HeldQuestions::default() })
     }
 
     /// Takes a call.
@@ -264,7 +266,8 @@ impl Saved {
     }
 
     pub(crate) fn poll_timeout(&self, is_ready: bool, tip_height: u32) -> Moment {
-        let writes_at = self.reconciler.records.store.poll_timeout();
+        let writes_at =
+            self.reconciler.records.store.poll_timeout().min(self.questions.poll_timeout());
         writes_at.min(self.schedule.poll_timeout(&self.reconciler, is_ready, tip_height))
     }
 
@@ -316,6 +319,20 @@ impl Saved {
         cx: &mut Context<'_>,
     ) -> Result<Option<LocalStatus>, StorageError> {
         status::status(&mut self.reconciler, txid, cx)
+    }
+
+    /// Keeps a question while the climb in its `answer` is being written, and returns whether it has.
+    pub(crate) fn hold_question(
+        &mut self,
+        question: Question,
+        answer: &LocalStatus,
+        now: Moment,
+    ) -> bool {
+        self.questions.hold(question, answer, &self.reconciler.records.store, now)
+    }
+
+    pub(crate) fn release_questions(&mut self, now: Moment) -> Vec<Question> {
+        self.questions.release(&self.reconciler.records.store, now)
     }
 
     /// The packages and ladders among the `count` best pooled records.

@@ -14,6 +14,7 @@ use super::fate::RungOutlook;
 use super::order::Stamp;
 use super::reconciler::{Judged, Reconciler};
 use super::record::RecordKind;
+use super::work_queue::Urgency;
 use crate::StorageError;
 
 /// Where a saved package stands, at one moment of the pool and the chain.
@@ -91,6 +92,8 @@ pub(crate) struct LocalStatus {
     pub(crate) parcel: Option<ParcelId>,
     /// Why this node, if it is a builder, does not hold it. It may be pooled with a heavier witness.
     pub(crate) own_refusal: Option<Refusal>,
+    /// The key of its note, unless any start would find its rung again: by its deadline, or in the chain.
+    pub(super) note_key: Option<u64>,
 }
 
 /// The status of the latest package that holds `txid`. It does not depend on how far the background work
@@ -135,7 +138,10 @@ pub(super) fn status(
         builders: Builders { asked: record.kind().is_by_courier(), ..Builders::default() },
     };
     let parcel = reconciler.records.cache.parcel(slot).filter(|_| status.builders.asked);
-    Ok(Some(LocalStatus { status, parcel, own_refusal }))
+    let may_wait = status.state != PackageState::Confirmed
+        && reconciler.ladders.urgency(slot) != Urgency::Pressing;
+    let note_key = may_wait.then(|| reconciler.records.catalog[slot].serial.note_key());
+    Ok(Some(LocalStatus { status, parcel, own_refusal, note_key }))
 }
 
 /// The latest record that has `txid` as a member, and has neither ended nor been abandoned.

@@ -229,6 +229,94 @@ fn a_climb_does_not_wait_for_a_full_disks_next_try_and_later_blocks_count_from_i
     assert_eq!(ferro_node::SavedReader::spares(&*world.rig.hosts[wallet].saved.reader()), []);
 }
 
+/// A ladder on a disk whose writes take `delay_ms`. A stranger has just sent its node the third rung.
+fn climbing_on_a_slow_disk(delay_ms: u64) -> World {
+    let mut world = World::new(1, 4, 1);
+    world.submit(100);
+    world.run_s(5);
+    world.rig.hosts[world.wallet].saved.delay = Duration::from_millis(delay_ms);
+    world.rig.push_as_stranger(world.wallet, &[vec![world.rungs[2].clone()]]);
+    world.run_ms(200);
+    world
+}
+
+/// The rung in the ladder's status, and the milliseconds until the reply.
+fn told_rung(world: &mut World) -> (usize, u64) {
+    let id = world.rig.call(world.wallet, Call::PackageStatus(world.parent.txid()));
+    for waited_ms in (0..10_000).step_by(10) {
+        if let Some((_, reply)) = world.rig.replies.iter().find(|it| it.0 == id) {
+            let Reply::PackageStatus(Some(status)) = reply else { panic!("{reply:?}") };
+            let rung = world.rungs.iter().position(|it| status.txids.contains(&it.txid()));
+            return (rung.expect("it names a rung"), waited_ms);
+        }
+        world.run_ms(10);
+    }
+    panic!("the status never comes");
+}
+
+/// Every node restarts with an empty pool, and only what was reported as written is on the disk.
+fn rung_after_a_power_cut(world: &mut World) -> Option<usize> {
+    let wallet = world.wallet;
+    [0, wallet].into_iter().for_each(|host| world.rig.kill(host, 0));
+    [0, wallet].into_iter().for_each(|host| world.rig.start(host));
+    world.run_s(20);
+    world.rung_at(wallet)
+}
+
+#[test]
+fn a_rung_that_a_status_has_told_of_outlasts_a_kill_on_a_slow_disk() {
+    for health in [Health::Sound, Health::Full] {
+        let mut world = climbing_on_a_slow_disk(1_000);
+        world.rig.hosts[world.wallet].saved.health = health;
+        assert_eq!(told_rung(&mut world).0, 2);
+        assert_eq!(rung_after_a_power_cut(&mut world), Some(2));
+
+        // The second climb comes while the first is being written.
+        let mut world = climbing_on_a_slow_disk(1_000);
+        world.rig.hosts[world.wallet].saved.health = health;
+        world.rig.push_as_stranger(world.wallet, &[vec![world.rungs[3].clone()]]);
+        world.run_ms(200);
+        assert_eq!(told_rung(&mut world).0, 3);
+        assert_eq!(rung_after_a_power_cut(&mut world), Some(3));
+    }
+}
+
+#[test]
+fn a_hung_disk_holds_up_no_climb_and_only_the_first_statuses() {
+    let mut world = climbing_on_a_slow_disk(1_000_000);
+    world.pass_over(false);
+    world.run_s(1);
+    assert_eq!(world.rung_at(0), Some(3));
+    assert!(matches!(told_rung(&mut world), (3, ..=5_000)));
+    assert_eq!(told_rung(&mut world), (3, 0));
+}
+
+#[test]
+fn the_status_of_a_ladder_near_its_deadline_does_not_wait_for_the_disk() {
+    let mut world = World::new(1, 4, 1);
+    world.submit(3);
+    world.run_s(5);
+    world.rig.hosts[world.wallet].saved.delay = Duration::from_secs(1_000);
+    world.pass_over(false);
+    world.run_ms(500);
+    assert_eq!(told_rung(&mut world), (3, 0));
+    assert_eq!(rung_after_a_power_cut(&mut world), Some(3));
+}
+
+#[test]
+fn a_climb_during_the_write_of_a_repeat_outlasts_a_kill() {
+    let mut world = World::new(1, 4, 1);
+    world.submit(100);
+    world.run_s(5);
+    world.rig.hosts[world.wallet].saved.delay = Duration::from_secs(1);
+    world.submit(100);
+    world.run_ms(100);
+    world.rig.push_as_stranger(world.wallet, &[vec![world.rungs[2].clone()]]);
+    world.run_ms(200);
+    assert_eq!(told_rung(&mut world).0, 2);
+    assert_eq!(rung_after_a_power_cut(&mut world), Some(2));
+}
+
 #[test]
 #[should_panic(expected = "known bug rung-is-lost-on-a-disk-that-takes-nothing")]
 fn a_ladder_that_climbed_on_a_read_only_disk_stays_up_after_a_restart() {

@@ -87,6 +87,9 @@ pub(super) fn commit(
     if note != written {
         reconciler.records.write_note(slot, note);
     }
+    if note.progress.is_above(&written.progress) {
+        reconciler.records.store.note_climb(entry.serial.note_key());
+    }
     reconciler.tell_of_saving(slot, &record, cx);
     for old in relations.ends {
         old.slot(&reconciler.records.catalog)

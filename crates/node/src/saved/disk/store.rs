@@ -21,6 +21,8 @@ const CHANGES_PER_WRITE: usize = 512;
 const BYTES_PER_WRITE: usize = 4 << 20;
 /// How long to leave a failing disk alone.
 const RETRY: Duration = Duration::from_secs(1);
+/// How long a client that asks after a ladder waits for its climb to be written. The disk may have hung.
+const CLIMB_WAIT: Duration = Duration::from_secs(5);
 
 /// The disk, seen through the background writes that have yet to reach it.
 #[derive(Debug)]
@@ -32,8 +34,10 @@ pub(in crate::saved) struct Store {
     put_bytes: usize,
     /// Those of `puts` that record a climb, which a restart must not undo even if the disk is full.
     climbs: BTreeSet<u64>,
-    /// Whether one of them has yet to be tried.
-    has_new_climb: bool,
+    /// Those of them for which no write has begun.
+    new_climbs: BTreeSet<u64>,
+    /// Those for which none has ended.
+    unsafe_climbs: BTreeSet<u64>,
     deletions: BTreeSet<u64>,
     writing: Option<BackgroundWrites>,
     not_before: Moment,
@@ -47,6 +51,7 @@ pub(in crate::saved) struct Store {
 #[derive(Debug)]
 struct BackgroundWrites {
     id: WriteId,
+    begun_at: Moment,
     puts: Vec<(u64, Arc<[u8]>)>,
     deletions: Vec<u64>,
 }
@@ -58,7 +63,8 @@ impl Store {
             puts: BTreeMap::new(),
             put_bytes: 0,
             climbs: BTreeSet::new(),
-            has_new_climb: false,
+            new_climbs: BTreeSet::new(),
+            unsafe_climbs: BTreeSet::new(),
             deletions: BTreeSet::new(),
             writing: None,
             not_before: Moment::START,
@@ -107,7 +113,14 @@ impl Store {
     /// The put under `key` records a climb.
     pub fn note_climb(&mut self, key: u64) {
         self.climbs.insert(key);
-        self.has_new_climb = true;
+        self.new_climbs.insert(key);
+        self.unsafe_climbs.insert(key);
+    }
+
+    /// Until when a client is not to be told of the climb under `key`, if a kill could still undo it.
+    pub fn climb_wait(&self, key: u64, now: Moment) -> Option<Moment> {
+        let until = self.writing.as_ref().map_or(now, |it| it.begun_at) + CLIMB_WAIT;
+        (self.unsafe_climbs.contains(&key) && now < until).then_some(until)
     }
 
     /// A key is deleted only after every put that was asked for before this.
@@ -140,7 +153,7 @@ impl Store {
         let changes = puts.iter().map(|(key, bytes)| (*key, Some(bytes.to_vec())));
         let id = self
             .write_with_climbs(changes.chain(deletions.iter().map(|key| (*key, None))).collect());
-        self.writing = Some(BackgroundWrites { id, puts, deletions });
+        self.writing = Some(BackgroundWrites { id, begun_at: now, puts, deletions });
     }
 
     /// Makes one last try at all that the background has yet to put. The deletions can be lost.
@@ -169,12 +182,16 @@ impl Store {
             return true;
         };
         if result.is_err() {
+            // They have become spares, unless the disk takes nothing.
+            self.unsafe_climbs.retain(|key| self.new_climbs.contains(key));
             self.not_before = clock.now + RETRY;
             return false;
         }
         for (key, bytes) in background.puts {
             if self.puts.get(&key).is_some_and(|wanted| Arc::ptr_eq(wanted, &bytes)) {
                 self.forget_put(key);
+            } else if !self.new_climbs.contains(&key) {
+                self.unsafe_climbs.remove(&key);
             }
         }
         background.deletions.iter().for_each(|key| _ = self.deletions.remove(key));
@@ -187,7 +204,7 @@ impl Store {
 
     pub fn poll_timeout(&self) -> Moment {
         let is_done = self.puts.is_empty() && self.deletions.is_empty();
-        let due_at = if self.has_new_climb { Moment::START } else { self.not_before };
+        let due_at = if self.new_climbs.is_empty() { self.not_before } else { Moment::START };
         if is_done || self.writing.is_some() { Moment::NEVER } else { due_at }
     }
 
@@ -196,7 +213,7 @@ impl Store {
     }
 
     fn write_with_climbs(&mut self, changes: Vec<(u64, Option<Vec<u8>>)>) -> WriteId {
-        self.has_new_climb = false;
+        self.new_climbs.clear();
         let spares = self.climbs.iter().map(|key| (*key, self.puts[key].to_vec())).collect();
         self.write_or_spare(changes, spares)
     }
@@ -214,6 +231,8 @@ impl Store {
 
     fn forget_put(&mut self, key: u64) {
         self.climbs.remove(&key);
+        self.new_climbs.remove(&key);
+        self.unsafe_climbs.remove(&key);
         self.put_bytes -= self.puts.remove(&key).map_or(0, |bytes| bytes.len());
     }
 }

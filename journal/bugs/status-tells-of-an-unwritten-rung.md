@@ -1,0 +1,29 @@
+# status-tells-of-an-unwritten-rung
+
+- **State:** fixed
+- **Rank:** 3
+- **Kind:** wrong answer
+- **Cases:** none
+- **Tests:** `a_rung_that_a_status_has_told_of_outlasts_a_kill_on_a_slow_disk`, `a_climb_during_the_write_of_a_repeat_outlasts_a_kill`, `a_hung_disk_holds_up_no_climb_and_only_the_first_statuses`, `the_status_of_a_ladder_near_its_deadline_does_not_wait_for_the_disk`
+
+## How it showed
+
+[One short fault run of 118](../runs/ladders.md#real-nodes) failed on `rungs`. A disk took no write for a second. A ladder climbed meanwhile, its wallet was told so, and its node was killed. The next status named a lower rung.
+
+## Cause
+
+A status named a rung whose note was still on its way to the disk.
+
+There was a second way. If a ladder climbed while a repeat of it was being written, the climb went into the old record's note, and a start threw that away.
+
+## Fix
+
+The network is still shown a rung at once. But `getpackagestatus` [waits](../../crates/node/src/saved/status.rs) until the climb is written or has become a spare, and is then answered afresh.
+It does not wait near the deadline, where any start goes to the top, nor for a write that began over 5 s ago. A start gives a repeat the rung of the record that it replaces.
+
+Holding the climb itself was not built. It would make every rescue wait for a sync, and up to the bound on a sick disk. Nor could it keep a copy's higher rung out of the pool.
+
+## Cost
+
+A status that meets a climb takes one sync longer, or up to 5 s on a disk that has stalled. The rest of its batch waits with it.
+Events and `listpackages` do not wait, so [the rung that they name can still be lost](rung-is-lost-on-a-disk-that-takes-nothing.md).
