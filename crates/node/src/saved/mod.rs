@@ -20,6 +20,7 @@
 //! | [`checks`] | Who waits for signatures to be verified. |
 //! | [`reconciler`] | One look at one record. |
 //! | [`wakeups`], [`loader`], [`status`], [`listing`] | News from the rest of the node, a start, and reads. |
+//! | [`questions`] | The statuses that wait for a climb to be written. |
 //! | [`rivals`] | What a ladder does about a rival that only other nodes hold. |
 //! | [`schedule`] | The background work, a slice at a time. |
 //! | [`calls`] | Submitting, abandoning and importing. |
@@ -44,6 +45,7 @@ mod loader;
 mod offer;
 mod order;
 mod pushes;
+mod questions;
 mod rechecker;
 mod reconciler;
 mod record;
@@ -90,6 +92,8 @@ pub use ladder::vetting::BadLadder;
 pub use listing::{Digests, LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
 pub use order::{GivenStamp, Mark, Stamp};
+use questions::HeldQuestions;
+pub(crate) use questions::Question;
 use reconciler::{Checked, Reconciler};
 pub use record::{PackageId, RecordKind};
 use records::Records;
@@ -97,9 +101,8 @@ use resending::Resending;
 pub(crate) use scanner::Joined;
 use schedule::Schedule;
 pub use settings::SavedSettings;
-use status::HeldQuestions;
+pub(crate) use status::LocalStatus;
 pub use status::{Builders, PackageState, PackageStatus};
-pub(crate) use status::{LocalStatus, Question};
 pub use transfer::{Ancestor, Export, Import};
 use work_queue::WorkQueue;
 
