@@ -108,7 +108,8 @@ pub(super) const METHODS: &[Method] = &[
     Method {
         name: "invalidateblock",
         about: "Rules out a block and its descendants, on this node only and for good. It returns \
-                once the tip and the pool have moved.",
+                once the tip and the pool have moved. If a block that it would undo cannot be \
+                read, it fails and rules out nothing.",
         params: &[BLOCKHASH],
         result: "null.",
         plan: invalidateblock,
