@@ -23,4 +23,4 @@ At first it only went to the back of the queue. But a hung disk soon lists somet
 ## Cost
 
 Over a link that takes more than 5 s for a page, each source is listed twice. A record that only the hung disk has is not copied until that answers.
-If that node is the only refilled one, as it can be when a gateway starts beside it, the others [do not count as refilled](refills-wait-for-the-only-refilled-node.md), since they may lack what it has. `/health` names it: stop it, and they go on.
+If that node is the only refilled one, as it can be when a gateway starts beside it, the others [go on two seconds later](refills-wait-for-the-only-refilled-node.md).

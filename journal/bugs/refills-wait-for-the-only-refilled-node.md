@@ -1,17 +1,25 @@
 # refills-wait-for-the-only-refilled-node
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Cases:** none
 - **Tests:** `nodes_are_refilled_while_the_disk_of_the_only_refilled_one_hangs`
 
-## Known issue
+## How it showed
 
-**If the disk of a gateway's only refilled node hangs while that node still answers, the other nodes may never count as refilled.** It takes a record that only that disk has, and meanwhile their events are ignored, reads of the pool do not go to them, and their old ladders climb only near the deadline. The gateway's `/health` names the node that gives no records: stop it, and the others go on.
+The disk of a gateway's only refilled node hung, while that node still answered. It had a record that no other had. The other nodes never counted as refilled, so their events were ignored and their old ladders climbed only near the deadline.
 
 ## Cause
 
-While any node is refilled, a refill counts only if it came from such a node, which may know of an abandonment that the others lack. A [hung source](hung-source-holds-up-a-refill.md) is passed over, but is not taken to be down.
+While any node was refilled, a refill counted only if it came from such a node, which may know of an abandonment that the others lack. A [hung source](hung-source-holds-up-a-refill.md) was passed over, but still counted as one.
 
-No cure has been built. Taking it to be down would do the same to a source that is only slow, and the others would then climb ladders that it knows to have ended.
+## Fix
+
+A source that has given no page in five seconds is asked for a single record. If that takes two more, it counts as hung until the record comes. A slow link passes that test, and is waited for as before.
+If every refilled node hangs, a node is refilled once it has all that a quorum holds, counting itself and at least one other. A quorum has every acknowledged change, unless a disk was lost too.
+
+## Cost
+
+If a disk was lost too, the others may climb a ladder that only the hung node knows to have ended, as they would if it were down. Their statuses still say `may_be_stale`, and `/health` still names the hung node.
+A slow source is listed once more. A node with no other source goes on waiting.

@@ -5,6 +5,7 @@
 //! ends. Nodes are compared by digests, and only the buckets whose digests differ are listed.
 
 use std::collections::HashSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -37,6 +38,8 @@ const LEEWAY_US: u64 = 2_000_000;
 /// After so many times the allowed silence, a source that has not given a page is no longer waited
 /// for. Its disk may hang, and the others may have the same records.
 const SILENCES_FOR_A_PAGE: u32 = 5;
+/// If it then takes so many more for a single record, it is not merely slow.
+const SILENCES_FOR_A_RECORD: u32 = 2;
 /// How long a node is taken at its word that blocks have ended a record. They may yet be undone.
 const BURIED_FOR: Duration = Duration::from_secs(600);
 
@@ -44,8 +47,16 @@ const BURIED_FOR: Duration = Duration::from_secs(600);
 /// them. Another source's copy may name a later block for its conflict, and so not be buried.
 type Buried = Arc<Mutex<HashSet<(usize, u64, u64)>>>;
 
-/// For each source of one node, a lock that is held while records are copied from it.
-type Turns = Arc<[Arc<tokio::sync::Mutex<()>>]>;
+/// One for each source of one node.
+type Turns = Arc<[Turn]>;
+
+#[derive(Default)]
+struct Turn {
+    /// Held while records are copied from it.
+    lock: Arc<tokio::sync::Mutex<()>>,
+    /// Whether it has stopped giving any.
+    is_hung: AtomicBool,
+}
 
 impl Port for Node {
     async fn call_each(
@@ -70,7 +81,7 @@ pub async fn run(nodes: Nodes) {
     let (mut horizon, mut differed) = (unix_us(), false);
     let mut buried: Vec<_> = nodes.all().map(|_| (Buried::default(), Instant::now())).collect();
     let turns: Vec<Turns> =
-        nodes.all().map(|_| nodes.all().map(|_| Arc::default()).collect()).collect();
+        nodes.all().map(|_| nodes.all().map(|_| Turn::default()).collect()).collect();
     let mut horizon_at = Instant::now();
     loop {
         // Changes that were stamped since the last survey may still be on their way.
@@ -125,7 +136,7 @@ async fn survey(nodes: &Nodes, all: &[Standing], window: Window) -> (u64, bool, 
 }
 
 /// Gives `node` what the others had at `since`. If that succeeds with any that is trusted, it is
-/// current.
+/// current. If all of those hang, a quorum of the others will do, as it would if those were down.
 async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried, turns: Turns) {
     let (outages, mut sources, mut is_current) =
         (node.standing().outages, 0, node.nodes.count() == 1);
@@ -135,7 +146,7 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried,
     let patience = node.nodes.silence() * SILENCES_FOR_A_PAGE;
     for source in others.filter(|it| it.standing().is_up) {
         let slow = || Some(format!("{} gives no records, or too slowly", source.url()));
-        let Ok(turn) = turns[source.index].clone().try_lock_owned() else {
+        let Ok(turn) = turns[source.index].lock.clone().try_lock_owned() else {
             last_error = slow();
             continue;
         };
@@ -154,8 +165,9 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried,
             // It may only be slow, so it goes on by itself, and repairs leave it out until it is done.
             Err(CallError::TimedOut) if source.standing().is_up => {
                 last_error = slow();
-                let (node, buried) = (node.clone(), buried.clone());
+                let (node, buried, turns) = (node.clone(), buried.clone(), turns.clone());
                 tokio::spawn(async move {
+                    until_one_comes(&source, &node, window, &turns[source.index].is_hung).await;
                     _ = copy_missing(&source, &node, window, &buried, Duration::MAX).await;
                     drop(turn);
                 });
@@ -174,6 +186,9 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried,
     }
     if sources + 1 >= node.nodes.quorum() {
         node.update_debts(|it| it.note_repair(since, window));
+        let mut all = node.nodes.standings().into_iter().zip(turns.iter());
+        is_current |=
+            sources > 0 && all.all(|(it, turn)| !it.is_current || turn.is_hung.load(Relaxed));
     }
     node.update(|it| {
         it.repair_error = last_error;
@@ -185,6 +200,21 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried,
             it.is_complete |= node.nodes.are_enough_sources(it.sources.values().copied());
         }
     });
+}
+
+/// Asks `from` for one record that `to` lacks, to tell a disk that hangs from a link that is slow.
+async fn until_one_comes(from: &Node, to: &Node, window: Window, is_hung: &AtomicBool) {
+    // The last is the least likely to be in memory.
+    let Some(last) = find_missing(from, to, window).await.ok().and_then(|mut it| it.pop()) else {
+        return;
+    };
+    let mut fetch = Fetch::new(&[last]);
+    let mut record = std::pin::pin!(fetch.next(from));
+    if timeout(from.nodes.silence() * SILENCES_FOR_A_RECORD, &mut record).await.is_err() {
+        is_hung.store(true, Relaxed);
+        _ = record.await;
+        is_hung.store(false, Relaxed);
+    }
 }
 
 /// What `from` has and `to` lacks, or has in another version, in the order in which to copy it.

@@ -241,7 +241,6 @@ fn a_record_that_only_a_hung_disk_has_holds_up_no_refill_and_no_later_repair() {
 }
 
 #[test]
-#[should_panic(expected = "known bug refills-wait-for-the-only-refilled-node")]
 fn nodes_are_refilled_while_the_disk_of_the_only_refilled_one_hangs() {
     let network = Network::start("--nodes 3 --builders 1");
     let entries = [with_hung_disk(&network[0]), network[1].entry.clone(), network[2].entry.clone()];
@@ -264,7 +263,7 @@ fn nodes_are_refilled_while_the_disk_of_the_only_refilled_one_hangs() {
     // Three times as long as a page is waited for.
     let end = Instant::now() + Duration::from_secs(15);
     until("the refills", || are_refilled() || Instant::now() > end);
-    assert!(are_refilled(), "known bug refills-wait-for-the-only-refilled-node");
+    assert!(are_refilled());
 }
 
 #[test]
