@@ -8,7 +8,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 
 <!-- Written by tests/outside/bugs/list. -->
 
-160 of 191 are fixed.
+163 of 192 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -155,9 +155,10 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [failed-upgrade-looks-damaged](failed-upgrade-looks-damaged.md) | 3 | crash or hang | fixed |
 | [ranking-a-branch-overflows](ranking-a-branch-overflows.md) | 3 | crash or hang | fixed |
 | [slow-clients-hold-the-room-for-replies](slow-clients-hold-the-room-for-replies.md) | 3 | crash or hang | fixed |
+| [a-crowd-closes-a-wallets-connection](a-crowd-closes-a-wallets-connection.md) | 3 | broken promise | fixed |
 | [blocks-outrun-a-rescue](blocks-outrun-a-rescue.md) | 3 | broken promise | **open** |
 | [builders-refuse-what-a-wallets-node-takes](builders-refuse-what-a-wallets-node-takes.md) | 3 | broken promise | fixed |
-| [busy-connections-keep-a-rescue-out](busy-connections-keep-a-rescue-out.md) | 3 | broken promise | **open** |
+| [busy-connections-keep-a-rescue-out](busy-connections-keep-a-rescue-out.md) | 3 | broken promise | fixed |
 | [child-waits-although-its-parent-is-paid-for](child-waits-although-its-parent-is-paid-for.md) | 3 | broken promise | fixed |
 | [courier-costs-a-builder-its-gossip-link](courier-costs-a-builder-its-gossip-link.md) | 3 | broken promise | fixed |
 | [dropped-junk-returns-too-cheaply](dropped-junk-returns-too-cheaply.md) | 3 | broken promise | fixed |
@@ -186,7 +187,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [node-too-slow-for-its-own-work](node-too-slow-for-its-own-work.md) | 3 | broken promise | **open** |
 | [one-honest-link-is-too-slow-at-full-size](one-honest-link-is-too-slow-at-full-size.md) | 3 | broken promise | **open** |
 | [only-the-best-records-are-repeated](only-the-best-records-are-repeated.md) | 3 | broken promise | fixed |
-| [refills-wait-for-the-only-refilled-node](refills-wait-for-the-only-refilled-node.md) | 3 | broken promise | **open** |
+| [refills-wait-for-the-only-refilled-node](refills-wait-for-the-only-refilled-node.md) | 3 | broken promise | fixed |
 | [relays-split-a-package](relays-split-a-package.md) | 3 | broken promise | **open** |
 | [restart-forgets-rescues-for-a-rival-branch](restart-forgets-rescues-for-a-rival-branch.md) | 3 | broken promise | fixed |
 | [ruled-out-branch-hides-its-payments](ruled-out-branch-hides-its-payments.md) | 3 | broken promise | fixed |

@@ -1,17 +1,29 @@
 # busy-connections-keep-a-rescue-out
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** `a_newcomer_is_served_while_every_connection_waits_for_an_answer`
+- **Tests:** `a_newcomer_is_served_while_every_connection_waits_for_an_answer`, `a_request_that_makes_way_is_answered_and_work_is_never_broken_off`, `a_loop_of_calls_is_told_with_an_answer_to_make_way`
 
-## Known issue
+## How it showed
 
-**A client with the password can keep a rescue out of a node or a gateway, by keeping all of its connections busy.** That takes over 4,096 long polls, event streams, slow uploads or loops of calls, and a new connection then waits until one ends. Give the password only to clients that you trust, and have the wallet keep a connection open and call on it every second.
+A client with the password kept every connection of a node or a gateway busy, with long polls, event streams, slow uploads or loops of calls. A wallet that then connected with a rescue got no answer in 25 s.
 
 ## Cause
 
-The limit protects the files that the disk and the peers need. Only [idle connections](idle-connections-keep-a-rescue-out.md) make way, and no place is kept for a rescue, since a connection is taken before its request is known.
+Only [idle connections](idle-connections-keep-a-rescue-out.md) made way. No place can be kept for a rescue, since a connection is taken before its request is known.
 
-No cure has been built. It would give long polls, streams and uploads a lower limit of their own, or break one off for the newcomer.
+## Fix
+
+Connections and the memory for large requests now have [one rule](../../crates/rpc/src/room.rs). While a newcomer waits, the client that has kept the server waiting longest makes way, once it has had five seconds.
+The older half never does. An idle connection or an upload gets status 408, and a long poll gets its answer early. A client that keeps calling is told with an answer that the connection ends.
+A call that is being worked on is never broken off. If only such clients are left, the rest of a batch is not run.
+
+A real node and a real gateway each faced 6,000 clients that came back whenever they were closed, in six runs: idle ones, long polls, batches of those, streams, uploads and loops.
+Every rescue on a new connection was answered, the slowest in 4.1 s. Before, one timed out in eight of the twelve runs.
+
+## Cost
+
+While all connections are taken, a newcomer waits about five seconds for each 2,500 that are ahead of it. Event streams and untaken replies in the newer half can be closed then, and a gateway whose stream is closed takes that node to have been down.
+If every connection has a single call that is being worked on, the newcomer waits for the first of those to end.

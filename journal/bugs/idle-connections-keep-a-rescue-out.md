@@ -16,7 +16,9 @@ An idle connection kept its place for five minutes, whoever was waiting.
 
 ## Fix
 
-While no place is free, each connection that has had no answer for five seconds is closed: at once if it is idle, and otherwise after its answer. [Those that stay busy](busy-connections-keep-a-rescue-out.md) keep their places.
+An idle connection makes way by [the rule for all clients](busy-connections-keep-a-rescue-out.md).
+
+The first fix closed every connection that had had no answer for five seconds, and [that cut off wallets](a-crowd-closes-a-wallets-connection.md).
 
 ## Cost
 

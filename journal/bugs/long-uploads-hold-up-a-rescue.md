@@ -16,7 +16,7 @@ All requests of over 128 KiB shared 64 MiB, which each took from its first byte 
 
 ## Fix
 
-Requests of up to 2 MiB have 64 MiB of their own. The largest package takes 0.8 MiB. While either room is full, an upload in it that has sent nothing for five seconds is dropped.
+Requests of up to 2 MiB have 64 MiB of their own. The largest package takes 0.8 MiB. While a request waits for either room, a slow upload in it [makes way](trickled-uploads-hold-up-a-large-rescue.md).
 
 ## Cost
 

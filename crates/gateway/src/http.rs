@@ -15,6 +15,7 @@ use ferro_rpc::envelope::{self, Body, Replies};
 use ferro_rpc::error::{Code, RpcError};
 use ferro_rpc::events::Filter;
 use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
+use ferro_rpc::room::may_go_on;
 use serde_json::Value;
 use serde_json::value::to_raw_value;
 use tokio_util::sync::CancellationToken;
@@ -116,9 +117,10 @@ pub async fn call(gateway: Arc<Gateway>, request: Request) -> Response {
     };
     let mut calls =
         requests.into_iter().map(|it| it.map(into_call)).collect::<Vec<_>>().into_iter().peekable();
+    let mut leave_to_run = Ok(());
     // Each call sees the effects of those before it.
     while let Some(first) = calls.next() {
-        let outcomes = match replies.check_room(0).and(first) {
+        let outcomes = match leave_to_run.and(replies.check_room(0)).and(first) {
             Ok(first) => {
                 let kind = Kind::of(&first);
                 let is_alike =
@@ -135,6 +137,7 @@ pub async fn call(gateway: Arc<Gateway>, request: Request) -> Response {
                 written.map_err(|why| Code::Misc.because(why.to_string()))
             });
         }
+        leave_to_run = may_go_on();
     }
     let (status, json) = replies.finish();
     (status, [(CONTENT_TYPE, "application/json")], Bytes::from_owner(json)).into_response()

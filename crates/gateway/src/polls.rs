@@ -2,10 +2,10 @@
 
 use ferro_chain::BlockHash;
 use ferro_daemon::rpc::{BlockWait, LONG_POLL_LIMIT};
+use ferro_rpc::room::long_poll;
 use serde::Deserialize;
 use serde_json::value::to_raw_value;
 use serde_json::{Value, json};
-use tokio::time::timeout;
 
 use crate::nodes::{Call, Nodes, Outcome};
 use crate::reads::{Reader, no_node};
@@ -13,7 +13,7 @@ use crate::reads::{Reader, no_node};
 pub async fn wait_for_block(nodes: &Nodes, call: &Call) -> Outcome {
     let BlockWait { patience, known } = BlockWait::parse(call.params.as_deref())?;
     let known = known.unwrap_or_else(|| nodes.view(|it| it.tip.hash));
-    _ = timeout(patience, until_tip_leaves(nodes, known)).await;
+    long_poll(patience, until_tip_leaves(nodes, known)).await;
     let tip = nodes.view(|it| it.is_served().then_some(it.tip)).ok_or_else(no_node)?;
     nodes.show(tip);
     let result = json!({"hash": tip.hash, "height": tip.height});
@@ -29,7 +29,7 @@ pub async fn template(reader: &Reader, call: &Call) -> Outcome {
         BlockHash::deserialize(id.take()).ok()
     });
     if let Some(known) = known {
-        _ = timeout(LONG_POLL_LIMIT, until_tip_leaves(&reader.nodes, known)).await;
+        long_poll(LONG_POLL_LIMIT, until_tip_leaves(&reader.nodes, known)).await;
     }
     reader.read(&[Call::new(&call.method, params)]).await.remove(0)
 }

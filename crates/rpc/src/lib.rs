@@ -3,7 +3,7 @@
 //! A node and a gateway serve their clients with the same parts: the [`server`] takes connections
 //! and checks credentials ([`auth`]), [`requests`] reads a body within bounds, the [`envelope`]
 //! splits it into calls and addresses each reply or [`error`], whose [`text`] is bounded too, and
-//! [`events`] streams a log.
+//! [`events`] streams a log. When clients crowd it, [`room`] says who makes way.
 //! The [`client`] is the other end.
 
 mod accept_queue;
@@ -15,8 +15,8 @@ pub mod events;
 pub mod files;
 mod identity;
 pub mod requests;
+pub mod room;
 pub mod server;
-mod slots;
 mod stalls;
 pub mod stamp;
 mod strangers;

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use axum::body::{Body, BodyDataStream, Bytes, HttpBody, to_bytes};
+use axum::body::{Body, Bytes, HttpBody, to_bytes};
 use axum::extract::Request;
 use axum::http::header::{HOST, ORIGIN};
 use axum::http::{HeaderMap, StatusCode};
 use futures_util::StreamExt;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
+
+use crate::room::{Guest, Place, Room, may_go_on};
 
 /// Stops one request from exhausting memory. It is Core's limit, and fits any package.
 pub const MAX_REQUEST_BYTES: usize = 32 << 20;
@@ -21,30 +22,28 @@ const PACKAGE_REQUEST_BYTES: usize = 2 << 20;
 const LANE_BYTES: usize = 64 << 20;
 /// Stops a client that is paused or cut off half way from keeping its place, or that room.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
-/// The same while others are waiting for that room.
-const STALL: Duration = Duration::from_secs(5);
 
 /// Reads requests. Large ones take turns.
 #[derive(Debug)]
 pub struct Requests {
     limit_bytes: usize,
-    /// The longest request of each lane, and its free room.
-    lanes: [(usize, Semaphore); 2],
+    /// The longest request of each lane, and its room.
+    lanes: [(usize, Room); 2],
 }
 
-/// The room that a large request takes. Keep it until the request is answered.
-pub type Room<'a> = Option<SemaphorePermit<'a>>;
+/// A request's body, and the room that a large one takes. Keep that until it is answered.
+pub type Read = (Bytes, Option<Place>);
 
 impl Requests {
     /// Reads requests of up to `limit_bytes`.
     pub fn new(limit_bytes: usize) -> Self {
         let longest = [PACKAGE_REQUEST_BYTES.min(limit_bytes), limit_bytes];
-        Self { limit_bytes, lanes: longest.map(|bytes| (bytes, Semaphore::new(LANE_BYTES))) }
+        Self { limit_bytes, lanes: longest.map(|bytes| (bytes, Room::for_bytes(LANE_BYTES))) }
     }
 
     /// The request's body, or why it is turned away. Its `Content-Type` is ignored: clients send
     /// several, or none.
-    pub async fn read(&self, request: Request) -> Result<(Bytes, Room<'_>), (StatusCode, String)> {
+    pub async fn read(&self, request: Request) -> Result<Read, (StatusCode, String)> {
         if is_from_another_site(request.headers()) {
             return Err((
                 StatusCode::FORBIDDEN,
@@ -52,6 +51,10 @@ impl Requests {
             ));
         }
         self.read_body(request.into_body()).await.ok_or_else(|| {
+            if may_go_on().is_err() {
+                let advice = "Not run: other clients are waiting; send it again\n";
+                return (StatusCode::REQUEST_TIMEOUT, advice.into());
+            }
             let limit = self.limit_bytes;
             let complaint =
                 format!("A request is limited to {limit} bytes, and must arrive whole\n");
@@ -60,7 +63,12 @@ impl Requests {
     }
 
     /// `None` if it is over the limit or does not arrive whole. A large one waits for room first.
-    async fn read_body(&self, body: Body) -> Option<(Bytes, Room<'_>)> {
+    async fn read_body(&self, body: Body) -> Option<Read> {
+        let guest = Guest::current();
+        guest.wait_for(self.upload(body, &guest)).await?
+    }
+
+    async fn upload(&self, body: Body, guest: &Guest) -> Option<Read> {
         let announced = body.size_hint().exact().and_then(|bytes| usize::try_from(bytes).ok());
         if announced.is_some_and(|bytes| bytes <= SMALL_REQUEST_BYTES) {
             let bytes = timeout(UPLOAD_TIMEOUT, to_bytes(body, SMALL_REQUEST_BYTES)).await;
@@ -71,38 +79,21 @@ impl Requests {
         }
         let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
         // One that gives no length counts as small until it is not, and then as the longest of each size.
-        let (mut most_bytes, mut lane, mut room) = (SMALL_REQUEST_BYTES, None, None);
+        let (mut most_bytes, mut place) = (SMALL_REQUEST_BYTES, None);
         loop {
             let known_bytes = announced.unwrap_or(0).max(bytes.len());
             if known_bytes > most_bytes {
-                let (longest_bytes, free) = self.lanes.iter().find(|it| known_bytes <= it.0)?;
+                let (longest_bytes, room) = self.lanes.iter().find(|it| known_bytes <= it.0)?;
                 most_bytes = announced.unwrap_or(*longest_bytes).max(known_bytes);
-                room = Some(free.acquire_many(most_bytes.min(LANE_BYTES) as u32).await.ok()?);
-                lane = Some(free);
+                place = Some(room.enter(most_bytes, guest).await);
                 bytes.reserve_exact(announced.unwrap_or(0));
             }
-            let Some(chunk) = next_chunk(&mut chunks, lane).await? else {
-                return Some((bytes.into(), room));
+            let Some(chunk) = timeout(UPLOAD_TIMEOUT, chunks.next()).await.ok()? else {
+                return Some((bytes.into(), place));
             };
-            bytes.extend_from_slice(&chunk);
+            bytes.extend_from_slice(&chunk.ok()?);
         }
     }
-}
-
-/// The inner `None` is the body's end. One that has stalled makes way as soon as its `lane` is full.
-async fn next_chunk(
-    chunks: &mut BodyDataStream,
-    lane: Option<&Semaphore>,
-) -> Option<Option<Bytes>> {
-    for _ in 0..UPLOAD_TIMEOUT.as_secs() / STALL.as_secs() {
-        match timeout(STALL, chunks.next()).await {
-            Ok(chunk) => return chunk.transpose().ok(),
-            // Whoever waits has been promised all that is free.
-            Err(_) if lane.is_some_and(|it| it.available_permits() == 0) => break,
-            Err(_) => {}
-        }
-    }
-    None
 }
 
 /// A browser that has opened the dashboard adds the password to every request for this address,
@@ -124,6 +115,7 @@ mod tests {
     use tokio::time::sleep;
 
     use super::*;
+    use crate::room::{GUEST, TURN as STALL, long_poll};
 
     const LIMIT: usize = LANE_BYTES;
 
@@ -173,7 +165,6 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known bug trickled-uploads-hold-up-a-large-rescue")]
     async fn a_large_package_is_read_while_others_of_its_size_trickle_in() {
         let requests = Requests::new(MAX_REQUEST_BYTES);
         let trickle = |_| {
@@ -187,7 +178,57 @@ mod tests {
             read = timeout(UPLOAD_TIMEOUT * 2, package) => read.is_ok(),
             _ = trickles => true,
         };
-        assert!(is_read, "known bug trickled-uploads-hold-up-a-large-rescue");
+        assert!(is_read);
+    }
+
+    /// A body that sends what takes room at once, and the rest of its bytes one at a time.
+    fn slow(rest_bytes: usize) -> Body {
+        let start = stream::iter([vec![0; SMALL_REQUEST_BYTES + 1]]);
+        let rest = stream::repeat(vec![0]).then(|byte| sleep(STALL / 2).map(|()| byte));
+        Body::from_stream(start.chain(rest.take(rest_bytes)).map(io::Result::Ok))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_of_slow_uploads_that_keep_coming_back_all_get_through() {
+        let requests = Requests::new(MAX_REQUEST_BYTES);
+        let upload = async |_| while requests.read_body(slow(8)).await.is_none() {};
+        timeout(UPLOAD_TIMEOUT * 5, join_all((0..100).map(upload))).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_poll_gives_up_its_room_and_work_does_not() {
+        for is_poll in [true, false] {
+            let (requests, start) = (Requests::new(LIMIT), tokio::time::Instant::now());
+            let holder = GUEST.scope(Guest::new(), async {
+                let _read = requests.read_body(announced(LIMIT)).await;
+                match is_poll {
+                    true => _ = long_poll(UPLOAD_TIMEOUT, std::future::pending::<()>()).await,
+                    false => sleep(UPLOAD_TIMEOUT).await,
+                }
+                may_go_on().is_ok()
+            });
+            let (may_go_on, next) = join(holder, requests.read_body(announced(LIMIT))).await;
+            assert!(next.is_some() && may_go_on != is_poll);
+            assert_eq!(start.elapsed() < UPLOAD_TIMEOUT, is_poll);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known bug trickled-uploads-hold-up-a-large-rescue")]
+    async fn a_large_package_is_read_behind_a_long_line_of_trickles() {
+        let requests = Requests::new(MAX_REQUEST_BYTES);
+        let trickles = (0..1_000).map(|_| requests.read_body(slow(usize::MAX)));
+        let package = sleep(STALL).then(|()| requests.read_body(announced(1 << 20)));
+        let start = tokio::time::Instant::now();
+        tokio::select! {
+            _ = timeout(UPLOAD_TIMEOUT * 10, package) => {}
+            _ = join_all(trickles) => {}
+        }
+        let wait = start.elapsed();
+        assert!(
+            wait < UPLOAD_TIMEOUT,
+            "known bug trickled-uploads-hold-up-a-large-rescue: {wait:?}"
+        );
     }
 
     #[tokio::test(start_paused = true)]

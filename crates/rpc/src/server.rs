@@ -1,6 +1,7 @@
 //! Taking connections, and turning away those without the password.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -15,10 +16,10 @@ use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
-use hyper::service::{Service, service_fn};
+use hyper::service::{HttpService, Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -26,7 +27,7 @@ use tokio_util::sync::CancellationToken;
 use crate::accept_queue::AcceptQueue;
 use crate::auth::{Authenticator, Role};
 use crate::files::room_for_strangers;
-use crate::slots::{Activity, Slots};
+use crate::room::{GUEST, Guest, Place, Room, may_go_on};
 use crate::stalls::Impatient;
 use crate::strangers::{Caller, Dismissal, Strangers};
 use crate::text::Budget;
@@ -65,12 +66,12 @@ pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
 pub async fn serve<C, F>(
     listener: TcpListener,
     authenticator: Authenticator,
-    call: impl Fn(C, Role, Request) -> F + Clone + Send + 'static,
+    call: impl Fn(C, Role, Request) -> F + Clone + Send + Unpin + 'static,
     routes: Router,
     budget: Budget,
     stopping: CancellationToken,
 ) where
-    C: Clone + Default + Send + 'static,
+    C: Clone + Default + Send + Unpin + 'static,
     F: Future<Output = Response> + Send + 'static,
 {
     let (routes, authenticator) = (TowerToHyperService::new(routes), Arc::new(authenticator));
@@ -79,21 +80,20 @@ pub async fn serve<C, F>(
         let role = admit(&authenticator, caller, request.headers());
         // `/health` is open, because the probes that ask it rarely carry credentials, and it shows
         // nothing private.
-        let response = match role {
+        match role {
             Some(role) if method == Method::POST && path == "/" => {
                 call(context.clone(), role, request.map(Body::new)).boxed()
             }
             None if path != "/health" => turn_away().boxed(),
             _ => routes.call(request).map(|Ok(response)| response).boxed(),
-        };
-        finish(response, !caller.is_admitted())
+        }
     };
 
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).title_case_headers(true);
     http.max_header_size(MAX_HEAD_BYTES);
     let room = room_for_strangers();
-    let slots = Slots::new(if cfg!(test) { 3 } else { MAX_CONNECTIONS + room });
+    let slots = Room::for_connections(if cfg!(test) { 3 } else { MAX_CONNECTIONS + room });
     let strangers = Strangers::new(room);
     let accept = async {
         let mut accept_queue =
@@ -102,7 +102,6 @@ pub async fn serve<C, F>(
             if attempt.is_multiple_of(ACCEPTS_PER_TURN) {
                 yield_now().await;
             }
-            let slot = slots.take().await;
             let Ok((stream, address)) = accept_queue.next(strangers.is_full()).await else {
                 if !strangers.evict() {
                     sleep(ACCEPT_RETRY).await;
@@ -110,40 +109,56 @@ pub async fn serve<C, F>(
                 yield_now().await;
                 continue;
             };
+            let guest = Guest::new();
+            let slot = slots.enter(1, &guest).await;
             // Only a connection that is already dead refuses this, and the first read will say so.
             stream.set_nodelay(true).ok();
             let caller = Arc::new(strangers.enter(address));
             let (respond, context, asker) = (respond.clone(), C::default(), caller.clone());
-            let activity = Activity::new();
-            let answers = activity.clone();
+            let (slot, served) = (Arc::new(slot), guest.clone());
             let service = service_fn(move |request| {
-                let answers = answers.clone();
-                respond(&asker, &context, request).inspect(move |_| answers.note())
+                served.begin_turn();
+                let response = respond(&asker, &context, request);
+                finish(response, !asker.is_admitted(), slot.clone(), served.clone()).boxed()
             });
             let stream = Impatient::new(stream, IDLE_TIMEOUT, budget.clone());
-            let mut connection = http.serve_connection(TokioIo::new(stream), service);
-            let stopping = stopping.child_token();
-            tokio::spawn(async move {
-                let must_leave =
-                    slot.until_wanted(|| caller.is_admitted() && activity.has_paused());
-                // The connection is polled first, so a request that has arrived always counts.
-                tokio::select! {
-                    biased;
-                    _ = &mut connection => {}
-                    dismissal = caller.overstayed() => if dismissal == Dismissal::Silent {
-                        connection.into_parts().io.inner().stream.try_write(NO_REQUEST).ok();
-                    },
-                    _ = stopping.run_until_cancelled(must_leave) => {
-                        std::pin::Pin::new(&mut connection).graceful_shutdown();
-                        connection.await.ok();
-                    }
-                }
-                drop(slot);
-            });
+            let connection = http.serve_connection(TokioIo::new(stream), service);
+            let attend = attend(connection, caller, guest.clone(), stopping.child_token());
+            tokio::spawn(GUEST.scope(guest, attend));
         }
     };
     stopping.run_until_cancelled(accept).await;
-    timeout(SHUTDOWN_GRACE, slots.until_all_free()).await.ok();
+    timeout(SHUTDOWN_GRACE, slots.until_empty()).await.ok();
+}
+
+/// Serves one connection until it ends, or must go.
+async fn attend<S>(
+    mut connection: http1::Connection<TokioIo<Impatient<TcpStream>>, S>,
+    caller: Arc<Caller>,
+    guest: Guest,
+    stopping: CancellationToken,
+) where
+    S: HttpService<Incoming, ResBody = Body, Error = Infallible, Future: Unpin> + Unpin,
+{
+    // The connection is polled first, so a request that has arrived always counts.
+    let is_silent = tokio::select! {
+        biased;
+        _ = &mut connection => false,
+        dismissal = caller.overstayed() => dismissal == Dismissal::Silent,
+        _ = stopping.run_until_cancelled(guest.until_asked_to_leave()) => {
+            std::pin::Pin::new(&mut connection).graceful_shutdown();
+            tokio::select! {
+                biased;
+                end = poll_fn(|cx| connection.poll_without_shutdown(cx)) => {
+                    end.is_ok() && guest.is_overdue()
+                }
+                () = guest.until_overdue() => false,
+            }
+        }
+    };
+    if is_silent && !stopping.is_cancelled() {
+        connection.into_parts().io.inner().stream.try_write(NO_REQUEST).ok();
+    }
 }
 
 /// Decided from the head alone, so that a stranger's body is never read.
@@ -152,13 +167,16 @@ fn admit(authenticator: &Authenticator, caller: &Caller, headers: &HeaderMap) ->
     authenticator.role(headers.get(AUTHORIZATION)?.as_bytes()).inspect(|_| caller.admit())
 }
 
-/// A stranger gets one answer on each connection.
+/// A stranger gets one answer on each connection, and so does a client that is in a newcomer's way.
 async fn finish(
     response: impl Future<Output = Response>,
     is_stranger: bool,
+    slot: Arc<Place>,
+    guest: Guest,
 ) -> Result<Response, Infallible> {
     let mut response = response.await;
-    if is_stranger {
+    guest.begin_turn();
+    if is_stranger || slot.is_in_the_way() || may_go_on().is_err() {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
     Ok(response)
@@ -175,11 +193,13 @@ mod tests {
     use std::future::pending;
     use std::io::Write;
 
-    use tokio::io::AsyncReadExt;
-    use tokio::net::TcpStream;
+    use futures_util::future::join_all;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
     use crate::auth::Auth;
+    use crate::requests::Requests;
+    use crate::room::{TURN, long_poll};
 
     /// More than a socket's buffers hold.
     const LONG_REPLY_BYTES: usize = 32 << 20;
@@ -190,7 +210,17 @@ mod tests {
         let address = listener.local_addr().unwrap();
         let authenticator = Authenticator::new(&Auth::Password("a:b".into())).unwrap();
         let call = |(), _, request: Request| async move {
-            match request.uri().query() {
+            let query = request.uri().query().map(str::to_owned);
+            let read = async { Requests::new(0).read(request).await.map(drop) };
+            match query.as_deref() {
+                Some("poll") => {
+                    let poll = read.then(|_| long_poll(Duration::MAX, pending::<()>()));
+                    poll.map(|_| StatusCode::OK).await.into_response()
+                }
+                Some("work") => {
+                    read.then(|_| sleep(TURN * 2)).map(|()| StatusCode::OK).await.into_response()
+                }
+                Some("upload") => read.await.into_response(),
                 Some("never") => pending().await,
                 Some("long") => vec![1; LONG_REPLY_BYTES].into_response(),
                 _ => ().into_response(),
@@ -201,11 +231,33 @@ mod tests {
         address
     }
 
+    fn head(query: &str) -> String {
+        let length = usize::from(query == "upload");
+        format!(
+            "POST /?{query} HTTP/1.1\r\nAuthorization: Basic YTpi\r\nContent-Length: {length}\r\n\r\n"
+        )
+    }
+
+    /// The head of the next answer, or nothing if the connection has ended.
+    async fn answer(stream: &mut TcpStream) -> String {
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n")
+            && let Ok(byte) = stream.read_u8().await
+        {
+            head.push(byte.into());
+        }
+        head
+    }
+
+    async fn ask_again(stream: &mut TcpStream) -> String {
+        stream.write_all(head("now").as_bytes()).await.ok();
+        answer(stream).await
+    }
+
     /// Does not yield, so the request is there before the server looks.
     fn ask(address: SocketAddr, query: &str) -> TcpStream {
         let mut stream = std::net::TcpStream::connect(address).unwrap();
-        let head = format!("POST /?{query} HTTP/1.1\r\nAuthorization: Basic YTpi\r\n\r\n");
-        stream.write_all(head.as_bytes()).unwrap();
+        stream.write_all(head(query).as_bytes()).unwrap();
         stream.set_nonblocking(true).unwrap();
         TcpStream::from_std(stream).unwrap()
     }
@@ -226,13 +278,54 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "known bug busy-connections-keep-a-rescue-out")]
     async fn a_newcomer_is_served_while_every_connection_waits_for_an_answer() {
         let address = start();
         let _polls = ["never"; 3].map(|it| ask(address, it));
-        assert!(
-            is_served_within(address, 10).await,
-            "known bug busy-connections-keep-a-rescue-out"
-        );
+        assert!(is_served_within(address, 10).await);
+    }
+
+    #[tokio::test]
+    async fn only_one_idle_connection_makes_way_not_the_oldest_and_it_is_told_that_nothing_ran() {
+        let address = start();
+        let mut idle = Vec::new();
+        for _ in 0..3 {
+            idle.push(ask(address, "now"));
+            answer(idle.last_mut().unwrap()).await;
+        }
+        assert!(is_served_within(address, 60).await);
+        assert!(ask_again(&mut idle[0]).await.starts_with("HTTP/1.1 200"));
+        assert!(answer(&mut idle[1]).await.starts_with("HTTP/1.1 408"));
+        assert!(ask_again(&mut idle[2]).await.starts_with("HTTP/1.1 200"));
+    }
+
+    #[tokio::test]
+    async fn a_request_that_makes_way_is_answered_and_work_is_never_broken_off() {
+        let crowd = async |(query, status)| {
+            let address = start();
+            let [_first, mut second, _third] = [query; 3].map(|it| ask(address, it));
+            assert!(is_served_within(address, 30).await, "{query}");
+            let head = answer(&mut second).await;
+            assert!(head.starts_with(&format!("HTTP/1.1 {status}")), "{query}: {head}");
+        };
+        join_all([("poll", 200), ("work", 200), ("upload", 408)].map(crowd)).await;
+    }
+
+    #[tokio::test]
+    async fn a_loop_of_calls_is_told_with_an_answer_to_make_way() {
+        let address = start();
+        let call_on = async |mut stream: TcpStream| {
+            let mut head = answer(&mut stream).await;
+            while !head.contains("Connection: close") {
+                assert!(head.starts_with("HTTP/1.1 200"), "{head}");
+                sleep(TURN / 50).await;
+                head = ask_again(&mut stream).await;
+            }
+            pending::<()>().await;
+        };
+        let loops = join_all(["now"; 3].map(|it| call_on(ask(address, it))));
+        tokio::select! {
+            is_served = is_served_within(address, 30) => assert!(is_served),
+            _ = loops => {}
+        }
     }
 }

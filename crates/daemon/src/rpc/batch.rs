@@ -13,6 +13,7 @@ use axum::body::Bytes;
 use axum::http::StatusCode;
 use ferro_node::{BatchId, Call, GivenStamp};
 use ferro_rpc::auth::Role;
+use ferro_rpc::room::may_go_on;
 use ferro_rpc::text::Budget;
 
 use super::Backend;
@@ -55,8 +56,9 @@ pub(super) async fn run(
         (is_lone_payment && may_wait).then(|| backend.coalescer.join(backend.node.turn_gap()));
     let waits = caller.as_ref().is_some_and(|caller| caller.waits);
     let mut plans = plans.into_iter().peekable();
+    let mut leave_to_run = Ok(());
     while let Some(first) = plans.next() {
-        if let Err(error) = replies.check_room() {
+        if let Err(error) = leave_to_run.clone().and_then(|()| replies.check_room()) {
             replies = replies.with(Err(error));
             continue;
         }
@@ -80,6 +82,7 @@ pub(super) async fn run(
             }
         }
         tokio::task::consume_budget().await;
+        leave_to_run = may_go_on();
     }
     replies.finish()
 }

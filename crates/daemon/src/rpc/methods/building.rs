@@ -6,6 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use ferro_chain::{Block, BlockError, ChainView, Script, Tip, Tx, Txid};
 use ferro_node::{BlockCall, BlockRefusal, Call, Node, Reply};
 use ferro_pool::TemplateDraft;
+use ferro_rpc::room::long_poll;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_with::skip_serializing_none;
@@ -103,8 +104,7 @@ fn getblocktemplate(args: &Args) -> Result<Plan, RpcError> {
     Ok(Plan::task(|backend| async move {
         // A `longpollid` is the hash of the tip that its template was built on.
         if let Some(id) = request.longpollid.and_then(|id| id.parse().ok()) {
-            let new_tip = tokio::time::timeout(LONG_POLL_LIMIT, until_tip_leaves(&backend, id));
-            new_tip.await.unwrap_or(Ok(()))?;
+            long_poll(LONG_POLL_LIMIT, until_tip_leaves(&backend, id)).await.transpose()?;
         }
         let mut draft = Draft::default();
         loop {

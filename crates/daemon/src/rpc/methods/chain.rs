@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use ferro_chain::{BlockHash, BlockReader, Chain, ChainView, HeaderId, InvalidateError};
 use ferro_node::{BlockCall, Call, Node, Reply};
+use ferro_rpc::room::long_poll;
 use serde::Serialize;
 use serde_json::json;
 use serde_json::value::RawValue;
@@ -291,9 +292,7 @@ fn waitfornewblock(args: &Args) -> Result<Plan, RpcError> {
     Ok(Plan::task(move |backend| async move {
         let read_tip = || backend.node.read(when_ready(|node| Ok(node.chain().tip())));
         let known = known.unwrap_or(read_tip().await??.hash);
-        tokio::time::timeout(patience, until_tip_leaves(&backend, known))
-            .await
-            .unwrap_or(Ok(()))?;
+        long_poll(patience, until_tip_leaves(&backend, known)).await.transpose()?;
         let tip = read_tip().await??;
         Answer::of(json!({"hash": Id::from(tip.hash), "height": tip.height}))
     }))

@@ -1,0 +1,212 @@
+//! What clients share: connections, and memory for large requests. One rule holds for both.
+//!
+//! Newcomers wait in order. While one does, the client that has kept the server waiting longest makes
+//! way, once it has had its [`TURN`]. The older half of a room never does, so that lasting streams and
+//! slow uploads get through a crowd. A call that is being worked on is never broken off.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::error::{Code, RpcError};
+
+/// How long a client is safe after it has connected, asked, been given room or been answered.
+pub(crate) const TURN: Duration = Duration::from_secs(5);
+/// How often a newcomer looks for a client that can make way.
+const LOOKING_PERIOD: Duration = Duration::from_millis(100);
+
+tokio::task_local! {
+    /// Whom the current task serves.
+    pub(crate) static GUEST: Guest;
+}
+
+/// Room of one kind. Clones share it.
+#[derive(Clone, Debug)]
+pub(crate) struct Room(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    size: usize,
+    /// Whether a batch is ended early, if nobody else can make way.
+    ends_batches: bool,
+    /// Held by the first of the newcomers.
+    door: tokio::sync::Mutex<()>,
+    holders: Mutex<Holders>,
+    departure: Notify,
+}
+
+#[derive(Debug, Default)]
+struct Holders {
+    /// Each with the room that it takes, in the order in which they came.
+    all: BTreeMap<u64, (usize, Guest)>,
+    arrivals: u64,
+    taken: usize,
+    /// The first of the newer half, while a newcomer waits.
+    first_in_the_way: Option<u64>,
+}
+
+/// Part of a room, until it is dropped.
+#[derive(Debug)]
+pub struct Place {
+    room: Room,
+    number: u64,
+}
+
+/// The client of one connection. Clones share it.
+#[derive(Clone, Debug)]
+pub(crate) struct Guest {
+    state: Arc<Mutex<State>>,
+    asked_to_leave: CancellationToken,
+}
+
+/// The least of these makes way first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct State {
+    is_being_served: bool,
+    turn_end: Instant,
+}
+
+impl Room {
+    pub(crate) fn for_connections(count: usize) -> Self {
+        Self::new(count, true)
+    }
+
+    pub(crate) fn for_bytes(bytes: usize) -> Self {
+        Self::new(bytes, false)
+    }
+
+    fn new(size: usize, ends_batches: bool) -> Self {
+        let (door, holders, departure) = Default::default();
+        Self(Arc::new(Shared { size, ends_batches, door, holders, departure }))
+    }
+
+    /// Waits for `amount` of it, or for all if it is smaller. Then the turn of `guest` begins.
+    pub(crate) async fn enter(&self, amount: usize, guest: &Guest) -> Place {
+        let (amount, _door) = (amount.min(self.0.size), self.0.door.lock().await);
+        loop {
+            let departure = self.0.departure.notified();
+            if let Some(number) = self.admit_or_ask(amount, guest) {
+                guest.begin_turn();
+                return Place { room: self.clone(), number };
+            }
+            _ = timeout(LOOKING_PERIOD, departure).await;
+        }
+    }
+
+    fn admit_or_ask(&self, amount: usize, guest: &Guest) -> Option<u64> {
+        let Holders { all, arrivals, taken, first_in_the_way } = &mut *self.holders();
+        let may_stay = self.0.size - amount;
+        if *taken <= may_stay {
+            (*arrivals, *taken, *first_in_the_way) = (*arrivals + 1, *taken + amount, None);
+            all.insert(*arrivals, (amount, guest.clone()));
+            return Some(*arrivals);
+        }
+        let mut older = 0;
+        let first_newer = all.iter().find(|(_, (amount, _))| {
+            older += amount;
+            older > may_stay.min(self.0.size / 2)
+        });
+        let first_newer = *first_in_the_way.insert(*first_newer?.0);
+        let (guests, now) = (all.range(first_newer..).map(|(_, (_, it))| it), Instant::now());
+        let guests = guests.filter(|it| !it.asked_to_leave.is_cancelled());
+        let overdue = guests.map(|it| (*it.state(), it)).filter(|(state, _)| {
+            state.turn_end <= now && (self.0.ends_batches || !state.is_being_served)
+        });
+        overdue.min_by_key(|(state, _)| *state)?.1.asked_to_leave.cancel();
+        None
+    }
+
+    pub(crate) async fn until_empty(&self) {
+        loop {
+            let departure = self.0.departure.notified();
+            if self.holders().taken == 0 {
+                return;
+            }
+            departure.await;
+        }
+    }
+
+    fn holders(&self) -> MutexGuard<'_, Holders> {
+        self.0.holders.lock().expect("a panic ends the process")
+    }
+}
+
+impl Place {
+    /// Whether a newcomer is waiting, and this is of the newer half.
+    pub(crate) fn is_in_the_way(&self) -> bool {
+        self.room.holders().first_in_the_way.is_some_and(|first| self.number >= first)
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let mut holders = self.room.holders();
+        holders.taken -= holders.all.remove(&self.number).map_or(0, |(amount, _)| amount);
+        self.room.0.departure.notify_waiters();
+    }
+}
+
+impl Guest {
+    pub(crate) fn new() -> Self {
+        let state = State { is_being_served: false, turn_end: Instant::now() + TURN };
+        Self { state: Arc::new(Mutex::new(state)), asked_to_leave: CancellationToken::new() }
+    }
+
+    pub(crate) fn current() -> Self {
+        GUEST.try_get().unwrap_or_else(|_| Self::new())
+    }
+
+    pub(crate) fn begin_turn(&self) {
+        *self.state() = State { is_being_served: false, turn_end: Instant::now() + TURN };
+    }
+
+    /// Waits for something other than the server's own work, unless the guest must make way. From
+    /// then until its answer, it is being served.
+    pub(crate) async fn wait_for<T>(&self, wait: impl Future<Output = T>) -> Option<T> {
+        self.state().is_being_served = false;
+        let outcome = tokio::select! {
+            biased;
+            outcome = wait => Some(outcome),
+            () = self.until_asked_to_leave() => None,
+        };
+        self.state().is_being_served = true;
+        outcome
+    }
+
+    pub(crate) async fn until_asked_to_leave(&self) {
+        self.asked_to_leave.cancelled().await;
+    }
+
+    /// Whether its turn is over, and it is not being served.
+    pub(crate) fn is_overdue(&self) -> bool {
+        let State { is_being_served, turn_end } = *self.state();
+        !is_being_served && turn_end <= Instant::now()
+    }
+
+    pub(crate) async fn until_overdue(&self) {
+        while !self.is_overdue() {
+            sleep(LOOKING_PERIOD).await;
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("a panic ends the process")
+    }
+}
+
+/// The wait of a long poll. It is `None` once `patience` is over, or the client must make way.
+pub async fn long_poll<T>(patience: Duration, news: impl Future<Output = T>) -> Option<T> {
+    Guest::current().wait_for(timeout(patience, news)).await?.ok()
+}
+
+/// An error if the client must make way, so that the rest of its batch is not run.
+pub fn may_go_on() -> Result<(), RpcError> {
+    match GUEST.try_with(|it| it.asked_to_leave.is_cancelled()) {
+        Ok(true) => Err(Code::Misc.because("Not run: other clients are waiting; send it again")),
+        _ => Ok(()),
+    }
+}
