@@ -237,7 +237,7 @@ fn commit_group(
             Ok(()) => {
                 write.changes.iter().for_each(|(key, _)| spares.forget(*key, log.directory()))
             }
-            Err(_) => spares.keep(write.spares, log.directory()),
+            Err(_) => spares.keep(write.spares, log, reserve),
         }
         (write.done)(result.clone());
     }

@@ -1,9 +1,10 @@
 //! Room on the disk that only deleting, and a ladder's climb, may use.
 //!
 //! A deletion is an entry too, and a file can go only once its live records have been copied. So a log
-//! that had filled its disk could never give any of it back.
+//! that had filled its disk could never give any of it back. A part is kept from the log, for the
+//! names of [spares](super::spares): the log takes room for each climb, and they take it once for each ladder.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 
 use super::error::Failure;
 use super::log::{Log, SLACK_BYTES};
@@ -13,6 +14,11 @@ use super::segment::GROWTH_BYTES;
 const BYTES_PER_RESERVED: u64 = 16;
 /// Its size is rounded up to this.
 const STEP_BYTES: u64 = 1 << 20;
+/// Names get this fraction of it besides.
+const LOG_BYTES_PER_NAME_BYTE: u64 = 4;
+/// A directory grows by a page, or by a few if its tree does too.
+const PAGE_BYTES: u64 = 4 << 10;
+const MOST_PAGES_FOR_A_NAME: u64 = 4;
 
 #[derive(Default)]
 pub struct Reserve {
@@ -50,12 +56,10 @@ impl Reserve {
             self.is_short = true;
             // An earlier run may have left a reserve.
             _ = self.fill(log);
-            loop {
-                self.shrink_to(self.held_bytes.saturating_sub(GROWTH_BYTES), log);
+            let for_names = bytes_for(log) / LOG_BYTES_PER_NAME_BYTE;
+            while self.held_bytes > for_names && freed.as_ref().is_err_and(is_for_lack_of_room) {
+                self.shrink_to(self.held_bytes.saturating_sub(GROWTH_BYTES).max(for_names), log);
                 freed = free(log);
-                if self.held_bytes == 0 || !freed.as_ref().is_err_and(is_for_lack_of_room) {
-                    break;
-                }
             }
         }
         if self.is_short {
@@ -64,21 +68,38 @@ impl Reserve {
         freed
     }
 
+    /// Runs `name`, and while the disk is full, again with a page more. If none helps, it takes them back.
+    pub fn lend_for_a_name(
+        &mut self,
+        log: &Log,
+        name: impl Fn() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (held_bytes, mut named) = (self.held_bytes, name());
+        for _ in 0..MOST_PAGES_FOR_A_NAME {
+            if !named.as_ref().is_err_and(is_full) {
+                return named;
+            }
+            self.shrink_to(self.held_bytes.saturating_sub(PAGE_BYTES), log);
+            named = name();
+        }
+        if named.is_err() && log.directory().reserve(held_bytes).is_ok() {
+            self.held_bytes = held_bytes;
+        }
+        named
+    }
+
     /// Takes as much as the disk has, and fails if that is too little.
     fn fill(&mut self, log: &Log) -> Result<(), Failure> {
-        // A log that is too small to be cleaned has nothing to give back, and needs room only for climbs.
-        let size_bytes = Some(log.size_bytes()).filter(|it| *it > SLACK_BYTES);
-        let wanted =
-            |size: u64| (SLACK_BYTES + size / BYTES_PER_RESERVED).next_multiple_of(STEP_BYTES);
-        let wanted_bytes = size_bytes.map_or(STEP_BYTES, wanted);
+        let wanted_bytes = bytes_for(log) + bytes_for(log) / LOG_BYTES_PER_NAME_BYTE;
         if self.held_bytes > 2 * wanted_bytes {
             self.shrink_to(wanted_bytes, log);
         }
         while self.held_bytes < wanted_bytes {
             // Not every file system can set room aside.
-            match log.directory().reserve(self.held_bytes + GROWTH_BYTES).map_err(Failure::Io) {
-                Err(failure) if is_for_lack_of_room(&failure) => return Err(failure),
-                _ => self.held_bytes += GROWTH_BYTES,
+            let bytes = (self.held_bytes + 1).next_multiple_of(GROWTH_BYTES);
+            match log.directory().reserve(bytes) {
+                Err(error) if is_full(&error) => return Err(Failure::Io(error)),
+                _ => self.held_bytes = bytes,
             }
         }
         Ok(())
@@ -91,7 +112,17 @@ impl Reserve {
     }
 }
 
+/// A log that is too small to be cleaned has nothing to give back, and needs room only for climbs.
+fn bytes_for(log: &Log) -> u64 {
+    let size_bytes = Some(log.size_bytes()).filter(|it| *it > SLACK_BYTES);
+    let wanted = |size: u64| (SLACK_BYTES + size / BYTES_PER_RESERVED).next_multiple_of(STEP_BYTES);
+    size_bytes.map_or(STEP_BYTES, wanted)
+}
+
 fn is_for_lack_of_room(failure: &Failure) -> bool {
-    let Failure::Io(error) = failure else { return false };
+    matches!(failure, Failure::Io(error) if is_full(error))
+}
+
+fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }

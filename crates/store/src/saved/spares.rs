@@ -1,6 +1,6 @@
 //! Spare copies of tiny records that the log could not take, kept as the names of empty files.
 //!
-//! A disk with no room for data usually still has room for a name. A spare can be older than the record
+//! A disk with no room for data often still has room for a name, and the reserve has more. A spare can be older than the record
 //! in the log, if a crash came just after that was written, so whoever reads both must tell which is later.
 
 use std::collections::BTreeMap;
@@ -10,6 +10,8 @@ use bitcoin::hex::{DisplayHex, FromHex};
 
 use super::Record;
 use super::disk::Directory;
+use super::log::Log;
+use super::reserve::Reserve;
 
 const SUFFIX: &str = ".spare";
 
@@ -31,14 +33,18 @@ impl Spares {
     }
 
     /// Keeps as many of these as it can. The log's failure has been reported, and they will be tried again.
-    pub fn keep(&mut self, records: Vec<Record>, dir: &dyn Directory) {
-        let mut has_changed = false;
+    pub fn keep(&mut self, records: Vec<Record>, log: &Log, reserve: &mut Reserve) {
+        let (dir, mut has_changed, mut may_borrow) = (log.directory(), false, true);
         for (key, bytes) in records {
-            let kept = match self.0.get(&key) {
-                Some(old) if *old == bytes => continue,
+            if self.0.get(&key) == Some(&bytes) {
+                continue;
+            }
+            let name = || match self.0.get(&key) {
                 Some(old) => dir.rename(&name_of(key, old), &name_of(key, &bytes)),
                 None => dir.open(&name_of(key, &bytes)).map(drop),
             };
+            let kept = if may_borrow { reserve.lend_for_a_name(log, name) } else { name() };
+            may_borrow &= kept.is_ok();
             has_changed |= kept.is_ok();
             self.0.extend(kept.ok().map(|()| (key, bytes)));
         }

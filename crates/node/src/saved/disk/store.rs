@@ -187,6 +187,8 @@ impl Store {
             self.not_before = clock.now + RETRY;
             return false;
         }
+        // A climb may be among those that did not fit in this write.
+        self.not_before = clock.now;
         for (key, bytes) in background.puts {
             if self.puts.get(&key).is_some_and(|wanted| Arc::ptr_eq(wanted, &bytes)) {
                 self.forget_put(key);
@@ -234,5 +236,28 @@ impl Store {
         self.new_climbs.remove(&key);
         self.unsafe_climbs.remove(&key);
         self.put_bytes -= self.puts.remove(&key).map_or(0, |bytes| bytes.len());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemorySaved;
+
+    #[test]
+    fn a_climb_that_did_not_fit_in_a_write_does_not_wait_for_the_next_try() {
+        let (mut store, now) = (Store::new(Arc::new(MemorySaved::default())), Moment::START);
+        let write = |store: &mut Store, result| {
+            store.start_background_writes(now);
+            let write = store.poll_write().expect("a write is due");
+            store.handle_written(write.id, &result, Clock { now, unix_ms: 0 });
+            write.changes
+        };
+        let last = 2 * CHANGES_PER_WRITE as u64 + 1;
+        (1..=last).step_by(2).for_each(|key| store.put_later(key, vec![0]));
+        write(&mut store, Err(StorageError::Failed("the disk is full".into())));
+        store.note_climb(last);
+        write(&mut store, Ok(()));
+        assert_eq!(write(&mut store, Ok(())), [(last, Some(vec![0]))]);
     }
 }

@@ -29,6 +29,8 @@ struct State {
     /// What its files and its reserve may take together.
     capacity: Option<usize>,
     reserved: usize,
+    /// Whether names take room: a page for each 20, as in a directory that is about half full.
+    counts_names: bool,
     is_read_only: bool,
     is_unreadable: bool,
 }
@@ -36,7 +38,8 @@ struct State {
 impl State {
     fn taken_bytes(&self) -> usize {
         let sizes = self.names.cached.values().map(|at| self.contents[*at].cached.len());
-        self.reserved + sizes.sum::<usize>()
+        let pages = if self.counts_names { self.names.cached.len() / 20 } else { 0 };
+        self.reserved + sizes.sum::<usize>() + 4_096 * pages
     }
 
     fn free_bytes(&self) -> usize {
@@ -92,6 +95,10 @@ impl Disk {
     pub fn leave_free(&self, bytes: usize) {
         let mut state = self.0.lock().unwrap();
         state.capacity = Some(state.taken_bytes() + bytes.min(state.free_bytes()));
+    }
+
+    pub fn count_names(&self) {
+        self.0.lock().unwrap().counts_names = true;
     }
 
     pub fn set_read_only(&self) {
@@ -156,6 +163,12 @@ impl Directory for Disk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         if let State { is_read_only: true, names, .. } = &*self.0.lock().unwrap() {
             return Ok(Arc::new(OpenFile(self.clone(), names.cached[name])));
+        }
+        if let state @ State { counts_names: true, names, .. } = &*self.0.lock().unwrap()
+            && names.cached.len() % 20 == 19
+            && !names.cached.contains_key(name)
+        {
+            state.check_room(4_096)?;
         }
         let at = self.change(|State { contents, names, .. }| {
             *names.cached.entry(name.into()).or_insert_with(|| {

@@ -244,6 +244,36 @@ fn a_full_disk_takes_a_climb_into_its_reserve_or_else_as_a_spare() {
     });
 }
 
+/// These ladders climb together on a full disk until the log takes no more. Returns how many keep that last rung.
+fn last_climbs_kept(ladders: u64) -> u64 {
+    let mut kept = 0;
+    on_a_full_disk(|disk, write, free_key| {
+        disk.count_names();
+        let climb = |rung: u8| {
+            // Something else takes whatever is left lying.
+            disk.leave_free(0);
+            let notes: Vec<Record> =
+                (0..ladders).map(|at| (free_key + at, vec![rung; 50])).collect();
+            write(notes.iter().cloned().map(|(key, note)| (key, Some(note))).collect(), notes)
+        };
+        let rung = (1..).find(|rung| !climb(*rung)).unwrap();
+        let spares = Spares::read(&Disk::holding(disk.after_power_cut(0))).unwrap().records();
+        kept = spares.iter().filter(|(_, note)| note[0] == rung).count() as u64;
+    });
+    kept
+}
+
+#[test]
+fn many_climbs_on_a_full_disk_leave_room_for_the_names_of_later_ones() {
+    assert_eq!(last_climbs_kept(1_000), 1_000);
+}
+
+#[test]
+#[should_panic(expected = "known bug many-climbs-drain-the-reserve")]
+fn thousands_of_ladders_keep_their_rungs_on_a_full_disk() {
+    assert_eq!(last_climbs_kept(3_000), 3_000, "known bug many-climbs-drain-the-reserve");
+}
+
 #[test]
 fn whatever_fills_the_disk_does_not_get_the_reserve_that_was_lent() {
     let Fixture { disk, mut log, .. } = Fixture::new();
