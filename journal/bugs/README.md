@@ -8,7 +8,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 
 <!-- Written by tests/outside/bugs/list. -->
 
-163 of 192 are fixed.
+165 of 194 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -67,6 +67,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
 | [waiting-records-are-not-sent-again](waiting-records-are-not-sent-again.md) | 1 | broken promise | fixed |
 | [invalidation-is-forgotten](invalidation-is-forgotten.md) | 2 | lost data | fixed |
+| [one-fellow-wipes-the-only-chain](one-fellow-wipes-the-only-chain.md) | 2 | lost data | fixed |
 | [read-outage-wipes-the-chain](read-outage-wipes-the-chain.md) | 2 | lost data | fixed |
 | [small-files-are-not-durable](small-files-are-not-durable.md) | 2 | lost data, crash or hang | fixed |
 | [builder-floods-a-builder](builder-floods-a-builder.md) | 2 | security | fixed |
@@ -127,7 +128,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [starved-relay-makes-payments-late](starved-relay-makes-payments-late.md) | 2 | broken promise | fixed |
 | [wallet-examples-give-up](wallet-examples-give-up.md) | 2 | broken promise | fixed |
 | [copied-segments-are-not-synced](copied-segments-are-not-synced.md) | 3 | lost data | fixed |
-| [damaged-coins-cost-every-block](damaged-coins-cost-every-block.md) | 3 | lost data, wrong answer | **open** |
+| [damaged-coins-cost-every-block](damaged-coins-cost-every-block.md) | 3 | lost data, wrong answer | fixed |
 | [huge-undone-family-is-not-exported](huge-undone-family-is-not-exported.md) | 3 | lost data | fixed |
 | [import-overwrites-a-valid-witness](import-overwrites-a-valid-witness.md) | 3 | lost data | fixed |
 | [salvage-believes-a-forged-record](salvage-believes-a-forged-record.md) | 3 | lost data, security | fixed |
@@ -184,6 +185,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [long-ruled-out-branch-hides-its-payments](long-ruled-out-branch-hides-its-payments.md) | 3 | broken promise | **open** |
 | [lost-notice-waits-for-a-dead-link](lost-notice-waits-for-a-dead-link.md) | 3 | broken promise | fixed |
 | [lowered-tip-loses-what-was-final](lowered-tip-loses-what-was-final.md) | 3 | broken promise | fixed |
+| [many-climbs-drain-the-reserve](many-climbs-drain-the-reserve.md) | 3 | broken promise | **open** |
 | [node-too-slow-for-its-own-work](node-too-slow-for-its-own-work.md) | 3 | broken promise | **open** |
 | [one-honest-link-is-too-slow-at-full-size](one-honest-link-is-too-slow-at-full-size.md) | 3 | broken promise | **open** |
 | [only-the-best-records-are-repeated](only-the-best-records-are-repeated.md) | 3 | broken promise | fixed |

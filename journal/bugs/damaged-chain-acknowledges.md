@@ -18,7 +18,7 @@ Any damage unlinked the chain's log, so that the next start would begin again. T
 
 Damage in a block now costs that block. Every reader notes it (`state/mending.rs`), `/health` says so, a peer is asked for the block, and a commit stores it again, whole. A block's file that is missing at a start is treated in the same way.
 
-Damage in the coins still costs the store, because nothing else on the disk has those outputs. But no commit succeeds after it, and the node stops at once, whichever thread met it. Each commit opens the log by its name.
+Damage in the coins [costs the coins](damaged-coins-cost-every-block.md). No commit succeeds after it, and the node stops at once, whichever thread met it. Each commit opens the log by its name.
 
 That fix first made a worse bug. A builder that had made blocks while it was cut off, and then lost one of them, stayed on that branch for ever, and
 nobody could follow it. Three of about 70 short fault runs ended with the network split. Now such a node gives up its chain, but

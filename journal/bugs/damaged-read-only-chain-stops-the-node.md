@@ -22,4 +22,4 @@ A first try made that decision when the main loop ended. The case showed that a 
 
 ## Cost
 
-Such a node is like one with an empty disk that takes no block. It follows its peers in memory as far as that goes, and signs nothing, until the disk is mended and it is restarted. With [nobody to wait for](emptied-builders-that-name-nobody.md) it answers from height 0. The upgrade of a directory of e160449 still needs a disk that can be written, as that program did to run at all. It fails with an error, and loses nothing.
+Such a node is like one with an empty disk that takes no block. It follows its peers in memory as far as that goes, and signs nothing, until the disk is mended and it is restarted. With nobody to ask it answered from height 0, and [now waits](damaged-coins-cost-every-block.md). The upgrade of a directory of e160449 still needs a disk that can be written, as that program did to run at all. It fails with an error, and loses nothing.

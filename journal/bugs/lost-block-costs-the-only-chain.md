@@ -38,3 +38,4 @@ empties the builder's `chain/`. If the other builders have restarted and no name
 A bad sector holds a reorganization for five minutes.
 
 Of two builders, one can still lie the other out of a damaged chain, if no peer that it chose has built on the block. That gains nothing: a builder can undo any chain by signing a longer one.
+It could also happen with no lie, so [the blocks now stay](one-fellow-wipes-the-only-chain.md).

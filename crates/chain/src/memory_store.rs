@@ -27,6 +27,7 @@ struct State {
     active: Vec<Arc<Block>>,
     tip: Option<BlockHash>,
     ruled_out: Vec<BlockHash>,
+    former_height: u32,
     is_full: bool,
     is_unreadable: bool,
     read_time: Duration,
@@ -69,6 +70,19 @@ impl MemoryStore {
         lock(&self.state).bodies.remove(hash);
     }
 
+    /// Goes back to genesis with the bodies that are left, as a disk does whose coins are damaged.
+    pub fn lose_coins(&self) {
+        let state = &mut *lock(&self.state);
+        state.former_height = state.former_height.max(state.active.len() as u32);
+        (state.active, state.tip) = (Vec::new(), None);
+        for (hash, record) in &mut state.headers {
+            (record.prices, record.is_pruned) = (None, false);
+            if !state.bodies.contains_key(hash) {
+                (record.tx_count, record.size_bytes) = (0, 0);
+            }
+        }
+    }
+
     fn look_up(&self) -> MutexGuard<'_, State> {
         let mut state = lock(&self.state);
         state.time_waited = state.time_waited + state.read_time;
@@ -106,6 +120,7 @@ impl ChainStore for MemoryStore {
             tip: state.tip,
             ruled_out: state.ruled_out.clone(),
             lost: Vec::new(),
+            former_height: state.former_height,
         })
     }
 
@@ -149,6 +164,9 @@ impl ChainStore for MemoryStore {
             state.bodies.remove(hash);
         }
         state.tip = Some(commit.tip);
+        if state.active.len() as u32 >= state.former_height {
+            state.former_height = 0;
+        }
         Ok(())
     }
 
@@ -160,7 +178,8 @@ impl ChainStore for MemoryStore {
     fn clear(&self) -> Result<(), StoreError> {
         let mut state = lock(&self.state);
         let ruled_out = std::mem::take(&mut state.ruled_out);
-        *state = State { ruled_out, is_full: state.is_full, ..State::default() };
+        let former_height = state.former_height.max(state.active.len() as u32);
+        *state = State { ruled_out, former_height, is_full: state.is_full, ..State::default() };
         Ok(())
     }
 

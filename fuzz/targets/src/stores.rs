@@ -75,7 +75,7 @@ fn commit(store: &SavedStore, key: u64, bytes: Option<Vec<u8>>) -> Result<(), Sa
 }
 
 /// The store answers as some past commit did, once it is given the blocks that it says are lost. Or it
-/// says that it is damaged, and then starts over.
+/// says that it is damaged, and then is at genesis.
 pub(crate) fn chain(input: &[u8]) {
     static PASTS: [OnceLock<(History, Vec<Files>)>; 8] = [const { OnceLock::new() }; 8];
     let mut choices = Choices(input);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Chain, HeaderId, HeldBody};
+use super::{Chain, HeaderId, HeldBody, Worker};
 use crate::store::{Loss, LostBodies};
 use crate::{Block, StoreError};
 
@@ -11,6 +11,8 @@ pub(super) struct Mending {
     pub(super) lost: LostBodies,
     /// Whether the last move failed for want of one of those.
     pub(super) has_failed_a_move: bool,
+    /// As the store had it at the start.
+    pub(super) former_height: u32,
 }
 
 impl Chain {
@@ -40,9 +42,15 @@ impl Chain {
         self.coins.store.damage()
     }
 
-    /// Takes the store for damaged, so that the next start fetches the chain again. Returns that error.
-    pub fn give_up(&self, why: &'static str) -> StoreError {
-        self.coins.store.give_up(why)
+    /// Has the next start connect the chain again from genesis, without these lost blocks. Returns that error.
+    pub fn give_up(&self, why: &'static str, lost: &[HeaderId]) -> StoreError {
+        let lost: Vec<_> = lost.iter().map(|id| self.tree[*id].hash()).collect();
+        self.coins.store.give_up(why, &lost)
+    }
+
+    /// Whether the store had lost its coins at the start, and the best block is lower than its tip was.
+    pub fn is_set_back(&self) -> bool {
+        self.height_of(self.best) < self.mending.former_height
     }
 
     /// Whether the store has met damage of either kind, which has not been mended.
@@ -61,7 +69,10 @@ impl Chain {
             };
             self.held.insert(id, body);
             self.tree.restore_changed(vec![id]);
-            self.mending.has_failed_a_move = false;
+            if std::mem::take(&mut self.mending.has_failed_a_move) && self.mover == Worker::Resting
+            {
+                self.mover = Worker::Idle;
+            }
         }
     }
 }

@@ -146,11 +146,11 @@ impl Chain {
         let stored = store.load()?;
         check_signers(&stored.headers, &params)?;
         let tree = HeaderTree::from_records(stored.headers)
-            .ok_or_else(|| store.give_up("a header has no parent"))?;
+            .ok_or_else(|| store.give_up("a header has no parent", &[]))?;
         let tip = stored.tip.map_or(Some(HeaderId::GENESIS), |hash| tree.find(&hash));
         let tip = tip
             .filter(|tip| tree[*tip].is_complete())
-            .ok_or_else(|| store.give_up("the tip is not among the blocks"))?;
+            .ok_or_else(|| store.give_up("the tip is not among the blocks", &[]))?;
         let mut active = vec![HeaderId::GENESIS];
         active.extend(tree.path(HeaderId::GENESIS, tip));
         let pruned_height = active.iter().rposition(|id| !tree[*id].has_body()).unwrap_or(0);
@@ -176,6 +176,7 @@ impl Chain {
             unseen_ruled_out: BTreeSet::new(),
         };
         chain.mending.lost.lock().extend(stored.lost.into_iter().map(|it| (it, Loss::Certain)));
+        chain.mending.former_height = stored.former_height;
         chain.recall_rulings(stored.ruled_out);
         chain.choose_best();
         if chain.is_stranded() {

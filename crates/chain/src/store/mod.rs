@@ -62,8 +62,9 @@ pub trait ChainStore: Send + Sync {
         None
     }
 
-    /// Takes the store for damaged, so that the next start fetches the chain again. Returns that error.
-    fn give_up(&self, why: &'static str) -> StoreError {
+    /// Takes the coins for damaged, so that the next start is at genesis. It keeps the bodies, and takes those
+    /// that are `lost` as never stored. Returns that error.
+    fn give_up(&self, why: &'static str, _lost: &[BlockHash]) -> StoreError {
         StoreError::Damaged(why.into())
     }
 
@@ -101,12 +102,14 @@ impl StoredBody for Block {
 pub struct StoredChain {
     /// The latest record of every header, in any order.
     pub headers: Vec<HeaderRecord>,
-    /// The block that the coins are as of. `None` if nothing was ever committed.
+    /// The block that the coins are as of. `None` is genesis.
     pub tip: Option<BlockHash>,
     /// The blocks that were [ruled out](ChainStore::rule_out).
     pub ruled_out: Vec<BlockHash>,
     /// The blocks whose bodies should be there, and are not.
     pub lost: Vec<BlockHash>,
+    /// About how high the chain was when the store lost its coins, or 0 once the tip has been there again.
+    pub former_height: u32,
 }
 
 /// One atomic write, applied in the order of its fields.
@@ -246,7 +249,7 @@ pub enum StoreError {
         "the chain on the disk is another network's: the network file does not list who signed {0}"
     )]
     Foreign(BlockHash),
-    /// What was read is not what was written, and only fetching the whole chain again can mend it.
+    /// What was read is not what was written, and only connecting the whole chain again can mend it.
     #[error("the chain's data is damaged: {0}")]
     Damaged(String),
 }

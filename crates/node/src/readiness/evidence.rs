@@ -38,7 +38,7 @@ impl Node {
         let is_coming = self.blocks.awaits_blocks_until(&self.chain, now).is_some();
         let is_asking = self.peers.is_dialling(Purpose::Gossip)
             || words.iter().any(|it| it.counts() && it.standing == Standing::Unknown);
-        let grace = match roll.is_empty() && doubt == Doubt::Starting {
+        let grace = match roll.is_empty() && doubt == Doubt::Starting && !self.is_set_back() {
             true => Some(Duration::ZERO),
             false => self.grace(doubt, &words, is_coming, is_asking),
         };
@@ -68,7 +68,13 @@ impl Node {
         let unserved = self.chain.tree()[self.chain.best_header()].height() - self.best_height();
         // A builder that dies can take a block or two with it, of which the headers remain.
         let has_all = unserved == 0 || unserved < FAR_BEHIND && !is_coming;
-        let has_seen_all = self.is_builder() && self.readiness.missing.is_none() && has_all;
+        let is_set_back = self.is_set_back();
+        let has_seen_all =
+            self.is_builder() && self.readiness.missing.is_none() && has_all && !is_set_back;
+        // Those headers are its own, and nobody else can have gone on without them.
+        if is_set_back && unserved > 0 && self.other_builders() == 0 {
+            return None;
+        }
 
         let (is_firm, is_asking) = if named_for >= named_against.max(1) || has_seen_all {
             (vouchers > 1 || has_seen_all, is_asking)
@@ -86,6 +92,11 @@ impl Node {
         } else {
             LONG_GRACE
         })
+    }
+
+    /// Whether it is starting with less of the chain than its disk once had. To have nobody to ask is then no evidence.
+    pub(super) fn is_set_back(&self) -> bool {
+        !self.has_started() && self.chain.is_set_back()
     }
 
     fn is_tip_recent(&self) -> bool {

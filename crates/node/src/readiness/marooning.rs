@@ -1,7 +1,7 @@
 //! A node that a lost block keeps apart from the others: they cannot follow its branch, or it cannot leave it.
 //!
-//! The only way out is to give up the chain and fetch theirs. That cannot be undone, and this chain may be the
-//! last nearly whole one. So the node does it only on the word of those who can give it another, and
+//! The only way out is to give up the coins, and make them again along their chain. The other blocks stay, but
+//! what they confirmed is undone. So the node does it only on the word of those who can give it another chain, and
 //! otherwise leaves it to the operator. A lost block that they have built on costs nothing.
 
 use std::time::Duration;
@@ -28,9 +28,9 @@ impl Node {
     /// Stops the node if it has been marooned for long enough, and says when to look again.
     pub(crate) fn review_marooning(&mut self) -> Moment {
         let (now, lost) = (self.clock.now, self.chain.lost_bodies(MOST_LOST));
-        let patience = lost.into_iter().filter_map(|block| self.patience_for(block)).min();
+        let patience = lost.into_iter().filter_map(|it| Some((self.patience_for(it)?, it))).min();
         let since = &mut self.readiness.marooned_since;
-        let Some(patience) = patience else {
+        let Some((patience, block)) = patience else {
             *since = Moment::NEVER;
             return Moment::NEVER;
         };
@@ -38,7 +38,7 @@ impl Node {
         if now >= *since + patience {
             *since = Moment::NEVER;
             let why = "a block is lost that no peer has, and the others have gone on without it";
-            self.outputs.push_back(Output::Stop(self.chain.give_up(why)));
+            self.outputs.push_back(Output::Stop(self.chain.give_up(why, &[block])));
         }
         now + LOOK
     }

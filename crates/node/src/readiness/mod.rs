@@ -55,6 +55,8 @@ pub enum Unready {
     Lacking,
     /// It has just started, and its tip waits for a block that its disk has lost.
     Damaged,
+    /// It has just started, and has less of the chain than before its disk was damaged.
+    SetBack,
     /// It was paused, and its peers have yet to answer.
     Woken,
     /// It is several blocks behind.
@@ -141,6 +143,7 @@ impl Node {
             Some(Doubt::Starting) if tree[self.chain.best_header()].height() > tip => {
                 Some(Unready::Lacking)
             }
+            Some(Doubt::Starting) if self.is_set_back() => Some(Unready::SetBack),
             Some(Doubt::Starting) => {
                 Some(state.missing.map_or(Unready::Starting, Unready::Missing))
             }
@@ -258,6 +261,9 @@ impl fmt::Display for Unready {
             ),
             Self::Damaged => f.write_str(
                 "it is starting, and needs a block that its disk has lost. If no peer has it, restore or empty chain/",
+            ),
+            Self::SetBack => f.write_str(
+                "it is starting, and its disk has lost part of the chain. If no peer has that, restore chain/ or call assumeready",
             ),
             Self::Woken => f.write_str("it was paused, and is asking its peers for their tips"),
             Self::Behind => f.write_str("it is several blocks behind"),

@@ -76,6 +76,11 @@ impl Body {
         format!("{hash}.block")
     }
 
+    /// Whose file this is, if it is a block's.
+    pub fn hash_in(name: &str) -> Option<BlockHash> {
+        name.strip_suffix(".block")?.parse().ok()
+    }
+
     /// Writes and syncs the file of `block` in `dir`, and returns its length. `fill` adds the groups.
     pub fn write(
         dir: &Path,
@@ -139,6 +144,11 @@ impl Body {
         let mut bytes = Vec::new();
         let part = self.read_part(0, &self.offsets(0..1)?, &mut bytes)?;
         Outline::decode(part.0).map_err(|_| Fault::Damaged("a block's outline does not decode"))
+    }
+
+    /// Whether it was stored without being connected, and so needs nothing of the ledger.
+    pub fn stands_alone(&self) -> Result<bool, Fault> {
+        Ok(self.read_part(1, &self.offsets(1..2)?, &mut Vec::new())?.count()? == 0)
     }
 
     /// The transactions at `indexes`, as far as the block has them.

@@ -37,6 +37,7 @@ impl LogEnd {
 }
 
 /// One commit.
+#[derive(Clone)]
 pub struct LogRecord {
     pub secret: Secret,
     /// That of the pages which it added to the ledger.
@@ -50,6 +51,10 @@ pub struct LogRecord {
     pub headers: Vec<HeaderRecord>,
     /// The block files that changed, each with its length, or 0 if it was pruned.
     pub bodies: Vec<(BlockHash, u64)>,
+    /// See [`StoredChain::former_height`](ferro_chain::StoredChain::former_height).
+    pub former_height: u32,
+    /// If so, no earlier record counts.
+    pub is_salvage: bool,
 }
 
 impl LogRecord {
@@ -70,14 +75,23 @@ impl LogRecord {
         for header in &self.headers {
             bytes.extend(header.prices.map_or(vec![0; BlockPrices::LEN], |prices| prices.encode()));
         }
+        if self.former_height > 0 || self.is_salvage {
+            bytes.extend(
+                self.former_height.to_le_bytes().into_iter().chain([self.is_salvage.into()]),
+            );
+        }
         let mut out = Appender::new(log, end.offset);
         out.raw(&((bytes.len() + CHECKSUM_BYTES) as u64).to_le_bytes());
         let checksum = out.append_checksummed(end.place(), |buffer| buffer.extend(bytes))?;
         Ok(LogEnd { offset: out.finish()?, checksum })
     }
 
-    /// Shows `visit` each intact record within the first `len` bytes, and returns where they end.
-    pub fn replay(log: &File, len: u64, mut visit: impl FnMut(Self)) -> Result<LogEnd, Fault> {
+    /// Shows `visit` each intact record within the first `len` bytes with its end, and returns the last of those.
+    pub fn replay(
+        log: &File,
+        len: u64,
+        mut visit: impl FnMut(Self, LogEnd),
+    ) -> Result<LogEnd, Fault> {
         let (mut end, mut prefix, mut checksummed) = (LogEnd::default(), [0; 8], Vec::new());
         let mut has_salts = false;
         while let Some(left) = len.checked_sub(end.offset + 8) {
@@ -93,8 +107,8 @@ impl LogRecord {
             let older = || strip_checksum(&checksummed, UNSALTED_FORMAT ^ end.offset);
             let intact = if has_salts { current } else { older() };
             let Some((bytes, checksum)) = intact else { break };
-            visit(Self::decode(Fields(bytes), has_salts)?);
             end = LogEnd { offset: end.offset + 8 + record_bytes, checksum };
+            visit(Self::decode(Fields(bytes), has_salts)?, end);
         }
         Ok(end)
     }
@@ -122,6 +136,19 @@ impl LogRecord {
         for (header, prices) in headers.iter_mut().zip(fields.0.chunks_exact(BlockPrices::LEN)) {
             header.prices = BlockPrices::decode(prices);
         }
-        Ok(Self { secret, salt, tip, ledger_bytes, next_flags, runs, headers, bodies })
+        let mut rest = Fields(fields.0.get(headers.len() * BlockPrices::LEN..).unwrap_or_default());
+        let (former_height, is_salvage) = (rest.u32().unwrap_or(0), rest.0 == [1]);
+        Ok(Self {
+            secret,
+            salt,
+            tip,
+            ledger_bytes,
+            next_flags,
+            runs,
+            headers,
+            bodies,
+            former_height,
+            is_salvage,
+        })
     }
 }

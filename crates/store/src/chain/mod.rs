@@ -33,6 +33,7 @@ mod recent;
 mod rulings;
 mod run;
 mod salt;
+mod salvage;
 mod secret;
 #[cfg(test)]
 mod tests;
@@ -52,7 +53,7 @@ use ferro_chain::{
     StoredOutput, Tx, TxLocation, Txid,
 };
 
-use crate::dir::create_private_dir;
+use crate::dir::{create_private_dir, sync_dir};
 use body::Body;
 use file::Fault;
 use index::Index;
@@ -64,13 +65,15 @@ const MAX_OPEN_BODIES: usize = 8;
 /// Says that a read of the coins has failed. The disk may only have been away, so the next open reads
 /// them all before it gives them up.
 const SUSPECT_FILE: &str = "unreadable";
+/// Has the next open [`salvage`] the store.
+const DAMAGED_FILE: &str = "damaged";
 
 /// A [`ChainStore`] in a directory.
 ///
 /// A commit that a crash cut short is dropped. Damage is never read as data. In a block it costs that
 /// block: the call fails with [`StoreError::BadBlock`], and a commit can store the block again. In the
-/// coins it costs all: the call and every later commit fail with [`StoreError::Damaged`], and the next
-/// [`open`](Self::open) starts from nothing, so that the node fetches the chain again.
+/// coins it costs them all: the call and every later commit fail with [`StoreError::Damaged`], and the next
+/// [`open`](Self::open) is at genesis, with the blocks from which the node makes them again.
 pub struct DiskChainStore {
     path: PathBuf,
     /// Locked only to copy or swap the pointer. The main loop must not wait for a job that copies it.
@@ -154,30 +157,35 @@ impl DiskChainStore {
         drop(bodies);
     }
 
-    /// Damage costs the store its log, which needs no free space, and makes the next open start over.
+    /// Damage leaves an empty file, which needs no free space, for the next open.
     #[cold]
     fn report(&self, fault: Fault) -> StoreError {
         let path = self.path.display();
-        let recorded = match fault {
+        let mark = match fault {
             Fault::Io(_) => return StoreError::Io(format!("{path}: {fault}")),
-            Fault::Damaged(_) => file::remove(&self.path.join(log::FILE)),
-            Fault::Unreadable(_) => file::open_or_create(&self.path.join(SUSPECT_FILE)).map(drop),
+            Fault::Damaged(_) => DAMAGED_FILE,
+            Fault::Unreadable(_) => SUSPECT_FILE,
         };
-        // A log that is not found was removed for earlier damage.
-        if recorded.is_err_and(|it| it.kind() != ErrorKind::NotFound) {
-            (self.on_unrecorded_damage)();
+        match file::open_or_create(&self.path.join(mark)) {
+            // If the power takes the mark, the damage is met again.
+            Ok(_) => _ = sync_dir(&self.path),
+            Err(_) => (self.on_unrecorded_damage)(),
         }
-        let damage = format!("{fault}, in {path}. Restart to fetch the chain again");
+        let damage = format!("{fault}, in {path}. Restart to make the coins again");
         self.damage.get_or_init(|| StoreError::Damaged(damage)).clone()
     }
 }
 
-/// Starts over if the store is damaged, or if it was unreadable before and still is.
+/// Salvages the store if it is damaged, or if it was unreadable before and still is.
 fn open_writer(path: &Path) -> Result<Writer, Fault> {
     create_private_dir(path)?;
     let suspect_file = path.join(SUSPECT_FILE);
     let is_suspect = suspect_file.exists();
-    let opened = Writer::open(path).and_then(|writer| {
+    let opened = match path.join(DAMAGED_FILE).exists() {
+        true => Err(Fault::Damaged("an earlier run said so")),
+        false => Writer::open(path),
+    };
+    let opened = opened.and_then(|writer| {
         is_suspect.then(|| writer.read_through()).transpose()?;
         Ok(writer)
     });
@@ -188,20 +196,21 @@ fn open_writer(path: &Path) -> Result<Writer, Fault> {
         }
         Err(fault) => fault,
     };
-    let writer = match fault {
+    let is_certain = match fault {
         Fault::Io(_) => return Err(fault),
-        Fault::Damaged(_) => Writer::start_over(path),
-        Fault::Unreadable(_) if is_suspect => Writer::start_over_in_doubt(path),
+        Fault::Damaged(_) => true,
+        Fault::Unreadable(_) if is_suspect => false,
         Fault::Unreadable(_) => match file::open_or_create(&suspect_file) {
             // The next start would know no more than this one.
-            Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => {
-                Writer::start_over_in_doubt(path)
-            }
+            Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => false,
             _ => return Err(fault),
         },
     };
-    tracing::warn!(?path, "the chain is damaged ({fault}), and will be fetched again");
-    writer
+    tracing::warn!(?path, "the chain is damaged ({fault}), and its coins will be made again");
+    match Writer::salvage(path, is_certain) {
+        Err(Fault::Unreadable(_)) => Writer::start_over_in_doubt(path),
+        writer => writer,
+    }
 }
 
 /// A block's file, with the ledger that has its outputs.
@@ -232,7 +241,9 @@ fn blame_block(hash: BlockHash, fault: Fault) -> StoreError {
 
 impl ChainStore for DiskChainStore {
     fn load(&self) -> Result<StoredChain, StoreError> {
-        lock(&self.writer).load().map_err(|fault| self.report(fault))
+        let stored = lock(&self.writer).load().map_err(|fault| self.report(fault))?;
+        let is_unknown = self.is_set_aside || self.hides_files.load(Ordering::Relaxed);
+        Ok(if is_unknown { StoredChain { former_height: u32::MAX, ..stored } } else { stored })
     }
 
     fn output(&self, outpoint: &OutPoint) -> Result<Option<StoredOutput>, StoreError> {
@@ -289,7 +300,11 @@ impl ChainStore for DiskChainStore {
         self.damage.get().cloned()
     }
 
-    fn give_up(&self, why: &'static str) -> StoreError {
+    fn give_up(&self, why: &'static str, lost: &[BlockHash]) -> StoreError {
+        // The disk may only be away, so they are left for the operator.
+        for path in lost.iter().map(|hash| self.path.join(Body::name(hash))) {
+            _ = fs::rename(&path, path.with_extension("lost"));
+        }
         self.report(Fault::Damaged(why))
     }
 
@@ -299,8 +314,7 @@ impl ChainStore for DiskChainStore {
 
     fn clear(&self) -> Result<(), StoreError> {
         let mut writer = self.writer()?;
-        let removed = fs::remove_file(self.path.join(log::FILE)).map_err(Fault::Io);
-        *writer = removed.and_then(|()| Writer::open(&self.path)).map_err(|it| self.report(it))?;
+        *writer = writer.clear().map_err(|fault| self.report(fault))?;
         self.publish(&writer);
         Ok(())
     }

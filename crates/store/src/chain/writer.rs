@@ -1,12 +1,14 @@
 //! Commits, and recovery from ones that did not finish.
 
+mod opening;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use ferro_chain::{BlockHash, Commit, Step, StoredChain};
+use ferro_chain::{Block, BlockHash, Commit, HeaderRecord, Step, StoredChain};
 
 use super::body::Body;
 use super::changes::Changes;
@@ -47,32 +49,27 @@ pub struct Writer {
     unfinished: Option<Vec<String>>,
     /// Whether those are a chain that could not be read, and that no peer has yet shown to have.
     pub may_be_only_copy: bool,
+    /// What the store found when it was opened, until the log has it.
+    pending: Option<LogRecord>,
+    pub former_height: u32,
 }
 
 impl Writer {
-    /// Returns to the last intact commit in `dir`. What came after it is cleared away by the next.
-    pub fn open(dir: &Path) -> Result<Self, Fault> {
-        Self::open_up_to(dir, u64::MAX)
-    }
-
-    /// The same, for the time before any commit. It works on a disk that cannot be written.
-    pub fn start_over(dir: &Path) -> Result<Self, Fault> {
-        Self::open_up_to(dir, 0)
-    }
-
-    /// The same, where the disk may only be away. Its files stay until a commit brings blocks from a peer.
-    pub fn start_over_in_doubt(dir: &Path) -> Result<Self, Fault> {
-        Ok(Self { may_be_only_copy: true, ..Self::start_over(dir)? })
-    }
-
+    /// The store as of the last intact record within the first `log_bytes`.
     fn open_up_to(dir: &Path, log_bytes: u64) -> Result<Self, Fault> {
         let log = file::open_to_read(&dir.join(log::FILE))?;
         let (mut bodies, mut salts, mut last) = (BTreeMap::new(), Salts::default(), None);
-        let log_end = LogRecord::replay(&log, log.metadata()?.len().min(log_bytes), |record| {
-            update_bodies(&mut bodies, &record);
-            salts.extend(last.as_ref().map_or(0, |it: &LogRecord| it.ledger_bytes), record.salt);
-            last = Some(record);
-        })?;
+        let log_end =
+            LogRecord::replay(&log, log.metadata()?.len().min(log_bytes), |record, _| {
+                update_bodies(&mut bodies, &record);
+                salts
+                    .extend(last.as_ref().map_or(0, |it: &LogRecord| it.ledger_bytes), record.salt);
+                if record.is_salvage {
+                    salts = Salts::default();
+                }
+                last = Some(record);
+            })?;
+        let former_height = last.as_ref().map_or(0, |it| it.former_height);
         let (secret, ledger_bytes, next_flags, shapes) = match last {
             Some(last) => (last.secret, last.ledger_bytes, last.next_flags, last.runs),
             None => {
@@ -108,6 +105,8 @@ impl Writer {
             superseded: Vec::new(),
             unfinished: Some(found.into_keys().collect()),
             may_be_only_copy: false,
+            pending: None,
+            former_height,
         })
     }
 
@@ -132,19 +131,24 @@ impl Writer {
     /// The latest record of each header, and the tip.
     pub fn load(&self) -> Result<StoredChain, Fault> {
         let (mut headers, mut tip) = (BTreeMap::new(), None);
-        let end = LogRecord::replay(&self.log, self.log_end.offset, |record| {
-            headers.extend(record.headers.into_iter().map(|record| (record.header.hash(), record)));
-            tip = Some(record.tip);
-        })?;
-        if end != self.log_end {
+        let mut visit = |record: LogRecord, _| {
+            tip = Some(record.tip).filter(|it| *it != Block::genesis().hash());
+            update_headers(&mut headers, record);
+        };
+        // A salvage has read what it can of the log.
+        if !self.pending.as_ref().is_some_and(|it| it.is_salvage)
+            && LogRecord::replay(&self.log, self.log_end.offset, &mut visit)? != self.log_end
+        {
             return Err(Fault::Damaged("the log fails its checksum"));
         }
+        self.pending.iter().for_each(|record| visit(record.clone(), self.log_end));
         let ruled_out = rulings::list(&self.dir)?;
         Ok(StoredChain {
             headers: headers.into_values().collect(),
             tip,
             ruled_out,
             lost: self.lost.clone(),
+            former_height: self.former_height,
         })
     }
 
@@ -193,6 +197,8 @@ impl Writer {
         }
         sync_dir(&self.dir)?;
 
+        let is_back =
+            |it: &Step| matches!(it, Step::Connect(height, _) if *height >= self.former_height);
         let record = LogRecord {
             secret: self.index.secret,
             salt: self.salt,
@@ -202,10 +208,13 @@ impl Writer {
             runs: runs.iter().map(|run| run.shape).collect(),
             headers: commit.headers.clone(),
             bodies,
+            former_height: if commit.steps.iter().any(is_back) { 0 } else { self.former_height },
+            is_salvage: false,
         };
         let log = file::open_to_write(&self.dir.join(log::FILE))?;
         self.log_end = record.append(&log, self.log_end)?;
         update_bodies(&mut self.bodies, &record);
+        self.former_height = record.former_height;
         let mut salts = self.index.ledger.salts.clone();
         salts.extend(self.ledger_bytes, self.salt);
         self.index = Arc::new(self.index.after((pointers, &words), salts, runs.clone()));
@@ -221,6 +230,7 @@ impl Writer {
             let why = "it could not be read, and no peer has sent it. Mend the disk or empty it, and restart";
             return Err(Fault::Io(std::io::Error::other(why)));
         }
+        self.write_pending()?;
         if self.unfinished.is_some() {
             let log = file::open_to_write(&self.dir.join(log::FILE))?;
             file::truncate(&log, self.log_end.offset)?;
@@ -304,7 +314,17 @@ fn write_blocks<'a>(
     Ok(bodies)
 }
 
+fn update_headers(headers: &mut BTreeMap<BlockHash, HeaderRecord>, record: LogRecord) {
+    if record.is_salvage {
+        headers.clear();
+    }
+    headers.extend(record.headers.into_iter().map(|it| (it.header.hash(), it)));
+}
+
 fn update_bodies(bodies: &mut BTreeMap<BlockHash, u64>, record: &LogRecord) {
+    if record.is_salvage {
+        bodies.clear();
+    }
     for &(hash, len) in &record.bodies {
         match len {
             0 => bodies.remove(&hash),

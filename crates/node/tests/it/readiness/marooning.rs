@@ -144,3 +144,45 @@ fn a_ruling_that_is_refused_for_a_lost_block_is_not_kept() {
         rig.mine(0, 1);
     }
 }
+
+/// Restarts a node whose coins are damaged, and with them its blocks at these heights.
+fn lose_coins(rig: &mut Rig, host: usize, heights: &[u32]) {
+    rig.run_s(10);
+    for height in heights {
+        rig.hosts[host].chain.lose_body(&rig.node(host).chain().hash_at(*height).unwrap());
+    }
+    rig.hosts[host].chain.lose_coins();
+    rig.restart(host);
+}
+
+#[test]
+fn a_lone_builder_makes_its_coins_again_before_it_answers() {
+    let mut rig = chain_of(layout(1, 0, &[]), 150);
+    lose_coins(&mut rig, 0, &[]);
+    assert_eq!(rig.first_answer(0, 5), Some(150));
+}
+
+#[test]
+fn a_lone_builder_that_is_short_of_its_old_tip_waits_for_its_operator() {
+    for lost in [1, 30] {
+        let mut rig = chain_of(layout(1, 0, &[]), 30);
+        lose_coins(&mut rig, 0, &[lost]);
+        for _ in 0..2 {
+            assert_eq!(rig.first_answer(0, 120), None);
+            rig.restart(0);
+        }
+        rig.run_s(1);
+        rig.ask(0, Call::AssumeReady);
+        rig.mine(0, 1);
+        assert_eq!(rig.height(0), lost);
+    }
+}
+
+#[test]
+fn a_node_that_lost_its_coins_fetches_the_blocks_that_went_with_them() {
+    for (builders, relays, links) in [(2, 0, &[][..]), (1, 1, &[(1, 0)][..])] {
+        let mut rig = chain_of(layout(builders, relays, links), 30);
+        lose_coins(&mut rig, 0, &[1, 17, 30]);
+        assert_eq!(rig.first_answer(0, 60), Some(30));
+    }
+}

@@ -109,7 +109,6 @@ fn a_chain_that_cannot_be_read_is_kept_until_a_peer_sends_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "known bug damaged-coins-cost-every-block")]
 fn a_damaged_index_costs_no_block() {
     let fixture = Fixture::new(30, 1);
     let hash = tip(&fixture);
@@ -117,7 +116,7 @@ fn a_damaged_index_costs_no_block() {
     let runs = paths.filter(|path| path.extension().is_some_and(|it| it == "run"));
     runs.for_each(|path| fs::write(path, []).unwrap());
     let read = fixture.reopen().store.open_body(&hash).and_then(|body| body.transactions(0..1));
-    assert!(read.is_ok(), "known bug damaged-coins-cost-every-block");
+    assert!(read.is_ok());
 }
 
 #[test]
@@ -154,9 +153,11 @@ fn a_damaged_store_that_cannot_be_written_opens_empty() {
     fs::write(fixture.dir.path().join(ledger::FILE), []).unwrap();
     FAULT_PLAN.set((0, u32::MAX));
     let mut fixture = fixture.reopen();
-    assert_eq!(fixture.store.load().unwrap().tip, None);
+    let stored = fixture.store.load().unwrap();
+    assert_eq!(stored.tip, None);
     FAULT_PLAN.set((0, 0));
-    (fixture.model, fixture.history) = (MemoryStore::default(), History::new(25));
+    fixture.model = fixture.history.model_of(&stored).1;
+    fixture.history.commits().iter().for_each(|commit| fixture.commit(commit).unwrap());
     fixture.advance();
     fixture.reopen().check();
 }
@@ -173,7 +174,7 @@ fn damaged_coins_are_set_aside_although_the_disk_cannot_be_written() {
     fixture.store = fixture.store.on_unrecorded_damage(|| IS_TOLD.set(true));
     assert!(matches!(compare_coins(&fixture), Err(StoreError::Damaged(_))) && IS_TOLD.get());
     let empty = DiskChainStore::open_after_damage(fixture.dir.path()).unwrap();
-    assert_eq!(empty.load().unwrap().tip, None);
+    assert_eq!(empty.load().map(|it| (it.tip, it.former_height)), Ok((None, u32::MAX)));
     // The disk may only have been away, so nothing is given up when it is back sound.
     FAULT_PLAN.set((0, 0));
     assert!(empty.clear().is_err());

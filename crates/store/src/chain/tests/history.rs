@@ -16,6 +16,8 @@ const KEEP_BLOCKS: usize = 6;
 
 /// Makes commits, and remembers everything that was in them.
 pub struct History {
+    /// Whether each header names its parent. Those in the files of the first format do not.
+    pub is_linked: bool,
     seed: u64,
     rng: SmallRng,
     key: BuilderKey,
@@ -32,6 +34,7 @@ impl History {
         let builders = [BuilderKey::public_key(&[1; 32])].into();
         let params = ChainParams { builders, block_vbytes: 1 << 30, block_interval_s: 0 };
         Self {
+            is_linked: true,
             seed,
             rng: SmallRng::seed_from_u64(seed),
             key: BuilderKey::new(&[1; 32], &params).unwrap(),
@@ -88,17 +91,53 @@ impl History {
         });
         let model = MemoryStore::default();
         self.commits[..commits].iter().for_each(|commit| model.commit(commit).unwrap());
+        if commits == 0 && stored.former_height > 0 {
+            model.commit(&self.salvage_of(stored)).unwrap();
+        }
         (commits, model)
+    }
+
+    /// The headers and blocks that a store says it has kept without its coins. Each is as it was committed.
+    fn salvage_of(&self, stored: &StoredChain) -> Commit {
+        let (headers, (mut blocks, steps, pruned)) =
+            (stored.headers.clone(), <(Vec<_>, _, _)>::default());
+        for kept in &headers {
+            let mut committed = self.commits.iter().flat_map(|it| &it.headers);
+            let record = committed.find(|it| it.header == kept.header).expect("a past header");
+            let (tx_count, size_bytes) =
+                if kept.tx_count > 0 { (record.tx_count, record.size_bytes) } else { (0, 0) };
+            assert_eq!(
+                *kept,
+                HeaderRecord { tx_count, size_bytes, prices: None, ..record.clone() }
+            );
+            let block = self.blocks.iter().find(|it| *it.header() == kept.header);
+            blocks.extend(block.filter(|_| tx_count > 0).cloned());
+        }
+        Commit { headers, blocks, steps, pruned, tip: Block::genesis().hash() }
+    }
+
+    pub fn commits(&self) -> &[Commit] {
+        &self.commits
     }
 
     /// Asks both stores everything. Panics at a wrong answer, and returns the first error.
     pub fn compare(&self, store: &impl ChainStore, model: &MemoryStore) -> Result<(), StoreError> {
         let (loaded, expected) = (store.load()?, model.load()?);
-        assert_eq!((loaded.tip, loaded.headers), (expected.tip, expected.headers));
+        let tip = expected.tip.filter(|it| *it != Block::genesis().hash());
+        assert_eq!((loaded.tip, loaded.headers), (tip, expected.headers));
         for block in &self.blocks {
             let (hash, count) = (block.hash(), block.txs().len() as u32);
             let Ok(expected) = model.open_body(&hash) else {
-                assert_eq!(store.open_body(&hash).err(), Some(StoreError::MissingBlock(hash)));
+                // A salvage leaves the files of damaged blocks too.
+                let read = store.open_body(&hash).and_then(|it| it.transactions(0..count));
+                match read {
+                    Err(error) if error == StoreError::MissingBlock(hash) => {}
+                    Err(StoreError::BadBlock(..)) if loaded.former_height > 0 => {}
+                    Ok(txs) if loaded.former_height > 0 => {
+                        assert!(txs.iter().map(whole).eq(block.txs().iter().map(whole)));
+                    }
+                    read => panic!("{hash} should be missing: {read:?}"),
+                }
                 continue;
             };
             let body = store.open_body(&hash)?;
@@ -170,7 +209,10 @@ impl History {
     }
 
     fn add_block(&mut self, txs: Vec<Tx>, commit: &mut Commit) {
-        let (parent, extra_nonce) = (self.coins.tip(), self.blocks.len() as u64);
+        let (mut parent, extra_nonce) = (self.coins.tip(), self.blocks.len() as u64);
+        if let Some(last) = self.active.last().filter(|_| self.is_linked) {
+            parent.hash = last.hash();
+        }
         let draft =
             Draft { parent, unix_ms: 0, txs, fee_sat: 0, payout: Script::faucet(), extra_nonce };
         let block = Arc::new(draft.assemble(&self.key).unwrap());

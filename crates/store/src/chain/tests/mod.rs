@@ -2,6 +2,7 @@
 
 mod damage;
 mod history;
+mod salvage;
 
 use std::cell::Cell;
 use std::io::{self, ErrorKind};
@@ -85,7 +86,7 @@ impl Fixture {
     }
 
     /// Whatever was done to `dir`, the store in it must be some past commit but for blocks that it
-    /// says are lost, or say that it is damaged and then start over. Returns how many commits it has, if
+    /// says are lost, or say that it is damaged and then be at genesis. Returns how many commits it has, if
     /// all of it can be read.
     fn commits_in(&self, dir: &Path) -> Option<usize> {
         let store = DiskChainStore::open(dir).unwrap();
@@ -95,7 +96,10 @@ impl Fixture {
             Err(error) => assert!(matches!(error, StoreError::Damaged(_)), "{error}"),
         }
         drop(store);
-        assert_eq!(self.commits_in(dir), Some(0));
+        let store = DiskChainStore::open(dir).unwrap();
+        let stored = store.load().unwrap();
+        assert!(stored.tip.is_none() && stored.former_height > 0);
+        self.history.mend_and_compare(&store, &self.history.model_of(&stored).1).unwrap();
         None
     }
 }
@@ -224,7 +228,9 @@ fn runs_stay_few_and_pruned_blocks_go() {
 /// The files are two commits of this history, from when each record and each body stood alone.
 #[test]
 fn a_store_in_the_first_format_is_read_and_carried_on() {
-    let mut fixture = Fixture::new(11, 2);
+    let mut fixture = Fixture::new(11, 0);
+    fixture.history.is_linked = false;
+    (0..2).for_each(|_| fixture.advance());
     drop(fixture.store);
     fixture.dir = tempfile::tempdir().unwrap();
     let files = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/chain/tests/first-format");
