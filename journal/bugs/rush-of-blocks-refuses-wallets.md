@@ -29,4 +29,4 @@ Holding calls for longer was not built. It would have made the rescue late inste
 ## Cost
 
 During such a rush a node answers from the tip that it has, as it does while one block is on its way. A silence of under 10 s cannot be told from a slow path, so blocks made in it count as news too; a gossip link that is silent for longer is closed.
-A node whose clock is over 10 s ahead of the builder's answers -28 in a rush.
+A node whose clock is over 10 s ahead of the builder's answers -28 in a rush, [unless it has been told so](wrong-clock-misjudges-a-rush.md).

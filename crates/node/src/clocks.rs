@@ -18,6 +18,8 @@ use crate::Node;
 const ASK_EVERY: Duration = Duration::from_secs(30);
 /// Every node asks again if its own clock is set by more than this.
 const JUMP_MS: u64 = 2_000;
+/// A block whose date is further than this from the present may show that its builder's clock has been set.
+const ODD_MS: u64 = 10_000;
 /// The revision of the wire that has these messages.
 const REVISION: u8 = 2;
 
@@ -33,6 +35,19 @@ pub(crate) struct Clocks {
     ask_at: Moment,
     /// What our clock says of the moment at which the node's own time began.
     origin_ms: Option<u64>,
+    /// Whether a block has had an odd date since the last round.
+    is_in_doubt: bool,
+    jump: Option<Jump>,
+}
+
+/// The last jump of our clock, if it was forward, and what was known before it.
+#[derive(Debug)]
+struct Jump {
+    /// What the clock would have read without it.
+    from_ms: u64,
+    by_ms: i64,
+    builders: BTreeMap<u16, i64>,
+    agreed_ms: Option<i64>,
 }
 
 impl Clocks {
@@ -46,7 +61,19 @@ impl Clocks {
 
     /// What a builder's clock read when ours read `unix_ms`.
     pub(crate) fn at_builder_ms(&self, builder: u16, unix_ms: u64) -> u64 {
-        unix_ms.saturating_add_signed(*self.builders.get(&builder).unwrap_or(&self.agreed_ms))
+        let ahead_ms = *self.builders.get(&builder).unwrap_or(&self.agreed_ms);
+        // The clock also jumps when the machine has been suspended. It was set only if it has gained on others.
+        let gained_ms = self.jump.as_ref().filter(|it| unix_ms <= it.from_ms).and_then(|it| {
+            let before_ms = it.builders.get(&builder).copied().or(it.agreed_ms)?;
+            Some(before_ms.saturating_sub(ahead_ms).clamp(0, it.by_ms))
+        });
+        unix_ms.saturating_add_signed(ahead_ms.saturating_add(gained_ms.unwrap_or(0)))
+    }
+
+    /// A block with this timestamp has joined the chain. A node without ladders asks again only for that.
+    pub(crate) fn note_block(&mut self, builder: u16, time: u32, now_ms: u64) {
+        let off_ms = self.at_builder_ms(builder, now_ms).abs_diff(1_000 * u64::from(time));
+        self.is_in_doubt |= off_ms > ODD_MS;
     }
 
     pub(crate) fn handle_peer_up(&mut self, peer: &Peer) {
@@ -78,6 +105,17 @@ impl Clocks {
         self.builders.retain(|builder, _| reach.contains(builder));
         self.peers.values_mut().for_each(|it| _ = it.get_or_insert(0));
         self.agree();
+    }
+
+    /// Keeps what it takes to date the readings from before a jump, which has brought our clock to `now_ms`.
+    fn note_jump(&mut self, forward_ms: Option<u64>, now_ms: u64) {
+        self.jump = forward_ms.map(|by_ms| Jump {
+            from_ms: now_ms.saturating_sub(by_ms),
+            by_ms: by_ms as i64,
+            builders: self.builders.clone(),
+            agreed_ms: (self.agreed_ms != 0 || self.peers.values().any(Option::is_some))
+                .then_some(self.agreed_ms),
+        });
     }
 
     fn agree(&mut self) {
@@ -113,9 +151,13 @@ impl Node {
     pub(crate) fn ask_for_times(&mut self) {
         let origin_ms = self.clock.unix_ms.saturating_sub(self.clock.now.as_micros() / 1_000);
         let before_ms = self.clocks.origin_ms.replace(origin_ms);
-        let has_jumped = before_ms.is_some_and(|it| it.abs_diff(origin_ms) > JUMP_MS);
-        if has_jumped || self.clock.now >= self.clocks.ask_at && self.saved.has_ladders_to_climb() {
-            self.clocks.ask_at = self.clock.now + ASK_EVERY;
+        let jumped_from_ms = before_ms.filter(|it| it.abs_diff(origin_ms) > JUMP_MS);
+        if let Some(before_ms) = jumped_from_ms {
+            self.clocks.note_jump(origin_ms.checked_sub(before_ms), self.clock.unix_ms);
+        }
+        let has_cause = self.clocks.is_in_doubt || self.saved.has_ladders_to_climb();
+        if jumped_from_ms.is_some() || self.clock.now >= self.clocks.ask_at && has_cause {
+            (self.clocks.ask_at, self.clocks.is_in_doubt) = (self.clock.now + ASK_EVERY, false);
             let mut reach = BTreeSet::from_iter(self.orders.builder_index());
             for info in self.peers.iter().filter(|info| is_asked(&info.peer)) {
                 reach.extend(self.builder_index_of(&info.peer));

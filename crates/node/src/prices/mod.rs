@@ -75,11 +75,13 @@ impl Node {
             heights.zip(self.chain.recent_prices()).take(change.joined()).collect();
         for (height, prices) in joined.into_iter().rev() {
             let block = &self.chain.tree()[self.chain.active_at(height).expect("it has joined")];
+            let (builder, time) = (block.header().builder(), block.header().header().time);
+            let now_ms = self.clock.unix_ms;
+            self.clocks.note_block(builder, time, now_ms);
             // A builder will mine what it holds, whatever other builders do.
             if !self.is_builder() {
-                let (builder, now_ms) = (block.header().builder(), self.clock.unix_ms);
                 let builders_now_s = self.clocks.at_builder_ms(builder, now_ms) / 1_000;
-                let age_s = builders_now_s.saturating_sub(block.header().header().time.into());
+                let age_s = builders_now_s.saturating_sub(time.into());
                 let unix_s = (now_ms / 1_000).saturating_sub(age_s);
                 self.pool.note_evidence(BlockEvidence { builder, height, unix_s, prices });
             }

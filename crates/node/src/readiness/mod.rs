@@ -224,8 +224,9 @@ impl Node {
     fn is_in_rush(&self) -> bool {
         let (tree, highest) = (self.chain.tree(), self.chain.best_header());
         let fork = tree.fork(self.chain.tip_id(), highest);
-        let made_ms = *tree.date(tree.ancestor(highest, tree[fork].height() + 1)).span_ms().start();
-        let age = Duration::from_millis(self.clock.unix_ms.saturating_sub(made_ms));
+        let first = tree.ancestor(highest, tree[fork].height() + 1);
+        let now_ms = self.clocks.at_builder_ms(tree[first].header().builder(), self.clock.unix_ms);
+        let age = Duration::from_millis(now_ms.saturating_sub(*tree.date(first).span_ms().start()));
         self.readiness.doubt.is_none()
             && self.chain.held_back_from().is_none()
             && self.trails_for() < RUSH.0

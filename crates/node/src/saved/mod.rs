@@ -97,7 +97,6 @@ pub(crate) use questions::Question;
 use reconciler::{Checked, Reconciler};
 pub use record::{PackageId, RecordKind};
 use records::Records;
-use resending::Resending;
 pub(crate) use scanner::Joined;
 use schedule::Schedule;
 pub use settings::SavedSettings;
@@ -254,7 +253,7 @@ impl Saved {
 
     /// The builders lack our blocks above this height, and may have forgotten what those held.
     pub(crate) fn resend_above(&mut self, height: u32) {
-        self.schedule.resending = Resending::above(height, &self.reconciler.records);
+        self.schedule.resending.begin(height);
     }
 
     /// Does one slice of the work that is due.

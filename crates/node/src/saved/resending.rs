@@ -19,26 +19,37 @@ const RECORDS_PER_SLICE: usize = 64;
 pub(super) struct Resending {
     /// The builders have our blocks up to here.
     height: u32,
+    /// Whether `slots` is yet to be filled. After a start, no record is known to be settled before its look.
+    is_wanted: bool,
     slots: Vec<RecordSlot>,
 }
 
 impl Resending {
-    /// Takes the rescues that blocks above `height` have settled, the best open ones, and then the payments
+    /// Begins again, for builders that have our blocks up to `height`.
+    pub(super) fn begin(&mut self, height: u32) {
+        self.height = if self.is_over() { height } else { height.min(self.height) };
+        self.is_wanted = true;
+    }
+
+    /// Takes the rescues that blocks above the height have settled, the best open ones, and then the payments
     /// in those blocks. The newest come first.
-    pub(super) fn above(height: u32, Records { catalog, cache, .. }: &Records) -> Self {
-        let settled = |kind| catalog.settled_above(kind, height).rev();
+    fn gather(&mut self, Records { catalog, cache, .. }: &Records) {
+        let settled = |kind| catalog.settled_above(kind, self.height).rev();
         let by_courier = |slot| catalog.get(slot).map(|it| it.kind.is_by_courier());
         let rescues = settled(RecordKind::Package).chain(cache.slots());
         let slots = (rescues.filter(|it| by_courier(*it) == Some(true)))
             .chain(settled(RecordKind::Payment).filter(|it| by_courier(*it) == Some(false)));
-        Self { height, slots: slots.take(MAX_RECORDS).collect() }
+        (self.slots, self.is_wanted) = (slots.take(MAX_RECORDS).collect(), false);
     }
 
     pub(super) fn is_over(&self) -> bool {
-        self.slots.is_empty()
+        !self.is_wanted && self.slots.is_empty()
     }
 
     pub(super) fn run_slice(&mut self, reconciler: &mut Reconciler, cx: &Context<'_>) {
+        if self.is_wanted && !reconciler.work_queue.has_due() {
+            self.gather(&reconciler.records);
+        }
         let disk = DiskAllowance::new(cx.chain);
         for _ in 0..RECORDS_PER_SLICE {
             let Some(slot) = self.slots.pop_if(|_| disk.is_left(cx.chain)) else { return };

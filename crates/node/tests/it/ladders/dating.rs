@@ -248,7 +248,6 @@ fn a_wrong_clock_at_a_builder_that_cannot_be_asked_changes_no_climb() {
 }
 
 #[test]
-#[should_panic(expected = "known bug ladder-misdates-a-block-it-cannot-check")]
 fn old_blocks_cost_nothing_although_the_nodes_clock_is_put_forward_before_they_come() {
     let rung = |error_ms| {
         let mut world = partitioned();
@@ -257,6 +256,52 @@ fn old_blocks_cost_nothing_although_the_nodes_clock_is_put_forward_before_they_c
         world.submit(FAR_DEADLINE);
         world.rig.hosts[world.wallet].clock_error_ms = 0;
         rung_after_a_late_healing(world)
+    };
+    assert_eq!(rung(0), Some(0));
+    assert_eq!(rung(-HOUR_MS), Some(0));
+}
+
+/// The wall clock jumps just as it does when it is set, but the builders' clocks jump with it.
+#[test]
+fn a_block_that_was_made_while_the_node_was_suspended_counts() {
+    let mut world = World::new(1, 12, 1);
+    world.submit(FAR_DEADLINE);
+    world.run_s(3);
+    world.set_wallet_linked(false);
+    world.pass_over(false);
+    world.run_s(3);
+    world.rig.hosts.iter_mut().for_each(|host| host.clock_error_ms = HOUR_MS);
+    world.run_s(3);
+    world.set_wallet_linked(true);
+    world.run_s(30);
+    assert_eq!(world.rung_at(0), Some(1));
+}
+
+#[test]
+fn a_new_block_counts_although_the_nodes_clock_is_put_forward() {
+    for (before_ms, after_ms) in [(-HOUR_MS, 0), (0, HOUR_MS)] {
+        for world in [World::new(2, 12, 1), line()] {
+            let mut world = with_wrong_clock(world, 2, before_ms);
+            world.submit(FAR_DEADLINE);
+            world.run_s(3);
+            world.rig.hosts[world.wallet].clock_error_ms = after_ms;
+            for rung in 1..3 {
+                world.pass_over(false);
+                world.run_s(40);
+                assert_eq!(world.rung_at(0), Some(rung), "from {before_ms} to {after_ms} ms");
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug ladder-misdates-a-block-it-cannot-check")]
+fn old_blocks_cost_nothing_although_the_nodes_clock_is_put_forward_while_it_is_down() {
+    let rung = |error_ms| {
+        let mut world = with_wrong_clock(partitioned(), 2, error_ms);
+        world.submit(FAR_DEADLINE);
+        world.run_s(3);
+        rung_after_a_late_healing(with_wrong_clock(world, 2, 0))
     };
     assert_eq!(rung(0), Some(0));
     assert_eq!(rung(-HOUR_MS), Some(0), "known bug ladder-misdates-a-block-it-cannot-check");

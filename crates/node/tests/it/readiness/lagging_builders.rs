@@ -1,7 +1,7 @@
 //! What a builder is offered when it goes on without blocks that a relay has.
 
-use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{SignedHeader, Tx};
 use ferro_node::{Call, Submission, Unready};
 
 use super::{chain_of, generate, layout, payment};
@@ -87,10 +87,11 @@ fn an_abandoned_rescue_that_lost_blocks_held_is_not_offered() {
     assert!(!rig.is_offered_after_the_loss(&rescue));
 }
 
+const RELAY: usize = 2;
+
+/// A rescue that has confirmed at the first builder and the relay, and the header of the second builder's rival block.
 /// No gossip link reaches that builder, so it cannot take the rescue from the other branch's block.
-#[test]
-fn a_restarted_relay_offers_a_confirmed_rescue_to_a_builder_on_a_tied_branch() {
-    const RELAY: usize = 2;
+fn tied_branches() -> (Rig, Tx, SignedHeader) {
     let (mut rig, rescue) = (chain_of(layout(2, 1, &[(RELAY, 0)]), 1), payment(0, 1_000));
     rig.cut(1, 0);
     rig.cut(1, RELAY);
@@ -100,10 +101,27 @@ fn a_restarted_relay_offers_a_confirmed_rescue_to_a_builder_on_a_tied_branch() {
     rig.confirm(&rescue);
     let order = rig.call(1, generate(Some(Vec::new())));
     let rival = rig.block_for(order, 30).unwrap();
+    (rig, rescue, rival.header().clone())
+}
+
+#[test]
+fn a_restarted_relay_offers_a_confirmed_rescue_to_a_builder_on_a_tied_branch() {
+    let (mut rig, rescue, rival) = tied_branches();
     rig.restart(RELAY);
     assert_eq!(rig.first_answer(RELAY, 30), Some(2));
 
     rig.cuts.retain(|ends| !ends.contains(&RELAY));
-    rig.show(RELAY, [rival.header().clone()]);
+    rig.show(RELAY, [rival]);
     assert!(rig.happens(10, |rig| rig.node(1).pool().contains(&rescue.txid())));
+}
+
+#[test]
+fn a_relay_that_meets_the_tied_branch_while_it_starts_offers_it_the_rescue_too() {
+    let (mut rig, rescue, rival) = tied_branches();
+    rig.kill(RELAY, 0);
+    rig.cuts.retain(|ends| !ends.contains(&RELAY));
+    rig.start(RELAY);
+    rig.show(RELAY, [rival]);
+    assert!(!rig.node(RELAY).is_ready());
+    assert!(rig.happens(30, |rig| rig.node(1).pool().contains(&rescue.txid())));
 }

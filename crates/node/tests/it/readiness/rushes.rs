@@ -49,7 +49,10 @@ fn a_rush_is_no_excuse_on_a_new_link() {
 /// The relay's own link never breaks. Its peer was cut off, and passes on what it has missed as that comes.
 #[test]
 fn a_rush_is_no_excuse_for_blocks_that_were_made_behind_a_cut() {
-    let mut rig = far_relay();
+    assert_old_blocks_are_no_rush(far_relay());
+}
+
+fn assert_old_blocks_are_no_rush(mut rig: Rig) {
     let missed = rig.branch(0, rig.node(0).chain().tip(), 12, &[]);
     rig.run_s(30);
     for block in missed {
@@ -75,4 +78,24 @@ fn blocks_cease_to_give_way_once_the_tip_is_late() {
     assert_eq!(rig.hosts[RELAY].overdue_jobs, 0);
     rush(&mut rig, 150, 300);
     assert!(rig.hosts[RELAY].overdue_jobs > 0);
+}
+
+/// The same as [`far_relay`], with a clock that is wrong by this much.
+fn far_relay_off_by(error_ms: i64) -> Rig {
+    let mut rig = chain_of(layout(1, 1, &[(RELAY, 0)]), 1);
+    rig.hosts[RELAY].clock_error_ms = error_ms;
+    rig.restart(RELAY);
+    rig.run_s(60);
+    rig.delay = Duration::from_millis(700);
+    rig
+}
+
+#[test]
+fn a_slow_clock_does_not_make_old_blocks_a_rush() {
+    assert_old_blocks_are_no_rush(far_relay_off_by(-60_000));
+}
+
+#[test]
+fn a_fast_clock_does_not_make_a_rush_old() {
+    assert_eq!(rush(&mut far_relay_off_by(60_000), 30, 300), None);
 }
