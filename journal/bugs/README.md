@@ -8,7 +8,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 
 <!-- Written by tests/outside/bugs/list. -->
 
-165 of 194 are fixed.
+171 of 200 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -145,6 +145,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [gateway-is-healthy-but-cannot-save](gateway-is-healthy-but-cannot-save.md) | 3 | wrong answer | fixed |
 | [gateway-is-silent-in-a-long-gap](gateway-is-silent-in-a-long-gap.md) | 3 | wrong answer | fixed |
 | [idle-relay-misses-a-short-pause](idle-relay-misses-a-short-pause.md) | 3 | wrong answer | fixed |
+| [merged-package-hides-a-later-status](merged-package-hides-a-later-status.md) | 3 | wrong answer | fixed |
 | [read-races-pruning](read-races-pruning.md) | 3 | wrong answer | fixed |
 | [receipts-expire-without-watches](receipts-expire-without-watches.md) | 3 | wrong answer | fixed |
 | [repeat-lowers-a-stamp](repeat-lowers-a-stamp.md) | 3 | wrong answer | fixed |
@@ -152,6 +153,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [start-beside-silent-peers](start-beside-silent-peers.md) | 3 | wrong answer | **open** |
 | [status-tells-of-an-unwritten-rung](status-tells-of-an-unwritten-rung.md) | 3 | wrong answer | fixed |
 | [unpaired-child-outlives-its-abandoned-parent](unpaired-child-outlives-its-abandoned-parent.md) | 3 | wrong answer | fixed |
+| [wrong-clock-misjudges-a-rush](wrong-clock-misjudges-a-rush.md) | 3 | wrong answer | fixed |
 | [damaged-read-only-chain-stops-the-node](damaged-read-only-chain-stops-the-node.md) | 3 | crash or hang | fixed |
 | [failed-upgrade-looks-damaged](failed-upgrade-looks-damaged.md) | 3 | crash or hang | fixed |
 | [ranking-a-branch-overflows](ranking-a-branch-overflows.md) | 3 | crash or hang | fixed |
@@ -161,6 +163,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [builders-refuse-what-a-wallets-node-takes](builders-refuse-what-a-wallets-node-takes.md) | 3 | broken promise | fixed |
 | [busy-connections-keep-a-rescue-out](busy-connections-keep-a-rescue-out.md) | 3 | broken promise | fixed |
 | [child-waits-although-its-parent-is-paid-for](child-waits-although-its-parent-is-paid-for.md) | 3 | broken promise | fixed |
+| [clock-put-forward-ages-a-ladder](clock-put-forward-ages-a-ladder.md) | 3 | broken promise | fixed |
 | [courier-costs-a-builder-its-gossip-link](courier-costs-a-builder-its-gossip-link.md) | 3 | broken promise | fixed |
 | [dropped-junk-returns-too-cheaply](dropped-junk-returns-too-cheaply.md) | 3 | broken promise | fixed |
 | [fast-clock-keeps-junk](fast-clock-keeps-junk.md) | 3 | broken promise | fixed |
@@ -176,6 +179,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [ladder-forgets-its-rung](ladder-forgets-its-rung.md) | 3 | broken promise | fixed |
 | [ladder-misdates-a-block-it-cannot-check](ladder-misdates-a-block-it-cannot-check.md) | 3 | broken promise | **open** |
 | [ladder-misses-a-climb](ladder-misses-a-climb.md) | 3 | broken promise | fixed |
+| [ladder-outbids-a-replacement-of-its-parent](ladder-outbids-a-replacement-of-its-parent.md) | 3 | broken promise | fixed |
 | [ladder-skips-a-block-of-its-own-second](ladder-skips-a-block-of-its-own-second.md) | 3 | broken promise | fixed |
 | [large-child-keeps-its-parent-out](large-child-keeps-its-parent-out.md) | 3 | broken promise | fixed |
 | [large-pin-does-not-come-back](large-pin-does-not-come-back.md) | 3 | broken promise | **open** |
@@ -186,6 +190,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [lost-notice-waits-for-a-dead-link](lost-notice-waits-for-a-dead-link.md) | 3 | broken promise | fixed |
 | [lowered-tip-loses-what-was-final](lowered-tip-loses-what-was-final.md) | 3 | broken promise | fixed |
 | [many-climbs-drain-the-reserve](many-climbs-drain-the-reserve.md) | 3 | broken promise | **open** |
+| [mended-clock-keeps-junk](mended-clock-keeps-junk.md) | 3 | broken promise | fixed |
 | [node-too-slow-for-its-own-work](node-too-slow-for-its-own-work.md) | 3 | broken promise | **open** |
 | [one-honest-link-is-too-slow-at-full-size](one-honest-link-is-too-slow-at-full-size.md) | 3 | broken promise | **open** |
 | [only-the-best-records-are-repeated](only-the-best-records-are-repeated.md) | 3 | broken promise | fixed |
@@ -202,6 +207,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [slow-disk-is-late](slow-disk-is-late.md) | 3 | broken promise | **open** |
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 3 | broken promise | **open** |
 | [slow-disk-stalls-the-main-loop](slow-disk-stalls-the-main-loop.md) | 3 | broken promise | fixed |
+| [start-offers-a-rival-branch-nothing](start-offers-a-rival-branch-nothing.md) | 3 | broken promise | fixed |
 | [starved-builders-make-payments-late](starved-builders-make-payments-late.md) | 3 | broken promise | **open** |
 | [trickled-uploads-hold-up-a-large-rescue](trickled-uploads-hold-up-a-large-rescue.md) | 3 | broken promise | **open** |
 | [two-pruned-relays-carry-no-branch](two-pruned-relays-carry-no-branch.md) | 3 | broken promise | **open** |

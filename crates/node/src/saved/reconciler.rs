@@ -518,8 +518,9 @@ impl Reconciler {
             climb.resume(cx.clock.now);
         }
         climb.catch_up(record, cx);
-        let (catalog, child) = (&self.records.catalog, &record.rungs()[climb.shown()].child);
-        self.ladders.hold.note_rivals((slot, record), pooled_spenders(child, cx), catalog, cx);
+        let catalog = &self.records.catalog;
+        let rivals = record.package(climb.shown()).flat_map(|tx| pooled_spenders(tx, cx));
+        self.ladders.hold.note_rivals((slot, record), rivals, catalog, cx);
         if self.ladders.urgency(slot) != Urgency::Pressing
             && self.ladders.hold.keeps(slot, catalog[slot].serial, cx)
         {

@@ -130,9 +130,14 @@ fn least_stamp(
         it.is_wanted() && it.stamp >= record.stamp && it.mark() != own && it.id != record.id()
     };
     for txid in record.names().filter(|_| own.is_some()) {
-        let mut seen = records.named(txid, |it| is_earlier(it) && it.is_seen_by(&record.order));
-        if let Some((_, other)) = seen.next().transpose()? {
-            stamp = stamp.max(Stamp(other.stamp.0.saturating_add(1)));
+        // The catalog has no room for the several marks of a merged record.
+        let may_be_seen = |it: &Entry| it.mark().is_none_or(|mark| record.order.reaches(mark));
+        for found in records.named(txid, |it| is_earlier(it) && may_be_seen(it)) {
+            let (_, other) = found?;
+            if record.order.has_seen(&other.order) {
+                stamp = stamp.max(Stamp(other.stamp.0.saturating_add(1)));
+                break;
+            }
         }
     }
     Ok(stamp)

@@ -150,12 +150,12 @@ impl Hold {
     }
 }
 
-/// What the pool has that spends the same coins as one of a ladder's children.
+/// What the pool has that spends the same coins as one of a ladder's transactions.
 pub(in crate::saved) fn pooled_spenders<'a>(
-    child: &'a Tx,
+    tx: &'a Tx,
     cx: &'a Context<'_>,
 ) -> impl Iterator<Item = Tx> {
-    child.outpoints().filter_map(|coin| cx.pool.tx(cx.pool.spender(&coin)?).cloned())
+    tx.outpoints().filter_map(|coin| cx.pool.tx(cx.pool.spender(&coin)?).cloned())
 }
 
 /// A stranger may replay what the wallet saved here earlier, but that is no news.

@@ -93,3 +93,17 @@ fn a_replacement_is_known_by_any_rungs_key_if_it_leaves_no_rung_standing() {
         assert_eq!(rig.pool.contains(&rungs[1].txid()), is_outbid);
     }
 }
+
+#[test]
+fn a_replacement_is_known_although_it_shares_no_coin_with_the_rung_that_is_shown() {
+    let rungs = [rescue(2_000, 1).1, rescue(32_000, 2).1];
+    let mut rig = Rig::new(Limits::default());
+    rig.try_ladder(&rungs, 50).unwrap();
+    rig.saved.release_ladders(0);
+    assert!(rig.relay(&[&spend(&[coin(0), coin(2)], 10_000).build()]));
+    rig.run_for(Duration::from_secs(1));
+    assert!(!rig.pool.contains(&rungs[1].txid()));
+    rig.saved.release_ladders(rig.saved.doubts());
+    rig.run_for(Duration::from_secs(1));
+    assert!(rig.pool.contains(&rungs[1].txid()));
+}

@@ -277,6 +277,22 @@ fn a_call_that_has_risen_too_little_still_gives_its_parent_its_status() {
     }
 }
 
+#[test]
+fn a_call_that_has_risen_too_little_gets_above_a_package_that_two_gateways_saved() {
+    let package = |wallet| {
+        let txs = <[Tx; 2]>::from(rescue(10_000 * u64::from(wallet), wallet)).into();
+        Request::Submit(Submission { txs, max_feerate: None, by_courier: true })
+    };
+    let (mut home, mut other) = (rig(), rig());
+    home.through(1, 1 << 60, package(1));
+    other.through(5, 1 << 59, package(1));
+    home.import_all(&other.exports());
+    let seen = [(1, 1 << 60), (5, 1 << 59)].map(|(writer, tick)| Mark { writer, tick }).into();
+    let given = GivenStamp { stamp: Stamp(101), mark: Some(Mark { writer: 3, tick: 100 }), seen };
+    assert!(matches!(home.answer(package(2), Some(given)), Reply::Judged(Ok(_))));
+    assert_eq!(home.status(rescue(0, 1).0.txid()).unwrap().stamp, Stamp((1 << 60) + 1));
+}
+
 /// Whether a package comes back from a backup, if a ladder has replaced it and so many cheaper ones have
 /// followed. A ladder ends others at its dearest rung, and is ended at its cheapest, so fees can fall.
 fn comes_back_after(ladders: u64, top_sat: fn(u64) -> u64) -> bool {

@@ -1,0 +1,23 @@
+# ladder-outbids-a-replacement-of-its-parent
+
+- **State:** fixed
+- **Rank:** 3
+- **Kind:** broken promise
+- **Cases:** none
+- **Tests:** `a_replacement_is_known_although_it_shares_no_coin_with_the_rung_that_is_shown`
+
+## How it showed
+
+A ladder's rungs spent different coins of its wallet. The wallet replaced it at another node, by spending the parent's input and a higher rung's coin. The ladder outbid that [without waiting for its gateway](cut-off-node-outbids-its-wallet.md).
+
+## Cause
+
+A replacement was known by any rung's key, but was looked for only among the spenders of the shown child's coins.
+
+## Fix
+
+It is looked for among the spenders of the parents' coins too. Whatever double-spends the shown rung spends one of those or of the child's.
+
+## Cost
+
+Behind a gateway, a look at a ladder asks the pool about each input of its parents.
