@@ -8,7 +8,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 
 <!-- Written by tests/outside/bugs/list. -->
 
-171 of 200 are fixed.
+172 of 201 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -159,6 +159,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [ranking-a-branch-overflows](ranking-a-branch-overflows.md) | 3 | crash or hang | fixed |
 | [slow-clients-hold-the-room-for-replies](slow-clients-hold-the-room-for-replies.md) | 3 | crash or hang | fixed |
 | [a-crowd-closes-a-wallets-connection](a-crowd-closes-a-wallets-connection.md) | 3 | broken promise | fixed |
+| [a-stall-ends-a-backup](a-stall-ends-a-backup.md) | 3 | broken promise | fixed |
 | [blocks-outrun-a-rescue](blocks-outrun-a-rescue.md) | 3 | broken promise | **open** |
 | [builders-refuse-what-a-wallets-node-takes](builders-refuse-what-a-wallets-node-takes.md) | 3 | broken promise | fixed |
 | [busy-connections-keep-a-rescue-out](busy-connections-keep-a-rescue-out.md) | 3 | broken promise | fixed |

@@ -278,6 +278,11 @@ pub struct Reply {
 }
 
 impl Reply {
+    /// The node's error, if the call failed.
+    pub fn error(&self) -> Option<&RpcError> {
+        self.error.as_ref()
+    }
+
     /// The call's result, or the node's error.
     pub fn parse<T: DeserializeOwned>(self) -> Result<T, CallError> {
         match self.error {

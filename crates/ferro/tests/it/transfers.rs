@@ -53,6 +53,29 @@ fn save_stamped(node: &Node, stamp: u64, method: &str, params: serde_json::Value
 }
 
 #[test]
+fn a_backup_and_a_restore_wait_for_a_node_that_is_not_ready() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let (node, file) = (&network[1], network.dir().join("backup"));
+    node.accept([&payment(0, 500)]);
+    network[0].kill();
+    for verb in ["backup", "restore"] {
+        node.kill();
+        if verb == "restore" {
+            node.wipe();
+        }
+        node.spawn();
+        node.until_it_is_not_ready();
+        let tap = Tap::new(node, "POST", Duration::ZERO);
+        thread::scope(|scope| {
+            let transfer = scope.spawn(|| succeed(verb, &tap.entry, &file));
+            until("a second try", || tap.count() > 1 || transfer.is_finished());
+            node.call("assumeready", json!([]));
+        });
+    }
+    assert_eq!(count(node), 1);
+}
+
+#[test]
 fn a_backup_of_large_records_has_them_all_and_restores_them() {
     let network = Network::solo();
     let (node, file) = (&network[0], network.dir().join("backup"));

@@ -8,12 +8,15 @@ mod fetch;
 mod listing;
 
 use std::fmt::{self, Display};
+use std::time::Duration;
 
 use ferro_rpc::client::{CallError, Client, Reply};
+use ferro_rpc::error::Code;
 use ferro_rpc::requests::MAX_REQUEST_BYTES;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tokio::time::{Instant, sleep};
 
 pub use fetch::{Fetch, Fetched, RECORDS_PER_FETCH};
 pub use listing::{Digests, Listed, Window, digests, list, list_buckets};
@@ -22,6 +25,9 @@ pub use listing::{Digests, Listed, Window, digests, list, list_buckets};
 pub const RECORDS_PER_BATCH: usize = 500;
 /// The same in hexadecimal digits. A larger record goes alone.
 pub const DIGITS_PER_BATCH: usize = 4 << 20;
+/// How long a backup or a restore waits for a node that is not ready. A stall of a second causes that.
+const READINESS_PATIENCE: Duration = Duration::from_secs(20);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// A node, as a source or a target of records.
 pub trait Port: Sync {
@@ -47,8 +53,19 @@ impl Port for Client {
         method: &str,
         params: &[impl Serialize + Sync],
     ) -> Result<Vec<Reply>, CallError> {
-        let calls: Vec<_> = params.iter().map(|it| (method, it)).collect();
-        self.batch(calls).await
+        let (mut replies, deadline) = (Vec::new(), Instant::now() + READINESS_PATIENCE);
+        let is_ready =
+            |it: &Reply| !matches!(it.error(), Some(error) if error.code == Code::NotReady as i32);
+        loop {
+            let calls: Vec<_> = params[replies.len()..].iter().map(|it| (method, it)).collect();
+            let mut new = self.batch(calls).await?;
+            replies.extend(new.drain(..new.iter().take_while(|it| is_ready(it)).count()));
+            match new.into_iter().next() {
+                None => return Ok(replies),
+                Some(refusal) if Instant::now() >= deadline => refusal.parse()?,
+                Some(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
     }
 }
 
