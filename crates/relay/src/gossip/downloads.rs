@@ -444,7 +444,10 @@ impl Downloads {
         common: &mut Common,
     ) {
         let source = want.map(|want| want.source);
-        for (tx, member) in verdict.txs.iter().zip(&accepted.members) {
+        let members = || verdict.txs.iter().zip(&accepted.members);
+        let target = members().find(|(tx, _)| **tx == verdict.target);
+        let feerate = target.and_then(|(_, member)| member.chunk_feerate);
+        for (tx, member) in members() {
             if matches!(member.standing, Standing::Added | Standing::Swapped) {
                 common.stats.accepted += 1;
                 common.neighbours[slot].stats.accepted += 1;
@@ -455,7 +458,10 @@ impl Downloads {
             if member.chunk_feerate.is_some() && !matches!(member.standing, Standing::OtherWtxid(_))
             {
                 let recent = common.inventory.recent.touch(Fingerprint::of(tx));
-                recent.known.insert(slot);
+                // The sender may only have carried it, and then may have room for a chunk that pays more.
+                if source != Some(Source::Express) || member.chunk_feerate == feerate {
+                    recent.known.insert(slot);
+                }
                 recent.again |= source == Some(Source::Again);
                 recent.is_displaced = false;
             } else {

@@ -176,3 +176,46 @@ fn a_relay_carries_on_no_witness_that_it_has_not_verified() {
         assert_eq!(mesh.holds(0, &[&sound, &under_the_floor]), !is_confirmed);
     }
 }
+
+/// Gives a member a small pool, full of what pays over 60 sat/vB.
+fn raise_floor(mesh: &mut Mesh, member: usize) {
+    let limits = Limits { max_vbytes: 200_000, ..Limits::default() };
+    mesh.members[member].pool = Pool::new(limits, Arc::new(StandInVerifier::new(0)), 0);
+    for coin in 100..130 {
+        let junk = TxBuilder::new([Utxo::genesis(coin)]).pad(9_000);
+        mesh.submit(member, &[&junk.fee_sat(u64::from(coin) * 6_000).build()]);
+    }
+}
+
+#[test]
+fn a_relay_that_only_carried_a_package_is_offered_the_parent_that_it_has_room_for() {
+    let mut mesh = Mesh::with_builders(2, 1);
+    raise_floor(&mut mesh, 1);
+    mesh.link(1, 0);
+    mesh.link(PUPPET, 1);
+    mesh.say(PUPPET, 1, GossipMessage::Open(SALT));
+    mesh.run_ms(3_000);
+
+    let parent = payment(0, 500_000);
+    let under_the_floor = child(&parent, 0, 1_000);
+    mesh.say(PUPPET, 1, GossipMessage::Push(smallvec![parent.clone(), under_the_floor.clone()]));
+    mesh.run_ms(35);
+    assert!(mesh.holds(0, &[&parent, &under_the_floor]) && !mesh.holds(1, &[&parent]));
+    mesh.run_ms(500);
+    assert!(mesh.holds(1, &[&parent]));
+}
+
+#[test]
+fn a_parent_is_offered_by_itself_if_the_floor_passed_the_child_that_it_was_pushed_with() {
+    let mut mesh = Mesh::with_builders(2, 1);
+    mesh.link(1, 0);
+    mesh.run_ms(3_000);
+
+    raise_floor(&mut mesh, 0);
+    let parent = payment(0, 500_000);
+    let package = [&parent, &child(&parent, 0, 1_000)];
+    mesh.submit(1, &package);
+    mesh.express(1, &package);
+    mesh.run_ms(500);
+    assert!(mesh.holds(0, &[&parent]) && !mesh.holds(0, &package));
+}
