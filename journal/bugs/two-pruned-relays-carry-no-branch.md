@@ -1,22 +1,35 @@
 # two-pruned-relays-carry-no-branch
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** `a_row_of_pruned_relays_carries_blocks_between_builders`, `a_pruned_relay_turns_to_a_builder_for_one_that_is_stuck`
+- **Tests:** `a_row_of_pruned_relays_carries_blocks_between_builders`, `a_pruned_relay_turns_to_a_builder_for_one_that_is_stuck`, `only_the_relays_on_one_path_fetch_for_a_plea`, `a_forged_or_old_plea_fetches_nothing`, `a_plea_that_is_replayed_or_goes_back_fetches_nothing_more`, `blocks_that_nobody_takes_are_fetched_ever_less_often`, `a_plea_does_not_go_round_a_circle`, `strangers_that_swallow_pleas_cost_one_turn`
 
-## Known issue
+## How it showed
 
-If two builders are cut off from each other, and the relays of the one that is behind all prune and can dial neither the other builder nor a node that keeps every block, it cannot get the blocks that they have pruned. It then lacks what spends from those blocks until the builders meet again. Publish the builders' addresses, or give each a relay that keeps every block.
+Two builders were cut off from each other, with two pruning relays in a row between them. The one that was behind could not get the blocks that those had pruned,
+and lacked what spent from them until the builders met again.
 
 ## Cause
 
-A relay fetches pruned blocks again only for a builder, only from a peer that has them, and only if 256 MiB of them take the builder past its own tip. Doing it for other relays would let any stranger make a whole network download its chain again.
+A relay [fetched pruned blocks again](unservable-branch-stops-builders.md) only for a builder, only from a peer that had them, and only if 256 MiB of them took the builder past its own tip.
+Doing it for other relays would have let any stranger make a whole network download its chain again.
 
-## Tried
+## Fix
 
-A relay that sees a builder stuck, and has no peer with the blocks, now dials the published builders and the bootstrap nodes in turn. That cures it wherever one of those can be reached, at the cost of an outbound slot.
+A builder that cannot get its next block signs a [plea](../../crates/relay/src/blocks/pleas.rs), which names the last block that it has of the better branch. A relay that has no peer with the blocks
+hands the plea to one peer: the first that showed it its tip, which leads back to a builder. Each relay on that path fetches up to 64 blocks, and says which it holds. The builder stores
+them even while they are below its own tip, and pleads for the next.
 
-A fix is left to try: passing the request along the row. It needs a new message that names the builder's tip, a proof that a builder is really stuck there, so that strangers cannot send it,
-and a rule that keeps relays from fetching for each other in a circle.
+A relay takes each plea once, so none goes round a circle. It takes none that is ten minutes older than its chain, or that goes back below one of the last ten minutes.
+If a plea brings nothing for 20 s, the next goes to other peers. A row of six relays now carries 100 blocks within the test's 30 s.
+
+The first try had the relay dial the published builders and the bootstrap nodes. That stays, but it helps only where one of those can be reached.
+
+## Cost
+
+Two messages in revision 2. An older node on the path ends it, and an older builder gets only the help that it had. Each relay on the path holds up to 256 MiB.
+
+A peer that is handed a plea can swallow it, which costs 20 s, or serve the blocks slowly. Strangers get every other turn at most. It can also show the plea to other relays, and a lying builder can sign any.
+Each of those relays then fetches the same blocks, with pauses that double from 30 s to ten minutes.

@@ -26,4 +26,4 @@ A builder waits 6 s for a block that it has been shown, and headers earn that on
 
 ## Cost
 
-Up to 256 MiB at a pruning relay that is linked to a builder which is behind. One that lies can have them fetched again by linking again, or by signing forks. A builder may make a rival to a block that it cannot get within 6 s. What remains is [two-pruned-relays-carry-no-branch](two-pruned-relays-carry-no-branch.md).
+Up to 256 MiB at a pruning relay that is linked to a builder which is behind. One that lies can have them fetched again by linking again, or by signing forks. A builder may make a rival to a block that it cannot get within 6 s. A row of such relays [needed more](two-pruned-relays-carry-no-branch.md).

@@ -33,7 +33,7 @@ pub use bitcoin::{BlockHash, OutPoint, Txid, Wtxid};
 
 pub use block::{
     BITS, Block, BlockError, BlockPrices, BuilderKey, ChainParams, Date, Draft, FeeTally,
-    MAX_BLOCK_TXS, Outline, PAGE_TXS, SignedHeader, coinbase_value_sat, subsidy_sat,
+    MAX_BLOCK_TXS, Outline, PAGE_TXS, Plea, SignedHeader, coinbase_value_sat, subsidy_sat,
     witness_commitment_script,
 };
 pub use coin::{COIN_SAT, Coin, GENESIS_TXID, genesis_outpoint};

@@ -131,6 +131,7 @@ impl Node {
         self.following.look_at =
             look_at.min(self.review_marooning()).min(self.review_lagging_builders());
         self.review_rival_builders();
+        self.plead();
 
         // Peers hear of a block before it is validated, unless a local client chose its contents.
         let is_in_doubt = self.orders.has_untrusted_block();
@@ -152,6 +153,14 @@ impl Node {
         if self.chain.needs_tick() {
             self.following.tick_at = self.following.tick_at.min(now + TICK);
         }
+    }
+
+    fn plead(&mut self) {
+        let Some(key) = self.orders.key() else { return };
+        let (chain, outbox, now) = (&mut self.chain, &mut self.outbox, self.clock.now);
+        let context = &mut Context { chain, pooled_txs: self.pool.len(), outbox, now };
+        let again_at = self.blocks.plead(key, self.clock.unix_ms, context);
+        self.following.look_at = self.following.look_at.min(again_at);
     }
 
     fn start_chain_jobs(&mut self) {

@@ -39,6 +39,7 @@ impl Node {
             }
             if let PeerMessage::Revision(revision) = message {
                 self.gossip.handle_revision(link, revision);
+                self.blocks.handle_revision(link, revision);
             }
             self.compare_clocks(link, &message);
             if let Some(peer) = self.peers.handle_message(&mut self.outbox, now, link, message) {

@@ -67,11 +67,9 @@ impl SignedHeader {
         if !meets_target(self.hash) {
             return Err(BlockError::ProofOfWork);
         }
-        let key = params.builders.get(usize::from(self.builder)).ok_or(BlockError::Forged)?;
-        let signature = Signature::from_bytes(&self.signature);
-        VerifyingKey::from_bytes(key)
-            .and_then(|key| key.verify_strict(&signed_message(self.hash), &signature))
-            .map_err(|_| BlockError::Forged)
+        is_signed_by(self.builder, &signed_message(self.hash), &self.signature, params)
+            .then_some(())
+            .ok_or(BlockError::Forged)
     }
 
     /// The header's bytes, on the wire and on disk.
@@ -123,8 +121,12 @@ impl BuilderKey {
     /// Vouches for a block.
     pub fn sign(&self, header: Header) -> SignedHeader {
         let hash = header.block_hash();
-        let signature = self.key.sign(&signed_message(hash)).to_bytes();
+        let signature = self.sign_bytes(&signed_message(hash));
         SignedHeader { header, hash, builder: self.index, signature }
+    }
+
+    pub(super) fn sign_bytes(&self, message: &[u8]) -> [u8; 64] {
+        self.key.sign(message).to_bytes()
     }
 }
 
@@ -136,6 +138,17 @@ impl fmt::Debug for BuilderKey {
 
 pub(super) fn meets_target(hash: BlockHash) -> bool {
     Target::from_compact(CompactTarget::from_consensus(BITS)).is_met_by(hash)
+}
+
+pub(super) fn is_signed_by(
+    builder: u16,
+    message: &[u8],
+    signature: &[u8; 64],
+    params: &ChainParams,
+) -> bool {
+    let key =
+        params.builders.get(usize::from(builder)).and_then(|it| VerifyingKey::from_bytes(it).ok());
+    key.is_some_and(|key| key.verify_strict(message, &Signature::from_bytes(signature)).is_ok())
 }
 
 fn signed_message(hash: BlockHash) -> Vec<u8> {

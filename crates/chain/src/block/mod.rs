@@ -7,6 +7,7 @@ mod header;
 mod index;
 mod merkle;
 mod outline;
+mod plea;
 mod prices;
 
 use std::fmt;
@@ -26,6 +27,7 @@ pub use header::{BITS, BuilderKey, SignedHeader};
 use index::BlockIndex;
 pub(crate) use outline::MAX_TX_BYTES;
 pub use outline::{MAX_BLOCK_TXS, Outline, PAGE_TXS};
+pub use plea::Plea;
 pub use prices::{BlockPrices, FeeTally};
 
 use crate::rules::MAX_MONEY_SAT;

@@ -112,6 +112,10 @@ impl Orders {
         self.key.is_some()
     }
 
+    pub(crate) fn key(&self) -> Option<&BuilderKey> {
+        self.key.as_ref()
+    }
+
     pub(crate) fn builder_index(&self) -> Option<u16> {
         self.key.as_ref().map(BuilderKey::index)
     }

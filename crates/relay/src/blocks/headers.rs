@@ -82,6 +82,7 @@ impl Blocks {
         match context.chain.add_header(&header) {
             Ok(id) => {
                 if neighbour.claim.replace(id) != Some(id) {
+                    neighbour.claimed_at = context.now;
                     neighbour.is_stuck_from = context.now + PATIENCE;
                 }
                 if neighbour.repeats_itself(context.chain.tree()[id].height(), context.now) {

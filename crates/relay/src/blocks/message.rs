@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
-use ferro_chain::{BlockHash, MAX_BLOCK_TXS, Outline, SignedHeader, Tx};
+use ferro_chain::{BlockHash, MAX_BLOCK_TXS, Outline, Plea, SignedHeader, Tx};
 
 use super::short_id::ShortId;
 use crate::NodeId;
@@ -42,6 +42,10 @@ pub enum BlockMessage {
     Response(BlockResponse),
     /// For a builder that cannot link to its fellows.
     Roll(Roll),
+    /// A builder cannot get some blocks. Fetch them again for the sender.
+    Plea(Box<Plea>),
+    /// The heights of the pruned blocks that the sender now holds for the receiver's plea.
+    Held(Range<u32>),
 }
 
 /// The builders that have shown the sender their tips.
@@ -136,6 +140,13 @@ impl BlockMessage {
                 builders: reader.list(MAX_ROLL, |reader| reader.array().map(NodeId))?,
                 height: reader.u32()?,
             }),
+            11 => Self::Plea(Box::new(Plea {
+                base: hash(reader)?,
+                unix_ms: reader.u64()?,
+                builder: reader.u16()?,
+                signature: reader.array()?,
+            })),
+            12 => Self::Held(reader.u32()?..reader.u32()?),
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -178,13 +189,20 @@ impl BlockMessage {
                 let builders = &builders[..builders.len().min(MAX_ROLL)];
                 writer.u8(10).list(builders, |writer, id| writer.bytes(&id.0)).u32(*height)
             }
+            Self::Plea(plea) => {
+                let Plea { base, unix_ms, builder, signature } = &**plea;
+                writer.u8(11).bytes(base.as_ref()).u64(*unix_ms).u16(*builder).bytes(signature)
+            }
+            Self::Held(heights) => writer.u8(12).u32(heights.start).u32(heights.end),
         };
     }
 
     /// Responses share one lane, small ones too, because they must stay in order.
     pub(crate) fn lane(&self) -> Lane {
         match self {
-            Self::Tip { .. } | Self::Request(_) | Self::Roll(_) => Lane::Urgent,
+            Self::Tip { .. } | Self::Request(_) | Self::Roll(_) | Self::Plea(_) | Self::Held(_) => {
+                Lane::Urgent
+            }
             Self::Response(_) => Lane::Bulk,
         }
     }

@@ -17,8 +17,8 @@
 //! A branch that only ties with ours is fetched too, for its transactions. It is not followed, not
 //! announced, and not waited for. The same goes for that of a peer which stays apart, as after `invalidateblock`.
 //!
-//! `serving` is the other side of all this, for which a pruned node may run an `errand`. `readiness` says what peers have shown that the node
-//! lacks, and for how long that is worth a `wait`.
+//! `serving` is the other side of all this, for which a pruned node may run an `errand`, or pass on a builder's `pleas`.
+//! `readiness` says what peers have shown that the node lacks, and for how long that is worth a `wait`.
 
 mod client;
 mod download;
@@ -28,6 +28,7 @@ mod headers;
 mod matching;
 mod message;
 mod neighbour;
+mod pleas;
 mod readiness;
 mod serving;
 mod short_id;
@@ -48,6 +49,7 @@ use fetching::Fetch;
 use matching::{Matches, Matching};
 pub use message::{BlockMessage, BlockRequest, BlockResponse, Roll};
 use neighbour::Neighbour;
+use pleas::Trail;
 pub use readiness::{FAR_BEHIND, Shown, Standing};
 use serving::{Answer, Task};
 pub use short_id::ShortId;
@@ -67,6 +69,8 @@ pub struct Blocks {
     /// Only a builder's signature can add one.
     setbacks: BTreeMap<HeaderId, usize>,
     errand: Option<Errand>,
+    /// By the builder that signed the pleas.
+    trails: BTreeMap<u16, Trail>,
     /// Whether a branch that forks below the pruned blocks is fetched.
     may_start_over: bool,
     is_matching: bool,
@@ -123,6 +127,7 @@ impl Blocks {
             fetches: BTreeMap::new(),
             setbacks: BTreeMap::new(),
             errand: None,
+            trails: BTreeMap::new(),
             may_start_over: true,
             is_matching: false,
             hasher: KeyedHasher::new(seed),
@@ -187,6 +192,11 @@ impl Blocks {
             BlockMessage::Response(response) => self.handle_response(link, response, context),
             BlockMessage::Roll(roll) => {
                 neighbour.their_roll = roll;
+                Ok(())
+            }
+            BlockMessage::Plea(plea) => self.handle_plea(link, *plea, context),
+            BlockMessage::Held(heights) => {
+                neighbour.their_held = heights;
                 Ok(())
             }
         };

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use ferro_chain::{Chain, HeaderId, SignedHeader};
@@ -40,11 +41,13 @@ const MAX_LAG: u32 = 4;
 pub(super) struct Neighbour {
     pub(super) direction: Direction,
     pub(super) is_builder: bool,
+    pub(super) revision: u8,
     opened_at: Moment,
     /// Whether it says that it is ready.
     pub(super) is_caught_up: bool,
     /// The last tip that it announced, among those that we could place in the tree.
     pub(super) claim: Option<HeaderId>,
+    pub(super) claimed_at: Moment,
     /// When it counts as stuck, if it is behind and that tip stays as it is.
     pub(super) is_stuck_from: Moment,
     /// When it counts as staying apart, if it goes on being so.
@@ -52,6 +55,9 @@ pub(super) struct Neighbour {
     pub(super) highest_claim: u32,
     old_tips: Budget,
     pub(super) pruned_height: u32,
+    /// The heights of the pruned blocks that it holds for our plea, and that we have said we hold for its.
+    pub(super) their_held: Range<u32>,
+    pub(super) our_held: Range<u32>,
     pub(super) search: Option<HeaderSearch>,
     /// Oldest first, which is the order of the responses.
     pub(super) asked: VecDeque<SentRequest>,
@@ -90,14 +96,18 @@ impl Neighbour {
         Self {
             direction: peer.direction,
             is_builder: peer.is_builder,
+            revision: peer.revision,
             opened_at: now,
             is_caught_up: false,
             claim: None,
+            claimed_at: now,
             is_stuck_from: now + PATIENCE,
             stays_apart_from: Moment::NEVER,
             highest_claim: 0,
             old_tips: Budget::new(OLD_TIPS.0, OLD_TIPS.1, now),
             pruned_height: 0,
+            their_held: 0..0,
+            our_held: 0..0,
             search: None,
             asked: VecDeque::new(),
             awaited_since: now,
@@ -177,8 +187,14 @@ impl Neighbour {
 
     /// Whether it has said that it can serve `block`.
     pub(super) fn has(&self, block: HeaderId, chain: &Chain) -> bool {
-        chain.tree()[block].height() > self.pruned_height
-            && self.claim.is_some_and(|claim| chain.tree().leads_to(block, claim))
+        let height = chain.tree()[block].height();
+        (height > self.pruned_height || self.their_held.contains(&height))
+            && self.is_past(block, chain)
+    }
+
+    /// Whether `block` is on the way to its tip.
+    pub(super) fn is_past(&self, block: HeaderId, chain: &Chain) -> bool {
+        self.claim.is_some_and(|claim| chain.tree().leads_to(block, claim))
     }
 
     /// Whether it has yet to show a tip of this height.

@@ -1,6 +1,6 @@
 //! The messages that revisions have added to the wire, as the fuzzer says them.
 
-use ferro_chain::Tx;
+use ferro_chain::{BuilderKey, Plea, Tx};
 use ferro_relay::blocks::{BlockMessage, Roll};
 use ferro_relay::courier::{
     BuildersTip, Checked, CourierMessage, ParcelId, Priority, Question, Summary,
@@ -10,7 +10,7 @@ use ferro_relay::peers::PeerMessage;
 use ferro_relay::wire::{Message, REVISION};
 
 use super::World;
-use super::host::contact;
+use super::host::{PUPPET_BUILDER, contact, secret};
 use crate::choices::Choices;
 
 impl World {
@@ -61,7 +61,9 @@ impl World {
     }
 
     fn neighbours_message(&mut self, choices: &mut Choices) -> Message {
-        match choices.below(4) {
+        match choices.below(6) {
+            4 => BlockMessage::Held(choices.byte().into()..choices.number() as u32).into(),
+            5 => BlockMessage::Plea(Box::new(self.plea(choices))).into(),
             0 => GossipMessage::Behind.into(),
             1 => GossipMessage::Shortlist(self.offers(choices)).into(),
             2 => {
@@ -77,6 +79,15 @@ impl World {
                 BlockMessage::Roll(Roll { builders, height: choices.number() as u32 }).into()
             }
         }
+    }
+
+    fn plea(&self, choices: &mut Choices) -> Plea {
+        let params = self.hosts[0].node.chain().params();
+        let key = BuilderKey::new(&secret(PUPPET_BUILDER), params).expect("a builder");
+        let base = choices.pick(&self.blocks).expect("there is genesis").hash();
+        let mut plea = Plea::new(&key, base, self.any_time(choices));
+        plea.builder ^= u16::from(choices.byte() / 64);
+        plea
     }
 
     fn senders_message(&self, choices: &mut Choices) -> CourierMessage {

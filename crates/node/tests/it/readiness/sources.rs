@@ -188,9 +188,10 @@ fn a_pruned_relay_turns_to_a_builder_for_one_that_is_stuck() {
 }
 
 #[test]
-#[should_panic(expected = "known bug two-pruned-relays-carry-no-branch")]
 fn a_row_of_pruned_relays_carries_blocks_between_builders() {
-    assert!(crosses(2, 0), "known bug two-pruned-relays-carry-no-branch");
+    for (relays, own) in [(2, 0), (2, 5), (2, 99), (6, 0), (6, 99)] {
+        assert!(crosses(relays, own), "{relays} {own}");
+    }
 }
 
 /// Whether a relay that keeps two blocks starts over for a longer branch that the last builder has signed, and

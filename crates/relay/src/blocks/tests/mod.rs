@@ -2,6 +2,7 @@
 
 mod errands;
 mod hostile;
+mod pleas;
 mod rig;
 
 use ferro_chain::ChainView;

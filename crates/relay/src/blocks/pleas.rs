@@ -1,0 +1,174 @@
+//! Passing a stuck builder's request along a row of pruned relays, until one has a peer with the blocks.
+//!
+//! The builder signs a [`Plea`], so no stranger can make relays fetch their chain again. Each node hands it to one
+//! peer: the first that showed its tip, which leads back to that block's builder. A plea is taken only once, so
+//! it cannot go round a circle. The blocks come back by an [errand](super::errand) at each relay.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use ferro_chain::{BuilderKey, Chain, ChainView, HeaderId, Plea};
+
+use super::errand::GIVE_UP_AFTER;
+use super::neighbour::Neighbour;
+use super::{BlockMessage, Blocks, Context, Misbehaviour};
+use crate::budget::Budget;
+use crate::{LinkId, Moment};
+
+/// The revision of the wire that has pleas.
+const REVISION: u8 = 2;
+/// The least time between a builder's pleas, and after which it repeats one that has brought nothing.
+const GAP: Duration = Duration::from_secs(1);
+const REPEAT_AFTER: Duration = Duration::from_secs(20);
+/// The rate and burst of one builder's pleas that are looked at. It stops a flood of signatures to check.
+const PLEAS: (u64, u64) = (2, 8);
+/// How long the last plea is remembered. One that is so much older than our chain is a replay.
+const REMEMBERED: Duration = Duration::from_secs(600);
+
+/// What is known of one builder's pleas, be it this node.
+pub(super) struct Trail {
+    /// The link that the last came by, unless it is our own.
+    from: Option<LinkId>,
+    pub(super) base: HeaderId,
+    unix_ms: u64,
+    came_at: Moment,
+    allowance: Budget,
+    /// The peers that have been given a plea, ending with the present one.
+    tried: Vec<LinkId>,
+    /// The pause after an errand that nobody took. It doubles, so that the same blocks are not fetched for ever.
+    rest: Duration,
+    pub(super) rests_until: Moment,
+}
+
+impl Trail {
+    fn new(base: HeaderId, now: Moment) -> Self {
+        Self {
+            from: None,
+            base,
+            unix_ms: 0,
+            came_at: now,
+            allowance: Budget::new(PLEAS.0, PLEAS.1, now),
+            tried: Vec::new(),
+            rest: GIVE_UP_AFTER,
+            rests_until: Moment::START,
+        }
+    }
+
+    /// The link on which the blocks are still awaited.
+    pub(super) fn asker(&self, now: Moment) -> Option<LinkId> {
+        self.from.filter(|_| now < self.came_at + GIVE_UP_AFTER)
+    }
+
+    pub(super) fn give_up(&mut self, now: Moment) {
+        self.rests_until = now + self.rest;
+        self.rest = REMEMBERED.min(2 * self.rest);
+    }
+}
+
+impl Blocks {
+    /// A peer has stated its revision of the wire.
+    pub fn handle_revision(&mut self, link: LinkId, revision: u8) {
+        self.neighbours.entry(link).and_modify(|it| it.revision = revision);
+    }
+
+    /// Has a builder plead, if a peer has pruned the next block that it lacks and no other has it. Says when to
+    /// look again.
+    pub fn plead(&mut self, key: &BuilderKey, unix_ms: u64, context: &mut Context<'_>) -> Moment {
+        let (chain, tree, now) = (&*context.chain, context.chain.tree(), context.now);
+        let gaps = self.neighbours.values().filter_map(|peer| {
+            let tip = peer.better_block(chain).filter(|_| peer.revision >= REVISION)?;
+            let base = tree.last_ancestor(tip, |id| tree[id].is_complete());
+            let next = tree.ancestor(tip, tree[base].height() + 1);
+            (tree[next].height() <= peer.pruned_height).then_some((tree[tip].height(), next))
+        });
+        let Some((_, next)) = gaps.filter(|(_, next)| !self.is_kept(*next, chain)).max() else {
+            return Moment::NEVER;
+        };
+        let (base, last) = (tree[next].parent(), self.trails.get(&key.index()));
+        let pause = |it: &Trail| if it.base == base { REPEAT_AFTER } else { GAP };
+        if let Some(due_at) = last.map(|it| it.came_at + pause(it)).filter(|at| *at > now) {
+            return due_at;
+        }
+        let unix_ms = unix_ms.max(last.map_or(0, |it| it.unix_ms + 1));
+        self.take_plea(None, Plea::new(key, tree[base].hash(), unix_ms), next, context);
+        now + GAP
+    }
+
+    pub(super) fn handle_plea(
+        &mut self,
+        link: LinkId,
+        plea: Plea,
+        context: &mut Context<'_>,
+    ) -> Result<(), Misbehaviour> {
+        let (chain, tree, now) = (&*context.chain, context.chain.tree(), context.now);
+        let is_below = |id: &HeaderId| {
+            tree[*id].height() < chain.pruned_height() && tree.leads_to(*id, self.announced)
+        };
+        let Some(base) = tree.find(&plea.base).filter(is_below) else { return Ok(()) };
+        self.trails.retain(|_, it| now < it.came_at + REMEMBERED);
+        let oldest_s = u64::from(chain.tip().median_time).saturating_sub(REMEMBERED.as_secs());
+        let is_new = |last: &Trail| plea.unix_ms > last.unix_ms && last.allowance.left(now) > 0;
+        // A builder that could go back would have the same blocks fetched again and again.
+        let is_onward = |last: &Trail| tree[base].height() >= tree[last.base].height();
+        if plea.unix_ms / 1_000 < oldest_s
+            || self.neighbours[&link].revision < REVISION
+            || !self.trails.get(&plea.builder).is_none_or(|it| is_new(it) && is_onward(it))
+        {
+            return Ok(());
+        }
+        if !plea.is_genuine(chain.params()) {
+            return Err(Misbehaviour("forged plea"));
+        }
+        self.errand.iter_mut().for_each(|it| it.note_plea(link, plea.builder));
+        let next = tree.ancestor(self.announced, tree[base].height() + 1);
+        self.take_plea(Some(link), plea, next, context);
+        Ok(())
+    }
+
+    /// Notes a plea for the blocks from `next` on, and passes it on unless a peer has those.
+    fn take_plea(
+        &mut self,
+        from: Option<LinkId>,
+        plea: Plea,
+        next: HeaderId,
+        context: &mut Context<'_>,
+    ) {
+        let (chain, now) = (&*context.chain, context.now);
+        let (base, is_kept) = (chain.tree()[next].parent(), self.is_kept(next, chain));
+        let trail = self.trails.entry(plea.builder).or_insert_with(|| Trail::new(base, now));
+        let is_moving = std::mem::replace(&mut trail.base, base) != base;
+        if is_moving {
+            trail.rest = GIVE_UP_AFTER;
+        }
+        trail.allowance.spend(1, now);
+        (trail.from, trail.unix_ms, trail.came_at) = (from, plea.unix_ms, now);
+        if is_kept {
+            return;
+        }
+        let can_help = |link: LinkId, peer: &Neighbour| {
+            Some(link) != from && peer.revision >= REVISION && peer.is_past(next, chain)
+        };
+        let able = || self.neighbours.iter().filter(|(link, peer)| can_help(**link, peer));
+        trail.tried.retain(|tried| able().any(|(link, _)| link == tried));
+        let last = trail.tried.last().copied();
+        // Strangers get every other turn at most, however many links they open.
+        let was_stranger = last.is_some_and(|link| self.neighbours[&link].is_stranger());
+        let best = able().min_by_key(|(link, peer)| {
+            let turn = trail.tried.iter().position(|it| it == *link);
+            let height = peer.claim.map(|id| chain.tree()[id].height());
+            (was_stranger && peer.is_stranger(), turn, Reverse(height), peer.claimed_at)
+        });
+        if let Some(link) = last.filter(|_| is_moving).or(best.map(|it| *it.0)) {
+            trail.tried.retain(|it| *it != link);
+            trail.tried.push(link);
+            context.outbox.send(link, BlockMessage::Plea(Box::new(plea)));
+        }
+    }
+
+    /// Whether a peer says that it has not pruned this block, and has not been failing to serve.
+    fn is_kept(&self, block: HeaderId, chain: &Chain) -> bool {
+        let height = chain.tree()[block].height();
+        let mut peers = self.neighbours.values();
+        peers.any(|it| it.strikes == 0 && height > it.pruned_height && it.is_past(block, chain))
+    }
+}

@@ -1,0 +1,120 @@
+//! Pleas that are forged, replayed, swallowed or sent in circles.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use ferro_chain::{Block, Plea};
+
+use super::rig::{Net, Node, seconds};
+use crate::CloseReason;
+use crate::blocks::BlockMessage;
+
+const KEEPER: usize = 0;
+const ASKER: usize = 1;
+/// The asker's is the first.
+const ASKERS_LINK: u64 = 0;
+const NOW_MS: u64 = 1_800_000_000_000;
+
+/// Nodes from 2 up are relays that have pruned most of these blocks. The asker has dialled node 2.
+fn scene(relays: usize, links: &[(usize, usize)]) -> (Net, Vec<Arc<Block>>) {
+    let mut net = Net::new(2 + relays);
+    net.nodes[2..].fill_with(|| Node::new(Some(24)));
+    let miners = Vec::from_iter([KEEPER].into_iter().chain(2..2 + relays));
+    let blocks = (0..200).map(|_| net.mine(&miners, Vec::new())).collect();
+    for (from, to) in [(ASKER, 2)].iter().chain(links) {
+        net.link(*from, *to);
+        net.run_for(seconds(1));
+    }
+    (net, blocks)
+}
+
+/// A row of two relays, and an asker that fetches nothing.
+fn idle_asker() -> (Net, Vec<Arc<Block>>) {
+    let (mut net, blocks) = scene(2, &[(2, 3), (3, KEEPER)]);
+    net.nodes[ASKER].tamper = Box::new(|it| matches!(it, BlockMessage::Plea(_)).then_some(it));
+    (net, blocks)
+}
+
+fn say(net: &mut Net, plea: Plea, pause_s: u64) {
+    net.send(ASKER, ASKERS_LINK, BlockMessage::Plea(Box::new(plea)));
+    net.run_for(seconds(pause_s));
+}
+
+fn fetched(net: &Net) -> Vec<u64> {
+    net.nodes[2..].iter().map(|it| it.blocks.stats().blocks_fetched).collect()
+}
+
+/// Has the asker plead as a builder would, and returns the seconds that it takes to catch up.
+fn catch_up(net: &mut Net) -> Option<u64> {
+    let key = net.key.clone();
+    (0..300).find(|at| {
+        net.drive(ASKER, |blocks, cx| _ = blocks.plead(&key, NOW_MS + 1_000 * at, cx));
+        net.run_for(seconds(1));
+        net.height(ASKER) == 200
+    })
+}
+
+#[test]
+fn a_forged_or_old_plea_fetches_nothing() {
+    let (mut net, blocks) = idle_asker();
+    let old = Plea::new(&net.key, blocks[0].hash(), NOW_MS - 3_600_000);
+    say(&mut net, old.clone(), 5);
+    assert!(net.closed.is_empty());
+    say(&mut net, Plea { unix_ms: NOW_MS, ..old }, 5);
+    assert_eq!(net.closed, [(2, ASKER, CloseReason::Misbehaved("forged plea"))]);
+    assert_eq!(fetched(&net), [0, 0]);
+}
+
+#[test]
+fn a_plea_that_is_replayed_or_goes_back_fetches_nothing_more() {
+    let (mut net, blocks) = idle_asker();
+    let plea = Plea::new(&net.key, blocks[100].hash(), NOW_MS);
+    for at in 1..=25 {
+        say(&mut net, plea.clone(), 10);
+        let back = Plea::new(&net.key, blocks[0].hash(), NOW_MS + at);
+        say(&mut net, back, 10);
+    }
+    assert_eq!(fetched(&net), [64, 64]);
+}
+
+#[test]
+fn blocks_that_nobody_takes_are_fetched_ever_less_often() {
+    let (mut net, blocks) = idle_asker();
+    for at in 0..600 {
+        let plea = Plea::new(&net.key, blocks[0].hash(), NOW_MS + at);
+        say(&mut net, plea, 2);
+    }
+    assert!(fetched(&net).iter().all(|it| (64..=6 * 64).contains(it)), "{:?}", fetched(&net));
+}
+
+#[test]
+fn a_plea_does_not_go_round_a_circle() {
+    let (mut net, blocks) = scene(4, &[(2, 3), (3, 4), (4, 5), (5, 2)]);
+    let sent = Rc::new(Cell::new(0));
+    for relay in &mut net.nodes[2..] {
+        let sent = sent.clone();
+        relay.tamper = Box::new(move |it| {
+            sent.set(sent.get() + u32::from(matches!(it, BlockMessage::Plea(_))));
+            Some(it)
+        });
+    }
+    let plea = Plea::new(&net.key, blocks[0].hash(), NOW_MS);
+    say(&mut net, plea, 60);
+    assert_eq!((sent.get(), fetched(&net)), (4, vec![0; 4]));
+}
+
+#[test]
+fn only_the_relays_on_one_path_fetch_for_a_plea() {
+    let (mut net, _) = scene(3, &[(2, 3), (2, 4), (3, KEEPER), (4, KEEPER)]);
+    assert!(catch_up(&mut net).is_some_and(|it| it < 20));
+    assert_eq!(fetched(&net), [176, 176, 0]);
+}
+
+#[test]
+fn strangers_that_swallow_pleas_cost_one_turn() {
+    let strangers = (4..10).map(|it| (it, 2));
+    let (mut net, _) = scene(8, &Vec::from_iter(strangers.chain([(2, 3), (3, KEEPER)])));
+    net.nodes[4..].iter_mut().for_each(|it| it.tamper = Box::new(|_| None));
+    assert!(catch_up(&mut net).is_some_and(|it| (20..40).contains(&it)));
+}
