@@ -20,7 +20,7 @@ Neighbours on different tips put off their pool sync, since one was expected to 
 A ready peer whose tip has been lower than ours, or ruled out, for four seconds is treated like one whose branch ties. Its blocks are fetched and read for their transactions, and its pool is synced at its own height.
 The chain now keeps the bodies of an invalid branch for that. Strangers do not count, since any of them can claim an old tip.
 
-Like a tie, that is [limited to 24 blocks](long-ruled-out-branch-hides-its-payments.md).
+A branch of over 24 blocks is [only read, and not stored](long-ruled-out-branch-hides-its-payments.md).
 
 ## Cost
 

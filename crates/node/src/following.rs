@@ -13,6 +13,9 @@ use crate::{Job, Node, Output};
 /// The pace of [`Chain::tick`]: how soon a failed disk is tried again.
 const TICK: Duration = Duration::from_secs(2);
 
+/// How soon to look whether a block that is only being read has been judged.
+const READING: Duration = Duration::from_millis(100);
+
 /// Half a block interval. Even on a crowded machine a rush of full blocks is over sooner, and gossip must go on then.
 const LATE_TIP: Duration = Duration::from_secs(30);
 
@@ -143,8 +146,7 @@ impl Node {
             self.blocks.set_may_start_over(self.may_start_over(), now);
         }
         if self.is_relaying() {
-            let rivals = self.blocks.rivals(&self.chain, now);
-            self.forks.follow(&rivals, &self.chain, |block| self.blocks.arrived(block));
+            self.follow_other_sides();
         }
         if self.chain.held_back_from().is_some() {
             self.drive_saved(Saved::handle_held_back);
@@ -152,6 +154,19 @@ impl Node {
         self.start_chain_jobs();
         if self.chain.needs_tick() {
             self.following.tick_at = self.following.tick_at.min(now + TICK);
+        }
+    }
+
+    fn follow_other_sides(&mut self) {
+        let (chain, now) = (&self.chain, self.clock.now);
+        let rivals = self.blocks.rivals(chain, now);
+        self.forks.follow(&rivals, chain, |block| self.blocks.arrived(block));
+        self.forks.set_ruled_out(self.blocks.ruled_out(chain, now));
+        let (far, body) = (self.blocks.far_peers(chain, now), self.blocks.far_body());
+        if self.forks.follow_far(&far, body, chain) {
+            self.blocks.finish_far_body(chain, now);
+        } else if body.is_some() {
+            self.following.look_at = self.following.look_at.min(now + READING);
         }
     }
 

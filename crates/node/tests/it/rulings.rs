@@ -4,10 +4,11 @@ use ferro_chain::{ChainView, Script, Tx};
 use ferro_node::{BlockCall, Call};
 
 use crate::fallback::{payment, run_ms, send_raw};
-use crate::rig::{Rig, network};
+use crate::rig::{Rig, contact, network};
 
 /// More than a new link is offered first.
 const PAYMENTS: u32 = 700;
+const RELAY: usize = 2;
 
 fn make_block(rig: &mut Rig, builder: usize, txs: &[Tx]) {
     let (payout, txs) = (Script::faucet(), Some(txs.to_vec()));
@@ -49,7 +50,58 @@ fn payments_cross_both_ways_between_builders_that_a_ruling_keeps_apart() {
 }
 
 #[test]
-#[should_panic(expected = "known bug long-ruled-out-branch-hides-its-payments")]
 fn payments_cross_between_builders_that_have_been_apart_for_thirty_blocks() {
-    assert!(lacking_across(30, true) == 0, "known bug long-ruled-out-branch-hides-its-payments");
+    assert_eq!([true, false].map(|it| lacking_across(30, it)), [0, 0]);
+}
+
+/// The first builder has made 40 blocks. The second has ruled them out, and so has a relay that has dialled both.
+/// Nobody can dial the relay, and the builders have no link.
+fn bridged_by_a_relay() -> Rig {
+    let mut settings = network(2, 1, 1_000_000, false);
+    settings.iter_mut().for_each(|it| (it.peers.outbound, it.peers.bootstrap) = (0, Vec::new()));
+    settings[RELAY].peers.addnode = vec![contact(0), contact(1)];
+    let mut rig = Rig::new(settings, 1);
+    run_ms(&mut rig, 20_000);
+    (0..40).for_each(|_| make_block(&mut rig, 0, &[]));
+    let first = rig.node(0).chain().hash_at(1).unwrap();
+    for host in [1, RELAY] {
+        rig.call(host, Call::Block(BlockCall::Invalidate(first)));
+    }
+    run_ms(&mut rig, 30_000);
+    rig
+}
+
+/// While the relay is cut off, `from` is sent payments, and confirms one in each of its next blocks. Returns
+/// how many `to` lacks ten seconds afterwards.
+fn lacking_after_a_cut(rig: &mut Rig, (from, to): (usize, usize), blocks: usize) -> usize {
+    rig.call(RELAY, Call::SetNetworkActive(false));
+    let sent = Vec::from_iter((0..PAYMENTS).map(|it| payment(it, 5_000)));
+    sent.iter().for_each(|tx| send_raw(rig, from, tx));
+    run_ms(rig, 10_000);
+    sent.chunks(1).take(blocks).for_each(|txs| make_block(rig, from, txs));
+    rig.call(RELAY, Call::SetNetworkActive(true));
+    run_ms(rig, 10_000);
+    sent.iter().filter(|tx| !rig.node(to).pool().contains(&tx.txid())).count()
+}
+
+#[test]
+fn a_long_branch_that_is_ruled_out_is_read_and_not_stored() {
+    let mut rig = bridged_by_a_relay();
+    assert_eq!(lacking_after_a_cut(&mut rig, (0, RELAY), 30), 0);
+    let (chain, tip) = (rig.node(RELAY).chain(), rig.node(0).chain().tip());
+    assert!(!chain.tree()[chain.tree().find(&tip.hash).unwrap()].has_body());
+    run_ms(&mut rig, 60_000);
+    assert_eq!(rig.node(RELAY).blocks().stats().blocks_fetched, u64::from(tip.height));
+}
+
+#[test]
+fn the_pool_of_a_relay_that_nobody_has_dialled_crosses_a_ruling() {
+    assert_eq!(lacking_after_a_cut(&mut bridged_by_a_relay(), (RELAY, 0), 0), 0);
+}
+
+#[test]
+#[should_panic(expected = "known bug long-ruled-out-branch-hides-its-payments")]
+fn what_has_confirmed_behind_a_relay_that_nobody_has_dialled_crosses_a_ruling() {
+    let lacking = lacking_after_a_cut(&mut bridged_by_a_relay(), (1, 0), 1);
+    assert!(lacking == 0, "known bug long-ruled-out-branch-hides-its-payments: {lacking}");
 }

@@ -88,8 +88,9 @@ impl Blocks {
         let tips: BTreeSet<_> = self.neighbours.values().filter_map(wanted).collect();
         let mut lost = chain.lost_bodies(MAX_LOST_BLOCKS);
         lost.extend(self.errand.iter().flat_map(Errand::lacking));
+        lost.extend(self.far.lacking());
         self.fetches.retain(|id, fetch| {
-            let is_lacking = tree[*id].tx_count() == 0;
+            let is_lacking = tree[*id].tx_count() == 0 && self.far.lacking() != Some(*id);
             let is_wanted = is_lacking && tips.iter().any(|tip| tree.leads_to(*id, *tip));
             if is_lacking && !is_wanted {
                 start_over(&mut self.setbacks, *id, &mut fetch.download);
@@ -108,7 +109,7 @@ impl Blocks {
         }
     }
 
-    /// Fills the windows of the peers that are asked, earliest blocks first, and an errand's last.
+    /// Fills the windows of the peers that are asked, earliest blocks first, and those that are not for our chain last.
     pub(super) fn send_requests(&mut self, context: &mut Context<'_>) {
         let (chain, now) = (&*context.chain, context.now);
         if self.fetches.is_empty() || !chain.has_room() {
@@ -116,7 +117,10 @@ impl Blocks {
         }
         let (mut txs_ahead, mut bytes_ahead) = (0, 0);
         let mut fetches: Vec<_> = self.fetches.iter_mut().collect();
-        fetches.sort_by_key(|(id, _)| self.errand.as_ref().is_some_and(|it| it.includes(**id)));
+        fetches.sort_by_key(|(id, _)| {
+            self.far.lacking() == Some(**id)
+                || self.errand.as_ref().is_some_and(|it| it.includes(**id))
+        });
         for (&id, fetch) in fetches {
             let is_next = chain.tree()[chain.tree()[id].parent()].is_complete();
             if !is_next && (txs_ahead >= MAX_TXS_AHEAD || bytes_ahead >= MAX_BYTES_AHEAD) {
@@ -299,6 +303,9 @@ impl Blocks {
             if let Some(place) = self.errand.as_mut().and_then(|errand| errand.place_of(id)) {
                 *place = Some(Arc::new(block));
                 return;
+            }
+            if self.far.lacking() == Some(id) {
+                return self.far.take(Arc::new(block));
             }
             self.note_whole_block(id, context.chain, context.now);
             if let Err(error) = context.chain.add_block(Arc::new(block), verified) {

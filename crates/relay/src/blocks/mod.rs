@@ -16,6 +16,7 @@
 //!
 //! A branch that only ties with ours is fetched too, for its transactions. It is not followed, not
 //! announced, and not waited for. The same goes for that of a peer which stays apart, as after `invalidateblock`.
+//! Once that is too `far` to be stored, it is only read.
 //!
 //! `serving` is the other side of all this, for which a pruned node may run an `errand`, or pass on a builder's `pleas`.
 //! `readiness` says what peers have shown that the node lacks, and for how long that is worth a `wait`.
@@ -23,6 +24,7 @@
 mod client;
 mod download;
 mod errand;
+mod far;
 mod fetching;
 mod headers;
 mod matching;
@@ -45,9 +47,12 @@ use ferro_chain::{Chain, HeaderId, Tx};
 
 use client::Pace;
 use errand::Errand;
+pub use far::FarPeer;
+use far::FarReading;
 use fetching::Fetch;
 use matching::{Matches, Matching};
 pub use message::{BlockMessage, BlockRequest, BlockResponse, Roll};
+pub(crate) use neighbour::MAX_FORK_DEPTH;
 use neighbour::Neighbour;
 use pleas::Trail;
 pub use readiness::{FAR_BEHIND, Shown, Standing};
@@ -71,6 +76,7 @@ pub struct Blocks {
     errand: Option<Errand>,
     /// By the builder that signed the pleas.
     trails: BTreeMap<u16, Trail>,
+    far: FarReading,
     /// Whether a branch that forks below the pruned blocks is fetched.
     may_start_over: bool,
     is_matching: bool,
@@ -128,6 +134,7 @@ impl Blocks {
             setbacks: BTreeMap::new(),
             errand: None,
             trails: BTreeMap::new(),
+            far: FarReading::default(),
             may_start_over: true,
             is_matching: false,
             hasher: KeyedHasher::new(seed),
@@ -245,6 +252,7 @@ impl Blocks {
         self.expire_requests(context);
         self.run_errand(context);
         self.neighbours.values_mut().for_each(|it| it.note_distance(context.chain, now));
+        self.choose_far_block(context.chain, now);
         self.choose_downloads(context.chain, now);
         self.end_far_blocks(context.chain);
         self.send_requests(context);

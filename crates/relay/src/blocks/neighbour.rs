@@ -30,8 +30,8 @@ const OLD_TIPS: (u64, u64) = (20, 500);
 /// A peer that has not come to our branch in this time, nor we to its, is not expected to. One of us may have
 /// ruled out a block.
 const APART: Duration = Duration::from_secs(4);
-/// Longer branches than this are left alone, whether they tie or stay apart.
-const MAX_FORK_DEPTH: u32 = 24;
+/// Longer branches than this are not stored, whether they tie or stay apart.
+pub(crate) const MAX_FORK_DEPTH: u32 = 24;
 /// A peer that we chose, and that is at another height on a link this new, may have been cut off from us.
 const NEW_LINK: Duration = Duration::from_secs(20);
 /// The longest branch, counted from the fork, across which pools are synced before the two
@@ -152,6 +152,18 @@ impl Neighbour {
         let lowest = height.max(tree[rival].height()).saturating_sub(depth);
         let lowest = lowest.max(self.pruned_height).max(chain.pruned_height());
         (tree[tree.fork(best, rival)].height() >= lowest).then_some(rival)
+    }
+
+    /// Its tip, if it stays apart on a branch that is too long, or too old, to be a rival.
+    pub(super) fn far_block(&self, chain: &Chain, now: Moment) -> Option<HeaderId> {
+        let stays_apart = self.stays_apart_from <= now && self.is_apart(chain);
+        self.claim.filter(|_| stays_apart && self.rival_block(chain, now).is_none())
+    }
+
+    pub(super) fn is_ruled_out(&self, chain: &Chain, now: Moment) -> bool {
+        self.direction == Direction::Outbound
+            && self.stays_apart_from <= now
+            && self.claim.is_some_and(|id| chain.tree()[id].is_invalid())
     }
 
     /// Times how long it has been apart.

@@ -19,13 +19,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
-use ferro_chain::{BlockHash, BlockReader, Chain, HeaderId, Tx};
+use ferro_chain::{Block, BlockHash, BlockReader, Chain, HeaderId, Tx};
 use ferro_pool::{Pool, Standing};
 
 use self::backlog::Backlog;
 use self::reading::{ConfirmedSet, Found, Piece, Work};
 pub use self::reading::{ForkJob, ForkOutcome};
 use crate::LinkId;
+use crate::blocks::{FarPeer, MAX_FORK_DEPTH};
 use crate::intake::{Arrival, Intake, Origin, Outcome, Verdict};
 
 /// One job reads this much of a block, and none starts while as much is waiting. So a deep fork of
@@ -47,6 +48,8 @@ pub struct Forks {
     /// The tips of branches whose transactions entered the pool unannounced, and of which the
     /// neighbours have not been told yet.
     untold: Vec<BlockHash>,
+    /// The peers that get our pool at whatever height they ask for it.
+    ruled_out: Vec<LinkId>,
 }
 
 /// The work that the present tip's rivals call for.
@@ -112,9 +115,40 @@ impl Forks {
                     progress.queue_start(id, arrived(id));
                     break;
                 }
-                progress.queue_whole(id, chain);
+                progress.queue_whole(id, || chain.reader(id));
             }
         }
+    }
+
+    /// Adds the peers whose branches are not stored, after [`follow`](Self::follow). Says whether `body`, the
+    /// one block of theirs that is here, has been judged.
+    pub fn follow_far(
+        &mut self,
+        peers: &[FarPeer],
+        body: Option<(HeaderId, &Arc<Block>)>,
+        chain: &Chain,
+    ) -> bool {
+        let (progress, tree, tip) = (&mut self.progress, chain.tree(), chain.tip_id());
+        for peer in peers {
+            progress.links.push((peer.link, tree[peer.tip].height()));
+            progress.awaited.extend(peer.has_unread.then_some(peer.link));
+            // A peer could otherwise have the list made again for each block of the chain.
+            let newest = tree.ancestor(tip, tree[tip].height().saturating_sub(MAX_FORK_DEPTH));
+            progress.list_ours(tree.fork(tip, peer.tip).max(newest), chain);
+        }
+        let Some((id, block)) = body else { return false };
+        progress.queue_whole(id, || Some(BlockReader::of(block.clone())));
+        progress.is_idle()
+    }
+
+    /// Notes which peers we have [ruled out](crate::blocks::Blocks::ruled_out).
+    pub fn set_ruled_out(&mut self, links: Vec<LinkId>) {
+        self.ruled_out = links;
+    }
+
+    /// Whether a peer is given our pool although it stands on another height.
+    pub fn is_ruled_out(&self, link: LinkId) -> bool {
+        self.ruled_out.contains(&link)
     }
 
     /// Takes the next job. Its outcome must come back to [`handle_read`](Self::handle_read).
@@ -276,9 +310,9 @@ impl Progress {
         }
     }
 
-    fn queue_whole(&mut self, id: HeaderId, chain: &Chain) {
+    fn queue_whole(&mut self, id: HeaderId, reader: impl FnOnce() -> Option<BlockReader>) {
         let start = self.queued.insert(id, u32::MAX).unwrap_or(1);
-        let Some(block) = chain.reader(id).filter(|_| start != u32::MAX) else { return };
+        let Some(block) = reader().filter(|_| start != u32::MAX) else { return };
         self.has_whole_block = true;
         for start in (start..block.tx_count()).step_by(TXS_PER_JOB as usize) {
             let end = block.tx_count().min(start + TXS_PER_JOB);

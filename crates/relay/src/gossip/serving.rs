@@ -322,7 +322,9 @@ impl Serving {
         } else if let Some(request) = client.lists.pop_front() {
             client.queued_ids -= request.ids();
             let mut list = List::new(&common.neighbours[slot], cx.pool, &common.inventory.quiet);
-            let answer = client.list((request, is_scarce), &mut list, cx.view.tip().height, now);
+            let is_any_height = cx.forks.is_ruled_out(common.neighbours[slot].link);
+            let height = Some(cx.view.tip().height).filter(|_| !is_any_height);
+            let answer = client.list((request, is_scarce), &mut list, height, now);
             cost = list.cost_bytes;
             self.next_page = now + PAGE_GAP * (cost / LISTING_COST_BYTES) as u32 / MAX_ITEMS as u32;
             answer.into_iter().for_each(|answer| common.send(slot, answer, cx.outbox));
@@ -509,7 +511,7 @@ impl Client {
         &mut self,
         (request, is_scarce): (ListRequest, bool),
         list: &mut List<'_>,
-        our_height: u32,
+        only_height: Option<u32>,
         now: Moment,
     ) -> Option<GossipMessage> {
         let end = match request {
@@ -529,7 +531,9 @@ impl Client {
                 let offers = std::mem::take(&mut list.offers);
                 return Some(GossipMessage::Announce { again: false, offers });
             }
-            ListRequest::Page { height, .. } if height != our_height => PageEnd::OtherTip,
+            ListRequest::Page { height, .. } if only_height.is_some_and(|it| it != height) => {
+                PageEnd::OtherTip
+            }
             ListRequest::Page { start: PageStart::Next, .. }
                 if self.allowance.left(now) < SYNC_RESERVE_BYTES =>
             {
