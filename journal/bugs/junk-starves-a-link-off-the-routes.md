@@ -17,9 +17,12 @@ payment that reached the sender by a quiet link.
 
 ## Tried
 
-Nothing more was built. Telling strangers would let anyone ask any node which payments are its own. Passing their word on has no direction to follow, so one stranger
-would keep the whole network listing, and every outbound peer would learn the same.
+Three changes were built, and all were left out.
 
-## Left to try
+| The change | What it did | Why it was left out |
+|---|---|---|
+| A node with no route tells strangers its own payments' true rank. | The rescue took 0.5 s, and not over 30. | Any stranger could then ask it for a list of its own payments, and `only_a_peer_that_we_chose_is_told_which_payments_are_our_own` failed. An outbound peer that claims a route would turn the cure off. |
+| Only a node with no outbound link does so. | The test took 0.5 s. With one outbound link that leads nowhere, it was over 30 s again. | It shows such a node's payments in the same way, and cures little but the test. |
+| A node with no route also passes the word on, to all its other peers. | No case was quicker for it. | Among three such nodes, one word from a stranger was still going round a minute later. |
 
-A node whose operator has turned the courier off could tell strangers too, or one that has no route could pass their word on.
+Telling strangers whenever the courier is off would be the first change at every such node. An operator may have turned it off so that nobody learns a payment's source.

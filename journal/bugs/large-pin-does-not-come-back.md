@@ -17,5 +17,19 @@ A rival comes back as one message, within the link's allowance for pushes. No an
 ## Tried
 
 A new message carries three full clusters where 62 transactions fitted before, which cured [the long pin](long-pin-does-not-come-back.md) and does nothing for a heavy one.
-A part of the pin would name too low a price, and its bytes cannot be left out, since the signatures are the proof. A cure needs an exchange in which each node on the way back offers
-the rival and holds it until it is fetched, with a bound against strangers who use that for free relay. That was not built.
+A part of the pin would name too low a price, and its bytes cannot be left out, since the signatures are the proof.
+
+Then the rival was sent in parts. Each node on the way back held up to 10 MiB for a link, and sent it on as the link's allowance let it, so that it gave no more free relay than before.
+These are the times until a rung entered the builder's pool, three links away, in virtual time and with no block.
+
+| The pin | As it is | In parts |
+|---|---|---|
+| 2 transactions of 280 kB | over 120 s | 0.3 s |
+| 4 of them | over 120 s | 2.6 s |
+| 8 of them | over 120 s | 15.6 s |
+| 24 of them | over 120 s | 67 s |
+| 2 of them, after a stranger's 10 small payments that lose to another of 250 kB | over 120 s | 9 s |
+| The same after 40 | over 120 s | 39 s |
+
+So whoever makes the pin can fill the way back, with payments that never confirm. A faster allowance would let those few kilobytes draw megabytes along every route.
+The gain was not worth a new message and 10 MiB that a peer can fill on each link, and it was left out.
