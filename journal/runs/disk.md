@@ -36,3 +36,16 @@ With its chain set aside it signed nothing afterwards either. With the relay it 
 ## An outage of reads
 
 Every read of a sole builder's chain of eight blocks failed, through two starts. Before [the fix](../bugs/read-outage-wipes-the-chain.md) it then signed a new first block, and the eight were gone. At 62797bb it refused with -20, and had all eight once the disk was back.
+
+## After damaged coins ceased to cost the blocks
+
+The author of [that fix](../bugs/damaged-coins-cost-every-block.md) made these runs, with a development build of 7cdaac2b on four busy cores.
+
+| What was run | Result |
+|---|---|
+| 5,000 power cuts, seeds 9103 to 9112, and 1,000 more on a draft with the same store, seeds 9101 and 9102 | **None lost anything.** |
+| `tests/outside/bugs/run` for the bugs about the disk | 23 have only cases that pass. The case of `failed-upgrade-looks-damaged` was not run, for want of a build of e160449. |
+| The four new cases, five times each | 19 passed. One could not start its builder, because the port was taken. All four fail on the program before the fix. |
+| A power cut after each file operation of a salvage, with the index, the ledger or the log zeroed: one of those cases | Every start came back to the old tip. |
+| A sole builder's directory of 33d1d67, with its index or its log zeroed | It kept its nine blocks. |
+| The same with its ledger zeroed, where that program kept the outputs of its own blocks too | It gave no answer. |
