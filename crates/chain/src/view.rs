@@ -54,7 +54,7 @@ pub trait ChainView {
     }
 }
 
-/// How long one slice of the main loop's work may wait for the chain's disk. Slices are sized for coins that
+/// How long one slice of the main loop's work may wait for the disk. Slices are sized for coins that
 /// are cached. On a slow disk with a cold cache one would take many seconds, and a rescue would wait for it.
 #[derive(Clone, Copy, Debug)]
 pub struct DiskAllowance(Duration);

@@ -9,6 +9,7 @@ mod chain;
 mod checksum;
 mod dir;
 mod saved;
+mod waiting;
 
 pub use chain::DiskChainStore;
 pub use dir::{DataDir, LockError, create_file};

@@ -39,7 +39,7 @@ pub trait ChainStore: Send + Sync {
     /// Where a transaction is in the active chain, even if its block is pruned.
     fn locate(&self, txid: &Txid) -> Result<Option<TxLocation>, StoreError>;
 
-    /// How long the calling thread has spent in reads so far.
+    /// How long the calling thread has spent in reads so far, those of saved packages included.
     fn time_waited(&self) -> Duration {
         Duration::ZERO
     }

@@ -1,14 +1,14 @@
 //! Reading and appending checksummed bytes.
 
-use std::cell::Cell;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crate::checksum::{append_checksum, strip_checksum};
+use crate::waiting::timed;
 
 /// How much is gathered for one write. Small enough to stay in the processor's cache.
 const WRITE_BYTES: usize = 256 << 10;
@@ -108,18 +108,11 @@ pub fn append_sized(out: &mut Vec<u8>, bytes: &[u8]) {
     out.extend_from_slice(bytes);
 }
 
-thread_local! {
-    /// What this thread has spent in [`read_at`].
-    pub static TIME_WAITED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
-}
-
 /// Fills `bytes` from `offset` on.
 pub fn read_at(file: &File, bytes: &mut [u8], offset: u64) -> Result<(), Fault> {
     let mut pauses = READ_PAUSES_MS.into_iter();
     loop {
-        let started = Instant::now();
-        let read = may_fail_to_read().and_then(|()| file.read_exact_at(bytes, offset));
-        TIME_WAITED.set(TIME_WAITED.get() + started.elapsed());
+        let read = timed(|| may_fail_to_read().and_then(|()| file.read_exact_at(bytes, offset)));
         match (read.map_err(Fault::from), pauses.next()) {
             (Err(Fault::Io(_)), Some(ms)) => thread::sleep(Duration::from_millis(ms)),
             (Err(Fault::Io(error)), None) => return Err(Fault::Unreadable(error)),

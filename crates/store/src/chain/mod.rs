@@ -261,7 +261,7 @@ impl ChainStore for DiskChainStore {
     }
 
     fn time_waited(&self) -> Duration {
-        file::TIME_WAITED.get()
+        crate::waiting::time_waited()
     }
 
     fn open_body(&self, hash: &BlockHash) -> Result<Arc<dyn StoredBody>, StoreError> {

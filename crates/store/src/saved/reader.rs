@@ -89,7 +89,7 @@ impl SavedReader {
     }
 
     pub(super) fn read(&self, located: &Located) -> Result<Vec<u8>, Failure> {
-        let result = located.read();
+        let result = crate::waiting::timed(|| located.read());
         match &result {
             Ok(_) => _ = self.unreadable().take_if(|it| it.position() == located.position()),
             Err(Failure::Damaged(detail)) => {

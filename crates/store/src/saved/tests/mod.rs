@@ -122,3 +122,14 @@ fn the_files_follow_the_records_that_are_left() {
     }
     assert!(fixture.log.reader().records().unwrap() == fixture.with(&[]));
 }
+
+/// The main loop ends a slice of looks by what the chain's store says that it has waited.
+#[test]
+fn reading_a_record_counts_as_waiting_for_the_disk() {
+    use ferro_chain::ChainStore;
+    let (fixture, dir) = (Fixture::new(), tempfile::tempdir().unwrap());
+    let chain = crate::DiskChainStore::open(dir.path()).unwrap();
+    let before = chain.time_waited();
+    (0..12).for_each(|key| assert!(fixture.log.reader().get(key).unwrap().is_some()));
+    assert!(chain.time_waited() > before);
+}
