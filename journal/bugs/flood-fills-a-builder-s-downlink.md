@@ -36,5 +36,17 @@ A simulated card has one queue for all links, of any length, and senders never b
 
 ## Tried
 
-Nothing has been built, and **a fix is left to try**. No node can stop a sender that ignores TCP's window, but this crowd keeps to the protocol: each link waits for a receipt before it offers again.
-A builder could limit the bytes that it reads from all couriers without credit together, or answer them more slowly, so that they leave part of the wire free. That would also delay honest couriers without credit, and each new link could still send its first window.
+A builder charged couriers without credit far more for each byte of a vain offer beyond 16 KiB, so that it paused their links for longer. Together they were then forgiven about 7 Mbit/s, or 2, instead of 320.
+
+| In the test | Late, of 459 | The slowest, s |
+|---|--:|--:|
+| As it is | 215 | 24.2 |
+| 16 operations more for each byte | 212 | 22.7 |
+| 64 more | 212 | 19.3 |
+
+It was not kept, since it would also pause an honest wallet whose large package is pinned. A charge comes only once the bytes have crossed the wire, and a paused link can still send its next offer.
+
+## Why no fix is possible
+
+The wire is full before the node sees a byte. Anyone may dial a builder, since a new wallet's node must be able to, and identities are free. Each new link can send its first window before it is judged, and a sender
+that ignores TCP needs no link at all. So whoever has more bandwidth than the builder can fill its downlink, whatever the node does. Only a filter upstream can choose what crosses.

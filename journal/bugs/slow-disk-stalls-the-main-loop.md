@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** `neither_old_records_nor_gossip_keep_the_main_loop_waiting_for_a_slow_disk`
+- **Tests:** `neither_old_records_nor_gossip_keep_the_main_loop_waiting_for_a_slow_disk`, `reading_a_record_counts_as_waiting_for_the_disk`
 
 ## How it showed
 
@@ -18,8 +18,9 @@ Looks at saved records and the judging of peers' packages go in slices, sized fo
 ## Fix
 
 The chain's store counts the time that each thread spends reading, and a slice ends once it has waited for 20 ms. The main loop then turns to calls and couriers. Its late ticks also make it [shed gossip](starved-relay-makes-payments-late.md).
-The test counts simulated reads. The run with throttled disks needs virtual machines, and was not repeated.
+At first only the chain's reads were counted, so a slice could still read 64 saved records, which takes such a disk 1.6 s. Those count now too.
+The first test counts simulated reads. The run with throttled disks needs virtual machines, and was not repeated.
 
 ## Cost
 
-Two readings of the clock for each read of the chain. What remains is [slow-disk-is-late](slow-disk-is-late.md).
+Two readings of the clock for each read of the chain or of a record. What remains is [slow-disk-is-late](slow-disk-is-late.md).

@@ -82,7 +82,33 @@ These quick builds ran two at a time, with ten or eleven nodes on seven cores ea
 | Without that priority | 2,500 | 1.04, 2.28, 2.59 | 0.43, 0.74, 0.82 | 0, 0 |
 | With it | 2,500 | 0.83, 2.80, 2.94 | 0.53, 1.29, 1.20 | 0, 34 |
 | Without that priority | 3,000 | 2.92, 8.91, 8.87 | 0.94, 3.86, 4.28 | 0, 25 |
-| And without shedding | 3,000 | the branches were not ready in time, and three answers were counted wrong, which was not traced | 1.98, 5.67, 4.59 | 0, 71 |
+| And without shedding | 3,000 | the branches were not ready in time, and three [violations](#what-was-counted-wrong) were counted | 1.98, 5.67, 4.59 | 0, 71 |
+
+## What was counted wrong
+
+The benchmark's `wrong` is the sum of all its violations. One of those is a node that is not on the best tip when stock is taken, which waits only 5 s for that. If the branches are not ready in time,
+no block decides between them, and starved relays are still fetching the first six.
+
+The run with three was not kept, so what they were cannot be proved. Two more were made with 1038d5b, ten nodes on four overloaded cores. In both the branches were not ready in time.
+They counted 2 and 7, and **all were nodes on another tip**. No verdict was wrong. In the first, the builders were at height 8, and the two relays at 4 and 1. The line that begins `TipsDisagree` or `WrongAnswer` tells the kinds apart.
+
+## The reorganization, traced
+
+    ferro bench --hostile --nodes 10 --builders 4 --rate 1500 --seconds 15 --without KINDS --program FERRO
+
+Release builds on four cores, one run to a row. The *floods* are `door-signatures`, `door-quotes`, `identities`, `bytes`, `empty-records` and `courier-memory`. The runs without attacks had `--seconds 1`.
+
+| Attacks | Build | By courier in the reorganization: p50, p99, s | p99 by gossip, by `sendrawtransaction` | Making the branches, s |
+|---|---|---|---|--:|
+| None | 33d1d67 | 0.12, 0.13 | 0.26, 0.49 | 15 |
+| None | 1038d5b | 0.12, 0.18 | 0.33, 0.57 | 17 |
+| Floods | 33d1d67 | 0.39, 0.71 | 1.58, 1.96 | 18 |
+| Floods | 1038d5b | 0.45, 1.21 | 5.52, 6.03 | 26 |
+| Floods | 33d1d67 | 0.20, 0.39 | 1.00, 0.91 | 19 |
+| Floods | 1038d5b | 0.38, 0.94 | 4.46, 3.65 | 26 |
+
+So it takes a shortage of CPU. A client that asked each node for its height every 50 ms was not held once the deciding block had been asked for. In the seven seconds from then, the nodes of the last run used 28% more CPU than those of the one before.
+Its relays gave 4,739 payments to the courier, which asked after a parcel 70,715 times and made 7,605 offers, on the links that rescues use. Two thirds of the offers were of what the builder had.
 
 ## A starved relay
 
