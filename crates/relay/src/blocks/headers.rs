@@ -84,6 +84,9 @@ impl Blocks {
                 if neighbour.claim.replace(id) != Some(id) {
                     neighbour.claimed_at = context.now;
                     neighbour.is_stuck_from = context.now + PATIENCE;
+                    if context.chain.tree().leads_to(id, context.chain.best_block()) {
+                        neighbour.stays_apart_from = Moment::NEVER;
+                    }
                 }
                 if neighbour.repeats_itself(context.chain.tree()[id].height(), context.now) {
                     context.outbox.pause(link, context.now + Duration::from_secs(1));

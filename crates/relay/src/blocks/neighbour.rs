@@ -30,6 +30,9 @@ const OLD_TIPS: (u64, u64) = (20, 500);
 /// A peer that has not come to our branch in this time, nor we to its, is not expected to. One of us may have
 /// ruled out a block.
 const APART: Duration = Duration::from_secs(4);
+/// The same for one that may only be slow. In a rush of blocks or a reorganization most peers are, and to read
+/// their pools and branches then would hold up both them and us.
+const TRAILING: Duration = Duration::from_secs(30);
 /// Longer branches than this are not stored, whether they tie or stay apart.
 pub(crate) const MAX_FORK_DEPTH: u32 = 24;
 /// A peer that we chose, and that is at another height on a link this new, may have been cut off from us.
@@ -168,7 +171,11 @@ impl Neighbour {
 
     /// Times how long it has been apart.
     pub(super) fn note_distance(&mut self, chain: &Chain, now: Moment) {
-        let from = self.stays_apart_from.min(now + APART);
+        let has_ruling = |it: HeaderId| {
+            chain.tree()[it].is_invalid() || chain.tree()[it].height() < self.highest_claim
+        };
+        let may_be_slow = !self.is_new(now) && !self.claim.is_some_and(has_ruling);
+        let from = self.stays_apart_from.min(now + if may_be_slow { TRAILING } else { APART });
         self.stays_apart_from = if self.is_apart(chain) { from } else { Moment::NEVER };
     }
 

@@ -99,3 +99,21 @@ fn a_slow_clock_does_not_make_old_blocks_a_rush() {
 fn a_fast_clock_does_not_make_a_rush_old() {
     assert_eq!(rush(&mut far_relay_off_by(60_000), 30, 300), None);
 }
+
+/// Otherwise its whole pool would be read after each block, just when it has no time for that.
+#[test]
+fn a_neighbour_that_is_slow_to_follow_is_not_taken_for_a_fork() {
+    for (blocks, gap_ms, delay_ms) in [(1, 10_000, 1_500), (120, 300, 700)] {
+        let mut rig = chain_of(layout(2, 0, &[(1, 0)]), 1);
+        rig.run_s(60);
+        rig.delay = Duration::from_millis(delay_ms);
+        for _ in 0..blocks {
+            rig.mine(0, 1);
+            let end = rig.now + Duration::from_millis(gap_ms);
+            while rig.turn(end).is_some() {
+                let node = rig.node(0);
+                assert_eq!(node.blocks().rivals(node.chain(), rig.now), [], "{blocks}");
+            }
+        }
+    }
+}
