@@ -18,11 +18,11 @@ Neighbours on different tips put off their pool sync, since one was expected to 
 ## Fix
 
 A ready peer whose tip has been lower than ours, or ruled out, for four seconds is treated like one whose branch ties. Its blocks are fetched and read for their transactions, and its pool is synced at its own height.
-The chain now keeps the bodies of an invalid branch for that. Strangers do not count, since any of them can claim an old tip.
+The chain now keeps the bodies of an invalid branch for that. A peer that [may only be slow](slow-neighbour-is-taken-for-a-fork.md) gets 30 s. Strangers do not count, since any of them can claim an old tip.
 
 A branch of over 24 blocks is [only read, and not stored](long-ruled-out-branch-hides-its-payments.md).
 
 ## Cost
 
-A node stores up to 24 blocks of a branch that it has ruled out, and reads them again after each block of its own. An outbound peer that lags for four seconds makes it list up to a million confirmed transactions, in a job.
+A node stores up to 24 blocks of a branch that it has ruled out, and reads them again after each block of its own. An outbound peer that goes back to an old tip makes it list up to a million confirmed transactions, in a job.
 It can have that done again by claiming a lower tip, up to 24 times for each block. Only one such job runs at a time.
