@@ -8,7 +8,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 
 <!-- Written by tests/outside/bugs/list. -->
 
-174 of 202 are fixed.
+175 of 203 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -209,6 +209,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [slow-disk-is-late](slow-disk-is-late.md) | 3 | broken promise | **open** |
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 3 | broken promise | **open** |
 | [slow-disk-stalls-the-main-loop](slow-disk-stalls-the-main-loop.md) | 3 | broken promise | fixed |
+| [slow-neighbour-is-taken-for-a-fork](slow-neighbour-is-taken-for-a-fork.md) | 3 | broken promise | fixed |
 | [start-offers-a-rival-branch-nothing](start-offers-a-rival-branch-nothing.md) | 3 | broken promise | fixed |
 | [starved-builders-make-payments-late](starved-builders-make-payments-late.md) | 3 | broken promise | **open** |
 | [trickled-uploads-hold-up-a-large-rescue](trickled-uploads-hold-up-a-large-rescue.md) | 3 | broken promise | **open** |

@@ -24,3 +24,5 @@ The time starts again whenever a peer moves along our own branch.
 ## Cost
 
 If a peer rules out a block before it has ever announced it, on a link that is over 20 s old, its pool is synced after 30 s and not after four. Gossip crosses that link all the while.
+
+This removes one cause of the benchmark's late payments, and not all. The first full run with it, on a busy machine, still failed its gates.
