@@ -6,8 +6,9 @@ repeated for a pass. Each had a release build and 60 s of faults. The light prof
 
     python3 tests/outside/promises/promise_check.py --profile PROFILE --seed SEED
 
-These 116 runs had 1700 faults. Seeds 7401 to 7417 are one pass over every profile, at 999a5e3. Seeds 8101 to 8129 are a second, by another reviewer, with five seeds each of `cold`, `pruned` and `builders`.
-Seeds 8501 to 8517 are a third, at c3c7329, by yet another.
+These 148 runs had 2058 faults. Seeds 7401 to 7417 are one pass over every profile, at 999a5e3. Seeds 8101 to 8129 are a second, by another reviewer, with five seeds each of `cold`, `pruned` and `builders`.
+Seeds 8501 to 8517 are a third, at c3c7329, by yet another. Seeds 8601 to 8617 are a fourth, at 1038d5b, by a new reviewer and each on cores of its own.
+Seeds 8621 to 8635 add five each of `cold`, `pruned` and `builders`.
 
 | Commit | Profile | Seed | Faults | Acknowledged | Verdict | Why |
 |---|---|--:|--:|--:|---|---|
@@ -127,6 +128,38 @@ Seeds 8501 to 8517 are a third, at c3c7329, by yet another.
 | c3c7329 | `stacked` | 8515 | 9 | 185,043 | held |  |
 | c3c7329 | `reorg` | 8516 | 8 | 169,649 | held |  |
 | c3c7329 | `builders` | 8517 | 5 | 148,841 | held |  |
+| 1038d5b | `mixed` | 8601 | 28 | 26,468 | held |  |
+| 1038d5b | `calm` | 8602 | 0 | 24,754 | held |  |
+| 1038d5b | `timer` | 8603 | 29 | 22,352 | held |  |
+| 1038d5b | `scarce` | 8604 | 27 | 14,036 | held |  |
+| 1038d5b | `floors` | 8605 | 8 | 14,891 | held |  |
+| 1038d5b | `gossip` | 8606 | 15 | 24,485 | held |  |
+| 1038d5b | `gossip+floors` | 8607 | 8 | 15,161 | held |  |
+| 1038d5b | `island` | 8608 | 9 | 11,611 | held |  |
+| 1038d5b | `pruned` | 8609 | 7 | 25,579 | held |  |
+| 1038d5b | `lost-chain` | 8610 | 1 | 9,894 | **B3, R6 broken** | The same as 7104 |
+| 1038d5b | `disks` | 8611 | 35 | 23,635 | held |  |
+| 1038d5b | `cold` | 8612 | 5 | 25,196 | held |  |
+| 1038d5b | `quota` | 8613 | 28 | 17,547 | held |  |
+| 1038d5b | `gateway` | 8614 | 21 | 22,677 | held |  |
+| 1038d5b | `reorg` | 8615 | 8 | 170,027 | held |  |
+| 1038d5b | `builders` | 8616 | 5 | 151,461 | held |  |
+| 1038d5b | `stacked` | 8617 | 8 | 195,848 | held |  |
+| 1038d5b | `pruned` | 8621 | 8 | 24,279 | held |  |
+| 1038d5b | `cold` | 8622 | 7 | 20,649 | held |  |
+| 1038d5b | `pruned` | 8623 | 9 | 28,322 | **R1, S21 broken** | [A pruned parent](#a-pruned-parent) |
+| 1038d5b | `cold` | 8624 | 8 | 20,935 | held |  |
+| 1038d5b | `pruned` | 8625 | 9 | 25,172 | held |  |
+| 1038d5b | `cold` | 8626 | 9 | 19,557 | held |  |
+| 1038d5b | `pruned` | 8627 | 9 | 26,832 | held |  |
+| 1038d5b | `cold` | 8628 | 6 | 21,903 | held |  |
+| 1038d5b | `pruned` | 8629 | 10 | 26,605 | held |  |
+| 1038d5b | `cold` | 8630 | 4 | 22,567 | held |  |
+| 1038d5b | `builders` | 8631 | 7 | 144,853 | held |  |
+| 1038d5b | `builders` | 8632 | 7 | 145,304 | held |  |
+| 1038d5b | `builders` | 8633 | 9 | 155,391 | held |  |
+| 1038d5b | `builders` | 8634 | 6 | 142,381 | held |  |
+| 1038d5b | `builders` | 8635 | 8 | 140,124 | held |  |
 
 ## A confirmed ladder is called invalid
 
@@ -161,6 +194,12 @@ of the other branch, and its node had restarted since. It arrived with the rest 
 In one of 385 trials, a full relay saved a package at 7.27 sat/vB, under its floor of 7.75 and a going price of 16.09. It did not pool it. A reorganization had returned a block to its pool 0.9 s before, and no block had
 come since, so it [went on saving what it took before](../../docs/spec-notes.md), as 33d1d67 does. The check allows for that, but looks for reorganizations only in its readings of the pool. This relay was on the losing block for
 0.2 s, between two of them. Its log, three of its status replies and its `revived` events all show that. So the report is the check's mistake. The check was not changed, and can make it again.
+
+## A pruned parent
+
+A relay that kept two blocks saved a payment whose parent and grandparent had confirmed in block 115, when its tip was at 117 or 118. A second later it had started over, on a branch that spent the grandparent's coin.
+It called those two `conflicted`, and the payment `waiting` for the remaining 68 s. It had deleted block 115 before the payment came, so the record held nothing of its parent.
+The bug is new: [conflict-of-a-pruned-parent-goes-unseen](../bugs/conflict-of-a-pruned-parent-goes-unseen.md).
 
 ## The project's own fault runs
 
@@ -202,6 +241,8 @@ These had four or five cores. *Ample* and *scarce* are `tools/campaign`. *Mishap
 | 999a5e3 | scarce | 8144 | 20 | passed |
 | c3c7329 | ample | 8541 | 23 | passed |
 | c3c7329 | scarce | 8542 | 19 | passed |
+| 1038d5b | scarce | 8618 | 17 | passed |
+| 1038d5b | ample | 8619 | 21 | passed |
 
 Two more, with seeds 7133 and 7135, were started by mistake in a network whose loopback was down, and never began. Nor did 8131 to 8136, which were given a list of expected failures that was newer than the program.
 

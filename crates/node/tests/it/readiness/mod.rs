@@ -3,6 +3,7 @@
 mod building;
 mod lagging_builders;
 mod marooning;
+mod pruned_parents;
 mod rushes;
 mod sources;
 mod starts;
