@@ -82,6 +82,11 @@ impl Node {
             (Direction::Outbound, CourierMessage::Arrivals(_)) => {
                 return self.monitor.handle_end(link);
             }
+            (Direction::Outbound, CourierMessage::Sealed(id, seals)) => {
+                if let Some(txid) = self.courier.last_txid(*id) {
+                    self.saved.handle_seals(*id, txid, seals);
+                }
+            }
             (Direction::Outbound, _) => {}
         }
         for news in self.courier.handle_message(link, message, &mut self.outbox, self.clock.now) {
@@ -108,6 +113,7 @@ impl Node {
         let arrivals_at =
             self.arrival_feed.as_ref().map_or(Moment::NEVER, ArrivalFeed::poll_timeout);
         let sending_at = self.courier.poll_timeout().min(self.monitor.poll_timeout());
+        let sending_at = sending_at.min(self.saved.poll_ending_timeout());
         sending_at.min(self.endpoint.poll_timeout()).min(reports_at).min(arrivals_at)
     }
 

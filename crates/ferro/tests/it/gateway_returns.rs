@@ -97,7 +97,21 @@ fn a_ladder_outbids_its_own_wallet_once_the_gateway_has_found_that_it_has_not_en
     until("the climb", || network[0].holds([&rungs[1]]));
 }
 
-/// An abandonment shows nothing on the network. With a gateway that is only switched off, it must climb.
+#[test]
+fn a_node_that_is_cut_off_from_its_gateway_hears_of_an_abandonment_through_a_builder() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let (first, ended) = (network.gateway(1.., 2), ladder(0));
+    first.call("submitladder", json!([[], hexes(&ended), 50]));
+    network[1..].iter().for_each(until_first_refill);
+    first.kill();
+    let identity = || network[1].post("{}").header("ferro-node").map(str::to_owned);
+    let before = identity();
+    network.gateway(2.., 1).call("abandonpackage", json!([id(&ended[0])]));
+    until("its doubt", || identity() != before);
+    assert!(stays_low(&network, &ended));
+}
+
+/// Nothing tells this node that it has a gateway. If the wallet had only moved the ladder to it, it must climb.
 #[test]
 #[should_panic(expected = "known bug cut-off-node-climbs-ended-ladders")]
 fn a_running_node_that_its_gateway_cannot_reach_climbs_no_ladder_that_has_ended() {

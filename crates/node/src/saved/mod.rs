@@ -73,7 +73,7 @@ use ferro_linearize::FeeRate;
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, SignatureCheck};
 use ferro_relay::Moment;
-use ferro_relay::courier::{News, Receipts};
+use ferro_relay::courier::{News, ParcelId, Receipts, Seal};
 use ferro_relay::gossip::Package;
 
 use crate::{CallId, Output, StorageError, WriteId};
@@ -88,6 +88,7 @@ use checks::{Checks, Owner};
 pub(crate) use context::{Coming, Context};
 pub use disk::{MemorySaved, SavedReader};
 pub use event::{Ending, Event, EventKind};
+use ladder::endings::{ending_of, proves_end};
 pub use ladder::vetting::BadLadder;
 pub use listing::{Digests, LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
@@ -204,6 +205,33 @@ impl Saved {
         cx: &Context<'_>,
     ) {
         wakeups::builders_answered(&mut self.reconciler, news, receipts, builder_count, cx);
+    }
+
+    /// A builder passes on word that the ladder of a parcel, which has `txid`, has ended elsewhere.
+    pub(crate) fn handle_seals(&mut self, id: ParcelId, txid: Txid, seals: &[Seal]) {
+        let Reconciler { records: Records { catalog, cache, .. }, ladders, .. } =
+            &mut self.reconciler;
+        let carried = catalog.find(Subject::Tx(txid)).find(|it| cache.parcel(it.0) == Some(id));
+        if let Some((slot, entry)) = carried
+            && let Some(shown) = cache.get(slot)
+        {
+            ladders.hold.note_seals(slot, entry.serial, || proves_end(seals, &shown.record));
+        }
+    }
+
+    /// The next word for the builders of a ladder that has ended here, and that other nodes could still climb.
+    pub(crate) fn poll_ending(&mut self, now: Moment) -> Option<ferro_relay::courier::Ending> {
+        let Reconciler { records, ladders, .. } = &mut self.reconciler;
+        loop {
+            let (slot, shown) = ladders.next_ending(&records.catalog, now)?;
+            if let Some(ending) = records.get(slot).ok().and_then(|it| ending_of(&it, shown)) {
+                return Some(ending);
+            }
+        }
+    }
+
+    pub(crate) fn poll_ending_timeout(&self) -> Moment {
+        self.reconciler.ladders.endings.poll_timeout()
     }
 
     /// A neighbour says that `rival` keeps a saved transaction out of another node's pool.

@@ -501,6 +501,7 @@ impl Reconciler {
         });
         if let Some(climb) = self.ladders.get(slot) {
             self.ladders.set(slot, climb, false, None);
+            self.ladders.endings.add(slot, self.records.catalog[slot].serial);
         }
     }
 

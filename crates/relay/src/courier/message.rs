@@ -9,8 +9,10 @@ use ferro_linearize::{Band, FeeRate};
 use ferro_pool::{Reason, Refusal};
 
 use super::check::MAX_QUESTIONS;
+use super::ending::{read_seals, write_seals};
 use super::{
-    Arrivals, BuilderSet, BuildersTip, Checked, ParcelId, Priority, Question, Report, Summary,
+    Arrivals, BuilderSet, BuildersTip, Checked, Ending, ParcelId, Priority, Question, Report, Seal,
+    Summary,
 };
 use crate::wire::{Reader, WireError, Writer};
 
@@ -69,6 +71,10 @@ pub enum CourierMessage {
     Check(Vec<Question>),
     /// The answer to the oldest `Check`. The first on each link answers none, and says that they may come.
     Checked(Checked),
+    /// Please pass this on to whoever has offered the ladder. Only a builder that has named its fellows is asked so.
+    Ended(Ending),
+    /// Some other sender says that this parcel's ladder has ended.
+    Sealed(ParcelId, Arc<[Seal]>),
 }
 
 /// What a builder says about a package.
@@ -149,6 +155,8 @@ impl CourierMessage {
             10 => Self::Checked(Checked { held: reader.u16()?, lapses: reader.varint()? }),
             11 => Self::Fellows(BuilderSet::from_le_bytes(reader.array()?)),
             12 => Self::Listen,
+            13 => Self::Ended(Ending::read(reader)?),
+            14 => Self::Sealed(ParcelId::read(reader)?, read_seals(reader)?),
             kind => Self::read_of_parcel(kind, reader)?,
         })
     }
@@ -197,6 +205,8 @@ impl CourierMessage {
             Self::Checked(Checked { held, lapses }) => writer.u8(10).u16(*held).varint(*lapses),
             Self::Fellows(fellows) => writer.u8(11).bytes(&fellows.to_le_bytes()),
             Self::Listen => writer.u8(12),
+            Self::Ended(ending) => ending.write(writer.u8(13)),
+            Self::Sealed(id, seals) => write_seals(id.write(writer.u8(14)), seals),
             Self::Receipt(id, answer) => answer.write(id.write(writer.u8(2))),
             Self::Notice(id) => id.write(writer.u8(3)),
             Self::SlowDown(span) => write_span(writer.u8(3), *span).varint(SLOW_DOWN),

@@ -17,7 +17,8 @@ use super::rounds::{PERIODS, RENEWED};
 use super::route::{CourierStats, Route, RouteContext};
 use super::sources::SOURCES;
 use super::{
-    BuilderLink, BuilderSet, BuildersTip, Contents, CourierMessage, ParcelId, Priority, Settings,
+    BuilderLink, BuilderSet, BuildersTip, Contents, CourierMessage, Ending, ParcelId, Priority,
+    Settings,
 };
 use crate::parts::childless;
 use crate::wire::MAX_MESSAGE_BYTES;
@@ -147,6 +148,14 @@ impl Courier {
         }
     }
 
+    /// Tells of a ladder's end each builder that knows the message, and has not asked us to slow down.
+    pub fn tell(&self, ending: &Ending, outbox: &mut Outbox, now: Moment) {
+        let listens = |it: &&Route| it.fellows.is_some() && it.repeats.resume_at() <= now;
+        for link in self.routes.iter().filter(listens).filter_map(|it| it.dialer.link()) {
+            outbox.send(link, CourierMessage::Ended(ending.clone()));
+        }
+    }
+
     /// A parcel has confirmed on our chain. It is still kept for builders that have not answered:
     /// one may be on another branch, and would otherwise get it only along with our whole block.
     pub fn handle_confirmed(&mut self, id: ParcelId, now: Moment) {
@@ -256,11 +265,12 @@ impl Courier {
             CourierMessage::Summary(summary) => {
                 self.routes[index].handle_summary(&summary, &self.prefixes, &at);
             }
-            // The delivery monitor reads this.
-            CourierMessage::Arrivals(_) => {}
+            // The delivery monitor reads the first, and the ladders the second.
+            CourierMessage::Arrivals(_) | CourierMessage::Sealed(..) => {}
             CourierMessage::Offer(..)
             | CourierMessage::Ask(..)
             | CourierMessage::Check(_)
+            | CourierMessage::Ended(_)
             | CourierMessage::Listen
             | CourierMessage::WantPrices
             | CourierMessage::WantArrivals(_) => {
@@ -345,6 +355,11 @@ impl Courier {
             })
         };
         self.routes.iter().zip(&self.builders).filter_map(describe).collect()
+    }
+
+    /// The last transaction of a parcel, if it has that.
+    pub fn last_txid(&self, id: ParcelId) -> Option<Txid> {
+        Some(self.parcels.get(&id)?.contents.txs.last()?.txid())
     }
 
     /// Whether it has this parcel.

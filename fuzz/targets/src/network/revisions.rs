@@ -3,7 +3,7 @@
 use ferro_chain::{BuilderKey, Plea, Tx};
 use ferro_relay::blocks::{BlockMessage, Roll};
 use ferro_relay::courier::{
-    BuildersTip, Checked, CourierMessage, ParcelId, Priority, Question, Summary,
+    BuildersTip, Checked, CourierMessage, Ending, ParcelId, Priority, Question, Seal, Summary,
 };
 use ferro_relay::gossip::GossipMessage;
 use ferro_relay::peers::PeerMessage;
@@ -91,12 +91,13 @@ impl World {
     }
 
     fn senders_message(&self, choices: &mut Choices) -> CourierMessage {
-        let question = |choices: &mut Choices| {
-            let priority = Priority(choices.number() as u32);
-            let id = ParcelId { priority, serial: choices.number() };
-            Question::new(id, &self.wallet.old(choices))
-        };
-        match choices.below(5) {
+        let question =
+            |choices: &mut Choices| Question::new(parcel(choices), &self.wallet.old(choices));
+        match choices.below(6) {
+            5 => {
+                let coins = self.wallet.old(choices).iter().flat_map(Tx::outpoints).collect();
+                CourierMessage::Ended(Ending { coins, seals: seals(choices).into() })
+            }
             0 => CourierMessage::WantPrices,
             1 => CourierMessage::WantArrivals(choices.flag()),
             2 => CourierMessage::Listen,
@@ -105,7 +106,8 @@ impl World {
     }
 
     fn builders_message(&self, choices: &mut Choices) -> CourierMessage {
-        match choices.below(4) {
+        match choices.below(5) {
+            4 => CourierMessage::Sealed(parcel(choices), seals(choices).into()),
             0 => checked(choices),
             1 => CourierMessage::Fellows(choices.number().into()),
             2 => {
@@ -132,4 +134,12 @@ impl World {
 
 fn checked(choices: &mut Choices) -> CourierMessage {
     CourierMessage::Checked(Checked { held: choices.number() as u16, lapses: choices.number() })
+}
+
+fn parcel(choices: &mut Choices) -> ParcelId {
+    ParcelId { priority: Priority(choices.number() as u32), serial: choices.number() }
+}
+
+fn seals(choices: &mut Choices) -> Vec<Seal> {
+    choices.list(9, |choices| Seal { tick: choices.number(), code: [choices.byte(); 16] })
 }

@@ -32,6 +32,9 @@ pub(in crate::saved) struct Hold {
     absence: Option<(u64, Serial)>,
     /// The last doubt about each ladder that has had one of its own.
     rivals: BTreeMap<RecordSlot, Rival>,
+    /// The doubt about each ladder that another copy has said is ended. It has only one, or a builder could
+    /// repeat the word after the gateway has answered it.
+    sealed: BTreeMap<RecordSlot, (Serial, u64)>,
     /// When each wait for gossip ends, in order.
     waits: BTreeSet<(Moment, RecordSlot)>,
     /// Those that have had a look meanwhile, and need another.
@@ -51,6 +54,10 @@ struct Rival {
 impl Hold {
     pub fn note_gateway(&mut self) {
         self.has_gateway = true;
+    }
+
+    pub fn has_gateway(&self) -> bool {
+        self.has_gateway
     }
 
     pub fn doubts(&self) -> u64 {
@@ -89,6 +96,14 @@ impl Hold {
         }
     }
 
+    /// Doubts a ladder if another copy of it `has_ended`.
+    pub fn note_seals(&mut self, slot: RecordSlot, ladder: Serial, has_ended: impl Fn() -> bool) {
+        if self.has_gateway && self.seal(slot, ladder).is_none() && has_ended() {
+            self.doubts += 1;
+            self.sealed.insert(slot, (ladder, self.doubts));
+        }
+    }
+
     /// A builder has refused a ladder's rung because of these.
     pub fn note_conflicts(
         &mut self,
@@ -119,7 +134,8 @@ impl Hold {
             })
         };
         let rival = self.rival(slot, serial).filter(is_awaited).map(|it| it.doubt);
-        let is_in_doubt = self.has_gateway && absence.max(rival) > Some(self.answered);
+        let doubt = absence.max(rival).max(self.seal(slot, serial));
+        let is_in_doubt = self.has_gateway && doubt > Some(self.answered);
         self.held.extend(is_in_doubt.then_some(slot));
         is_in_doubt
     }
@@ -132,6 +148,10 @@ impl Hold {
     pub fn next_overdue(&mut self, now: Moment) -> Option<RecordSlot> {
         self.waits.first().filter(|(until, _)| *until <= now)?;
         self.waits.pop_first().map(|(_, slot)| slot)
+    }
+
+    fn seal(&self, slot: RecordSlot, ladder: Serial) -> Option<u64> {
+        self.sealed.get(&slot).filter(|it| it.0 == ladder).map(|(_, doubt)| *doubt)
     }
 
     fn rival(&self, slot: RecordSlot, ladder: Serial) -> Option<Rival> {

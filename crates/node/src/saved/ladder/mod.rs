@@ -2,11 +2,13 @@
 //!
 //! [`climb`] keeps the lowest rung that will do, which blocks, builders, the deadline and copies on
 //! other nodes only ever raise. [`cutoff`] says which blocks are too old to. [`choice`] picks the rung
-//! to show, given that and the pool. A [`hold`] keeps them all still while they may have ended.
+//! to show, given that and the pool. A [`hold`] keeps them all still while they may have ended, and
+//! [`endings`] tells the copies on other nodes of those that have.
 
 pub(super) mod choice;
 pub(super) mod climb;
 mod cutoff;
+pub(super) mod endings;
 pub(super) mod hold;
 pub(super) mod vetting;
 
@@ -16,10 +18,11 @@ use std::time::Duration;
 use ferro_relay::Moment;
 use ferro_relay::courier::Priority;
 
-use super::catalog::RecordSlot;
+use super::catalog::{Catalog, RecordSlot};
 use super::context::Context;
 use super::work_queue::Urgency;
 use climb::{BLOCKS_ON_TOP, Climb};
+use endings::Endings;
 use hold::Hold;
 
 /// How often the ladders that could still climb are compared with the price of the next block.
@@ -38,6 +41,7 @@ pub(super) struct Ladders {
     alarms: BTreeSet<(Alarm, RecordSlot)>,
     next_check_at: Moment,
     pub(super) hold: Hold,
+    pub(super) endings: Endings,
 }
 
 #[derive(Debug)]
@@ -114,6 +118,24 @@ impl Ladders {
 
     pub(super) fn nearest_deadline(&self) -> Option<u32> {
         self.deadlines.first().map(|(height, _)| *height)
+    }
+
+    /// An ended ladder of which it is time to tell the builders, and the rung that it showed. No copy would heed
+    /// that without a gateway, near the deadline, or once the chain has settled it.
+    pub(super) fn next_ending(
+        &mut self,
+        catalog: &Catalog,
+        now: Moment,
+    ) -> Option<(RecordSlot, usize)> {
+        let Self { endings, hold, by_slot, pressing_height, .. } = self;
+        let may_climb = |it: &Ladder| it.climb.deadline_height > *pressing_height;
+        let slot = endings.next(now, |slot, serial| {
+            let entry = catalog.get(slot).filter(|it| it.serial == serial);
+            hold.has_gateway()
+                && entry.is_some_and(|it| it.is_idle() && it.state.settled_height().is_none())
+                && by_slot.get(&slot).is_some_and(may_climb)
+        })?;
+        Some((slot, self.shown(slot)))
     }
 
     /// Takes the ladders whose alarms the prices set off. Those are at the two ends of the order.

@@ -2,10 +2,13 @@
 
 use ferro_pool::Reason;
 use ferro_relay::NodeId;
+use ferro_relay::courier::Seal;
 
+use super::copies::rig;
 use super::ladders::with_ladder;
 use super::*;
 use crate::saved::PackageState::{Pooled, Waiting};
+use crate::{LadderSubmission, Mark};
 
 /// A ladder at a node that a gateway has refilled, and then says no more to.
 fn behind_a_gateway(deadline: u32) -> Rig {
@@ -106,4 +109,57 @@ fn a_replacement_is_known_although_it_shares_no_coin_with_the_rung_that_is_shown
     rig.saved.release_ladders(rig.saved.doubts());
     rig.run_for(Duration::from_secs(1));
     assert!(rig.pool.contains(&rungs[1].txid()));
+}
+
+/// A node that this call has given the usual ladder.
+fn given_by(writer: u64, tick: u64) -> Rig {
+    let (parents, children) = (vec![rescue(0, 1).0], (0..5).map(ladders::rung).collect());
+    let ladder = Request::Ladder(LadderSubmission { parents, children, deadline_height: 50 });
+    let mut rig = rig();
+    let mark = Some(Mark { writer, tick }).filter(|_| writer != 0);
+    rig.answer(ladder, Some(GivenStamp { mark, ..Stamp(tick).into() }));
+    rig
+}
+
+/// What such a node tells the builders once the ladder is abandoned.
+fn seals_of(writer: u64, tick: u64) -> Vec<Seal> {
+    let mut rig = given_by(writer, tick);
+    rig.saved.release_ladders(0);
+    rig.answer(Request::Abandon(rescue(0, 1).0.txid()), None);
+    rig.saved.poll_ending(rig.now).map_or(Vec::new(), |it| it.seals.to_vec())
+}
+
+#[test]
+fn only_a_copy_of_the_same_submission_or_a_later_one_can_hold_a_ladder_behind_a_gateway() {
+    let is_held = |writer, has_gateway: bool, seals: Vec<Seal>| {
+        let mut rig = given_by(writer, 100);
+        has_gateway.then(|| rig.saved.release_ladders(0));
+        let cache = &rig.saved.reconciler.records.cache;
+        let parcel = cache.slots().find_map(|it| cache.parcel(it)).unwrap();
+        rig.saved.handle_seals(parcel, ladders::rung(0).txid(), &seals);
+        rig.mine(&[]);
+        rig.rung().0 == 0
+    };
+    assert!(is_held(7, true, seals_of(7, 100)) && is_held(7, true, seals_of(7, 101)));
+    assert!(!is_held(7, false, seals_of(7, 100)), "the wallet may have moved it here");
+    assert!(!is_held(7, true, seals_of(9, 100)), "to have every rung is not enough");
+    assert!(!is_held(7, true, seals_of(7, 99)), "it has been submitted again");
+    assert!(!is_held(7, true, vec![Seal { tick: 100, ..seals_of(7, 99)[0] }]));
+    assert!(!is_held(0, true, seals_of(0, 100)), "a stamp can be guessed");
+}
+
+#[test]
+fn the_builders_are_told_of_an_ending_ever_more_seldom_and_until_it_confirms() {
+    let mut rig = behind_a_gateway(50);
+    rig.answer(Request::Abandon(rescue(0, 1).0.txid()), None);
+    let count = |rig: &mut Rig| {
+        let is_told = |_: &u32| {
+            rig.run_for(Duration::from_millis(100));
+            rig.saved.poll_ending(rig.now).is_some()
+        };
+        (0..600).filter(is_told).count()
+    };
+    assert_eq!([count(&mut rig), count(&mut rig)], [8, 4]);
+    rig.mine(&[&rescue(0, 1).0, &ladders::rung(0)]);
+    assert_eq!((count(&mut rig), rig.saved.poll_ending_timeout()), (0, Moment::NEVER));
 }

@@ -302,3 +302,21 @@ fn a_link_that_is_late_but_not_slow_holds_no_rescue_back() {
     let times = [5, 20, 100, 500, 1_000].map(rescue_ms_with_a_lag_of_five_seconds);
     assert!(times.iter().all(|it| *it < 5_100), "{times:?}");
 }
+
+#[test]
+fn strangers_cannot_flood_a_courier_with_endings_through_a_builder() {
+    let (mut network, txs) = (Network::new(1, &Settings::default()), rescue(10_000, 1));
+    network.send(0, &txs);
+    network.run_ms(1_000);
+    let ending = crate::courier::Ending { coins: txs[1].outpoints().collect(), seals: [].into() };
+    let Builder { endpoint, intake, pool, .. } = &mut network.builders[0];
+    let (now, view, outbox) = (network.now, &network.chain, &mut Outbox::default());
+    for link in CROWD.map(LinkId) {
+        let mut cx = EndpointContext { now, intake, pool, view, is_ready: true, outbox };
+        endpoint.handle_message(link, CourierMessage::Ended(ending.clone()), &mut cx);
+    }
+    let is_passed_on = |it: &LinkAction| {
+        matches!(it, LinkAction::Send { message: Message::Courier(CourierMessage::Sealed(..)), .. })
+    };
+    assert_eq!(std::iter::from_fn(|| outbox.poll()).filter(is_passed_on).count(), 100);
+}

@@ -1,0 +1,121 @@
+//! A ladder on two relays behind a gateway, which then ends it at only the first.
+
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_node::{Call, GivenStamp, LadderSubmission, Mark, Stamp, Submission};
+use ferro_relay::Purpose;
+use ferro_relay::courier::{CourierMessage, Ending, Seal};
+
+use super::FAR_DEADLINE;
+use super::world::{BLOCK_VBYTES, World};
+use crate::rig::network;
+
+const BUILDERS: usize = 2;
+const REACHED: usize = BUILDERS;
+const CUT_OFF: usize = BUILDERS + 1;
+
+impl World {
+    fn behind_a_gateway(deadline_height: u32) -> Self {
+        let mut world = Self::on(network(BUILDERS, 2, BLOCK_VBYTES, true), 12, 1);
+        [REACHED, CUT_OFF].into_iter().for_each(|host| world.refill(host));
+        world.give(&[REACHED, CUT_OFF], 1, world.ladder(deadline_height));
+        world
+    }
+
+    fn ladder(&self, deadline_height: u32) -> Call {
+        let (parents, children) = (vec![self.parent.clone()], self.rungs.clone());
+        Call::Ladder(LadderSubmission { parents, children, deadline_height })
+    }
+
+    fn refill(&mut self, host: usize) {
+        let doubts = self.rig.node(host).doubts();
+        self.rig.call(host, Call::Refilled { doubts });
+    }
+
+    /// The gateway's call of this `tick` reaches these hosts.
+    fn give(&mut self, hosts: &[usize], tick: u64, call: Call) {
+        let given = GivenStamp { mark: Some(Mark { writer: 77, tick }), ..Stamp(tick).into() };
+        for host in hosts {
+            self.rig.call(*host, Call::Stamped(given.clone(), Box::new(call.clone())));
+        }
+        self.run_ms(100);
+    }
+
+    fn abandon(&mut self, tick: u64) {
+        self.give(&[REACHED], tick, Call::Abandon(self.parent.txid()));
+    }
+
+    /// The first builder's rung, once a block has passed the ladder over.
+    fn rung_after_a_block(&mut self) -> Option<usize> {
+        self.run_s(3);
+        self.pass_over(false);
+        self.run_s(5);
+        self.rung_at(0)
+    }
+}
+
+#[test]
+fn a_ladder_that_has_ended_at_another_node_waits_for_its_gateway_and_only_once() {
+    let mut world = World::behind_a_gateway(FAR_DEADLINE);
+    world.abandon(2);
+    assert_eq!([(); 3].map(|()| world.rung_after_a_block()), [Some(0); 3]);
+    world.refill(CUT_OFF);
+    world.run_s(40);
+    assert_eq!(world.rung_after_a_block(), Some(4));
+}
+
+#[test]
+fn word_of_an_ending_does_not_keep_a_ladder_from_its_deadline() {
+    let mut world = World::behind_a_gateway(4);
+    world.abandon(2);
+    assert_eq!([(); 2].map(|()| world.rung_after_a_block()), [Some(0), Some(11)]);
+}
+
+#[test]
+fn a_replacement_that_anybody_could_have_made_is_not_outbid_by_the_ladder_that_it_ends() {
+    let mut world = World::behind_a_gateway(FAR_DEADLINE);
+    let child = TxBuilder::new([Utxo::genesis(0)]).fee_sat(9_000).build();
+    let submission = Submission { txs: vec![child.clone()], max_feerate: None, by_courier: true };
+    world.give(&[REACHED], 2, Call::Submit(submission));
+    assert_eq!(world.rung_after_a_block(), None);
+    assert!(world.rig.node(0).pool().contains(&child.txid()));
+}
+
+#[test]
+fn word_of_an_ending_reaches_a_node_whose_links_were_down_and_that_missed_a_repeat() {
+    let mut world = World::behind_a_gateway(FAR_DEADLINE);
+    world.set_wallet_linked(false);
+    world.give(&[REACHED], 2, world.ladder(FAR_DEADLINE));
+    world.abandon(3);
+    world.run_s(100);
+    world.set_wallet_linked(true);
+    world.run_s(20);
+    assert_eq!(world.rung_after_a_block(), Some(0));
+}
+
+#[test]
+fn word_of_an_ending_does_not_hold_a_later_submission_of_the_same_ladder() {
+    let mut world = World::behind_a_gateway(FAR_DEADLINE);
+    world.abandon(2);
+    world.give(&[CUT_OFF], 3, world.ladder(FAR_DEADLINE));
+    world.run_s(40);
+    assert_eq!(world.rung_after_a_block(), Some(1));
+}
+
+#[test]
+fn a_strangers_word_holds_no_ladder() {
+    let mut world = World::behind_a_gateway(FAR_DEADLINE);
+    let (coins, seal) = (world.rungs[0].outpoints().collect(), Seal { tick: 9, code: [0; 16] });
+    let word = CourierMessage::Ended(Ending { coins, seals: [seal].into() });
+    world.rig.say_as_stranger(0, Purpose::Courier, [word.into()]);
+    assert_eq!(world.rung_after_a_block(), Some(1));
+}
+
+/// The node has the same messages if the other dies just before the abandonment, and must then climb.
+#[test]
+#[should_panic(expected = "known bug cut-off-node-climbs-ended-ladders")]
+fn a_ladder_does_not_climb_once_it_has_ended_at_a_node_that_can_tell_nobody() {
+    let mut world = World::behind_a_gateway(FAR_DEADLINE);
+    (0..BUILDERS).chain([CUT_OFF]).for_each(|host| world.rig.cut(REACHED, host));
+    world.abandon(2);
+    assert_eq!(world.rung_after_a_block(), Some(0), "known bug cut-off-node-climbs-ended-ladders");
+}
