@@ -8,7 +8,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 
 <!-- Written by tests/outside/bugs/list. -->
 
-175 of 204 are fixed.
+177 of 206 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -40,6 +40,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [checksums-accept-foreign-pages](checksums-accept-foreign-pages.md) | 1 | wrong answer | fixed |
 | [copies-ended-apart-come-back-together](copies-ended-apart-come-back-together.md) | 1 | wrong answer | fixed |
 | [cut-off-node-climbs-ended-ladders](cut-off-node-climbs-ended-ladders.md) | 1 | wrong answer | **open** |
+| [cut-off-node-hears-of-no-ending](cut-off-node-hears-of-no-ending.md) | 1 | wrong answer | fixed |
 | [cut-off-node-outbids-its-wallet](cut-off-node-outbids-its-wallet.md) | 1 | wrong answer | fixed |
 | [error-27-saves-a-record](error-27-saves-a-record.md) | 1 | wrong answer | fixed |
 | [event-stream-loses-a-ladder](event-stream-loses-a-ladder.md) | 1 | wrong answer | fixed |
@@ -89,6 +90,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [gateway-drops-and-repeats-events](gateway-drops-and-repeats-events.md) | 2 | wrong answer | fixed |
 | [generateblock-returns-an-invalid-block](generateblock-returns-an-invalid-block.md) | 2 | wrong answer | fixed |
 | [health-and-alerts-stay-silent](health-and-alerts-stay-silent.md) | 2 | wrong answer | fixed |
+| [hearsay-is-forgotten](hearsay-is-forgotten.md) | 2 | wrong answer | fixed |
 | [ladder-is-called-unconnected](ladder-is-called-unconnected.md) | 2 | wrong answer | fixed |
 | [listing-ends-early](listing-ends-early.md) | 2 | wrong answer | fixed |
 | [own-stamp-goes-back](own-stamp-goes-back.md) | 2 | wrong answer | fixed |

@@ -29,4 +29,4 @@ Counting on from a tick that was heard, by the time that has passed since, would
 ## Cost
 
 One new method, and 25 small calls a second from each gateway to each node. A record takes 17 bytes more for each other writer that has made a call in the last minute, and for earlier ones too while a node
-is down or the gateway has just started, up to 16. A call that comes to such a node directly names the last 16 that the node has heard of, however old. Nodes and gateways of earlier versions pass on nothing. [A corner](unseen-package-stays-open.md) is left.
+is down or the gateway has just started, up to 16. A call that comes to such a node directly names the last 16 that the node has heard of, however old. [Both can now name more](hearsay-is-forgotten.md). Nodes and gateways of earlier versions pass on nothing. [A corner](unseen-package-stays-open.md) is left.

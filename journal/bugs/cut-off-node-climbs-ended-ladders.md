@@ -4,34 +4,34 @@
 - **Rank:** 1
 - **Kind:** wrong answer
 - **Cases:** none
-- **Tests:** `a_running_node_that_its_gateway_cannot_reach_climbs_no_ladder_that_has_ended`
+- **Tests:** `a_ladder_does_not_climb_once_it_has_ended_at_a_node_that_can_tell_nobody`, `a_running_node_that_its_gateway_cannot_reach_climbs_no_ladder_that_has_ended`
 
 ## Known issue
 
-A running node that its gateway cannot reach goes on climbing a ladder that you abandon meanwhile, for which you get error -20, or that you replace without showing it a rival that spends one of your keys' coins from a rung. Such a node, or one that returns, also shows the top rung of any ended ladder that is still unconfirmed two blocks before its deadline. If that would cost you money, stop a node that the gateway's `/health` names as down, and empty its `saved` directory before you start it.
+A running node that its gateway cannot reach can climb a ladder that you abandon meanwhile, for which you get error -20, or that you replace without showing it a rival that spends one of your keys' coins from a rung. It stops once another node's word reaches it through a builder. That word can come after a block or the replacement, and none comes if no builder both holds a rung or its rival and has courier links to both nodes, if strangers drown it, or if the node has never been refilled or got its copy by a call that the others have not heard of. Such a node, or one that returns, also shows the top rung of any ended ladder that is still unconfirmed two blocks before its deadline. If that would cost you money, stop a node that the gateway's `/health` names as down, and empty its `saved` directory before you start it.
 
 ## Cause
 
-The ending is on the other nodes only. The usual replacement [gives itself away](cut-off-node-outbids-its-wallet.md), and these do not. An abandonment shows nothing on the
-network. A rival that spends only a script or an anchor may be the counterparty's.
+The ending is on the other nodes only. The usual replacement [gives itself away](cut-off-node-outbids-its-wallet.md), and the other nodes [send word](cut-off-node-hears-of-no-ending.md) of any ending.
+That takes two hops, by a path that can be down. A rival that spends only a script or an anchor may be the counterparty's.
 
 ## What no fix can cure
 
 Take two histories. In one the ladder has ended, and the gateway and the other nodes die or are cut off just afterwards. In the other they die just before, nothing has ended, and
 any rival is the counterparty's. The node has the same messages in both. In the second it must climb, since a ladder exists so that the wallet need not be there.
+Word that is still on its way, or that a flood keeps out, leaves the same two histories.
 
-Near the deadline even the wallet's own rival proves nothing. The wallet may have broadcast it elsewhere, and kept the ladder as its safeguard. Then the top rung is promised, and
-waiting can lose the channel. In each pair, climbing costs at most a fee that the wallet has signed for.
+Near the deadline even the wallet's own rival proves nothing. The wallet may have broadcast it elsewhere, and kept the ladder as its safeguard. Nor does another node's word: the wallet may have
+restored the ladder here, and abandoned it at the machine that it was leaving. Then the top rung is promised, and waiting can lose the channel. In each pair, climbing costs at most a fee that the wallet has signed for.
+
+The same move is why a node heeds no word unless it has a gateway to ask, and none about a submission that the teller has not seen.
 
 The gateway cannot help by withholding its answer: it already gives -20 for the abandonment, and a replacement must not wait for a node that may be dead.
 
 ## Tried
 
-Holding a ladder for its wallet's own rival, and after [a start or a pause](returning-node-climbs-ended-ladders.md), cured the cases in which the node has any evidence. Holding near the deadline too
+Holding a ladder for its wallet's own rival, after [a start or a pause](returning-node-climbs-ended-ladders.md), and on another copy's word, cured the cases in which the node has any evidence. Holding near the deadline too
 was built and undone: the outside check found ladders below their top rungs.
 
-## Left to try
-
-The two histories need the other nodes dead or cut off. Usually they live, and reach the same builders as the node that the gateway cannot. They could tell each builder that a ladder has ended, and the
-builder could tell those who offer its rungs. A hash of an unshown rung would prove that the word comes from a copy of the ladder, and the node would hold it as for its wallet's own rival.
-That would cure the usual case. It takes two new messages and a bounded table at each builder, and was not built.
+Two of the gaps above come of the design, and are not proved incurable. A builder finds the copies by what its pool holds, so a rung that no builder takes is heard of only once a higher one is.
+And a builder cannot tell a true word from a stranger's, so it can only ration them. To close either, every builder would keep a secret name for every open ladder of every node.

@@ -8,11 +8,11 @@
 
 ## Known issue
 
-A package or ladder can stay open beside its bump or abandonment, and so be offered again or climb, if no word of its submission reached the node or gateway that took the later call in time. That takes a copy brought from a node or backup that no gateway had linked to it, two direct calls to different nodes within 0.2 s, or a submission whose gateway and nodes all died or were cut off before they had told one that kept running. Word is also lost if all who had it restart together, or once 16 other gateways or nodes have made calls since. Restore a backup before you bump; afterwards, repeat the bump or the abandonment.
+A package or ladder can stay open beside its bump or abandonment, and so be offered again or climb, if no word of its submission reached the node or gateway that took the later call in time. That takes a copy brought from a node or backup that no gateway had linked to it, two direct calls to different nodes within 0.2 s, or a submission whose gateway and nodes all died or were cut off before they had told one that kept running. Word is also lost if all who had it stop within a second or lose their disks, or once 128 other runs of gateways or nodes have made calls while its node is down. Restore a backup before you bump; afterwards, repeat the bump or the abandonment.
 
 ## Cause
 
-A call [ends only what it has seen](clock-ends-an-acknowledged-package.md) or [heard of](bump-misses-a-package-in-doubt.md). News takes time, needs a path, and is kept only in memory.
+A call [ends only what it has seen](clock-ends-an-acknowledged-package.md) or [heard of](bump-misses-a-package-in-doubt.md). News takes time, needs a path, and reaches the disk up to a second later.
 
 ## What no fix can cure
 
@@ -23,11 +23,9 @@ Every process has had the same messages in both histories, and with one clock se
 Q could wait for word from everybody. But a node that is dead looks like one that is slow, and a rescue must not wait for either. Any bound on the wait leaves the same two histories.
 Keeping P costs at most the fees that its wallet signed for, and losing it can cost the channel. So P is kept.
 
-## Left to try
+## Tried
 
-The argument leaves out news that had arrived and was forgotten. Both kinds matter only until a repair has copied the package, so in practice while its one node is down.
-
-- Every node and gateway that had it was restarted. A node could write it down, at the price of a steady trickle of writes.
-- A call names only the 16 writers that were heard of last. It could name all whose records some node may lack, at 17 bytes each.
+The argument leaves out news that had arrived and was forgotten. Nodes now [write it down, and calls name up to 128 writers](hearsay-is-forgotten.md). That narrows both gaps, and closes neither.
+News that is not on a disk yet is as good as not sent, and a rescue must not wait for that. A record's size needs some bound.
 
 `ferro faults --gateway` reports this bug on a line of its own.

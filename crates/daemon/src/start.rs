@@ -100,6 +100,7 @@ async fn serve(
         dir: storage.dir(),
         has_hearsay: false.into(),
     };
+    node.recall_marks(&fronting.recall_marks());
     if fronting.has_gateway() {
         info!(
             "saved ladders will climb once a gateway has refilled this node, or near their deadlines"

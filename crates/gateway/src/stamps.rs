@@ -13,8 +13,13 @@ use tokio::time::Instant;
 
 /// As many as a node keeps, and few enough for a request's head.
 const MAX_WRITERS: usize = 256;
-/// The writers that a call has heard of, at most. Each takes 17 bytes in its record.
-const MAX_HEARD: usize = 16;
+/// The writers that a call has heard of, at most. Each takes 17 bytes in its record, and there must be room
+/// for those that nodes show it.
+const MAX_HEARD: usize = 128;
+/// So many of the latest are named again in a gap even if every node has had their records. It may have lost them.
+const NAMED_AGAIN: usize = 16;
+/// More than nodes remember, or what they pass on would be news for ever.
+const MAX_REMEMBERED: usize = 512;
 /// When nodes have been whole for this long after a writer's last call, each of them has all its records,
 /// and shows them to the calls that they bear on. So a lone gateway's records soon name only itself.
 const HEARD_FOR: Duration = Duration::from_secs(60);
@@ -36,6 +41,8 @@ struct Heard {
     writers: Vec<(u64, u64, Instant)>,
     /// When a node was last down, or may have lacked records.
     gap_at: Instant,
+    /// Every node has had the records of the writers that were last news by this time.
+    copied_to: Option<Instant>,
 }
 
 /// What nodes have shown some calls, while their client waited. No other call is affected by it, so a
@@ -50,7 +57,8 @@ impl Stamps {
     pub fn new() -> Self {
         // Writer 0 is for callers that give no marks.
         let writer = RandomState::new().hash_one(()) | 1;
-        let heard = Mutex::new(Heard { writers: Vec::new(), gap_at: Instant::now() });
+        let heard =
+            Mutex::new(Heard { writers: Vec::new(), gap_at: Instant::now(), copied_to: None });
         Self { writer, next: AtomicU64::new(0), heard }
     }
 
@@ -69,12 +77,15 @@ impl Stamps {
                 writers.insert(0, (writer, tick, Instant::now()));
             }
         }
-        writers.truncate(MAX_WRITERS);
+        writers.truncate(MAX_REMEMBERED);
     }
 
     /// Some node may lack records.
     pub fn note_gap(&self) {
-        self.heard().gap_at = Instant::now();
+        let (heard, now) = (&mut *self.heard(), Instant::now());
+        if now - std::mem::replace(&mut heard.gap_at, now) >= HEARD_FOR {
+            heard.copied_to = Some(now - HEARD_FOR);
+        }
     }
 
     /// That of the first of `count` calls in a row, which are later than all that they have `seen`.
@@ -102,9 +113,11 @@ impl Stamps {
     }
 
     fn hearsay(&self) -> Marks {
-        let Heard { writers, gap_at } = &*self.heard();
+        let Heard { writers, gap_at, copied_to } = &*self.heard();
         let fresh = writers.iter().take_while(|it| it.2.max(*gap_at).elapsed() < HEARD_FOR);
-        Marks(fresh.take(MAX_HEARD).map(|(writer, tick, _)| (*writer, *tick)).collect())
+        let named =
+            fresh.enumerate().filter(|(at, it)| *at < NAMED_AGAIN || Some(it.2) > *copied_to);
+        Marks(named.take(MAX_HEARD).map(|(_, (writer, tick, _))| (*writer, *tick)).collect())
     }
 
     fn heard(&self) -> MutexGuard<'_, Heard> {
@@ -153,5 +166,23 @@ mod tests {
         assert_eq!(others(), []);
         stamps.note_gap();
         assert_eq!(others(), [(3, 7)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_names_many_writers_only_until_every_node_has_had_their_records() {
+        let stamps = Stamps::new();
+        let named = || stamps.take(1, &Seen::default()).marks.0.len() - 1;
+        stamps.hear(Marks((1..=100).map(|writer| (writer, 7)).collect()));
+        for _ in 0..5 {
+            tokio::time::advance(HEARD_FOR / 2).await;
+            stamps.note_gap();
+        }
+        assert_eq!(named(), 100);
+        tokio::time::advance(HEARD_FOR).await;
+        assert_eq!(named(), 0);
+        stamps.note_gap();
+        assert_eq!(named(), NAMED_AGAIN);
+        stamps.hear(Marks((101..=400).map(|writer| (writer, 7)).collect()));
+        assert_eq!(named(), MAX_HEARD);
     }
 }

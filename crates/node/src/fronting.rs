@@ -1,11 +1,16 @@
-//! What a node knows of a gateway in front of it: only that there is one, and when that has refilled it.
+//! What a node knows of a gateway in front of it: that there is one, when that has refilled it, and its news.
 
-use crate::Node;
+use crate::{Mark, Node};
 
 impl Node {
     /// Tells a node that has just started that a gateway has refilled it in some earlier run.
     pub fn expect_gateway(&mut self) {
         self.saved.hold_ladders();
+    }
+
+    /// Tells a node that has just started how far it had heard that other writers had got, the latest first.
+    pub fn recall_marks(&mut self, marks: &[Mark]) {
+        self.saved.share_marks(marks);
     }
 
     /// How often it has had cause to think that it has missed a change, since it started.

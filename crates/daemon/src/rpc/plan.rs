@@ -6,9 +6,8 @@
 
 use std::ops::ControlFlow;
 
-use ferro_node::{Call, Mark, Node, Reply, Stamp, StorageError};
+use ferro_node::{Call, Node, Reply, Stamp, StorageError};
 use ferro_pool::{Entry, Pool, Survey};
-use ferro_rpc::stamp::Marks;
 use ferro_rpc::text::Text;
 use futures_util::future::BoxFuture;
 use serde::Serialize;
@@ -16,6 +15,7 @@ use serde::Serialize;
 use super::Backend;
 use super::error::{Code, RpcError};
 use crate::Gauges;
+use crate::fronting::text_of;
 
 /// An answer with more items than this is written on a worker thread. Handing it over costs about
 /// as much as writing these.
@@ -129,10 +129,6 @@ pub(super) fn if_ready(reply: Reply) -> Result<Reply, RpcError> {
         }
         reply => Ok(reply),
     }
-}
-
-pub(super) fn text_of(marks: &[Mark]) -> String {
-    Marks(marks.iter().map(|it| (it.writer, it.tick)).collect()).to_string()
 }
 
 pub(super) fn storage_failed(error: &StorageError) -> RpcError {

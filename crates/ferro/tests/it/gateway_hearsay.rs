@@ -1,5 +1,6 @@
 //! Calls that end a package which none of their nodes has, because they have heard of its call.
 
+use std::fs;
 use std::time::{Duration, Instant};
 
 use ferro_launcher::NodeEntry;
@@ -28,8 +29,8 @@ fn until_told(node: &Node, other: &Node) {
     });
 }
 
-#[test]
-fn a_bump_ends_a_package_that_an_earlier_gateway_left_in_doubt_on_another_node() {
+/// Leaves a package on one node, does something to the other, and then bumps it there through a new gateway.
+fn bumps_a_package_in_doubt(meanwhile: fn(&Node)) {
     let network = Network::start("--nodes 3 --builders 1");
     let (nodes, [old, bumped]) = (&network[1..], [5_000, 9_000].map(|fee| rescue(0, 1, fee)));
     let first = network.gateway_to(&[nodes[0].entry.clone(), without_packages(&nodes[1])], 2);
@@ -40,9 +41,34 @@ fn a_bump_ends_a_package_that_an_earlier_gateway_left_in_doubt_on_another_node()
     until_told(&nodes[1], &nodes[0]);
     first.kill();
     let record = only_record(&nodes[0]);
+    meanwhile(&nodes[1]);
 
     network.gateway_with_patience(&[nodes[1].entry.clone()], 1, 10_000).accept(&bumped);
     assert_eq!(nodes[1].call("importpackage", json!([record]))["outcome"], "superseded");
+}
+
+#[test]
+fn a_bump_ends_a_package_that_an_earlier_gateway_left_in_doubt_on_another_node() {
+    bumps_a_package_in_doubt(|_| {});
+}
+
+#[test]
+fn a_bump_ends_a_package_that_its_node_heard_of_before_a_restart() {
+    bumps_a_package_in_doubt(|node| {
+        until("the write", || {
+            let file = fs::read(node.entry.datadir.join("writers")).unwrap_or_default();
+            file.starts_with(node.call("sharemarks", json!([""])).as_str().unwrap().as_bytes())
+        });
+        node.kill();
+        node.start();
+    });
+}
+
+#[test]
+fn a_bump_ends_a_package_that_a_hundred_other_writers_have_followed() {
+    bumps_a_package_in_doubt(|node| {
+        (1..=100).for_each(|writer| drop(node.call("sharemarks", json!([format!("{writer}:7")]))));
+    });
 }
 
 #[test]

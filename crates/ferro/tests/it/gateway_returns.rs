@@ -104,7 +104,7 @@ fn a_node_that_is_cut_off_from_its_gateway_hears_of_an_abandonment_through_a_bui
     first.call("submitladder", json!([[], hexes(&ended), 50]));
     network[1..].iter().for_each(until_first_refill);
     first.kill();
-    let identity = || network[1].post("{}").header("ferro-node").map(str::to_owned);
+    let identity = || network[1].post("{}").header("Ferro-Node").map(str::to_owned);
     let before = identity();
     network.gateway(2.., 1).call("abandonpackage", json!([id(&ended[0])]));
     until("its doubt", || identity() != before);

@@ -6,20 +6,20 @@ use std::ops::{ControlFlow, RangeInclusive};
 
 use ferro_chain::Txid;
 use ferro_node::{
-    Ancestor, Call, Digests, Ending, Import, Listed, Listing, Mark, PackageId, PackageState, Query,
+    Ancestor, Call, Digests, Ending, Import, Listed, Listing, PackageId, PackageState, Query,
     Reply, Stamp,
 };
 use ferro_rpc::Identity;
-use ferro_rpc::stamp::Marks;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_with::skip_serializing_none;
 
+use crate::fronting::{marks_of, text_of};
 use crate::rpc::args::{Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id};
 use crate::rpc::method::{Kind, Method, Param};
-use crate::rpc::plan::{Answer, Plan, storage_failed, text_of, unexpected};
+use crate::rpc::plan::{Answer, Plan, storage_failed, unexpected};
 
 const MAX_BUCKETS: u32 = 65_536;
 const MAX_PAGE: usize = 10_000;
@@ -211,11 +211,10 @@ fn setrefilled(args: &Args) -> Result<Plan, RpcError> {
 }
 
 fn sharemarks(args: &Args) -> Result<Plan, RpcError> {
-    let marks = args.required::<String>("marks")?.parse();
-    let Marks(marks) = marks.map_err(|_| Code::InvalidParameter.because("Those are no marks"))?;
-    let marks = marks.into_iter().map(|(writer, tick)| Mark { writer, tick }).collect();
+    let marks = marks_of(&args.required::<String>("marks")?);
+    let marks = marks.ok_or_else(|| Code::InvalidParameter.because("Those are no marks"))?;
     Ok(Plan::task(move |backend| async move {
-        backend.fronting.note_hearsay();
+        backend.fronting.note_hearsay(&backend.node);
         match backend.node.call(Call::ShareMarks(marks)).await? {
             Reply::Marks(heard) => Answer::of(text_of(&heard)),
             other => Err(unexpected(&other)),

@@ -10,8 +10,12 @@ use crate::saved::records::Records;
 use crate::{Reply, StorageError};
 
 /// The writers that a node remembers for its gateways, of which its own calls name the first few.
-const MAX_HEARD: usize = 64;
-const MAX_NAMED: usize = 16;
+const MAX_HEARD: usize = 192;
+const MAX_NAMED: usize = 128;
+/// It keeps this many of the latest for good. A gateway names any other for as long as some node may lack its
+/// records, so that one is forgotten when gateways have left it out so many times: 40 s for one gateway.
+const ALWAYS_KEPT: usize = 16;
+const MAX_OMISSIONS: u32 = 1_000;
 
 /// What a call's record starts with.
 #[derive(Debug)]
@@ -25,8 +29,8 @@ pub(super) struct Stamping {
 #[derive(Debug)]
 pub(in crate::saved) struct Stamper {
     last: Mark,
-    /// The last call of each writer that it has heard of, the latest first.
-    heard: Vec<Mark>,
+    /// The last call of each writer that it has heard of, the latest first, and how often it has been left out since.
+    heard: Vec<(Mark, u32)>,
 }
 
 impl Stamper {
@@ -41,7 +45,15 @@ impl Stamper {
     /// Takes what a gateway has heard of, and returns all that this node has.
     pub fn share(&mut self, marks: &[Mark]) -> Vec<Mark> {
         marks.iter().rev().for_each(|mark| self.hear(*mark));
-        self.heard.clone()
+        // A gateway that has nothing to say may not have heard any node yet.
+        if !marks.is_empty() {
+            for (heard, omissions) in self.heard.iter_mut().skip(ALWAYS_KEPT) {
+                let is_named = marks.iter().any(|it| it.writer == heard.writer);
+                *omissions = if is_named { 0 } else { *omissions + 1 };
+            }
+            self.heard.retain(|(_, omissions)| *omissions < MAX_OMISSIONS);
+        }
+        self.heard.iter().map(|(mark, _)| *mark).collect()
     }
 
     pub(super) fn stamping(&mut self, given: Option<GivenStamp>, cx: &Context<'_>) -> Stamping {
@@ -50,7 +62,7 @@ impl Stamper {
                 self.last.tick = (self.last.tick + 1).max(cx.clock.unix_ms * 1_000);
                 let (stamp, mut order) = (Stamp(self.last.tick), Order::new(self.last));
                 self.hear(self.last);
-                order.learn(self.heard.iter().copied().take(MAX_NAMED));
+                order.learn(self.heard.iter().map(|(mark, _)| *mark).take(MAX_NAMED));
                 Stamping { caller: Caller::Node, stamp, order }
             }
             Some(GivenStamp { stamp, mark: None, .. }) => {
@@ -68,10 +80,10 @@ impl Stamper {
 
     /// Callers that give only stamps are not one writer, so a tick of theirs says nothing of the others.
     fn hear(&mut self, mark: Mark) {
-        let is_known = |it: &Mark| it.writer == mark.writer && it.tick >= mark.tick;
+        let is_known = |(it, _): &(Mark, _)| it.writer == mark.writer && it.tick >= mark.tick;
         if mark.writer != 0 && !self.heard.iter().any(is_known) {
-            self.heard.retain(|it| it.writer != mark.writer);
-            self.heard.insert(0, mark);
+            self.heard.retain(|(it, _)| it.writer != mark.writer);
+            self.heard.insert(0, (mark, 0));
             self.heard.truncate(MAX_HEARD);
         }
     }

@@ -226,6 +226,20 @@ fn a_bump_ends_a_package_that_nobody_could_tell_it_of() {
 }
 
 #[test]
+fn a_node_names_an_early_writer_until_its_gateways_no_longer_do() {
+    let (mut away, mut home) = (rig(), rig());
+    away.through(1, 1, package(10_000));
+    let marks = Vec::from_iter((1..=100).rev().map(|writer| Mark { writer, tick: 1 }));
+    let mut after_many = |news: &[Mark]| (0..2_000).map(|_| home.saved.share_marks(news)).last();
+    assert_eq!([after_many(&marks), after_many(&[])], [(); 2].map(|()| Some(marks.clone())));
+    home.answer(package(20_000), None);
+    home.import_all(&away.exports());
+    assert_eq!(home.state(&rescue(10_000, 1).1), None);
+    let kept = (0..2_000).map(|_| home.saved.share_marks(&marks[..1]).len()).last();
+    assert_eq!(kept, Some(16));
+}
+
+#[test]
 fn a_package_that_is_abandoned_at_a_node_stays_so_beside_an_earlier_copy_and_not_a_later() {
     let (mut away, mut home, child) = (rig(), rig(), rescue(10_000, 1).1);
     away.restart();

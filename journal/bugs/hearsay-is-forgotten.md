@@ -1,0 +1,30 @@
+# hearsay-is-forgotten
+
+- **State:** fixed
+- **Rank:** 2
+- **Kind:** wrong answer
+- **Cases:** none
+- **Tests:** `a_bump_ends_a_package_that_its_node_heard_of_before_a_restart`, `a_bump_ends_a_package_that_a_hundred_other_writers_have_followed`, `a_call_names_many_writers_only_until_every_node_has_had_their_records`, `a_node_names_an_early_writer_until_its_gateways_no_longer_do`
+
+This is a part of [unseen-package-stays-open](unseen-package-stays-open.md), which stays open.
+
+## How it showed
+
+A package was in doubt on one node, which then went down. The others had [heard of its call](bump-misses-a-package-in-doubt.md). Then they and the gateway restarted, or 16 other writers made calls. A later bump did not end it.
+
+## Cause
+
+News of other writers was kept only in memory, and a call named only the latest 16.
+
+## Fix
+
+A node that has had such news [writes it](../../crates/daemon/src/fronting.rs) to the file `writers`, once a second while it changes, and reads that at a start. No call waits for the write. A tick that was given
+stays given, so an old or lost file can only make a call end less.
+
+A call also names every earlier writer whose records some node may lack, up to 128 in all. A gateway stops once its nodes have been whole for a minute. A node forgets such a writer when its gateways no longer name it.
+To raise the limit alone would have put 2 KB in each record whenever a node was down, since each start makes a new writer and nothing would forget the old ones.
+
+## Cost
+
+Behind a gateway, one small synced file a second while calls are being made. Restarts no longer empty the list, so more often a record has 16 other writers, at 17 bytes each: in a gateway's first minute, while a node is down, and for direct calls.
+It has up to 128 only after that many starts while some node was never whole.
