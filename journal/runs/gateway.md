@@ -33,6 +33,20 @@ In neither was a package lost or a read wrong, and `gateway/unseen` did not occu
 
 CI's two runs of ten seconds were repeated with one to five of them on a core: the wide one 138 times and the other 78 times, half at 773a534 and half with the fixes of a794877. All passed, with every promise judged.
 
+## Seeds 9001 to 9020
+
+Test builds, three or four at a time on four cores. Twice, a benchmark of a whole network took those cores too, for up to three minutes, and the machine's load reached 250. Every failure was in one of those spells.
+
+| Code | Result |
+|---|---|
+| 62fe2ab | 18 passed. 9001 and 9002 **failed** with `gateway/backups`: [a stall ended a backup](../bugs/a-stall-ends-a-backup.md). 9002 also **failed** with `gateway/rest` |
+| 637067c, with that fixed | 18 passed. 9006 **failed** with `gateway/rest`. 9008 **broke off** with no verdict, since a node did not answer the test's own call in time |
+
+In 9002 and 9006, a refill after a lost disk was not seen to end within two minutes. The starved nodes kept missing the gateway's probes, so each counted as down every few seconds, and its repair began again.
+Both runs ended with the same records on all nodes. That remains: a refill needs nodes that mostly answer within five times `patience_ms`, and `/health` shows them as down until they do.
+
+The two sets judged 18,369 and 13,096 acknowledgements, and 5,786 and 4,356 records that had to be kept. No package was lost, and no read was wrong.
+
 ## Under load
 
 The command in [the watchtower's guide](../../docs/watchtower.md#three-nodes-measured), with a release build of 2ec1c38. [Before](promises.md#the-projects-own-fault-runs), both seeds failed on hundreds of errors -20,
