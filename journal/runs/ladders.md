@@ -12,6 +12,9 @@ All from seed 0, in virtual time. Ten million steps are seeds 0 to 99,999, and t
 | a5e67341 | among liars | 100,000 | 0 |
 | cae0c14f with the two cures | one node | 10,000,000 | 0 |
 | **d9a6b1dd** | **one node** | **10,000,000** | **0** |
+| 20aa4957 | one node | 2,500,000 | 0 |
+| 20aa4957 | copies | 150,000 | 0 |
+| 20aa4957 | among liars | 30,000 | 0 |
 
 - **Seeds 27887 and 46497** were [a bug of imports](../bugs/import-revives-a-record-that-was-ended-twice.md). Tracing it found [another, which is open](../bugs/copies-ended-apart-come-back-together.md) and which the model does not reach.
 - **Nine, from seed 39481 on,** were the model's mistake. A pruned relay lost power in a reorganization below its blocks, and at its start asked to start over. A daemon does that, and the model waited for ever.
