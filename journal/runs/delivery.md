@@ -18,6 +18,13 @@ At 9b2e8f0 the 40 fixed seeds and the 9 short cases passed.
 ## Simulated faults at the full rate
 
 `ferro sim faults --nodes 16 --tx-per-s 3000` passed seeds 340001 to 340040, at 999a5e3 and at 6bced87.
+Any change reshuffles these runs, so one commit's pass says little about the next.
+
+| Commit | Seeds | Passed | Failed |
+|---|---|--:|---|
+| 1038d5b | 340001 to 340040 | 39 | 340001: [parent-hides-behind-its-express-child](../bugs/parent-hides-behind-its-express-child.md). Two replays with traces at 52e5131 had the same digest. |
+| 7cdaac2 with that fix | 340001 to 340080 | 80 | |
+| 3584bac | 340001 to 340040 | 40 | |
 
 ## The promise check, without couriers
 
