@@ -38,6 +38,8 @@ const PASSES: u8 = 3;
 /// The payments that go, each second and at once, for builders that gossip has a direct way to. Otherwise
 /// one that is overloaded would have all the traffic sent to every builder a second time.
 const BESIDE_GOSSIP: (u64, u64) = (4, 256);
+/// The last so many of those are kept for the best payments in doubt, and for the oldest.
+const KEPT_FOR_BEST: u64 = 224;
 /// The payments that are given up in one turn. Each goes to every builder.
 const LOST_PER_TURN: usize = 16;
 /// The payments that are looked at in one turn.
@@ -57,6 +59,8 @@ pub struct DeliveryMonitor {
     /// The lowest of the builders' floors. A payment waits while it is under that.
     floor: Priority,
     beside_gossip: Budget,
+    /// The worst payment that this budget reaches to, if it has run short since the last review.
+    worst_served: Option<ParcelId>,
     next_review: Moment,
     /// After a stall of ours, nothing is decided until the summaries that waited have been read.
     decides_from: Moment,
@@ -86,6 +90,8 @@ struct Payment {
     /// Its place among the doubts.
     decided_at: Option<Moment>,
     is_new: bool,
+    /// Whether its doubt is only a wait for its turn.
+    is_put_off: bool,
     passes: u8,
 }
 
@@ -121,6 +127,7 @@ impl DeliveryMonitor {
             next_sweep: None,
             floor: Priority::default(),
             beside_gossip: Budget::new(BESIDE_GOSSIP.0, BESIDE_GOSSIP.1, now),
+            worst_served: None,
             next_review: now + PERIOD,
             decides_from: now,
             slow_until: now,
@@ -157,10 +164,10 @@ impl DeliveryMonitor {
         }
         self.forget(id);
         self.prefixes.insert(id, &contents);
-        self.payments.insert(
-            id,
-            Payment { contents, name, shown: 0, dropped: 0, decided_at: None, is_new, passes: 0 },
-        );
+        let (shown, dropped, decided_at, is_put_off, passes) = Default::default();
+        let payment =
+            Payment { contents, name, shown, dropped, decided_at, is_new, is_put_off, passes };
+        self.payments.insert(id, payment);
         self.doubt(id, now);
     }
 
@@ -202,6 +209,7 @@ impl DeliveryMonitor {
                 && payment.finding(id.priority, &self.sources) == Finding::Safe
             {
                 (payment.decided_at, payment.is_new) = (None, false);
+                payment.is_put_off = false;
             }
             payment.decided_at.is_some()
         });
@@ -228,7 +236,9 @@ impl DeliveryMonitor {
         outbox: &mut Outbox,
         now: Moment,
     ) -> Vec<Lost> {
+        let mut was_short = false;
         if self.next_review <= now {
+            was_short = self.worst_served.take().is_some();
             if now - self.next_review > PERIOD {
                 self.decides_from = now + PERIOD;
             }
@@ -244,7 +254,8 @@ impl DeliveryMonitor {
             self.next_sweep.get_or_insert_default();
         }
         self.sweep_some(now);
-        self.take_lost(now)
+        let oldest = (was_short && self.decides_from <= now).then(|| self.take_oldest(now));
+        oldest.flatten().into_iter().chain(self.take_lost(now)).collect()
     }
 
     /// Takes back all that these builders have shown.
@@ -291,7 +302,7 @@ impl DeliveryMonitor {
             let ((at, id), _) = self.doubts.pop_first().expect("one is due");
             let payment = self.payments.get_mut(&id).expect("a doubt is of a payment");
             let is_new = std::mem::take(&mut payment.is_new);
-            payment.decided_at = None;
+            (payment.decided_at, payment.is_put_off) = (None, false);
             if is_new {
                 // These would have listed it by now.
                 let watched_at = Moment::START + (at - Moment::START - PATIENCE);
@@ -301,7 +312,10 @@ impl DeliveryMonitor {
             match payment.finding(id.priority, &self.sources) {
                 Finding::Safe => {}
                 _ if id.priority < self.floor => {}
-                Finding::Missed if !self.beside_gossip.try_spend(1, now) => self.doubt(id, now),
+                Finding::Missed if !self.take_turn(id, now) => {
+                    self.doubt(id, now);
+                    self.payments.entry(id).and_modify(|it| it.is_put_off = true);
+                }
                 _ => lost.extend(self.remove(id).map(|it| Lost {
                     id,
                     contents: it.contents,
@@ -310,6 +324,35 @@ impl DeliveryMonitor {
             }
         }
         lost
+    }
+
+    /// Whether a payment may go beside gossip. It leaves enough for the better ones that are soon decided.
+    fn take_turn(&mut self, id: ParcelId, now: Moment) -> bool {
+        let left = self.beside_gossip.left(now);
+        let find_worst = || {
+            let soon = self.doubts.keys().take_while(|(at, _)| *at <= now + PATIENCE_AGAIN);
+            let mut ids = Vec::from_iter(soon.map(|(_, id)| *id));
+            let is_short = ids.len() > left as usize;
+            if is_short { *ids.select_nth_unstable(left as usize).1 } else { ParcelId::WORST }
+        };
+        (left > KEPT_FOR_BEST || id <= *self.worst_served.get_or_insert_with(find_worst))
+            && self.beside_gossip.try_spend(1, now)
+    }
+
+    /// The oldest payment that has been put off. One goes with each review, at the others' expense.
+    fn take_oldest(&mut self, now: Moment) -> Option<Lost> {
+        let mut oldest: Option<ParcelId> = None;
+        for (id, payment) in &self.payments {
+            if payment.is_put_off
+                && oldest.is_none_or(|it| id.serial < it.serial)
+                && payment.finding(id.priority, &self.sources) == Finding::Missed
+            {
+                oldest = Some(*id);
+            }
+        }
+        let id = oldest?;
+        self.beside_gossip.spend(1, now);
+        self.remove(id).map(|it| Lost { id, contents: it.contents, is_new: false })
     }
 
     /// Has a payment decided after a while, unless it is to be already. Gossip may have been quicker

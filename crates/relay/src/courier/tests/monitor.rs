@@ -196,3 +196,53 @@ fn a_builders_evidence_is_taken_back_in_slices() {
     let lost = (1..=6).map(|seconds| turns_and_losses(now + Duration::from_secs(seconds)).1);
     assert_eq!(Vec::from_iter(lost), [0, 0, 0, 0, 0, 5_000]);
 }
+
+/// Four builders, one of which shows nothing. For 30 s the node gets 300 payments a second, whose serials
+/// count from 0. Returns the serials of those that went by courier in 40 s, and how long each had waited.
+fn beside_a_slow_builder(priority: impl Fn(u64) -> u32) -> Vec<(u64, u64)> {
+    let mut monitor = DeliveryMonitor::new(4, 1, Moment::START);
+    let (mut outbox, mut digests, mut gone) = (Outbox::default(), Vec::new(), Vec::new());
+    let mut serials = 0..9_000;
+    for millis in (0..43_000).step_by(10) {
+        let now = Moment::from_micros(millis * 1_000);
+        for serial in serials.by_ref().take(if millis < 3_000 { 0 } else { 3 }) {
+            let txs = payment(serial as u32, 1_000);
+            digests.push(Fingerprint::of(&txs[0]).digest);
+            let id = ParcelId { priority: Priority(priority(serial)), serial };
+            monitor.watch(id, txs.into(), true, now);
+        }
+        if millis % 1_000 == 0 {
+            let digests = std::mem::take(&mut digests);
+            for (link, shown) in (0..).zip([&digests[..], &digests, &digests, &[]]) {
+                let summary = Arc::new(Summary::new(shown, Vec::new(), !millis));
+                monitor.handle_summary(LinkId(link), &summary, &mut outbox, now);
+            }
+        }
+        while monitor.poll_timeout() <= now {
+            let links = || describe(&[HOLDING; 4], millis);
+            let lost = monitor.handle_timeout(links, Priority(5_000), &mut outbox, now);
+            let wait = |serial| (serial, millis - 3_000 - serial / 3 * 10);
+            gone.extend(lost.iter().map(|it| wait(it.id.serial)));
+        }
+    }
+    assert!(gone.len() <= 256 + 4 * 32, "{} went beside gossip", gone.len());
+    gone
+}
+
+/// Twice as many are dear as the steady rate allows, so they need the burst too.
+#[test]
+fn cheap_payments_that_a_slow_builder_lacks_do_not_hold_up_dear_ones() {
+    let is_dear = |serial| serial % 40 == 39;
+    let cheap = |serial| 5_000 + (serial * 7_919 % 1_000) as u32;
+    let gone =
+        beside_a_slow_builder(|it| if is_dear(it) && it < 4_500 { 50_000 } else { cheap(it) });
+    let in_time = gone.iter().filter(|it| is_dear(it.0) && it.0 < 4_500 && it.1 <= 8_000);
+    assert_eq!(in_time.count(), 4_500 / 40);
+}
+
+#[test]
+fn dear_payments_that_a_slow_builder_lacks_leave_turns_for_the_oldest() {
+    let gone = beside_a_slow_builder(|serial| 5_000 + serial as u32);
+    assert!((0..55).all(|serial| gone.iter().any(|it| it.0 == serial)));
+    assert!(gone.iter().any(|it| it.0 > 8_000), "and the best go too");
+}
