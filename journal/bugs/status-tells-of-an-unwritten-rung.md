@@ -26,4 +26,5 @@ Holding the climb itself was not built. It would make every rescue wait for a sy
 ## Cost
 
 A status that meets a climb takes one sync longer, or up to 5 s on a disk that has stalled. The rest of its batch waits with it.
+A gateway waits a second, by default, for nodes that are slower than the first to answer. If too many are, it says `may_be_stale`.
 Events and `listpackages` do not wait, so [the rung that they name can still be lost](rung-is-lost-on-a-disk-that-takes-nothing.md).

@@ -210,7 +210,7 @@ impl Node {
             }
         }
         self.settle();
-        for question in self.saved.release_questions(self.clock.now) {
+        for question in self.saved.release_questions(self.is_ready(), self.clock.now) {
             match self.why_not_ready() {
                 Some(why) => self.reply(question.id, Reply::NotReady(why)),
                 None => self.handle_status(question),

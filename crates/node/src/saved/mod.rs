@@ -361,8 +361,8 @@ impl Saved {
         self.questions.hold(question, answer, &self.reconciler.records.store, now)
     }
 
-    pub(crate) fn release_questions(&mut self, now: Moment) -> Vec<Question> {
-        self.questions.release(&self.reconciler.records.store, now)
+    pub(crate) fn release_questions(&mut self, is_ready: bool, now: Moment) -> Vec<Question> {
+        self.questions.release(&self.reconciler.records.store, is_ready, now)
     }
 
     /// The packages and ladders among the `count` best pooled records.

@@ -5,7 +5,7 @@ use ferro_relay::Moment;
 
 use super::disk::Store;
 use super::status::LocalStatus;
-use crate::CallId;
+use crate::{CallId, HOLD};
 
 /// A client's question about a package.
 #[derive(Clone, Copy)]
@@ -19,7 +19,11 @@ pub(crate) struct Question {
 /// The questions about ladders whose climbs are being written, with the keys of their notes. The network is
 /// shown a rung at once, but a client is not told of one that a kill could take back. Each has a client waiting.
 #[derive(Default)]
-pub(super) struct HeldQuestions(Vec<(u64, Question)>);
+pub(super) struct HeldQuestions {
+    held: Vec<(u64, Question)>,
+    /// Until when they wait for a node that has ceased to be ready, as a new call would.
+    unready_until: Option<Moment>,
+}
 
 impl HeldQuestions {
     /// Keeps a question if `answer` cannot be given yet, and returns whether it has.
@@ -32,19 +36,23 @@ impl HeldQuestions {
     ) -> bool {
         let Some(key) = answer.note_key else { return false };
         let until = store.climb_wait(key, now).map_or(now, |it| it.min(question.until));
-        self.0.extend((now < until).then_some((key, Question { until, ..question })));
+        self.held.extend((now < until).then_some((key, Question { until, ..question })));
         now < until
     }
 
     /// Takes those that are to be asked again.
-    pub(super) fn release(&mut self, store: &Store, now: Moment) -> Vec<Question> {
-        let is_over = |(key, it): &mut (u64, Question)| {
-            it.until <= now || store.climb_wait(*key, now).is_none()
+    pub(super) fn release(&mut self, store: &Store, is_ready: bool, now: Moment) -> Vec<Question> {
+        let waits = !is_ready && !self.held.is_empty();
+        self.unready_until = waits.then(|| self.unready_until.unwrap_or(now + HOLD));
+        let is_over = |(key, it): &mut (u64, Question)| match self.unready_until {
+            Some(until) => until <= now,
+            None => it.until <= now || store.climb_wait(*key, now).is_none(),
         };
-        self.0.extract_if(.., is_over).map(|(_, question)| question).collect()
+        self.held.extract_if(.., is_over).map(|(_, question)| question).collect()
     }
 
     pub(super) fn poll_timeout(&self) -> Moment {
-        self.0.iter().map(|(_, it)| it.until).min().unwrap_or(Moment::NEVER)
+        let ends = self.held.iter().map(|(_, it)| self.unready_until.unwrap_or(it.until));
+        ends.min().unwrap_or(Moment::NEVER)
     }
 }

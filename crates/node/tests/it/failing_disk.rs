@@ -282,6 +282,26 @@ fn a_rung_that_a_status_has_told_of_outlasts_a_kill_on_a_slow_disk() {
 }
 
 #[test]
+fn a_status_that_waits_for_the_disk_is_not_refused_for_a_short_pause() {
+    // Without a neighbour, the node does not become ready again.
+    for is_cut_off in [false, true] {
+        let mut world = climbing_on_a_slow_disk(1_000);
+        world.rig.delay = Duration::from_millis(50);
+        let id = world.rig.call(world.wallet, Call::PackageStatus(world.parent.txid()));
+        world.rig.hosts[world.wallet].is_paused = true;
+        world.run_s(2);
+        world.rig.hosts[0].is_paused = is_cut_off;
+        world.rig.hosts[world.wallet].is_paused = false;
+        world.run_s(4);
+        match world.rig.replies.iter().find(|it| it.0 == id) {
+            Some((_, Reply::PackageStatus(Some(_)))) if !is_cut_off => {}
+            Some((_, Reply::NotReady(_))) if is_cut_off => {}
+            other => panic!("cut off: {is_cut_off}, and the reply is {other:?}"),
+        }
+    }
+}
+
+#[test]
 fn a_hung_disk_holds_up_no_climb_and_only_the_first_statuses() {
     let mut world = climbing_on_a_slow_disk(1_000_000);
     world.pass_over(false);
@@ -305,16 +325,19 @@ fn the_status_of_a_ladder_near_its_deadline_does_not_wait_for_the_disk() {
 
 #[test]
 fn a_climb_during_the_write_of_a_repeat_outlasts_a_kill() {
-    let mut world = World::new(1, 4, 1);
-    world.submit(100);
-    world.run_s(5);
-    world.rig.hosts[world.wallet].saved.delay = Duration::from_secs(1);
-    world.submit(100);
-    world.run_ms(100);
-    world.rig.push_as_stranger(world.wallet, &[vec![world.rungs[2].clone()]]);
-    world.run_ms(200);
-    assert_eq!(told_rung(&mut world).0, 2);
-    assert_eq!(rung_after_a_power_cut(&mut world), Some(2));
+    // The status is asked for before the repeat is written, or just after.
+    for ask_ms in [200, 950] {
+        let mut world = World::new(1, 4, 1);
+        world.submit(100);
+        world.run_s(5);
+        world.rig.hosts[world.wallet].saved.delay = Duration::from_secs(1);
+        world.submit(100);
+        world.run_ms(100);
+        world.rig.push_as_stranger(world.wallet, &[vec![world.rungs[2].clone()]]);
+        world.run_ms(ask_ms);
+        assert_eq!(told_rung(&mut world).0, 2);
+        assert_eq!(rung_after_a_power_cut(&mut world), Some(2));
+    }
 }
 
 #[test]
