@@ -8,7 +8,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 
 <!-- Written by tests/outside/bugs/list. -->
 
-178 of 207 are fixed.
+179 of 208 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -200,6 +200,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [one-honest-link-is-too-slow-at-full-size](one-honest-link-is-too-slow-at-full-size.md) | 3 | broken promise | **open** |
 | [only-the-best-records-are-repeated](only-the-best-records-are-repeated.md) | 3 | broken promise | fixed |
 | [parent-hides-behind-its-express-child](parent-hides-behind-its-express-child.md) | 3 | broken promise | fixed |
+| [pause-refuses-a-waiting-status](pause-refuses-a-waiting-status.md) | 3 | broken promise | fixed |
 | [refills-wait-for-the-only-refilled-node](refills-wait-for-the-only-refilled-node.md) | 3 | broken promise | fixed |
 | [relays-split-a-package](relays-split-a-package.md) | 3 | broken promise | **open** |
 | [restart-forgets-rescues-for-a-rival-branch](restart-forgets-rescues-for-a-rival-branch.md) | 3 | broken promise | fixed |

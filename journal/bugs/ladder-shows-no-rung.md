@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** `seeds_that_once_failed_pass`
+- **Tests:** `a_rung_that_the_floor_refuses_is_shown_when_only_a_held_price_falls_to_it`, `seeds_that_once_failed_pass`
 
 ## How it showed
 
@@ -17,6 +17,8 @@ After a reorganization a relay saves at a held price, which can fall while the g
 ## Fix
 
 It is compared with the price at which the relay saves. The tests now replay every seed on record that ever failed.
+
+A seed's history changes with the node, and 11566 no longer shows this fault [when it is put back](../runs/ladders.md#the-old-faults-put-back). So it has a test of its own.
 
 ## Cost
 

@@ -22,6 +22,37 @@ All from seed 0, in virtual time. Ten million steps are seeds 0 to 99,999, and t
 
 All eleven are [replayed with every run of the tests](../../crates/node/tests/it/model/failed-seeds.txt).
 
+## The old faults, put back
+
+A model that passes proves little unless it fails on the old faults. Each was put back alone, as [listed](../../tools/break-rules/breaks.txt) for `tools/break-rules/run "Saved, old"`.
+For this table they were switches in one build. The figures are the histories that failed at the usual length: of 200 among liars, of 80 with hardships, and of 400 for one node.
+
+| Fault | Among liars | [With hardships](../../crates/node/tests/it/model/liars/hardships.rs) | One node |
+|---|--:|--:|--:|
+| builder-names-a-rung | 13 | 8 | |
+| one-report-sets-the-price: reports age | **0** | 60 | |
+| the same: a median of few | 47 | 1 | |
+| the same: old blocks set it | 56 | 6 | |
+| repeat-resets-a-lone-builders-limit: a repeat | **0** | 7 | |
+| the same: an import | **0** | 4 | |
+| the same: a start | **0** | 6 | |
+| ladder-counts-old-blocks: from before it | 70 | 24 | |
+| the same: from a lower tip | **0** | 10 | |
+| imports-keep-a-ladder-from-its-deadline | **0** | 36 | |
+| full-disk-keeps-a-ladder-from-its-deadline | **0** | 33 | |
+| event-stream-loses-a-ladder | **0** | 80 | |
+| ladder-misses-a-climb | **0** | 19 | |
+| ladder-forgets-its-rung | **0** | 21 | |
+| ladder-is-called-unconnected | | 7 | **0** |
+| waiting-quote-follows-junk | | | 46 |
+| ladder-shows-no-rung | | | **0** |
+
+The model among liars found 4 of the 14 that it was given. Its liar said the same thing each time, which is no news to a courier, and its imports were of the node's own records, which change nothing.
+It also had no failing disk, false start or refill. The hardships were written for those, knowing the faults, and so was the check of quotes in the model of one node. With nothing put back, 8,000 steps of hardships broke no promise.
+
+**No model finds ladder-shows-no-rung any more,** neither in the replayed seeds nor in seeds 0 to 8,999. A seed's history changes with the node, so a replay does not keep a bug away. That one now has a test of its own.
+The models stop at the node: the daemon's filter for event streams has its own test.
+
 ## Real nodes
 
 Eight short fault runs passed at a5e67341, with no excuse for a skipped climb or a lost rung. They judged 7,880 looks for `rungs` and 303 for `climbs`.

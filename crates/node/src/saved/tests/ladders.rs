@@ -330,6 +330,18 @@ fn a_rung_that_the_floor_refuses_is_shown_when_the_going_price_falls_to_it() {
 }
 
 #[test]
+fn a_rung_that_the_floor_refuses_is_shown_when_only_a_held_price_falls_to_it() {
+    let mut rig = with_ladder(Limits { max_vbytes: 1_000, ..Limits::default() }, 50);
+    rig.going_price = Some(FeeRate::new(5_000, 1));
+    assert!(rig.relay(&[&spend(&[coin(9)], 9_000_000).pad(850).build()]));
+    rig.settle();
+    rig.events.clear();
+    rig.unproven_price = Some(FeeRate::new(50, 1));
+    rig.settle();
+    assert!(rig.events.iter().any(|it| matches!(it.kind, crate::EventKind::Climbed { .. })));
+}
+
+#[test]
 fn a_lower_rung_is_shown_until_the_top_one_is_acceptable() {
     let mut rig = Rig::new(Limits::default());
     let children = [rescue(2_000, 1).1, rescue(8_000, 2).1];

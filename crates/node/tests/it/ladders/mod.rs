@@ -6,7 +6,6 @@ pub mod world;
 
 use std::time::Duration;
 
-use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_linearize::FeeRate;
 use ferro_node::{Call, Import, Listing, Query, Submission};
@@ -70,7 +69,7 @@ fn one_builders_blocks_do_not_set_the_price_of_a_ladder_without_a_courier() {
 }
 
 /// What a node exports of packages with real signatures, which pay more than any rung.
-fn exports(count: u32) -> Vec<Vec<u8>> {
+pub fn exports(count: u32) -> Vec<Vec<u8>> {
     let mut other = World::new(1, 1, 2);
     for coin in 100..100 + count {
         let txs = vec![TxBuilder::new([Utxo::genesis(coin)]).fee_sat(90_000).ecdsa().build()];
@@ -85,9 +84,7 @@ fn exports(count: u32) -> Vec<Vec<u8>> {
 #[test]
 fn imports_that_wait_for_their_checks_do_not_keep_a_ladder_from_its_deadline() {
     let mut world = World::new(1, 4, 1);
-    let child = TxBuilder::new([Utxo::anchor_of(&world.parent), Utxo::genesis(1)]).version(3);
-    let rung = |fee_sat| -> Tx { child.clone().fee_sat(fee_sat).ecdsa().build() };
-    world.rungs = [2_000, 4_000, 6_000, 8_000].map(rung).into();
+    world.sign_rungs();
     world.submit(3);
     world.run_s(1);
     let ladder = world.listed().export().unwrap().unwrap().bytes;

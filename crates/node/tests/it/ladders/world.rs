@@ -42,6 +42,13 @@ impl World {
         world
     }
 
+    /// Gives the rungs real signatures, which only a job can verify.
+    pub fn sign_rungs(&mut self) {
+        let child = TxBuilder::new([Utxo::anchor_of(&self.parent), Utxo::genesis(1)]).version(3);
+        let rung = |index| child.clone().fee_sat((index as u64 + 1) * RUNG_SAT).ecdsa().build();
+        self.rungs = (0..self.rungs.len()).map(rung).collect();
+    }
+
     pub fn height(&self) -> u32 {
         self.rig.node(0).chain().tip().height
     }

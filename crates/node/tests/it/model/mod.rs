@@ -30,7 +30,7 @@ use rand::rngs::SmallRng;
 use checks::Violation;
 use copies::Copies;
 use history::History;
-use liars::Liars;
+use liars::{Hardships, Liars};
 use search::{Trial, replay, search};
 
 #[test]
@@ -46,6 +46,11 @@ fn copies_of_a_ladder_climb_as_one() {
 #[test]
 fn a_ladder_pays_what_it_must_among_liars_and_faults() {
     search::<Liars>(3_200);
+}
+
+#[test]
+fn a_ladder_bears_hardships_among_liars() {
+    search::<Hardships>(400);
 }
 
 /// Every seed that has ever broken a promise. Add to the file, and remove none.

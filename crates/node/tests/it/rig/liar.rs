@@ -3,7 +3,7 @@
 use ferro_linearize::FeeRate;
 use ferro_node::Input;
 use ferro_pool::Refusal;
-use ferro_relay::courier::{Answer, CourierMessage, Report};
+use ferro_relay::courier::{Answer, CourierMessage, ParcelId, Report};
 use ferro_relay::peers::PeerMessage;
 use ferro_relay::wire::Message;
 
@@ -18,6 +18,10 @@ pub struct Liar {
     pub refusal: Option<Refusal>,
     /// Whether it keeps its clock to itself, as an older node does.
     pub is_timeless: bool,
+    /// Whether it has itself asked again, and changes its quote so that each refusal is news.
+    pub nags: bool,
+    /// The last parcel that it answered, and where to.
+    answered: Option<(End, ParcelId)>,
     /// The last report that it sent, and where to.
     reports: Vec<(End, Report)>,
 }
@@ -27,12 +31,24 @@ impl Liar {
     pub fn new(host: usize) -> Self {
         Self { host, ..Self::default() }
     }
+
+    /// A host that starts again gives the names of its links to others.
+    pub(super) fn forget(&mut self, host: usize) {
+        self.answered.take_if(|(end, _)| end.0 == host);
+        self.reports.retain(|(end, _)| end.0 != host);
+    }
 }
 
 impl Rig {
     /// The liar reports its price again, which an honest builder does only if something has changed.
     pub fn repeat_lie(&mut self) {
-        let Some(liar) = &self.liar else { return };
+        let Some(liar) = &mut self.liar else { return };
+        if let Some(refusal) = liar.refusal.as_mut().filter(|_| liar.nags)
+            && let Some((end, id)) = liar.answered.filter(|it| self.links.contains_key(&it.0))
+        {
+            refusal.shortfall_sat = Some(1 + refusal.shortfall_sat.unwrap_or(0) % 100);
+            self.inbox.push_back((end.0, Input::Message(end.1, CourierMessage::Notice(id).into())));
+        }
         for &(end, report) in liar.reports.iter().filter(|it| self.links.contains_key(&it.0)) {
             let report = Report { next_block: liar.price.unwrap_or(report.next_block), ..report };
             let message = CourierMessage::Prices(report).into();
@@ -42,6 +58,9 @@ impl Rig {
 
     pub(super) fn forge(&mut self, from: usize, to: End, mut message: Message) -> Message {
         let Some(liar) = self.liar.as_mut().filter(|it| it.host == from) else { return message };
+        if let Message::Courier(CourierMessage::Receipt(id, _)) = message {
+            liar.answered = Some((to, id));
+        }
         match (&mut message, &liar.refusal) {
             (Message::Courier(CourierMessage::Prices(report)), _) => {
                 liar.reports.retain(|(end, _)| end.0 != to.0);

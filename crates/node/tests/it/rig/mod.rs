@@ -160,8 +160,16 @@ impl Rig {
         self.inbox.retain(|(to, _)| *to != index);
         self.coming.retain(|_, (to, _)| *to != index);
         self.strangers.retain(|(to, _)| *to != index);
+        self.liar.iter_mut().for_each(|liar| liar.forget(index));
         let ends: Vec<End> = self.links.keys().copied().filter(|end| end.0 == index).collect();
         ends.into_iter().for_each(|end| self.hang_up(end));
+    }
+
+    /// Stops a node as its operator would. Its last writes are finished.
+    pub fn stop(&mut self, index: usize) {
+        self.node_mut(index).prepare_to_stop();
+        self.carry_out(index);
+        self.kill(index, usize::MAX);
     }
 
     /// Ends the links between two hosts, and fails their dials from now on.

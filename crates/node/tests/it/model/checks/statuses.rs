@@ -17,7 +17,10 @@ impl History {
             let Some(record) = self.records.all.choose(&mut self.rng) else { break };
             let txid = *record.name.txids.choose(&mut self.rng).expect("a record has a member");
             match self.rig.ask(self.setup.subject(), Call::PackageStatus(txid)) {
-                Reply::PackageStatus(status) => self.check_status(&txid, status.map(|it| *it))?,
+                Reply::PackageStatus(status) => {
+                    self.check_status(&txid, status.as_deref().cloned())?;
+                    status.map_or(Ok(()), |status| self.check_quote(&status))?;
+                }
                 other => panic!("a status was answered with {other:?}"),
             }
         }
@@ -47,6 +50,23 @@ impl History {
                 Err(Violation { kind, detail })
             }
         }
+    }
+
+    /// What beats the going price needs no more fee, although this pool has no room for it.
+    fn check_quote(&mut self, status: &PackageStatus) -> Result<(), Violation> {
+        if status.refusal.as_ref().is_none_or(|it| it.shortfall_sat.is_none()) {
+            return Ok(());
+        }
+        let certain = self.records.live().filter(|it| it.is_certain() && !it.is_vague);
+        let shown = certain.flat_map(|it| &it.rungs).filter(|it| it.is_named(&status.txids));
+        let packages: Vec<_> = shown.map(|rung| rung.package()).collect();
+        let is_paid =
+            |txs: &Vec<_>| self.verdicts(txs).all(|it| it.is_ok_and(|it| it.kept_out.is_some()));
+        if packages.is_empty() || !packages.iter().all(is_paid) {
+            return Ok(());
+        }
+        let kind = "a status asks for more than the going price".into();
+        Err(Violation { kind, detail: format!("{status:?}") })
     }
 
     fn check_details(&self, record: &Record, status: &PackageStatus) -> Result<(), Violation> {

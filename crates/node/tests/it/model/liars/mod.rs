@@ -17,6 +17,10 @@ use super::checks::Violation;
 use super::search::Trial;
 use crate::ladders::world::World;
 
+mod hardships;
+
+pub use hardships::Hardships;
+
 const RUNGS: usize = 48;
 const TOP: usize = RUNGS - 1;
 /// Time for the relay to link up again, catch up, and hear from every builder.
@@ -40,9 +44,26 @@ impl Trial for Liars {
     const STEPS: u64 = 16;
 
     fn new(seed: u64, _: bool) -> Self {
+        Self::with(seed, |_| {})
+    }
+
+    fn step(&mut self, dice: u64) -> Result<(), Violation> {
+        self.act(&mut SmallRng::seed_from_u64(dice));
+        self.rest();
+        self.check()
+    }
+
+    fn story(self) -> Vec<String> {
+        self.story
+    }
+}
+
+impl Liars {
+    fn with(seed: u64, prepare: fn(&mut World)) -> Self {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let builders = rng.random_range(3..=5);
         let mut world = World::new(builders, RUNGS, seed);
+        prepare(&mut world);
         world.rig.delay = std::time::Duration::from_millis(*[0, 20, 150].choose(rng).unwrap());
         world.liar().price = rng.random_bool(0.7).then_some(FeeRate::new(50_000, 1));
         let (blocks, is_dear, is_cut_off) =
@@ -62,8 +83,7 @@ impl Trial for Liars {
         Self { world, deadline_height, owed, allowed, has_had_its_say, is_refusing, backups, story }
     }
 
-    fn step(&mut self, dice: u64) -> Result<(), Violation> {
-        let rng = &mut SmallRng::seed_from_u64(dice);
+    fn act(&mut self, rng: &mut SmallRng) {
         match rng.random_range(0..10) {
             0 => self.pass_over(rng),
             1 => self.pause_over_blocks(rng),
@@ -72,19 +92,15 @@ impl Trial for Liars {
             6 | 7 => self.repeat(),
             _ => self.back_up_and_import(rng),
         }
+    }
+
+    fn rest(&mut self) {
         for _ in 0..REST_S {
             self.world.run_s(1);
             self.world.rig.repeat_lie();
         }
-        self.check()
     }
 
-    fn story(self) -> Vec<String> {
-        self.story
-    }
-}
-
-impl Liars {
     fn pass_over(&mut self, rng: &mut SmallRng) {
         let is_dear = rng.random();
         self.story.push(format!("  a block (dear: {is_dear})"));
