@@ -8,7 +8,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 
 <!-- Written by tests/outside/bugs/list. -->
 
-179 of 208 are fixed.
+183 of 212 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -75,6 +75,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [displaced-payment-needs-a-courier](displaced-payment-needs-a-courier.md) | 2 | broken promise, security | fixed |
 | [gateway-health-shows-a-password](gateway-health-shows-a-password.md) | 2 | security | fixed |
 | [one-pin-starves-all-repeats](one-pin-starves-all-repeats.md) | 2 | broken promise, security | fixed |
+| [pleas-have-the-chain-fetched-for-nothing](pleas-have-the-chain-fetched-for-nothing.md) | 2 | security | fixed |
 | [pruned-relay-is-made-to-start-over](pruned-relay-is-made-to-start-over.md) | 2 | crash or hang, security | fixed |
 | [silent-sockets-freeze-the-tip](silent-sockets-freeze-the-tip.md) | 2 | security, wrong answer | fixed |
 | [stranger-rewrites-a-blocks-signer](stranger-rewrites-a-blocks-signer.md) | 2 | security | fixed |
@@ -136,6 +137,8 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [salvage-believes-a-forged-record](salvage-believes-a-forged-record.md) | 3 | lost data, security | fixed |
 | [zeroed-sectors-go-unseen](zeroed-sectors-go-unseen.md) | 3 | lost data | **open** |
 | [ended-records-have-no-quota](ended-records-have-no-quota.md) | 3 | crash or hang, security | fixed |
+| [far-branches-pile-up](far-branches-pile-up.md) | 3 | security | fixed |
+| [stranger-silences-a-plea](stranger-silences-a-plea.md) | 3 | security | fixed |
 | [unchecked-branch-empties-a-pruned-relay](unchecked-branch-empties-a-pruned-relay.md) | 3 | crash or hang, security | **open** |
 | [builders-that-meet-only-at-relays](builders-that-meet-only-at-relays.md) | 3 | wrong answer | fixed |
 | [conflict-of-a-distant-ancestor-goes-unseen](conflict-of-a-distant-ancestor-goes-unseen.md) | 3 | wrong answer | **open** |
@@ -186,6 +189,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [ladder-misses-a-climb](ladder-misses-a-climb.md) | 3 | broken promise | fixed |
 | [ladder-outbids-a-replacement-of-its-parent](ladder-outbids-a-replacement-of-its-parent.md) | 3 | broken promise | fixed |
 | [ladder-skips-a-block-of-its-own-second](ladder-skips-a-block-of-its-own-second.md) | 3 | broken promise | fixed |
+| [large-blocks-do-not-cross-pruned-relays](large-blocks-do-not-cross-pruned-relays.md) | 3 | broken promise | fixed |
 | [large-child-keeps-its-parent-out](large-child-keeps-its-parent-out.md) | 3 | broken promise | fixed |
 | [large-pin-does-not-come-back](large-pin-does-not-come-back.md) | 3 | broken promise | **open** |
 | [last-builder-needs-a-named-peer](last-builder-needs-a-named-peer.md) | 3 | broken promise | **open** |

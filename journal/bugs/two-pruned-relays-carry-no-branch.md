@@ -32,4 +32,6 @@ The first try had the relay dial the published builders and the bootstrap nodes.
 Two messages in revision 2. An older node on the path ends it, and an older builder gets only the help that it had. Each relay on the path holds up to 256 MiB.
 
 A peer that is handed a plea can swallow it, which costs 20 s, or serve the blocks slowly. Strangers get every other turn at most. It can also show the plea to other relays, and a lying builder can sign any.
-Each of those relays then fetches the same blocks, with pauses that double from 30 s to ten minutes.
+Each of those relays then fetches blocks, [within a bound](pleas-have-the-chain-fetched-for-nothing.md).
+
+The first version also [failed with large blocks](large-blocks-do-not-cross-pruned-relays.md), and [a stranger could silence it](stranger-silences-a-plea.md).

@@ -20,8 +20,8 @@ use crate::{LinkId, Moment};
 /// by claiming to be behind. There is room for one block in any case.
 const MAX_BLOCKS: u32 = 64;
 const MAX_BYTES: u64 = 256 << 20;
-/// A builder that takes nothing for this long is left alone for as long again. So is one that has kept
-/// another waiting for this long.
+/// A builder that takes nothing for this long, and has not pleaded, is left alone for as long again. So is one
+/// that has kept another waiting for this long.
 pub(super) const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,8 +48,6 @@ pub(super) struct Errand {
     /// The builder's tip or its plea's base, and until when that may stay as it is.
     claim: Option<HeaderId>,
     ends_at: Moment,
-    /// The height just above the blocks that have been ready to be handed on.
-    reached: u32,
     /// The block that the builder has been told of, and the height above which we can serve its branch.
     offer: Option<(HeaderId, u32)>,
 }
@@ -107,19 +105,27 @@ impl Blocks {
         let Some(mut errand) = self.errand.take().or_else(|| self.new_errand(chain, now)) else {
             return;
         };
-        let is_alone = self.waiting(chain, now).all(|(_, cause)| cause == errand.cause);
+        let is_alone = self
+            .waiting(chain, now)
+            .all(|(_, cause)| cause == errand.cause || !self.is_pressing(cause, now));
         let Need { link, claim, mut wanted } =
             self.need(errand.cause, chain, now).unwrap_or_default();
         let has_moved = std::mem::replace(&mut errand.claim, claim) != claim;
-        let reached = errand.held(chain).end;
-        // A row of relays takes longer than one, so a block that is ready to be handed on counts too.
-        let has_grown = matches!(errand.cause, Cause::Plea(_)) && reached > errand.reached;
-        errand.reached = errand.reached.max(reached);
-        if (has_moved || has_grown) && is_alone {
+        // Along a row of relays a plea's base may stay as it is for minutes.
+        if (has_moved || matches!(errand.cause, Cause::Plea(_))) && is_alone {
             errand.ends_at = now + GIVE_UP_AFTER;
         }
         if errand.ends_at <= now && !std::mem::take(&mut wanted).is_empty() {
             self.give_up(errand.cause, now);
+        }
+        if let Cause::Plea(builder) = errand.cause
+            && let Some(trail) = self.trails.get_mut(&builder)
+        {
+            let new = wanted.iter().filter(|id| !errand.includes(**id));
+            let bytes: u64 = new.map(|id| u64::from(chain.tree()[*id].size())).sum();
+            if bytes > 0 && !trail.try_borrow(bytes, now) {
+                wanted.retain(|id| errand.includes(*id));
+            }
         }
         errand.bodies = wanted.into_iter().map(|id| (id, errand.body(id))).collect();
         let (offer, held) = match errand.cause {
@@ -149,7 +155,7 @@ impl Blocks {
     fn new_errand(&self, chain: &Chain, now: Moment) -> Option<Errand> {
         let (_, cause) = self.waiting(chain, now).min_by_key(|it| it.0)?;
         let (bodies, ends_at) = (BTreeMap::new(), now + GIVE_UP_AFTER);
-        Some(Errand { cause, bodies, claim: None, reached: 0, ends_at, offer: None })
+        Some(Errand { cause, bodies, claim: None, ends_at, offer: None })
     }
 
     fn give_up(&mut self, cause: Cause, now: Moment) {
@@ -160,14 +166,23 @@ impl Blocks {
                     .entry(link)
                     .and_modify(|it| it.is_stuck_from = now + GIVE_UP_AFTER)
             }
-            Cause::Plea(builder) => _ = self.trails.entry(builder).and_modify(|it| it.give_up(now)),
+            Cause::Plea(builder) => {
+                _ = self.trails.entry(builder).and_modify(|it| it.rests_until = now + GIVE_UP_AFTER)
+            }
         }
+    }
+
+    /// Whether another errand has to make way for it.
+    fn is_pressing(&self, cause: Cause, now: Moment) -> bool {
+        let Cause::Plea(builder) = cause else { return true };
+        self.trails.get(&builder).is_some_and(|it| it.is_fresh(now))
     }
 
     /// All that could call for an errand, and from when.
     fn causes(&self, chain: &Chain) -> impl Iterator<Item = (Moment, Cause)> {
         let builders = self.neighbours.iter().filter(|(_, it)| it.is_builder && chain.is_pruning());
-        let pleas = self.trails.iter().map(|(builder, it)| (it.rests_until, Cause::Plea(*builder)));
+        let pleas =
+            self.trails.iter().map(|(builder, it)| (it.fetches_from(), Cause::Plea(*builder)));
         builders.map(|(link, it)| (it.is_stuck_from, Cause::Tip(*link))).chain(pleas)
     }
 

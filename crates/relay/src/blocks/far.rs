@@ -10,10 +10,13 @@ use super::Blocks;
 use super::neighbour::Neighbour;
 use crate::{LinkId, Moment};
 
+/// The branches whose place is remembered. A builder can sign any number, and each is looked at after every message.
+const MAX_BRANCHES: usize = 32;
+
 #[derive(Default)]
 pub(super) struct FarReading {
     /// The last block that has been read of each branch, so that no peer can have one read twice.
-    read: Vec<HeaderId>,
+    pub(super) read: Vec<HeaderId>,
     /// The block whose turn it is.
     next: Option<HeaderId>,
     body: Option<Arc<Block>>,
@@ -73,6 +76,7 @@ impl Blocks {
         if let Some(id) = self.far.body.take().and(self.far.next.take()) {
             self.far.read.retain(|last| !chain.tree().leads_to(*last, id));
             self.far.read.push(id);
+            self.far.read.drain(..self.far.read.len().saturating_sub(MAX_BRANCHES));
             self.wake_at = self.wake_at.min(now);
         }
     }

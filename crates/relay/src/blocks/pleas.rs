@@ -24,6 +24,11 @@ const REPEAT_AFTER: Duration = Duration::from_secs(20);
 const PLEAS: (u64, u64) = (2, 8);
 /// How long the last plea is remembered. One that is so much older than our chain is a replay.
 const REMEMBERED: Duration = Duration::from_secs(600);
+/// How long the blocks are fetched and held after the last plea. Full ones take minutes along a row, and the
+/// builder asks other peers meanwhile.
+const AWAITED: Duration = Duration::from_secs(300);
+/// Each byte that the asker takes pays for this many that were fetched. An honest one may need only short ids.
+const LEVERAGE: u64 = 64;
 
 /// What is known of one builder's pleas, be it this node.
 pub(super) struct Trail {
@@ -35,8 +40,12 @@ pub(super) struct Trail {
     allowance: Budget,
     /// The peers that have been given a plea, ending with the present one.
     tried: Vec<LinkId>,
-    /// The pause after an errand that nobody took. It doubles, so that the same blocks are not fetched for ever.
-    rest: Duration,
+    /// What has been fetched and not paid for, and until when that stops more from being fetched. The pause
+    /// doubles, or a builder could have every relay fetch the whole chain for a few signatures.
+    owed_bytes: u64,
+    owes_until: Moment,
+    pause: Duration,
+    /// When it may next have a turn, after it has kept another builder waiting.
     pub(super) rests_until: Moment,
 }
 
@@ -49,19 +58,44 @@ impl Trail {
             came_at: now,
             allowance: Budget::new(PLEAS.0, PLEAS.1, now),
             tried: Vec::new(),
-            rest: GIVE_UP_AFTER,
+            owed_bytes: 0,
+            owes_until: Moment::START,
+            pause: GIVE_UP_AFTER,
             rests_until: Moment::START,
         }
     }
 
     /// The link on which the blocks are still awaited.
     pub(super) fn asker(&self, now: Moment) -> Option<LinkId> {
-        self.from.filter(|_| now < self.came_at + GIVE_UP_AFTER)
+        self.from.filter(|_| now < self.came_at + AWAITED)
     }
 
-    pub(super) fn give_up(&mut self, now: Moment) {
-        self.rests_until = now + self.rest;
-        self.rest = REMEMBERED.min(2 * self.rest);
+    /// Whether the builder is still pleading to us.
+    pub(super) fn is_fresh(&self, now: Moment) -> bool {
+        now < self.came_at + GIVE_UP_AFTER
+    }
+
+    /// When more blocks may be fetched.
+    pub(super) fn fetches_from(&self) -> Moment {
+        self.rests_until.max(if self.owed_bytes > 0 { self.owes_until } else { Moment::START })
+    }
+
+    /// Says whether this many more bytes may be fetched, and if so notes them.
+    pub(super) fn try_borrow(&mut self, bytes: u64, now: Moment) -> bool {
+        let is_allowed = self.fetches_from() <= now;
+        if is_allowed {
+            let doubled = REMEMBERED.min(2 * self.pause);
+            self.pause = if self.owed_bytes > 0 { doubled } else { GIVE_UP_AFTER };
+            (self.owed_bytes, self.owes_until) = (self.owed_bytes + bytes, now + self.pause);
+        }
+        is_allowed
+    }
+
+    /// Notes an answer to a peer's request.
+    pub(super) fn note_served(&mut self, link: LinkId, bytes: u64) {
+        if self.from == Some(link) {
+            self.owed_bytes = self.owed_bytes.saturating_sub(LEVERAGE * bytes);
+        }
     }
 }
 
@@ -105,14 +139,14 @@ impl Blocks {
             tree[*id].height() < chain.pruned_height() && tree.leads_to(*id, self.announced)
         };
         let Some(base) = tree.find(&plea.base).filter(is_below) else { return Ok(()) };
-        self.trails.retain(|_, it| now < it.came_at + REMEMBERED);
+        let last = self.trails.get(&plea.builder).filter(|it| now < it.came_at + REMEMBERED);
         let oldest_s = u64::from(chain.tip().median_time).saturating_sub(REMEMBERED.as_secs());
         let is_new = |last: &Trail| plea.unix_ms > last.unix_ms && last.allowance.left(now) > 0;
         // A builder that could go back would have the same blocks fetched again and again.
         let is_onward = |last: &Trail| tree[base].height() >= tree[last.base].height();
         if plea.unix_ms / 1_000 < oldest_s
             || self.neighbours[&link].revision < REVISION
-            || !self.trails.get(&plea.builder).is_none_or(|it| is_new(it) && is_onward(it))
+            || !last.is_none_or(|it| is_new(it) && is_onward(it))
         {
             return Ok(());
         }
@@ -137,9 +171,6 @@ impl Blocks {
         let (base, is_kept) = (chain.tree()[next].parent(), self.is_kept(next, chain));
         let trail = self.trails.entry(plea.builder).or_insert_with(|| Trail::new(base, now));
         let is_moving = std::mem::replace(&mut trail.base, base) != base;
-        if is_moving {
-            trail.rest = GIVE_UP_AFTER;
-        }
         trail.allowance.spend(1, now);
         (trail.from, trail.unix_ms, trail.came_at) = (from, plea.unix_ms, now);
         if is_kept {
@@ -165,10 +196,11 @@ impl Blocks {
         }
     }
 
-    /// Whether a peer says that it has not pruned this block, and has not been failing to serve.
+    /// Whether a peer says that it has not pruned this block, and has not been failing to serve. A stranger
+    /// could say so on one new link after another.
     fn is_kept(&self, block: HeaderId, chain: &Chain) -> bool {
         let height = chain.tree()[block].height();
-        let mut peers = self.neighbours.values();
+        let mut peers = self.neighbours.values().filter(|it| !it.is_stranger());
         peers.any(|it| it.strikes == 0 && height > it.pruned_height && it.is_past(block, chain))
     }
 }

@@ -121,6 +121,9 @@ impl Blocks {
             if neighbour.direction == Direction::Inbound {
                 self.inbound_pace.charge(cost_bytes, INBOUND_BYTES_PER_S, context.now);
             }
+            for trail in self.trails.values_mut() {
+                trail.note_served(link, message.encoded_len() as u64);
+            }
             context.outbox.send(link, message);
         }
     }

@@ -267,3 +267,24 @@ fn strangers_that_fill_a_rival_block_with_junk_cost_one_fresh_start() {
         assert!(tree[tree.find(&rival).unwrap()].is_complete(), "{strangers}");
     }
 }
+
+#[test]
+fn a_builder_that_signs_one_far_branch_after_another_leaves_a_bounded_list() {
+    let mut net = Net::new(3);
+    (0..30).for_each(|_| _ = net.mine(&[VICTIM], Vec::new()));
+    net.nodes[ATTACKER].tamper = Box::new(|it| (!matches!(it, Request(_))).then_some(it));
+    net.link(VICTIM, ATTACKER);
+    net.run_for(seconds(1));
+    for _ in 0..100 {
+        let block = net.draft(HONEST, Vec::new()).assemble(&net.key).unwrap();
+        let message = tip(block.header());
+        net.nodes[ATTACKER].chain.add_block(block.into(), Vec::new()).unwrap();
+        net.drive(ATTACKER, |_, _| {});
+        net.send(ATTACKER, 0, message);
+        net.run_for(seconds(1) / 2);
+        net.drive(VICTIM, |blocks, cx| blocks.finish_far_body(cx.chain, cx.now));
+    }
+    let blocks = &net.nodes[VICTIM].blocks;
+    assert!(blocks.stats().blocks_fetched > 80, "{:?}", blocks.stats());
+    assert!(blocks.far.read.len() <= 32, "{}", blocks.far.read.len());
+}

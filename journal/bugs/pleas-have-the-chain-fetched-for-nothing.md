@@ -1,0 +1,28 @@
+# pleas-have-the-chain-fetched-for-nothing
+
+- **State:** fixed
+- **Rank:** 2
+- **Kind:** security
+- **Cases:** none
+- **Tests:** `a_builder_that_pleads_onward_and_takes_nothing_does_not_have_the_chain_fetched`, `a_builder_that_lets_its_plea_lapse_does_not_have_blocks_fetched_again_and_again`, `a_builder_that_takes_nothing_gets_one_window_in_ten_minutes`
+
+## How it showed
+
+A dishonest builder could have any pruned relay fetch its whole chain again, as fast as the links allowed, for one [plea](two-pruned-relays-carry-no-branch.md) of 107 bytes for each 256 MiB.
+It needed to take none of it. In a test, 20 pleas for the same 64 blocks had each of two relays fetch 1,280.
+
+## Cause
+
+The pause that was to double began only when an errand ran out of time. It never did if the base moved on, if the plea lapsed first, or if the link ended.
+
+The tests missed that. Their asker ended its own link after a minute, so that the later pleas went nowhere. It now keeps the link.
+
+## Fix
+
+A relay notes the bytes that it fetches for each builder, and each byte that the asker takes pays for 64 of them. While any are unpaid it fetches more only after a pause, which doubles from 30 s to ten minutes.
+That account outlives the plea and the link.
+
+## Cost
+
+A lying builder can still have each relay fetch 256 MiB five times in the first eight minutes, and then once in ten. For more it must download a 64th of it from each relay.
+An honest builder that already holds a block's transactions takes only their short ids. If they average over 384 bytes that pays too little, and it waits.

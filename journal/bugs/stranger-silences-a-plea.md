@@ -1,0 +1,23 @@
+# stranger-silences-a-plea
+
+- **State:** fixed
+- **Rank:** 3
+- **Kind:** security
+- **Cases:** none
+- **Tests:** `strangers_that_say_they_have_the_blocks_do_not_stop_a_plea`
+
+## How it showed
+
+A stranger opened a link each second, said that it kept every block, and served none. A stuck builder then never [pleaded](two-pruned-relays-carry-no-branch.md), and a relay never passed a plea on.
+
+## Cause
+
+Neither does so while a peer that has not failed yet says that it has the blocks. A new link has not failed yet.
+
+## Fix
+
+A stranger's word does not count for that. It is still asked for the blocks.
+
+## Cost
+
+If the only peer with the blocks is one that dialled us, the plea is passed on all the same, and one more row of relays fetches them.
