@@ -26,4 +26,5 @@ Every rescue on a new connection was answered, the slowest in 4.1 s. Before, one
 ## Cost
 
 While all connections are taken, a newcomer waits about five seconds for each 2,500 that are ahead of it. Event streams and untaken replies in the newer half can be closed then, and a gateway whose stream is closed takes that node to have been down.
+Strangers cannot bring that about, unless clients hold nearly all of their 4,096 places. A flood of 200,000 closed none of 3,500 idle connections, and 10 of 4,090.
 If every connection has a single call that is being worked on, the newcomer waits for the first of those to end.

@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** `nodes_are_refilled_while_the_disk_of_the_only_refilled_one_hangs`
+- **Tests:** `nodes_are_refilled_while_the_disk_of_the_only_refilled_one_hangs`, `the_only_refilled_node_is_waited_for_if_it_is_merely_slow`
 
 ## How it showed
 
@@ -22,4 +22,5 @@ If every refilled node hangs, a node is refilled once it has all that a quorum h
 ## Cost
 
 If a disk was lost too, the others may climb a ladder that only the hung node knows to have ended, as they would if it were down. Their statuses still say `may_be_stale`, and `/health` still names the hung node.
+At first they also [answered reads in its place](restarted-nodes-list-too-little.md).
 A slow source is listed once more. A node with no other source goes on waiting.

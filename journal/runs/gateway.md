@@ -43,7 +43,7 @@ Test builds, three or four at a time on four cores. Twice, a benchmark of a whol
 | 637067c, with that fixed | 18 passed. 9006 **failed** with `gateway/rest`. 9008 **broke off** with no verdict, since a node did not answer the test's own call in time |
 
 In 9002 and 9006, a refill after a lost disk was not seen to end within two minutes. The starved nodes kept missing the gateway's probes, so each counted as down every few seconds, and its repair began again.
-Both runs ended with the same records on all nodes. That remains: a refill needs nodes that mostly answer within five times `patience_ms`, and `/health` shows them as down until they do.
+Both runs ended with the same records on all nodes. A copy [now outlasts missed probes](../bugs/missed-probes-undo-a-refill.md). With that, 9001, 9002, 9006, 9008, 9021 and 9022 each passed once, but on cores that were not starved.
 
 The two sets judged 18,369 and 13,096 acknowledgements, and 5,786 and 4,356 records that had to be kept. No package was lost, and no read was wrong.
 

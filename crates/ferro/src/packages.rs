@@ -64,13 +64,21 @@ async fn backup(client: &Client, path: &Path) -> anyhow::Result<String> {
     _ = fs::remove_file(&draft);
     let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
     let mut out = BufWriter::new(file);
+    let run = run_of(client).await?;
     let (entries, failures) = write_records(client, &mut out).await?;
+    // What it has lost with its disk looks like records that have ended.
+    ensure!(run_of(client).await? == run, "the node has restarted meanwhile");
     writeln!(out, "{}", json!({"entries": entries}))?;
     out.into_inner()?.sync_all()?;
     ensure!(failures.count == 0, "{failures}. The other {entries} are in {}", draft.display());
     fs::rename(draft, path)?;
     File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()?;
     Ok(format!("Wrote {entries} records to {}", path.display()))
+}
+
+/// What tells this start of a node from its others, unless it is too old to say.
+async fn run_of(client: &Client) -> anyhow::Result<Option<u64>> {
+    Ok(client.stamped_batch(None, [("uptime", ())]).await?.identity.map(|it| it.run))
 }
 
 /// A package that is bumped meanwhile stays on the node, and is written as it was. If a record does

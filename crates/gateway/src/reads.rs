@@ -143,7 +143,13 @@ impl Reader {
 
 impl Start {
     fn admits(&self, view: &View, node: usize) -> bool {
-        view.is_on_tip(node) && (view.is_trusted(node) || !self.reads_pool && view.all[node].is_up)
+        let is_better =
+            |at: usize| view.is_on_tip(at) && view.is_trusted(at) && !view.all[at].is_unsound;
+        // Wallets cannot do without a pool, so the best that there is must do.
+        let will_do = !view.all[node].is_unsound
+            || !self.reads_records && !(0..view.all.len()).any(is_better);
+        view.is_on_tip(node)
+            && (view.is_trusted(node) && will_do || !self.reads_pool && view.all[node].is_up)
     }
 }
 

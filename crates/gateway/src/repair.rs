@@ -5,14 +5,14 @@
 //! ends. Nodes are compared by digests, and only the buckets whose digests differ are listed.
 
 use std::collections::HashSet;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use ferro_rpc::client::{CallError, Reply};
 use ferro_rpc::unix_us;
 use futures_util::future::join_all;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde_json::value::to_raw_value;
 use tokio::task::JoinHandle;
@@ -21,7 +21,7 @@ use tokio::time::{Instant, timeout};
 use crate::nodes::{Call, Node, Nodes, Standing};
 use crate::transfer::{
     Digests, Failures, Fetch, Listed, Port, RECORDS_PER_FETCH, Window, digests, import,
-    list_buckets,
+    list_buckets, when_ready,
 };
 
 /// How often the nodes are compared. Each looks through its whole index for that, so the period
@@ -40,6 +40,10 @@ const LEEWAY_US: u64 = 2_000_000;
 const SILENCES_FOR_A_PAGE: u32 = 5;
 /// If it then takes so many more for a single record, it is not merely slow.
 const SILENCES_FOR_A_RECORD: u32 = 2;
+/// Once a node that went down has broken off so many copies in a row, the next outlasts an outage by
+/// so many silences. A starved node may miss a probe during every page.
+const BREAKS_BEFORE_GRACE: u64 = 2;
+const SILENCES_OF_GRACE: u32 = 15;
 /// How long a node is taken at its word that blocks have ended a record. They may yet be undone.
 const BURIED_FOR: Duration = Duration::from_secs(600);
 
@@ -56,6 +60,25 @@ struct Turn {
     lock: Arc<tokio::sync::Mutex<()>>,
     /// Whether it has stopped giving any.
     is_hung: AtomicBool,
+    /// How many copies from it have been broken off since one last got to its end.
+    breaks: AtomicU64,
+}
+
+impl Turn {
+    /// `node`, as the next copy should call it.
+    fn handle(&self, node: &Node) -> Node {
+        let is_stuck = self.breaks.load(Relaxed) >= BREAKS_BEFORE_GRACE;
+        let grace = node.nodes.silence() * SILENCES_OF_GRACE * is_stuck.into();
+        Node { grace, ..node.clone() }
+    }
+
+    fn note_end(&self, outcome: &Result<Failures, CallError>) {
+        match outcome {
+            Ok(_) => self.breaks.store(0, Relaxed),
+            Err(CallError::TimedOut | CallError::Rpc(_)) => _ = self.breaks.fetch_add(1, Relaxed),
+            Err(_) => {}
+        }
+    }
 }
 
 impl Port for Node {
@@ -66,13 +89,14 @@ impl Port for Node {
     ) -> Result<Vec<Reply>, CallError> {
         let call = |it| Call { method: method.to_owned(), params: to_raw_value(it).ok() };
         let calls: Vec<_> = params.iter().map(call).collect();
+        let send = || when_ready(self.grace, |from| self.send(None, &calls[from..]));
         for _ in 1..TRIES {
-            match self.send(None, &calls).await {
+            match send().await {
                 Err(CallError::Unreachable(_)) => {}
                 outcome => return outcome,
             }
         }
-        self.send(None, &calls).await
+        send().await
     }
 }
 
@@ -101,11 +125,16 @@ pub async fn run(nodes: Nodes) {
             }
             let others = all.iter().enumerate().filter(|(at, it)| it.is_up && *at != node.index);
             let can_complete = !standing.is_complete
-                && nodes.are_enough_sources(others.map(|(_, it)| it.is_complete));
+                && nodes.are_enough_sources(others.clone().map(|(_, it)| it.is_complete));
+            let can_be_sound = standing.is_unsound
+                && (others.clone().any(|(_, it)| !it.is_unsound)
+                    || others.count() + 1 == nodes.count());
+            let lacks_sources = !standing.is_current || can_complete || can_be_sound;
             let has_missed = node.debts(|it| it.has_missed());
             // Nodes end records when a block reaches them, so a difference seen once may be nothing.
-            if !standing.is_current || has_missed || can_complete || (differs && differed) {
-                let window = window.filter(|_| standing.is_complete && !has_missed);
+            if lacks_sources || has_missed || (differs && differed) {
+                let window =
+                    window.filter(|_| standing.is_complete && !has_missed && !can_be_sound);
                 let (buried, turns) = (buried.clone(), turns[node.index].clone());
                 *repair = Some(tokio::spawn(repair_node(node, window, since, buried, turns)));
             } else if !differs {
@@ -140,7 +169,7 @@ async fn survey(nodes: &Nodes, all: &[Standing], window: Window) -> (u64, bool, 
 async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried, turns: Turns) {
     let (outages, mut sources, mut is_current) =
         (node.standing().outages, 0, node.nodes.count() == 1);
-    let mut last_error = None;
+    let (mut last_error, mut sound_sources, mut has_all) = (None, 0, false);
     // One that is not trusted may still have the only other copy of a package.
     let others = node.nodes.all().filter(|it| it.index != node.index);
     let patience = node.nodes.silence() * SILENCES_FOR_A_PAGE;
@@ -150,10 +179,22 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried,
             last_error = slow();
             continue;
         };
-        let (is_trusted, is_complete) = (source.is_trusted(), source.standing().is_complete);
-        let problem = match copy_missing(&source, &node, window, &buried, patience).await {
+        // Read first, since a node becomes unsound before it is let off its debts.
+        let owes = source.debts(|it| it.has_missed() || it.owes_from(since));
+        let Standing { is_complete, is_unsound, identity, .. } = source.standing();
+        let is_trusted = source.is_trusted();
+        let is_same_run =
+            || identity.zip(source.standing().identity).is_some_and(|(a, b)| a.is_same_run(b));
+        let [source, node] = [&source, &node].map(|it| turns[source.index].handle(it));
+        let outcome = copy_missing(&source, &node, window, &buried, patience).await;
+        turns[source.index].note_end(&outcome);
+        let problem = match outcome {
+            // What it has lost since the listing looks like records that have ended.
+            Ok(_) if !is_same_run() => format!("{} has restarted", source.url()),
             Ok(failures) if failures.count == 0 => {
                 (sources, is_current) = (sources + 1, is_current || is_trusted);
+                sound_sources += usize::from(!is_unsound);
+                has_all |= !is_unsound && !owes;
                 // It stays done, so one lost call to another source does not undo it.
                 node.update(|it| {
                     if it.is_up && it.outages == outages {
@@ -163,28 +204,24 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried,
                 continue;
             }
             // It may only be slow, so it goes on by itself, and repairs leave it out until it is done.
-            Err(CallError::TimedOut) if source.standing().is_up => {
+            Err(CallError::TimedOut) if source.standing().is_up || !source.grace.is_zero() => {
                 last_error = slow();
-                let (node, buried, turns) = (node.clone(), buried.clone(), turns.clone());
-                tokio::spawn(async move {
-                    until_one_comes(&source, &node, window, &turns[source.index].is_hung).await;
-                    _ = copy_missing(&source, &node, window, &buried, Duration::MAX).await;
-                    drop(turn);
-                });
+                let rest = copy_slowly([source, node], window, buried.clone(), turns.clone());
+                tokio::spawn(rest.map(|()| drop(turn)));
                 continue;
             }
             Ok(failures) => failures.to_string(),
             Err(error) => error.to_string(),
         };
-        tracing::warn!(
-            from = source.url(),
-            to = node.url(),
-            error = problem,
-            "a repair has failed"
-        );
+        let (from, to) = (source.url(), node.url());
+        tracing::warn!(from, to, error = problem, "a repair has failed");
         last_error = Some(problem);
     }
+    has_all |= sources + 1 == node.nodes.count();
     if sources + 1 >= node.nodes.quorum() {
+        if !has_all && sound_sources + 1 < node.nodes.quorum() && node.debts(|it| it.has_missed()) {
+            node.update(|it| it.is_unsound = true);
+        }
         node.update_debts(|it| it.note_repair(since, window));
         let mut all = node.nodes.standings().into_iter().zip(turns.iter());
         is_current |=
@@ -197,9 +234,17 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried,
                 tracing::info!(node = node.url(), sources, "a node has been refilled");
             }
             (it.is_current, it.missing) = (true, 0);
+            it.is_unsound &= !has_all || window.is_some();
             it.is_complete |= node.nodes.are_enough_sources(it.sources.values().copied());
         }
     });
+}
+
+/// Goes on with a copy whose pages have not come in time.
+async fn copy_slowly([from, to]: [Node; 2], window: Window, buried: Buried, turns: Turns) {
+    let turn = &turns[from.index];
+    until_one_comes(&from, &to, window, &turn.is_hung).await;
+    turn.note_end(&copy_missing(&from, &to, window, &buried, Duration::MAX).await);
 }
 
 /// Asks `from` for one record that `to` lacks, to tell a disk that hangs from a link that is slow.

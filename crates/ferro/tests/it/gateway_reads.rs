@@ -1,6 +1,8 @@
 //! Which nodes a gateway believes: not a twin, a stranger, or one that lacks a block or a change.
 
 use std::net::TcpStream;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -10,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::gateway::{health, knows, until_down, until_healthy};
 use crate::harness::*;
-use crate::tap::{Tap, with_hung_disk, with_wrong_clock};
+use crate::tap::{Gate, Tap, with_guard, with_hung_disk, with_wrong_clock};
 use crate::watching::Events;
 
 /// Longer than a read is left to one node.
@@ -264,6 +266,126 @@ fn nodes_are_refilled_while_the_disk_of_the_only_refilled_one_hangs() {
     let end = Instant::now() + Duration::from_secs(15);
     until("the refills", || are_refilled() || Instant::now() > end);
     assert!(are_refilled());
+}
+
+/// Has `txs` acknowledged by the first two of three nodes, and restarts the other two without them.
+fn leave_only_with_the_first(network: &Network, gateway: &Node, txs: &[Tx]) {
+    until_healthy(gateway);
+    network[2].kill();
+    until_down(gateway, 2);
+    txs.iter().for_each(|tx| drop(gateway.accept([tx])));
+    network[1].kill();
+    until_down(gateway, 1);
+    network[1].wipe();
+    network[1..].iter().for_each(Node::start);
+}
+
+fn are_refilled(gateway: &Node, mut nodes: std::ops::Range<usize>) -> bool {
+    let report = health(gateway).1;
+    nodes.all(|at| report["nodes"][at]["refilled"] == true)
+}
+
+#[test]
+fn nodes_that_were_refilled_without_a_hung_one_do_not_answer_in_its_place() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let hung = with_guard(&network[0], |request| {
+        if request.contains(r#""ids""#) {
+            thread::sleep(4 * PATIENCE);
+        } else if request.contains("listpackages") {
+            thread::sleep(FAR);
+        }
+        true
+    });
+    let entries = [hung, network[1].entry.clone(), network[2].entry.clone()];
+    let gateway = network.gateway_with_patience(&entries, 2, 600);
+    leave_only_with_the_first(&network, &gateway, &[payment(0, 500)]);
+    until("the refills", || are_refilled(&gateway, 0..3));
+    assert_eq!(gateway.call("listpackages", json!([]))["total"], 1);
+}
+
+#[test]
+fn the_only_refilled_node_is_waited_for_if_it_is_merely_slow() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let streams = Arc::new(AtomicUsize::new(0));
+    let opened = streams.clone();
+    let slow = with_guard(&network[0], move |request| {
+        opened.fetch_add(request.starts_with("GET /events").into(), Relaxed);
+        // Longer than a page and a record are waited for together.
+        if request.contains(r#""ids""#) && !request.contains(r#""limit":1,"#) {
+            thread::sleep(Duration::from_secs(12));
+        }
+        true
+    });
+    let entries = [slow, network[1].entry.clone(), network[2].entry.clone()];
+    let gateway = network.gateway_with_patience(&entries, 2, 300);
+    let txs = [0, 1].map(|coin| payment(coin, 500));
+    leave_only_with_the_first(&network, &gateway, &txs);
+    until("a refill", || are_refilled(&gateway, 1..3));
+    // On a busy machine it can miss a probe. It is then down, and its stream is opened anew.
+    until("the first node", || are_refilled(&gateway, 0..1));
+    let has_all = |node| txs.iter().all(|tx| knows(node, tx));
+    assert!(network[1..].iter().all(has_all) || streams.load(Relaxed) > 1);
+}
+
+/// Of the two relays that have acknowledged a payment, the first is down and the second is empty.
+fn gateway_whose_nodes_lack_a_payment(network: &Network) -> Node {
+    let (nodes, gateway) = (&network[1..], network.gateway(1.., 2));
+    until_healthy(&gateway);
+    nodes[2].kill();
+    until_down(&gateway, 2);
+    gateway.accept([&payment(0, 500)]);
+    nodes[..2].iter().for_each(Node::kill);
+    (0..2).for_each(|at| until_down(&gateway, at));
+    nodes[1].wipe();
+    // The builder forgets it too, so that no pool has it.
+    network[0].kill();
+    network[0].wipe();
+    network[0].spawn();
+    until("the builder", || network[0].try_call("assumeready", json!([])).is_ok());
+    nodes[1..].iter().for_each(Node::start);
+    until("the refills", || are_refilled(&gateway, 1..3));
+    gateway
+}
+
+#[test]
+fn nothing_is_listed_while_no_node_that_is_up_has_what_was_acknowledged() {
+    let network = Network::start("--nodes 4 --builders 1");
+    let gateway = gateway_whose_nodes_lack_a_payment(&network);
+    assert_eq!(gateway.error("listpackages", json!([])).code, -28);
+    network[1].start();
+    let mut listing = Value::Null;
+    until("a listing", || {
+        gateway.try_call("listpackages", json!([])).map(|it| listing = it).is_ok()
+    });
+    assert_eq!(listing["total"], 1);
+}
+
+#[test]
+fn a_node_that_missed_a_change_is_not_taken_to_have_it_from_an_emptied_one() {
+    let network = Network::start("--nodes 4 --builders 1");
+    let (nodes, cut) = (&network[1..], Gate::default());
+    let is_cut = cut.clone();
+    let far = with_guard(&nodes[2], move |_| !is_cut.is_shut());
+    let gateway = network.gateway_to(&[nodes[0].entry.clone(), nodes[1].entry.clone(), far], 2);
+    until_healthy(&gateway);
+    cut.shut();
+    until_down(&gateway, 2);
+    gateway.accept([&payment(0, 500)]);
+    nodes[..2].iter().for_each(Node::kill);
+    (0..2).for_each(|at| until_down(&gateway, at));
+    nodes[1].wipe();
+    nodes[1].start();
+    cut.open();
+    until("the refills", || are_refilled(&gateway, 1..3));
+    assert_eq!(gateway.error("listpackages", json!([])).code, -28);
+}
+
+#[test]
+#[should_panic(expected = "known bug pool-is-read-from-restarted-nodes")]
+fn no_pool_is_read_while_no_node_that_is_up_has_what_was_acknowledged() {
+    let network = Network::start("--nodes 4 --builders 1");
+    let pool = gateway_whose_nodes_lack_a_payment(&network).try_call("getrawmempool", json!([]));
+    assert!(pool != Ok(json!([])), "known bug pool-is-read-from-restarted-nodes");
 }
 
 #[test]

@@ -1,10 +1,10 @@
 //! A second address of a node, at which a test can count calls, make some of them late, lose its
 //! connections, or put the node's clock wrong.
 
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
@@ -74,6 +74,68 @@ pub fn with_wrong_clock(node: &Node) -> NodeEntry {
         }
     };
     forward(node, Arc::default(), |_| {}, raise_first_digit)
+}
+
+/// An address at which `guard` sees each whole request first, and says whether it goes on to `node`.
+/// Each has a connection of its own, so the node may restart while one is held.
+pub fn with_guard(node: &Node, guard: impl Fn(&str) -> bool + Send + Sync + 'static) -> NodeEntry {
+    let (listener, address) = (TcpListener::bind("127.0.0.1:0").unwrap(), node.address());
+    let rpc = format!("http://{}", listener.local_addr().unwrap());
+    let serve = Arc::new(move |near: TcpStream| {
+        let (mut reader, mut request) = (BufReader::new(&near), String::new());
+        while reader.read_line(&mut request)? > "\r\n".len() {}
+        let length = request.lines().find_map(|it| it.strip_prefix("content-length: "));
+        reader.take(length.map_or(0, |it| it.parse().unwrap())).read_to_string(&mut request)?;
+        if request.is_empty() || !guard(&request) {
+            return Ok(());
+        }
+        let mut far = TcpStream::connect(address)?;
+        far.write_all(request.replacen("\r\n", "\r\nConnection: close\r\n", 1).as_bytes())?;
+        pass(&far, &near, |_| true)
+    });
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let serve = serve.clone();
+            thread::spawn(move || serve(near));
+        }
+    });
+    NodeEntry { rpc, ..node.entry.clone() }
+}
+
+/// A switch for a guard.
+#[derive(Clone, Default)]
+pub struct Gate(Arc<(AtomicBool, AtomicUsize)>);
+
+impl Gate {
+    /// An address of `node` at which requests with `word` wait while this is shut.
+    pub fn before(&self, node: &Node, word: &'static str) -> NodeEntry {
+        let gate = self.clone();
+        with_guard(node, move |request| {
+            gate.0.1.fetch_add(request.contains(word).into(), Relaxed);
+            while request.contains(word) && gate.is_shut() {
+                thread::sleep(Duration::from_millis(10));
+            }
+            true
+        })
+    }
+
+    pub fn shut(&self) {
+        self.0.1.store(0, Relaxed);
+        self.0.0.store(true, Relaxed);
+    }
+
+    pub fn open(&self) {
+        self.0.0.store(false, Relaxed);
+    }
+
+    pub fn is_shut(&self) -> bool {
+        self.0.0.load(Relaxed)
+    }
+
+    /// How many such requests have come since it was last shut.
+    pub fn count(&self) -> usize {
+        self.0.1.load(Relaxed)
+    }
 }
 
 fn forward(

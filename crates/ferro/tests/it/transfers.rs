@@ -11,10 +11,10 @@ use ferro_launcher::NodeEntry;
 use ferro_rpc::unix_us;
 use serde_json::json;
 
-use crate::gateway::{health, knows, until_healthy};
+use crate::gateway::{health, knows, until_down, until_healthy};
 use crate::gateway_reads::cut_off;
 use crate::harness::*;
-use crate::tap::Tap;
+use crate::tap::{Gate, Tap, with_guard};
 
 fn packages(verb: &str, node: &NodeEntry, file: &Path) -> Output {
     let mut command = Command::new(program());
@@ -73,6 +73,71 @@ fn a_backup_and_a_restore_wait_for_a_node_that_is_not_ready() {
         });
     }
     assert_eq!(count(node), 1);
+}
+
+#[test]
+fn a_backup_fails_if_its_node_comes_back_empty_half_way() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let (node, file, gate) = (&network[1], network.dir().join("backup"), Gate::default());
+    let entry = gate.before(node, r#""ids""#);
+    node.accept([&payment(0, 500)]);
+    succeed("backup", &entry, &file);
+    let earlier = fs::read_to_string(&file).unwrap();
+    gate.shut();
+    let output = thread::scope(|scope| {
+        let backup = scope.spawn(|| packages("backup", &entry, &file));
+        until("the listing", || gate.count() > 0);
+        empty(node);
+        gate.open();
+        backup.join().unwrap()
+    });
+    assert_eq!(fs::read_to_string(&file).unwrap(), earlier);
+    assert!(!output.status.success());
+}
+
+#[test]
+fn a_source_that_comes_back_empty_half_way_refills_nobody() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let (source, target, tx) = (&network[1], &network[2], payment(0, 500));
+    let (listing, failure) = (Gate::default(), Gate::default());
+    let fails = failure.clone();
+    let other = with_guard(&network[0], move |it| !(fails.is_shut() && it.contains(r#""ids""#)));
+    let entries = [source.entry.clone(), listing.before(target, "in_buckets"), other];
+    let gateway = network.gateway_with_patience(&entries, 2, 4_000);
+    until_healthy(&gateway);
+    gateway.accept([&tx]);
+    network.until_all("every copy", |node| knows(node, &tx));
+    listing.shut();
+    failure.shut();
+    empty(target);
+    until("the listing", || listing.count() > 0);
+    source.kill();
+    until_down(&gateway, 0);
+    source.wipe();
+    source.start();
+    until("the source", || health(&gateway).1["nodes"][0]["up"] == true);
+    listing.open();
+    until("further repairs", || listing.count() > 6);
+    assert!(knows(target, &tx) || health(&gateway).1["nodes"][1]["refilled"] == false);
+    failure.open();
+    until("the refill", || knows(target, &tx));
+}
+
+#[test]
+fn records_are_copied_from_a_node_that_misses_a_probe_during_every_page() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let (busy, tx) = (Gate::default(), payment(0, 500));
+    let starved = with_guard(&network[0], move |request| {
+        if request.contains(r#""ids""#) {
+            busy.shut();
+            thread::sleep(Duration::from_secs(1));
+            busy.open();
+        }
+        !(busy.is_shut() && request.contains("getblockchaininfo"))
+    });
+    network[0].accept([&tx]);
+    let _gateway = network.gateway_to(&[starved, network[1].entry.clone()], 1);
+    until("the copy", || knows(&network[1], &tx));
 }
 
 #[test]

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use serde_json::value::RawValue;
 use tokio::sync::{Semaphore, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Config;
 pub use debts::Debts;
@@ -76,6 +76,8 @@ struct Port {
 pub struct Node {
     pub nodes: Nodes,
     pub index: usize,
+    /// How long a call through this handle outlasts the node's going down. Mostly it is zero.
+    pub grace: Duration,
 }
 
 impl Call {
@@ -126,7 +128,7 @@ impl Nodes {
     }
 
     pub fn get(&self, index: usize) -> Node {
-        Node { nodes: self.clone(), index }
+        Node { nodes: self.clone(), index, grace: Duration::ZERO }
     }
 
     pub fn count(&self) -> usize {
@@ -278,11 +280,18 @@ impl Node {
     ) -> Result<T, CallError> {
         let Standing { is_up, outages, .. } = self.standing();
         if !is_up {
-            return timeout(self.nodes.patience(), work).await.unwrap_or(Err(CallError::TimedOut));
+            let patience = self.nodes.patience() + self.grace;
+            return timeout(patience, work).await.unwrap_or(Err(CallError::TimedOut));
         }
+        let end = async {
+            self.nodes.until(|all| all[self.index].outages != outages).await;
+            if !self.grace.is_zero() {
+                sleep(self.grace).await;
+            }
+        };
         tokio::select! {
             result = work => result,
-            _ = self.nodes.until(|all| all[self.index].outages != outages) => Err(CallError::TimedOut),
+            () = end => Err(CallError::TimedOut),
         }
     }
 

@@ -36,6 +36,9 @@ pub struct Standing {
     pub is_complete: bool,
     /// The nodes from which it has been refilled since it came up, and whether each was complete then.
     pub sources: BTreeMap<usize, bool>,
+    /// Whether it may lack an acknowledged change that no debt stands for. It has restarted, perhaps
+    /// with another disk, or its debts were paid by nodes that had. No sound node has refilled it since.
+    pub is_unsound: bool,
     /// Whether its events are being read.
     pub is_streaming: bool,
     /// Who last answered at its address. That outlasts an outage, so that a second address of the
@@ -138,6 +141,7 @@ impl View {
         }
         if is_twin || !it.identity.is_some_and(|it| it.is_same_run(identity)) {
             it.go_down();
+            it.is_unsound |= it.identity.is_some();
         }
         (it.identity, it.is_twin) = (Some(identity), is_twin);
         for index in 0..self.all.len() {

@@ -53,18 +53,28 @@ impl Port for Client {
         method: &str,
         params: &[impl Serialize + Sync],
     ) -> Result<Vec<Reply>, CallError> {
-        let (mut replies, deadline) = (Vec::new(), Instant::now() + READINESS_PATIENCE);
-        let is_ready =
-            |it: &Reply| !matches!(it.error(), Some(error) if error.code == Code::NotReady as i32);
-        loop {
-            let calls: Vec<_> = params[replies.len()..].iter().map(|it| (method, it)).collect();
-            let mut new = self.batch(calls).await?;
-            replies.extend(new.drain(..new.iter().take_while(|it| is_ready(it)).count()));
-            match new.into_iter().next() {
-                None => return Ok(replies),
-                Some(refusal) if Instant::now() >= deadline => refusal.parse()?,
-                Some(_) => sleep(RETRY_PAUSE).await,
-            }
+        let send =
+            |from: usize| self.batch(Vec::from_iter(params[from..].iter().map(|it| (method, it))));
+        when_ready(READINESS_PATIENCE, send).await
+    }
+}
+
+/// `send` makes a batch's calls from some position on. Those from the first that finds the node not
+/// ready are made again, until `patience` is over.
+pub(crate) async fn when_ready<F: Future<Output = Result<Vec<Reply>, CallError>>>(
+    patience: Duration,
+    send: impl Fn(usize) -> F,
+) -> Result<Vec<Reply>, CallError> {
+    let (mut replies, deadline) = (Vec::new(), Instant::now() + patience);
+    let is_ready =
+        |it: &Reply| !matches!(it.error(), Some(error) if error.code == Code::NotReady as i32);
+    loop {
+        let mut new = send(replies.len()).await?;
+        replies.extend(new.drain(..new.iter().take_while(|it| is_ready(it)).count()));
+        match new.into_iter().next() {
+            None => return Ok(replies),
+            Some(refusal) if Instant::now() >= deadline => refusal.parse()?,
+            Some(_) => sleep(RETRY_PAUSE).await,
         }
     }
 }

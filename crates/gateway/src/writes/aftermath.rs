@@ -57,20 +57,33 @@ impl Aftermath {
 
 #[cfg(test)]
 mod tests {
+    use ferro_rpc::error::Code;
     use serde_json::json;
 
     use super::*;
     use crate::stamps::Seen;
 
-    #[tokio::test]
-    async fn a_node_that_objects_to_a_change_after_its_acknowledgement_has_missed_it() {
+    /// Whether a node that gives this answer after the acknowledgement is left owing the change.
+    fn has_missed(answer: Answer) -> bool {
         let node = json!({"rpc": "http://127.0.0.1:1", "auth": "a:b"});
         let config =
             json!({"listen": "127.0.0.1:0", "auth": "a:b", "copies": 1, "nodes": [node, node]});
         let nodes = Nodes::new(&serde_json::from_value(config).unwrap()).unwrap();
         let tally = Tally { answers: vec![Answer::Copied, Answer::Awaited], needed: 1 };
         let mut aftermath = Aftermath::begin(&nodes, &[tally]).unwrap();
-        aftermath.note_answers(1, &[Answer::Later(Seen::default())]);
-        assert!(nodes.get(1).debts(|it| it.owes_from(Instant::now())));
+        aftermath.note_answers(1, &[answer]);
+        nodes.get(1).debts(|it| it.owes_from(Instant::now()))
+    }
+
+    #[tokio::test]
+    async fn a_node_that_objects_to_a_change_after_its_acknowledgement_has_missed_it() {
+        assert!(has_missed(Answer::Later(Seen::default())));
+    }
+
+    #[tokio::test]
+    async fn a_node_that_did_not_run_a_change_has_missed_it() {
+        let failure = |error| Answer::new(Ok(Err(error)));
+        assert!(has_missed(failure(Code::Misc.because("Not run: other clients are waiting"))));
+        assert!(!has_missed(failure(Code::Rejected.because("insufficient fee"))));
     }
 }

@@ -91,6 +91,8 @@ impl Answer {
     pub fn is_verdict(&self) -> bool {
         match self {
             Self::Saved(_) | Self::Later(_) => true,
+            // It has not run the call.
+            Self::Refused(Err(error)) if error.code == Code::Misc => false,
             Self::Refused(outcome) => {
                 refusal_in(outcome).is_none_or(|it| it.reason != "storage-failed")
             }

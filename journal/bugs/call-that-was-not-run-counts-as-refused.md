@@ -1,0 +1,24 @@
+# call-that-was-not-run-counts-as-refused
+
+- **State:** fixed
+- **Rank:** 3
+- **Kind:** wrong answer
+- **Cases:** none
+- **Tests:** `a_node_that_did_not_run_a_change_has_missed_it`
+
+## How it showed
+
+It was found by reading. A [crowded node](busy-connections-keep-a-rescue-out.md) may answer the rest of a gateway's batch with "Not run", while the others acknowledge it.
+Until the next repair, that node could answer a read without the change, or refuse its child for missing inputs.
+
+## Cause
+
+The gateway took error -1 for the pool's verdict, and a node does not owe what its pool has refused.
+
+## Fix
+
+Error -1 is no verdict, so the node has missed the change.
+
+## Cost
+
+None.

@@ -1,0 +1,23 @@
+# emptied-source-counts-as-a-refill
+
+- **State:** fixed
+- **Rank:** 3
+- **Kind:** wrong answer
+- **Cases:** none
+- **Tests:** `a_source_that_comes_back_empty_half_way_refills_nobody`
+
+## How it showed
+
+A gateway had listed what an empty node lacked. The source then came back with an empty disk too. The first node counted as refilled with no record, although a third had them all.
+
+## Cause
+
+As in [a backup](restart-empties-a-backup.md), records that were gone counted as ended. The source kept the trust that it had had before its restart.
+
+## Fix
+
+A copy counts only if the same run of the source is there at its end.
+
+## Cost
+
+One more comparison with a source that has restarted.

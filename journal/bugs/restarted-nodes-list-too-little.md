@@ -1,0 +1,26 @@
+# restarted-nodes-list-too-little
+
+- **State:** fixed
+- **Rank:** 2
+- **Kind:** wrong answer
+- **Cases:** none
+- **Tests:** `nodes_that_were_refilled_without_a_hung_one_do_not_answer_in_its_place`, `nothing_is_listed_while_no_node_that_is_up_has_what_was_acknowledged`, `a_node_that_missed_a_change_is_not_taken_to_have_it_from_an_emptied_one`
+
+## How it showed
+
+Two of three nodes acknowledged a package. One of those lost its disk, and the other was down. The gateway's `listpackages` then left the package out, with no error.
+Since nodes [go on without a hung one](refills-wait-for-the-only-refilled-node.md), it did so even while the node that had the package was up.
+
+## Cause
+
+The two other nodes refilled each other. As a quorum they were taken to have all that was acknowledged, which holds only if no disk was lost.
+
+## Fix
+
+A node that has restarted is *unsound*, and so is one whose missed changes were made up only with the help of such nodes. It is sound again once it has been compared with a sound node that has missed nothing, or with all the others.
+Only a sound node lists records. Reads of the pool go to a sound one if any is refilled and on the tip. [If none is](pool-is-read-from-restarted-nodes.md), they go on as before.
+
+## Cost
+
+If one of three nodes is down and both others restart together, the gateway answers `listpackages` and `getpackagedigests` with -28 until the third is back. It cannot tell an old disk from the right one.
+A gateway that starts later knows of no restart, and answers them.
