@@ -34,7 +34,7 @@ impl Node {
         for Lost { id, contents, is_new } in lost {
             self.fallback_payments += 1;
             if is_new {
-                self.courier.send(id, contents, &mut self.outbox, now);
+                self.courier.send_payment(id, contents, &mut self.outbox, now);
             } else {
                 self.courier.resume(id, contents);
             }

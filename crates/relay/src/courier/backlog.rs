@@ -73,6 +73,16 @@ impl Backlog {
         self.unread.len() + if self.window < WIDE { waiting } else { 1 } <= self.window
     }
 
+    /// Whether the window is too narrow for a burst.
+    pub(super) fn is_narrow(&self) -> bool {
+        self.window < WIDE
+    }
+
+    /// Whether a probe has no answer yet.
+    pub(super) fn is_probing(&self) -> bool {
+        self.probes > 0
+    }
+
     /// Whether this many are to be asked after instead. One probe may always go.
     pub(super) fn may_probe(&self, waiting: usize) -> bool {
         waiting > 0 && !self.has_room(waiting) && (self.probes == 0 || self.has_room(1))

@@ -3,7 +3,7 @@
 //! Such *repeats* mostly add nothing to its pool, so it counts them as waste, and stops reading a link that
 //! wastes more than its share. Strangers decide how small that share is, and a counterparty or a block
 //! decides when repeats are due. A new rescue must not be stuck behind them. So a run of repeats starts
-//! small, doubles with each round trip, and stops when the builder says so.
+//! small, doubles with each round trip, shrinks when they begin to queue, and stops when the builder says so.
 
 use std::time::Duration;
 
@@ -21,12 +21,16 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// long for the repeats in front of it to be answered. It can be short, because the dial that follows is
 /// given up if they are answered first.
 const LONGEST_QUEUE: Duration = Duration::from_millis(300);
+/// A repeat has queued if its answer takes this much longer than on a clear link.
+const QUEUED: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Default)]
 pub(super) struct Repeats {
     unanswered: usize,
-    /// How many have been answered since this run began.
-    answered: usize,
+    /// How much the window has grown since this run began, in halves of a repeat.
+    growth: usize,
+    /// How long a check and an offer take on a clear link. Only an offer waits for the builder's intake.
+    clear: [Option<Duration>; 2],
     resume_at: Moment,
     /// Until when anything that is sent now would wait to be read.
     unread_until: Moment,
@@ -34,10 +38,18 @@ pub(super) struct Repeats {
     blockage: Option<(usize, Moment)>,
 }
 
+/// What the answer to a repeat is timed by.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Repeat {
+    sent_at: Moment,
+    is_offer: bool,
+    is_among_first: bool,
+}
+
 impl Repeats {
     /// Whether one more may be unanswered.
     pub(super) fn has_room(&self) -> bool {
-        self.unanswered < FIRST_WINDOW + self.answered
+        self.unanswered < FIRST_WINDOW + self.growth / 2
     }
 
     /// None is to be sent before this.
@@ -72,19 +84,27 @@ impl Repeats {
         self.unanswered
     }
 
-    pub(super) fn note_request(&mut self) {
+    pub(super) fn note_request(&mut self, is_offer: bool, now: Moment) -> Repeat {
         self.unanswered += 1;
+        Repeat { sent_at: now, is_offer, is_among_first: self.unanswered <= FIRST_WINDOW }
     }
 
-    pub(super) fn note_answer(&mut self, now: Moment) {
+    pub(super) fn note_answer(&mut self, repeat: Repeat, now: Moment) {
         self.unanswered -= 1;
         self.blockage = self.blockage.map(|(ahead, at)| (ahead - 1, at)).filter(|it| it.0 > 0);
-        self.answered += usize::from(now >= self.resume_at);
+        let time = now - repeat.sent_at;
+        let clear = self.clear[usize::from(repeat.is_offer)].get_or_insert(time);
+        *clear = if repeat.is_among_first { time } else { time.min(*clear) };
+        if time > *clear + QUEUED {
+            self.growth = self.growth.min(2 * self.unanswered).saturating_sub(1);
+        } else if now >= self.resume_at {
+            self.growth += 2;
+        }
     }
 
     /// There is nothing more to send for now.
     pub(super) fn end_run(&mut self) {
-        self.answered = 0;
+        self.growth = 0;
     }
 
     pub(super) fn slow_down(&mut self, span: Duration, now: Moment) {

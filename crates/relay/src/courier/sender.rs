@@ -105,6 +105,28 @@ impl Courier {
 
     /// Sends a package to every builder that does not hold it, now, and keeps it there.
     pub fn send(&mut self, id: ParcelId, contents: Contents, outbox: &mut Outbox, now: Moment) {
+        self.send_by(Route::offer_at_once, id, contents, outbox, now);
+    }
+
+    /// The same for a payment that gossip may yet deliver. In a burst of those, the builders are asked first.
+    pub fn send_payment(
+        &mut self,
+        id: ParcelId,
+        contents: Contents,
+        outbox: &mut Outbox,
+        now: Moment,
+    ) {
+        self.send_by(Route::offer_payment, id, contents, outbox, now);
+    }
+
+    fn send_by(
+        &mut self,
+        offer: fn(&mut Route, ParcelId, usize),
+        id: ParcelId,
+        contents: Contents,
+        outbox: &mut Outbox,
+        now: Moment,
+    ) {
         self.warm_until = Some(now + self.warm_for);
         self.insert(id, contents);
         self.open_routes(now);
@@ -112,7 +134,7 @@ impl Courier {
             let route = &mut self.routes[index];
             match self.parcels.get(&id).map(|parcel| route.answers.holds(parcel, now)) {
                 Some(true) => route.rounds.add(id, self.parcels.len()),
-                Some(false) => route.offer_at_once(id, self.parcels.len()),
+                Some(false) => offer(route, id, self.parcels.len()),
                 None => {}
             }
             self.drive(index, outbox, now);

@@ -11,7 +11,7 @@ use super::check::Checked;
 use super::dialer::Dialer;
 use super::parcel::Parcel;
 use super::prefixes::Prefixes;
-use super::repeats::Repeats;
+use super::repeats::{Repeat, Repeats};
 use super::rounds::Rounds;
 use super::turns::Turns;
 use super::{Answer, BuilderSet, BuildersTip, ParcelId, Priority, Summary};
@@ -27,6 +27,9 @@ const WINDOW_FOR_REPEATS: Window = Window { requests: 128, bytes: 64 << 10 };
 /// The length of each queue. What does not fit is found by the rounds, so a dead builder costs no
 /// memory for each parcel.
 const MAX_QUEUED: usize = 4096;
+/// Behind this many unanswered new parcels, a payment is asked after before it is offered. Gossip has brought
+/// most of such a burst by then, and a rescue would wait while they were all read.
+const BURST: usize = 32;
 /// A notice has a parcel offered again at most once in this time. Otherwise a rival's bump loop would
 /// make us send it once every round trip.
 const REST: Duration = Duration::from_millis(400);
@@ -62,6 +65,8 @@ pub(super) struct Route {
     pub(super) fellows: Option<BuilderSet>,
     /// Parcels that have not been offered yet.
     fresh: BTreeSet<ParcelId>,
+    /// Payments that wait for a probe.
+    burst: BTreeSet<ParcelId>,
     /// Those that a probe has found lacking.
     wanted: BTreeSet<ParcelId>,
     backlog: Backlog,
@@ -98,8 +103,8 @@ pub(super) struct RouteContext<'a> {
 #[derive(Clone, Copy, Debug)]
 struct Request {
     bytes: u64,
-    /// Any but a parcel's first offer, or a probe.
-    is_repeat: bool,
+    /// Present for any but a parcel's first offer, or a probe.
+    repeat: Option<Repeat>,
     mark: Mark,
 }
 
@@ -120,6 +125,7 @@ impl Route {
             tip: None,
             fellows: None,
             fresh: BTreeSet::new(),
+            burst: BTreeSet::new(),
             wanted: BTreeSet::new(),
             backlog: Backlog::new(),
             again: Turns::default(),
@@ -147,6 +153,15 @@ impl Route {
         }
     }
 
+    pub(super) fn offer_payment(&mut self, id: ParcelId, parcel_count: usize) {
+        let is_burst = self.in_flight() - self.repeats.unanswered() >= BURST;
+        if is_burst && self.answers.knows_checks() && self.burst.len() < MAX_QUEUED {
+            self.burst.insert(id);
+        } else {
+            self.offer_at_once(id, parcel_count);
+        }
+    }
+
     /// Leaves room in the queue for what the rounds find, however many notices come.
     pub(super) fn offer_after_rest(&mut self, id: ParcelId) {
         if self.dialer.link().is_some() && self.resting.len() + self.again.len() < MAX_QUEUED / 2 {
@@ -157,6 +172,7 @@ impl Route {
     pub(super) fn forget(&mut self, id: ParcelId, parcel: &Parcel) {
         self.answers.forget(id, parcel);
         self.fresh.remove(&id);
+        self.burst.remove(&id);
         self.wanted.remove(&id);
         self.again.remove(id);
     }
@@ -173,8 +189,10 @@ impl Route {
         (self.answers, self.tip, self.fellows, self.again, self.resting) = Default::default();
         let offers = std::mem::take(&mut self.offers).into_iter().map(|(id, it)| (vec![id], it));
         let requests = offers.chain(std::mem::take(&mut self.checks));
-        let lost = requests.filter(|(_, it)| !it.is_repeat).flat_map(|(ids, _)| ids);
-        for id in lost.chain(std::mem::take(&mut self.wanted)) {
+        let lost = requests.filter(|(_, it)| it.repeat.is_none()).flat_map(|(ids, _)| ids);
+        for id in
+            lost.chain(std::mem::take(&mut self.wanted)).chain(std::mem::take(&mut self.burst))
+        {
             self.offer_at_once(id, parcel_count);
         }
         self.backlog.handle_link_down();
@@ -191,7 +209,7 @@ impl Route {
         at: &RouteContext<'_>,
     ) -> bool {
         let Some(request) = self.offers.remove(&id) else { return false };
-        let Request { bytes, is_repeat, .. } = request;
+        let (bytes, is_repeat) = (request.bytes, request.repeat.is_some());
         self.end_request(request, at.now);
         let Some(parcel) = at.parcels.get(&id) else { return false };
         // New parcels are sent even when the budget is spent. They must not run up so much debt
@@ -226,7 +244,7 @@ impl Route {
             self.rounds.handle_lapse(at.parcels.len());
         }
         let Some((ids, request)) = self.checks.pop_front() else { return Vec::new() };
-        if !request.is_repeat {
+        if request.repeat.is_none() {
             self.backlog.note_probe_answered();
         }
         let mut news = Vec::new();
@@ -238,7 +256,7 @@ impl Route {
             }
             self.answers.note_lacking(parcel);
             let is_long_shot = self.answers.is_long_shot(id, at.now);
-            if !request.is_repeat {
+            if request.repeat.is_none() {
                 self.wanted.insert(id);
             } else if !is_long_shot || self.long_shots_left > 0 {
                 self.long_shots_left -= usize::from(is_long_shot);
@@ -366,6 +384,7 @@ impl Route {
 
     fn has_new_parcel(&self) -> bool {
         !self.fresh.is_empty()
+            || !self.burst.is_empty()
             || !self.wanted.is_empty()
             || self.in_flight() > self.repeats.unanswered()
     }

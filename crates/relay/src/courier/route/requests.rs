@@ -18,6 +18,12 @@ impl Route {
         // flight, or the best parcels would queue behind the rest.
         let window = if at.now < self.waste.solvent_at() { WINDOW_FOR_REPEATS } else { WINDOW };
         self.backlog.review(at.now);
+        if self.backlog.is_narrow() {
+            // There all parcels are asked after, the best first.
+            while let Some(id) = self.burst.pop_first() {
+                self.offer_at_once(id, at.parcels.len());
+            }
+        }
         while self.has_room(window) {
             // No room is left to probes until the builder has shown that it knows them.
             let waiting = if self.answers.knows_checks() { self.fresh.len() } else { 1 };
@@ -33,6 +39,11 @@ impl Route {
         while self.wanted.is_empty() && self.backlog.may_probe(self.fresh.len()) {
             self.probe(link, at);
         }
+        while self.has_room(window)
+            && self.burst.len() >= if self.backlog.is_probing() { MAX_QUESTIONS } else { 1 }
+        {
+            self.probe(link, at);
+        }
         if self.backlog.tests_at() <= at.now {
             (0..2).for_each(|_| self.probe(link, at));
             self.backlog.note_test();
@@ -44,7 +55,7 @@ impl Route {
         let (mut questions, mut names) = (Vec::new(), 0);
         while questions.len() < MAX_QUESTIONS
             && names < NAMES_PER_PROBE
-            && let Some(id) = self.fresh.pop_first()
+            && let Some(id) = self.fresh.pop_first().or_else(|| self.burst.pop_first())
         {
             let question = at.parcels.get(&id).and_then(|it| Question::new(id, &it.contents.txs));
             names += question.as_ref().map_or(NAMES_PER_PROBE, |it| it.names.len());
@@ -65,7 +76,7 @@ impl Route {
         let Some(parcel) = at.parcels.get(&id).filter(|_| !self.offers.contains_key(&id)) else {
             return;
         };
-        let request = self.begin_request(parcel.contents.cost_bytes(), is_repeat, at.now);
+        let request = self.begin_request(parcel.contents.cost_bytes(), is_repeat, true, at.now);
         self.offers.insert(id, request);
         at.stats.offers += 1;
         at.outbox.send(link, CourierMessage::Offer(id, parcel.contents.whole()));
@@ -104,33 +115,37 @@ impl Route {
         at: &mut RouteContext<'_>,
     ) {
         let bytes = check_cost_bytes(questions.iter().map(|it| it.names.len()).sum());
-        let request = self.begin_request(bytes, is_repeat, at.now);
+        let request = self.begin_request(bytes, is_repeat, false, at.now);
         self.checks.push_back((questions.iter().map(|it| it.id).collect(), request));
         self.asking.spend(bytes, at.now);
         at.stats.asks += questions.len() as u64;
         at.outbox.send(link, CourierMessage::Check(questions));
     }
 
-    fn begin_request(&mut self, bytes: u64, is_repeat: bool, now: Moment) -> Request {
+    fn begin_request(
+        &mut self,
+        bytes: u64,
+        is_repeat: bool,
+        is_offer: bool,
+        now: Moment,
+    ) -> Request {
         if self.in_flight() == 0 {
             self.owes_since = now;
         }
-        if is_repeat {
-            self.repeats.note_request()
-        } else {
+        let repeat = is_repeat.then(|| self.repeats.note_request(is_offer, now));
+        if !is_repeat {
             self.repeats.note_new_parcel(now);
             self.backlog.note_request(now);
         }
         self.in_flight_bytes += bytes;
-        Request { bytes, is_repeat, mark: self.backlog.mark() }
+        Request { bytes, repeat, mark: self.backlog.mark() }
     }
 
-    pub(super) fn end_request(&mut self, Request { bytes, is_repeat, mark }: Request, now: Moment) {
+    pub(super) fn end_request(&mut self, Request { bytes, repeat, mark }: Request, now: Moment) {
         self.backlog.note_answer(mark, now);
-        if is_repeat {
-            self.repeats.note_answer(now)
-        } else {
-            self.repeats.note_new_parcel_answered()
+        match repeat {
+            Some(repeat) => self.repeats.note_answer(repeat, now),
+            None => self.repeats.note_new_parcel_answered(),
         }
         self.in_flight_bytes -= bytes;
         self.owes_since = now;

@@ -320,3 +320,69 @@ fn strangers_cannot_flood_a_courier_with_endings_through_a_builder() {
     };
     assert_eq!(std::iter::from_fn(|| outbox.poll()).filter(is_passed_on).count(), 100);
 }
+
+/// The longest that a rescue takes to a builder which reads a message every 5 ms, when it is sent in the
+/// 3 s after `begin`. Also returns the most dials.
+fn slowest_rescue_ms(begin: impl Fn(&mut Network)) -> (u64, usize) {
+    let time = |after_ms| {
+        let mut network = Network::new(1, &Settings::default());
+        network.builders[0].reads_every = Duration::from_millis(5);
+        begin(&mut network);
+        network.run_ms(after_ms);
+        // In a flood a new link takes long.
+        network.builders[0].is_crowded = true;
+        let txs = rescue(10_000, 1);
+        network.send(0, &txs);
+        let has_arrived = |_: &u64| {
+            network.run_ms(10);
+            network.builders[0].pool.contains(&txs[1].txid())
+        };
+        (10 * (1..).find(has_arrived).unwrap(), network.dials)
+    };
+    let times = [0, 150, 300, 600, 1_000, 1_500, 3_000].map(time);
+    (times.iter().map(|it| it.0).max().unwrap(), times.iter().map(|it| it.1).max().unwrap())
+}
+
+/// The builder has two in three of them already.
+fn burst(network: &mut Network, count: u32) -> Vec<(ParcelId, Contents)> {
+    let make = |coin: u32| {
+        let txs = payment(coin, 1_000);
+        if !coin.is_multiple_of(3) {
+            network.builders[0].pool.submit(&txs, &network.chain, Options::default()).unwrap();
+        }
+        (ParcelId { priority: Priority(coin), serial: coin.into() }, txs.into())
+    };
+    (100..100 + count).map(make).collect()
+}
+
+#[test]
+fn a_rescue_does_not_wait_behind_what_a_reorganization_has_revived() {
+    let revive = |network: &mut Network| {
+        burst(network, 2_000).into_iter().for_each(|(id, it)| network.courier.resume(id, it))
+    };
+    let (millis, dials) = slowest_rescue_ms(revive);
+    assert!(millis <= 250 && dials == 1, "{millis} ms, {dials} dials");
+
+    let mut network = Network::new(1, &Settings::default());
+    network.builders[0].reads_every = Duration::from_millis(5);
+    revive(&mut network);
+    network.run_ms(5_000);
+    assert_eq!(network.builders[0].pool.len(), 2_000, "the link is still kept busy");
+}
+
+#[test]
+fn a_rescue_does_not_wait_behind_payments_that_gossip_has_delivered_after_all() {
+    let fall_back = |network: &mut Network| {
+        for (id, contents) in burst(network, 256) {
+            network.courier.send_payment(id, contents, &mut network.outbox, network.now);
+        }
+    };
+    let (millis, _) = slowest_rescue_ms(fall_back);
+    assert!(millis <= 500, "{millis} ms");
+
+    let mut network = Network::new(1, &Settings::default());
+    fall_back(&mut network);
+    network.run_ms(250);
+    assert_eq!(network.builders[0].pool.len(), 256);
+    assert!(network.courier.stats().offers < 128);
+}
