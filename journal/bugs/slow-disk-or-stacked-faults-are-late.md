@@ -24,6 +24,16 @@ In the test, 1,950 of 18,409 packages were then late instead of 1,986 of 18,413,
 
 A rescue need not wait for that, since its courier keeps it for the builders that it could not reach. A restart lost those, which is [a bug of its own](restart-forgets-rescues-for-a-rival-branch.md).
 
+Then we had a node ask for the start of each rival block before the rest of any, and judge it at once. These are single runs of the test. The dear payments are the 829 that were owed at the healing, had no courier, and paid 25 sat/vB or more.
+
+| Asked for first | Late, of 18,400 | Dear payments that were late | The last of those, s | The last rescue, s |
+|---|--:|--:|--:|--:|
+| Nothing | 2,115 | 82 | 17.2 | 19.8 |
+| An eighth of each block | 2,030 | 82 | 11.6 | 22.0 |
+| A third | 2,031 | 82 | 11.6 | 18.2 |
+
+Dear payments came sooner, but just as many were late. With slightly different traffic the last rescue came later in both cases: 19.4 and 20.5 s against 18.7. It was not kept.
+
 ## Left to try
 
-The bound covers the backlog as a whole, and not its dearest payments. Those could go first if a node asked for the start of each rival block before the rest of any, and judged at once those whose coins it has.
+Find what holds those 82 past ten seconds whatever the order. Only with that cured could asking for the starts first bring them in time.
