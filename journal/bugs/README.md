@@ -8,7 +8,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 
 <!-- Written by tests/outside/bugs/list. -->
 
-189 of 219 are fixed.
+191 of 220 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -146,7 +146,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [call-that-was-not-run-counts-as-refused](call-that-was-not-run-counts-as-refused.md) | 3 | wrong answer | fixed |
 | [conflict-of-a-distant-ancestor-goes-unseen](conflict-of-a-distant-ancestor-goes-unseen.md) | 3 | wrong answer | **open** |
 | [conflict-of-a-large-ancestor-goes-unseen](conflict-of-a-large-ancestor-goes-unseen.md) | 3 | wrong answer | fixed |
-| [conflict-of-a-pruned-parent-goes-unseen](conflict-of-a-pruned-parent-goes-unseen.md) | 3 | wrong answer | **open** |
+| [conflict-of-a-pruned-parent-goes-unseen](conflict-of-a-pruned-parent-goes-unseen.md) | 3 | wrong answer | fixed |
 | [cut-off-node-answers-from-its-old-tip](cut-off-node-answers-from-its-old-tip.md) | 3 | wrong answer | **open** |
 | [dearer-record-is-forgotten](dearer-record-is-forgotten.md) | 3 | wrong answer | fixed |
 | [emptied-builders-that-name-nobody](emptied-builders-that-name-nobody.md) | 3 | wrong answer | **open** |
@@ -201,6 +201,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [lent-reserve-is-taken](lent-reserve-is-taken.md) | 3 | broken promise | fixed |
 | [long-pin-does-not-come-back](long-pin-does-not-come-back.md) | 3 | broken promise | fixed |
 | [long-ruled-out-branch-hides-its-payments](long-ruled-out-branch-hides-its-payments.md) | 3 | broken promise | **open** |
+| [lost-log-doubles-a-pruned-ledger](lost-log-doubles-a-pruned-ledger.md) | 3 | broken promise | fixed |
 | [lost-notice-waits-for-a-dead-link](lost-notice-waits-for-a-dead-link.md) | 3 | broken promise | fixed |
 | [lowered-tip-loses-what-was-final](lowered-tip-loses-what-was-final.md) | 3 | broken promise | fixed |
 | [many-climbs-drain-the-reserve](many-climbs-drain-the-reserve.md) | 3 | broken promise | **open** |

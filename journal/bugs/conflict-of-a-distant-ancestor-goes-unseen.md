@@ -8,7 +8,7 @@
 
 ## Known issue
 
-A package can read as `waiting` for a missing input when it is really `conflicted`. It takes a node that loses its chain, and a reorganization meanwhile that replaces an ancestor of which the record holds nothing: one that had over six confirmations when the package was saved, or one of a very large family. Ask a node that kept its chain, and abandon the package.
+A package can read as `waiting` for a missing input when it is really `conflicted`. It takes a node that loses its chain, and a reorganization meanwhile that replaces an ancestor of which the record holds nothing: one that had over six confirmations when the package was saved, one that a failing disk could not give back then, or one of a very large family. Ask a node that kept its chain, and abandon the package.
 
 ## Cause
 

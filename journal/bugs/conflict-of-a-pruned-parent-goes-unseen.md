@@ -1,14 +1,10 @@
 # conflict-of-a-pruned-parent-goes-unseen
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
-- **Cases:** none
-- **Tests:** `a_record_whose_parent_was_already_pruned_is_conflicted_after_starting_over`, `a_record_whose_parent_was_pruned_later_is_conflicted_after_starting_over`
-
-## Known issue
-
-At a relay with `chain.keep_bytes`, a package can read as `waiting` for a missing input when it is really `conflicted`. It takes an ancestor whose block the relay had already deleted when the package was saved, which three confirmations can bring about, and a reorganization that replaces that ancestor. Let `chain.keep_bytes` hold six blocks, or ask a node that keeps them, and abandon the package.
+- **Cases:** `conflict_of_a_pruned_parent_is_seen`
+- **Tests:** `a_record_whose_parent_was_already_pruned_is_conflicted_after_starting_over`, `a_record_whose_parent_was_pruned_later_is_conflicted_after_starting_over`, `what_young_blocks_spent_is_known_before_during_and_after_their_pruning`, `spends_read_as_they_were_kept_or_not_at_all`
 
 ## How it showed
 
@@ -20,7 +16,15 @@ It called its own records of the parent and the grandparent `conflicted`, and th
 A record is saved with [its ancestors of up to six confirmations](conflicted-record-reads-as-waiting.md). They are read from the chain, and `chain.keep_bytes` leaves as few as two blocks. The record then holds nothing of them, and
 the relay cannot undo a block that it has deleted, so it never sees them again. [The bound of six](conflict-of-a-distant-ancestor-goes-unseen.md) does not excuse this.
 
-## Left to try
+## Fix
 
-- Always keep six blocks, not two. That cures the kind, and costs a relay up to 170 MB beyond its limit.
-- Take an ancestor from the node's own records where its block is gone. That cures the run above, but not a payment whose parent was saved elsewhere.
+Before a block of up to six confirmations is deleted, the store keeps [the coins that each of its transactions spent](../../crates/store/src/chain/spends.rs). Four files take turns at that.
+A record holds those coins for such an ancestor, as it does for [one that is too large](conflict-of-a-large-ancestor-goes-unseen.md). The format of records is the same, and so is what a relay serves.
+
+To keep six whole blocks would be simpler, but would exceed `chain.keep_bytes` by up to 170 MB. `full_disk_is_freed_by_keep_bytes` forbids that.
+
+## Cost
+
+- Only a relay whose limit holds fewer than six blocks pays. For a block of 180,000 transactions and 54 MB, the file took 12 MB, and 0.27 s off the main loop in a debug build. Four such files stay for good, beyond the limit.
+- The record cannot broadcast that ancestor again.
+- A full disk prunes first and writes the file afterwards. If the node ends between the two, or the file is damaged, or an older program pruned the block, the ancestor [cannot be read](conflict-of-a-distant-ancestor-goes-unseen.md).

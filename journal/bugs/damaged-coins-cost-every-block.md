@@ -36,5 +36,5 @@ A first version let headers that the salvage had dropped come back from the log'
 - The start reads one transaction of each block, and all of each block that the log does not name. Damage elsewhere in a block is found when it is connected, and a stage of up to 64 blocks is then validated again.
 - A node that has lost a block for good answers -28 until its operator acts. After `assumeready` it does so again at each start, until it has passed its old height.
 - Some records of the log are five bytes longer. An older program cannot be trusted with a salvaged store.
-- A relay that has pruned still deletes its blocks. It cannot make the coins from them, and was told to save room.
+- A relay that has pruned still deletes its blocks. It cannot make the coins from them, and was told to save room. At first that [took an intact log](lost-log-doubles-a-pruned-ledger.md).
 - Blocks that came from a peer in the last few commits are still dropped with a damaged end of the log, as if the power had gone before those commits.

@@ -59,7 +59,9 @@ async fn serve(
     workers: Rc<Workers>,
 ) -> Result<Exit, StartError> {
     handle_signals(&handle)?;
-    let (storage, disk) = Storage::open(&config.node.datadir)?;
+    let has_limit =
+        config.node.chain.keep_blocks.is_some() || config.node.chain.keep_bytes.is_some();
+    let (storage, disk) = Storage::open(&config.node.datadir, has_limit && !config.is_builder())?;
     let hosts = Arc::new(Hosts { names: Names::default(), bans: Bans::load(storage.dir()) });
     config.addresses().try_for_each(|node| hosts.names.insert(&node, Origin::File))?;
 

@@ -22,22 +22,23 @@ pub(crate) struct Storage {
 }
 
 /// A node stops when it meets damaged coins. If it met them at every start, it would rebroadcast nothing.
-fn open_chain(path: &Path) -> Result<DiskChainStore, StoreError> {
+fn open_chain(path: &Path, may_prune: bool) -> Result<DiskChainStore, StoreError> {
     if restart::is_after_damage() {
-        return DiskChainStore::open_after_damage(path);
+        return DiskChainStore::open_after_damage(path, may_prune);
     }
-    Ok(DiskChainStore::open(path)?.on_unrecorded_damage(restart::restart_after_damage))
+    Ok(DiskChainStore::open_for(path, may_prune)?
+        .on_unrecorded_damage(restart::restart_after_damage))
 }
 
 impl Storage {
     /// Locks the directory until the process ends, and reads what a node starts from.
-    pub(crate) fn open(path: &Path) -> Result<(Self, Disk), StartError> {
+    pub(crate) fn open(path: &Path, may_prune: bool) -> Result<(Self, Disk), StartError> {
         let dir = Arc::new(DataDir::lock(path)?);
         // Jobs and merges write to the chain until the very end, and only that is sure to come after them all.
         std::mem::forget(dir.clone());
         let saved = SavedStore::open(&path.join(SAVED_DIR))?;
         let records = Arc::new(Records(saved.reader(), saved.spares().to_vec()));
-        let chain = Arc::new(open_chain(&path.join("chain"))?);
+        let chain = Arc::new(open_chain(&path.join("chain"), may_prune)?);
         let contacts = dir.recall(CONTACTS_FILE).unwrap_or_default();
         let contacts = String::from_utf8_lossy(&contacts);
         let contacts = contacts.lines().filter_map(|line| line.parse().ok()).collect();
@@ -136,7 +137,7 @@ mod tests {
     #[test]
     fn the_lock_outlasts_the_storage_since_a_job_may_still_write() {
         let dir = tempfile::tempdir().unwrap();
-        let (storage, _disk) = Storage::open(dir.path()).unwrap();
+        let (storage, _disk) = Storage::open(dir.path(), false).unwrap();
         drop(storage);
         assert!(matches!(DataDir::lock(dir.path()), Err(LockError::InUse(_))));
     }
@@ -147,7 +148,7 @@ mod tests {
         let saved = dir.path().join("saved");
         fs::create_dir(&saved).unwrap();
         fs::set_permissions(&saved, Permissions::from_mode(0o755)).unwrap();
-        Storage::open(dir.path()).unwrap();
+        Storage::open(dir.path(), false).unwrap();
         let files = fs::read_dir(&saved).unwrap().map(|entry| entry.unwrap().path());
         for path in files.chain([saved]) {
             assert_eq!(path.metadata().unwrap().mode() & 0o077, 0, "{path:?}");

@@ -53,6 +53,13 @@ pub trait ChainStore: Send + Sync {
     /// one, and may add more.
     fn commit(&self, commit: &Commit) -> Result<(), StoreError>;
 
+    /// Keeps what each transaction of a block spent, in place of the block that is [`SPENDS_KEPT`](crate::SPENDS_KEPT)
+    /// lower. It says whether it could. That is durable with the next commit.
+    fn keep_spends(&self, height: u32, hash: &BlockHash, txs: &[Vec<OutPoint>]) -> bool;
+
+    /// What a transaction of such a block spent.
+    fn spends(&self, hash: &BlockHash, place: TxLocation) -> Option<Vec<OutPoint>>;
+
     /// Deletes the pruned bodies of a commit that has failed, which may be what lets the next one succeed.
     /// If none does, the next start finds them [lost](StoredChain::lost).
     fn make_room(&self, _pruned: &[BlockHash]) {}

@@ -4,18 +4,18 @@
 //! those that had only just confirmed. A node that sees a reorganization undo these finds them in the
 //! old blocks, but one whose chain data was lost meanwhile never sees those blocks. It could not
 //! broadcast the ancestors again, nor tell whether the new chain conflicts with them. Of those that
-//! are too large it keeps a [`Sketch`], which is enough for the second.
+//! are too large, or whose blocks are pruned, it keeps a [`Sketch`], which is enough for the second.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use ferro_chain::{ChainView, GENESIS_TXID, OutPoint, Tx, Txid};
+use ferro_chain::{ChainView, GENESIS_TXID, OutPoint, Tx, Txid, YOUNG_BLOCKS};
 use ferro_pool::Pool;
 
 use super::limits::{MAX_CONFIRMED_BYTES, MAX_SKETCHES, Size};
 use super::record::Record;
 
 /// Ancestors with more confirmations than this are taken to be there for good.
-const MAX_CONFIRMATIONS: u32 = 6;
+const MAX_CONFIRMATIONS: u32 = YOUNG_BLOCKS;
 /// Limits the search beyond a record's own parents, so that the end of a long chain stays cheap to save.
 const MAX_CONFIRMED_LOOKUPS: usize = 16;
 
@@ -23,6 +23,12 @@ const MAX_CONFIRMED_LOOKUPS: usize = 16;
 pub(super) struct Sketch {
     pub(super) txid: Txid,
     pub(super) coins: Vec<OutPoint>,
+}
+
+impl Sketch {
+    fn of(tx: &Tx) -> Self {
+        Self { txid: tx.txid(), coins: tx.outpoints().collect() }
+    }
 }
 
 /// The ancestors of `record` that it lacks and that `source` has, nearest first.
@@ -57,6 +63,8 @@ pub(super) fn recently_confirmed(record: &Record, chain: &dyn ChainView) -> (Vec
     let mut misfits = Vec::new();
     let coins = record.all_txs().flat_map(Tx::outpoints);
     let coins: BTreeMap<Txid, OutPoint> = coins.map(|coin| (coin.txid, coin)).collect();
+    let pruned =
+        |txid: &Txid| Some(Sketch { txid: *txid, coins: chain.pruned_spends(txid, min_height)? });
     let whole = missing_from(record, |txid| {
         match coins.get(txid) {
             _ if misfits.len() == MAX_SKETCHES => return None,
@@ -65,10 +73,13 @@ pub(super) fn recently_confirmed(record: &Record, chain: &dyn ChainView) -> (Vec
             Some(coin) if chain.coin(coin).is_some_and(|it| it.height < min_height) => return None,
             Some(_) => {}
         }
-        let tx = chain.confirmed_tx(txid, min_height)?;
+        let Some(tx) = chain.confirmed_tx(txid, min_height) else {
+            misfits.extend(pruned(txid));
+            return None;
+        };
         // One that is too large has cost a read too.
         let Some(left) = bytes_left.checked_sub(tx.bytes().len()) else {
-            misfits.push(tx);
+            misfits.push(Sketch::of(&tx));
             return None;
         };
         bytes_left = left;
@@ -76,28 +87,29 @@ pub(super) fn recently_confirmed(record: &Record, chain: &dyn ChainView) -> (Vec
     });
     let further = |txid: &Txid| {
         lookups_left = lookups_left.checked_sub(1)?;
-        chain.confirmed_tx(txid, min_height)
+        chain.confirmed_tx(txid, min_height).map(|tx| Sketch::of(&tx)).or_else(|| pruned(txid))
     };
     (whole, sketch(misfits, further, bytes_left))
 }
 
-/// Sketches of as many of `txs` as fit, and then of the ancestors of those that `source` has.
+/// As many of `txs` as fit, and then of the ancestors of those that `source` has.
 fn sketch(
-    txs: Vec<Tx>,
-    mut source: impl FnMut(&Txid) -> Option<Tx>,
+    txs: Vec<Sketch>,
+    mut source: impl FnMut(&Txid) -> Option<Sketch>,
     mut bytes_left: usize,
 ) -> Vec<Sketch> {
-    let mut asked: BTreeSet<Txid> = txs.iter().map(Tx::txid).collect();
+    let mut asked: BTreeSet<Txid> = txs.iter().map(|it| it.txid).collect();
     let (mut txs, mut sketches) = (VecDeque::from(txs), Vec::new());
     while let Some(tx) = txs.pop_front().filter(|_| sketches.len() < MAX_SKETCHES) {
-        let coins = Vec::from_iter(tx.outpoints());
         // A txid with its count and any heading takes no more than two coins.
-        let Some(left) = bytes_left.checked_sub((coins.len() + 2) * size_of::<OutPoint>()) else {
+        let Some(left) = bytes_left.checked_sub((tx.coins.len() + 2) * size_of::<OutPoint>())
+        else {
             continue;
         };
         bytes_left = left;
-        txs.extend(parents(&tx).filter(|it| asked.insert(*it)).filter_map(|it| source(&it)));
-        sketches.push(Sketch { txid: tx.txid(), coins });
+        let parents = tx.coins.iter().map(|coin| coin.txid).filter(|it| *it != *GENESIS_TXID);
+        txs.extend(parents.filter(|it| asked.insert(*it)).filter_map(|it| source(&it)));
+        sketches.push(tx);
     }
     sketches
 }

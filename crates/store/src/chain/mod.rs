@@ -10,7 +10,7 @@
 //!   It is a few immutable [`run`]s of 16-byte entries, each searched with one read. A commit adds
 //!   a run, and [`merge`] joins them in the background.
 //! - [`body`] keeps the rest of each block in a file of its own, so every byte is written once, and
-//!   pruning deletes a file.
+//!   pruning deletes a file. If that was young, its [`spends`] stay for a while.
 //! - [`log`] has one record for each commit: its headers, and which of the above count. It is
 //!   written last, so it makes the commit atomic.
 //!
@@ -35,6 +35,7 @@ mod run;
 mod salt;
 mod salvage;
 mod secret;
+mod spends;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -92,7 +93,12 @@ pub struct DiskChainStore {
 impl DiskChainStore {
     /// Opens or creates the store in the directory `path`, which it must have to itself.
     pub fn open(path: &Path) -> Result<Self, StoreError> {
-        let mut writer = open_writer(path);
+        Self::open_for(path, false)
+    }
+
+    /// The same. If the node `may_prune`, a damaged store that lacks its first block keeps no others, and no ledger.
+    pub fn open_for(path: &Path, may_prune: bool) -> Result<Self, StoreError> {
+        let mut writer = open_writer(path, may_prune);
         // A disk that cannot be written can still be read. The first commit tries again.
         _ = writer.as_mut().map(Writer::clear_unfinished);
         Self::with_writer(path, writer)
@@ -100,9 +106,9 @@ impl DiskChainStore {
 
     /// The same, after [unrecorded damage](Self::on_unrecorded_damage). If the disk still takes no
     /// word of it, the store reads as empty and takes no commit, so its files stay as they are.
-    pub fn open_after_damage(path: &Path) -> Result<Self, StoreError> {
+    pub fn open_after_damage(path: &Path, may_prune: bool) -> Result<Self, StoreError> {
         let Err(error) = file::open_or_create(&path.join(SUSPECT_FILE)) else {
-            return Self::open(path);
+            return Self::open_for(path, may_prune);
         };
         tracing::error!(?path, %error, "the chain is damaged, and cannot be fetched again");
         Ok(Self { is_set_aside: true, ..Self::with_writer(path, Writer::start_over(path))? })
@@ -177,7 +183,7 @@ impl DiskChainStore {
 }
 
 /// Salvages the store if it is damaged, or if it was unreadable before and still is.
-fn open_writer(path: &Path) -> Result<Writer, Fault> {
+fn open_writer(path: &Path, may_prune: bool) -> Result<Writer, Fault> {
     create_private_dir(path)?;
     let suspect_file = path.join(SUSPECT_FILE);
     let is_suspect = suspect_file.exists();
@@ -207,7 +213,7 @@ fn open_writer(path: &Path) -> Result<Writer, Fault> {
         },
     };
     tracing::warn!(?path, "the chain is damaged ({fault}), and its coins will be made again");
-    match Writer::salvage(path, is_certain) {
+    match Writer::salvage(path, is_certain, may_prune) {
         Err(Fault::Unreadable(_)) => Writer::start_over_in_doubt(path),
         writer => writer,
     }
@@ -289,6 +295,14 @@ impl ChainStore for DiskChainStore {
         writer.commit(commit).map_err(|fault| self.report(fault))?;
         self.publish(&writer);
         self.damage().map_or(Ok(()), Err)
+    }
+
+    fn keep_spends(&self, height: u32, hash: &BlockHash, txs: &[Vec<OutPoint>]) -> bool {
+        spends::write(&self.path, height, hash, txs).is_ok()
+    }
+
+    fn spends(&self, hash: &BlockHash, place: TxLocation) -> Option<Vec<OutPoint>> {
+        spends::read(&self.path, hash, place)
     }
 
     fn make_room(&self, pruned: &[BlockHash]) {

@@ -31,6 +31,15 @@ impl Holdings {
         self.headers.values().any(|it| it.is_pruned)
     }
 
+    pub fn has_first_block(&self) -> bool {
+        self.headers.iter().any(|(hash, it)| it.height == 1 && self.bodies.contains_key(hash))
+    }
+
+    pub fn drop_blocks(&mut self) {
+        self.bodies.clear();
+        self.headers.values_mut().for_each(|it| (it.tx_count, it.size_bytes) = (0, 0));
+    }
+
     /// From what the log says to what is there. `files` are the blocks in `dir`. Unless the log is cut off by a
     /// bad record, one that it does not name and that is not whole is only a write that a crash cut short.
     pub fn salvage(

@@ -51,9 +51,8 @@ fn a_record_whose_parent_was_pruned_later_is_conflicted_after_starting_over() {
 }
 
 #[test]
-#[should_panic(expected = "known bug conflict-of-a-pruned-parent-goes-unseen")]
 fn a_record_whose_parent_was_already_pruned_is_conflicted_after_starting_over() {
     let states = [true, false].map(|is_parent_saved| state_after_starting_over(3, is_parent_saved));
     let wanted = [PackageState::Conflicted; 2];
-    assert_eq!(states, wanted, "known bug conflict-of-a-pruned-parent-goes-unseen");
+    assert_eq!(states, wanted);
 }

@@ -173,13 +173,13 @@ fn damaged_coins_are_set_aside_although_the_disk_cannot_be_written() {
     let mut fixture = fixture.reopen();
     fixture.store = fixture.store.on_unrecorded_damage(|| IS_TOLD.set(true));
     assert!(matches!(compare_coins(&fixture), Err(StoreError::Damaged(_))) && IS_TOLD.get());
-    let empty = DiskChainStore::open_after_damage(fixture.dir.path()).unwrap();
+    let empty = DiskChainStore::open_after_damage(fixture.dir.path(), false).unwrap();
     assert_eq!(empty.load().map(|it| (it.tip, it.former_height)), Ok((None, u32::MAX)));
     // The disk may only have been away, so nothing is given up when it is back sound.
     FAULT_PLAN.set((0, 0));
     assert!(empty.clear().is_err());
     fs::write(&path, sound).unwrap();
-    fixture.store = DiskChainStore::open_after_damage(fixture.dir.path()).unwrap();
+    fixture.store = DiskChainStore::open_after_damage(fixture.dir.path(), false).unwrap();
     fixture.check();
 }
 

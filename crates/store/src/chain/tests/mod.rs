@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::io::{self, ErrorKind};
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{MemoryStore, Script};
+use ferro_chain::{Block, MemoryStore, Script, genesis_outpoint};
 use tempfile::TempDir;
 
 use super::*;
@@ -223,6 +223,41 @@ fn runs_stay_few_and_pruned_blocks_go() {
     assert!(runs.len() <= 10, "{runs:?}");
     assert_eq!(others.len(), 2 + fixture.history.unpruned_blocks());
     fixture.check();
+}
+
+#[test]
+fn spends_read_as_they_were_kept_or_not_at_all() {
+    let (fixture, hash) = (Fixture::new(1, 1), Block::genesis().hash());
+    let coins = |count| Vec::from_iter((0..count).map(|at| genesis_outpoint(at * 40_000)));
+    let txs = [1, 3, 2].map(coins);
+    let read = |store: &DiskChainStore, hash: &BlockHash, height| {
+        [0, 1, 2, 3].map(|index| store.spends(hash, TxLocation { height, index }))
+    };
+    FAULT_PLAN.set((3, 1));
+    assert!(
+        !fixture.store.keep_spends(5, &hash, &txs) && fixture.store.keep_spends(5, &hash, &txs)
+    );
+    let (fixture, kept) = (fixture.reopen(), [0, 1, 2, 3].map(|at| txs.get(at).cloned()));
+    assert_eq!(read(&fixture.store, &hash, 5), kept);
+    assert_eq!(
+        read(&fixture.store, &fixture.history.commits()[0].tip, 5),
+        [None, None, None, None]
+    );
+
+    let path = fixture.dir.path().join("1.spends");
+    let bytes = fs::read(&path).unwrap();
+    for (at, is_cut) in (0..bytes.len()).flat_map(|at| [(at, false), (at, true)]) {
+        let mut spoiled = bytes.clone();
+        if is_cut {
+            spoiled.truncate(at)
+        } else {
+            spoiled[at] ^= 0x84
+        }
+        fs::write(&path, spoiled).unwrap();
+        let got = read(&fixture.store, &hash, 5);
+        assert!(got != kept && got.iter().zip(&kept).all(|(got, it)| got.is_none() || got == it));
+    }
+    assert_eq!(fixture.store.damage(), None);
 }
 
 /// The files are two commits of this history, from when each record and each body stood alone.

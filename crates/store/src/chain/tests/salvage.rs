@@ -152,3 +152,25 @@ fn blocks_whose_place_is_lost_stay_and_say_that_there_was_more() {
         store.open_body(&fixture.history.commits()[7].tip).unwrap().transactions(0..41).unwrap();
     }
 }
+
+#[test]
+fn a_pruned_store_keeps_no_ledger_although_its_log_does_not_say_that_it_pruned() {
+    let fixture = whole_chain();
+    let commits = fixture.history.commits();
+    let ledger_bytes = |dir: &Path| dir.join(ledger::FILE).metadata().unwrap().len();
+    for (pruned, log_bytes) in [(0, 0), (6, 0), (6, 600)] {
+        let copy = fixture.copy();
+        let names = commits[..pruned].iter().map(|it| Body::name(&it.tip));
+        writer::remove_files(copy.path(), names);
+        spoil(copy.path(), log::FILE, |bytes| bytes[log_bytes..].fill(0));
+        assert!(
+            DiskChainStore::open_for(copy.path(), true).unwrap().load().unwrap().former_height > 0
+        );
+        let kept_bytes = if pruned == 0 { ledger_bytes(fixture.dir.path()) } else { 0 };
+        assert_eq!(ledger_bytes(copy.path()), kept_bytes);
+        let store = DiskChainStore::open_for(copy.path(), true).unwrap();
+        assert_eq!(store.open_body(&commits[7].tip).is_ok(), pruned == 0);
+        commits.iter().for_each(|commit| store.commit(commit).unwrap());
+        fixture.history.compare(&store, &fixture.model).unwrap();
+    }
+}

@@ -70,7 +70,7 @@ impl Writer {
 
     /// Goes back to genesis, and [keeps the blocks](salvage). It too works on a disk that cannot be written.
     /// Unless the damage `is_certain`, it fails rather than give up any.
-    pub fn salvage(dir: &Path, is_certain: bool) -> Result<Self, Fault> {
+    pub fn salvage(dir: &Path, is_certain: bool, may_prune: bool) -> Result<Self, Fault> {
         let empty = Self::start_over(dir)?;
         let (ledger, log_bytes) = (&*empty.index.ledger.file, empty.log.metadata()?.len());
         let (mut logged, mut log_end) = (Holdings::default(), LogEnd::default());
@@ -80,14 +80,20 @@ impl Writer {
             (logged.former_height, log_end) = (record.former_height, end);
             update_headers(&mut logged.headers, record);
         });
-        if logged.has_pruned() && !is_certain {
-            return Err(Fault::Unreadable(std::io::Error::other("it may be sound")));
-        }
-        let ledger_bytes = if logged.has_pruned() { 0 } else { ledger.metadata()?.len() };
-        let mut found = survey(dir)?;
+        let (mut found, has_pruned) = (survey(dir)?, logged.has_pruned());
         let files = found.iter().filter_map(|(name, len)| Some((Body::hash_in(name)?, *len)));
-        let Holdings { headers, bodies, former_height } =
+        let mut kept =
             logged.salvage((dir, ledger), files.collect(), log_bytes > log_end.offset)?;
+        let mut ledger_bytes = ledger.metadata()?.len();
+        // The records that say so can be among those that are lost.
+        if has_pruned || may_prune && !kept.has_first_block() {
+            if !is_certain {
+                return Err(Fault::Unreadable(std::io::Error::other("it may be sound")));
+            }
+            kept.drop_blocks();
+            ledger_bytes = 0;
+        }
+        let Holdings { headers, bodies, former_height } = kept;
         bodies.keys().for_each(|hash| _ = found.remove(&Body::name(hash)));
         let unfinished = Some(found.into_keys().collect());
         let writer = Self { log_end, ledger_bytes, bodies, unfinished, former_height, ..empty };
