@@ -218,6 +218,9 @@ fn commit_group(
     let (mut draft, mut group) = (Draft::new(), Vec::new());
     let deletes = first.changes.iter().any(|(_, record)| record.is_none());
     let may_borrow = reserve.is_short() && (deletes || !first.spares.is_empty());
+    if !first.spares.is_empty() {
+        reserve.note_climb();
+    }
     let others = writes.try_iter().take(if reserve.is_short() { 0 } else { usize::MAX });
     for write in [first].into_iter().chain(others) {
         write.changes.iter().for_each(|(key, record)| draft.push(*key, record.as_deref()));

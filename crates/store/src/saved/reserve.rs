@@ -25,12 +25,18 @@ pub struct Reserve {
     held_bytes: u64,
     /// Whether the disk has lacked room since a record was last saved.
     is_short: bool,
+    /// Whether it has been whole, or a ladder has climbed. Otherwise deletions may need the little that there is.
+    guards_names: bool,
 }
 
 impl Reserve {
     /// If so, writes are made one at a time, so that none takes a deletion's room or fails it.
     pub fn is_short(&self) -> bool {
         self.is_short
+    }
+
+    pub fn note_climb(&mut self) {
+        self.guards_names = true;
     }
 
     /// Runs `save` only if the reserve is whole.
@@ -56,7 +62,7 @@ impl Reserve {
             self.is_short = true;
             // An earlier run may have left a reserve.
             _ = self.fill(log);
-            let for_names = bytes_for(log) / LOG_BYTES_PER_NAME_BYTE;
+            let for_names = u64::from(self.guards_names) * bytes_for(log) / LOG_BYTES_PER_NAME_BYTE;
             while self.held_bytes > for_names && freed.as_ref().is_err_and(is_for_lack_of_room) {
                 self.shrink_to(self.held_bytes.saturating_sub(GROWTH_BYTES).max(for_names), log);
                 freed = free(log);
@@ -102,6 +108,7 @@ impl Reserve {
                 _ => self.held_bytes = bytes,
             }
         }
+        self.guards_names = true;
         Ok(())
     }
 

@@ -296,3 +296,17 @@ fn whatever_fills_the_disk_does_not_get_the_reserve_that_was_lent() {
         reserve.lend(&mut log, |log| log.clean(CLEANING_BYTES)).unwrap();
     }
 }
+
+#[test]
+fn a_reserve_that_was_never_whole_is_all_there_for_deletions() {
+    let mut fixture = Fixture::new();
+    fixture.disk.set_capacity(200 << 10);
+    assert!((100..10_000).any(|key| fixture.commit(&[put(key, 900)]).is_err()));
+    let (Fixture { disk, mut log, .. }, mut reserve) = (fixture, Reserve::default());
+    disk.set_capacity(30 << 20);
+    disk.leave_free(256 << 10);
+    assert!(reserve.keep(&mut log, |_| Ok(())).is_err());
+    let mut draft = Draft::new();
+    (0..2_000).for_each(|key| draft.push(key, None));
+    reserve.lend(&mut log, |log| log.commit(draft.clone())).unwrap();
+}
