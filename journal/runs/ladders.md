@@ -15,6 +15,7 @@ All from seed 0, in virtual time. Ten million steps are seeds 0 to 99,999, and t
 | 20aa4957 | one node | 2,500,000 | 0 |
 | 20aa4957 | copies | 150,000 | 0 |
 | 20aa4957 | among liars | 30,000 | 0 |
+| 4358ad19 | one node | 7,750,000 | 0 |
 
 - **Seeds 27887 and 46497** were [a bug of imports](../bugs/import-revives-a-record-that-was-ended-twice.md). Tracing it found [another, which is open](../bugs/copies-ended-apart-come-back-together.md) and which the model does not reach.
 - **Nine, from seed 39481 on,** were the model's mistake. A pruned relay lost power in a reorganization below its blocks, and at its start asked to start over. A daemon does that, and the model waited for ever.
@@ -54,6 +55,8 @@ It also had no failing disk, false start or refill. The hardships were written f
 The models stop at the node: the daemon's filter for event streams has its own test.
 
 ## Real nodes
+
+At b0239f7 the cases of the twelve bugs above passed, and so did `limit_ladder_climbs_after_a_builder_has_lied`. Two pass only [in our copies](../bugs/ready-without-evidence.md), whose networks can start.
 
 Eight short fault runs passed at a5e67341, with no excuse for a skipped climb or a lost rung. They judged 7,880 looks for `rungs` and 303 for `climbs`.
 Seeds 1 to 4 had `--kinds full-disk`, 5 and 6 the usual kinds, and 7 and 8 `--kinds isolation,pause,kill`. That is too few to show that a failure of one run in 200 is gone: the bugs' own tests show that.
