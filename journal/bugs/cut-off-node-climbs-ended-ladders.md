@@ -8,7 +8,7 @@
 
 ## Known issue
 
-A running node that its gateway cannot reach can climb a ladder that you abandon meanwhile, for which you get error -20, or that you replace without showing it a rival that spends one of your keys' coins from a rung. It stops once another node's word reaches it through a builder. That word can come after a block or the replacement, and none comes if no builder both holds a rung or its rival and has courier links to both nodes, if strangers drown it, or if the node has never been refilled or got its copy by a call that the others have not heard of. Such a node, or one that returns, also shows the top rung of any ended ladder that is still unconfirmed two blocks before its deadline. If that would cost you money, stop a node that the gateway's `/health` names as down, and empty its `saved` directory before you start it.
+A running node that its gateway cannot reach can climb a ladder that you abandon meanwhile, for which you get error -20, or that you replace without showing it a rival that spends one of your keys' coins from a rung. It stops once another node's word reaches it through a builder. That word can come after a block or the replacement, and a flood at the builders can delay it. None comes if no builder has courier links to both nodes, if they have none of their last 16 runs of gateways or nodes in common, or if the node has never been refilled or got its copy by a call that the others have not heard of. Such a node, or one that returns, also shows the top rung of any ended ladder that is still unconfirmed two blocks before its deadline. If that would cost you money, stop a node that the gateway's `/health` names as down, and empty its `saved` directory before you start it.
 
 ## Cause
 
@@ -19,7 +19,7 @@ That takes two hops, by a path that can be down. A rival that spends only a scri
 
 Take two histories. In one the ladder has ended, and the gateway and the other nodes die or are cut off just afterwards. In the other they die just before, nothing has ended, and
 any rival is the counterparty's. The node has the same messages in both. In the second it must climb, since a ladder exists so that the wallet need not be there.
-Word that is still on its way, or that a flood keeps out, leaves the same two histories.
+Word that is still on its way, or that a flood holds up, leaves the same two histories.
 
 Near the deadline even the wallet's own rival proves nothing. The wallet may have broadcast it elsewhere, and kept the ladder as its safeguard. Nor does another node's word: the wallet may have
 restored the ladder here, and abandoned it at the machine that it was leaving. Then the top rung is promised, and waiting can lose the channel. In each pair, climbing costs at most a fee that the wallet has signed for.
@@ -33,5 +33,8 @@ The gateway cannot help by withholding its answer: it already gives -20 for the 
 Holding a ladder for its wallet's own rival, after [a start or a pause](returning-node-climbs-ended-ladders.md), and on another copy's word, cured the cases in which the node has any evidence. Holding near the deadline too
 was built and undone: the outside check found ladders below their top rungs.
 
-Two of the gaps above come of the design, and are not proved incurable. A builder finds the copies by what its pool holds, so a rung that no builder takes is heard of only once a higher one is.
-And a builder cannot tell a true word from a stranger's, so it can only ration them. To close either, every builder would keep a secret name for every open ladder of every node.
+At first the word was lost if no builder held the rung, and strangers could drown it. [Secret names](word-of-an-ending-goes-astray.md) cured both. A flood can still delay it, like anything else on a link that has no credit.
+Sending it without regard to the builder's share [got the link paused](endings-get-a-courier-paused.md), which holds up the word and the next rescue alike.
+
+The names need a bound, since each start makes a new writer and a builder keeps them for every link. Two nodes with none in common look like the old and the new home of a ladder that was moved.
+While those did hear each other, an abandonment at the old one stopped the live ladder.

@@ -18,8 +18,8 @@ Only the gateway carried news of an ending.
 
 ## Fix
 
-A node behind a gateway [tells the builders](../../crates/node/src/saved/ladder/endings.rs) of each ladder that ends, and names some coins that it has been shown to spend. A builder passes the word to those who watch a spender of one, as
-it does for their receipts. They hold the ladder as after a pause: until their gateway has compared them, or the deadline is near. Nothing is ended on that word. A builder keeps nothing, so the
+A node behind a gateway [tells the builders](../../crates/node/src/saved/ladder/endings.rs) of each ladder that ends, and names the rung that it showed. A builder passes the word to
+[the other nodes behind that gateway](word-of-an-ending-goes-astray.md). They hold the ladder as after a pause: until their gateway has compared them, or the deadline is near. Nothing is ended on that word. A builder does not keep it, so the
 node repeats it, ever more seldom, until the chain settles the ladder.
 
 The word is a hash of the top rung with its signature, and of the writer and tick of the submission. A hash of an unshown rung alone was rejected. A builder can guess a rung that has no
@@ -31,7 +31,6 @@ A table of endings at each builder was rejected too. Strangers could fill it, an
 ## Cost
 
 Two new courier messages. Behind a gateway, each ended ladder costs each builder a message of about 100 bytes at once, five in the next 16 s, and then one every 16 s until it is settled. A node sends 20 a second at most, and queues 4,096.
-Builders, and anyone who asks one about a rung, learn that its ladder has ended, and the gateway's time of its submission.
+Builders learn that a rung's ladder has ended, and the gateway's time of its submission.
 
-A ladder that was restored behind another gateway, and then abandoned at its old nodes, waits once for the new gateway. If that is off, it waits until its deadline is near. Submit it again to avoid that.
 Callers that give only a stamp have no secret, so their ladders get no word.

@@ -28,9 +28,7 @@ pub async fn run(node: Node, stamps: Arc<Stamps>) {
 /// Tells one node all that has been heard, and hears what it has.
 pub async fn share(node: &Node, stamps: &Stamps) {
     let standing = node.standing();
-    if !standing.is_complete || standing.missing > 0 {
-        stamps.note_gap();
-    }
+    stamps.note_look(standing.is_complete && standing.missing == 0);
     if standing.is_up {
         let call = node.ask::<String>("sharemarks", json!([stamps.news().to_string()]));
         // An older node does not have the method, and the others can do without it.

@@ -23,6 +23,8 @@ const MAX_REMEMBERED: usize = 512;
 /// When nodes have been whole for this long after a writer's last call, each of them has all its records,
 /// and shows them to the calls that they bear on. So a lone gateway's records soon name only itself.
 const HEARD_FOR: Duration = Duration::from_secs(60);
+/// The nodes are looked at many times in this span, unless the gateway is paused or they all hang.
+const UNWATCHED: Duration = Duration::from_secs(1);
 
 /// This run of the gateway as a writer. Its ticks are a clock in microseconds that never gives the
 /// same reading twice, and never goes back.
@@ -41,6 +43,8 @@ struct Heard {
     writers: Vec<(u64, u64, Instant)>,
     /// When a node was last down, or may have lacked records.
     gap_at: Instant,
+    /// When one was last looked at. Nothing is known of them since.
+    looked_at: Instant,
     /// Every node has had the records of the writers that were last news by this time.
     copied_to: Option<Instant>,
 }
@@ -57,8 +61,8 @@ impl Stamps {
     pub fn new() -> Self {
         // Writer 0 is for callers that give no marks.
         let writer = RandomState::new().hash_one(()) | 1;
-        let heard =
-            Mutex::new(Heard { writers: Vec::new(), gap_at: Instant::now(), copied_to: None });
+        let (writers, now) = (Vec::new(), Instant::now());
+        let heard = Mutex::new(Heard { writers, gap_at: now, looked_at: now, copied_to: None });
         Self { writer, next: AtomicU64::new(0), heard }
     }
 
@@ -80,11 +84,14 @@ impl Stamps {
         writers.truncate(MAX_REMEMBERED);
     }
 
-    /// Some node may lack records.
-    pub fn note_gap(&self) {
+    /// Takes a look at one node, which may lack records unless it `is_whole`.
+    pub fn note_look(&self, is_whole: bool) {
         let (heard, now) = (&mut *self.heard(), Instant::now());
-        if now - std::mem::replace(&mut heard.gap_at, now) >= HEARD_FOR {
-            heard.copied_to = Some(now - HEARD_FOR);
+        let before = std::mem::replace(&mut heard.looked_at, now);
+        if (!is_whole || now - before > UNWATCHED)
+            && before - std::mem::replace(&mut heard.gap_at, now) >= HEARD_FOR
+        {
+            heard.copied_to = Some(before - HEARD_FOR);
         }
     }
 
@@ -113,8 +120,8 @@ impl Stamps {
     }
 
     fn hearsay(&self) -> Marks {
-        let Heard { writers, gap_at, copied_to } = &*self.heard();
-        let fresh = writers.iter().take_while(|it| it.2.max(*gap_at).elapsed() < HEARD_FOR);
+        let Heard { writers, gap_at, looked_at, copied_to } = &*self.heard();
+        let fresh = writers.iter().take_while(|it| *looked_at - it.2.max(*gap_at) < HEARD_FOR);
         let named =
             fresh.enumerate().filter(|(at, it)| *at < NAMED_AGAIN || Some(it.2) > *copied_to);
         Marks(named.take(MAX_HEARD).map(|(_, (writer, tick, _))| (*writer, *tick)).collect())
@@ -143,6 +150,13 @@ impl Seen {
 mod tests {
     use super::*;
 
+    async fn stay_whole(stamps: &Stamps, span: Duration) {
+        for _ in 0..span.as_secs() {
+            tokio::time::advance(Duration::from_secs(1)).await;
+            stamps.note_look(true);
+        }
+    }
+
     #[test]
     fn what_one_call_has_seen_changes_no_other() {
         let (stamps, nothing) = (Stamps::new(), Seen::default());
@@ -161,10 +175,10 @@ mod tests {
         let others = || stamps.take(1, &Seen::default()).marks.0.split_off(1);
         [7, 5].into_iter().for_each(|tick| stamps.hear(Marks(vec![(3, tick), (stamps.writer, 1)])));
         assert_eq!(others(), [(3, 7)]);
-        tokio::time::advance(HEARD_FOR).await;
+        stay_whole(&stamps, HEARD_FOR).await;
         stamps.hear(Marks(vec![(3, 7)]));
         assert_eq!(others(), []);
-        stamps.note_gap();
+        stamps.note_look(false);
         assert_eq!(others(), [(3, 7)]);
     }
 
@@ -174,15 +188,29 @@ mod tests {
         let named = || stamps.take(1, &Seen::default()).marks.0.len() - 1;
         stamps.hear(Marks((1..=100).map(|writer| (writer, 7)).collect()));
         for _ in 0..5 {
-            tokio::time::advance(HEARD_FOR / 2).await;
-            stamps.note_gap();
+            stay_whole(&stamps, HEARD_FOR / 2).await;
+            stamps.note_look(false);
         }
         assert_eq!(named(), 100);
-        tokio::time::advance(HEARD_FOR).await;
+        stay_whole(&stamps, HEARD_FOR).await;
         assert_eq!(named(), 0);
-        stamps.note_gap();
+        stamps.note_look(false);
         assert_eq!(named(), NAMED_AGAIN);
         stamps.hear(Marks((101..=400).map(|writer| (writer, 7)).collect()));
         assert_eq!(named(), MAX_HEARD);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_gateway_that_was_paused_does_not_take_its_nodes_to_have_been_whole() {
+        let stamps = Stamps::new();
+        let named = || stamps.take(1, &Seen::default()).marks.0.len() - 1;
+        stamps.hear(Marks((1..=100).map(|writer| (writer, 7)).collect()));
+        stamps.note_look(false);
+        tokio::time::advance(2 * HEARD_FOR).await;
+        assert_eq!(named(), 100, "for a call that has waited in its socket");
+        for is_whole in [true, false] {
+            stamps.note_look(is_whole);
+            assert_eq!(named(), 100);
+        }
     }
 }

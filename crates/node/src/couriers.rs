@@ -82,11 +82,7 @@ impl Node {
             (Direction::Outbound, CourierMessage::Arrivals(_)) => {
                 return self.monitor.handle_end(link);
             }
-            (Direction::Outbound, CourierMessage::Sealed(id, seals)) => {
-                if let Some(txid) = self.courier.last_txid(*id) {
-                    self.saved.handle_seals(*id, txid, seals);
-                }
-            }
+            (Direction::Outbound, CourierMessage::Ended(it)) => self.saved.handle_ending(it),
             (Direction::Outbound, _) => {}
         }
         for news in self.courier.handle_message(link, message, &mut self.outbox, self.clock.now) {

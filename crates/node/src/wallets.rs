@@ -144,6 +144,9 @@ impl Node {
             self.drive_saved(|saved, cx| saved.handle_rival(loser, txs, cx));
         }
         self.saved.drain_outputs(&mut self.outputs);
+        if let Some(writers) = self.saved.poll_circle(self.clock.now) {
+            self.courier.set_circle(writers);
+        }
         // A builder passes this on before it says what a ladder's replacement has done to the ladder.
         while let Some(ending) = self.saved.poll_ending(self.clock.now) {
             self.courier.tell(&ending, &mut self.outbox, self.clock.now);

@@ -32,11 +32,6 @@ impl<W: Copy + Ord, E: Copy> Waiters<W, E> {
         self.by_key.is_empty()
     }
 
-    /// Those that are filed under a key.
-    pub(crate) fn under(&self, key: u64) -> impl Iterator<Item = W> {
-        self.by_key.range((key, None)..).map_while(move |it| it.1.filter(|_| it.0 == key))
-    }
-
     /// Notes that something happened to a key. Of several events, the first is kept.
     pub(crate) fn mark(&mut self, key: u64, event: E) {
         if self.first(key).is_some() {

@@ -73,7 +73,7 @@ use ferro_linearize::FeeRate;
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, SignatureCheck};
 use ferro_relay::Moment;
-use ferro_relay::courier::{News, ParcelId, Receipts, Seal};
+use ferro_relay::courier::{self, News, Receipts};
 use ferro_relay::gossip::Package;
 
 use crate::{CallId, Output, StorageError, WriteId};
@@ -88,7 +88,7 @@ use checks::{Checks, Owner};
 pub(crate) use context::{Coming, Context};
 pub use disk::{MemorySaved, SavedReader};
 pub use event::{Ending, Event, EventKind};
-use ladder::endings::{ending_of, proves_end};
+use ladder::endings::{MAX_SHARING_A_RUNG, ending_of, proves_end};
 pub use ladder::vetting::BadLadder;
 pub use listing::{Digests, LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
@@ -207,20 +207,25 @@ impl Saved {
         wakeups::builders_answered(&mut self.reconciler, news, receipts, builder_count, cx);
     }
 
-    /// A builder passes on word that the ladder of a parcel, which has `txid`, has ended elsewhere.
-    pub(crate) fn handle_seals(&mut self, id: ParcelId, txid: Txid, seals: &[Seal]) {
-        let Reconciler { records: Records { catalog, cache, .. }, ladders, .. } =
-            &mut self.reconciler;
-        let carried = catalog.find(Subject::Tx(txid)).find(|it| cache.parcel(it.0) == Some(id));
-        if let Some((slot, entry)) = carried
-            && let Some(shown) = cache.get(slot)
-        {
-            ladders.hold.note_seals(slot, entry.serial, || proves_end(seals, &shown.record));
+    /// A builder passes on word that a ladder has ended elsewhere.
+    pub(crate) fn handle_ending(&mut self, ending: &courier::Ending) {
+        let Reconciler { records, ladders, .. } = &mut self.reconciler;
+        let named = records.catalog.find(Subject::Tx(ending.rung));
+        let open = named.filter(|(slot, it)| it.is_open() && ladders.get(*slot).is_some());
+        for (slot, entry) in Vec::from_iter(open.take(MAX_SHARING_A_RUNG)) {
+            let has_ended = || records.get(slot).is_ok_and(|it| proves_end(&ending.seals, &it));
+            ladders.hold.note_seals(slot, entry.serial, has_ended);
         }
     }
 
+    /// The writers that it has lately heard of, if it has a gateway and they have changed. The other nodes behind
+    /// that gateway have heard of the same, and no peer has.
+    pub(crate) fn poll_circle(&mut self, now: Moment) -> Option<Vec<u64>> {
+        self.reconciler.ladders.hold.has_gateway().then(|| self.calls.stamper.poll_circle(now))?
+    }
+
     /// The next word for the builders of a ladder that has ended here, and that other nodes could still climb.
-    pub(crate) fn poll_ending(&mut self, now: Moment) -> Option<ferro_relay::courier::Ending> {
+    pub(crate) fn poll_ending(&mut self, now: Moment) -> Option<courier::Ending> {
         let Reconciler { records, ladders, .. } = &mut self.reconciler;
         loop {
             let (slot, shown) = ladders.next_ending(&records.catalog, now)?;
@@ -231,7 +236,9 @@ impl Saved {
     }
 
     pub(crate) fn poll_ending_timeout(&self) -> Moment {
-        self.reconciler.ladders.endings.poll_timeout()
+        let ladders = &self.reconciler.ladders;
+        let circle_at = ladders.hold.has_gateway().then(|| self.calls.stamper.circle_at());
+        ladders.endings.poll_timeout().min(circle_at.unwrap_or(Moment::NEVER))
     }
 
     /// A neighbour says that `rival` keeps a saved transaction out of another node's pool.

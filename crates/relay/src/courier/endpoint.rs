@@ -1,13 +1,13 @@
 //! The receiving end: a builder takes parcels from anyone, and says what became of them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ferro_chain::{ChainView, Tx, Txid};
 use ferro_pool::{Change, Pool, Reason, Refusal};
 
+use super::ending::Circles;
 use super::watches::{MAX_TXIDS, Watches};
-use super::{Answer, Checked, CourierMessage, Ending, ParcelId, Question};
-use crate::budget::Budget;
+use super::{Answer, Checked, CourierMessage, Ending, MAX_CIRCLE_NAMES, ParcelId, Question};
 use crate::intake::{Arrival, Intake, Origin, Outcome, Verdict, receiving_ops};
 use crate::parts::{childless, connected_parts};
 use crate::{CloseReason, LinkId, Moment, Outbox, Peer};
@@ -18,13 +18,8 @@ const REQUEST_OPS: u64 = 600;
 const TXID_OPS: u64 = 100;
 /// Looking for one in the pool alone.
 const NAME_OPS: u64 = 20;
-/// The parcels whose senders are told of one ending. Strangers can watch a transaction any number of times.
-const MAX_TOLD: usize = 16;
-/// The endings that one sender is told of in a second, and at once. A builder cannot tell a true one, and
-/// must not let strangers flood a sender through it.
-const ENDINGS_PER_S: u64 = 100;
-/// The revision of the wire that has them.
-const ENDINGS_REVISION: u8 = 2;
+/// Filing a circle's names, or finding its links.
+const CIRCLE_OPS: u64 = NAME_OPS * MAX_CIRCLE_NAMES as u64;
 
 /// The rest of the node, as the endpoint sees it for the length of one call.
 pub struct EndpointContext<'a> {
@@ -50,8 +45,7 @@ pub struct Endpoint {
     offers: BTreeMap<u64, OpenOffer>,
     tokens: u64,
     watches: Watches,
-    /// How many more endings each sender that knows of them may be told of.
-    listeners: BTreeMap<LinkId, Budget>,
+    circles: Circles,
     reorganizations: u64,
     stats: EndpointStats,
 }
@@ -82,17 +76,13 @@ pub struct EndpointStats {
 impl Endpoint {
     /// An endpoint that nobody has come to yet. `seed` must be secret.
     pub fn new(seed: u64) -> Self {
-        let (offers, listeners, stats) = Default::default();
+        let (offers, circles, stats) = Default::default();
         let watches = Watches::new(seed);
-        Self { offers, tokens: 0, watches, listeners, reorganizations: 0, stats }
+        Self { offers, tokens: 0, watches, circles, reorganizations: 0, stats }
     }
 
     /// Tells a sender that has dialled us that it may send checks, if it knows of them.
-    pub fn handle_peer_up(&mut self, peer: &Peer, outbox: &mut Outbox) {
-        if peer.revision >= ENDINGS_REVISION {
-            let budget = Budget::new(ENDINGS_PER_S, ENDINGS_PER_S, Moment::START);
-            self.listeners.insert(peer.link, budget);
-        }
+    pub fn handle_peer_up(&self, peer: &Peer, outbox: &mut Outbox) {
         if peer.revision > 0 {
             self.send_checked(peer.link, 0, outbox);
         }
@@ -119,6 +109,11 @@ impl Endpoint {
             CourierMessage::Offer(id, txs) if cx.is_ready => self.submit(link, id, &txs, cx),
             CourierMessage::Ask(id, txids) if cx.is_ready => self.answer_ask(link, id, txids, cx),
             CourierMessage::Check(questions) => self.answer_check(link, &questions, cx),
+            CourierMessage::Circle(names) => {
+                self.circles.join(link, names);
+                self.send_checked(link, 0, cx.outbox);
+                Self::charge(link, CIRCLE_OPS, cx);
+            }
             CourierMessage::Ended(ending) => self.pass_on(link, &ending, cx),
             // A pool that is behind the chain would refuse good packages and hold spent ones.
             CourierMessage::Offer(id, txs) => self.postpone(link, id, receiving_ops(&txs), cx),
@@ -168,7 +163,7 @@ impl Endpoint {
     /// A link is gone, whether or not it was ours.
     pub fn handle_peer_down(&mut self, link: LinkId) {
         self.watches.remove_sender(link);
-        self.listeners.remove(&link);
+        self.circles.leave(link);
     }
 
     /// Notes whose last answer this change has put out of date.
@@ -289,18 +284,12 @@ impl Endpoint {
         Self::charge(link, ops, cx);
     }
 
-    /// Whoever has offered a rung watches that rung, or the rival that keeps it out. Nothing is kept.
-    fn pass_on(&mut self, from: LinkId, ending: &Ending, cx: &mut EndpointContext<'_>) {
-        let spender = |coin| Some(cx.pool.tx(cx.pool.spender(coin)?)?.txid());
-        let spenders = BTreeSet::from_iter(ending.coins.iter().filter_map(spender));
-        let watchers = spenders.into_iter().flat_map(|txid| self.watches.on(txid));
-        let watchers = BTreeSet::from_iter(watchers.take(MAX_TOLD));
-        for &(link, id) in watchers.iter().filter(|(link, _)| *link != from) {
-            if self.listeners.get_mut(&link).is_some_and(|it| it.try_spend(1, cx.now)) {
-                cx.outbox.send(link, CourierMessage::Sealed(id, ending.seals.clone()));
-            }
-        }
-        Self::charge(from, TXID_OPS * (ending.coins.len() + watchers.len()) as u64, cx);
+    /// Nothing is kept.
+    fn pass_on(&self, from: LinkId, ending: &Ending, cx: &mut EndpointContext<'_>) {
+        let others = self.circles.others(from);
+        others.iter().for_each(|link| cx.outbox.send(*link, CourierMessage::Ended(ending.clone())));
+        self.send_checked(from, 0, cx.outbox);
+        Self::charge(from, CIRCLE_OPS + TXID_OPS * others.len() as u64, cx);
     }
 
     fn send_checked(&self, link: LinkId, held: u16, outbox: &mut Outbox) {

@@ -9,10 +9,9 @@ use ferro_linearize::{Band, FeeRate};
 use ferro_pool::{Reason, Refusal};
 
 use super::check::MAX_QUESTIONS;
-use super::ending::{read_seals, write_seals};
 use super::{
-    Arrivals, BuilderSet, BuildersTip, Checked, Ending, ParcelId, Priority, Question, Report, Seal,
-    Summary,
+    Arrivals, BuilderSet, BuildersTip, Checked, Ending, MAX_CIRCLE_NAMES, ParcelId, Priority,
+    Question, Report, Summary,
 };
 use crate::wire::{Reader, WireError, Writer};
 
@@ -71,10 +70,11 @@ pub enum CourierMessage {
     Check(Vec<Question>),
     /// The answer to the oldest `Check`. The first on each link answers none, and says that they may come.
     Checked(Checked),
-    /// Please pass this on to whoever has offered the ladder. Only a builder that has named its fellows is asked so.
+    /// These are the names of my circle. It counts as an empty `Check`, and only a builder that has named its
+    /// fellows is told so.
+    Circle(Vec<u64>),
+    /// From a sender, it counts as the same, and is for the rest of its circle. From a builder, it is theirs.
     Ended(Ending),
-    /// Some other sender says that this parcel's ladder has ended.
-    Sealed(ParcelId, Arc<[Seal]>),
 }
 
 /// What a builder says about a package.
@@ -156,7 +156,7 @@ impl CourierMessage {
             11 => Self::Fellows(BuilderSet::from_le_bytes(reader.array()?)),
             12 => Self::Listen,
             13 => Self::Ended(Ending::read(reader)?),
-            14 => Self::Sealed(ParcelId::read(reader)?, read_seals(reader)?),
+            14 => Self::Circle(reader.list(MAX_CIRCLE_NAMES, Reader::u64)?),
             kind => Self::read_of_parcel(kind, reader)?,
         })
     }
@@ -206,7 +206,7 @@ impl CourierMessage {
             Self::Fellows(fellows) => writer.u8(11).bytes(&fellows.to_le_bytes()),
             Self::Listen => writer.u8(12),
             Self::Ended(ending) => ending.write(writer.u8(13)),
-            Self::Sealed(id, seals) => write_seals(id.write(writer.u8(14)), seals),
+            Self::Circle(names) => writer.u8(14).list(names, |writer, it| writer.u64(*it)),
             Self::Receipt(id, answer) => answer.write(id.write(writer.u8(2))),
             Self::Notice(id) => id.write(writer.u8(3)),
             Self::SlowDown(span) => write_span(writer.u8(3), *span).varint(SLOW_DOWN),

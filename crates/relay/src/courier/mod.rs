@@ -44,7 +44,7 @@ pub use arrival_feed::ArrivalFeed;
 pub use arrivals::{Arrivals, Summary};
 pub use builder_set::{BuilderSet, builder_bit};
 pub use check::{Checked, Question};
-pub use ending::{Ending, MAX_ENDING_COINS, MAX_SEALS, Seal};
+pub use ending::{Ending, MAX_CIRCLE_NAMES, MAX_SEALS, Seal};
 pub use endpoint::{Endpoint, EndpointContext, EndpointStats, heavier_twin};
 pub use message::{Answer, CourierMessage};
 pub use monitor::{DeliveryMonitor, Lost};

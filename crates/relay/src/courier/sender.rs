@@ -10,6 +10,7 @@ use rand::seq::{IteratorRandom, index};
 use rand::{Rng, SeedableRng};
 
 use super::dialer::{Dialer, Need};
+use super::ending::names_at;
 use super::message::MAX_PARCEL_TXS;
 use super::parcel::Parcel;
 use super::prefixes::Prefixes;
@@ -43,6 +44,8 @@ pub struct Courier {
     /// The parcels that have confirmed and are still kept, oldest first, with when each goes.
     confirmed: VecDeque<(ParcelId, Moment)>,
     confirmed_bytes: u64,
+    /// What the nodes behind its gateway have in common.
+    secrets: Vec<u64>,
     warm_for: Duration,
     /// Present while links are kept without any parcel.
     warm_until: Option<Moment>,
@@ -94,6 +97,7 @@ impl Courier {
             free_places: Vec::new(),
             confirmed: VecDeque::new(),
             confirmed_bytes: 0,
+            secrets: Vec::new(),
             warm_for,
             warm_until: settings.warm_from_start.then_some(now + warm_for),
             is_active: true,
@@ -170,11 +174,21 @@ impl Courier {
         }
     }
 
-    /// Tells of a ladder's end each builder that knows the message, and has not asked us to slow down.
-    pub fn tell(&self, ending: &Ending, outbox: &mut Outbox, now: Moment) {
-        let listens = |it: &&Route| it.fellows.is_some() && it.repeats.resume_at() <= now;
-        for link in self.routes.iter().filter(listens).filter_map(|it| it.dialer.link()) {
-            outbox.send(link, CourierMessage::Ended(ending.clone()));
+    /// From now on it shares endings with the nodes that have one of these secrets.
+    pub fn set_circle(&mut self, secrets: Vec<u64>) {
+        for route in &mut self.routes {
+            route.asides.set_names(names_at(route.dialer.contact.id, &secrets));
+        }
+        (self.secrets, self.next_timeout) = (secrets, Moment::START);
+    }
+
+    /// Tells its circle of a ladder's end, through each builder that knows the message.
+    pub fn tell(&mut self, ending: &Ending, outbox: &mut Outbox, now: Moment) {
+        for index in 0..self.routes.len() {
+            if self.routes[index].fellows.is_some() {
+                self.routes[index].asides.push(ending.clone());
+                self.drive(index, outbox, now);
+            }
         }
     }
 
@@ -288,11 +302,11 @@ impl Courier {
                 self.routes[index].handle_summary(&summary, &self.prefixes, &at);
             }
             // The delivery monitor reads the first, and the ladders the second.
-            CourierMessage::Arrivals(_) | CourierMessage::Sealed(..) => {}
+            CourierMessage::Arrivals(_) | CourierMessage::Ended(_) => {}
             CourierMessage::Offer(..)
             | CourierMessage::Ask(..)
             | CourierMessage::Check(_)
-            | CourierMessage::Ended(_)
+            | CourierMessage::Circle(_)
             | CourierMessage::Listen
             | CourierMessage::WantPrices
             | CourierMessage::WantArrivals(_) => {
@@ -379,11 +393,6 @@ impl Courier {
         self.routes.iter().zip(&self.builders).filter_map(describe).collect()
     }
 
-    /// The last transaction of a parcel, if it has that.
-    pub fn last_txid(&self, id: ParcelId) -> Option<Txid> {
-        Some(self.parcels.get(&id)?.contents.txs.last()?.txid())
-    }
-
     /// Whether it has this parcel.
     pub fn carries(&self, id: ParcelId) -> bool {
         self.parcels.contains_key(&id)
@@ -440,7 +449,10 @@ impl Courier {
         if self.routes.is_empty() && is_needed {
             let route = |(it, _): &(Contact, _)| {
                 let dialer = Dialer::new(*it, self.builders.len(), now, &mut self.rng);
-                Route::new(dialer, self.rng.random_range(PERIODS[0]..PERIODS[1]), now)
+                let period = self.rng.random_range(PERIODS[0]..PERIODS[1]);
+                let mut route = Route::new(dialer, period, now);
+                route.asides.set_names(names_at(it.id, &self.secrets));
+                route
             };
             self.routes = self.builders.iter().map(route).collect();
         }

@@ -116,12 +116,6 @@ impl Watches {
         self.by_sender.get(&link).and_then(|sender| sender.parcels.get(&id)).is_some_and(|it| it.1)
     }
 
-    /// The parcels that have this transaction, and then those that it keeps out.
-    pub(super) fn on(&self, txid: Txid) -> impl Iterator<Item = (LinkId, ParcelId)> {
-        let key = self.hasher.hash(&txid);
-        self.waiters.iter().rev().flat_map(move |it| it.under(key))
-    }
-
     pub(super) fn handle_change(&mut self, change: &Change) {
         let (tx, if_held) = match change {
             _ if self.waiters.iter().all(Waiters::is_empty) => return,

@@ -1,6 +1,6 @@
 //! The messages that revisions have added to the wire, as the fuzzer says them.
 
-use ferro_chain::{BuilderKey, Plea, Tx};
+use ferro_chain::{BuilderKey, GENESIS_TXID, Plea, Tx};
 use ferro_relay::blocks::{BlockMessage, Roll};
 use ferro_relay::courier::{
     BuildersTip, Checked, CourierMessage, Ending, ParcelId, Priority, Question, Seal, Summary,
@@ -35,7 +35,9 @@ impl World {
             Message::Peer(PeerMessage::AskTime(asked_ms)) => {
                 PeerMessage::Time { asked_ms: *asked_ms, unix_ms: self.any_time(choices) }.into()
             }
-            Message::Courier(CourierMessage::Check(_)) => checked(choices).into(),
+            Message::Courier(
+                CourierMessage::Check(_) | CourierMessage::Circle(_) | CourierMessage::Ended(_),
+            ) => checked(choices).into(),
             Message::Courier(CourierMessage::Listen | CourierMessage::WantArrivals(true)) => {
                 self.summary(choices).into()
             }
@@ -93,11 +95,9 @@ impl World {
     fn senders_message(&self, choices: &mut Choices) -> CourierMessage {
         let question =
             |choices: &mut Choices| Question::new(parcel(choices), &self.wallet.old(choices));
-        match choices.below(6) {
-            5 => {
-                let coins = self.wallet.old(choices).iter().flat_map(Tx::outpoints).collect();
-                CourierMessage::Ended(Ending { coins, seals: seals(choices).into() })
-            }
+        match choices.below(7) {
+            6 => CourierMessage::Circle(choices.list(17, |it| it.below(4) as u64)),
+            5 => self.ending(choices),
             0 => CourierMessage::WantPrices,
             1 => CourierMessage::WantArrivals(choices.flag()),
             2 => CourierMessage::Listen,
@@ -107,7 +107,7 @@ impl World {
 
     fn builders_message(&self, choices: &mut Choices) -> CourierMessage {
         match choices.below(5) {
-            4 => CourierMessage::Sealed(parcel(choices), seals(choices).into()),
+            4 => self.ending(choices),
             0 => checked(choices),
             1 => CourierMessage::Fellows(choices.number().into()),
             2 => {
@@ -116,6 +116,11 @@ impl World {
             }
             _ => self.summary(choices),
         }
+    }
+
+    fn ending(&self, choices: &mut Choices) -> CourierMessage {
+        let rung = self.wallet.old(choices).last().map_or(*GENESIS_TXID, Tx::txid);
+        CourierMessage::Ended(Ending { rung, seals: seals(choices).into() })
     }
 
     fn summary(&self, choices: &mut Choices) -> CourierMessage {

@@ -1,5 +1,10 @@
 //! A call's place in the order: who gave it, and what the call does about records that it has not seen.
 
+use std::time::Duration;
+
+use ferro_relay::Moment;
+use ferro_relay::courier::MAX_CIRCLE_NAMES;
+
 use super::relations::{Caller, Obstacles, Relations};
 use crate::saved::catalog::Entry;
 use crate::saved::context::Context;
@@ -16,6 +21,8 @@ const MAX_NAMED: usize = 128;
 /// records, so that one is forgotten when gateways have left it out so many times: 40 s for one gateway.
 const ALWAYS_KEPT: usize = 16;
 const MAX_OMISSIONS: u32 = 1_000;
+/// Every builder is told when the latest writers change, which many busy ones could make them do with each call.
+const CIRCLE_PAUSE: Duration = Duration::from_secs(1);
 
 /// What a call's record starts with.
 #[derive(Debug)]
@@ -31,15 +38,31 @@ pub(in crate::saved) struct Stamper {
     last: Mark,
     /// The last call of each writer that it has heard of, the latest first, and how often it has been left out since.
     heard: Vec<(Mark, u32)>,
+    /// Whether another has come to be among the latest, and when that may next be told.
+    circle: (bool, Moment),
 }
 
 impl Stamper {
     /// `seed` must differ at every start.
     pub fn new(seed: u64) -> Self {
-        // It keys hash tables too, and a writer is no secret.
+        // It keys hash tables too, and a writer is shown to clients.
         let hash = ferro_chain::hashing::sha256(&[b"writer", &seed.to_le_bytes()]);
         let writer = u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"));
-        Self { last: Mark { writer: writer | 1, tick: 0 }, heard: Vec::new() }
+        let last = Mark { writer: writer | 1, tick: 0 };
+        Self { last, heard: Vec::new(), circle: (false, Moment::START) }
+    }
+
+    /// When [`poll_circle`](Self::poll_circle) next has something.
+    pub fn circle_at(&self) -> Moment {
+        if self.circle.0 { self.circle.1 } else { Moment::NEVER }
+    }
+
+    /// The latest writers, if they have changed.
+    pub fn poll_circle(&mut self, now: Moment) -> Option<Vec<u64>> {
+        (self.circle_at() <= now).then(|| {
+            self.circle = (false, now + CIRCLE_PAUSE);
+            self.latest_writers().collect()
+        })
     }
 
     /// Takes what a gateway has heard of, and returns all that this node has.
@@ -78,10 +101,16 @@ impl Stamper {
         }
     }
 
+    fn latest_writers(&self) -> impl Iterator<Item = u64> {
+        self.heard.iter().take(MAX_CIRCLE_NAMES).map(|(mark, _)| mark.writer)
+    }
+
     /// Callers that give only stamps are not one writer, so a tick of theirs says nothing of the others.
     fn hear(&mut self, mark: Mark) {
         let is_known = |(it, _): &(Mark, _)| it.writer == mark.writer && it.tick >= mark.tick;
         if mark.writer != 0 && !self.heard.iter().any(is_known) {
+            let is_among_latest = self.latest_writers().any(|it| it == mark.writer);
+            self.circle.0 |= !is_among_latest;
             self.heard.retain(|(it, _)| it.writer != mark.writer);
             self.heard.insert(0, (mark, 0));
             self.heard.truncate(MAX_HEARD);

@@ -9,10 +9,9 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ferro_chain::Tx;
 use ferro_chain::hashing::sha256;
 use ferro_relay::Moment;
-use ferro_relay::courier::{Ending, MAX_ENDING_COINS, MAX_SEALS, Seal};
+use ferro_relay::courier::{Ending, MAX_SEALS, Seal};
 
 use crate::saved::catalog::RecordSlot;
 use crate::saved::disk::format::Serial;
@@ -21,10 +20,12 @@ use crate::saved::record::Record;
 
 /// A builder keeps nothing, so the word is repeated for links that were down. The pause doubles.
 const PAUSES: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(16)];
-/// A builder counts it as waste, and must never pause the sender's next rescue for that.
+/// Each telling reads a record, and goes to every builder.
 const RATE: (u32, Duration) = (4, Duration::from_millis(200));
 /// Bounds what a wallet's loop of bumps, or a start with many ended ladders, can queue.
 const MAX_QUEUED: usize = 4_096;
+/// The open ladders that are read for one word. Those that share a rung nearly always end each other.
+pub(in crate::saved) const MAX_SHARING_A_RUNG: usize = 4;
 
 /// The ended ladders of which the builders are still to be told.
 #[derive(Debug, Default)]
@@ -78,17 +79,16 @@ impl Endings {
     }
 }
 
-/// The word that a ladder has ended, with all the submissions that its record has seen. It names no coin
-/// that the rung which was `shown` does not.
+/// The word that a ladder has ended, with all the submissions that its record has seen. It names the
+/// rung that was `shown`.
 pub(in crate::saved) fn ending_of(ladder: &Record, shown: usize) -> Option<Ending> {
     let mut marks = Vec::from_iter(ladder.order.marks());
     let is_own = |mark: &Mark| ladder.order.own_marks().any(|it| it == *mark);
     marks.sort_by_cached_key(|it| Reverse((is_own(it), it.tick)));
     let seal = |mark: &Mark| Some(Seal { tick: mark.tick, code: code(ladder, *mark)? });
     let seals = Vec::from_iter(marks.iter().filter_map(seal).take(MAX_SEALS));
-    let txs = [&ladder.rungs().get(shown)?.child].into_iter().chain(&ladder.members);
-    let coins = txs.flat_map(Tx::outpoints).take(MAX_ENDING_COINS).collect();
-    (!seals.is_empty()).then(|| Ending { coins, seals: seals.into() })
+    let rung = ladder.rungs().get(shown)?.child.txid();
+    (!seals.is_empty()).then(|| Ending { rung, seals: seals.into() })
 }
 
 /// Whether another copy says that every submission which saved this ladder has ended.

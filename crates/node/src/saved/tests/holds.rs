@@ -2,7 +2,7 @@
 
 use ferro_pool::Reason;
 use ferro_relay::NodeId;
-use ferro_relay::courier::Seal;
+use ferro_relay::courier::{self, Seal};
 
 use super::copies::rig;
 use super::ladders::with_ladder;
@@ -134,9 +134,8 @@ fn only_a_copy_of_the_same_submission_or_a_later_one_can_hold_a_ladder_behind_a_
     let is_held = |writer, has_gateway: bool, seals: Vec<Seal>| {
         let mut rig = given_by(writer, 100);
         has_gateway.then(|| rig.saved.release_ladders(0));
-        let cache = &rig.saved.reconciler.records.cache;
-        let parcel = cache.slots().find_map(|it| cache.parcel(it)).unwrap();
-        rig.saved.handle_seals(parcel, ladders::rung(0).txid(), &seals);
+        rig.saved
+            .handle_ending(&courier::Ending { rung: ladders::rung(0).txid(), seals: seals.into() });
         rig.mine(&[]);
         rig.rung().0 == 0
     };
@@ -152,6 +151,7 @@ fn only_a_copy_of_the_same_submission_or_a_later_one_can_hold_a_ladder_behind_a_
 fn the_builders_are_told_of_an_ending_ever_more_seldom_and_until_it_confirms() {
     let mut rig = behind_a_gateway(50);
     rig.answer(Request::Abandon(rescue(0, 1).0.txid()), None);
+    assert!(rig.saved.poll_circle(rig.now).is_some());
     let count = |rig: &mut Rig| {
         let is_told = |_: &u32| {
             rig.run_for(Duration::from_millis(100));

@@ -1,9 +1,9 @@
 //! A ladder on two relays behind a gateway, which then ends it at only the first.
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_node::{Call, GivenStamp, LadderSubmission, Mark, Stamp, Submission};
+use ferro_node::{Call, GivenStamp, Import, LadderSubmission, Mark, Stamp, Submission};
 use ferro_relay::Purpose;
-use ferro_relay::courier::{CourierMessage, Ending, Seal};
+use ferro_relay::courier::{CourierMessage, Ending, ParcelId, Priority, Seal};
 
 use super::FAR_DEADLINE;
 use super::world::{BLOCK_VBYTES, World};
@@ -15,9 +15,16 @@ const CUT_OFF: usize = BUILDERS + 1;
 
 impl World {
     fn behind_a_gateway(deadline_height: u32) -> Self {
-        let mut world = Self::on(network(BUILDERS, 2, BLOCK_VBYTES, true), 12, 1);
-        [REACHED, CUT_OFF].into_iter().for_each(|host| world.refill(host));
+        let mut world = Self::refilled(64);
         world.give(&[REACHED, CUT_OFF], 1, |it| it.ladder(deadline_height));
+        world
+    }
+
+    fn refilled(builders_cluster_txs: usize) -> Self {
+        let mut hosts = network(BUILDERS, 2, BLOCK_VBYTES, true);
+        hosts[..BUILDERS].iter_mut().for_each(|it| it.pool.cluster_txs = builders_cluster_txs);
+        let mut world = Self::on(hosts, 12, 1);
+        [REACHED, CUT_OFF].into_iter().for_each(|host| world.refill(host));
         world
     }
 
@@ -104,9 +111,51 @@ fn word_of_an_ending_does_not_hold_a_later_submission_of_the_same_ladder() {
 #[test]
 fn a_strangers_word_holds_no_ladder() {
     let mut world = World::behind_a_gateway(FAR_DEADLINE);
-    let (coins, seal) = (world.rungs[0].outpoints().collect(), Seal { tick: 9, code: [0; 16] });
-    let word = CourierMessage::Ended(Ending { coins, seals: [seal].into() });
+    let (rung, seal) = (world.rungs[0].txid(), Seal { tick: 9, code: [0; 16] });
+    let word = CourierMessage::Ended(Ending { rung, seals: [seal].into() });
     world.rig.say_as_stranger(0, Purpose::Courier, [word.into()]);
+    assert_eq!(world.rung_after_a_block(), Some(1));
+}
+
+#[test]
+fn word_of_an_ending_reaches_a_ladder_that_no_builder_holds() {
+    let rung_after = |has_ended: bool| {
+        let mut world = World::refilled(1);
+        world.give(&[REACHED, CUT_OFF], 1, |it| it.ladder(FAR_DEADLINE));
+        has_ended.then(|| world.abandon(2));
+        assert_eq!([(); 2].map(|()| world.rung_after_a_block()), [None; 2]);
+        world.listed().ladder.map(|it| it.rung)
+    };
+    assert_eq!([false, true].map(rung_after), [Some(2), Some(0)]);
+}
+
+#[test]
+fn a_stranger_who_watches_the_rung_does_not_keep_word_of_its_ending_out() {
+    let mut world = World::behind_a_gateway(FAR_DEADLINE);
+    world.set_wallet_linked(false);
+    for builder in 0..BUILDERS {
+        let ask = |serial| {
+            let id = ParcelId { priority: Priority(0), serial };
+            CourierMessage::Ask(id, vec![world.rungs[0].txid()]).into()
+        };
+        world.rig.say_as_stranger(builder, Purpose::Courier, Vec::from_iter((0..16).map(ask)));
+    }
+    world.set_wallet_linked(true);
+    world.run_s(3);
+    world.abandon(2);
+    assert_eq!(world.rung_after_a_block(), Some(0));
+}
+
+#[test]
+fn a_ladder_that_was_restored_behind_another_gateway_outlives_its_abandonment_at_the_first() {
+    let mut world = World::refilled(64);
+    world.give(&[REACHED], 1, |it| it.ladder(FAR_DEADLINE));
+    world.wallet = REACHED;
+    let import = Import::decode(&world.listed().export().unwrap().unwrap().bytes).unwrap();
+    world.rig.call(CUT_OFF, Call::ShareMarks(vec![Mark { writer: 99, tick: 1 }]));
+    world.rig.call(CUT_OFF, Call::Import(Box::new(import)));
+    world.run_s(5);
+    world.abandon(2);
     assert_eq!(world.rung_after_a_block(), Some(1));
 }
 

@@ -1,5 +1,6 @@
 //! What one builder has been sent, and what it is to be sent next.
 
+mod asides;
 mod requests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -18,6 +19,7 @@ use super::{Answer, BuilderSet, BuildersTip, ParcelId, Priority, Summary};
 use crate::budget::Budget;
 use crate::fingerprint::Fingerprint;
 use crate::{CloseReason, Moment, Outbox};
+use asides::Asides;
 
 /// Unanswered requests allowed for new parcels: 2,000 a second on the longest path fit. The bounds
 /// keep a builder that does not read from filling our send buffer.
@@ -57,6 +59,7 @@ pub(super) struct Route {
     pub(super) answers: Answers,
     pub(super) rounds: Rounds,
     pub(super) repeats: Repeats,
+    pub(super) asides: Asides,
     /// The floor that it last reported, on any link.
     pub(super) floor: Option<Priority>,
     /// The tip that it last named on this link.
@@ -80,7 +83,7 @@ pub(super) struct Route {
     waste: Budget,
     asking: Budget,
     offers: BTreeMap<ParcelId, Request>,
-    /// The checks that have no answer yet, oldest first.
+    /// The checks that have no answer yet, oldest first. A repeat that names no parcel is an aside.
     checks: VecDeque<(Vec<ParcelId>, Request)>,
     in_flight_bytes: u64,
     owes_since: Moment,
@@ -121,6 +124,7 @@ impl Route {
             answers: Answers::default(),
             rounds: Rounds::new(period),
             repeats: Repeats::default(),
+            asides: Asides::default(),
             floor: None,
             tip: None,
             fellows: None,
@@ -198,6 +202,7 @@ impl Route {
         self.backlog.handle_link_down();
         self.in_flight_bytes = 0;
         self.repeats.handle_link_down();
+        self.asides.handle_link_down();
     }
 
     /// Notes the answer to an offer, and returns whether it says something new. One to no offer is
@@ -246,6 +251,8 @@ impl Route {
         let Some((ids, request)) = self.checks.pop_front() else { return Vec::new() };
         if request.repeat.is_none() {
             self.backlog.note_probe_answered();
+        } else if ids.is_empty() {
+            self.asides.note_answer();
         }
         let mut news = Vec::new();
         for (bit, id) in ids.into_iter().enumerate() {
@@ -307,6 +314,10 @@ impl Route {
         if self.in_flight() > 0 && at.now - self.owes_since >= PATIENCE {
             return at.outbox.close(link, CloseReason::Unwanted("the builder does not answer"));
         }
+        // A builder passes an ending on before it says what a ladder's replacement has done to the ladder.
+        while self.may_send_aside() && at.now >= self.repeats.resume_at() {
+            self.send_aside(link, at);
+        }
         self.send_new(link, at);
         if !self.resting.is_empty() && at.now >= self.rest_ends_at {
             self.rest_ends_at = at.now + REST;
@@ -334,7 +345,7 @@ impl Route {
                 break;
             }
         }
-        if !self.has_repeats() && self.checks.is_empty() {
+        if !self.has_repeats() && self.checks.len() == self.asides.unanswered() {
             self.repeats.end_run();
         }
     }
@@ -350,6 +361,7 @@ impl Route {
             (self.answers.knows_checks(), self.backlog.tests_at()),
             (self.is_stuck, self.dialer.may_replace_at()),
             (!self.resting.is_empty(), self.rest_ends_at),
+            (self.may_send_aside(), self.repeats.resume_at()),
             (has_room && !self.again.is_empty(), self.offers_resume_at()),
             (has_room && self.rounds.has_due(self.may_walk()), self.checks_resume_at()),
         ];
@@ -401,6 +413,10 @@ impl Route {
         let waits =
             self.has_new_parcel() && self.repeats.unanswered() >= self.backlog.room_for_repeats();
         !waits && self.has_room(WINDOW_FOR_REPEATS) && self.repeats.has_room()
+    }
+
+    fn may_send_aside(&self) -> bool {
+        self.asides.is_due() && self.fellows.is_some() && self.has_room_for_repeat()
     }
 
     fn offers_resume_at(&self) -> Moment {

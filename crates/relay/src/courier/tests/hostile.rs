@@ -303,22 +303,76 @@ fn a_link_that_is_late_but_not_slow_holds_no_rescue_back() {
     assert!(times.iter().all(|it| *it < 5_100), "{times:?}");
 }
 
+impl Network {
+    /// Has the courier join a circle at every builder.
+    fn join(&mut self, secrets: Vec<u64>) {
+        self.courier.set_circle(secrets);
+        for link in self.links() {
+            self.deliver(Packet::ToCourier(link, CourierMessage::Fellows(0)));
+        }
+        self.run_ms(200);
+    }
+
+    /// Another sender gives the first builder these names and an ending. Returns the links that hear of it.
+    fn told_by(&mut self, link: LinkId, names: Vec<u64>) -> Vec<LinkId> {
+        let Builder { endpoint, intake, pool, .. } = &mut self.builders[0];
+        let (now, view, outbox) = (self.now, &self.chain, &mut Outbox::default());
+        for message in [CourierMessage::Circle(names), CourierMessage::Ended(ending())] {
+            let mut cx = EndpointContext { now, intake, pool, view, is_ready: true, outbox };
+            endpoint.handle_message(link, message, &mut cx);
+        }
+        let told = |action| match action {
+            LinkAction::Send { link, message: Message::Courier(CourierMessage::Ended(_)) } => {
+                Some(link)
+            }
+            _ => None,
+        };
+        std::iter::from_fn(|| outbox.poll()).filter_map(told).collect()
+    }
+}
+
+fn ending() -> Ending {
+    Ending { rung: rescue(10_000, 1)[1].txid(), seals: [Seal { tick: 1, code: [1; 16] }].into() }
+}
+
+/// They have the names that the courier has given another builder.
 #[test]
 fn strangers_cannot_flood_a_courier_with_endings_through_a_builder() {
-    let (mut network, txs) = (Network::new(1, &Settings::default()), rescue(10_000, 1));
-    network.send(0, &txs);
-    network.run_ms(1_000);
-    let ending = crate::courier::Ending { coins: txs[1].outpoints().collect(), seals: [].into() };
-    let Builder { endpoint, intake, pool, .. } = &mut network.builders[0];
-    let (now, view, outbox) = (network.now, &network.chain, &mut Outbox::default());
+    let mut network = Network::new(2, &Settings::default());
+    network.send(0, &rescue(10_000, 1));
+    network.join(vec![7, 8]);
+    let (ours, leaked) = (network.links()[0], ending::names_at(NodeId([1; 32]), &[7, 8]));
     for link in CROWD.map(LinkId) {
-        let mut cx = EndpointContext { now, intake, pool, view, is_ready: true, outbox };
-        endpoint.handle_message(link, CourierMessage::Ended(ending.clone()), &mut cx);
+        let told = network.told_by(link, leaked.clone());
+        assert!(told.len() <= 16 && !told.contains(&ours));
     }
-    let is_passed_on = |it: &LinkAction| {
-        matches!(it, LinkAction::Send { message: Message::Courier(CourierMessage::Sealed(..)), .. })
-    };
-    assert_eq!(std::iter::from_fn(|| outbox.poll()).filter(is_passed_on).count(), 100);
+    let (mate, names) = (LinkId(CROWD.end), ending::names_at(NodeId([0; 32]), &[9, 8]));
+    assert_eq!(network.told_by(mate, names.clone()), [ours]);
+    network.restart(0);
+    network.run_ms(3_000);
+    network.deliver(Packet::ToCourier(network.links()[0], CourierMessage::Fellows(0)));
+    network.run_ms(200);
+    assert_eq!(network.told_by(mate, names.clone()), network.links()[..1]);
+    network.cut(network.links()[0]);
+    assert_eq!(network.told_by(mate, names), []);
+}
+
+#[test]
+fn endings_do_not_get_a_courier_paused_in_a_flood() {
+    for lag_ms in [0, 300, 700] {
+        let mut network = Network::new(1, &Settings::default());
+        network.send_known(150);
+        network.join(vec![7]);
+        network.flood();
+        network.builders[0].lag = Duration::from_millis(lag_ms);
+        let asks = network.courier.stats().asks;
+        for _ in 0..1_200 {
+            network.courier.tell(&ending(), &mut network.outbox, network.now);
+            network.run_ms(50);
+        }
+        assert!(network.courier.stats().asks >= asks + 150, "the parcels get their turn");
+        network.assert_rescue_arrives_within(50 + lag_ms);
+    }
 }
 
 /// The longest that a rescue takes to a builder which reads a message every 5 ms, when it is sent in the
