@@ -38,3 +38,8 @@ Sending it without regard to the builder's share [got the link paused](endings-g
 
 The names need a bound, since each start makes a new writer and a builder keeps them for every link. Two nodes with none in common look like the old and the new home of a ladder that was moved.
 While those did hear each other, an abandonment at the old one stopped the live ladder.
+
+## Left to try
+
+The word needs one builder that both couriers reach. With the courier off, or with no such builder, the nodes may still reach each other, and the argument does not cover that.
+The gateway could give them each other's addresses, so that they keep a link for the word. That has not been built. It would also pass a flood at the builders by.

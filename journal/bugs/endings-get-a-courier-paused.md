@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Rank:** 3
-- **Kind:** late
+- **Kind:** broken promise
 - **Cases:** none
 - **Tests:** `endings_do_not_get_a_courier_paused_in_a_flood`
 

@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Cases:** none
-- **Tests:** `a_bump_ends_a_package_that_its_node_heard_of_before_a_restart`, `a_bump_ends_a_package_that_a_hundred_other_writers_have_followed`, `a_call_names_many_writers_only_until_every_node_has_had_their_records`, `a_node_names_an_early_writer_until_its_gateways_no_longer_do`
+- **Tests:** `a_bump_ends_a_package_that_its_node_heard_of_before_a_restart`, `a_bump_ends_a_package_that_a_hundred_other_writers_have_followed`, `a_call_names_many_writers_only_until_every_node_has_had_their_records`, `a_node_names_an_early_writer_until_its_gateways_no_longer_do`, `a_node_that_is_stopped_keeps_the_news_of_its_last_second`
 
 This is a part of [unseen-package-stays-open](unseen-package-stays-open.md), which stays open.
 
@@ -18,7 +18,7 @@ News of other writers was kept only in memory, and a call named only the latest 
 
 ## Fix
 
-A node that has had such news [writes it](../../crates/daemon/src/fronting.rs) to the file `writers`, once a second while it changes, and reads that at a start. No call waits for the write. A tick that was given
+A node that has had such news [writes it](../../crates/daemon/src/fronting.rs) to the file `writers`, once a second while it changes and when it is stopped, and reads that at a start. No call waits for the write. A tick that was given
 stays given, so an old or lost file can only make a call end less.
 
 A call also names every earlier writer whose records some node may lack, up to 128 in all. A gateway stops once its nodes have been whole for a minute. A node forgets such a writer when its gateways no longer name it.

@@ -8,7 +8,7 @@
 
 ## Known issue
 
-A package or ladder can stay open beside its bump or abandonment, and so be offered again or climb, if no word of its submission reached the node or gateway that took the later call in time. That takes a copy brought from a node or backup that no gateway had linked to it, two direct calls to different nodes within 0.2 s, or a submission whose gateway and nodes all died or were cut off before they had told one that kept running. Word is also lost if all who had it stop within a second or lose their disks, or once 128 other runs of gateways or nodes have made calls while its node is down. Restore a backup before you bump; afterwards, repeat the bump or the abandonment.
+A package or ladder can stay open beside its bump or abandonment, and so be offered again or climb, if no word of its submission reached the node or gateway that took the later call in time. That takes a copy brought from a node or backup that no gateway had linked to it, two direct calls to different nodes within 0.2 s, or a submission whose gateway and nodes all died or were cut off before they had told one that kept running. Word is also lost if all who had it are killed within a second or lose their disks, or once 128 other runs of gateways or nodes have made calls while its node is down. Restore a backup before you bump; afterwards, repeat the bump or the abandonment.
 
 ## Cause
 
@@ -29,3 +29,8 @@ The argument leaves out news that had arrived and was forgotten. Nodes now [writ
 News that is not on a disk yet is as good as not sent, and a rescue must not wait for that. A record's size needs some bound.
 
 `ferro faults --gateway` reports this bug on a line of its own.
+
+## Left to try
+
+News goes only through gateways. A node that is cut off from all of them may still reach the builders, or the other nodes, and the argument does not cover that. It could send its marks there, encrypted, as it
+sends [word of an ending](word-of-an-ending-goes-astray.md). That has not been built. It would cure only the calls that such a node has taken, and would cost a message to the builders for each.

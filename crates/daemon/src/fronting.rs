@@ -1,8 +1,8 @@
 //! What the daemon shows to a gateway in front of it, and remembers of one.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use ferro_node::{Call, Mark, Reply};
@@ -25,8 +25,16 @@ pub(crate) struct Fronting {
     /// As it was at the start.
     pub identity: Identity,
     pub dir: Arc<DataDir>,
+    pub writers: Arc<Writers>,
+}
+
+/// The file of what the node has heard.
+pub(crate) struct Writers {
+    dir: Arc<DataDir>,
     /// Whether a gateway has passed on other writers' ticks in this run.
-    pub has_hearsay: AtomicBool,
+    has_hearsay: AtomicBool,
+    /// What was last written, and whether the node had stopped by then.
+    written: Mutex<(Vec<Mark>, bool)>,
 }
 
 impl Fronting {
@@ -36,22 +44,40 @@ impl Fronting {
 
     /// From the first time on, what `node` has heard is kept on the disk.
     pub fn note_hearsay(&self, node: &NodeHandle) {
-        if !self.has_hearsay.swap(true, Relaxed) {
-            tokio::spawn(remember_marks(node.clone(), self.dir.clone()));
+        if !self.writers.has_hearsay.swap(true, Relaxed) {
+            tokio::spawn(remember_marks(node.clone(), self.writers.clone()));
         }
     }
 
-    pub fn recall_marks(&self) -> Vec<Mark> {
-        let bytes = self.dir.recall(WRITERS_FILE).unwrap_or_default();
-        marks_of(&String::from_utf8_lossy(&bytes)).unwrap_or_default()
-    }
-
     pub fn has_hearsay(&self) -> bool {
-        self.has_hearsay.load(Relaxed)
+        self.writers.has_hearsay.load(Relaxed)
     }
 
     pub fn remember_gateway(&self) -> io::Result<()> {
         if self.has_gateway() { Ok(()) } else { self.dir.remember(GATEWAY_FILE, &[]) }
+    }
+}
+
+impl Writers {
+    pub fn new(dir: Arc<DataDir>) -> Self {
+        Self { dir, has_hearsay: false.into(), written: Mutex::default() }
+    }
+
+    pub fn recall(&self) -> Vec<Mark> {
+        let bytes = self.dir.recall(WRITERS_FILE).unwrap_or_default();
+        marks_of(&String::from_utf8_lossy(&bytes)).unwrap_or_default()
+    }
+
+    /// Waits for the disk if there is news. Nothing is written over what `is_last`.
+    pub fn remember(&self, heard: Vec<Mark>, is_last: bool) {
+        let (written, is_over) = &mut *self.written.lock().expect("a panic ends the process");
+        if !std::mem::replace(is_over, *is_over || is_last)
+            && self.has_hearsay.load(Relaxed)
+            && heard != *written
+            && self.dir.remember(WRITERS_FILE, text_of(&heard).as_bytes()).is_ok()
+        {
+            *written = heard;
+        }
     }
 }
 
@@ -65,16 +91,10 @@ pub(crate) fn marks_of(text: &str) -> Option<Vec<Mark>> {
 }
 
 /// No call waits for this, and a write that fails is tried again.
-async fn remember_marks(node: NodeHandle, dir: Arc<DataDir>) {
-    let mut written = Vec::new();
+async fn remember_marks(node: NodeHandle, writers: Arc<Writers>) {
     while let Ok(Reply::Marks(heard)) = node.call(Call::ShareMarks(Vec::new())).await {
-        if heard != written {
-            let (dir, text) = (dir.clone(), text_of(&heard));
-            let write = spawn_blocking(move || dir.remember(WRITERS_FILE, text.as_bytes()));
-            if matches!(write.await, Ok(Ok(()))) {
-                written = heard;
-            }
-        }
+        let writers = writers.clone();
+        drop(spawn_blocking(move || writers.remember(heard, false)).await);
         sleep(WRITERS_PERIOD).await;
     }
 }

@@ -24,7 +24,7 @@ use std::time::{Duration, SystemTime};
 
 use cpu_time::ThreadTime;
 use ferro_chain::StoreError;
-use ferro_node::{CallId, HOLD, Input, Node, Output, Reply, Write};
+use ferro_node::{CallId, HOLD, Input, Mark, Node, Output, Reply, Write};
 use ferro_relay::wire::Message;
 use ferro_relay::{Clock, Contact, LinkAction, LinkId, Moment};
 use ferro_transport::{Event, Transport};
@@ -139,6 +139,11 @@ impl MainLoop {
         let mut timer = pin!(sleep(Duration::ZERO));
         // Turns bound themselves, so tokio need not ration them.
         unconstrained(poll_fn(|cx| self.poll_turn(cx, timer.as_mut()))).await;
+    }
+
+    /// How far the node has heard that each writer has got.
+    pub(crate) fn heard(&mut self) -> Vec<Mark> {
+        self.node.share_marks(&[])
     }
 
     /// Hangs up on peers and callers, and waits for the writes that are under way.

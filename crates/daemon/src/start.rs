@@ -18,7 +18,7 @@ use tracing::{info, warn};
 
 use crate::config::{Config, DefenceOff};
 use crate::error::StartError;
-use crate::fronting::Fronting;
+use crate::fronting::{Fronting, Writers};
 use crate::handle::Requests;
 use crate::hosts::{Bans, Hosts, Names, Origin};
 use crate::main_loop::{Exit, MainLoop, read_clock};
@@ -97,12 +97,13 @@ async fn serve(
 
     let (network, key) = (config.network.network().id, identity.id().0);
     let run = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
+    let writers = Arc::new(Writers::new(storage.dir()));
     let fronting = Fronting {
         identity: ferro_rpc::Identity { network, key, run, doubts: 0 },
         dir: storage.dir(),
-        has_hearsay: false.into(),
+        writers: writers.clone(),
     };
-    node.recall_marks(&fronting.recall_marks());
+    node.share_marks(&writers.recall());
     if fronting.has_gateway() {
         info!(
             "saved ladders will climb once a gateway has refilled this node, or near their deadlines"
@@ -119,8 +120,10 @@ async fn serve(
     let mut main_loop =
         MainLoop::new(node, (transport, hosts), storage, events, (handle, requests), pace, workers);
     main_loop.run().await;
+    let heard = main_loop.heard();
     let outcome = main_loop.finish();
     drop(rpc);
+    writers.remember(heard, true);
     info!("stopped");
     Ok(outcome?)
 }

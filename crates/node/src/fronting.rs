@@ -8,9 +8,9 @@ impl Node {
         self.saved.hold_ladders();
     }
 
-    /// Tells a node that has just started how far it had heard that other writers had got, the latest first.
-    pub fn recall_marks(&mut self, marks: &[Mark]) {
-        self.saved.share_marks(marks);
+    /// Tells it how far some writers had got, and returns all that it has heard. The latest come first.
+    pub fn share_marks(&mut self, marks: &[Mark]) -> Vec<Mark> {
+        self.saved.share_marks(marks)
     }
 
     /// How often it has had cause to think that it has missed a change, since it started.

@@ -97,3 +97,16 @@ fn a_call_is_in_doubt_no_sooner_than_other_gateways_can_have_heard_of_it() {
         answer.code == -20
     });
 }
+
+#[test]
+fn a_node_that_is_stopped_keeps_the_news_of_its_last_second() {
+    let network = Network::solo();
+    let node = &network[0];
+    node.call("sharemarks", json!(["5:7"]));
+    until("the write", || node.entry.datadir.join("writers").exists());
+    node.call("sharemarks", json!(["5:8"]));
+    node.call("stop", json!([]));
+    node.until_gone();
+    node.start();
+    assert_eq!(node.call("sharemarks", json!([""])), "5:8");
+}
