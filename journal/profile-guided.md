@@ -43,7 +43,7 @@ silently void much of it, and the operator's build would need a profile of its o
 of that salt. The last three rows above were recorded without the lab and built with it.
 
 - A function whose branches have changed, or that is new, is compiled as before. So the gain fades as the source moves on, and nothing breaks.
-  [`tools/record-profile`](../tools/record-profile) renews it, in a build and 90 s. Cargo notices the new file.
+  [`tools/record-profile`](../tools/record-profile) renews it, in a build and 90 s. It also names the new file in `.cargo/config.toml`, [so that everything is rebuilt](bugs/new-profile-breaks-an-old-build.md).
 - Another version of rustc names every function differently, and so gains nothing. We built `ferro-pool` with 1.100.1, to see that it still builds.
 - `RUSTC_WRAPPER` in the environment, as for sccache, takes the wrapper's place. So does building from outside the checkout.
 - A `target/release` from before the wrapper keeps its old dependencies. Delete it once.

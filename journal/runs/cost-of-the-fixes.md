@@ -29,6 +29,19 @@ has been stalled for a second, now holds its calls and then answers -28.
 
 The calm benchmark has not been measured again.
 
+Two later commits were timed in the same way, and **failed the gates in every run**. Both still had the old profile.
+
+| Three runs, in order | 33d1d67 | 39380fd | 33d1d67 again | 1038d5b |
+|---|---|---|---|---|
+| The p99 by courier during the reorganization, s | 0.42, 0.35, 0.31 | **3.39, 1.92, 1.47** | 0.45, 0.37, 0.54 | **3.48, 3.15, 1.87** |
+| The worst class's p99 by gossip alone | 1.27, 0.91, 0.85 | 4.12, 2.88, 1.86 | 1.89, 1.35, 2.14 | 3.35, 4.25, 2.48 |
+| By `sendrawtransaction` | 1.99, 1.54, 1.51 | 3.94, 3.06, 2.34 | 2.35, 2.36, 2.22 | 3.73, 3.66, 3.51 |
+| Rescues that were late | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| Timed ordinary transactions that were late, of some 800 | 0, 0, 0 | **21, 2, 15** | 0, 0, 0 | **13, 35, 14** |
+| Ordinary calls with no answer | 0, 0, 0 | 0, 0, 0 | 2, 0, 0 | 1, 56, 1 |
+| A relay's mean CPU for each transaction, µs | 86, 83, 81 | 94, 92, 94 | 88, 84, 86 | 94, 98, 95 |
+| The machine's wait for its host's cores, s | 40, 76, 23 | 203, 31, 204 | 306, 228, 115 | 161, 217, 306 |
+
 ## Starts and memory
 
     ferro bench-saved --packages 400000 --seconds 10 --rate 200
@@ -109,6 +122,18 @@ Release builds on four cores, one run to a row. The *floods* are `door-signature
 
 So it takes a shortage of CPU. A client that asked each node for its height every 50 ms was not held once the deciding block had been asked for. In the seven seconds from then, the nodes of the last run used 28% more CPU than those of the one before.
 Its relays gave 4,739 payments to the courier, which asked after a parcel 70,715 times and made 7,605 offers, on the links that rescues use. Two thirds of the offers were of what the builder had.
+
+These are at full size, one run to a row, on a machine that had other work. The first three had first call on 24 cores and shared a busy disk, which held acknowledgements for up to 11 s in the third.
+The others had first call on 32, and kept their data in memory. *Mended* has [the cure for slow neighbours](../bugs/slow-neighbour-is-taken-for-a-fork.md) and a new profile.
+
+| Cores | Build | By courier in the reorganization: p50, p99, s | Making the branches, s | Late: rescues, ordinary |
+|--:|---|---|--:|---|
+| 24 | 1038d5b | 0.37, 2.00 | 38 | 0, **7** |
+| 24 | 33d1d67 | 0.36, 1.40 | 19 | 0, **10** |
+| 24 | Mended | 5.09, 10.2 | 36 | **28, 18** |
+| 32 | 33d1d67 | 0.18, 0.34 | 14 | 0, 0 |
+| 32 | Mended, at 754b3be | 0.52, 1.82 | 18 | 0, 0 |
+| 32 | The same without shedding, refills or the fallback of revived payments | 0.44, 1.25 | 19 | 0, 0 |
 
 ## A starved relay
 

@@ -2,6 +2,7 @@
 
 mod attacks;
 mod backups;
+mod building;
 mod clients;
 mod command_line;
 mod dashboard;
