@@ -42,6 +42,22 @@ Two later commits were timed in the same way, and **failed the gates in every ru
 | A relay's mean CPU for each transaction, µs | 86, 83, 81 | 94, 92, 94 | 88, 84, 86 | 94, 98, 95 |
 | The machine's wait for its host's cores, s | 40, 76, 23 | 203, 31, 204 | 306, 228, 115 | 161, 217, 306 |
 
+The next build is 06f7458 with bd48703, f5cd2a0 and a new profile, which makes three cures for that. It still [fails more often than 33d1d67](../bugs/rush-under-attack-makes-payments-late.md).
+
+| Three runs, in order | 33d1d67 | With the cures |
+|---|---|---|
+| The worst class's p99 by courier, s | 0.73, 0.43, 0.55 | **1.45, 1.73, 1.49** |
+| By gossip alone | 2.02, 1.02, 2.50 | 2.28, 2.13, 1.79 |
+| By `sendrawtransaction` | 3.40, 1.94, 3.84 | 2.45, 2.89, 1.99 |
+| Rescues that were late | 0, 0, 0 | 0, 0, 0 |
+| Timed ordinary transactions that were late, of some 800 | 0, 0, **1** | **8, 6**, 0 |
+| Ordinary calls with no answer | 1, 0, 0 | 80, 0, 0 |
+| A relay's mean CPU for each transaction, µs | 89, 81, 85 | 88, 90, 90 |
+| A builder's | 156, 155, 151 | 162, 166, 170 |
+| A relay's mean peak memory, MiB | 297, 290, 293 | 349, 326, 323 |
+| The gates | passed, passed, **failed** | **failed, failed**, passed |
+| The machine's wait for its host's cores, s | 202, 33, 416 | 295, 65, 150 |
+
 ## Starts and memory
 
     ferro bench-saved --packages 400000 --seconds 10 --rate 200

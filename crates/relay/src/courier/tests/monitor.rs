@@ -246,3 +246,13 @@ fn dear_payments_that_a_slow_builder_lacks_leave_turns_for_the_oldest() {
     assert!((0..55).all(|serial| gone.iter().any(|it| it.0 == serial)));
     assert!(gone.iter().any(|it| it.0 > 8_000), "and the best go too");
 }
+
+#[test]
+#[should_panic(expected = "known bug rush-under-attack-makes-payments-late")]
+fn thirty_dear_payments_a_second_that_a_slow_builder_lacks_go_in_time() {
+    let is_dear = |serial| serial % 10 == 9;
+    let gone = beside_a_slow_builder(|it| if is_dear(it) { 50_000 } else { 5_000 });
+    let in_time = gone.iter().filter(|it| is_dear(it.0) && it.1 <= 8_000).count();
+    assert!(in_time > 0, "the courier took none");
+    assert!(in_time == 9_000 / 10, "known bug rush-under-attack-makes-payments-late");
+}
