@@ -8,7 +8,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 
 <!-- Written by tests/outside/bugs/list. -->
 
-195 of 224 are fixed.
+196 of 226 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -132,6 +132,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [payment-misses-an-unheard-builder](payment-misses-an-unheard-builder.md) | 2 | broken promise | fixed |
 | [rescue-is-dropped-as-junk](rescue-is-dropped-as-junk.md) | 2 | broken promise | fixed |
 | [rush-of-blocks-refuses-wallets](rush-of-blocks-refuses-wallets.md) | 2 | broken promise | fixed |
+| [rush-under-attack-makes-payments-late](rush-under-attack-makes-payments-late.md) | 2 | broken promise | **open** |
 | [starved-relay-makes-payments-late](starved-relay-makes-payments-late.md) | 2 | broken promise | fixed |
 | [wallet-examples-give-up](wallet-examples-give-up.md) | 2 | broken promise | fixed |
 | [copied-segments-are-not-synced](copied-segments-are-not-synced.md) | 3 | lost data | fixed |
@@ -169,6 +170,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [wrong-clock-misjudges-a-rush](wrong-clock-misjudges-a-rush.md) | 3 | wrong answer | fixed |
 | [damaged-read-only-chain-stops-the-node](damaged-read-only-chain-stops-the-node.md) | 3 | crash or hang | fixed |
 | [failed-upgrade-looks-damaged](failed-upgrade-looks-damaged.md) | 3 | crash or hang | fixed |
+| [new-profile-breaks-an-old-build](new-profile-breaks-an-old-build.md) | 3 | crash or hang | fixed |
 | [ranking-a-branch-overflows](ranking-a-branch-overflows.md) | 3 | crash or hang | fixed |
 | [slow-clients-hold-the-room-for-replies](slow-clients-hold-the-room-for-replies.md) | 3 | crash or hang | fixed |
 | [a-crowd-closes-a-wallets-connection](a-crowd-closes-a-wallets-connection.md) | 3 | broken promise | fixed |

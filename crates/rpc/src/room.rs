@@ -1,7 +1,7 @@
 //! What clients share: connections, and memory for large requests. One rule holds for both.
 //!
 //! Newcomers wait in order. While one does, the client that has kept the server waiting longest makes
-//! way, once it has had its [`TURN`]. The older half of a room never does, so that lasting streams and
+//! way, once it has had its `TURN`. The older half of a room never does, so that lasting streams and
 //! slow uploads get through a crowd. A call that is being worked on is never broken off.
 
 use std::collections::BTreeMap;
