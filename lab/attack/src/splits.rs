@@ -45,6 +45,10 @@ pub(super) struct Split {
     waves: VecDeque<Vec<Tx>>,
     /// The links to builders that have refused a rival of the last split.
     refusing: BTreeSet<LinkId>,
+    /// Whether a blocker has won its race to the builders. It has one signature to check, and a rival many.
+    /// From then on the blockers wait until a builder has answered.
+    has_lost: bool,
+    blockers: Vec<Tx>,
 }
 
 /// One rival with its blocker, and the junk that it keeps from the builders.
@@ -57,8 +61,8 @@ struct Group {
 
 impl Split {
     pub(super) fn new(goal: Goal) -> Self {
-        let (split_after_blocks, next_move, waves, refusing) = Default::default();
-        Self { goal, split_after_blocks, next_move, waves, refusing }
+        let (split_after_blocks, next_move, waves, refusing, blockers) = Default::default();
+        Self { goal, split_after_blocks, next_move, waves, refusing, has_lost: false, blockers }
     }
 
     fn split(&mut self, hands: &mut Hands) {
@@ -69,6 +73,7 @@ impl Split {
         };
         self.waves.clear();
         self.refusing.clear();
+        self.blockers.clear();
         for Group { rival, rival_rate, blocker, waves } in groups {
             let fee_sat = rival_rate * u64::from(rival.vsize());
             let rival = [rival.fee_sat(fee_sat).build()];
@@ -76,11 +81,20 @@ impl Split {
             for link in hands.links(Use::Courier) {
                 hands.hand_in(link, rival.clone().into());
             }
-            for link in hands.links(Use::Attack) {
-                hands.push(link, std::slice::from_ref(&blocker));
+            self.blockers.push(blocker);
+            if !self.has_lost {
+                self.push_blockers(hands);
             }
             self.waves.resize(waves.len(), Vec::new());
             self.waves.iter_mut().zip(waves).for_each(|(all, wave)| all.extend(wave));
+        }
+    }
+
+    fn push_blockers(&mut self, hands: &mut Hands) {
+        for blocker in self.blockers.drain(..) {
+            for link in hands.links(Use::Attack) {
+                hands.push(link, std::slice::from_ref(&blocker));
+            }
         }
     }
 }
@@ -94,12 +108,16 @@ impl Tactic for Split {
     /// If the blocker has reached most builders first, there is no split. The junk would then buy their
     /// blocks and rightly outbid the rescues, so it is held back, and the split is made again.
     fn intercept(&mut self, link: LinkId, message: Message, hands: &mut Hands) -> Option<Message> {
+        if let Message::Courier(CourierMessage::Receipt(..)) = &message {
+            self.push_blockers(hands);
+        }
         if let Message::Courier(CourierMessage::Receipt(_, Answer::Refused(_))) = &message
             && self.goal == Goal::Flush
             && self.refusing.insert(link)
             && 2 * self.refusing.len() > hands.links(Use::Courier).len()
             && self.split_after_blocks.take().is_some()
         {
+            self.has_lost = true;
             hands.tally.note("splits_lost", 1);
         }
         Some(message)
@@ -119,6 +137,9 @@ impl Tactic for Split {
         if !is_split {
             self.split_after_blocks = Some(blocks);
             return self.split(hands);
+        }
+        if !self.blockers.is_empty() {
+            return self.push_blockers(hands);
         }
         // Each relay gets a share of the junk, and passes it on to all the others.
         let relays = hands.links(Use::Attack);
