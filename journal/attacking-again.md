@@ -59,4 +59,4 @@ With probes, in five runs on crowded cores, the blocker was first at 0, 0, 1, 2 
 Delaying the rival by 0.2 s gave the same. The attacker now splits again if most builders refuse its rival. Six of the eight runs that shared 16 cores for this also failed that test with many late rescues, which we did not trace.
 
 That test later failed again, when the attacker lost the race 25 times running and so sent no junk. A builder takes some 14 ms over the rival's many signatures, and the blocker has one. In four runs on eight cores,
-three lost their first split. So once it has lost, the attacker holds its blockers until a builder has answered. The first try is as it was, and the test still requires that the attack ran.
+three lost their first split. So once it has lost, the attacker holds its blockers until a builder has answered. The first try is as it was. A rival with a start could reach the relays first, so the test now also requires that their floor rose.

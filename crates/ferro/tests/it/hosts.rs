@@ -143,6 +143,8 @@ fn hosts_play_the_hostile_benchmark_between_them() {
         let has_arrived = |row: &Value| row["class"] == class && row["p50_s"].is_number();
         assert!(list("rows").iter().any(has_arrived), "{class}: {report}");
     }
+    // Junk that the relays refuse flushes nothing. Theirs pays 60 sat/vB.
+    assert!(report["hostile"]["splits"]["floors"][0].as_f64() > Some(50.0), "{report}");
     assert_eq!(report["hostile"]["reorganization"]["has_run"], true, "{report}");
     assert_eq!(report["check"]["findings"]["tips"]["broken"], 0, "{report}");
 

@@ -7,7 +7,7 @@ use ferro_relay::courier::{CourierMessage, Ending, ParcelId, Priority, Seal};
 
 use super::FAR_DEADLINE;
 use super::world::{BLOCK_VBYTES, World};
-use crate::rig::network;
+use crate::rig::{Liar, network};
 
 const BUILDERS: usize = 2;
 const REACHED: usize = BUILDERS;
@@ -114,6 +114,17 @@ fn a_strangers_word_holds_no_ladder() {
     let (rung, seal) = (world.rungs[0].txid(), Seal { tick: 9, code: [0; 16] });
     let word = CourierMessage::Ended(Ending { rung, seals: [seal].into() });
     world.rig.say_as_stranger(0, Purpose::Courier, [word.into()]);
+    assert_eq!(world.rung_after_a_block(), Some(1));
+}
+
+#[test]
+fn a_builders_forged_word_holds_no_ladder() {
+    let mut world = World::refilled(64);
+    world.rig.liar = Some(Liar::new(0));
+    world.give(&[CUT_OFF], 1, |it| it.ladder(FAR_DEADLINE));
+    world.run_s(1);
+    let (rung, seal) = (world.rungs[0].txid(), Seal { tick: 9, code: [0; 16] });
+    world.rig.say_as_liar(CourierMessage::Ended(Ending { rung, seals: [seal].into() }));
     assert_eq!(world.rung_after_a_block(), Some(1));
 }
 
