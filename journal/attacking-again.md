@@ -60,3 +60,4 @@ Delaying the rival by 0.2 s gave the same. The attacker now splits again if most
 
 That test later failed again, when the attacker lost the race 25 times running and so sent no junk. A builder takes some 14 ms over the rival's many signatures, and the blocker has one. In four runs on eight cores,
 three lost their first split. So once it has lost, the attacker holds its blockers until a builder has answered. The first try is as it was. A rival with a start could reach the relays first, so the test now also requires that their floor rose.
+Four runs at once on eight cores then passed. Five more, which shared those cores with a compiler, all raised the floor but failed as the starved runs above did, with a third or more of their rescues late.

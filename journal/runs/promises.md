@@ -6,9 +6,9 @@ repeated for a pass. Each had a release build and 60 s of faults. The light prof
 
     python3 tests/outside/promises/promise_check.py --profile PROFILE --seed SEED
 
-These 148 runs had 2058 faults. Seeds 7401 to 7417 are one pass over every profile, at 999a5e3. Seeds 8101 to 8129 are a second, by another reviewer, with five seeds each of `cold`, `pruned` and `builders`.
+These 165 runs had 2282 faults. Seeds 7401 to 7417 are one pass over every profile, at 999a5e3. Seeds 8101 to 8129 are a second, by another reviewer, with five seeds each of `cold`, `pruned` and `builders`.
 Seeds 8501 to 8517 are a third, at c3c7329, by yet another. Seeds 8601 to 8617 are a fourth, at 1038d5b, by a new reviewer and each on cores of its own.
-Seeds 8621 to 8635 add five each of `cold`, `pruned` and `builders`.
+Seeds 8621 to 8635 add five each of `cold`, `pruned` and `builders`. Seeds 8801 to 8817 repeat that reviewer's pass at 7efbf7d.
 
 | Commit | Profile | Seed | Faults | Acknowledged | Verdict | Why |
 |---|---|--:|--:|--:|---|---|
@@ -160,6 +160,23 @@ Seeds 8621 to 8635 add five each of `cold`, `pruned` and `builders`.
 | 1038d5b | `builders` | 8633 | 9 | 155,391 | held |  |
 | 1038d5b | `builders` | 8634 | 6 | 142,381 | held |  |
 | 1038d5b | `builders` | 8635 | 8 | 140,124 | held |  |
+| 7efbf7d | `mixed` | 8801 | 20 | 22,892 | held |  |
+| 7efbf7d | `calm` | 8802 | 0 | 24,921 | held |  |
+| 7efbf7d | `timer` | 8803 | 23 | 22,830 | held |  |
+| 7efbf7d | `scarce` | 8804 | 23 | 14,461 | held |  |
+| 7efbf7d | `floors` | 8805 | 6 | 14,316 | held |  |
+| 7efbf7d | `gossip` | 8806 | 15 | 24,186 | held |  |
+| 7efbf7d | `gossip+floors` | 8807 | 6 | 16,770 | held |  |
+| 7efbf7d | `island` | 8808 | 9 | 11,315 | held |  |
+| 7efbf7d | `pruned` | 8809 | 6 | 24,514 | held |  |
+| 7efbf7d | `lost-chain` | 8810 | 1 | 9,786 | **B3, R6 broken** | The same as 7104 |
+| 7efbf7d | `disks` | 8811 | 31 | 23,973 | held |  |
+| 7efbf7d | `cold` | 8812 | 8 | 20,528 | held |  |
+| 7efbf7d | `quota` | 8813 | 28 | 18,162 | held |  |
+| 7efbf7d | `gateway` | 8814 | 26 | 23,006 | held |  |
+| 7efbf7d | `reorg` | 8815 | 8 | 165,925 | held |  |
+| 7efbf7d | `builders` | 8816 | 6 | 150,527 | held |  |
+| 7efbf7d | `stacked` | 8817 | 8 | 158,083 | held |  |
 
 ## A confirmed ladder is called invalid
 
@@ -243,6 +260,8 @@ These had four or five cores. *Ample* and *scarce* are `tools/campaign`. *Mishap
 | c3c7329 | scarce | 8542 | 19 | passed |
 | 1038d5b | scarce | 8618 | 17 | passed |
 | 1038d5b | ample | 8619 | 21 | passed |
+| 7efbf7d | scarce | 8818 | 21 | passed |
+| 7efbf7d | ample | 8819 | 24 | passed |
 
 Two more, with seeds 7133 and 7135, were started by mistake in a network whose loopback was down, and never began. Nor did 8131 to 8136, which were given a list of expected failures that was newer than the program.
 
