@@ -32,6 +32,10 @@ pub struct Args {
     #[arg(long)]
     check: bool,
     /// If the saved packages are damaged, keep all that are intact, say what is lost, and exit
+    // It gains every intact package of a store that no start accepts. How many depends on the damage, and
+    // was not measured. It is off because a node that did this unasked would deny packages that it had
+    // acknowledged, and nobody would know to restore them. Use it when a refusal names it. See
+    // `journal/bugs/one-damaged-record-costs-all.md`.
     #[arg(long, conflicts_with = "check")]
     salvage: bool,
     /// The launcher that started this node. The node dies with it

@@ -31,6 +31,9 @@ pub struct Args {
     #[command(flatten)]
     target: Target,
     /// Keep trying while the node is down or catching up
+    // It spares a script a loop of its own, which was not measured. It is off because a node that stays
+    // down would hang the caller. Turn it on straight after starting a node. `journal/bugs.md` has its one
+    // bug.
     #[arg(long)]
     wait: bool,
     /// How long to wait for the answer

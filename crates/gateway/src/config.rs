@@ -28,6 +28,9 @@ pub struct Config {
     #[serde(default = "default_log")]
     pub log: String,
     /// Whether to log one JSON object a line.
+    ///
+    /// It is off for the same reasons as a node's `log_json`: turn it on when a program reads the log.
+    /// Nothing was measured, and no journal entry covers it.
     #[serde(default)]
     pub log_json: bool,
     /// The nodes, which should share no disk.

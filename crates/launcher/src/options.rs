@@ -38,6 +38,8 @@ pub struct Options {
     #[arg(long, value_name = "K", default_value_t = Self::default().outbound)]
     pub outbound: usize,
     /// `world` delays every link as if the nodes sat in eight regions
+    // It gains realistic times on one machine, which is no gain to measure. It is off because it only slows
+    // the network. Turn it on when times are to be compared with the world's. See `journal/transport.md`.
     #[arg(long, default_value = "none")]
     #[arg(value_parser = either([("none", Latency::None), ("world", Latency::World)]))]
     pub latency: Latency,

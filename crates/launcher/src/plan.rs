@@ -75,10 +75,15 @@ pub struct Layout {
     #[arg(long, value_name = "PORT", default_value_t = 9_000)]
     pub first_port: u16,
     /// Take JSON-RPC from other machines too. It is not encrypted
+    // It lets another machine load and judge the network, which is no gain to measure. It is off because
+    // passwords would travel in the clear. Turn it on for tests on a private network. See
+    // `journal/judging-from-outside.md`.
     #[arg(long)]
     pub remote_rpc: bool,
     /// Turn the courier off at every K-th node, so that one run also times rescues by gossip alone.
     /// An odd K spreads those nodes over all the regions
+    // It saves a second run, and no other gain was measured. It is off because those nodes lose the
+    // courier's protection. Set it only to measure, as in `journal/runs/scale.md`.
     #[arg(long, value_name = "K")]
     pub no_courier_every: Option<NonZeroUsize>,
 }

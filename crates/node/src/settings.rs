@@ -36,9 +36,23 @@ pub struct Settings {
 #[serde(default, deny_unknown_fields)]
 pub struct ChainSettings {
     /// Delete the bodies of all but this many recent blocks, and at least 24. Builders keep all.
+    ///
+    /// It gains disk: 42 MB for each full block that goes. It is off because a node that is far behind
+    /// needs somebody who has every block, and a deeper reorganization makes this one fetch the whole chain
+    /// again. Set it at a relay whose disk would fill, if other relays keep all. See
+    /// `journal/few-blocks.md`.
     pub keep_blocks: Option<u32>,
     /// Delete the oldest bodies while all together are longer than this, but never the last two.
+    ///
+    /// It gains a bound that saved packages cannot raise: it was made to fit a relay into 450 MB, where 14
+    /// full blocks take 810. The coins still grow by 16 MB a block. It is off for the same reasons as
+    /// `keep_blocks`, and makes a fresh start likelier. Set it only where that one cannot free enough. See
+    /// `journal/few-blocks.md`.
     pub keep_bytes: Option<u64>,
     /// Hashes added to each check of a simulated signature, to stand in for the cost of a real one.
+    ///
+    /// It gains a user nothing, and is 0 because it only burns CPU. Set it in a test in which checking
+    /// signatures must be dear, as the hostile benchmark does (`journal/hostile-benchmark.md`). Its own
+    /// effect was not measured.
     pub signature_extra_hashes: u32,
 }

@@ -15,6 +15,10 @@ pub struct Config {
     /// The address to dial from, on a host that has several.
     pub source: Option<IpAddr>,
     /// Whether transactions are sent in their compact form, where the other end agrees.
+    ///
+    /// It gains a tenth of a relay's traffic: 1.10 bytes for each byte accepted, from 1.22, in one run
+    /// (`journal/compact-transactions.md`). It is off only in this default, which tools and tests use. A
+    /// node always turns it on, and so should anything else that carries many transactions.
     pub compact: bool,
     /// How long a connection may take to prove who it is. Stops sockets that say nothing.
     pub handshake_timeout: Duration,

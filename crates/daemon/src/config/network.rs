@@ -21,6 +21,10 @@ pub struct NetworkFile {
     /// The time between blocks. With 0, they are made only on request.
     pub block_interval_s: u32,
     /// Delay that nodes add to their links, for networks that are not really spread out.
+    ///
+    /// It gains realistic times on one machine, and nothing that was measured as a gain. It is off because
+    /// it only slows a real network. Turn it on for tests and benchmarks on loopback. See
+    /// `journal/transport.md`.
     pub latency: Latency,
     /// A few nodes to learn the rest from.
     pub bootstrap: Vec<NodeAddress>,

@@ -28,6 +28,9 @@ pub struct NodeFile {
     /// Which events are logged: a level, or a list such as `warn,ferro_relay=debug`.
     pub log: String,
     /// Whether each event is logged as a line of JSON.
+    ///
+    /// It gains logs that a collector can parse. Neither gain nor cost was measured, and no journal entry
+    /// covers it. It is off because people read text more easily. Turn it on when a program reads the log.
     pub log_json: bool,
     /// How long a node lets gossip and lone payments gather before it wakes for them.
     pub gather_ms: u8,
@@ -58,6 +61,11 @@ pub struct RpcSection {
     /// `user:password`. Without it, a fresh password goes into `.cookie` in the data directory.
     pub auth: Option<String>,
     /// A second `user:password`, which cannot stop the node, move its tip or change its links.
+    ///
+    /// It gains that a wallet's leaked password gives no control of the node, which is not a thing to
+    /// measure. It is off because the operator must choose it. Set it whenever a wallet or a gateway calls
+    /// the node. No journal entry weighs it, but `journal/bugs/documents-say-what-is-untrue.md` put it into
+    /// the threat model.
     pub wallet_auth: Option<String>,
 }
 

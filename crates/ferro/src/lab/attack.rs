@@ -36,6 +36,8 @@ pub struct Args {
     #[arg(long, value_name = "PER_SECOND", value_parser = value_parser!(u32).range(1..=1_000_000))]
     rate: Option<u32>,
     /// Sign with real ECDSA, as the kinds from `door-signatures` on always do
+    // It gains the true cost of signatures, and is off because a node then needs about seven times the CPU
+    // (`journal/runs/calm.md`). Turn it on to try the verifying threads, if there are cores to spare.
     #[arg(long)]
     ecdsa: bool,
     /// Run only on these cores, such as 6,7

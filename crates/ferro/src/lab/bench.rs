@@ -44,6 +44,8 @@ pub struct Args {
     #[arg(long, default_value = "on", action = ArgAction::Set, value_parser = ferro_launcher::on_or_off())]
     courier: bool,
     /// Sign the ordinary traffic and its rescues with real ECDSA
+    // It gains the true cost of signatures, and is off because a node then needs about seven times the CPU
+    // (`journal/runs/calm.md`). Turn it on to try the verifying threads, if there are cores to spare.
     #[arg(long, conflicts_with = "hostile")]
     ecdsa: bool,
     #[command(flatten)]

@@ -24,6 +24,9 @@ pub struct Args {
 #[derive(Debug, clap::Args)]
 pub struct Judging {
     /// Leave out the promises about time, for a machine too busy to keep them
+    // It lets a busy machine still check for losses and wrong answers, which is no gain to measure. It is
+    // off because lateness then goes unseen. Turn it on only without cores to spare, as in
+    // `journal/runs/ladders.md`.
     #[arg(long)]
     pub untimed: bool,
     /// For how many blocks the nodes were set to keep a confirmed or conflicted record

@@ -40,6 +40,8 @@ pub struct Args {
     #[arg(long, value_name = "TX/S", default_value_t = 3_000)]
     rate: u32,
     /// Sign the ordinary traffic and its rescues with real ECDSA
+    // It gains the true cost of signatures, and is off because a node then needs about seven times the CPU
+    // (`journal/runs/calm.md`). Turn it on to try the verifying threads, if there are cores to spare.
     #[arg(long)]
     ecdsa: bool,
     /// Decides the traffic and the faults

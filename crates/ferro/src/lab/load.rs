@@ -29,9 +29,14 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
     /// Record no history. At 3,000 tx/s it grows by 4 MB a second
+    // It gains that much disk. It is off because `ferro check` then has nothing to judge. Turn it on for
+    // runs that only measure, as in `journal/relay-memory.md`.
     #[arg(long, conflicts_with = "history")]
     no_history: bool,
     /// Ask a builder for the blocks that the last rescues need, instead of waiting for them
+    // It saves the wait for those blocks, which was not measured. It is off because it makes blocks that
+    // the network's timer would not. Turn it on for short runs, or with no timer, as in
+    // `journal/payments-together.md`.
     #[arg(long)]
     mine_at_end: bool,
     /// How many runs like this one load the network at once. Give each its own seed and history

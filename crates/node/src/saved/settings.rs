@@ -14,6 +14,9 @@ pub struct SavedSettings {
     /// How many waiting records and ladders are tried each second although nothing has woken them.
     pub rechecks_per_s: u32,
     /// Whether every payment is saved as a package. The courier's settings say so.
+    ///
+    /// It is a copy of `courier.every_transaction`, whose comment says what it gains and when to turn it
+    /// on.
     #[serde(skip)]
     pub couriers_all: bool,
 }

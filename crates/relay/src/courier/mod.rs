@@ -62,6 +62,12 @@ pub struct Settings {
     /// Whether this node sends its packages by courier. A builder's endpoint is open either way.
     pub enabled: bool,
     /// Whether `sendrawtransaction` uses it too, which shows the builders where a payment came from.
+    ///
+    /// It gains a payment the courier at once, where `when_gossip_fails` waits eight seconds. That was not
+    /// measured for payments. For packages among twelve honest nodes the courier saved 40 ms at the 99th
+    /// percentile (`journal/courier.md`), and it matters most where gossip is cut (`journal/islands.md`).
+    /// It is off for privacy. Turn it on at a node that serves only Lightning nodes which know no other
+    /// call.
     pub every_transaction: bool,
     /// Whether a `sendrawtransaction` uses it once nothing has shown for eight seconds that the builders
     /// hold it, which shows them where that payment came from. It keeps three links open for good,

@@ -50,6 +50,9 @@ pub struct Options {
     #[arg(long, default_value_t = 20, value_parser = value_parser!(u64).range(1..=120))]
     pub seconds: u64,
     /// Sign the feeders' traffic with real ECDSA
+    // It gains the true cost of signatures: 73 to 79 µs of a node's CPU for each transaction, where
+    // simulated ones take 9 to 12 (`journal/runs/calm.md`). It is off because few machines have that for a
+    // whole network. Turn it on to measure verifying. See `journal/signatures-off-the-main-loop.md`.
     #[arg(long)]
     pub ecdsa: bool,
     /// Peers of each node that announce all the traffic, by turns
