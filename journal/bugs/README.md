@@ -4,7 +4,7 @@ Reviewers who had not written the code listed 108 at 33d1d67, and more have been
 Rank 1 loses data or a wallet's money, gives a wrong answer after an ordinary fault, or lets a stranger in. Rank 2 breaks a promise in a way
 that a user can meet. Rank 3 is rare, small, or perhaps beyond any fix.
 
-Each page names the bug's **Cases**, which are [black-box](../../tests/outside/README.md), and its **Tests**, which CI runs.
+Each page says who found the bug, and names its **Cases**, which are [black-box](../../tests/outside/README.md), and its **Tests**, which CI runs.
 
 <!-- Written by tests/outside/bugs/list. -->
 

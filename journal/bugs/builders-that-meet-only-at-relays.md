@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
+- **Found by:** a developer or a reviewer of the fixes; which was not recorded
 - **Cases:** `pruned_relay_cannot_carry_blocks_between_builders`
 - **Tests:** `a_builder_does_not_start_a_chain_with_the_emptied_relay_that_leads_to_its_fellow`, `builders_that_meet_only_at_a_relay_come_back_unaided`, `a_relay_that_had_nobody_to_ask_vouches_for_nothing`, `a_relay_that_wakes_with_a_builder_tells_it_nothing_from_before_the_pause`
 

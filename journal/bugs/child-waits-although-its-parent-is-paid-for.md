@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
+- **Found by:** the independent promise check
 - **Cases:** `a_child_follows_the_parent_that_its_sibling_paid_for`
 - **Tests:** `a_child_follows_the_parent_that_its_sibling_has_paid_for`, `small_children_cannot_make_a_flood_of_their_heavy_siblings`
 

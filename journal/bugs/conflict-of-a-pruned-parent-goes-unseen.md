@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
+- **Found by:** the independent promise check
 - **Cases:** `conflict_of_a_pruned_parent_is_seen`
 - **Tests:** `a_record_whose_parent_was_already_pruned_is_conflicted_after_starting_over`, `a_record_whose_parent_was_pruned_later_is_conflicted_after_starting_over`, `what_young_blocks_spent_is_known_before_during_and_after_their_pruning`, `spends_read_as_they_were_kept_or_not_at_all`
 

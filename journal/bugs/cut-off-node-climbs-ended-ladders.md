@@ -3,6 +3,7 @@
 - **State:** open
 - **Rank:** 1
 - **Kind:** wrong answer
+- **Found by:** a developer or a reviewer of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_ladder_does_not_climb_once_it_has_ended_at_a_node_that_can_tell_nobody`, `a_running_node_that_its_gateway_cannot_reach_climbs_no_ladder_that_has_ended`
 

@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise, security
+- **Found by:** the independent promise check
 - **Cases:** none
 - **Tests:** `a_payment_that_a_package_displaces_at_the_far_end_returns`
 

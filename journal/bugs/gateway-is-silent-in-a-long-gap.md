@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
+- **Found by:** the gateway's wide fault test
 - **Cases:** none
 - **Tests:** `a_gap_in_the_events_is_told_for_as_long_as_a_refill_keeps_it_open`, `nodes_on_an_old_tip_do_not_cover_for_the_one_that_has_the_blocks`
 

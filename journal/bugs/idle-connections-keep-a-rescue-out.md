@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
+- **Found by:** a reviewer of the fixes
 - **Cases:** none
 - **Tests:** `an_idle_connection_makes_way_and_no_reply_is_cut_short`
 

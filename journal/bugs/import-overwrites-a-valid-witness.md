@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** lost data
+- **Found by:** a reviewer of the fixes
 - **Cases:** none
 - **Tests:** `a_newer_import_does_not_put_a_forged_witness_in_the_place_of_a_valid_one`
 

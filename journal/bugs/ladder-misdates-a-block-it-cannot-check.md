@@ -3,6 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
+- **Found by:** a developer or a reviewer of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_wrong_clock_at_a_builder_that_cannot_be_asked_changes_no_climb`, `old_blocks_cost_nothing_although_the_nodes_clock_is_put_forward_while_it_is_down`
 

@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
+- **Found by:** a random history of `delivery_cases.py`
 - **Cases:** none
 - **Tests:** `a_parent_that_fits_a_full_pool_gets_in_although_its_child_does_not`, `a_full_pool_takes_as_much_of_a_chunk_as_fits`
 

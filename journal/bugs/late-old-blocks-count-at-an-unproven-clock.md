@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
+- **Found by:** a developer or a reviewer of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `old_blocks_cost_nothing_at_a_node_that_has_seen_no_fresh_one`, `a_wrong_clock_at_the_relay_or_at_a_builder_changes_no_climb`, `one_builders_clock_does_not_date_anothers_blocks`, `a_ladder_climbs_again_after_its_nodes_clock_is_set_back`, `what_a_builders_clock_once_said_is_forgotten_when_it_cannot_be_asked_again`, `a_peer_that_does_not_tell_the_time_does_not_keep_up_an_earlier_peers_lie`
 

@@ -3,6 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
+- **Found by:** a developer or a reviewer of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `what_has_confirmed_behind_a_relay_that_nobody_has_dialled_crosses_a_ruling`, `payments_cross_between_builders_that_have_been_apart_for_thirty_blocks`, `a_long_branch_that_is_ruled_out_is_read_and_not_stored`, `the_pool_of_a_relay_that_nobody_has_dialled_crosses_a_ruling`
 

@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
+- **Found by:** a reviewer of the fixes
 - **Cases:** none
 - **Tests:** `a_loss_is_mended_in_time_although_its_notice_is_lost_with_the_link`
 

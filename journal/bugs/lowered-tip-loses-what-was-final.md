@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
+- **Found by:** the independent promise check
 - **Cases:** none
 - **Tests:** `what_was_not_final_while_a_tip_was_lower_comes_back_from_a_neighbour_that_kept_it`
 

@@ -3,6 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
+- **Found by:** a developer or a reviewer of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `thousands_of_ladders_keep_their_rungs_on_a_full_disk`, `many_climbs_on_a_full_disk_leave_room_for_the_names_of_later_ones`, `a_climb_that_did_not_fit_in_a_write_does_not_wait_for_the_next_try`
 

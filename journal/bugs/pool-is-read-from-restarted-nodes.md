@@ -3,6 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** wrong answer
+- **Found by:** a reviewer of the fixes
 - **Cases:** none
 - **Tests:** `no_pool_is_read_while_no_node_that_is_up_has_what_was_acknowledged`
 

@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
+- **Found by:** the independent promise check
 - **Cases:** none
 - **Tests:** `a_read_that_pruning_overtakes_is_no_fault_of_the_disk`
 

@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
+- **Found by:** the reviewers of 33d1d67
 - **Cases:** `ready_when_two_emptied_nodes_meet`, `emptied_builder_signs_on_an_empty_chain`, `ready_after_three_seconds_among_starting_peers`, `ready_at_once_as_the_only_published_builder`, `ready_when_its_source_stalls_for_six_seconds`, `ready_after_a_minute_without_a_source`, `pruned_relay_starts_over_and_answers_from_genesis`, `emptied_nodes_do_not_answer_from_an_empty_chain`, `emptied_nodes_do_not_answer_or_build_from_nothing`, `emptied_builders_do_not_answer_before_they_hear_their_healthy_peers`
 - **Tests:** `emptied_relays_do_not_vouch_for_each_other`, `two_builders_of_three_do_not_start_a_chain`, `the_only_published_builder_waits_to_be_dialled`, `a_builder_without_an_address_does_not_start_a_chain_with_an_emptied_fellow`, `a_node_that_loses_its_source_half_way_is_not_ready`, `a_whole_network_comes_back_unaided_although_its_builders_are_emptied`, `a_network_that_has_lost_a_builder_starts_on_the_operators_order`, `relays_on_an_island_have_a_builders_word_by_courier`, `a_starting_node_hands_its_packages_to_the_builders`, `a_peer_that_is_starting_too_excuses_no_low_answer`
 

@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
+- **Found by:** the gateway's wide fault test
 - **Cases:** none
 - **Tests:** `a_repeat_that_has_risen_too_little_does_not_lower_its_records_stamp`, `a_call_that_has_risen_too_little_still_gives_its_parent_its_status`
 

@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
+- **Found by:** the independent promise check
 - **Cases:** none
 - **Tests:** `gossip_brings_a_builder_what_confirmed_on_a_branch_that_it_has_ruled_out`, `payments_cross_both_ways_between_builders_that_a_ruling_keeps_apart`
 

@@ -3,6 +3,7 @@
 - **State:** open
 - **Rank:** 2
 - **Kind:** broken promise
+- **Found by:** the hostile benchmark, alternated with 33d1d67
 - **Cases:** none
 - **Tests:** `thirty_dear_payments_a_second_that_a_slow_builder_lacks_go_in_time`
 

@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** lost data, security
+- **Found by:** a developer or a reviewer of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_salvage_takes_no_record_from_inside_one_whose_length_is_damaged`, `an_unsealed_store_is_sealed_by_cleaning_and_loses_nothing_at_any_step`, `a_store_of_one_write_outlasts_its_first_sector`, `sealing_leaves_a_nearly_full_disk_its_room`
 

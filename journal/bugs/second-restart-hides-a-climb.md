@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
+- **Found by:** a reviewer of the fixes
 - **Cases:** none
 - **Tests:** `a_second_restart_does_not_hide_the_blocks_in_the_place_of_a_lost_one`, `a_block_that_was_dated_after_its_child_does_not_count_again_when_it_is_fetched_again`
 

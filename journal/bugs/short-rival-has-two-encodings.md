@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
+- **Found by:** the fuzzer
 - **Cases:** none
 - **Tests:** `a_short_rival_has_no_long_form`
 

@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
+- **Found by:** a reviewer of the fixes
 - **Cases:** none
 - **Tests:** `a_payment_stands_out_in_a_shortlist_neither_by_its_rank_nor_by_its_absence`, `a_payment_gets_its_true_rank_once_the_builders_are_slow_to_show_it`
 

@@ -3,6 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
+- **Found by:** a developer or a reviewer of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_large_package_is_read_behind_a_long_line_of_trickles`, `a_large_package_is_read_while_others_of_its_size_trickle_in`, `a_long_poll_gives_up_its_room_and_work_does_not`, `a_crowd_of_slow_uploads_that_keep_coming_back_all_get_through`
 

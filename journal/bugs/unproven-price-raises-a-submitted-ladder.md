@@ -3,6 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
+- **Found by:** a reviewer of the fixes
 - **Cases:** none
 - **Tests:** `a_price_without_a_quorum_raises_no_ladder_that_is_submitted_or_repeated`
 

@@ -18,10 +18,12 @@ def case_files():
 
 def read_bug(page):
     text = page.read_text()
-    fields = dict(re.findall(r"^- \*\*(\w+):\*\* (.*)", text, re.M))
+    fields = dict(re.findall(r"^- \*\*([\w ]+):\*\* (.*)", text, re.M))
     kinds = fields.get("Kind", "").split(", ")
     if fields.get("State") not in ("open", "fixed") or fields.get("Rank") not in ("1", "2", "3") or not set(kinds) <= set(KINDS):
         raise SystemExit(f"{page}: it needs a State (open or fixed), a Rank (1 to 3) and a Kind ({', '.join(KINDS)})")
+    if "Found by" not in fields:
+        raise SystemExit(f"{page}: it needs a line `- **Found by:** ...`")
     cases, tests = (re.findall(r"`(\w+)`", fields.get(name, "")) for name in ("Cases", "Tests"))
     issue = re.search(r"^## Known issue\n(.*?)(?=^## |\Z)", text, re.M | re.S)
     return Bug(page.stem, fields["State"] == "open", int(fields["Rank"]), kinds, cases, tests, issue and " ".join(issue[1].split()))
