@@ -18,6 +18,12 @@ pub enum StartError {
          network file. Restore that file, or choose another `datadir`"
     )]
     OtherNetwork(PathBuf),
+    /// There is nothing to salvage, as on a disk that is not mounted.
+    #[error("{0} holds no saved packages. Check `datadir`, and that its disk is mounted")]
+    NothingSaved(PathBuf),
+    /// A salvage would write files that the node cannot open.
+    #[error("{0} belongs to user {1}. Salvage as that user, with `sudo -u '#{1}'`")]
+    OtherUser(PathBuf, u32),
     /// The saved packages cannot be read.
     #[error(transparent)]
     Saved(#[from] SavedError),

@@ -1,6 +1,9 @@
 //! The data directory, as the main loop uses it.
 
+use std::fs;
+use std::io::ErrorKind;
 use std::ops::ControlFlow;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -8,6 +11,7 @@ use ferro_chain::{HeaderId, StoreError};
 use ferro_node::{Disk, Input, Node, SavedReader, StorageError, Write};
 use ferro_relay::Contact;
 use ferro_store::{DataDir, DiskChainStore, Salvaged, SavedError, SavedStore};
+use rustix::process::geteuid;
 
 use crate::handle::Request;
 use crate::{NodeHandle, StartError, restart};
@@ -84,8 +88,18 @@ impl Storage {
 
 /// Keeps what is intact of the saved packages in a data directory that no node is using.
 pub fn salvage(path: &Path) -> Result<Salvaged, StartError> {
+    let saved = path.join(SAVED_DIR);
+    let file = match fs::read_dir(&saved) {
+        Err(error) if error.kind() == ErrorKind::NotFound => None,
+        files => files?.next().transpose()?,
+    };
+    let file = file.ok_or_else(|| StartError::NothingSaved(path.into()))?;
+    let owner = file.metadata()?.uid();
+    if owner != geteuid().as_raw() {
+        return Err(StartError::OtherUser(file.path(), owner));
+    }
     let _dir = DataDir::lock(path)?;
-    Ok(SavedStore::salvage(&path.join(SAVED_DIR))?)
+    Ok(SavedStore::salvage(&saved)?)
 }
 
 /// The saved store, as the node reads it, and its spares.
@@ -127,8 +141,8 @@ fn storage_error(error: SavedError) -> StorageError {
 
 #[cfg(test)]
 mod tests {
-    use std::fs::{self, Permissions};
-    use std::os::unix::fs::{MetadataExt, PermissionsExt};
+    use std::fs::Permissions;
+    use std::os::unix::fs::{PermissionsExt, chown, symlink};
 
     use ferro_store::LockError;
 
@@ -140,6 +154,28 @@ mod tests {
         let (storage, _disk) = Storage::open(dir.path(), false).unwrap();
         drop(storage);
         assert!(matches!(DataDir::lock(dir.path()), Err(LockError::InUse(_))));
+    }
+
+    #[test]
+    fn a_salvage_makes_no_store_where_there_was_none() {
+        let dir = tempfile::tempdir().unwrap();
+        assert!(salvage(dir.path()).is_err());
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn a_salvage_refuses_the_store_of_another_user() {
+        let dir = tempfile::tempdir().unwrap();
+        let saved = dir.path().join(SAVED_DIR);
+        if geteuid().is_root() {
+            drop(SavedStore::open(&saved).unwrap());
+            let files = fs::read_dir(&saved).unwrap().map(|entry| entry.unwrap().path());
+            files.for_each(|file| chown(file, Some(65_534), None).unwrap());
+        } else {
+            symlink("/usr", &saved).unwrap();
+        }
+        let refusal = salvage(dir.path()).err().expect("a refusal").to_string();
+        assert!(refusal.contains("sudo -u"), "{refusal}");
     }
 
     #[test]

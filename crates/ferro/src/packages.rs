@@ -3,7 +3,7 @@
 //! A backup has one line for each entry of `listpackages`, and a last line that counts them.
 
 use std::collections::{BTreeMap, HashSet};
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -59,6 +59,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 async fn backup(client: &Client, path: &Path) -> anyhow::Result<String> {
+    // Two at once would put each other's drafts in place.
+    let lock = path.with_added_extension("lock");
+    let lock = OpenOptions::new().append(true).create(true).mode(0o600).open(lock)?;
+    match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!("another backup to this file is running"),
+        locked => locked?,
+    }
     // An earlier backup is replaced only by a whole one. A draft that was left may be open to others.
     let draft = path.with_added_extension("new");
     _ = fs::remove_file(&draft);

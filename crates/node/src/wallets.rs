@@ -25,9 +25,9 @@ impl Node {
         self.saved.is_quota_full()
     }
 
-    /// When the last write of saved packages failed, if it did.
+    /// When the last write of saved packages failed, if it did. One that hangs is failing now.
     pub fn save_failed_unix_s(&self) -> Option<u32> {
-        self.saved.failed_unix_s()
+        self.saved.failed_unix_s(self.clock)
     }
 
     /// Whether a saved package has been found damaged. No more can be saved until they are salvaged.
@@ -63,7 +63,7 @@ impl Node {
     /// Asks for the writes that should not be lost at a stop. No input may follow.
     pub fn prepare_to_stop(&mut self) {
         self.saved.handle_stop();
-        self.saved.drain_outputs(&mut self.outputs);
+        self.saved.drain_outputs(&mut self.outputs, self.clock.now);
     }
 
     /// Whether records are offered and ladders climb. A node whose disk holds its tip back may never be
@@ -132,7 +132,7 @@ impl Node {
             Err(error) => Reply::StorageFailed(error),
         };
         // Listeners hear of a change no later than a client is shown it.
-        self.saved.drain_outputs(&mut self.outputs);
+        self.saved.drain_outputs(&mut self.outputs, self.clock.now);
         self.reply(id, reply);
     }
 
@@ -143,7 +143,7 @@ impl Node {
         {
             self.drive_saved(|saved, cx| saved.handle_rival(loser, txs, cx));
         }
-        self.saved.drain_outputs(&mut self.outputs);
+        self.saved.drain_outputs(&mut self.outputs, self.clock.now);
         if let Some(writers) = self.saved.poll_circle(self.clock.now) {
             self.courier.set_circle(writers);
         }

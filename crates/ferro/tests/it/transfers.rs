@@ -96,6 +96,27 @@ fn a_backup_fails_if_its_node_comes_back_empty_half_way() {
 }
 
 #[test]
+fn a_backup_does_not_put_the_draft_of_another_in_place() {
+    let network = Network::solo();
+    let (node, file) = (&network[0], network.dir().join("backup"));
+    let gates = [Gate::default(), Gate::default()];
+    let entries = gates.each_ref().map(|gate| gate.before(node, r#""ids""#));
+    node.accept([&payment(0, 500)]);
+    gates.iter().for_each(Gate::shut);
+    let written = thread::scope(|scope| {
+        let first = scope.spawn(|| packages("backup", &entries[0], &file));
+        until("the first listing", || gates[0].count() > 0);
+        let second = scope.spawn(|| packages("backup", &entries[1], &file));
+        until("the second listing", || gates[1].count() > 0 || second.is_finished());
+        gates[0].open();
+        let written = first.join().unwrap().status.success().then(|| fs::read_to_string(&file));
+        gates[1].open();
+        written
+    });
+    assert!(written.unwrap().unwrap().ends_with("{\"entries\":1}\n"));
+}
+
+#[test]
 fn a_source_that_comes_back_empty_half_way_refills_nobody() {
     let network = Network::start("--nodes 3 --builders 1");
     let (source, target, tx) = (&network[1], &network[2], payment(0, 500));

@@ -72,9 +72,9 @@ use ferro_chain::{BlockReader, ChainView, Tx, Txid, UndoneTxs};
 use ferro_linearize::FeeRate;
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, SignatureCheck};
-use ferro_relay::Moment;
 use ferro_relay::courier::{self, News, Receipts};
 use ferro_relay::gossip::Package;
+use ferro_relay::{Clock, Moment};
 
 use crate::{CallId, Output, StorageError, WriteId};
 pub(crate) use cache::Effect;
@@ -309,9 +309,9 @@ impl Saved {
     }
 
     /// Adds its writes, events and replies to `outputs`. Call it once the pool's changes are told.
-    pub(crate) fn drain_outputs(&mut self, outputs: &mut VecDeque<Output>) {
+    pub(crate) fn drain_outputs(&mut self, outputs: &mut VecDeque<Output>, now: Moment) {
         let store = &mut self.reconciler.records.store;
-        outputs.extend(std::iter::from_fn(|| store.poll_write()).map(Output::Write));
+        outputs.extend(std::iter::from_fn(|| store.poll_write(now)).map(Output::Write));
         outputs.extend(self.reconciler.events.drain().map(Output::Event));
         let replies = std::iter::from_fn(|| self.calls.poll_reply());
         outputs.extend(replies.map(|(id, reply)| Output::Reply(id, reply)));
@@ -420,8 +420,8 @@ impl Saved {
         self.calls.is_quota_full(&self.reconciler)
     }
 
-    pub(crate) fn failed_unix_s(&self) -> Option<u32> {
-        self.reconciler.records.store.failed_unix_s()
+    pub(crate) fn failed_unix_s(&self, clock: Clock) -> Option<u32> {
+        self.reconciler.records.store.failed_unix_s(clock)
     }
 
     pub(crate) fn has_ladders_to_climb(&self) -> bool {

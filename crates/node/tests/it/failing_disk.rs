@@ -302,6 +302,21 @@ fn a_status_that_waits_for_the_disk_is_not_refused_for_a_short_pause() {
 }
 
 #[test]
+fn a_write_that_hangs_counts_as_failing_until_it_ends() {
+    let mut world = World::new(1, 4, 1);
+    world.rig.hosts[world.wallet].saved.delay = Duration::from_secs(20);
+    world.submit(100);
+    let is_failing = |world: &World| world.rig.node(world.wallet).save_failed_unix_s().is_some();
+    world.run_s(4);
+    assert!(!is_failing(&world));
+    world.run_s(3);
+    assert!(is_failing(&world));
+    world.rig.hosts[world.wallet].saved.delay = Duration::ZERO;
+    world.run_s(15);
+    assert!(!is_failing(&world));
+}
+
+#[test]
 fn a_hung_disk_holds_up_no_climb_and_only_the_first_statuses() {
     let mut world = climbing_on_a_slow_disk(1_000_000);
     world.pass_over(false);

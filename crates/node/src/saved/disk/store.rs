@@ -23,6 +23,8 @@ const BYTES_PER_WRITE: usize = 4 << 20;
 const RETRY: Duration = Duration::from_secs(1);
 /// How long a client that asks after a ladder waits for its climb to be written. The disk may have hung.
 const CLIMB_WAIT: Duration = Duration::from_secs(5);
+/// A write that has taken half of a rescue's ten seconds counts as failing. A hung disk returns no error.
+const HUNG_AFTER: Duration = Duration::from_secs(5);
 
 /// The disk, seen through the background writes that have yet to reach it.
 #[derive(Debug)]
@@ -43,6 +45,8 @@ pub(in crate::saved) struct Store {
     not_before: Moment,
     writes: VecDeque<Write>,
     next_write: WriteId,
+    /// When each write that has yet to end was given to the disk. They end in this order.
+    begun: VecDeque<Moment>,
     /// When the last write failed, if it did.
     failed_unix_s: Option<u32>,
 }
@@ -70,6 +74,7 @@ impl Store {
             not_before: Moment::START,
             writes: VecDeque::new(),
             next_write: WriteId(0),
+            begun: VecDeque::new(),
             failed_unix_s: None,
         }
     }
@@ -172,6 +177,7 @@ impl Store {
         result: &Result<(), StorageError>,
         clock: Clock,
     ) -> bool {
+        self.begun.pop_front();
         let failed_unix_s = result.is_err().then(|| clock.unix_s());
         match (std::mem::replace(&mut self.failed_unix_s, failed_unix_s), result) {
             (None, Err(error)) => tracing::error!(%error, "packages cannot be saved"),
@@ -200,8 +206,8 @@ impl Store {
         false
     }
 
-    pub fn poll_write(&mut self) -> Option<Write> {
-        self.writes.pop_front()
+    pub fn poll_write(&mut self, now: Moment) -> Option<Write> {
+        self.writes.pop_front().inspect(|_| self.begun.push_back(now))
     }
 
     pub fn poll_timeout(&self) -> Moment {
@@ -210,8 +216,9 @@ impl Store {
         if is_done || self.writing.is_some() { Moment::NEVER } else { due_at }
     }
 
-    pub fn failed_unix_s(&self) -> Option<u32> {
-        self.failed_unix_s
+    pub fn failed_unix_s(&self, clock: Clock) -> Option<u32> {
+        let is_hung = self.begun.front().is_some_and(|begun| clock.now > *begun + HUNG_AFTER);
+        if is_hung { Some(clock.unix_s()) } else { self.failed_unix_s }
     }
 
     fn write_with_climbs(&mut self, changes: Vec<(u64, Option<Vec<u8>>)>) -> WriteId {
@@ -249,7 +256,7 @@ mod tests {
         let (mut store, now) = (Store::new(Arc::new(MemorySaved::default())), Moment::START);
         let write = |store: &mut Store, result| {
             store.start_background_writes(now);
-            let write = store.poll_write().expect("a write is due");
+            let write = store.poll_write(now).expect("a write is due");
             store.handle_written(write.id, &result, Clock { now, unix_ms: 0 });
             write.changes
         };

@@ -1,0 +1,24 @@
+# overlapping-backups-destroy-the-backup
+
+- **State:** fixed
+- **Rank:** 1
+- **Kind:** lost data
+- **Found by:** a tester of the operator's tools
+- **Cases:** none
+- **Tests:** `a_backup_does_not_put_the_draft_of_another_in_place`
+
+## How it showed
+
+A second backup to the same file started while the first ran, and was then interrupted. The first reported 40,000 records. The file had half of them or fewer, and the earlier backup was gone.
+
+## Cause
+
+Each backup removed any draft that it found, made its own under that name, and in the end renamed whatever had the name.
+
+## Fix
+
+A backup locks `FILE.lock` before it touches the draft, and fails if another holds that lock.
+
+## Cost
+
+The empty lock file stays beside the backup.
