@@ -174,7 +174,7 @@ mod tests {
         } else {
             symlink("/usr", &saved).unwrap();
         }
-        let refusal = salvage(dir.path()).err().expect("a refusal").to_string();
+        let refusal = salvage(dir.path()).unwrap_err().to_string();
         assert!(refusal.contains("sudo -u"), "{refusal}");
     }
 
