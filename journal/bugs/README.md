@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-199 of 229 are fixed.
+202 of 232 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -90,6 +90,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [directory-of-another-network](directory-of-another-network.md) | 2 | wrong answer | fixed |
 | [displaced-names-its-own-members](displaced-names-its-own-members.md) | 2 | wrong answer | fixed |
 | [doubtful-write-is-misreported](doubtful-write-is-misreported.md) | 2 | wrong answer, crash or hang | fixed |
+| [events-miss-a-change-of-tip](events-miss-a-change-of-tip.md) | 2 | wrong answer | fixed |
 | [gateway-believes-a-lone-stranger](gateway-believes-a-lone-stranger.md) | 2 | wrong answer | fixed |
 | [gateway-drops-and-repeats-events](gateway-drops-and-repeats-events.md) | 2 | wrong answer | fixed |
 | [generateblock-returns-an-invalid-block](generateblock-returns-an-invalid-block.md) | 2 | wrong answer | fixed |
@@ -97,7 +98,9 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [hearsay-is-forgotten](hearsay-is-forgotten.md) | 2 | wrong answer | fixed |
 | [hung-disk-is-healthy](hung-disk-is-healthy.md) | 2 | wrong answer | fixed |
 | [ladder-is-called-unconnected](ladder-is-called-unconnected.md) | 2 | wrong answer | fixed |
+| [ldk-example-skips-blocks](ldk-example-skips-blocks.md) | 2 | wrong answer | fixed |
 | [listing-ends-early](listing-ends-early.md) | 2 | wrong answer | fixed |
+| [losing-branch-is-heard](losing-branch-is-heard.md) | 2 | wrong answer | fixed |
 | [own-stamp-goes-back](own-stamp-goes-back.md) | 2 | wrong answer | fixed |
 | [paused-gateway-forgets-hearsay](paused-gateway-forgets-hearsay.md) | 2 | wrong answer | fixed |
 | [restarted-nodes-list-too-little](restarted-nodes-list-too-little.md) | 2 | wrong answer | fixed |

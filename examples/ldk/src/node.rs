@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, RwLock};
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use bitcoin::secp256k1::{PublicKey, Secp256k1, SecretKey};
 use bitcoin::{Amount, Network, TxOut};
 use lightning::chain::chaininterface::{BroadcasterInterface, ConfirmationTarget, FeeEstimator};
@@ -21,8 +21,8 @@ use lightning::routing::scoring::ProbabilisticScorer;
 use lightning::sign::{EntropySource, InMemorySigner, KeysManager, NodeSigner, OutputSpender};
 use lightning::util::config::UserConfig;
 use lightning::util::logger::{Logger, Record};
-use lightning_block_sync::poll::{ChainPoller, ChainTip, ValidatedBlockHeader};
-use lightning_block_sync::{SpvClient, UnboundedCache, init};
+use lightning_block_sync::poll::{ChainPoller, ChainTip, Validate};
+use lightning_block_sync::{BlockSource, SpvClient, UnboundedCache, init};
 use lightning_net_tokio::SocketDescriptor;
 use tokio::net::TcpListener;
 
@@ -65,7 +65,6 @@ pub struct LightningNode {
     ferro: Arc<Ferro>,
     peers: Arc<PeerManager>,
     bumper: Bumper,
-    tip: ValidatedBlockHeader,
     headers: UnboundedCache,
 }
 
@@ -125,7 +124,7 @@ impl LightningNode {
         let address = listen(peers.clone()).await?;
         let bumper = Bumper::new(ferro.clone(), wallet.clone(), keys.clone());
         let headers = UnboundedCache::new();
-        Ok(Self { channels, monitors, keys, wallet, address, ferro, peers, bumper, tip, headers })
+        Ok(Self { channels, monitors, keys, wallet, address, ferro, peers, bumper, headers })
     }
 
     /// Zero-fee commitments are off by default, and need inbound channels to be accepted by hand.
@@ -168,11 +167,22 @@ impl LightningNode {
     async fn follow_chain(&mut self) -> anyhow::Result<()> {
         let lightning = (&*self.monitors, &*self.channels);
         let listeners = (&*self.wallet, &lightning);
+        // A poll can fail half way, so only the listeners know how far they have come.
+        let seen = self.channels.current_best_block();
+        let from = match self.headers.get(&seen.block_hash) {
+            Some(header) => *header,
+            None => {
+                let header = self.ferro.rpc().get_header(&seen.block_hash, Some(seen.height)).await;
+                let header = header.and_then(|header| header.validate(seen.block_hash));
+                header.map_err(|error| anyhow!("{error:?}"))?
+            }
+        };
         let poller = ChainPoller::new(self.ferro.rpc(), Network::Regtest);
-        let mut client = SpvClient::new(self.tip, poller, &mut self.headers, &listeners);
+        let mut client = SpvClient::new(from, poller, &mut self.headers, &listeners);
         let (tip, _) = client.poll_best_tip().await.map_err(|error| anyhow!("{error:?}"))?;
         if let ChainTip::Better(tip) = tip {
-            self.tip = tip;
+            let is_there = self.channels.current_best_block() == tip.to_best_block();
+            ensure!(is_there, "a block could not be fetched");
         }
         Ok(())
     }

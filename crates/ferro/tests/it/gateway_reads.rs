@@ -145,6 +145,49 @@ fn a_lost_branch_tells_of_no_confirmation() {
     assert_eq!(events.next("confirmed")["height"], 3);
 }
 
+/// Three builders that are cut off from each other, a stream, and a payment that only the first has confirmed.
+fn confirmed_at_one_of_three(network: &Network) -> (Node, Events, Tx) {
+    let (gateway, tx) = (network.gateway(0.., 2), payment(1, 1_000));
+    until_healthy(&gateway);
+    let mut events = Events::open(&gateway, "", None);
+    gateway.accept([&tx]);
+    network.until_all("the payment", |node| knows(node, &tx));
+    network.iter().for_each(cut_off);
+    network[0].mine_only([&tx]);
+    while events.next_of(&["missed", "confirmed"])["event"] == "missed" {}
+    (gateway, events, tx)
+}
+
+#[test]
+fn a_node_on_a_losing_branch_tells_of_no_displacement() {
+    let network = Network::start("--nodes 3 --builders 3");
+    let (gateway, mut events, _) = confirmed_at_one_of_three(&network);
+    until_warned(&gateway, "tip");
+    network[1].accept([&payment(1, 9_000)]);
+    thread::sleep(FAR);
+    let mark = payment(3, 1_000);
+    gateway.accept([&mark]);
+    let told = std::iter::repeat_with(|| events.next_of(&["saved", "displaced", "missed"]));
+    let mut told = told.take_while(|it| it["txids"] != ids([&mark]));
+    assert_eq!(told.find(|it| it["node"] == network[1].entry.rpc), None);
+}
+
+#[test]
+fn a_confirmation_that_was_told_is_not_taken_back_by_a_read() {
+    let network = Network::start("--nodes 3 --builders 3");
+    let (gateway, _, _) = confirmed_at_one_of_three(&network);
+    network[0].kill();
+    assert_eq!(gateway.error("getblockcount", json!([])).code, -28);
+}
+
+#[test]
+fn a_gap_is_told_when_the_tip_moves_to_nodes_that_never_had_the_last() {
+    let network = Network::start("--nodes 3 --builders 3");
+    let (_gateway, mut events, _) = confirmed_at_one_of_three(&network);
+    (0..2).for_each(|_| _ = network[1].mine_only([]));
+    events.next("missed");
+}
+
 #[test]
 fn a_node_that_is_behind_holds_copies_but_judges_nothing() {
     let network = Network::start("--nodes 2 --builders 1");

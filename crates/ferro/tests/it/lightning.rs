@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::ops::Range;
+use std::sync::{Arc, Mutex};
 
 use bitcoin::{Amount, BlockHash};
 use ferro_chain::Tx;
@@ -19,6 +20,7 @@ use lightning::util::ser::{ReadableArgs, Writeable};
 use serde_json::{Value, json};
 
 use crate::harness::*;
+use crate::tap::with_guard;
 
 const CHANNEL_SAT: u64 = 1_000_000;
 const WALLET_SAT: u64 = 5_000_000;
@@ -99,6 +101,27 @@ fn the_glue_sends_everything_through_a_gateway_that_has_too_few_nodes() {
         answered.len() == 2
     });
     assert!(answered.iter().all(|submission| submission.refusal.is_none()));
+}
+
+#[test]
+fn a_fetch_of_blocks_that_fails_half_way_is_an_error_and_is_taken_up_again() {
+    let network = Network::solo();
+    let withheld = Arc::new(Mutex::new(String::from("no block")));
+    let hash = withheld.clone();
+    let entry = with_guard(&network[0], move |request| {
+        !(request.contains(r#""getblock""#) && request.contains(&*hash.lock().unwrap()))
+    });
+    let ferro = Ferro::new(entry.rpc["http://".len()..].parse().unwrap(), &entry.auth);
+    let starting = LightningNode::start(ferro, [1; 32], network.dir().join("lightning"));
+    let mut lightning = RUNTIME.block_on(starting).unwrap();
+    let blocks = [(); 3].map(|()| network[0].mine_only([]));
+
+    *withheld.lock().unwrap() = json!(blocks[1]).to_string();
+    let failed = RUNTIME.block_on(lightning.step());
+    *withheld.lock().unwrap() = "no block".into();
+    step(&mut lightning);
+    assert_eq!(lightning.channels.current_best_block().height, 3);
+    assert!(failed.is_err());
 }
 
 #[test]

@@ -84,7 +84,8 @@ pub fn with_guard(node: &Node, guard: impl Fn(&str) -> bool + Send + Sync + 'sta
     let serve = Arc::new(move |near: TcpStream| {
         let (mut reader, mut request) = (BufReader::new(&near), String::new());
         while reader.read_line(&mut request)? > "\r\n".len() {}
-        let length = request.lines().find_map(|it| it.strip_prefix("content-length: "));
+        let head = request.to_lowercase();
+        let length = head.lines().find_map(|it| it.strip_prefix("content-length: "));
         reader.take(length.map_or(0, |it| it.parse().unwrap())).read_to_string(&mut request)?;
         if request.is_empty() || !guard(&request) {
             return Ok(());

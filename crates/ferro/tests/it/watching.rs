@@ -25,14 +25,19 @@ impl Events {
     /// Skips to the next event of this kind, and returns its data. Each event is one HTTP chunk, so
     /// the chunks' lengths are only lines to pass over.
     pub fn next(&mut self, kind: &str) -> Value {
-        let start = Instant::now();
+        self.next_of(&[kind])
+    }
+
+    /// The same for the first of any of these kinds.
+    pub fn next_of(&mut self, kinds: &[&str]) -> Value {
+        let (start, kind) = (Instant::now(), kinds.join("` or `"));
         for line in (&mut self.response.stream).lines().map(Result::unwrap) {
             assert!(start.elapsed() < PATIENCE, "gave up waiting for `{kind}`");
             match line.split_once(": ") {
                 Some(("id", id)) => self.last_id = id.to_owned(),
                 Some(("data", data)) => {
                     let data: Value = serde_json::from_str(data).unwrap();
-                    if data["event"] == kind {
+                    if kinds.iter().any(|kind| data["event"] == *kind) {
                         return data;
                     }
                     assert_ne!(data["event"], "missed");

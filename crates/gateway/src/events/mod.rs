@@ -11,7 +11,7 @@ use ferro_rpc::client::CallError;
 use ferro_rpc::events::{EventLog, Logged, PIECE_BYTES, Pieces, missed};
 use serde::Deserialize;
 use serde_json::Value;
-use tokio::time::{sleep, timeout};
+use tokio::time::{self, sleep, timeout, timeout_at};
 
 use crate::nodes::{Node, Nodes, View};
 use echoes::Echoes;
@@ -92,11 +92,18 @@ async fn read_stream(node: &Node, events: &Events, has_been_away: bool) -> Resul
         let (_, mut event): (_, Value) = stream.next().await?;
         // Nodes get a block at different moments, and that must not make two events of one.
         event.as_object_mut().map(|fields| fields.remove("ahead_of"));
-        if let Some(height) = event["height"].as_u64() {
-            let is_ours =
-                |view: &View| view.is_on_tip(node.index) && u64::from(view.tip.height) >= height;
-            if timeout(node.nodes.silence(), node.nodes.until_view(is_ours)).await.is_err() {
-                return Ok(());
+        let height = event["height"].as_u64();
+        let is_ours = |view: &View| {
+            view.is_on_tip(node.index) && u64::from(view.tip.height) >= height.unwrap_or(0)
+        };
+        if !node.nodes.view(is_ours) {
+            // It may only be late for a block. One that stays behind is not waited for again.
+            let since = node.standing().behind_since.filter(|_| height.is_none());
+            let until = since.unwrap_or_else(time::Instant::now) + node.nodes.silence();
+            match timeout_at(until, node.nodes.until_view(is_ours)).await {
+                Ok(_) => {}
+                Err(_) if height.is_some() => return Ok(()),
+                Err(_) => continue,
             }
         }
         // A node that is being refilled tells old news.
@@ -107,6 +114,9 @@ async fn read_stream(node: &Node, events: &Events, has_been_away: bool) -> Resul
         }
         was_trusted = is_trusted;
         if is_trusted && echoes.note(node.index, &event, Instant::now()) {
+            if height.is_some() {
+                node.nodes.show(node.nodes.view(|view| view.all[node.index].tip));
+            }
             event["node"] = node.url().into();
             events.log.push(Told::new(&event));
         }
@@ -117,10 +127,10 @@ async fn read_stream(node: &Node, events: &Events, has_been_away: bool) -> Resul
 /// In between it keeps telling them while enough nodes are up, since changes go on then.
 pub async fn report_gaps(nodes: Nodes, events: Arc<Events>) {
     // Whether any on the tip is heard, since only those tell of blocks, and whether enough are.
+    // A jump of the tip is a gap too.
     let coverage = |view: &View| {
-        let is_heard = |at: &usize| view.all[*at].is_streaming && view.is_trusted(*at);
-        let heard = || (0..nodes.count()).filter(is_heard);
-        (heard().any(|at| view.is_on_tip(at)), heard().count() >= nodes.quorum())
+        let heard = || (0..nodes.count()).filter(|at| view.is_heard(*at));
+        (heard().any(|at| view.is_on_tip(at)), heard().count() >= nodes.quorum(), view.jumps)
     };
     let mut known = nodes.view(coverage);
     loop {

@@ -41,6 +41,8 @@ pub struct Standing {
     pub is_unsound: bool,
     /// Whether its events are being read.
     pub is_streaming: bool,
+    /// Whether it has been heard ever since it was on the gateway's present tip.
+    pub was_heard_on_tip: bool,
     /// Who last answered at its address. That outlasts an outage, so that a second address of the
     /// same node cannot take over and have its disk counted again.
     pub identity: Option<Identity>,
@@ -67,6 +69,9 @@ pub struct View {
     pub all: Vec<Standing>,
     /// The most work among the nodes that are up, and never less than has been shown.
     pub tip: Tip,
+    /// How often that has moved to nodes that were not heard on the one before. They have nothing of
+    /// it to undo, so their events do not take back what was told of it.
+    pub jumps: u64,
     /// The last tip that any answer may have come from.
     shown: Tip,
     /// The network that those two are of.
@@ -94,7 +99,7 @@ impl Standing {
 impl View {
     pub fn new(nodes: usize) -> Self {
         let (tip, shown) = Default::default();
-        Self { all: vec![Standing::default(); nodes], tip, shown, network: None }
+        Self { all: vec![Standing::default(); nodes], tip, jumps: 0, shown, network: None }
     }
 
     /// Whether to believe node `index` about saved packages. One that has come back may lack records,
@@ -102,6 +107,11 @@ impl View {
     pub fn is_trusted(&self, index: usize) -> bool {
         let all = &self.all;
         all[index].is_up && (all[index].is_current || !all.iter().any(|it| it.is_current))
+    }
+
+    /// Whether the events of node `index` count.
+    pub fn is_heard(&self, index: usize) -> bool {
+        self.all[index].is_streaming && self.is_trusted(index)
     }
 
     pub fn is_on_tip(&self, index: usize) -> bool {
@@ -169,7 +179,18 @@ impl View {
         let is_believed = !self.lacks_votes();
         let tips = self.all.iter().filter(|it| it.is_up && is_believed).map(|it| it.tip);
         let best = tips.min_by_key(|it| (Reverse(it.work), *it != self.shown, *it != self.tip));
-        self.tip = best.filter(|it| it.work >= self.shown.work).unwrap_or(self.shown);
+        let tip = best.filter(|it| it.work >= self.shown.work).unwrap_or(self.shown);
+        let has_moved = std::mem::replace(&mut self.tip, tip) != tip;
+        let mut tellers =
+            (0..self.all.len()).filter(|at| self.all[*at].was_heard_on_tip).peekable();
+        let is_jump = has_moved
+            && tellers.peek().is_some()
+            && !tellers.any(|at| self.is_heard(at) && self.is_on_tip(at));
+        self.jumps += u64::from(is_jump);
+        for at in 0..self.all.len() {
+            let was_there = self.is_on_tip(at) || (self.all[at].was_heard_on_tip && !has_moved);
+            self.all[at].was_heard_on_tip = was_there && self.is_heard(at);
+        }
         for it in &mut self.all {
             let is_behind = it.is_up && it.tip != self.tip;
             it.behind_since = is_behind.then(|| it.behind_since.unwrap_or(now));
