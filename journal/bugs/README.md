@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-202 of 232 are fixed.
+204 of 234 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -53,7 +53,9 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [ladder-counts-old-blocks](ladder-counts-old-blocks.md) | 1 | wrong answer | fixed |
 | [lock-released-before-the-last-write](lock-released-before-the-last-write.md) | 1 | wrong answer | fixed |
 | [ready-without-evidence](ready-without-evidence.md) | 1 | wrong answer | fixed |
+| [refill-shows-a-replaced-ladder](refill-shows-a-replaced-ladder.md) | 1 | wrong answer | fixed |
 | [refusal-is-believed-for-ever](refusal-is-believed-for-ever.md) | 1 | broken promise, wrong answer | fixed |
+| [replaced-ladder-outlives-its-bump](replaced-ladder-outlives-its-bump.md) | 1 | wrong answer | fixed |
 | [replaced-package-comes-back](replaced-package-comes-back.md) | 1 | wrong answer, broken promise | fixed |
 | [returning-node-climbs-ended-ladders](returning-node-climbs-ended-ladders.md) | 1 | wrong answer | fixed |
 | [tip-dips-in-a-large-reorganization](tip-dips-in-a-large-reorganization.md) | 1 | wrong answer | fixed |

@@ -2,10 +2,11 @@
 //!
 //! A backup has one line for each entry of `listpackages`, and a last line that counts them.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{BufRead, BufReader, BufWriter, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -20,6 +21,8 @@ use crate::target::Target;
 
 /// Each pass of a backup has only what was saved during the one before.
 const MAX_PASSES: usize = 16;
+/// The states of a record that a later call has ended.
+const ENDED: [&str; 2] = ["abandoned", "superseded"];
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Args {
@@ -40,8 +43,27 @@ pub struct Transfer {
 #[derive(Deserialize)]
 #[serde(untagged)]
 enum Line {
-    Entry { record: String },
-    End { entries: usize },
+    Entry {
+        record: String,
+        #[serde(default)]
+        kind: String,
+        #[serde(default)]
+        state: String,
+        #[serde(default)]
+        stamp: u64,
+    },
+    End {
+        entries: usize,
+    },
+}
+
+/// The records that a restore has yet to send, and what became of the others.
+#[derive(Default)]
+struct Batch {
+    records: Vec<String>,
+    digits: usize,
+    outcomes: BTreeMap<String, usize>,
+    failures: Failures,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -112,32 +134,37 @@ async fn write_records(client: &Client, out: &mut impl Write) -> anyhow::Result<
     bail!("records keep ending before they can be read")
 }
 
+/// A record that came before the bump that has ended it would be offered until then. So those that had
+/// ended go last, the newest first, wherever they are in the file. A pipe can only be read in its order.
 async fn restore(client: &Client, path: &Path) -> anyhow::Result<String> {
     let file = File::open(path)?;
-    let bar = progress(file.metadata()?.len());
-    let mut lines = BufReader::new(bar.wrap_read(file)).split(b'\n').peekable();
-    let (mut outcomes, mut failures) = (BTreeMap::<String, usize>::new(), Failures::default());
-    let mut expected = None;
-    while lines.peek().is_some() {
-        let (mut records, mut digits) = (Vec::new(), 0);
-        while digits < DIGITS_PER_BATCH
-            && let Some(line) = lines.next()
-        {
-            match serde_json::from_slice(&line?) {
-                Ok(Line::Entry { record }) => {
-                    digits += record.len();
-                    records.push(record);
-                }
-                Ok(Line::End { entries }) => expected = Some(entries),
-                // The rest is worth having, and the count below will not add up.
-                Err(_) => {}
+    let (bar, is_file) = (progress(file.metadata()?.len()), file.metadata()?.is_file());
+    let (mut batch, mut ended, mut expected, mut offset) = (Batch::default(), Vec::new(), None, 0);
+    for line in BufReader::new(bar.wrap_read(&file)).split(b'\n') {
+        let line = line?;
+        match serde_json::from_slice(&line) {
+            Ok(Line::Entry { kind, state, stamp, .. })
+                if is_file && kind != "abandonment" && ENDED.contains(&state.as_str()) =>
+            {
+                ended.push((Reverse(stamp), offset, line.len()));
             }
+            Ok(Line::Entry { record, .. }) => batch.add(record, client).await?,
+            Ok(Line::End { entries }) => expected = Some(entries),
+            // The rest is worth having, and the count below will not add up.
+            Err(_) => {}
         }
-        let records: Vec<&str> = records.iter().map(String::as_str).collect();
-        for outcome in import(client, &records, &mut failures).await?.into_iter().flatten() {
-            *outcomes.entry(outcome).or_default() += 1;
+        offset += line.len() as u64 + 1;
+    }
+    ended.sort_unstable();
+    for (_, offset, len) in ended {
+        let mut line = vec![0; len];
+        file.read_exact_at(&mut line, offset)?;
+        if let Ok(Line::Entry { record, .. }) = serde_json::from_slice(&line) {
+            batch.add(record, client).await?;
         }
     }
+    batch.send(client).await?;
+    let Batch { outcomes, failures, .. } = batch;
     bar.finish_and_clear();
     let count: usize = outcomes.values().sum();
     ensure!(failures.count == 0, "{failures}. The other {count} were restored");
@@ -147,6 +174,23 @@ async fn restore(client: &Client, path: &Path) -> anyhow::Result<String> {
     let details: String =
         outcomes.iter().map(|(outcome, count)| format!(", {count} {outcome}")).collect();
     Ok(format!("Restored {count} records{details}"))
+}
+
+impl Batch {
+    async fn add(&mut self, record: String, client: &Client) -> anyhow::Result<()> {
+        self.digits += record.len();
+        self.records.push(record);
+        if self.digits < DIGITS_PER_BATCH { Ok(()) } else { self.send(client).await }
+    }
+
+    async fn send(&mut self, client: &Client) -> anyhow::Result<()> {
+        let records: Vec<&str> = self.records.iter().map(String::as_str).collect();
+        for outcome in import(client, &records, &mut self.failures).await?.into_iter().flatten() {
+            *self.outcomes.entry(outcome).or_default() += 1;
+        }
+        (self.records, self.digits) = Default::default();
+        Ok(())
+    }
 }
 
 fn progress(total: u64) -> ProgressBar {

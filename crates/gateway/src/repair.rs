@@ -295,10 +295,11 @@ async fn copy_missing(
     missing.retain(|it| !lock(buried).contains(&(from.index, it.id, it.version)));
     to.update(|it| it.missing = missing.len() as u64);
     let mut failures = Failures::default();
-    // An idle record that came before its bump would be offered until then.
+    // An idle record that came before its bump would be offered until then, and the bump may be idle too.
     for part in missing.chunk_by(|a, b| a.is_idle() == b.is_idle()) {
         let fetches = part.chunks(RECORDS_PER_FETCH).map(|it| copy(from, to, it, buried, patience));
-        let fetches = stream::iter(Vec::from_iter(fetches)).buffered(FETCHES_AT_ONCE);
+        let at_once = if part[0].is_idle() { 1 } else { FETCHES_AT_ONCE };
+        let fetches = stream::iter(Vec::from_iter(fetches)).buffered(at_once);
         let parts: Vec<Failures> = fetches.try_collect().await?;
         parts.into_iter().for_each(|it| failures.add(it));
     }

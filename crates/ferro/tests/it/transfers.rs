@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::process::{Command, Output};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -159,6 +160,60 @@ fn records_are_copied_from_a_node_that_misses_a_probe_during_every_page() {
     network[0].accept([&tx]);
     let _gateway = network.gateway_to(&[starved, network[1].entry.clone()], 1);
     until("the copy", || knows(&network[1], &tx));
+}
+
+/// Replaces a ladder by a package, and abandons that. Returns the ladder's rungs.
+fn end_a_ladder_and_its_bump(node: &Node) -> [Tx; 2] {
+    let parent = commitment(900);
+    let rungs = [1_000, 900_000].map(|fee_sat| bump(&parent, 901, fee_sat).build());
+    node.call("submitladder", json!([hexes([&parent]), hexes(&rungs), 50]));
+    let child = bump(&parent, 901, 5_000).build();
+    node.accept([&parent, &child]);
+    node.call("abandonpackage", json!([id(&child)]));
+    rungs
+}
+
+/// An address of `node`, and every request that has gone through it.
+fn overheard(node: &Node) -> (NodeEntry, Arc<Mutex<String>>) {
+    let requests = Arc::<Mutex<String>>::default();
+    let log = requests.clone();
+    let guard = move |request: &str| {
+        log.lock().unwrap().push_str(request);
+        true
+    };
+    (with_guard(node, guard), requests)
+}
+
+#[test]
+fn an_ended_ladder_is_moved_after_the_abandoned_bump_that_ended_it() {
+    for is_refill in [false, true] {
+        let network = Network::start("--nodes 2 --builders 1");
+        let (source, file) = (&network[0], network.dir().join("backup"));
+        let rungs = end_a_ladder_and_its_bump(source);
+        // So many ended records take several pages, and all come between the two in a node's own order.
+        for coin in 0..200 {
+            let large =
+                TxBuilder::new([Utxo::genesis(coin)]).pad(90_000).fee_sat(4_000_000).build();
+            source.call("sendrawtransaction", json!([hex(&large), 0]));
+            source.call("abandonpackage", json!([id(&large)]));
+        }
+        let (target, requests) = overheard(&network[1]);
+        if is_refill {
+            let _gateway = network.gateway_to(&[source.entry.clone(), target], 1);
+            until("the refill", || count(&network[1]) == count(source));
+        } else {
+            succeed("backup", &source.entry, &file);
+            // Earlier versions wrote the dearest first.
+            let backup = fs::read_to_string(&file).unwrap();
+            let mut lines = Vec::from_iter(backup.lines());
+            lines.sort_by_key(|line| !line.contains(r#""kind":"ladder""#));
+            fs::write(&file, lines.join("\n")).unwrap();
+            succeed("restore", &target, &file);
+        }
+        let child = bump(&commitment(900), 901, 5_000).build();
+        let place = |tx: &Tx| requests.lock().unwrap().find(&hex(tx)).unwrap();
+        assert!(place(&child) < place(&rungs[1]), "refill: {is_refill}");
+    }
 }
 
 #[test]

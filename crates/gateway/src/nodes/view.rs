@@ -181,12 +181,9 @@ impl View {
         let best = tips.min_by_key(|it| (Reverse(it.work), *it != self.shown, *it != self.tip));
         let tip = best.filter(|it| it.work >= self.shown.work).unwrap_or(self.shown);
         let has_moved = std::mem::replace(&mut self.tip, tip) != tip;
-        let mut tellers =
-            (0..self.all.len()).filter(|at| self.all[*at].was_heard_on_tip).peekable();
-        let is_jump = has_moved
-            && tellers.peek().is_some()
-            && !tellers.any(|at| self.is_heard(at) && self.is_on_tip(at));
-        self.jumps += u64::from(is_jump);
+        let tells =
+            |at: usize| self.all[at].was_heard_on_tip && self.is_heard(at) && self.is_on_tip(at);
+        self.jumps += u64::from(has_moved && !(0..self.all.len()).any(tells));
         for at in 0..self.all.len() {
             let was_there = self.is_on_tip(at) || (self.all[at].was_heard_on_tip && !has_moved);
             self.all[at].was_heard_on_tip = was_there && self.is_heard(at);
@@ -256,6 +253,21 @@ mod tests {
         view.show(tip(2, 2));
         assert_eq!((set(&mut view, 2, None), view.is_served()), (tip(2, 2), false));
         assert_eq!((set(&mut view, 0, Some(tip(2, 0))), view.is_served()), (tip(2, 0), true));
+    }
+
+    #[test]
+    fn the_tip_jumps_when_the_only_node_on_it_falls_silent_and_then_goes_down() {
+        let mut view = View::new(2);
+        view.all.iter_mut().for_each(|it| it.is_streaming = true);
+        (0..2).for_each(|index| _ = set(&mut view, index, Some(tip(1, 1))));
+        let jumps = view.jumps;
+        set(&mut view, 0, Some(tip(2, 2)));
+        set(&mut view, 1, Some(tip(2, 3)));
+        view.all[0].is_streaming = false;
+        view.choose_tip(Instant::now());
+        assert_eq!(view.jumps, jumps);
+        set(&mut view, 0, None);
+        assert_eq!(view.jumps, jumps + 1);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Reading the records that were listed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use ferro_rpc::client::{CallError, RpcError};
 use ferro_rpc::error::Code;
@@ -22,7 +22,9 @@ const ANCESTORS_PER_CALL: usize = 16;
 /// Records that are being read from a node. Each is given once, or fails, or turns out to be gone.
 pub struct Fetch {
     /// The last is next.
-    parts: Vec<BTreeSet<u64>>,
+    parts: Vec<Vec<u64>>,
+    /// The place of each idle record. Those must come in order, since one may be all that ends another.
+    idle: HashMap<u64, usize>,
     /// A page that has been read, and the txids of the ancestors that must still go ahead of it.
     page: Vec<Fetched>,
     ancestors: BTreeSet<String>,
@@ -54,12 +56,14 @@ struct Page {
 }
 
 impl Fetch {
-    /// Asks for these, in about their order.
+    /// Asks for these, in about their order, and the idle ones in just that.
     pub fn new(listed: &[Listed]) -> Self {
-        let parts = listed.chunks(RECORDS_PER_FETCH).rev();
+        let kinds = listed.chunk_by(|a, b| a.is_idle() == b.is_idle());
+        let parts = kinds.flat_map(|kind| kind.chunks(RECORDS_PER_FETCH)).rev();
         let parts = parts.map(|part| part.iter().map(|it| it.id).collect()).collect();
+        let idle = listed.iter().filter(|it| it.is_idle()).map(|it| it.id).zip(0..).collect();
         let (page, ancestors, earlier_failures, gone, failures) = Default::default();
-        Self { parts, page, ancestors, earlier_failures, gone, failures }
+        Self { parts, idle, page, ancestors, earlier_failures, gone, failures }
     }
 
     /// As many as the node gives at once, or `None` when all are accounted for. Ancestors come before
@@ -103,11 +107,20 @@ impl Fetch {
                 }
                 page => page?,
             };
+            // The node has picked by an order of its own, so ask for as few as it gives whole.
+            if page.total > page.packages.len() && ids.len() > 1 && self.idle.contains_key(&ids[0])
+            {
+                let count = (page.packages.len().min(ids.len()) / 2).max(1);
+                self.parts.extend(ids.chunks(count).rev().map(Vec::from));
+                continue;
+            }
             let fetched = page.packages.into_iter().map(|entry| self.take(entry));
-            let fetched = fetched.collect::<Result<Vec<_>, _>>()?;
-            fetched.iter().for_each(|it| _ = ids.remove(&it.id));
+            let mut fetched = fetched.collect::<Result<Vec<_>, _>>()?;
+            fetched.sort_by_key(|it| self.idle.get(&it.id));
+            let given = BTreeSet::from_iter(fetched.iter().map(|it| it.id));
+            ids.retain(|id| !given.contains(id));
             if page.total <= fetched.len() {
-                self.gone.append(&mut ids);
+                self.gone.extend(ids.drain(..));
             }
             self.parts.extend(Some(ids).filter(|ids| !ids.is_empty()));
             if !fetched.is_empty() {
@@ -126,10 +139,10 @@ impl Fetch {
     }
 
     /// One unreadable record fails its whole page.
-    fn narrow_down(&mut self, mut ids: BTreeSet<u64>, error: RpcError) {
-        match ids.iter().nth(ids.len() / 2).copied().filter(|_| ids.len() > 1) {
-            Some(middle) => self.parts.extend([ids.split_off(&middle), ids]),
-            None => self.failures.note(error),
+    fn narrow_down(&mut self, mut ids: Vec<u64>, error: RpcError) {
+        match ids.len() / 2 {
+            0 => self.failures.note(error),
+            middle => self.parts.extend([ids.split_off(middle), ids]),
         }
     }
 

@@ -4,10 +4,11 @@
 //! conflicted, picks the rung if it is a ladder, and offers it to the pool. So it comes out right
 //! whatever has happened since the last look. The other modules only decide when a record gets one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ferro_chain::{ChainView, Tx, Txid};
-use ferro_pool::blockers::Blockers;
+use ferro_pool::blockers::{Blockers, Subject};
 use ferro_pool::{Reason, Refusal};
 use ferro_relay::Moment;
 use ferro_relay::gossip::Package;
@@ -30,6 +31,7 @@ use super::pushes::Pushes;
 use super::record::{Record, RecordKind, Terms};
 use super::records::Records;
 use super::scanner::BlockScanner;
+use super::supersede::supersedes;
 use super::work_queue::{Urgency, WorkQueue};
 use crate::StorageError;
 
@@ -158,6 +160,7 @@ impl Reconciler {
                 let (height, by) = self.conflict(&judged, cx.chain);
                 let state = State::Conflicted { height: at_least_made(height, &judged.record) };
                 self.settle(&judged, state, None, EventKind::Conflicted { height, by }, cx.chain);
+                self.abandon_survivors(&judged.record, cx);
             }
         }
         // A node that is behind the chain may be on a branch that has lost.
@@ -310,6 +313,27 @@ impl Reconciler {
         let is_joint = self.records.catalog[slot].mark().is_none()
             && self.records.get(slot).is_ok_and(|it| !order.has_seen(&it.order));
         self.retire(slot, if is_joint { Ending::Superseded } else { ending }, chain);
+    }
+
+    /// Marks as abandoned what a conflicted record has superseded, and the chain has left open. Blocks will
+    /// end the record and not those, and then nothing else would tell another node that they have ended.
+    pub(super) fn abandon_survivors(&mut self, record: &Record, cx: &Context<'_>) {
+        let coins = record.submitted_txs().flat_map(Tx::outpoints);
+        let spenders = coins.flat_map(|coin| self.records.catalog.find(Subject::Coin(coin)));
+        let may_survive = |it: &Entry| {
+            it.is_superseded && !it.is_abandoned && it.state.settled_height().is_none()
+        };
+        for slot in BTreeSet::from_iter(spenders.filter(|it| may_survive(it.1)).map(|it| it.0)) {
+            // It is known to be superseded, so the value of a coin that only it spends need not be found.
+            let is_survivor = |other: Arc<Record>| {
+                other.order.own_marks().any(|mark| record.order.reaches(mark))
+                    && supersedes(record, &other, |_| Some(0))
+                    && Outlook::of(&other, cx.pool, cx.chain).fate() == Fate::Open
+            };
+            if self.records.get(slot).is_ok_and(is_survivor) {
+                self.retire(slot, Ending::Abandoned, cx.chain);
+            }
+        }
     }
 
     /// Forgets a record for good. `record` is its contents, if they can be read.

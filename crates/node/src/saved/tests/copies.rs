@@ -154,6 +154,32 @@ fn an_imported_record_ends_with_the_same_block_as_its_original() {
 }
 
 #[test]
+fn a_ladder_stays_ended_in_a_copy_that_lacks_its_conflicted_bump() {
+    let parent = spend(&[coin(0)], 200).outputs(2).build();
+    let [anchor, output] = [0, 1].map(|vout| Utxo::of(&parent, vout));
+    let children =
+        [1_000, 900_000].map(|fee_sat| spend(&[anchor.clone(), coin(1)], fee_sat).build());
+    let bump = spend(&[anchor, coin(1), output.clone()], 5_000).build();
+    let block = [&parent, &spend(&[output], 9_000).build()];
+    // The bump is buried at the source, or only by the time of the restore.
+    for blocks_before in [150, 0] {
+        let (mut source, mut target) = (rig(), rig());
+        let (parents, rungs) = (vec![parent.clone()], children.to_vec());
+        let ladder = LadderSubmission { parents, children: rungs, deadline_height: 20 };
+        assert!(matches!(source.answer(Request::Ladder(ladder), None), Reply::Ladder(Ok(_))));
+        source.submit(&[&parent, &bump]).unwrap();
+        source.mine(&block);
+        (0..blocks_before).for_each(|_| source.mine(&[]));
+        target.mine(&block);
+        (0..150).for_each(|_| target.mine(&[]));
+        let mut exports = source.exports();
+        exports.sort_by_key(|it| Import::decode(it).unwrap().body.record.rung_count());
+        exports.iter().for_each(|it| _ = target.import(it));
+        assert!(target.pool.is_empty() && target.state(&children[1]).is_none());
+    }
+}
+
+#[test]
 fn pages_have_abandonments_first_and_then_the_best() {
     let mut rig = rig();
     let txs =
