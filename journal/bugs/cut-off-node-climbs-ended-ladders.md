@@ -5,29 +5,16 @@
 - **Kind:** wrong answer
 - **Found by:** a developer or a reviewer of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_ladder_does_not_climb_once_it_has_ended_at_a_node_that_can_tell_nobody`, `a_running_node_that_its_gateway_cannot_reach_climbs_no_ladder_that_has_ended`
+- **Tests:** `a_ladder_does_not_climb_once_it_has_ended_at_a_node_that_can_tell_nobody`, `a_running_node_that_its_gateway_cannot_reach_climbs_no_ladder_that_has_ended`, `a_gateway_beside_a_node_brings_it_the_news_that_neither_the_wallets_nor_a_builder_can`
 
 ## Known issue
 
-A running node that its gateway cannot reach can climb a ladder that you abandon meanwhile, for which you get error -20, or that you replace without showing it a rival that spends one of your keys' coins from a rung. It stops once another node's word reaches it through a builder. That word can come after a block or the replacement, and a flood at the builders can delay it. None comes if no builder has courier links to both nodes, if they have none of their last 16 runs of gateways or nodes in common, or if the node has never been refilled or got its copy by a call that the others have not heard of. Such a node, or one that returns, also shows the top rung of any ended ladder that is still unconfirmed two blocks before its deadline. If that would cost you money, stop a node that the gateway's `/health` names as down, and empty its `saved` directory before you start it.
+A running node that no gateway can reach can climb a ladder that you abandon meanwhile, for which you get error -20, or that you replace without showing it a rival that spends one of your keys' coins from a rung. Run a gateway beside each node too: the ending then reaches it in about a second, if it can reach any node that has it. Without those it stops only once another node's word comes through a builder. A flood at the builders can delay that word. None comes if no builder has courier links to both nodes, if they have none of their last 16 runs of gateways or nodes in common, or if the node has never been refilled or got its copy by a call that the others have not heard of. Either news can come after a block or the replacement. Such a node, or one that returns, also shows the top rung of any ended ladder that is still unconfirmed two blocks before its deadline. If that would cost you money, stop a node that the gateway's `/health` names as down, and empty its `saved` directory before you start it.
 
 ## Cause
 
 The ending is on the other nodes only. The usual replacement [gives itself away](cut-off-node-outbids-its-wallet.md), and the other nodes [send word](cut-off-node-hears-of-no-ending.md) of any ending.
 That takes two hops, by a path that can be down. A rival that spends only a script or an anchor may be the counterparty's.
-
-## What no fix can cure
-
-Take two histories. In one the ladder has ended, and the gateway and the other nodes die or are cut off just afterwards. In the other they die just before, nothing has ended, and
-any rival is the counterparty's. The node has the same messages in both. In the second it must climb, since a ladder exists so that the wallet need not be there.
-Word that is still on its way, or that a flood holds up, leaves the same two histories.
-
-Near the deadline even the wallet's own rival proves nothing. The wallet may have broadcast it elsewhere, and kept the ladder as its safeguard. Nor does another node's word: the wallet may have
-restored the ladder here, and abandoned it at the machine that it was leaving. Then the top rung is promised, and waiting can lose the channel. In each pair, climbing costs at most a fee that the wallet has signed for.
-
-The same move is why a node heeds no word unless it has a gateway to ask, and none about a submission that the teller has not seen.
-
-The gateway cannot help by withholding its answer: it already gives -20 for the abandonment, and a replacement must not wait for a node that may be dead.
 
 ## Tried
 
@@ -40,7 +27,26 @@ Sending it without regard to the builder's share [got the link paused](endings-g
 The names need a bound, since each start makes a new writer and a builder keeps them for every link. Two nodes with none in common look like the old and the new home of a ladder that was moved.
 While those did hear each other, an abandonment at the old one stopped the live ladder.
 
-## Left to try
+**Climbing only on a gateway's fresh word.** A node asked for a comparison before any climb, unless it had had one in the last second. That passes the first test above. But a live ladder whose gateway was off then stayed on its lowest rung
+while seven blocks passed it over, and jumped to the top two blocks before its deadline: 24,000 sat, where it would have offered 4,000 after the first block. Five tests of ladders that must climb failed.
+A gateway is off whenever its wallet's machine is, which is when a ladder is needed. So this was not kept.
 
-The word needs one builder that both couriers reach. With the courier off, or with no such builder, the nodes may still reach each other, and the argument does not cover that.
-The gateway could give them each other's addresses, so that they keep a link for the word. That has not been built. It would also pass a flood at the builders by.
+**A link between the nodes.** A gateway keeps nothing and any number may run, so one beside each node is that link. It needs no builder, and carries the ending itself. With the courier off, 20 ladders were abandoned at two of three nodes.
+The third climbed all 20. With a gateway beside each node it climbed none, and had each ending within 0.6 s. Three more gateways cost each idle node 7% of a core in a test build, and each took as much itself.
+The [guide](../../docs/watchtower.md#a-gateway-beside-each-node) now sets that up.
+It is not done unasked, because it takes a route from each node's machine to the others' RPC ports, which only the operator can open.
+
+## Why no fix is possible
+
+What is left is a node that no news has reached yet by any route that it has, and one whose deadline is near.
+
+Take two histories. In one the ladder has ended, and the gateway and the other nodes die or are cut off just afterwards. In the other they die just before, nothing has ended, and
+any rival is the counterparty's. The node has the same messages in both. In the second it must climb, since a ladder exists so that the wallet need not be there.
+Word that is still on its way, or that a flood holds up, leaves the same two histories.
+
+Near the deadline even the wallet's own rival proves nothing. The wallet may have broadcast it elsewhere, and kept the ladder as its safeguard. Nor does another node's word: the wallet may have
+restored the ladder here, and abandoned it at the machine that it was leaving. Then the top rung is promised, and waiting can lose the channel. In each pair, climbing costs at most a fee that the wallet has signed for.
+
+The same move is why a node heeds no word unless it has a gateway to ask, and none about a submission that the teller has not seen.
+
+The gateway cannot help by withholding its answer: it already gives -20 for the abandonment, and a replacement must not wait for a node that may be dead.

@@ -1,21 +1,38 @@
 # pool-is-read-from-restarted-nodes
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Found by:** a reviewer of the fixes
 - **Cases:** none
-- **Tests:** `no_pool_is_read_while_no_node_that_is_up_has_what_was_acknowledged`
+- **Tests:** `no_pool_is_read_while_no_node_that_is_up_has_what_was_acknowledged`, `a_gateway_that_starts_later_reads_no_pool_from_those_nodes_either`, `a_gateway_that_starts_while_one_node_is_down_reads_the_pool_of_those_that_kept_running`
 
-## Known issue
+## How it showed
 
-**A gateway's reads of the pool can leave out an acknowledged package, while every node that saved it is down or has lost its disk.** It also takes that gossip does not bring the package back. `getpackagestatus` and `listpackages` answer -28 then, so go by those.
+Two of three nodes acknowledged a payment. One of them lost its disk, the other was down, and gossip did not bring the payment back. The gateway's `getrawmempool` then left it out, `gettxout` called its coin unspent,
+and its child was refused for a missing input. A gateway that started later left it out of `listpackages` too.
+A tester found that a new gateway listed from an old disk for its first 0.2 s, even while both other nodes were up.
 
 ## Cause
 
-The nodes that are left [refill each other](restarted-nodes-list-too-little.md), and the gateway cannot tell whether a node that has restarted has its own disk.
+The nodes that are left [refill each other](restarted-nodes-list-too-little.md), and the gateway cannot tell whether a node that has restarted has its own disk. It read the pool from them all the same.
+A gateway that had just started knew of no restart, and took every node to be sound.
 
-## Tried
+## Fix
 
-A build refused all reads of the pool then, as it does listings. Three nodes were killed, and two were started again with their own disks. Each of nine calls of `gettxspendingprevout`, `estimatesmartfee` and `getrawmempool` got -28, as all would until the third node was back.
-So after a power cut that one machine does not survive, a wallet could neither see a cheat in the pool nor price its rescue. That is worse than the bug.
+Only a sound node answers a read that shows the pool, or has its "missing inputs" believed. The others get -28, and `/health` says why.
+
+A gateway now starts with every node unsound. That alone would close the pool whenever one is started while a node is down. So a node remembers, until it stops, that some gateway has found it *complete*: given back all that its disk
+may have lost. A quorum of such nodes has each acknowledged change, so one that is compared with them is sound.
+
+The first try refused `estimatesmartfee` too, and was left out because a wallet could not price its rescue. That call, templates, blocks, `gettxout` without the pool and `getrawtransaction` in a named block now go on. So do submissions.
+
+## Cost
+
+While a node is down, the gateway answers those reads with -28, after two seconds, if
+
+- all the others have restarted together, as after a power cut that one machine does not survive, or
+- it has itself started since, and fewer than a quorum of the others have kept running from when they were complete. That includes its very first start, and nodes of earlier versions.
+
+A wallet then sees a cheat only in a block, and cannot look a confirmed transaction up without its block's hash. To end that, bring the node back, start an empty one at its address, or take it out of the gateway's file.
+After every start of a gateway, those reads wait for the first comparison. One new method, `notecomplete`.

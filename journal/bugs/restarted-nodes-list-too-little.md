@@ -19,9 +19,8 @@ The two other nodes refilled each other. As a quorum they were taken to have all
 ## Fix
 
 A node that has restarted is *unsound*, and so is one whose missed changes were made up only with the help of such nodes. It is sound again once it has been compared with a sound node that has missed nothing, or with all the others.
-Only a sound node lists records. Reads of the pool go to a sound one if any is refilled and on the tip. [If none is](pool-is-read-from-restarted-nodes.md), they go on as before.
+Only a sound node lists records. The same [now goes for the pool](pool-is-read-from-restarted-nodes.md), and for a gateway that starts later.
 
 ## Cost
 
 If one of three nodes is down and both others restart together, the gateway answers `listpackages` and `getpackagedigests` with -28 until the third is back. It cannot tell an old disk from the right one.
-A gateway that starts later knows of no restart, and answers them.

@@ -25,4 +25,23 @@ Uploads and long polls now make way by [the rule for connections](busy-connectio
 
 The older half of the room is left alone, since slow links would otherwise drop each other for ever. That halves the speed of a line of uploads that have stalled outright. An upload in the newer half that takes over five seconds gets status 408 if another is waiting.
 
-A trickle looks like a rescue on a slow link until it has had room and time. A shorter turn would move the line faster, and drop those rescues.
+Two more cures were built, and measured in virtual time with a rescue of 0.8 MiB behind 1,000 uploads. One lets a request that waits in the line go on reading into 64 MiB more, charged by the bytes that have come. The other cuts the turn from 5 s to 0.15 s.
+
+| Ahead of the rescue | As it is | Reading in the line | Short turn |
+|---|--:|--:|--:|
+| Trickles | 304 s | 0 s | 8 s |
+| The same, behind 70 that send nearly 2 MiB at once and then trickle | 324 s | 324 s | 9 s |
+| Only such uploads | 304 s | 304 s | 8 s |
+| Trickles, and more behind it, if its own link carries 1 MB/s | 305 s | 0.8 s | dropped |
+
+Neither was kept. The first passes this bug's test, but 70 uploads undo it, and it takes more memory. The second turns a late rescue into one that never gets through.
+
+## Why no fix is possible
+
+Let each of 1,000 connections with the wallet's password send all but the last byte of a large package, and let one of them be a real rescue whose last packet is late. The server has had the same from all of them, in an order that the sender chooses.
+Whatever it does not read, it cannot tell from the rest. Whatever it has read, it must keep or drop.
+
+- To keep them all takes 2 MiB for each of 4,096 connections, which is 8 GiB. On a disk, that is the room that rescues are saved in.
+- With 64 MiB it holds 32 at a time. To get through 1,000 within 10 s it must drop each after a third of a second, and through 4,096 after 0.08 s. One lost packet takes longer, so it drops real rescues.
+
+So bounded memory, a slow link and a short wait cannot all be had. Only a client with the password can force the choice, and that client can also abandon the package.

@@ -26,6 +26,8 @@ pub(crate) struct Fronting {
     pub identity: Identity,
     pub dir: Arc<DataDir>,
     pub writers: Arc<Writers>,
+    /// Whether a gateway has given it back, in this run, all that its disk may have lost.
+    pub is_complete: AtomicBool,
 }
 
 /// The file of what the node has heard.

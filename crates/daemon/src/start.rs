@@ -102,6 +102,7 @@ async fn serve(
         identity: ferro_rpc::Identity { network, key, run, doubts: 0 },
         dir: storage.dir(),
         writers: writers.clone(),
+        is_complete: false.into(),
     };
     node.share_marks(&writers.recall());
     if fronting.has_gateway() {

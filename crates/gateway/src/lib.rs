@@ -61,6 +61,7 @@ pub async fn run(config: Config, stopping: CancellationToken) -> io::Result<()> 
         tasks.spawn(monitor::run(node.clone()));
         tasks.spawn(hearsay::run(node.clone(), stamps.clone()));
         tasks.spawn(release::run(node.clone()));
+        tasks.spawn(release::share_completeness(node.clone()));
         tasks.spawn(events::follow(node, events.clone()));
     }
     tasks.spawn(repair::run(nodes.clone()));

@@ -4,24 +4,14 @@ use std::time::Duration;
 
 use ferro_rpc::client::CallError;
 use ferro_rpc::unix_us;
-use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
-use crate::nodes::{Call, Node, Tip};
+use crate::nodes::{Call, Info, Node};
 
 /// How late the gateway can be to hear of a block.
 const PERIOD: Duration = Duration::from_millis(50);
 /// Clocks that differ by more than this are reported.
 pub const CLOCK_TOLERANCE_S: f64 = 1.0;
-
-/// What a probe reads of `getblockchaininfo`.
-#[derive(Deserialize)]
-struct Info {
-    #[serde(flatten)]
-    tip: Tip,
-    #[serde(default)]
-    warnings: Vec<String>,
-}
 
 pub async fn run(node: Node) {
     let mut has_complained = false;
@@ -29,33 +19,36 @@ pub async fn run(node: Node) {
         let known_tip = node.standing().tip;
         let answer = timeout(node.nodes.silence(), probe(&node)).await;
         match answer.unwrap_or(Err(CallError::TimedOut)) {
-            Ok((Info { tip, mut warnings }, clock_offset_s)) => node.nodes.change(|view| {
-                if view.objection(node.index).is_some() {
-                    return false;
-                }
-                let it = &mut view.all[node.index];
-                let before = it.clone();
-                if !it.is_up {
-                    tracing::info!(node = node.url(), "a node is up");
-                }
-                if clock_offset_s.abs() > CLOCK_TOLERANCE_S
-                    && it.clock_offset_s.abs() <= CLOCK_TOLERANCE_S
-                {
-                    tracing::warn!(
-                        node = node.url(),
-                        clock_offset_s,
-                        "a node's clock differs from ours"
-                    );
-                }
-                (it.is_up, it.clock_offset_s) = (true, clock_offset_s);
-                warnings.retain(|warning| warning.contains("packages"));
-                it.saving_troubles = warnings;
-                // A read may have brought a later tip meanwhile.
-                if it.tip == known_tip || tip.work > it.tip.work {
-                    it.tip = tip;
-                }
-                *it != before
-            }),
+            Ok((Info { tip, unjudged, mut warnings }, clock_offset_s)) => {
+                node.nodes.change(|view| {
+                    if view.objection(node.index).is_some() {
+                        return false;
+                    }
+                    let it = &mut view.all[node.index];
+                    let before = it.clone();
+                    if !it.is_up {
+                        tracing::info!(node = node.url(), "a node is up");
+                    }
+                    if clock_offset_s.abs() > CLOCK_TOLERANCE_S
+                        && it.clock_offset_s.abs() <= CLOCK_TOLERANCE_S
+                    {
+                        tracing::warn!(
+                            node = node.url(),
+                            clock_offset_s,
+                            "a node's clock differs from ours"
+                        );
+                    }
+                    (it.is_up, it.is_filling, it.clock_offset_s) =
+                        (true, unjudged > 0, clock_offset_s);
+                    warnings.retain(|warning| warning.contains("packages"));
+                    it.saving_troubles = warnings;
+                    // A read may have brought a later tip meanwhile.
+                    if it.tip == known_tip || tip.work > it.tip.work {
+                        it.tip = tip;
+                    }
+                    *it != before
+                })
+            }
             Err(error) if !has_complained && !node.standing().is_up => {
                 tracing::warn!(node = node.url(), %error, "a node does not answer");
                 has_complained = true;

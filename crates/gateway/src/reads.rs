@@ -1,15 +1,17 @@
 //! Reads: from a node on the gateway's tip that has every change acknowledged so far, and from the
 //! next such node if that one is slow.
 
+use std::cmp::Reverse;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use ferro_rpc::client::CallError;
 use ferro_rpc::error::{Code, RpcError};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use crate::nodes::{Call, Node, Nodes, Outcome, Tip, View, outcome_of};
+use crate::nodes::{Call, Debts, Info, Node, Nodes, Outcome, Tip, View, outcome_of};
 
 /// Carries out the calls that change nothing.
 pub struct Reader {
@@ -24,6 +26,8 @@ pub struct Reading {
     pub node: usize,
     pub outcomes: Vec<Outcome>,
     pub tips: [Tip; 2],
+    /// Whether its pool may have lacked records that it has saved.
+    was_filling: bool,
 }
 
 /// The moment at which a read began, and what it asks of a node.
@@ -33,6 +37,8 @@ struct Start {
     tip: Tip,
     /// Otherwise it reads only the chain, which no saved package changes.
     reads_pool: bool,
+    /// Whether its answer would be wrong if the pool lacked an acknowledged change.
+    shows_pool: bool,
     /// Whether it lists saved records. A node whose pool refused a package lacks that until a repair.
     reads_records: bool,
 }
@@ -55,31 +61,34 @@ impl Reader {
         let mut unasked = self.best_first(start).into_iter();
         let mut asked = FuturesUnordered::new();
         // A pool may lack what another has, so "not found" is believed of a quorum, or of the last.
-        let (mut readings, mut deadline) = (Vec::new(), None);
-        while readings.len() < self.nodes.quorum() {
+        let (mut readings, mut deadline) = (Vec::<Reading>::new(), None);
+        let is_second_best = |it: &Reading| self.has_better_pool(it.node, start);
+        loop {
             asked.extend(unasked.next().map(|node| ask_when_fit(node, calls, start)));
             let reading = tokio::select! {
                 reading = asked.next() => reading,
                 () = sleep(self.nodes.head_start()), if unasked.len() > 0 => continue,
                 () = sleep_until(deadline.unwrap_or(start.at)), if deadline.is_some() => None,
             };
-            match reading {
-                None => break,
-                Some(None) => {}
-                Some(Some(reading)) if reading.not_found() > 0 => {
-                    deadline.get_or_insert(Instant::now() + self.nodes.patience());
-                    readings.push(reading);
-                }
-                Some(Some(reading)) => {
-                    self.favourite.store(reading.node, Relaxed);
-                    readings.push(reading);
-                    break;
-                }
+            let Some(reading) = reading else { break };
+            readings.extend(reading);
+            if readings.iter().all(is_second_best) {
+                continue;
             }
+            if readings.len() >= self.nodes.quorum()
+                || readings.iter().any(|it| it.not_found() == 0)
+            {
+                break;
+            }
+            deadline.get_or_insert(Instant::now() + self.nodes.patience());
         }
         // What a later tip lacks is not looked for on an earlier one.
-        let rank = |it: &Reading| (it.tips[0].work, std::cmp::Reverse(it.not_found()));
-        match readings.into_iter().max_by_key(rank) {
+        let rank = |it: &Reading| (it.tips[0].work, Reverse((it.not_found(), is_second_best(it))));
+        let best = readings.into_iter().max_by_key(rank);
+        if let Some(reading) = best.as_ref().filter(|it| it.not_found() == 0) {
+            self.favourite.store(reading.node, Relaxed);
+        }
+        match best {
             Some(reading) => self.show(reading),
             None => vec![Err(no_node()); calls.len()],
         }
@@ -115,6 +124,7 @@ impl Reader {
             at: Instant::now(),
             tip: self.nodes.view(|it| it.tip),
             reads_pool: !methods().all(reads_only_the_chain),
+            shows_pool: calls.iter().any(shows_pool),
             reads_records: methods().any(|it| ["listpackages", "getpackagedigests"].contains(&it)),
         }
     }
@@ -122,6 +132,18 @@ impl Reader {
     fn show(&self, reading: Reading) -> Vec<Outcome> {
         self.nodes.show(reading.tips[1]);
         reading.outcomes
+    }
+
+    /// Whether a read should wait for another node, whose pool has taken every change for longer. One
+    /// that is overdue with a change is not waited for.
+    fn has_better_pool(&self, node: usize, start: Start) -> bool {
+        let unpooled = self.nodes.get(node).debts(|it| it.last_unpooled);
+        let due_at = start.at.checked_sub(self.nodes.patience()).unwrap_or(start.at);
+        let is_better = |it: &Debts| {
+            it.last_unpooled < unpooled && !it.has_missed_by(start.at) && !it.owes_from(due_at)
+        };
+        let is_fit = |it: &Node| self.nodes.view(|view| start.admits(view, it.index));
+        start.shows_pool && self.nodes.all().any(|it| it.debts(is_better) && is_fit(&it))
     }
 
     /// The nodes that are up. First come those that need no waiting for, and of those the one whose
@@ -143,11 +165,11 @@ impl Reader {
 
 impl Start {
     fn admits(&self, view: &View, node: usize) -> bool {
-        let is_better =
-            |at: usize| view.is_on_tip(at) && view.is_trusted(at) && !view.all[at].is_unsound;
-        // Wallets cannot do without a pool, so the best that there is must do.
-        let will_do = !view.all[node].is_unsound
-            || !self.reads_records && !(0..view.all.len()).any(is_better);
+        let is_better = |at: usize| view.is_on_tip(at) && view.is_trusted(at) && view.is_sound(at);
+        // Wallets cannot do without a price, nor builders without a template, so the best must do.
+        let is_exact = self.shows_pool || self.reads_records;
+        let will_do = (view.is_sound(node) || !is_exact && !(0..view.all.len()).any(is_better))
+            && !(self.shows_pool && view.all[node].is_filling);
         view.is_on_tip(node)
             && (view.is_trusted(node) && will_do || !self.reads_pool && view.all[node].is_up)
     }
@@ -159,8 +181,10 @@ impl Reading {
         nodes.view(|view| self.tips.iter().all(|tip| view.was_tip_since(start, *tip)))
     }
 
+    /// How many of the calls another node may be able to answer. This one may have pruned a block.
     fn not_found(&self) -> usize {
-        self.outcomes.iter().filter(|it| is_not_found(it)).count()
+        let is_unable = |it: &Outcome| it.as_ref().is_err_and(|error| error.code == Code::Misc);
+        self.outcomes.iter().filter(|it| is_not_found(it) || is_unable(it)).count()
     }
 }
 
@@ -171,6 +195,18 @@ pub fn is_not_found(outcome: &Outcome) -> bool {
 fn reads_only_the_chain(method: &str) -> bool {
     method.starts_with("getblock") && method != "getblocktemplate"
         || ["getbestblockhash", "getchaintips"].contains(&method)
+}
+
+fn shows_pool(call: &Call) -> bool {
+    let param = |index: usize, name: &str| {
+        let params: Value = serde_json::from_str(call.params.as_ref()?.get()).ok()?;
+        params.get(index).or(params.get(name)).cloned()
+    };
+    match call.method.as_str() {
+        "gettxout" => param(2, "include_mempool").is_none_or(|it| it != false),
+        "getrawtransaction" => param(2, "blockhash").is_none_or(|it| !it.is_string()),
+        method => method.contains("mempool") || method == "gettxspendingprevout",
+    }
 }
 
 /// Waits until `node` may answer a read, and returns whether it came to that. The wait outlasts the
@@ -195,11 +231,12 @@ async fn ask_when_fit(node: Node, calls: &[Call], start: Start) -> Option<Readin
         let reading = match ask(&node, calls).await {
             Err(error @ CallError::NoRoom) => {
                 let outcomes = vec![Err(Code::Misc.because(error.to_string())); calls.len()];
-                return Some(Reading { node: node.index, outcomes, tips: [start.tip; 2] });
+                let (node, tips) = (node.index, [start.tip; 2]);
+                return Some(Reading { node, outcomes, tips, was_filling: false });
             }
             reading => reading.ok()?,
         };
-        if reading.is_on_tip(&node.nodes, start.tip) {
+        if reading.is_on_tip(&node.nodes, start.tip) && !(start.shows_pool && reading.was_filling) {
             return Some(reading);
         }
     }
@@ -209,12 +246,16 @@ async fn ask_when_fit(node: Node, calls: &[Call], start: Start) -> Option<Readin
 /// Makes `calls` between two looks at the tip, in one batch.
 pub async fn ask(node: &Node, calls: &[Call]) -> Result<Reading, CallError> {
     let mut replies = node.read(&[&[Call::tip()], calls, &[Call::tip()]].concat()).await?;
-    let before: Tip = replies.remove(0).parse()?;
+    let Info { tip: before, unjudged, .. } = replies.remove(0).parse()?;
+    let was_filling = unjudged > 0;
     let after: Tip = replies.remove(calls.len()).parse()?;
-    // Replies overtake each other, so only the monitor may lower a node's tip.
-    node.update(|it| it.tip = if after.work > it.tip.work { after } else { it.tip });
+    // Replies overtake each other, so only the monitor may lower a node's tip, or find its pool filled.
+    node.update(|it| {
+        it.tip = if after.work > it.tip.work { after } else { it.tip };
+        it.is_filling |= was_filling;
+    });
     let outcomes = replies.into_iter().map(outcome_of).collect::<Result<_, _>>()?;
-    Ok(Reading { node: node.index, outcomes, tips: [before, after] })
+    Ok(Reading { node: node.index, outcomes, tips: [before, after], was_filling })
 }
 
 pub fn no_node() -> RpcError {

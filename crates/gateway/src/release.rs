@@ -1,4 +1,5 @@
 //! Tells a node when it has been refilled. Until then it climbs no ladder that it has cause to doubt.
+//! It also keeps word of a complete refill there, since the gateway itself keeps nothing.
 
 use std::time::Duration;
 
@@ -21,6 +22,23 @@ pub async fn run(node: Node) {
         match node.ask::<()>("setrefilled", params).await {
             Ok(()) => released = identity,
             Err(_) => sleep(RETRY_PAUSE).await,
+        }
+    }
+}
+
+/// Tells each run of a node when it is complete, unless it turns out that another gateway has.
+pub async fn share_completeness(node: Node) {
+    loop {
+        let is_open = |all: &[Standing]| all[node.index].is_up && !all[node.index].was_complete;
+        let Standing { identity, is_complete, .. } = node.nodes.until(is_open).await[node.index];
+        let params = json!([identity.map(|it| it.to_string()), is_complete]);
+        // An older node does not have the method, and is sound only once all have been compared.
+        if let Ok(true) = node.ask("notecomplete", params).await {
+            let is_same_run =
+                |it: &Standing| it.identity.zip(identity).is_some_and(|(a, b)| a.is_same_run(b));
+            node.update(|it| it.was_complete |= is_same_run(it));
+        } else {
+            sleep(RETRY_PAUSE).await;
         }
     }
 }

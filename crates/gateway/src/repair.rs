@@ -128,7 +128,9 @@ pub async fn run(nodes: Nodes) {
                 && nodes.are_enough_sources(others.clone().map(|(_, it)| it.is_complete));
             let can_be_sound = standing.is_unsound
                 && (others.clone().any(|(_, it)| !it.is_unsound)
-                    || others.count() + 1 == nodes.count());
+                    || others.count() + 1 == nodes.count()
+                    || all.iter().filter(|it| it.is_up && it.was_complete).count()
+                        >= nodes.quorum());
             let lacks_sources = !standing.is_current || can_complete || can_be_sound;
             let has_missed = node.debts(|it| it.has_missed());
             // Nodes end records when a block reaches them, so a difference seen once may be nothing.
@@ -167,9 +169,9 @@ async fn survey(nodes: &Nodes, all: &[Standing], window: Window) -> (u64, bool, 
 /// Gives `node` what the others had at `since`. If that succeeds with any that is trusted, it is
 /// current. If all of those hang, a quorum of the others will do, as it would if those were down.
 async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried, turns: Turns) {
-    let (outages, mut sources, mut is_current) =
-        (node.standing().outages, 0, node.nodes.count() == 1);
-    let (mut last_error, mut sound_sources, mut has_all) = (None, 0, false);
+    let Standing { outages, was_complete, .. } = node.standing();
+    let (mut sources, mut is_current, mut has_all) = (0, node.nodes.count() == 1, false);
+    let (mut last_error, mut sound_sources, mut complete) = (None, 0, usize::from(was_complete));
     // One that is not trusted may still have the only other copy of a package.
     let others = node.nodes.all().filter(|it| it.index != node.index);
     let patience = node.nodes.silence() * SILENCES_FOR_A_PAGE;
@@ -181,7 +183,7 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried,
         };
         // Read first, since a node becomes unsound before it is let off its debts.
         let owes = source.debts(|it| it.has_missed() || it.owes_from(since));
-        let Standing { is_complete, is_unsound, identity, .. } = source.standing();
+        let Standing { is_complete, was_complete, is_unsound, identity, .. } = source.standing();
         let is_trusted = source.is_trusted();
         let is_same_run =
             || identity.zip(source.standing().identity).is_some_and(|(a, b)| a.is_same_run(b));
@@ -194,6 +196,7 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried,
             Ok(failures) if failures.count == 0 => {
                 (sources, is_current) = (sources + 1, is_current || is_trusted);
                 sound_sources += usize::from(!is_unsound);
+                complete += usize::from(was_complete);
                 has_all |= !is_unsound && !owes;
                 // It stays done, so one lost call to another source does not undo it.
                 node.update(|it| {
@@ -217,7 +220,8 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried,
         tracing::warn!(from, to, error = problem, "a repair has failed");
         last_error = Some(problem);
     }
-    has_all |= sources + 1 == node.nodes.count();
+    // A quorum of complete nodes includes one that has each acknowledged change.
+    has_all |= sources + 1 == node.nodes.count() || complete >= node.nodes.quorum();
     if sources + 1 >= node.nodes.quorum() {
         if !has_all && sound_sources + 1 < node.nodes.quorum() && node.debts(|it| it.has_missed()) {
             node.update(|it| it.is_unsound = true);
@@ -229,12 +233,13 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried,
     }
     node.update(|it| {
         it.repair_error = last_error;
-        if is_current && it.is_up && it.outages == outages {
+        let has_stayed = it.is_up && it.outages == outages;
+        it.is_unsound &= !(has_all && has_stayed && window.is_none());
+        if is_current && has_stayed {
             if !it.is_current {
                 tracing::info!(node = node.url(), sources, "a node has been refilled");
             }
             (it.is_current, it.missing) = (true, 0);
-            it.is_unsound &= !has_all || window.is_some();
             it.is_complete |= node.nodes.are_enough_sources(it.sources.values().copied());
         }
     });

@@ -45,6 +45,12 @@ pub fn health(nodes: &Nodes) -> (StatusCode, Value) {
             json!({"node": url, "up": it.is_up, "refilled": it.is_current, "missing": it.missing}),
         );
     }
+    if up > 0 && !nodes.view(|view| (0..view.all.len()).any(|at| view.is_sound(at))) {
+        warnings.push(
+            "the pool is not read until all nodes have been compared, since it may lack a package"
+                .into(),
+        );
+    }
     let copies = nodes.copies();
     let (code, status) = if up < copies {
         warnings.push(format!("{up} nodes are up, and a package needs {copies} copies"));

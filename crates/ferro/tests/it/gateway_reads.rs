@@ -424,11 +424,71 @@ fn a_node_that_missed_a_change_is_not_taken_to_have_it_from_an_emptied_one() {
 }
 
 #[test]
-#[should_panic(expected = "known bug pool-is-read-from-restarted-nodes")]
 fn no_pool_is_read_while_no_node_that_is_up_has_what_was_acknowledged() {
     let network = Network::start("--nodes 4 --builders 1");
-    let pool = gateway_whose_nodes_lack_a_payment(&network).try_call("getrawmempool", json!([]));
-    assert!(pool != Ok(json!([])), "known bug pool-is-read-from-restarted-nodes");
+    let (gateway, tx) = (gateway_whose_nodes_lack_a_payment(&network), payment(0, 500));
+    let coin = tx.outpoints().next().unwrap();
+    let refused = [
+        ("getrawmempool", json!([])),
+        ("gettxout", json!([coin.txid, coin.vout])),
+        ("getrawtransaction", json!([id(&tx)])),
+        ("sendrawtransaction", json!([hex(&child_of(&tx, 0, 500))])),
+    ];
+    thread::scope(|scope| {
+        for (method, params) in refused {
+            let gateway = &gateway;
+            scope.spawn(move || assert_eq!(gateway.error(method, params).code, -28, "{method}"));
+        }
+    });
+    until_warned(&gateway, "pool is not read");
+    // A rescue can still be priced and sent.
+    gateway.call("gettxout", json!([coin.txid, coin.vout, false]));
+    gateway.call("estimatesmartfee", json!([2]));
+    gateway.accept([&payment(1, 500)]);
+    network[1].start();
+    until("the payment", || gateway.try_call("getrawtransaction", json!([id(&tx)])).is_ok());
+}
+
+#[test]
+fn a_pool_is_not_read_while_its_node_is_offering_its_records_again() {
+    const PAYMENTS: u32 = 10_000;
+    let network = Network::solo();
+    let gateway = network.gateway(0.., 1);
+    let send = |coin| ("sendrawtransaction", json!([hex(&payment(coin, 500))]));
+    batch(&gateway, &Vec::from_iter((0..PAYMENTS).map(send)));
+    for _ in 0..3 {
+        network[0].kill();
+        network[0].spawn();
+        let mut pool = Value::Null;
+        until("a read", || {
+            gateway.try_call("getmempoolinfo", json!([])).map(|it| pool = it).is_ok()
+        });
+        assert_eq!(pool["size"], PAYMENTS);
+    }
+}
+
+#[test]
+fn a_gateway_that_starts_later_reads_no_pool_from_those_nodes_either() {
+    let network = Network::start("--nodes 4 --builders 1");
+    let gateway = gateway_whose_nodes_lack_a_payment(&network);
+    gateway.kill();
+    gateway.start();
+    until("the refills", || are_refilled(&gateway, 1..3));
+    assert_eq!(gateway.error("getrawmempool", json!([])).code, -28);
+}
+
+#[test]
+fn a_gateway_that_starts_while_one_node_is_down_reads_the_pool_of_those_that_kept_running() {
+    let network = Network::start("--nodes 4 --builders 1");
+    let (gateway, tx) = (network.gateway(1.., 2), payment(0, 500));
+    gateway.accept([&tx]);
+    for node in &network[2..] {
+        let run = node.post("{}").header("Ferro-Node").map(str::to_owned);
+        until("a complete refill", || node.call("notecomplete", json!([run, false])) == true);
+    }
+    [&gateway, &network[1]].into_iter().for_each(Node::kill);
+    gateway.start();
+    until("the pool", || gateway.try_call("getrawmempool", json!([])) == Ok(ids([&tx])));
 }
 
 #[test]
@@ -499,6 +559,31 @@ fn a_read_waits_for_a_node_that_has_what_was_acknowledged() {
     let tx = payment(0, 500);
     let calls = [("sendrawtransaction", json!([hex(&tx)])), ("gettxout", json!([id(&tx), 0]))];
     assert_eq!(batch(&gateway, &calls)[1]["confirmations"], 0);
+}
+
+#[test]
+fn a_far_pool_that_has_a_payment_is_waited_for_though_a_near_one_that_refused_it_answers() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let (far, near) = (Tap::new(&network[0], "gettxout", FAR), &network[1]);
+    let gateway = network.gateway_to(&[near.entry.clone(), far.entry.clone()], 2);
+    until_healthy(&gateway);
+    cut_off(near);
+    let [tx, rival] = [2_000, 5_000].map(|fee_sat| payment(0, fee_sat));
+    near.accept([&rival]);
+    near.call("abandonpackage", json!([id(&rival)]));
+    gateway.accept([&tx]);
+    assert_eq!(gateway.call("gettxout", json!([id(&tx), 0]))["confirmations"], 0);
+}
+
+#[test]
+fn a_block_that_one_node_has_pruned_is_read_from_another() {
+    let network = Network::start("--nodes 2 --builders 1 --set chain.keep_blocks=24");
+    let gateway = network.gateway_to(&[1, 0].map(|at| network[at].entry.clone()), 1);
+    let first = network.mine(1).remove(0);
+    (0..40).for_each(|_| _ = network.mine(1));
+    until("pruning", || network[1].try_call("getblock", json!([first])).is_err());
+    until("the tip", || gateway.tip() == network[0].tip());
+    assert_eq!(gateway.call("getblock", json!([first]))["height"], 1);
 }
 
 #[test]

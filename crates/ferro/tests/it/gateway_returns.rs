@@ -8,6 +8,7 @@ use serde_json::json;
 
 use crate::gateway::{knows, until_down};
 use crate::harness::*;
+use crate::tap::{Gate, with_guard};
 
 fn ladder(coin: u32) -> [Tx; 3] {
     [2_000, 20_000, 90_000].map(|fee_sat| payment(coin, fee_sat))
@@ -109,6 +110,29 @@ fn a_node_that_is_cut_off_from_its_gateway_hears_of_an_abandonment_through_a_bui
     network.gateway(2.., 1).call("abandonpackage", json!([id(&ended[0])]));
     until("its doubt", || identity() != before);
     assert!(stays_low(&network, &ended));
+}
+
+#[test]
+fn a_gateway_beside_a_node_brings_it_the_news_that_neither_the_wallets_nor_a_builder_can() {
+    let network = Network::start("--nodes 3 --builders 1 --courier off");
+    let (nodes, cut, ended) = (&network[1..], Gate::default(), ladder(0));
+    let is_cut = cut.clone();
+    let far = with_guard(&nodes[0], move |_| !is_cut.is_shut());
+    let (gateway, _beside) =
+        (network.gateway_to(&[far, nodes[1].entry.clone()], 1), network.gateway(1.., 1));
+    gateway.call("submitladder", json!([[], hexes(&ended), 50]));
+    network.until_all("the rung", |node| node.holds([&ended[0]]));
+    until("both copies", || nodes.iter().all(|node| knows(node, &ended[0])));
+    cut.shut();
+    until_down(&gateway, 0);
+    assert_eq!(gateway.error("abandonpackage", json!([id(&ended[0])])).code, -20);
+    until("the ending", || !knows(&nodes[0], &ended[0]));
+
+    let [old, bump] = [5_000, 9_000].map(|fee_sat| payment(1, fee_sat));
+    nodes[0].accept([&old]);
+    until("the copy", || knows(&nodes[1], &old));
+    gateway.accept([&bump]);
+    until("the bump", || nodes.iter().all(|node| knows(node, &bump) && !knows(node, &old)));
 }
 
 /// Nothing tells this node that it has a gateway. If the wallet had only moved the ladder to it, it must climb.

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Config;
 pub use debts::Debts;
-pub use view::{Standing, Tip, View};
+pub use view::{Info, Standing, Tip, View};
 
 /// The requests of each [`Lane`] that may be under way at one node, each on a connection of its own.
 /// Stops a flood of calls from using up the node's connections.

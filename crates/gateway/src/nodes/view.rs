@@ -22,6 +22,17 @@ pub struct Tip {
     pub height: u32,
 }
 
+/// The rest of what it reads there.
+#[derive(Deserialize)]
+pub struct Info {
+    #[serde(flatten)]
+    pub tip: Tip,
+    #[serde(default)]
+    pub unjudged: u64,
+    #[serde(default)]
+    pub warnings: Vec<String>,
+}
+
 /// What is known of one node.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Standing {
@@ -34,11 +45,15 @@ pub struct Standing {
     /// Whether it was refilled from enough nodes to get back every package that it may have lost.
     /// Only then is a missing record there evidence of anything.
     pub is_complete: bool,
+    /// Whether this run of it has ever been complete, by the word of any gateway. It remembers that.
+    pub was_complete: bool,
     /// The nodes from which it has been refilled since it came up, and whether each was complete then.
     pub sources: BTreeMap<usize, bool>,
-    /// Whether it may lack an acknowledged change that no debt stands for. It has restarted, perhaps
-    /// with another disk, or its debts were paid by nodes that had. No sound node has refilled it since.
+    /// Whether it may lack an acknowledged change that no debt stands for. It or the gateway has
+    /// started, or its debts were paid by such nodes. It has not been given all of those changes since.
     pub is_unsound: bool,
+    /// Whether it has records that it has yet to offer to its pool.
+    pub is_filling: bool,
     /// Whether its events are being read.
     pub is_streaming: bool,
     /// Whether it has been heard ever since it was on the gateway's present tip.
@@ -114,6 +129,11 @@ impl View {
         self.all[index].is_streaming && self.is_trusted(index)
     }
 
+    /// Whether node `index` has every acknowledged change that no debt stands for.
+    pub fn is_sound(&self, index: usize) -> bool {
+        self.all[index].is_up && !self.all[index].is_unsound
+    }
+
     pub fn is_on_tip(&self, index: usize) -> bool {
         self.all[index].tip == self.tip
     }
@@ -151,7 +171,7 @@ impl View {
         }
         if is_twin || !it.identity.is_some_and(|it| it.is_same_run(identity)) {
             it.go_down();
-            it.is_unsound |= it.identity.is_some();
+            (it.is_unsound, it.was_complete) = (true, false);
         }
         (it.identity, it.is_twin) = (Some(identity), is_twin);
         for index in 0..self.all.len() {

@@ -97,7 +97,8 @@ pub async fn gets_informed_judge(nodes: &Nodes, start: Instant) -> bool {
 /// submission's parent.
 fn has_informed_judge(nodes: &Nodes, start: Instant) -> bool {
     nodes.all().any(|node| {
-        nodes.view(|view| view.all[node.index].is_up && view.is_on_tip(node.index))
+        nodes.view(|view| view.is_sound(node.index) && view.is_on_tip(node.index))
+            && !node.nodes.view(|view| view.all[node.index].is_filling)
             && !node.debts(|it| it.has_missed_by(start))
     })
 }

@@ -91,6 +91,11 @@ impl Order {
         self.place_of(writer).ok().map(|at| self.0[at].mark.tick)
     }
 
+    /// Whether it forgets a writer for each new one.
+    pub(super) fn is_full(&self) -> bool {
+        self.0.len() >= MAX_WRITERS
+    }
+
     pub(super) fn reaches(&self, mark: Mark) -> bool {
         self.tick_of(mark.writer) >= Some(mark.tick)
     }

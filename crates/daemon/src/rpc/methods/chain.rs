@@ -35,7 +35,8 @@ pub(super) const METHODS: &[Method] = &[
         params: &[],
         result: "`{chain, blocks, headers, bestblockhash, bits, target, difficulty, time, \
                  mediantime, verificationprogress, initialblockdownload, chainwork, size_on_disk, \
-                 pruned, pruneheight?, warnings}`.",
+                 pruned, pruneheight?, unjudged?, warnings}`. `unjudged` counts the saved records \
+                 that have yet to be offered to the pool, as after a start or an import.",
         plan: |_| Ok(Plan::Read(Box::new(getblockchaininfo))),
     },
     Method {
@@ -135,6 +136,7 @@ fn getblockchaininfo(node: &Node) -> Outcome {
         size_on_disk: u64,
         pruned: bool,
         pruneheight: Option<u32>,
+        unjudged: Option<u64>,
         warnings: Vec<&'static str>,
     }
     let chain = node.chain();
@@ -160,6 +162,7 @@ fn getblockchaininfo(node: &Node) -> Outcome {
         size_on_disk: chain.size_on_disk(),
         pruned: chain.is_pruning(),
         pruneheight: chain.is_pruning().then_some(first_kept),
+        unjudged: Some(node.saved_stats().unjudged).filter(|it| *it > 0),
         warnings: crate::rpc::health::warnings(node),
     })
 }

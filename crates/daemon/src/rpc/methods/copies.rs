@@ -3,6 +3,7 @@
 
 use std::fmt::Display;
 use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::atomic::Ordering::Relaxed;
 
 use ferro_chain::Txid;
 use ferro_node::{
@@ -114,6 +115,22 @@ pub(super) const METHODS: &[Method] = &[
         plan: setrefilled,
     },
     Method {
+        name: "notecomplete",
+        about: "For gateways: says or asks whether the node has been compared with so many others, \
+                since its start, that it has every change which it ever acknowledged. It remembers \
+                that until it stops, for gateways that start later.",
+        params: &[
+            Param::required(
+                "node",
+                Kind::Text,
+                "its header `Ferro-Node`; error -8 if it has restarted since",
+            ),
+            Param::required("complete", Kind::Boolean, "true to say so, and false only to ask"),
+        ],
+        result: "Whether any gateway has said so.",
+        plan: notecomplete,
+    },
+    Method {
         name: "sharemarks",
         about: "For gateways: tells the node how far each writer has got, and asks what it knows of \
                 that. Its own later calls have seen those.",
@@ -199,15 +216,27 @@ fn getpackagedigests(args: &Args) -> Result<Plan, RpcError> {
 fn setrefilled(args: &Args) -> Result<Plan, RpcError> {
     let named = Identity::parse(&args.required::<String>("node")?);
     Ok(Plan::task(move |backend| async move {
-        let Identity { doubts, .. } = named
-            .filter(|it| it.is_same_run(backend.fronting.identity))
-            .ok_or_else(|| Code::InvalidParameter.because("That is not this run of this node"))?;
+        let Identity { doubts, .. } = this_run(named, backend.fronting.identity)?;
         backend.node.call(Call::Refilled { doubts }).await?;
         Answer::from_disk(move || {
             let remembered = backend.fronting.remember_gateway();
             remembered.map_err(|why| Code::Database.because(format!("storage-failed: {why}")))
         })
     }))
+}
+
+fn notecomplete(args: &Args) -> Result<Plan, RpcError> {
+    let named = Identity::parse(&args.required::<String>("node")?);
+    let is_complete: bool = args.required("complete")?;
+    Ok(Plan::task(move |backend| async move {
+        this_run(named, backend.fronting.identity)?;
+        Answer::of(backend.fronting.is_complete.fetch_or(is_complete, Relaxed) || is_complete)
+    }))
+}
+
+fn this_run(named: Option<Identity>, own: Identity) -> Result<Identity, RpcError> {
+    let named = named.filter(|it| it.is_same_run(own));
+    named.ok_or_else(|| Code::InvalidParameter.because("That is not this run of this node"))
 }
 
 fn sharemarks(args: &Args) -> Result<Plan, RpcError> {

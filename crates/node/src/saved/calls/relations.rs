@@ -26,6 +26,9 @@ const CROWD: usize = 8;
 /// A call is shown more earlier spenders of its coins than this without their being read. Else every
 /// bump after a restart would read a whole loop of bumps with fresh coins.
 const MAX_UNSEEN_READS: usize = 16;
+/// A call takes over what other records have merely seen only while it names fewer writers than this.
+/// Else one that was repeated through many restarts would push out the calls that must be ended.
+const MAX_INHERITED: usize = 192;
 
 /// Who stamped a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,6 +77,10 @@ pub(super) struct Obstacles {
     pub marks: BTreeMap<u64, u64>,
     /// Whether one of them is later than the call.
     pub has_seen_it: bool,
+    /// Whether one of them has a stamp that the call must get above.
+    is_higher: bool,
+    /// The writers of the calls that saved them.
+    savers: BTreeSet<u64>,
 }
 
 /// A search for one record's relations.
@@ -119,7 +126,8 @@ impl Relations {
             search.find_namesakes()?;
             search.find_rivals()?;
         }
-        Ok(search.found)
+        let obstacles = search.found.obstacles.take().and_then(|it| it.fitted_to(&record.order));
+        Ok(Self { obstacles, ..search.found })
     }
 }
 
@@ -262,7 +270,9 @@ impl<'a> Search<'a> {
     /// Whether the record has seen each call of `other` that no other ending has.
     fn outlasts(&mut self, other: &Record) -> Result<bool, StorageError> {
         let order = &self.record.order;
-        let has_seen = order.has_seen(&other.order);
+        // A direct call is later than all that the node holds, even if it has no room to say so.
+        let has_seen =
+            order.has_seen(&other.order) || self.caller == Some(Caller::Node) && order.is_full();
         if has_seen || self.is_nested || !other.order.own_marks().any(|mark| order.reaches(mark)) {
             return Ok(has_seen);
         }
@@ -282,7 +292,9 @@ impl<'a> Search<'a> {
             |it: &Entry| it.mark().filter(|mark| it.stamp < *stamp && mark.writer != own.writer);
         let marks: Vec<Mark> = unseen.values().filter_map(|it| earlier(it)).collect();
         if marks.len() > MAX_UNSEEN_READS && order.clone().learn(marks.iter().copied()) {
-            self.found.obstacles.get_or_insert_default().add(Stamp::default(), marks.into_iter());
+            let obstacles = self.found.obstacles.get_or_insert_default();
+            obstacles.savers.extend(marks.iter().map(|it| it.writer));
+            obstacles.add(Stamp::default(), marks.into_iter());
             unseen.retain(|_, it| earlier(it).is_none());
         }
     }
@@ -299,7 +311,9 @@ impl<'a> Search<'a> {
         if has_seen_it || is_below || order.clone().learn(other.order.marks()) {
             let obstacles = self.found.obstacles.get_or_insert_default();
             obstacles.add(other.stamp, other.order.marks());
+            obstacles.savers.extend(other.order.own_marks().map(|it| it.writer));
             obstacles.has_seen_it |= has_seen_it;
+            obstacles.is_higher |= is_below;
         }
     }
 
@@ -311,6 +325,21 @@ impl<'a> Search<'a> {
 }
 
 impl Obstacles {
+    /// Leaves out the oldest marks that saved none of them, if a call with this `order` lacks the room.
+    /// `None` if only those were in its way.
+    fn fitted_to(mut self, order: &Order) -> Option<Self> {
+        let new = self.marks.iter().filter(|(writer, _)| order.tick_of(**writer).is_none());
+        let excess = (order.marks().count() + new.clone().count()).saturating_sub(MAX_INHERITED);
+        if excess == 0 {
+            return Some(self);
+        }
+        let inherited = new.filter(|(writer, _)| !self.savers.contains(writer));
+        let inherited = BTreeSet::from_iter(inherited.map(|(writer, tick)| (*tick, *writer)));
+        inherited.iter().take(excess).for_each(|(_, writer)| _ = self.marks.remove(writer));
+        let marks = self.marks.iter().map(|(&writer, &tick)| Mark { writer, tick });
+        (self.has_seen_it || self.is_higher || order.clone().learn(marks)).then_some(self)
+    }
+
     fn add(&mut self, stamp: Stamp, marks: impl Iterator<Item = Mark>) {
         self.stamp = self.stamp.max(stamp);
         for Mark { writer, tick } in marks {

@@ -128,7 +128,7 @@ pub(super) fn relate(
 ) -> Result<Result<Relations, Reply>, StorageError> {
     loop {
         let mut relations = Relations::of(record, Some(caller), reconciler, cx)?;
-        let Some(Obstacles { stamp, marks, has_seen_it }) = relations.obstacles.take() else {
+        let Some(Obstacles { stamp, marks, has_seen_it, .. }) = relations.obstacles.take() else {
             record.stamp = least_stamp(record, &relations, &reconciler.records)?;
             return Ok(Ok(relations));
         };

@@ -213,6 +213,41 @@ fn ended_records_have_a_quota_and_bumps_and_abandonments_still_fit() {
     assert!(matches!(rig.answer(abandon_the_parent(), None), Reply::Abandoned(Ok(()))));
 }
 
+/// A bump that spends a coin of its own, and so ends no other.
+fn with_fresh_coin(index: u64) -> (Request, Tx) {
+    let (parent, child) = rescue(10_000 * index, index as u32);
+    let txs = vec![parent, child.clone()];
+    (Request::Submit(Submission { txs, max_feerate: None, by_courier: true }), child)
+}
+
+#[test]
+fn an_abandonment_ends_a_package_beside_one_that_many_writers_have_repeated() {
+    for is_direct in [true, false] {
+        let mut rig = rig();
+        (1..300).for_each(|run| rig.through(run, run, with_fresh_coin(run.min(2)).0));
+        match is_direct {
+            true => _ = rig.answer(abandon_the_parent(), None),
+            false => rig.through(300, 300, abandon_the_parent()),
+        }
+        assert_eq!([1, 2].map(|index| rig.state(&with_fresh_coin(index).1)), [None; 2]);
+    }
+}
+
+#[test]
+fn the_packages_of_more_writers_than_a_call_can_name_take_one_direct_abandonment_or_two_others() {
+    for is_direct in [true, false] {
+        let mut rig = rig();
+        (1..300).for_each(|run| rig.through(run, run, with_fresh_coin(run).0));
+        assert!(rig.state(&with_fresh_coin(1).1).is_some());
+        match is_direct {
+            true => _ = rig.answer(abandon_the_parent(), None),
+            false => (300..302).for_each(|tick| rig.through(300, tick, abandon_the_parent())),
+        }
+        rig.restart();
+        assert!((1..300).all(|run| rig.state(&with_fresh_coin(run).1).is_none()));
+    }
+}
+
 /// No word has passed. The nodes hold the same if the bump was the first call, and the package an
 /// acknowledged later one.
 #[test]

@@ -1,0 +1,26 @@
+# abandonment-misses-a-package-after-many-restarts
+
+- **State:** fixed
+- **Rank:** 3
+- **Kind:** wrong answer
+- **Found by:** a tester of saved packages
+- **Cases:** none
+- **Tests:** `an_abandonment_ends_a_package_beside_one_that_many_writers_have_repeated`, `the_packages_of_more_writers_than_a_call_can_name_take_one_direct_abandonment_or_two_others`
+
+## How it showed
+
+A wallet saved two children of one parent, and sent the second again after each of 300 restarts of its node. `abandonpackage` of the parent succeeded, but the first child stayed open, and came back to the pool.
+With a new child in each run, 45 of the 300 stayed open.
+
+## Cause
+
+A call takes over what the records in its way [have seen](clock-ends-an-acknowledged-package.md), and can name 256 writers. The repeated record's writers pushed out the one that had saved the first child.
+
+## Fix
+
+The calls that saved those records come first. What they have merely seen is taken over only up to 192 writers, the latest first.
+A direct call that still lacks the room ends what it would have seen, since it is later than all that its node holds.
+
+## Cost
+
+A call that meets more than 192 writers forgets the oldest of them, where it took 256 before. Through a gateway, [one call ends the open records of at most 255 other runs](unseen-package-stays-open.md).

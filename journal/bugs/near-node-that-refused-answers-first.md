@@ -1,0 +1,28 @@
+# near-node-that-refused-answers-first
+
+- **State:** fixed
+- **Rank:** 2
+- **Kind:** wrong answer
+- **Found by:** a tester of the gateway's clients
+- **Cases:** none
+- **Tests:** `a_far_pool_that_has_a_payment_is_waited_for_though_a_near_one_that_refused_it_answers`, `a_block_that_one_node_has_pruned_is_read_from_another`
+
+## How it showed
+
+Two nodes that were 60 ms away pooled a payment, and the gateway acknowledged it. The third was near, held a rival, and refused it. `gettxout` then found no such output, 20 times of 20.
+
+In the same way `getblock` failed if the first node to answer had pruned that block, although the others had it.
+
+## Cause
+
+A node whose pool has refused a change is [read last](gateway-misses-its-own-writes.md). But each node had only 25 ms before the next was asked, and the first answer won.
+
+## Fix
+
+An answer about the pool is held back while a fit node whose pool has taken every change for longer has yet to give its own. It is used if that one fails or goes down.
+Error -1 is treated like "not found", so further nodes are asked.
+
+## Cost
+
+Once all but one of the nodes have refused or missed some change, reads of the pool wait for that one. If it is paused, they wait until it counts as down, which takes a second. Reads of the chain and submissions do not.
+If each pool has refused a different package, no answer has them all.
