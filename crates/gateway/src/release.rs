@@ -4,13 +4,22 @@
 use std::time::Duration;
 
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::nodes::{Node, Standing};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
+/// Has a node doubt the ladders that it is about to be given. With a new disk it knows of no gateway.
+pub async fn announce(node: &Node) {
+    let params = json!([node.standing().identity.map(|it| it.to_string()), false]);
+    // An older node refuses the second, and must be refilled all the same.
+    _ = timeout(node.nodes.silence(), node.ask::<()>("setrefilled", params)).await;
+}
+
 pub async fn run(node: Node) {
+    // A comparison that left out a node only for answering later would release too much.
+    _ = timeout(node.nodes.silence(), node.nodes.until(|all| all.iter().all(|it| it.is_up))).await;
     let mut released = None;
     loop {
         let is_new = |all: &[Standing]| all[node.index].identity != released;

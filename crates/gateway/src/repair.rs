@@ -19,6 +19,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
 use crate::nodes::{Call, Node, Nodes, Standing};
+use crate::release;
 use crate::transfer::{
     Digests, Failures, Fetch, Listed, Port, RECORDS_PER_FETCH, Window, digests, import,
     list_buckets, when_ready,
@@ -172,6 +173,9 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried,
     let Standing { outages, was_complete, .. } = node.standing();
     let (mut sources, mut is_current, mut has_all) = (0, node.nodes.count() == 1, false);
     let (mut last_error, mut sound_sources, mut complete) = (None, 0, usize::from(was_complete));
+    if !node.standing().is_current {
+        release::announce(&node).await;
+    }
     // One that is not trusted may still have the only other copy of a package.
     let others = node.nodes.all().filter(|it| it.index != node.index);
     let patience = node.nodes.silence() * SILENCES_FOR_A_PAGE;

@@ -108,6 +108,8 @@ pub enum Call {
     SetNetworkActive(bool),
     /// Another node has refused this for its fee. Pair it with its child, but neither judge nor save it.
     RememberParent(Tx),
+    /// A gateway begins a refill. The ladders that it brings do not climb until that is over.
+    Refilling,
     /// A gateway has given the node all that it missed, so its ladders may climb again.
     Refilled {
         /// What [`Node::doubts`](crate::Node::doubts) was before the gateway began.

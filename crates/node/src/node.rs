@@ -292,6 +292,10 @@ impl Node {
                 self.saved.remember_parent(tx, self.clock.now);
                 self.reply(id, Reply::Done);
             }
+            Call::Refilling => {
+                self.saved.hold_imports();
+                self.reply(id, Reply::Done);
+            }
             Call::Refilled { doubts } => {
                 self.saved.release_ladders(doubts);
                 self.reply(id, Reply::Done);

@@ -189,6 +189,30 @@ fn a_gap_is_told_when_the_tip_moves_to_nodes_that_never_had_the_last() {
 }
 
 #[test]
+fn a_node_that_cannot_save_what_it_lacks_is_not_heard() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let (gateway, [old, new]) =
+        (network.gateway(0.., 2), [1_000, 5_000].map(|fee| payment(0, fee)));
+    until_healthy(&gateway);
+    gateway.accept([&old]);
+    network.until_all("the payment", |node| knows(node, &old));
+    let mut events = Events::open(&gateway, "", None);
+    network[2].fill_disk();
+    gateway.accept([&new]);
+    until_warned(&gateway, "storage-failed");
+    network.mine(1);
+    until("the conflict", || network[2].status(&old)["state"] == "conflicted");
+    thread::sleep(FAR);
+    let mark = payment(3, 1_000);
+    gateway.accept([&mark]);
+    let told = std::iter::repeat_with(|| events.next_of(&["saved", "conflicted", "missed"]));
+    let told = Vec::from_iter(told.take_while(|it| it["txids"] != ids([&mark])));
+    assert!(told.iter().all(|it| it["event"] != "conflicted"), "{told:?}");
+    // It may have told of a displacement before that, and no ending will follow.
+    assert!(told.iter().any(|it| it["event"] == "missed"), "{told:?}");
+}
+
+#[test]
 fn a_node_that_is_behind_holds_copies_but_judges_nothing() {
     let network = Network::start("--nodes 2 --builders 1");
     let (gateway, paid) = (network.gateway(0.., 2), payment(1, 1_000));

@@ -217,6 +217,34 @@ fn an_ended_ladder_is_moved_after_the_abandoned_bump_that_ended_it() {
 }
 
 #[test]
+fn a_new_disk_climbs_no_ladder_that_a_stale_source_gives_it_first() {
+    let network = Network::start("--nodes 4 --builders 1");
+    let (stale, new, sound, parent) = (&network[1], &network[2], &network[3], commitment(0));
+    let rungs = [1_000, 900_000].map(|fee_sat| bump(&parent, 1, fee_sat).build());
+    let child = bump(&parent, 1, 5_000).build();
+    let gateway = network.gateway(1.., 3);
+    gateway.call("submitladder", json!([hexes([&parent]), hexes(&rungs), 50]));
+    until("word of the gateway", || stale.entry.datadir.join("gateway").exists());
+    [&gateway, stale].into_iter().for_each(Node::kill);
+    sound.accept([&parent, &child]);
+    until("the bump", || network[0].holds([&child]));
+    empty(new);
+    stale.start();
+    network[0].mine_only([]);
+    until("the block", || new.tip() == network[0].tip());
+
+    let gate = Gate::default();
+    gate.shut();
+    let entries = [stale.entry.clone(), new.entry.clone(), gate.before(sound, r#""ids""#)];
+    let _gateway = network.gateway_with_patience(&entries, 2, 10_000);
+    until("the stale copy", || knows(new, &rungs[0]));
+    assert_eq!(new.status(&rungs[0])["txids"], ids([&parent, &rungs[0]]));
+    gate.open();
+    until("the ending", || !knows(new, &rungs[0]));
+    assert!(network[0].holds([&child]));
+}
+
+#[test]
 fn a_backup_of_large_records_has_them_all_and_restores_them() {
     let network = Network::solo();
     let (node, file) = (&network[0], network.dir().join("backup"));

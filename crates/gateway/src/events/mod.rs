@@ -107,7 +107,7 @@ async fn read_stream(node: &Node, events: &Events, has_been_away: bool) -> Resul
             }
         }
         // A node that is being refilled tells old news.
-        let is_trusted = node.is_trusted();
+        let is_trusted = node.nodes.view(|view| view.is_heard(node.index));
         let mut echoes = events.echoes.lock().expect("nothing panics while it holds this");
         if is_trusted && !was_trusted && has_been_away {
             echoes.join(node.index);
@@ -127,10 +127,11 @@ async fn read_stream(node: &Node, events: &Events, has_been_away: bool) -> Resul
 /// In between it keeps telling them while enough nodes are up, since changes go on then.
 pub async fn report_gaps(nodes: Nodes, events: Arc<Events>) {
     // Whether any on the tip is heard, since only those tell of blocks, and whether enough are.
-    // A jump of the tip is a gap too.
+    // A jump of the tip is a gap too, and so is a node that gets stuck: it takes back nothing.
     let coverage = |view: &View| {
         let heard = || (0..nodes.count()).filter(|at| view.is_heard(*at));
-        (heard().any(|at| view.is_on_tip(at)), heard().count() >= nodes.quorum(), view.jumps)
+        let stuck = (0..nodes.count()).filter(|at| view.is_stuck(*at)).count();
+        (heard().any(|at| view.is_on_tip(at)), heard().count() >= nodes.quorum(), view.jumps, stuck)
     };
     let mut known = nodes.view(coverage);
     loop {

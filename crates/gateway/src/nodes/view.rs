@@ -126,7 +126,14 @@ impl View {
 
     /// Whether the events of node `index` count.
     pub fn is_heard(&self, index: usize) -> bool {
-        self.all[index].is_streaming && self.is_trusted(index)
+        self.all[index].is_streaming && self.is_trusted(index) && !self.is_stuck(index)
+    }
+
+    /// Whether node `index` lacks changes that it cannot save, while another does not. It goes on telling
+    /// of packages that have ended.
+    pub fn is_stuck(&self, index: usize) -> bool {
+        let fails = |it: &Standing| it.repair_error.is_some() && !it.saving_troubles.is_empty();
+        fails(&self.all[index]) && self.all.iter().any(|it| it.is_up && !fails(it))
     }
 
     /// Whether node `index` has every acknowledged change that no debt stands for.

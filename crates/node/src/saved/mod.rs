@@ -262,6 +262,11 @@ impl Saved {
         self.note_absence();
     }
 
+    /// Does the same for those that it is about to import.
+    pub(crate) fn hold_imports(&mut self) {
+        self.reconciler.ladders.hold.note_refill();
+    }
+
     /// It has been paused, and may have missed changes as if it had been down.
     pub(crate) fn note_absence(&mut self) {
         self.reconciler.ladders.hold.note_absence(self.calls.next_serial);

@@ -161,6 +161,9 @@ impl Reconciler {
                 let state = State::Conflicted { height: at_least_made(height, &judged.record) };
                 self.settle(&judged, state, None, EventKind::Conflicted { height, by }, cx.chain);
                 self.abandon_survivors(&judged.record, cx);
+                if self.has_lost_to_a_payment(&judged, cx) {
+                    self.retire(slot, Ending::Abandoned, cx.chain);
+                }
             }
         }
         // A node that is behind the chain may be on a branch that has lost.
@@ -318,22 +321,45 @@ impl Reconciler {
     /// Marks as abandoned what a conflicted record has superseded, and the chain has left open. Blocks will
     /// end the record and not those, and then nothing else would tell another node that they have ended.
     pub(super) fn abandon_survivors(&mut self, record: &Record, cx: &Context<'_>) {
-        let coins = record.submitted_txs().flat_map(Tx::outpoints);
-        let spenders = coins.flat_map(|coin| self.records.catalog.find(Subject::Coin(coin)));
         let may_survive = |it: &Entry| {
             it.is_superseded && !it.is_abandoned && it.state.settled_height().is_none()
         };
-        for slot in BTreeSet::from_iter(spenders.filter(|it| may_survive(it.1)).map(|it| it.0)) {
-            // It is known to be superseded, so the value of a coin that only it spends need not be found.
+        for slot in self.spenders(record, may_survive) {
             let is_survivor = |other: Arc<Record>| {
-                other.order.own_marks().any(|mark| record.order.reaches(mark))
-                    && supersedes(record, &other, |_| Some(0))
+                has_ended(record, &other)
                     && Outlook::of(&other, cx.pool, cx.chain).fate() == Fate::Open
             };
             if self.records.get(slot).is_ok_and(is_survivor) {
                 self.retire(slot, Ending::Abandoned, cx.chain);
             }
         }
+    }
+
+    /// Whether a record is only superseded, and by a payment that has confirmed. That ends long before it.
+    fn has_lost_to_a_payment(
+        &self,
+        Judged { slot, record, .. }: &Judged,
+        cx: &Context<'_>,
+    ) -> bool {
+        let Entry { is_superseded, is_abandoned, .. } = self.records.catalog[*slot];
+        let is_payment = |it: &Entry| it.kind == RecordKind::Payment && !it.is_superseded;
+        let is_winner = |other: Arc<Record>| {
+            has_ended(&other, record)
+                && matches!(Outlook::of(&other, cx.pool, cx.chain).fate(), Fate::Confirmed { .. })
+        };
+        let has_won = |slot| self.records.get(slot).is_ok_and(is_winner);
+        is_superseded && !is_abandoned && self.spenders(record, is_payment).into_iter().any(has_won)
+    }
+
+    /// The wanted ones among the records that spend a coin of this one.
+    fn spenders(
+        &self,
+        record: &Record,
+        is_wanted: impl Fn(&Entry) -> bool,
+    ) -> BTreeSet<RecordSlot> {
+        let coins = record.submitted_txs().flat_map(Tx::outpoints);
+        let filed = coins.flat_map(|coin| self.records.catalog.find(Subject::Coin(coin)));
+        filed.filter(|(_, entry)| is_wanted(entry)).map(|(slot, _)| slot).collect()
     }
 
     /// Forgets a record for good. `record` is its contents, if they can be read.
@@ -595,4 +621,11 @@ pub(super) fn at_least_made(settled_height: u32, record: &Record) -> u32 {
         Terms::Abandonment { height, .. } => height.max(settled_height),
         _ => settled_height,
     }
+}
+
+/// Whether `later` has a part in the end of a record that is known to be superseded. So the value of a coin
+/// that only that record spends need not be found.
+fn has_ended(later: &Record, earlier: &Record) -> bool {
+    earlier.order.own_marks().any(|mark| later.order.reaches(mark))
+        && supersedes(later, earlier, |_| Some(0))
 }

@@ -106,11 +106,19 @@ pub(super) const METHODS: &[Method] = &[
                 paused. A node that has ever had this call climbs no old ladder after a start or a \
                 pause, nor over a rival that the ladder's own wallet has signed, until it has it \
                 again or the ladder's deadline is near.",
-        params: &[Param::required(
-            "node",
-            Kind::Text,
-            "its header `Ferro-Node` from before the refill; error -8 if it has restarted since",
-        )],
+        params: &[
+            Param::required(
+                "node",
+                Kind::Text,
+                "its header `Ferro-Node` from before the refill; error -8 if it has restarted since",
+            ),
+            Param::optional(
+                "done",
+                Kind::Boolean,
+                "true",
+                "false says that a refill begins, whose ladders then wait too",
+            ),
+        ],
         result: "null.",
         plan: setrefilled,
     },
@@ -215,9 +223,11 @@ fn getpackagedigests(args: &Args) -> Result<Plan, RpcError> {
 
 fn setrefilled(args: &Args) -> Result<Plan, RpcError> {
     let named = Identity::parse(&args.required::<String>("node")?);
+    let is_done = args.optional("done")?.unwrap_or(true);
     Ok(Plan::task(move |backend| async move {
         let Identity { doubts, .. } = this_run(named, backend.fronting.identity)?;
-        backend.node.call(Call::Refilled { doubts }).await?;
+        let call = if is_done { Call::Refilled { doubts } } else { Call::Refilling };
+        backend.node.call(call).await?;
         Answer::from_disk(move || {
             let remembered = backend.fronting.remember_gateway();
             remembered.map_err(|why| Code::Database.because(format!("storage-failed: {why}")))

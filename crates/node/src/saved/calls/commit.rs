@@ -11,6 +11,7 @@ use crate::saved::disk::format::Note;
 use crate::saved::disk::progress::Progress;
 use crate::saved::event::Ending;
 use crate::saved::reconciler::Reconciler;
+use crate::saved::record::RecordKind;
 
 /// Brings a ladder's note up to date, and returns whether that changed it. The pool and the tip may
 /// have moved during its write, and a restart must not count from a rung or a height that it never had.
@@ -84,6 +85,9 @@ pub(super) fn commit(
     }
     let repeats = relations.repeats.and_then(|old| old.slot(&reconciler.records.catalog));
     let slot = reconciler.add(entry, &record, note, repeats);
+    if !is_submission && !note.is_idle() && record.kind() == RecordKind::Ladder {
+        reconciler.ladders.hold.note_import(entry.serial);
+    }
     if note != written {
         reconciler.records.write_note(slot, note);
     }

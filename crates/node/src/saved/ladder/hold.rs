@@ -35,6 +35,9 @@ pub(in crate::saved) struct Hold {
     /// The doubt about each ladder that another copy has said is ended. It has only one, or a builder could
     /// repeat the word after the gateway has answered it.
     sealed: BTreeMap<RecordSlot, (Serial, u64)>,
+    /// The doubt that a refill under way has raised, and the ladders that have come since. The source
+    /// of one may lack its ending.
+    refill: Option<(u64, BTreeSet<Serial>)>,
     /// When each wait for gossip ends, in order.
     waits: BTreeSet<(Moment, RecordSlot)>,
     /// Those that have had a look meanwhile, and need another.
@@ -74,7 +77,21 @@ impl Hold {
     /// ladders that were held.
     pub fn answer(&mut self, doubts: u64) -> BTreeSet<RecordSlot> {
         self.answered = self.answered.max(doubts.min(self.doubts));
+        self.refill.take_if(|(doubt, _)| *doubt <= self.answered);
         std::mem::take(&mut self.held)
+    }
+
+    /// A gateway is about to give the node what it lacks, from one source after another.
+    pub fn note_refill(&mut self) {
+        (self.has_gateway, self.doubts) = (true, self.doubts + 1);
+        self.refill.get_or_insert_default().0 = self.doubts;
+    }
+
+    /// A ladder has come from another node, or from a backup.
+    pub fn note_import(&mut self, ladder: Serial) {
+        if let Some((_, ladders)) = &mut self.refill {
+            ladders.insert(ladder);
+        }
     }
 
     /// Doubts a ladder if one of these valid transactions is the wallet's own replacement for it.
@@ -135,6 +152,8 @@ impl Hold {
         };
         let rival = self.rival(slot, serial).filter(is_awaited).map(|it| it.doubt);
         let doubt = absence.max(rival).max(self.seal(slot, serial));
+        let doubt =
+            doubt.max(self.refill.as_ref().filter(|it| it.1.contains(&serial)).map(|it| it.0));
         let is_in_doubt = self.has_gateway && doubt > Some(self.answered);
         self.held.extend(is_in_doubt.then_some(slot));
         is_in_doubt

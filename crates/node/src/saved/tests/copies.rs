@@ -180,6 +180,29 @@ fn a_ladder_stays_ended_in_a_copy_that_lacks_its_conflicted_bump() {
 }
 
 #[test]
+fn a_bumped_payment_stays_ended_in_a_copy_that_lacks_its_confirmed_bump() {
+    let [old, new] = [1_000, 5_000].map(|fee_sat| spend(&[coin(0)], fee_sat).build());
+    for blocks_before in [30, 0] {
+        let (mut source, mut target) = (rig(), rig());
+        for tx in [&old, &new] {
+            let payment =
+                Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: false };
+            source.answer(Request::Submit(payment), None);
+        }
+        source.mine(&[&new]);
+        (0..blocks_before).for_each(|_| source.mine(&[]));
+        target.mine(&[&new]);
+        (0..30).for_each(|_| target.mine(&[]));
+        let exports = source.exports();
+        // The bump comes first, as in any transfer.
+        let stamp = |it: &&Vec<u8>| Import::decode(it).unwrap().body.record.stamp;
+        let ends = [exports.iter().max_by_key(stamp), exports.iter().min_by_key(stamp)];
+        ends.into_iter().flatten().for_each(|it| _ = target.import(it));
+        assert_eq!(target.state(&old), None);
+    }
+}
+
+#[test]
 fn pages_have_abandonments_first_and_then_the_best() {
     let mut rig = rig();
     let txs =

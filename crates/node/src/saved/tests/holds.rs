@@ -52,6 +52,18 @@ fn a_ladder_outbids_its_own_wallet_only_on_its_gateways_word_or_near_its_deadlin
 }
 
 #[test]
+fn a_ladder_that_a_refill_brings_climbs_only_after_the_next_comparison() {
+    let (source, mut target) = (with_ladder(Limits::default(), 50), rig());
+    target.saved.hold_imports();
+    target.import(&source.exports()[0]);
+    target.mine(&[]);
+    assert_eq!(target.rung().0, 0);
+    target.saved.release_ladders(target.saved.doubts());
+    target.mine(&[]);
+    assert!(target.rung().0 > 0);
+}
+
+#[test]
 fn a_builder_may_name_the_replacement_before_gossip_brings_it() {
     let mut rig = behind_a_gateway(50);
     rig.hear_of(&replacement(), 9_000);

@@ -1,0 +1,26 @@
+# full-node-revives-packages-in-events
+
+- **State:** fixed
+- **Rank:** 2
+- **Kind:** wrong answer
+- **Found by:** a tester who checked clients' records against the promises
+- **Cases:** none
+- **Tests:** `a_node_that_cannot_save_what_it_lacks_is_not_heard`
+
+## How it showed
+
+One of a gateway's nodes had a full disk, and missed a bump. The stream told `ended` for the old package, and then `displaced` and `waiting` from that node, which could stay the last word.
+
+## Cause
+
+A node was heard for as long as it stayed up, whatever it lacked.
+
+## Fix
+
+A node is not heard while it reports trouble with saving and its repair fails, unless all are so. The gateway tells `missed` when that begins and ends, which covers what the node told just before.
+
+Ignoring every node that lacks a change was turned down. Nodes lack some for a moment after each block, and every block would then be a gap.
+
+## Cost
+
+Two `missed` for each such spell.

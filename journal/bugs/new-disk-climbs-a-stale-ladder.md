@@ -1,0 +1,26 @@
+# new-disk-climbs-a-stale-ladder
+
+- **State:** fixed
+- **Rank:** 1
+- **Kind:** wrong answer
+- **Found by:** a tester of the operator's tools
+- **Cases:** none
+- **Tests:** `a_new_disk_climbs_no_ladder_that_a_stale_source_gives_it_first`, `a_ladder_that_a_refill_brings_climbs_only_after_the_next_comparison`
+
+## How it showed
+
+One node was down while a ladder was replaced. It came back as another got a new disk. The new one was refilled from it first, and outbid the wallet's 5,000 sat with a rung of 900,000. Once the stale node climbed too.
+
+## Cause
+
+A node held back only the ladders that it had at its start, and only if its disk remembered a gateway. A gateway that had just started could also release two nodes that it had compared, before the third had answered at all.
+
+## Fix
+
+A gateway announces a refill, by `setrefilled` with `done` false. That raises a doubt about every ladder that is imported until a later comparison answers it. A gateway that starts releases nobody until all its nodes have answered, or have had the time to.
+
+At first every import behind a gateway was a doubt. An older test showed that a ladder which was restored while the gateway was off then never climbed.
+
+## Cost
+
+A refill takes one more comparison before it releases a node, about half a second. If the gateway dies in between, the copies wait until their deadlines are near, while their sources climb. `setrefilled` has a second parameter, and older nodes are not protected.
