@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-208 of 237 are fixed.
+212 of 241 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -52,6 +52,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [import-revives-a-record-that-was-ended-twice](import-revives-a-record-that-was-ended-twice.md) | 1 | wrong answer | fixed |
 | [ladder-counts-old-blocks](ladder-counts-old-blocks.md) | 1 | wrong answer | fixed |
 | [lock-released-before-the-last-write](lock-released-before-the-last-write.md) | 1 | wrong answer | fixed |
+| [new-disk-climbs-a-stale-ladder](new-disk-climbs-a-stale-ladder.md) | 1 | wrong answer | fixed |
 | [ready-without-evidence](ready-without-evidence.md) | 1 | wrong answer | fixed |
 | [refill-shows-a-replaced-ladder](refill-shows-a-replaced-ladder.md) | 1 | wrong answer | fixed |
 | [refusal-is-believed-for-ever](refusal-is-believed-for-ever.md) | 1 | broken promise, wrong answer | fixed |
@@ -87,12 +88,14 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [abandonment-at-one-node-is-undone](abandonment-at-one-node-is-undone.md) | 2 | wrong answer, broken promise | fixed |
 | [batch-is-not-in-order](batch-is-not-in-order.md) | 2 | wrong answer | fixed |
 | [bump-misses-a-package-in-doubt](bump-misses-a-package-in-doubt.md) | 2 | wrong answer | fixed |
+| [bumped-payment-comes-back](bumped-payment-comes-back.md) | 2 | wrong answer | fixed |
 | [confirmed-ladder-is-called-invalid](confirmed-ladder-is-called-invalid.md) | 2 | wrong answer | fixed |
 | [conflicted-record-reads-as-waiting](conflicted-record-reads-as-waiting.md) | 2 | wrong answer | fixed |
 | [directory-of-another-network](directory-of-another-network.md) | 2 | wrong answer | fixed |
 | [displaced-names-its-own-members](displaced-names-its-own-members.md) | 2 | wrong answer | fixed |
 | [doubtful-write-is-misreported](doubtful-write-is-misreported.md) | 2 | wrong answer, crash or hang | fixed |
 | [events-miss-a-change-of-tip](events-miss-a-change-of-tip.md) | 2 | wrong answer | fixed |
+| [full-node-revives-packages-in-events](full-node-revives-packages-in-events.md) | 2 | wrong answer | fixed |
 | [gateway-believes-a-lone-stranger](gateway-believes-a-lone-stranger.md) | 2 | wrong answer | fixed |
 | [gateway-drops-and-repeats-events](gateway-drops-and-repeats-events.md) | 2 | wrong answer | fixed |
 | [generateblock-returns-an-invalid-block](generateblock-returns-an-invalid-block.md) | 2 | wrong answer | fixed |
@@ -118,6 +121,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [no-start-without-writing](no-start-without-writing.md) | 2 | crash or hang, broken promise | fixed |
 | [one-wrong-clock-stops-blocks](one-wrong-clock-stops-blocks.md) | 2 | crash or hang, broken promise | fixed |
 | [read-error-aborts-the-node](read-error-aborts-the-node.md) | 2 | crash or hang | fixed |
+| [repeated-pauses-hold-calls-for-ever](repeated-pauses-hold-calls-for-ever.md) | 2 | crash or hang | fixed |
 | [replies-take-gigabytes](replies-take-gigabytes.md) | 2 | crash or hang | fixed |
 | [self-restart-goes-wrong](self-restart-goes-wrong.md) | 2 | crash or hang | fixed |
 | [template-is-invalid-at-extremes](template-is-invalid-at-extremes.md) | 2 | crash or hang, broken promise | fixed |

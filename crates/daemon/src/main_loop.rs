@@ -75,6 +75,8 @@ pub(crate) struct MainLoop {
     /// Reads and calls that wait for the node to be ready again, and until when any do.
     held: VecDeque<Request>,
     holds_until: Option<Moment>,
+    /// Whether a pause has given those their time anew. Pauses that repeat must not hold them for ever.
+    has_renewed_hold: bool,
     /// Kept back while more calls are ready, so that all of them share a sync.
     writes: Vec<Write>,
     /// What the timer is set for.
@@ -119,6 +121,7 @@ impl MainLoop {
             calls_made: 0,
             held: VecDeque::new(),
             holds_until: None,
+            has_renewed_hold: false,
             writes: Vec::new(),
             alarm: Moment::START,
             yields_until: Moment::START,
@@ -345,7 +348,9 @@ impl MainLoop {
     fn is_holding(&mut self) -> bool {
         let clock = read_clock(&self.transport);
         if self.node.was_paused(clock) {
-            self.holds_until = None;
+            if !std::mem::replace(&mut self.has_renewed_hold, !self.held.is_empty()) {
+                self.holds_until = None;
+            }
             self.feed(Input::Timer);
         }
         let is_unready = self.node.has_started() && !self.node.is_ready();
@@ -355,13 +360,14 @@ impl MainLoop {
 
     /// An unready node's timer runs often, so no request waits much beyond its time.
     fn release_held(&mut self) {
-        self.holds_until.take_if(|_| self.node.is_ready());
+        self.holds_until.take_if(|_| self.node.is_ready() && self.held.is_empty());
         while !self.held.is_empty()
             && !self.is_holding()
             && let Some(request) = self.held.pop_front()
         {
             _ = self.serve(request);
         }
+        self.has_renewed_hold &= !self.held.is_empty();
     }
 
     fn serve(&mut self, request: Request) -> ControlFlow<()> {

@@ -139,7 +139,8 @@ pub async fn run(nodes: Nodes) {
                 let window =
                     window.filter(|_| standing.is_complete && !has_missed && !can_be_sound);
                 let (buried, turns) = (buried.clone(), turns[node.index].clone());
-                *repair = Some(tokio::spawn(repair_node(node, window, since, buried, turns)));
+                let work = repair_node(node.clone(), window, since, buried, turns);
+                *repair = Some(tokio::spawn(release::announce(node).then(|()| work)));
             } else if !differs {
                 node.update(|it| (it.missing, it.repair_error) = (0, None));
                 if surveyed.contains(&node.index) && surveyed.len() >= nodes.quorum() {
@@ -173,9 +174,6 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried,
     let Standing { outages, was_complete, .. } = node.standing();
     let (mut sources, mut is_current, mut has_all) = (0, node.nodes.count() == 1, false);
     let (mut last_error, mut sound_sources, mut complete) = (None, 0, usize::from(was_complete));
-    if !node.standing().is_current {
-        release::announce(&node).await;
-    }
     // One that is not trusted may still have the only other copy of a package.
     let others = node.nodes.all().filter(|it| it.index != node.index);
     let patience = node.nodes.silence() * SILENCES_FOR_A_PAGE;
