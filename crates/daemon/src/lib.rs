@@ -16,6 +16,7 @@ mod error;
 mod fronting;
 mod gauges;
 mod handle;
+mod holding;
 mod hosts;
 mod logs;
 mod main_loop;

@@ -24,7 +24,7 @@ use std::time::{Duration, SystemTime};
 
 use cpu_time::ThreadTime;
 use ferro_chain::StoreError;
-use ferro_node::{CallId, HOLD, Input, Mark, Node, Output, Reply, Write};
+use ferro_node::{CallId, Input, Mark, Node, Output, Reply, Write};
 use ferro_relay::wire::Message;
 use ferro_relay::{Clock, Contact, LinkAction, LinkId, Moment};
 use ferro_transport::{Event, Transport};
@@ -36,6 +36,7 @@ use tracing::debug;
 use crate::NodeHandle;
 use crate::gauges::{Gauges, TurnTimes};
 use crate::handle::{Request, Requests};
+use crate::holding::Holding;
 use crate::hosts::Hosts;
 use crate::pace::Pace;
 use crate::rpc::EventLog;
@@ -74,9 +75,7 @@ pub(crate) struct MainLoop {
     calls_made: u64,
     /// Reads and calls that wait for the node to be ready again, and until when any do.
     held: VecDeque<Request>,
-    holds_until: Option<Moment>,
-    /// Whether a pause has given those their time anew. Pauses that repeat must not hold them for ever.
-    has_renewed_hold: bool,
+    holding: Holding,
     /// Kept back while more calls are ready, so that all of them share a sync.
     writes: Vec<Write>,
     /// What the timer is set for.
@@ -120,8 +119,7 @@ impl MainLoop {
             callers: HashMap::new(),
             calls_made: 0,
             held: VecDeque::new(),
-            holds_until: None,
-            has_renewed_hold: false,
+            holding: Holding::default(),
             writes: Vec::new(),
             alarm: Moment::START,
             yields_until: Moment::START,
@@ -348,26 +346,24 @@ impl MainLoop {
     fn is_holding(&mut self) -> bool {
         let clock = read_clock(&self.transport);
         if self.node.was_paused(clock) {
-            if !std::mem::replace(&mut self.has_renewed_hold, !self.held.is_empty()) {
-                self.holds_until = None;
-            }
+            self.holding.note_pause(!self.held.is_empty());
             self.feed(Input::Timer);
         }
         let is_unready = self.node.has_started() && !self.node.is_ready();
-        self.holds_until = is_unready.then(|| self.holds_until.unwrap_or(clock.now + HOLD));
-        self.holds_until.is_some_and(|until| clock.now < until)
+        self.holding.goes_on(is_unready, clock.now)
     }
 
     /// An unready node's timer runs often, so no request waits much beyond its time.
     fn release_held(&mut self) {
-        self.holds_until.take_if(|_| self.node.is_ready() && self.held.is_empty());
         while !self.held.is_empty()
             && !self.is_holding()
             && let Some(request) = self.held.pop_front()
         {
             _ = self.serve(request);
         }
-        self.has_renewed_hold &= !self.held.is_empty();
+        if self.held.is_empty() {
+            self.holding.note_no_calls(self.node.is_ready());
+        }
     }
 
     fn serve(&mut self, request: Request) -> ControlFlow<()> {

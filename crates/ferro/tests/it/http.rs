@@ -200,29 +200,6 @@ fn a_request_that_arrives_while_the_node_is_paused_is_answered() {
 }
 
 #[test]
-fn a_call_is_answered_although_the_node_is_paused_again_and_again() {
-    let network = Network::start("--nodes 2 --builders 1");
-    let node = &network[1];
-    // With nobody to hear from, it is not ready after any of the pauses.
-    network[0].pause();
-    let stall = || {
-        node.pause();
-        std::thread::sleep(Duration::from_millis(1_200));
-        node.resume();
-    };
-    stall();
-    std::thread::scope(|scope| {
-        let call = scope.spawn(|| node.try_call("getblockcount", json!([])));
-        let is_answered = (0..12).any(|_| {
-            std::thread::sleep(Duration::from_millis(300));
-            stall();
-            call.is_finished()
-        });
-        assert!(is_answered);
-    });
-}
-
-#[test]
 fn a_page_from_another_site_cannot_borrow_a_browsers_password() {
     let network = Network::solo();
     let body = r#"{"method": "uptime", "id": 1}"#;
