@@ -59,3 +59,14 @@ because the gateway was [slow to see a node again](../bugs/gateway-is-slow-to-se
 
 That -28 is the documented answer in place of "missing inputs" while every node on the tip has missed some acknowledged change. The benchmark's measurement allows no error at all.
 The gateway [now waits for the repair](../bugs/gateway-gives-up-just-before-a-repair.md). With test builds on four cores, seed 7142 **failed** without that on 106 such errors, and passed with it on none. Each was run once.
+
+## With strict reads of the pool
+
+Test builds, while [reads of the pool](../bugs/pool-is-read-from-restarted-nodes.md) were made strict. No failure was listed as expected, and `gateway/unseen` did not occur.
+
+| Run | Result |
+|---|---|
+| Seeds 9100 to 9105, on two cores. 9102 and 9103 were without `--wide` | Passed |
+| The promise check's profile `gateway`, seeds 31 to 33 | Held |
+| Under load on four cores, seed 7142, before [the last fix](../bugs/near-node-that-refused-answers-first.md) | **Failed**: 67 calls of the ordinary traffic got error -20, which the measurement does not allow. Every promise of the gateway held. The cause was not traced |
+| The same with that fix, and without any of these | Both passed, once each. That fix changes no submission, so this does not explain the failure |
