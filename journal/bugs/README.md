@@ -25,6 +25,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [records-grow-in-a-reorganization](records-grow-in-a-reorganization.md) | 1 | lost data, crash or hang, security | fixed |
 | [refill-never-finishes](refill-never-finishes.md) | 1 | lost data, broken promise | fixed |
 | [repeat-keeps-a-forged-rung](repeat-keeps-a-forged-rung.md) | 1 | lost data, wrong answer | fixed |
+| [second-salvage-drops-every-record](second-salvage-drops-every-record.md) | 1 | lost data | fixed |
 | [undone-ancestor-lost-at-a-kill](undone-ancestor-lost-at-a-kill.md) | 1 | lost data | fixed |
 | [unwritten-block-is-acknowledged](unwritten-block-is-acknowledged.md) | 1 | lost data | fixed |
 | [builder-names-a-rung](builder-names-a-rung.md) | 1 | security | fixed |
@@ -59,6 +60,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [replaced-ladder-outlives-its-bump](replaced-ladder-outlives-its-bump.md) | 1 | wrong answer | fixed |
 | [replaced-package-comes-back](replaced-package-comes-back.md) | 1 | wrong answer, broken promise | fixed |
 | [returning-node-climbs-ended-ladders](returning-node-climbs-ended-ladders.md) | 1 | wrong answer | fixed |
+| [salvage-revives-a-ladder-for-good](salvage-revives-a-ladder-for-good.md) | 1 | wrong answer | fixed |
 | [tip-dips-in-a-large-reorganization](tip-dips-in-a-large-reorganization.md) | 1 | wrong answer | fixed |
 | [unproven-price-raises-a-submitted-ladder](unproven-price-raises-a-submitted-ladder.md) | 1 | wrong answer | fixed |
 | [waiting-quote-follows-junk](waiting-quote-follows-junk.md) | 1 | wrong answer | fixed |
@@ -172,6 +174,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [gateway-is-healthy-but-cannot-save](gateway-is-healthy-but-cannot-save.md) | 3 | wrong answer | fixed |
 | [gateway-is-silent-in-a-long-gap](gateway-is-silent-in-a-long-gap.md) | 3 | wrong answer | fixed |
 | [idle-relay-misses-a-short-pause](idle-relay-misses-a-short-pause.md) | 3 | wrong answer | fixed |
+| [lost-spends-hide-a-conflict](lost-spends-hide-a-conflict.md) | 3 | wrong answer | **open** |
 | [merged-package-hides-a-later-status](merged-package-hides-a-later-status.md) | 3 | wrong answer | fixed |
 | [pool-is-read-from-restarted-nodes](pool-is-read-from-restarted-nodes.md) | 3 | wrong answer | fixed |
 | [read-races-pruning](read-races-pruning.md) | 3 | wrong answer | fixed |
@@ -223,7 +226,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [lost-log-doubles-a-pruned-ledger](lost-log-doubles-a-pruned-ledger.md) | 3 | broken promise | fixed |
 | [lost-notice-waits-for-a-dead-link](lost-notice-waits-for-a-dead-link.md) | 3 | broken promise | fixed |
 | [lowered-tip-loses-what-was-final](lowered-tip-loses-what-was-final.md) | 3 | broken promise | fixed |
-| [many-climbs-drain-the-reserve](many-climbs-drain-the-reserve.md) | 3 | broken promise | **open** |
+| [many-climbs-drain-the-reserve](many-climbs-drain-the-reserve.md) | 3 | broken promise | fixed |
 | [mended-clock-keeps-junk](mended-clock-keeps-junk.md) | 3 | broken promise | fixed |
 | [missed-probes-undo-a-refill](missed-probes-undo-a-refill.md) | 3 | broken promise | fixed |
 | [node-too-slow-for-its-own-work](node-too-slow-for-its-own-work.md) | 3 | broken promise | **open** |

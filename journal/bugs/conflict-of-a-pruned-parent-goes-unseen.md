@@ -28,4 +28,4 @@ To keep six whole blocks would be simpler, but would exceed `chain.keep_bytes` b
 
 - Only a relay whose limit holds fewer than six blocks pays. For a block of 180,000 transactions and 54 MB, the file took 12 MB, and 0.27 s off the main loop in a debug build. Four such files stay for good, beyond the limit.
 - The record cannot broadcast that ancestor again.
-- A full disk prunes first and writes the file afterwards. If the node ends between the two, or the file is damaged, or an older program pruned the block, the ancestor [cannot be read](conflict-of-a-distant-ancestor-goes-unseen.md).
+- A full disk prunes first and writes the file afterwards. If the node ends between the two, or the file is damaged, or an older program pruned the block, [nothing is known of the ancestor](lost-spends-hide-a-conflict.md).

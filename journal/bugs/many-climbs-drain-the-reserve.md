@@ -1,25 +1,28 @@
 # many-climbs-drain-the-reserve
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a developer or a reviewer of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `thousands_of_ladders_keep_their_rungs_on_a_full_disk`, `many_climbs_on_a_full_disk_leave_room_for_the_names_of_later_ones`, `a_climb_that_did_not_fit_in_a_write_does_not_wait_for_the_next_try`
+- **Tests:** `thousands_of_ladders_keep_their_rungs_on_a_full_disk`, `ladders_keep_their_rungs_on_a_full_disk_that_has_no_inode_either`, `a_ladders_own_write_asks_for_room_for_its_spare_and_so_does_each_later_one`, `many_climbs_on_a_full_disk_leave_room_for_the_names_of_later_ones`, `a_climb_that_did_not_fit_in_a_write_does_not_wait_for_the_next_try`
 
-## Known issue
+## How it showed
 
-A full disk has room for about 11,000 climbs, and after those for the rungs of about 1,200 ladders. A store of over 4 MiB has at least five times that. If more ladders climb, and the node ends before the disk has room, they come back on a lower rung. Each climbs again when it meets its rival, and still goes to the top for its deadline. Free the disk before you restart the node.
+On a model disk that needs a page for every 20 names, 1,000 ladders emptied the reserve in 11 climbs each, and six of them kept the twelfth through a kill. A fixed share for names raised that to about 1,200 ladders, and 3,000 still lost rungs.
 
 ## Cause
 
-[A climb on a full disk](rung-is-lost-with-a-full-disk.md) goes to the log's reserve, and failing that becomes the name of an empty file. But names take room too, once the directory has to grow, and the log had taken all of it.
-On a model disk that needs a page for every 20 names, 1,000 ladders emptied the reserve in 11 climbs each, and six of them kept the twelfth. The figures above are from that model. No real file system was tried.
+[A climb on a full disk](rung-is-lost-with-a-full-disk.md) goes to the log's reserve, and failing that becomes the name of an empty file. But names take room too, once the directory has to grow, and each took an inode.
 
-## Tried
+## Fix
 
-Names now have a part of the reserve that the log cannot take, and borrow it by the page. A ladder needs that room once, however often it climbs, and all 1,000 keep their rungs. That costs a quarter more reserve.
+Each write says how many ladders the node has or is saving, and the reserve holds 512 bytes for each that the log cannot take. A ladder is acknowledged only once that room is there. It needs it once, however often it climbs.
+If no inode is left, the name is given to a file that exists.
 
 Also, a climb that did not fit among the 512 changes of a write that succeeded waited for up to a second, with no spare. It now follows at once.
 
-Room for every record's name would cure the model, but would set 180 MB more aside for 900,000 packages, most of which are no ladders. It would not help a file system that is out of inodes. That was not built.
+## Cost
+
+Beyond 512 ladders, 512 bytes of the disk for each, ended ones included until they are forgotten. Other records cost nothing. A node saves nothing new while it lacks that room, which after an upgrade can be a little sooner than before.
+Ladders that an older program acknowledged get their room at the first write, if there is any. A disk that is full and out of inodes [takes nothing](rung-is-lost-on-a-disk-that-takes-nothing.md) if it refuses links too, as tmpfs does, and ext4 after 65,000.

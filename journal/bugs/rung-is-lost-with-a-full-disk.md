@@ -25,4 +25,4 @@ A climb is tried at once, and may use the [reserve](../../crates/store/src/saved
 ## Cost
 
 Even a small store now sets 1 MiB aside, and saves nothing if it cannot. Files that end in `.spare` appear in `saved` while the disk is full. An older program ignores them.
-[A disk that takes nothing at all](rung-is-lost-on-a-disk-that-takes-nothing.md) remains, and so do [thousands of ladders at once](many-climbs-drain-the-reserve.md).
+[A disk that takes nothing at all](rung-is-lost-on-a-disk-that-takes-nothing.md) remains. [Thousands of ladders at once](many-climbs-drain-the-reserve.md) needed more room.

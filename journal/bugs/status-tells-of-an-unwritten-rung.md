@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a developer or a reviewer of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_rung_that_a_status_has_told_of_outlasts_a_kill_on_a_slow_disk`, `a_climb_during_the_write_of_a_repeat_outlasts_a_kill`, `a_hung_disk_holds_up_no_climb_and_only_the_first_statuses`, `the_status_of_a_ladder_near_its_deadline_does_not_wait_for_the_disk`
+- **Tests:** `a_rung_that_a_status_has_told_of_outlasts_a_kill_on_a_slow_disk`, `a_climb_during_the_write_of_a_repeat_outlasts_a_kill`, `a_climb_during_the_last_write_of_a_repeat_outlasts_a_kill`, `a_hung_disk_holds_up_no_climb_and_only_the_first_statuses`, `the_status_of_a_ladder_near_its_deadline_does_not_wait_for_the_disk`
 
 ## How it showed
 
@@ -22,7 +22,7 @@ There was a second way. If a ladder climbed while a repeat of it was being writt
 The network is still shown a rung at once. But `getpackagestatus` [waits](../../crates/node/src/saved/questions.rs) until the climb is written or has become a spare, and is then answered afresh.
 It does not wait near the deadline, where any start goes to the top, nor for a write that began over 5 s ago. A start gives a repeat the rung of the record that it replaces.
 
-Holding the climb itself was not built. It would make every rescue wait for a sync, and up to the bound on a sick disk. Nor could it keep a copy's higher rung out of the pool.
+Holding the climb itself [was tried](rung-is-lost-on-a-disk-that-takes-nothing.md#tried). It makes every rescue wait for a sync, and up to the bound on a sick disk. Nor could it keep a copy's higher rung out of the pool.
 
 ## Cost
 

@@ -66,6 +66,11 @@ impl MemoryStore {
         lock(&self.state).read_time = read_time;
     }
 
+    /// Loses what pruned blocks spent, as if an older program had pruned them.
+    pub fn lose_spends(&self) {
+        lock(&self.state).spends.clear();
+    }
+
     /// Loses a block's body, as a bad disk might.
     pub fn lose_body(&self, hash: &BlockHash) {
         lock(&self.state).bodies.remove(hash);
@@ -171,9 +176,8 @@ impl ChainStore for MemoryStore {
         Ok(())
     }
 
-    fn keep_spends(&self, height: u32, hash: &BlockHash, txs: &[Vec<OutPoint>]) -> bool {
-        let kept = (*hash, txs.to_vec());
-        self.writable().map(|mut it| it.spends.insert(height % SPENDS_KEPT, kept)).is_ok()
+    fn keep_spends(&self, height: u32, hash: &BlockHash, txs: Vec<Vec<OutPoint>>) {
+        lock(&self.state).spends.insert(height % SPENDS_KEPT, (*hash, txs));
     }
 
     fn spends(&self, hash: &BlockHash, place: TxLocation) -> Option<Vec<OutPoint>> {

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use ferro_chain::{HeaderId, StoreError};
-use ferro_node::{Disk, Input, Node, SavedReader, StorageError, Write};
+use ferro_node::{Disk, Input, Node, SALVAGE_MARK, SavedReader, StorageError, Write};
 use ferro_relay::Contact;
 use ferro_store::{DataDir, DiskChainStore, Salvaged, SavedError, SavedStore};
 use rustix::process::geteuid;
@@ -70,7 +70,7 @@ impl Storage {
 
     /// Starts a write, and tells the node when it is synced or has failed.
     pub(crate) fn write(&self, write: Write, node: NodeHandle) {
-        self.saved.write_or_spare(write.changes, write.spares, move |result| {
+        self.saved.write_or_spare(write.changes, write.spares, write.ladders, move |result| {
             node.request(Request::Input(Input::Written(write.id, result.map_err(storage_error))));
         });
     }
@@ -99,7 +99,7 @@ pub fn salvage(path: &Path) -> Result<Salvaged, StartError> {
         return Err(StartError::OtherUser(file.path(), owner));
     }
     let _dir = DataDir::lock(path)?;
-    Ok(SavedStore::salvage(&saved)?)
+    Ok(SavedStore::salvage(&saved, &[SALVAGE_MARK])?)
 }
 
 /// The saved store, as the node reads it, and its spares.

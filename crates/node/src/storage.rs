@@ -14,6 +14,8 @@ pub struct Write {
     /// The notes of ladders that have climbed. If the write fails, these are to be kept in any way that is
     /// left, as [spares](crate::SavedReader::spares), until their keys are next changed.
     pub spares: Vec<(u64, Vec<u8>)>,
+    /// How many ladders are saved or being saved. The disk is to hold room for a spare of each.
+    pub ladders: u64,
 }
 
 /// Why a [`Write`] or a read of saved records failed, in words for the operator.

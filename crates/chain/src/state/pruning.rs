@@ -169,12 +169,11 @@ pub(super) fn save(
     commit: &Commit,
     leaving: &[(u32, BlockReader)],
 ) -> Result<(), StoreError> {
-    let keep = |(height, hash, txs): &(_, _, Vec<_>)| store.keep_spends(*height, hash, txs);
-    let read = leaving.iter().filter_map(|(height, it)| Some((*height, it.hash(), spends(it)?)));
-    let unkept = Vec::from_iter(read.filter(|it| !keep(it)));
-    let result = store.commit(commit).inspect_err(|_| store.make_room(&commit.pruned));
-    unkept.iter().for_each(|it| _ = keep(it));
-    result
+    for (height, body) in leaving {
+        // After a failed commit the body may be gone, and then the store has these already.
+        spends(body).into_iter().for_each(|txs| store.keep_spends(*height, &body.hash(), txs));
+    }
+    store.commit(commit).inspect_err(|_| store.make_room(&commit.pruned))
 }
 
 fn spends(body: &BlockReader) -> Option<Vec<Vec<OutPoint>>> {

@@ -54,8 +54,8 @@ pub trait ChainStore: Send + Sync {
     fn commit(&self, commit: &Commit) -> Result<(), StoreError>;
 
     /// Keeps what each transaction of a block spent, in place of the block that is [`SPENDS_KEPT`](crate::SPENDS_KEPT)
-    /// lower. It says whether it could. That is durable with the next commit.
-    fn keep_spends(&self, height: u32, hash: &BlockHash, txs: &[Vec<OutPoint>]) -> bool;
+    /// lower. That is durable with the next commit, or if the disk refuses it, with the first that has room.
+    fn keep_spends(&self, height: u32, hash: &BlockHash, txs: Vec<Vec<OutPoint>>);
 
     /// What a transaction of such a block spent.
     fn spends(&self, hash: &BlockHash, place: TxLocation) -> Option<Vec<OutPoint>>;

@@ -8,6 +8,10 @@ use ferro_relay::wire::{Reader, WireError, Writer};
 use super::disk::Store;
 use super::disk::format::{CENSUS_KEY, Serial};
 use super::records::Records;
+use crate::StorageError;
+
+/// What a salvage must leave in the store. It stands in place of the census, which older programs take for a bad one.
+pub const SALVAGE_MARK: (u64, Vec<u8>) = (CENSUS_KEY, Vec::new());
 
 /// Fewer settled records than this hold up no other for long.
 const MIN_SETTLED: u64 = if cfg!(test) { 100 } else { 10_000 };
@@ -34,6 +38,11 @@ impl Census {
     pub(super) fn read(store: &Store) -> Self {
         let bytes = store.get(CENSUS_KEY).ok().flatten();
         bytes.and_then(|bytes| Self::decode(&bytes).ok()).unwrap_or_default()
+    }
+
+    /// Whether the disk has been salvaged, and has yet to be told what follows from that.
+    pub(super) fn is_salvage_mark(store: &Store) -> Result<bool, StorageError> {
+        Ok(store.get(SALVAGE_MARK.0)? == Some(SALVAGE_MARK.1))
     }
 
     /// The census goes with the last record.
@@ -92,7 +101,9 @@ impl CensusTaker {
         if self.position < records.catalog.slot_count() {
             return Some(self);
         }
-        records.store.put_later(CENSUS_KEY, self.census.encode());
+        if Census::is_salvage_mark(&records.store) != Ok(true) {
+            records.store.put_later(CENSUS_KEY, self.census.encode());
+        }
         None
     }
 }

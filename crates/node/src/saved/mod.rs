@@ -84,6 +84,7 @@ pub use calls::request::{
 };
 pub(crate) use calls::request::{Request, Sequence};
 pub use catalog::SavedStats;
+pub use census::SALVAGE_MARK;
 use checks::{Checks, Owner};
 pub(crate) use context::{Coming, Context};
 pub use disk::{MemorySaved, SavedReader};
@@ -134,6 +135,7 @@ impl Saved {
         };
         reconciler.ladders.set_height(chain.tip().height);
         let calls = Calls::new(loader::load(&mut reconciler, chain)?, settings, seed);
+        calls::salvage::end_again(&mut reconciler, chain)?;
         let schedule = Schedule::new(if settings.restore { settings.rechecks_per_s } else { 0 });
         Ok(Self { reconciler, calls, schedule, questions: HeldQuestions::default() })
     }
@@ -315,8 +317,9 @@ impl Saved {
 
     /// Adds its writes, events and replies to `outputs`. Call it once the pool's changes are told.
     pub(crate) fn drain_outputs(&mut self, outputs: &mut VecDeque<Output>, now: Moment) {
+        let ladders = self.reconciler.ladders.count() + self.calls.writing_ladders;
         let store = &mut self.reconciler.records.store;
-        outputs.extend(std::iter::from_fn(|| store.poll_write(now)).map(Output::Write));
+        outputs.extend(std::iter::from_fn(|| store.poll_write(ladders, now)).map(Output::Write));
         outputs.extend(self.reconciler.events.drain().map(Output::Event));
         let replies = std::iter::from_fn(|| self.calls.poll_reply());
         outputs.extend(replies.map(|(id, reply)| Output::Reply(id, reply)));

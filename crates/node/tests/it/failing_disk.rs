@@ -229,6 +229,24 @@ fn a_climb_does_not_wait_for_a_full_disks_next_try_and_later_blocks_count_from_i
     assert_eq!(ferro_node::SavedReader::spares(&*world.rig.hosts[wallet].saved.reader()), []);
 }
 
+#[test]
+fn a_ladders_own_write_asks_for_room_for_its_spare_and_so_does_each_later_one() {
+    let mut world = World::new(1, 4, 1);
+    let wallet = world.wallet;
+    world.rig.hosts[wallet].saved.delay = Duration::from_secs(1);
+    for health in [Health::Full, Health::Sound] {
+        world.rig.hosts[wallet].saved.health = health;
+        world.submit(100);
+        assert_eq!(world.rig.hosts[wallet].saved.ladders, 1);
+        world.run_s(5);
+    }
+    restart(&mut world.rig, wallet);
+    world.rig.hosts[wallet].saved.ladders = 0;
+    world.pass_over(false);
+    world.run_s(20);
+    assert_eq!(world.rig.hosts[wallet].saved.ladders, 1);
+}
+
 /// A ladder on a disk whose writes take `delay_ms`. A stranger has just sent its node the third rung.
 fn climbing_on_a_slow_disk(delay_ms: u64) -> World {
     let mut world = World::new(1, 4, 1);
@@ -352,6 +370,25 @@ fn a_climb_during_the_write_of_a_repeat_outlasts_a_kill() {
         world.run_ms(ask_ms);
         assert_eq!(told_rung(&mut world).0, 2);
         assert_eq!(rung_after_a_power_cut(&mut world), Some(2));
+    }
+}
+
+#[test]
+fn a_climb_during_the_last_write_of_a_repeat_outlasts_a_kill() {
+    // A repeat's note is written again for only eight climbs. The next is left to the background.
+    for climbs in 1..11 {
+        let mut world = World::new(1, 12, 1);
+        world.submit(100);
+        world.run_s(5);
+        world.rig.hosts[world.wallet].saved.delay = Duration::from_secs(1);
+        world.submit(100);
+        for rung in 1..=climbs {
+            world.run_ms(if rung == 1 { 100 } else { 1_000 });
+            world.rig.push_as_stranger(world.wallet, &[vec![world.rungs[rung].clone()]]);
+        }
+        world.run_ms(950);
+        assert_eq!(told_rung(&mut world).0, climbs);
+        assert_eq!(rung_after_a_power_cut(&mut world), Some(climbs));
     }
 }
 

@@ -81,6 +81,7 @@ pub struct DiskChainStore {
     index: RwLock<Arc<Index>>,
     /// The blocks opened since the last commit, which may prune them. Oldest first.
     bodies: Mutex<VecDeque<Arc<OpenBody>>>,
+    spends: spends::Spends,
     writer: Mutex<Writer>,
     size_bytes: AtomicU64,
     /// Whether the files are those of a chain that is only being kept.
@@ -126,6 +127,7 @@ impl DiskChainStore {
             path: path.to_owned(),
             index: RwLock::new(writer.index()),
             bodies: Mutex::default(),
+            spends: Default::default(),
             size_bytes: AtomicU64::new(writer.size_bytes()),
             hides_files: AtomicBool::new(writer.may_be_only_copy),
             writer: Mutex::new(writer),
@@ -294,20 +296,22 @@ impl ChainStore for DiskChainStore {
         self.damage().map_or(Ok(()), Err)?;
         writer.commit(commit).map_err(|fault| self.report(fault))?;
         self.publish(&writer);
+        self.spends.write_again(&self.path);
         self.damage().map_or(Ok(()), Err)
     }
 
-    fn keep_spends(&self, height: u32, hash: &BlockHash, txs: &[Vec<OutPoint>]) -> bool {
-        spends::write(&self.path, height, hash, txs).is_ok()
+    fn keep_spends(&self, height: u32, hash: &BlockHash, txs: Vec<Vec<OutPoint>>) {
+        self.spends.keep(&self.path, height, hash, txs);
     }
 
     fn spends(&self, hash: &BlockHash, place: TxLocation) -> Option<Vec<OutPoint>> {
-        spends::read(&self.path, hash, place)
+        self.spends.read(&self.path, hash, place)
     }
 
     fn make_room(&self, pruned: &[BlockHash]) {
         writer::remove_files(&self.path, pruned.iter().map(Body::name));
         self.close_bodies();
+        self.spends.write_again(&self.path);
     }
 
     fn damage(&self) -> Option<StoreError> {

@@ -3,22 +3,71 @@
 //! The files take turns by height, so none has to be deleted, and the log names none. Each is a table of offsets, and
 //! then the coins of each transaction under a checksum for its block and position. What fails that is not there.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use bitcoin::hashes::Hash;
 use ferro_chain::{BlockHash, OutPoint, SPENDS_KEPT, TxLocation, Txid};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::file::{self, Appender, Fields};
+use super::lock;
+use crate::dir::sync_dir;
+
+/// The files, and what the disk has refused to put in them. Its block may be gone, so that stays in memory.
+#[derive(Default)]
+pub struct Spends {
+    /// By the number of the file. It is never locked while the disk is used.
+    unwritten: Mutex<BTreeMap<u32, Arc<Unwritten>>>,
+}
+
+struct Unwritten {
+    hash: BlockHash,
+    txs: Vec<Vec<OutPoint>>,
+}
+
+impl Spends {
+    pub fn keep(&self, dir: &Path, height: u32, hash: &BlockHash, txs: Vec<Vec<OutPoint>>) {
+        // A commit that is tried again must not put a whole file at risk.
+        let last = TxLocation { height, index: txs.len().saturating_sub(1) as u32 };
+        if self.read(dir, hash, last).is_some() {
+            return;
+        }
+        let (number, is_written) = (height % SPENDS_KEPT, write(dir, height, hash, &txs).is_ok());
+        let _old = match is_written {
+            true => lock(&self.unwritten).remove(&number),
+            false => lock(&self.unwritten).insert(number, Arc::new(Unwritten { hash: *hash, txs })),
+        };
+    }
+
+    /// Call it when blocks have been deleted, and not beside [`keep`](Self::keep).
+    pub fn write_again(&self, dir: &Path) {
+        let unwritten = lock(&self.unwritten).clone();
+        for (number, it) in &unwritten {
+            if write(dir, *number, &it.hash, &it.txs).and_then(|()| sync_dir(dir)).is_ok() {
+                lock(&self.unwritten).remove(number);
+            }
+        }
+    }
+
+    pub fn read(&self, dir: &Path, hash: &BlockHash, at: TxLocation) -> Option<Vec<OutPoint>> {
+        let unwritten = lock(&self.unwritten).get(&(at.height % SPENDS_KEPT)).cloned();
+        match unwritten.filter(|it| it.hash == *hash) {
+            Some(it) => it.txs.get(at.index as usize).cloned(),
+            None => read(dir, hash, at),
+        }
+    }
+}
 
 fn path(dir: &Path, height: u32) -> PathBuf {
     dir.join(format!("{}.spends", height % SPENDS_KEPT))
 }
 
 /// Writes and syncs the file. If that fails, it gives back the room that it took.
-pub fn write(dir: &Path, height: u32, hash: &BlockHash, txs: &[Vec<OutPoint>]) -> io::Result<()> {
+fn write(dir: &Path, height: u32, hash: &BlockHash, txs: &[Vec<OutPoint>]) -> io::Result<()> {
     let (path, place) = (path(dir, height), xxh3_64(hash.as_ref()));
     let written = file::create(&path).and_then(|file| {
         let mut out = Appender::new(&file, 4 * (txs.len() as u64 + 1));
@@ -37,7 +86,7 @@ pub fn write(dir: &Path, height: u32, hash: &BlockHash, txs: &[Vec<OutPoint>]) -
     written.map(drop).inspect_err(|_| _ = std::fs::remove_file(path))
 }
 
-pub fn read(dir: &Path, hash: &BlockHash, at: TxLocation) -> Option<Vec<OutPoint>> {
+fn read(dir: &Path, hash: &BlockHash, at: TxLocation) -> Option<Vec<OutPoint>> {
     let (file, index) = (File::open(path(dir, at.height)).ok()?, u64::from(at.index));
     let mut offsets = [[0; 4]; 2];
     file::read_at(&file, offsets.as_flattened_mut(), 4 * index).ok()?;

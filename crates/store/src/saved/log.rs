@@ -99,8 +99,10 @@ impl Log {
         path: &Path,
         mut index: Index,
         start: u64,
+        secret: Option<u64>,
     ) -> Result<Self, Failure> {
-        let newest = Segment::create(&*dir, start, RandomState::new().hash_one(()))?;
+        let secret = secret.unwrap_or_else(|| RandomState::new().hash_one(()));
+        let newest = Segment::create(&*dir, start, secret)?;
         index.segments.push(newest.clone());
         let mut log = Self {
             note: dir.open(NOTE_FILE)?,
@@ -115,7 +117,6 @@ impl Log {
             needs_mending: false,
         };
         log.copy_records_before(start)?;
-        log.append(Draft::new())?;
         Ok(log)
     }
 

@@ -68,6 +68,7 @@ pub struct SavedStore {
 struct Write {
     changes: Vec<Change>,
     spares: Vec<Record>,
+    most_spares: u64,
     done: Box<dyn FnOnce(Result<(), SavedError>) + Send>,
 }
 
@@ -91,10 +92,10 @@ impl SavedStore {
     }
 
     /// If the store in `path` is damaged, rewrites it with every record that is intact. That needs
-    /// room for a second copy. Nothing else may be using it.
-    pub fn salvage(path: &Path) -> Result<Salvaged, SavedError> {
+    /// room for a second copy. Nothing else may be using it. It then has `marks` too.
+    pub fn salvage(path: &Path, marks: &[Record]) -> Result<Salvaged, SavedError> {
         let dir = || Ok(Box::new(OsDirectory::create(path)?) as _);
-        salvage_log(dir, path).map_err(|failure| failure.at(path))
+        salvage_log(dir, path, marks).map_err(|failure| failure.at(path))
     }
 
     /// A handle for reading the records.
@@ -117,20 +118,22 @@ impl SavedStore {
         changes: Vec<Change>,
         done: impl FnOnce(Result<(), SavedError>) + Send + 'static,
     ) {
-        self.write_or_spare(changes, Vec::new(), done);
+        self.write_or_spare(changes, Vec::new(), 0, done);
     }
 
     /// The same for a write that matters more than a full disk. It may use the reserve. If it fails even so,
     /// `spares` of about 100 bytes each are [kept aside](Self::spares) until their keys are next written.
+    /// Unless it borrows, it succeeds only with room set aside for `most_spares` of them.
     pub fn write_or_spare(
         &self,
         changes: Vec<Change>,
         spares: Vec<Record>,
+        most_spares: u64,
         done: impl FnOnce(Result<(), SavedError>) + Send + 'static,
     ) {
         let queue = self.queue.as_ref().expect("only dropping takes the queue");
         queue
-            .send(Write { changes, spares, done: Box::new(done) })
+            .send(Write { changes, spares, most_spares, done: Box::new(done) })
             .expect("the writer outlives the queue");
     }
 }
@@ -161,6 +164,7 @@ fn open_log(dir: Box<dyn Directory>, path: &Path) -> Result<Log, Failure> {
 fn salvage_log(
     dir: impl Fn() -> io::Result<Box<dyn Directory>>,
     path: &Path,
+    marks: &[Record],
 ) -> Result<Salvaged, Failure> {
     match open_log(dir()?, path) {
         Ok(log) => Ok(Salvaged { kept: log.reader().locate_from(0).count(), damage: Vec::new() }),
@@ -170,7 +174,7 @@ fn salvage_log(
             Err(io::Error::other(detail).into())
         }
         // A bad sector is an error of the system.
-        Err(failure) => salvage::salvage(dir()?, path, failure.detail()),
+        Err(failure) => salvage::salvage(dir()?, path, failure.detail(), marks),
     }
 }
 
@@ -224,6 +228,7 @@ fn commit_group(
     let others = writes.try_iter().take(if reserve.is_short() { 0 } else { usize::MAX });
     for write in [first].into_iter().chain(others) {
         write.changes.iter().for_each(|(key, record)| draft.push(*key, record.as_deref()));
+        reserve.expect_names(write.most_spares);
         group.push(write);
         if draft.size() >= GROUP_BYTES {
             break;

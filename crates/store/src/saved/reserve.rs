@@ -14,8 +14,10 @@ use super::segment::GROWTH_BYTES;
 const BYTES_PER_RESERVED: u64 = 16;
 /// Its size is rounded up to this.
 const STEP_BYTES: u64 = 1 << 20;
-/// Names get this fraction of it besides.
+/// Names get at least this fraction of it besides.
 const LOG_BYTES_PER_NAME_BYTE: u64 = 4;
+/// The longest name, in a directory whose pages are half full.
+const BYTES_PER_NAME: u64 = 512;
 /// A directory grows by a page, or by a few if its tree does too.
 const PAGE_BYTES: u64 = 4 << 10;
 const MOST_PAGES_FOR_A_NAME: u64 = 4;
@@ -27,6 +29,8 @@ pub struct Reserve {
     is_short: bool,
     /// Whether it has been whole, or a ladder has climbed. Otherwise deletions may need the little that there is.
     guards_names: bool,
+    /// How many records may come to need a spare.
+    names: u64,
 }
 
 impl Reserve {
@@ -37,6 +41,10 @@ impl Reserve {
 
     pub fn note_climb(&mut self) {
         self.guards_names = true;
+    }
+
+    pub fn expect_names(&mut self, names: u64) {
+        self.names = names;
     }
 
     /// Runs `save` only if the reserve is whole.
@@ -62,7 +70,7 @@ impl Reserve {
             self.is_short = true;
             // An earlier run may have left a reserve.
             _ = self.fill(log);
-            let for_names = u64::from(self.guards_names) * bytes_for(log) / LOG_BYTES_PER_NAME_BYTE;
+            let for_names = u64::from(self.guards_names) * self.bytes_for_names(log);
             while self.held_bytes > for_names && freed.as_ref().is_err_and(is_for_lack_of_room) {
                 self.shrink_to(self.held_bytes.saturating_sub(GROWTH_BYTES).max(for_names), log);
                 freed = free(log);
@@ -96,7 +104,7 @@ impl Reserve {
 
     /// Takes as much as the disk has, and fails if that is too little.
     fn fill(&mut self, log: &Log) -> Result<(), Failure> {
-        let wanted_bytes = bytes_for(log) + bytes_for(log) / LOG_BYTES_PER_NAME_BYTE;
+        let wanted_bytes = bytes_for(log) + self.bytes_for_names(log);
         if self.held_bytes > 2 * wanted_bytes {
             self.shrink_to(wanted_bytes, log);
         }
@@ -110,6 +118,11 @@ impl Reserve {
         }
         self.guards_names = true;
         Ok(())
+    }
+
+    fn bytes_for_names(&self, log: &Log) -> u64 {
+        let for_all = (self.names * BYTES_PER_NAME).next_multiple_of(GROWTH_BYTES);
+        for_all.max(bytes_for(log) / LOG_BYTES_PER_NAME_BYTE)
     }
 
     fn shrink_to(&mut self, bytes: u64, log: &Log) {

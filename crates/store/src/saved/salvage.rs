@@ -1,13 +1,14 @@
 //! Making a sound store of all that is intact in a damaged one.
 //!
 //! The records are copied to new segments, and then the old ones are set aside. The new ones have
-//! another secret, so until that is done the store is still refused, and can be salvaged again.
+//! another secret unless a header is bad, so until that is done the store is still refused, and can be salvaged again.
 
 use std::io;
 use std::path::Path;
 
+use super::Record;
 use super::disk::Directory;
-use super::entry::{self, Found, HEAD_BYTES, Head, SECTOR_BYTES};
+use super::entry::{self, Draft, Found, HEAD_BYTES, Head, SECTOR_BYTES};
 use super::error::Failure;
 use super::index::Index;
 use super::log::{Log, NOTE_FILE, noted_end, read_note};
@@ -22,9 +23,14 @@ pub struct Salvaged {
     pub damage: Vec<String>,
 }
 
-/// Salvages the log in `dir`, which was refused for `cause`.
-pub fn salvage(dir: Box<dyn Directory>, path: &Path, cause: String) -> Result<Salvaged, Failure> {
-    let segments = open_segments(&*dir)?;
+/// Salvages the log in `dir`, which was refused for `cause`. The new log has `marks` too.
+pub fn salvage(
+    dir: Box<dyn Directory>,
+    path: &Path,
+    cause: String,
+    marks: &[Record],
+) -> Result<Salvaged, Failure> {
+    let (segments, secret) = open_segments(&*dir)?;
     let (mut index, mut damage, mut end) = (Index::default(), vec![cause], 0);
     for (at, segment) in segments.iter().enumerate() {
         let next_start = segments.get(at + 1).map(|next| next.start);
@@ -36,36 +42,56 @@ pub fn salvage(dir: Box<dyn Directory>, path: &Path, cause: String) -> Result<Sa
         end = limit.max(segment.first_entry());
     }
     index.segments.clone_from(&segments);
-    let log = Log::rewrite(dir, path, index, end.next_multiple_of(HEAD_BYTES as u64))?;
+    let start = end.next_multiple_of(HEAD_BYTES as u64);
+    let mut log = Log::rewrite(dir, path, index, start, secret)?;
+    let (kept, mut draft) = (log.reader().locate_from(0).count(), Draft::new());
+    marks.iter().for_each(|(key, bytes)| draft.push(*key, Some(bytes)));
+    log.commit(draft)?;
     // Oldest first, so that no record outlasts its deletion.
     for name in segments.iter().map(Segment::name) {
         log.directory().rename(&name, &format!("{name}.damaged"))?;
         log.directory().sync()?;
     }
     damage.dedup();
-    Ok(Salvaged { kept: log.reader().locate_from(0).count(), damage })
+    Ok(Salvaged { kept, damage })
 }
 
 /// Opens them all. What a bad header would have said is taken from the other files, or the records.
-fn open_segments(dir: &dyn Directory) -> Result<Vec<Segment>, Failure> {
+/// Some files may be those of an earlier try, with another secret.
+///
+/// Also returns a secret that no header states. The new log takes it, since it overwrites the note.
+fn open_segments(dir: &dyn Directory) -> Result<(Vec<Segment>, Option<u64>), Failure> {
     let opened = Segment::open_unchecked(dir)?;
     let is_sound = |it: &io::Result<bool>| matches!(it, Ok(true));
-    let mut secret = opened.iter().find(|it| is_sound(&it.1)).map(|it| it.0.secret);
+    let mut known =
+        Vec::from_iter(opened.iter().filter(|it| is_sound(&it.1)).map(|it| it.0.secret));
     let note = dir.open(NOTE_FILE).and_then(|it| read_note(&*it)).unwrap_or_default();
-    let mut segments = Vec::<Segment>::new();
+    let (mut segments, mut unstated) = (Vec::<Segment>::new(), None);
     for (mut segment, header) in opened {
         if !is_sound(&header) {
             let bytes = read_sectors(&segment, segment.limit()?);
-            let is_secret = |seal| secret == Some(seal) || noted_end(&note, seal).is_some();
-            let seal = find_seal(&bytes, is_secret).or_else(|| last_seal(&segment, &bytes));
-            secret = secret.or(seal);
-            segment.secret = secret.unwrap_or(segment.secret);
-            segment.is_sealed = seal == Some(segment.secret)
-                || segments.last().is_some_and(|before| before.is_sealed);
+            let is_secret = |seal| known.contains(&seal) || noted_end(&note, seal).is_some();
+            let before = segments.last().filter(|it| it.is_sealed).map(|it| it.secret);
+            let secret =
+                known.iter().copied().find(|it| has_head(&segment, &bytes, *it)).or(before);
+            let guess = || last_seal(&segment, &bytes).filter(|_| secret.is_none());
+            let seal = find_seal(&bytes, is_secret).or_else(guess);
+            segment.secret = seal.or(secret).unwrap_or(segment.secret);
+            segment.is_sealed = seal.or(before).is_some();
+            unstated = unstated.or(seal.filter(|it| !known.contains(it)));
+            known.extend(seal);
         }
         segments.push(segment);
     }
-    Ok(segments)
+    Ok((segments, unstated))
+}
+
+/// Whether some entry was written with this secret. That shows in an unsealed segment too.
+fn has_head(segment: &Segment, bytes: &[u8], secret: u64) -> bool {
+    let mut guess = segment.clone();
+    guess.secret = secret;
+    let head_at = |at: usize| Head::read(&bytes[at..], guess.address(segment.start + at as u64));
+    (HEAD_BYTES..bytes.len()).step_by(HEAD_BYTES).any(|at| head_at(at).is_some())
 }
 
 /// The secret, if any record in `bytes` is sealed with it.

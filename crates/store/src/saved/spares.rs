@@ -10,7 +10,7 @@ use bitcoin::hex::{DisplayHex, FromHex};
 
 use super::Record;
 use super::disk::Directory;
-use super::log::Log;
+use super::log::{Log, NOTE_FILE};
 use super::reserve::Reserve;
 
 const SUFFIX: &str = ".spare";
@@ -39,9 +39,11 @@ impl Spares {
             if self.0.get(&key) == Some(&bytes) {
                 continue;
             }
+            let new = name_of(key, &bytes);
             let name = || match self.0.get(&key) {
-                Some(old) => dir.rename(&name_of(key, old), &name_of(key, &bytes)),
-                None => dir.open(&name_of(key, &bytes)).map(drop),
+                Some(old) => dir.rename(&name_of(key, old), &new),
+                // The disk may be out of inodes too, and then any file will do.
+                None => dir.open(&new).map(drop).or_else(|e| dir.link(NOTE_FILE, &new).or(Err(e))),
             };
             let kept = if may_borrow { reserve.lend_for_a_name(log, name) } else { name() };
             may_borrow &= kept.is_ok();

@@ -12,6 +12,7 @@ mod pairing;
 mod quota;
 mod relations;
 pub(super) mod request;
+pub(super) mod salvage;
 mod sizes;
 mod stamping;
 
@@ -28,6 +29,7 @@ use super::context::{ClientPackage, Context};
 use super::disk::format::{Note, Serial};
 use super::order::Stamp;
 use super::reconciler::Reconciler;
+use super::record::RecordKind;
 use super::records::Records;
 use super::settings::SavedSettings;
 use crate::{CallId, Reply, StorageError, WriteId};
@@ -57,6 +59,7 @@ pub(super) struct Calls {
     quota_bytes: u64,
     /// The size of the records that are being written.
     writing_bytes: u64,
+    pub(super) writing_ladders: u64,
 }
 
 struct Waiting {
@@ -126,6 +129,7 @@ impl Calls {
             stamper: Stamper::new(seed),
             quota_bytes: settings.quota_bytes,
             writing_bytes: 0,
+            writing_ladders: 0,
         }
     }
 
@@ -345,7 +349,7 @@ impl Calls {
             && Relations::of(&saving.draft.body.record, call.caller(), reconciler, cx).as_ref()
                 != Ok(&saving.draft.relations)
         {
-            self.writing_bytes -= u64::from(saving.entry.disk_bytes);
+            self.end_writing(&saving.entry);
             let retract = Pending::Retract(ticket, Box::new(call), saving.entry);
             self.pending.push_back((delete(saving.entry, reconciler), retract));
             return false;
@@ -370,7 +374,7 @@ impl Calls {
             return false;
         }
         let Saving { id, entry, draft, .. } = *saving;
-        self.writing_bytes -= u64::from(entry.disk_bytes);
+        self.end_writing(&entry);
         match commit(entry, draft, reconciler, cx) {
             Ok(reply) => self.reply(id, reply, cx),
             Err(reply) => self.undo(id, *reply, entry, reconciler, cx),
@@ -386,7 +390,7 @@ impl Calls {
         reconciler: &mut Reconciler,
         cx: &Context<'_>,
     ) {
-        self.writing_bytes -= u64::from(entry.disk_bytes);
+        self.end_writing(&entry);
         match error {
             _ if revisions > 0 => self.undo(id, failure(error), entry, reconciler, cx),
             StorageError::InDoubt(_) => self.reply(id, Reply::InDoubt(error), cx),
@@ -419,9 +423,15 @@ impl Calls {
         quota::check((&entry, &draft), writing_bytes, self.quota_bytes, &reconciler.records)?;
         self.next_serial.0 += 1;
         self.writing_bytes = writing_bytes;
+        self.writing_ladders += u64::from(entry.kind == RecordKind::Ladder);
         let mut changes = vec![(serial.body_key(), Some(bytes))];
         changes.extend(has_note.then(|| (serial.note_key(), Some(draft.note.encode()))));
         Ok((reconciler.records.store.write(changes), entry, draft))
+    }
+
+    fn end_writing(&mut self, entry: &Entry) {
+        self.writing_bytes -= u64::from(entry.disk_bytes);
+        self.writing_ladders -= u64::from(entry.kind == RecordKind::Ladder);
     }
 
     fn undo(

@@ -5,7 +5,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ferro_chain::{Coin, GENESIS_TXID, OutPoint, Tx};
+use ferro_chain::{ChainView, Coin, GENESIS_TXID, OutPoint, Tx, Txid};
 use ferro_pool::blockers::Subject;
 use smallvec::SmallVec;
 
@@ -18,7 +18,6 @@ use crate::saved::order::{Mark, Order, Stamp};
 use crate::saved::reconciler::Reconciler;
 use crate::saved::record::{Record, RecordKind};
 use crate::saved::records::Records;
-use crate::saved::scanner::BlockScanner;
 use crate::saved::supersede::{supersedes, telling_coins};
 
 /// A coin that this many records spend is not worth counting further.
@@ -111,9 +110,28 @@ impl Relations {
         reconciler: &Reconciler,
         cx: &Context<'_>,
     ) -> Result<Self, StorageError> {
-        let records = &reconciler.records;
-        let value_sat = |coin: &OutPoint| value_sat(coin, &reconciler.scanner, cx);
-        let mut search = Search::new(record, caller, records, &value_sat);
+        let find =
+            |txid: &Txid| pooled_tx(cx.pool, txid).or_else(|| reconciler.scanner.undone_tx(txid));
+        Self::among(record, caller, &reconciler.records, &|coin| value_sat(coin, cx.chain, find))
+    }
+
+    /// Those of a saved record at a start, when nothing is pooled.
+    pub fn at_start(
+        record: &Record,
+        records: &Records,
+        chain: &dyn ChainView,
+    ) -> Result<Self, StorageError> {
+        let find = |txid: &Txid| records.shared.get(txid).cloned();
+        Self::among(record, None, records, &|coin| value_sat(coin, chain, find))
+    }
+
+    fn among(
+        record: &Record,
+        caller: Option<Caller>,
+        records: &Records,
+        value_sat: &dyn Fn(&OutPoint) -> Option<u64>,
+    ) -> Result<Self, StorageError> {
+        let mut search = Search::new(record, caller, records, value_sat);
         if let Some((slot, other)) = repeat_of(record, records)? {
             search.found.repeats = Some(handle(slot, records));
             // The same mark again is the same call again.
@@ -354,12 +372,14 @@ fn handle(slot: RecordSlot, records: &Records) -> Handle {
 }
 
 /// What a coin is worth, spent or not, if its transaction can still be found.
-fn value_sat(coin: &OutPoint, scanner: &BlockScanner, cx: &Context<'_>) -> Option<u64> {
+fn value_sat(
+    coin: &OutPoint,
+    chain: &dyn ChainView,
+    find_unconfirmed: impl Fn(&Txid) -> Option<Tx>,
+) -> Option<u64> {
     let genesis = (coin.txid == *GENESIS_TXID).then(Coin::genesis);
-    genesis.or_else(|| cx.chain.coin(coin)).map(|coin| coin.value_sat).or_else(|| {
-        let parent = pooled_tx(cx.pool, &coin.txid)
-            .or_else(|| scanner.undone_tx(&coin.txid))
-            .or_else(|| cx.chain.confirmed_tx(&coin.txid, 0))?;
+    genesis.or_else(|| chain.coin(coin)).map(|coin| coin.value_sat).or_else(|| {
+        let parent = find_unconfirmed(&coin.txid).or_else(|| chain.confirmed_tx(&coin.txid, 0))?;
         Some(parent.output(coin.vout)?.value_sat)
     })
 }

@@ -206,8 +206,9 @@ impl Store {
         false
     }
 
-    pub fn poll_write(&mut self, now: Moment) -> Option<Write> {
-        self.writes.pop_front().inspect(|_| self.begun.push_back(now))
+    pub fn poll_write(&mut self, ladders: u64, now: Moment) -> Option<Write> {
+        let write = self.writes.pop_front().inspect(|_| self.begun.push_back(now))?;
+        Some(Write { ladders, ..write })
     }
 
     pub fn poll_timeout(&self) -> Moment {
@@ -234,7 +235,7 @@ impl Store {
     ) -> WriteId {
         let id = self.next_write;
         self.next_write.0 += 1;
-        self.writes.push_back(Write { id, changes, spares });
+        self.writes.push_back(Write { id, changes, spares, ladders: 0 });
         id
     }
 
@@ -256,7 +257,7 @@ mod tests {
         let (mut store, now) = (Store::new(Arc::new(MemorySaved::default())), Moment::START);
         let write = |store: &mut Store, result| {
             store.start_background_writes(now);
-            let write = store.poll_write(now).expect("a write is due");
+            let write = store.poll_write(1, now).expect("a write is due");
             store.handle_written(write.id, &result, Clock { now, unix_ms: 0 });
             write.changes
         };

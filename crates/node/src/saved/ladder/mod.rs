@@ -65,6 +65,10 @@ impl Ladders {
         self.by_slot.get(&slot).map(|ladder| ladder.climb)
     }
 
+    pub(super) fn count(&self) -> u64 {
+        self.by_slot.len() as u64
+    }
+
     /// The rung that a record shows. That is 0 if it is not a ladder.
     pub(super) fn shown(&self, slot: RecordSlot) -> usize {
         self.get(slot).map_or(0, |climb| climb.shown())

@@ -295,7 +295,6 @@ fn a_new_block_counts_although_the_nodes_clock_is_put_forward() {
 }
 
 #[test]
-#[should_panic(expected = "known bug ladder-misdates-a-block-it-cannot-check")]
 fn old_blocks_cost_nothing_although_the_nodes_clock_is_put_forward_while_it_is_down() {
     let rung = |error_ms| {
         let mut world = with_wrong_clock(partitioned(), 2, error_ms);
@@ -304,5 +303,61 @@ fn old_blocks_cost_nothing_although_the_nodes_clock_is_put_forward_while_it_is_d
         rung_after_a_late_healing(with_wrong_clock(world, 2, 0))
     };
     assert_eq!(rung(0), Some(0));
-    assert_eq!(rung(-HOUR_MS), Some(0), "known bug ladder-misdates-a-block-it-cannot-check");
+    assert_eq!(rung(-HOUR_MS), Some(0));
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Setting {
+    BeforeTheLadder,
+    Once,
+    Twice,
+    WhileDown,
+}
+
+/// The first builder is cut off, and makes two blocks before the ladder and one after it. The node's clock
+/// is set from one error to the other, and then the blocks come.
+fn rung_after_setting(world: World, setting: Setting, [from_ms, to_ms]: [i64; 2]) -> Option<usize> {
+    let wallet = world.wallet;
+    let mut world = with_wrong_clock(world, wallet, from_ms);
+    world.rig.call(0, Call::SetNetworkActive(false));
+    (0..2).for_each(|_| world.pass_over(false));
+    if setting == Setting::BeforeTheLadder {
+        world.rig.hosts[wallet].clock_error_ms = to_ms;
+    }
+    world.run_s(3);
+    world.submit(FAR_DEADLINE);
+    world.run_s(3);
+    world.pass_over(false);
+    if setting == Setting::WhileDown {
+        world = with_wrong_clock(world, wallet, to_ms);
+    } else if setting == Setting::Twice {
+        world.rig.hosts[wallet].clock_error_ms = to_ms + 2 * HOUR_MS;
+        world.run_s(40);
+    }
+    world.rig.hosts[wallet].clock_error_ms = to_ms;
+    world.run_s(40);
+    world.rig.call(0, Call::SetNetworkActive(true));
+    world.run_s(60);
+    world.rung_at(0)
+}
+
+#[test]
+fn no_setting_of_the_nodes_clock_changes_a_climb() {
+    let errors_ms = [0, -HOUR_MS, HOUR_MS];
+    for setting in [Setting::BeforeTheLadder, Setting::Once, Setting::Twice, Setting::WhileDown] {
+        for errors_ms in errors_ms.iter().flat_map(|from| errors_ms.map(|to| [*from, to])) {
+            for builders in [1, 2] {
+                let rung = rung_after_setting(World::new(builders, 12, 1), setting, errors_ms);
+                assert_eq!(rung, Some(1), "{setting:?}, {errors_ms:?}, {builders} builders");
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug ladder-misdates-a-block-it-cannot-check")]
+fn setting_the_nodes_clock_changes_no_climb_although_a_builders_is_wrong_too() {
+    let world = with_wrong_clock(World::new(2, 12, 1), 0, -HOUR_MS);
+    let rung = rung_after_setting(world, Setting::Once, [-HOUR_MS, 0]);
+    assert_eq!(rung, Some(1), "known bug ladder-misdates-a-block-it-cannot-check");
 }

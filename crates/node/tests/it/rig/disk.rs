@@ -27,6 +27,8 @@ pub struct SavedDisk {
     pub spared_writes: u32,
     /// How long a write takes.
     pub delay: Duration,
+    /// How many ladders the latest write asked room for.
+    pub ladders: u64,
     records: Arc<MemorySaved>,
     queue: VecDeque<(Moment, Write)>,
     /// A write that failed and could not be undone. The next sound write undoes it.
@@ -35,6 +37,7 @@ pub struct SavedDisk {
 
 impl SavedDisk {
     pub fn push(&mut self, write: Write, now: Moment) {
+        self.ladders = write.ladders;
         self.queue.push_back((now + self.delay, write));
     }
 

@@ -233,10 +233,7 @@ fn spends_read_as_they_were_kept_or_not_at_all() {
     let read = |store: &DiskChainStore, hash: &BlockHash, height| {
         [0, 1, 2, 3].map(|index| store.spends(hash, TxLocation { height, index }))
     };
-    FAULT_PLAN.set((3, 1));
-    assert!(
-        !fixture.store.keep_spends(5, &hash, &txs) && fixture.store.keep_spends(5, &hash, &txs)
-    );
+    fixture.store.keep_spends(5, &hash, txs.to_vec());
     let (fixture, kept) = (fixture.reopen(), [0, 1, 2, 3].map(|at| txs.get(at).cloned()));
     assert_eq!(read(&fixture.store, &hash, 5), kept);
     assert_eq!(
@@ -258,6 +255,31 @@ fn spends_read_as_they_were_kept_or_not_at_all() {
         assert!(got != kept && got.iter().zip(&kept).all(|(got, it)| got.is_none() || got == it));
     }
     assert_eq!(fixture.store.damage(), None);
+}
+
+#[test]
+fn spends_that_the_disk_refuses_are_known_meanwhile_and_written_when_it_has_room() {
+    let (hash, place) = (Block::genesis().hash(), TxLocation { height: 5, index: 1 });
+    let txs = vec![Vec::new(), vec![genesis_outpoint(7)]];
+    for (step, is_committed) in (0..4).flat_map(|step| [(step, false), (step, true)]) {
+        let mut fixture = Fixture::new(1, 1);
+        FAULT_PLAN.set((step, u32::MAX));
+        fixture.store.keep_spends(5, &hash, txs.clone());
+        fixture.store.make_room(&[]);
+        assert_eq!(fixture.store.spends(&hash, place).as_ref(), txs.last());
+        FAULT_PLAN.set((0, 0));
+        if is_committed {
+            fixture.advance()
+        } else {
+            fixture.store.make_room(&[])
+        }
+
+        // A commit that is tried again keeps them again.
+        FAULT_PLAN.set((step, u32::MAX));
+        fixture.store.keep_spends(5, &hash, txs.clone());
+        FAULT_PLAN.set((0, 0));
+        assert_eq!(fixture.reopen().store.spends(&hash, place).as_ref(), txs.last());
+    }
 }
 
 /// The files are two commits of this history, from when each record and each body stood alone.

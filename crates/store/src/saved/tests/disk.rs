@@ -31,6 +31,7 @@ struct State {
     reserved: usize,
     /// Whether names take room: a page for each 20, as in a directory that is about half full.
     counts_names: bool,
+    has_no_inodes: bool,
     is_read_only: bool,
     is_unreadable: bool,
 }
@@ -44,6 +45,11 @@ impl State {
 
     fn free_bytes(&self) -> usize {
         self.capacity.map_or(usize::MAX, |it| it.saturating_sub(self.taken_bytes()))
+    }
+
+    fn check_room_for_a_name(&self) -> io::Result<()> {
+        let needs_page = self.counts_names && self.names.cached.len() % 20 == 19;
+        self.check_room(if needs_page { 4_096 } else { 0 })
     }
 
     fn check_room(&self, more: usize) -> io::Result<()> {
@@ -99,6 +105,10 @@ impl Disk {
 
     pub fn count_names(&self) {
         self.0.lock().unwrap().counts_names = true;
+    }
+
+    pub fn use_up_inodes(&self) {
+        self.0.lock().unwrap().has_no_inodes = true;
     }
 
     pub fn set_read_only(&self) {
@@ -164,11 +174,13 @@ impl Directory for Disk {
         if let State { is_read_only: true, names, .. } = &*self.0.lock().unwrap() {
             return Ok(Arc::new(OpenFile(self.clone(), names.cached[name])));
         }
-        if let state @ State { counts_names: true, names, .. } = &*self.0.lock().unwrap()
-            && names.cached.len() % 20 == 19
-            && !names.cached.contains_key(name)
+        if let state = self.0.lock().unwrap()
+            && !state.names.cached.contains_key(name)
         {
-            state.check_room(4_096)?;
+            state.check_room_for_a_name()?;
+            if state.has_no_inodes {
+                return Err(ErrorKind::StorageFull.into());
+            }
         }
         let at = self.change(|State { contents, names, .. }| {
             *names.cached.entry(name.into()).or_insert_with(|| {
@@ -184,6 +196,11 @@ impl Directory for Disk {
             let at = state.names.cached.remove(from).unwrap();
             state.names.cached.insert(to.into(), at);
         })
+    }
+
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.lock().unwrap().check_room_for_a_name()?;
+        self.change(|State { names, .. }| _ = names.cached.insert(to.into(), names.cached[from]))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

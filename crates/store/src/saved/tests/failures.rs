@@ -194,8 +194,11 @@ fn a_read_only_disk_gives_its_records_and_takes_none() {
     assert!(matches!(fixture.commit(&[put(99, 700)]), Err(Failure::Io(_))));
 }
 
-/// Fills a disk with records. `test` gets a way to write, and the first key that is free.
-fn on_a_full_disk(test: impl FnOnce(&Disk, &dyn Fn(Vec<Change>, Vec<Record>) -> bool, u64)) {
+/// Fills a disk with records, of which some are `ladders`. `test` gets a way to write, and the first key that is free.
+fn on_a_full_disk(
+    ladders: u64,
+    test: impl FnOnce(&Disk, &dyn Fn(Vec<Change>, Vec<Record>) -> bool, u64),
+) {
     let Fixture { disk, log, .. } = Fixture::new();
     disk.set_capacity(3 << 20);
     let (queue, writes) = mpsc::channel();
@@ -203,7 +206,7 @@ fn on_a_full_disk(test: impl FnOnce(&Disk, &dyn Fn(Vec<Change>, Vec<Record>) -> 
     let write = |changes, spares| {
         let (done, result) = mpsc::channel();
         let done = Box::new(move |it| done.send(it).unwrap());
-        queue.send(Write { changes, spares, done }).unwrap();
+        queue.send(Write { changes, spares, most_spares: ladders, done }).unwrap();
         result.recv().unwrap().is_ok()
     };
     let mut keys = 0..;
@@ -217,7 +220,7 @@ fn on_a_full_disk(test: impl FnOnce(&Disk, &dyn Fn(Vec<Change>, Vec<Record>) -> 
 
 #[test]
 fn a_full_disk_takes_deletions_and_then_records_again() {
-    on_a_full_disk(|_, write, free_key| {
+    on_a_full_disk(0, |_, write, free_key| {
         let write = |changes| write(changes, Vec::new());
         let delete_all = || write((0..free_key).map(|key| (key, None)).collect());
         assert!(delete_all() || delete_all());
@@ -228,7 +231,7 @@ fn a_full_disk_takes_deletions_and_then_records_again() {
 
 #[test]
 fn a_full_disk_takes_a_climb_into_its_reserve_or_else_as_a_spare() {
-    on_a_full_disk(|disk, write, _| {
+    on_a_full_disk(1, |disk, write, _| {
         let climb = |rung: u8| write(vec![(1, Some(vec![rung; 50]))], vec![(1, vec![rung; 50])]);
         let spares = || Spares::read(&Disk::holding(disk.after_kill())).unwrap().records();
         assert!(climb(1) && spares().is_empty());
@@ -245,10 +248,13 @@ fn a_full_disk_takes_a_climb_into_its_reserve_or_else_as_a_spare() {
 }
 
 /// These ladders climb together on a full disk until the log takes no more. Returns how many keep that last rung.
-fn last_climbs_kept(ladders: u64) -> u64 {
+fn last_climbs_kept(ladders: u64, has_inodes: bool) -> u64 {
     let mut kept = 0;
-    on_a_full_disk(|disk, write, free_key| {
+    on_a_full_disk(ladders, |disk, write, free_key| {
         disk.count_names();
+        if !has_inodes {
+            disk.use_up_inodes();
+        }
         let climb = |rung: u8| {
             // Something else takes whatever is left lying.
             disk.leave_free(0);
@@ -265,13 +271,17 @@ fn last_climbs_kept(ladders: u64) -> u64 {
 
 #[test]
 fn many_climbs_on_a_full_disk_leave_room_for_the_names_of_later_ones() {
-    assert_eq!(last_climbs_kept(1_000), 1_000);
+    assert_eq!(last_climbs_kept(1_000, true), 1_000);
 }
 
 #[test]
-#[should_panic(expected = "known bug many-climbs-drain-the-reserve")]
 fn thousands_of_ladders_keep_their_rungs_on_a_full_disk() {
-    assert_eq!(last_climbs_kept(3_000), 3_000, "known bug many-climbs-drain-the-reserve");
+    assert_eq!(last_climbs_kept(3_000, true), 3_000);
+}
+
+#[test]
+fn ladders_keep_their_rungs_on_a_full_disk_that_has_no_inode_either() {
+    assert_eq!(last_climbs_kept(1_000, false), 1_000);
 }
 
 #[test]

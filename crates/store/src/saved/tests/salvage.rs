@@ -5,7 +5,7 @@ use crate::checksum::append_checksum;
 use crate::saved::log::NOTE_FILE;
 
 fn salvage(disk: &Disk) -> Result<Salvaged, Failure> {
-    salvage_log(|| Ok(Box::new(disk.clone())), Path::new("test"))
+    salvage_log(|| Ok(Box::new(disk.clone())), Path::new("test"), &[])
 }
 
 /// Salvages `files`, and returns the keys of the fixture's records that they then lack.
@@ -95,6 +95,55 @@ fn a_salvage_that_is_cut_short_can_be_done_again() {
             break;
         }
     }
+}
+
+#[test]
+fn a_salvage_that_is_cut_short_keeps_the_secret_that_a_bad_header_has_lost() {
+    let mut one_write = Fixture::start(Disk::default()).unwrap();
+    one_write.commit(&Vec::from_iter((0..20).map(|key| put(key, 700)))).unwrap();
+    for fixture in [one_large_entry(), one_write] {
+        let mut files = fixture.disk.after_kill();
+        files.values_mut().next().unwrap()[..512].fill(0);
+        for step in 0.. {
+            let disk = Disk::holding(files.clone());
+            disk.fail(step, u32::MAX);
+            let is_done = salvage(&disk).is_ok();
+            for left in [disk.after_kill(), disk.after_power_cut(step.into())] {
+                assert_eq!(lost_by(&fixture, left), [0], "step {step}");
+            }
+            if is_done {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn the_file_of_an_earlier_try_does_not_lend_its_secret_to_a_bad_header() {
+    let fixture = one_large_entry();
+    let disk = Disk::holding(fixture.disk.after_kill());
+    Segment::create(&disk, 1 << 20, 7).unwrap();
+    let mut files = disk.after_kill();
+    files.remove(NOTE_FILE);
+    files.values_mut().next().unwrap()[..512].fill(0);
+    assert_eq!(lost_by(&fixture, files), [0]);
+}
+
+#[test]
+fn no_salvaged_store_opens_without_its_mark() {
+    let mut files = one_large_entry().disk.after_kill();
+    files.values_mut().next().unwrap()[1_000] ^= 1;
+    let mark = (u64::MAX, Vec::new());
+    let is_done = |step: u32| {
+        let disk = Disk::holding(files.clone());
+        disk.fail(step, u32::MAX);
+        let dir = || Ok(Box::new(disk.clone()) as _);
+        let is_done = salvage_log(dir, Path::new("test"), std::slice::from_ref(&mark)).is_ok();
+        let left = restart(disk.after_power_cut(step.into()));
+        assert!(left.map_or(!is_done, |it| it.contains(&mark)), "step {step}");
+        is_done
+    };
+    assert!((0..1_000).any(is_done));
 }
 
 /// A store whose last write holds the likeness of another record 0, as a stranger's transaction can.

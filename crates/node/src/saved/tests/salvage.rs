@@ -1,0 +1,74 @@
+//! The first start after a salvage, which may have lost any note and any deletion.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::copies::{package, rig};
+use super::*;
+use crate::saved::disk::format::Body;
+use crate::{LadderSubmission, SALVAGE_MARK};
+
+fn ladder() -> Request {
+    let children = [1_000, 20_000, 900_000].map(|fee_sat| rescue(fee_sat, 1).1).into();
+    Request::Ladder(LadderSubmission {
+        parents: vec![rescue(0, 1).0],
+        children,
+        deadline_height: 100,
+    })
+}
+
+/// Makes the calls. Then every record that was deleted is back, and every note is lost.
+fn check_salvage(calls: impl IntoIterator<Item = Request>, what: &str) {
+    let (mut rig, mut ever) = (rig(), BTreeMap::new());
+    for call in calls {
+        rig.call(call);
+        rig.settle();
+        ever.extend(rig.disk.records());
+    }
+    let view = |rig: &mut Rig| {
+        let live = [1_000, 3_000, 5_000, 7_000].map(|fee_sat| rig.state(&rescue(fee_sat, 1).1));
+        (live.map(|it| it.is_some()), rig.digests())
+    };
+    let before = view(&mut rig);
+    // A copy that was repeated twice is named by no record that is left.
+    let is_lost = |key: &u64, bytes: &[u8]| {
+        let repeats = |it: Body| !it.replaces.is_empty() && !rig.disk.records().contains_key(key);
+        key % 2 == 1 || Body::decode(bytes).is_ok_and(repeats)
+    };
+    ever.retain(|key, bytes| !is_lost(key, bytes));
+    rig.disk = Arc::new(ever.into_iter().chain([SALVAGE_MARK]).collect());
+    // The first start is cut short before it writes.
+    for is_settled in [false, true, true] {
+        rig.restart();
+        if is_settled {
+            rig.settle();
+        }
+        assert_eq!(view(&mut rig), before, "{what}");
+    }
+    assert!(!rig.disk.records().contains_key(&SALVAGE_MARK.0));
+}
+
+#[test]
+fn a_ladder_stays_replaced_although_a_salvage_has_lost_its_note() {
+    check_salvage([ladder(), package(5_000), package(5_000)], "replaced");
+}
+
+#[test]
+fn a_ladder_stays_abandoned_although_a_salvage_has_brought_back_its_first_copy() {
+    let abandon = Request::Abandon(rescue(1_000, 1).1.txid());
+    check_salvage([ladder(), ladder(), ladder(), abandon], "abandoned");
+}
+
+#[test]
+fn a_salvage_ends_no_more_and_no_less_than_the_calls_did() {
+    for seed in 0..200 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let call = |_| match (rng.random_range(0..6), rng.random_range(0..4) * 2_000 + 1_000) {
+            (0, _) => Request::Abandon(rescue(0, 1).0.txid()),
+            (1, fee_sat) => Request::Abandon(rescue(fee_sat, 1).1.txid()),
+            (2, _) => ladder(),
+            (_, fee_sat) => package(fee_sat),
+        };
+        check_salvage((0..8).map(call), &format!("seed {seed}"));
+    }
+}
