@@ -20,6 +20,8 @@ On a model disk that needs a page for every 20 names, 1,000 ladders emptied the 
 Each write says how many ladders the node has or is saving, and the reserve holds 512 bytes for each that the log cannot take. A ladder is acknowledged only once that room is there. It needs it once, however often it climbs.
 If no inode is left, the name is given to a file that exists.
 
+On a real ext4 with no byte and no inode left, 16,000 ladders climbed 13 times. All had a name for the last rung, where none had before. With inodes, a store of that size had room enough either way.
+
 Also, a climb that did not fit among the 512 changes of a write that succeeded waited for up to a second, with no spare. It now follows at once.
 
 ## Cost

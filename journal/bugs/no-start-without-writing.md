@@ -23,4 +23,4 @@ At first a start that found the chain damaged still had to delete its log, altho
 
 ## Cost
 
-After a read-only disk is mounted for writing again, packages are saved only after a restart. Coins that prove damaged later were [a bug of their own](damaged-read-only-chain-stops-the-node.md).
+At first a disk that was mounted for writing again [needed a restart](remounted-disk-saves-nothing.md). Coins that prove damaged later were [a bug of their own](damaged-read-only-chain-stops-the-node.md).

@@ -3,9 +3,9 @@
 use std::fmt::Debug;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crate::dir::{PRIVATE_FILE, create_private_dir};
 
@@ -15,7 +15,7 @@ const RESERVE_FILE: &str = "reserve";
 pub trait Directory: Debug + Send {
     fn names(&self) -> io::Result<Vec<String>>;
     /// Opens a file for reading and writing, and makes an empty one if there is none. On a read-only disk,
-    /// it is the writes that fail.
+    /// it is the writes that fail, for as long as that lasts.
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Gives a file one more name, which takes no inode.
@@ -61,7 +61,8 @@ impl Directory for OsDirectory {
         let (path, mut options) = (self.path.join(name), File::options());
         match options.read(true).write(true).create(true).mode(PRIVATE_FILE).open(&path) {
             Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
-                Ok(Arc::new(File::open(path).map_err(|_| error)?))
+                let file = File::open(&path).map_err(|_| error)?;
+                Ok(Arc::new(OpenedReadOnly { path, file, writable: OnceLock::new() }))
             }
             file => Ok(Arc::new(file?)),
         }
@@ -107,6 +108,41 @@ impl Directory for OsDirectory {
     }
 }
 
+/// A file that was opened while its disk was read-only. Each write tries again.
+#[derive(Debug)]
+struct OpenedReadOnly {
+    path: PathBuf,
+    file: File,
+    writable: OnceLock<File>,
+}
+
+impl DiskFile for OpenedReadOnly {
+    fn size(&self) -> io::Result<u64> {
+        self.file.size()
+    }
+
+    fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        self.file.read(offset, len)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if let Some(file) = self.writable.get() {
+            return file.write(offset, bytes);
+        }
+        let file = File::options().write(true).open(&self.path)?;
+        // Another disk may have been mounted in its place.
+        let [old, new] = [self.file.metadata()?, file.metadata()?].map(|it| (it.dev(), it.ino()));
+        if old != new {
+            return Err(io::Error::other("the disk has been replaced. Restart the node"));
+        }
+        self.writable.get_or_init(|| file).write(offset, bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.writable.get().unwrap_or(&self.file).sync()
+    }
+}
+
 impl DiskFile for File {
     fn size(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
@@ -124,5 +160,25 @@ impl DiskFile for File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_was_opened_read_only_takes_writes_once_it_can_and_no_other_file_does() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, away) = (dir.path().join("file"), dir.path().join("away"));
+        fs::write(&path, b"old").unwrap();
+        let file = File::open(&path).unwrap();
+        let file = OpenedReadOnly { path: path.clone(), file, writable: OnceLock::new() };
+        fs::rename(&path, &away).unwrap();
+        fs::write(&path, b"other").unwrap();
+        assert!(file.write(0, b"new").is_err() && fs::read(&path).unwrap() == b"other");
+        fs::rename(&away, &path).unwrap();
+        file.write(0, b"new").and_then(|()| file.sync()).unwrap();
+        assert_eq!(file.read(0, 3).unwrap(), b"new");
     }
 }
