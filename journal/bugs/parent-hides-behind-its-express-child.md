@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** the simulator's fault runs
 - **Cases:** none
-- **Tests:** `a_relay_that_only_carried_a_package_is_offered_the_parent_that_it_has_room_for`, `a_parent_is_offered_by_itself_if_the_floor_passed_the_child_that_it_was_pushed_with`, `a_healed_network_agrees_at_the_full_rate`
+- **Tests:** `a_relay_that_only_carried_a_package_is_offered_the_parent_that_it_has_room_for`, `a_parent_is_offered_by_itself_if_the_floor_passed_the_child_that_it_was_pushed_with`, `a_parent_is_offered_by_itself_if_the_floor_passed_the_child_that_it_was_fetched_with`, `a_healed_network_agrees_at_the_full_rate`
 
 ## How it showed
 
@@ -24,11 +24,10 @@ The same could happen the other way round, which a test confirmed. A node that p
 ## Fix
 
 A package that goes by express tells either end only about its last transaction's chunk. Its other chunks are offered on that link like anything else.
+At first that held only for a push. A package that was offered by express, and fetched before the next tick, still hid its parent.
 
 Trying each part at the receiver was not built: a pushed chain of 64 would be judged 63 more times, at the cost of its honest forwarder.
 
 ## Cost
 
 One more offer on each link of the route, for a parent that pays more than its child. On a link with eager relay, that parent is sent twice. A parent that its child pays for costs nothing more.
-
-A package that express offers, and does not push, still marks the ancestors that are fetched with it. If the floor passes its child within that round trip, they come by another link or by pool sync.

@@ -403,13 +403,7 @@ impl Link {
         {
             known.insert(slot);
             let to = (slot, common.neighbours[slot].is_builder);
-            let package = packing::with_unknown_ancestors(listing.key, to, recents, cx.pool);
-            // If the peer's floor has just passed this chunk it refuses all, so the others are still to be offered.
-            let feerate = |tx: &Tx| cx.pool.chunk_feerate(cx.pool.key_of(&tx.txid())?);
-            let pushed = cx.pool.chunk_feerate(listing.key);
-            for tx in package.iter().filter(|tx| feerate(tx) != pushed) {
-                recents.touch(Fingerprint::of(tx)).known.remove(slot);
-            }
+            let package = packing::ahead_of_its_ancestors(listing.key, to, recents, cx.pool);
             self.push(slot, package, common, cx);
             return 0;
         }

@@ -465,7 +465,15 @@ impl Client {
         };
         let most_bytes = || self.allowance.left(now).saturating_add_signed(self.credit_bytes);
         let missed = missed.filter(|it| bytes_of(it) <= most_bytes().max(LIGHT_BYTES));
-        missed.unwrap_or_else(|| packing::with_unknown_ancestors(key, to, recents, pool))
+        missed.unwrap_or_else(|| {
+            let child = pool.tx(key).filter(|_| pool.ancestors(key).next().is_some());
+            match child.and_then(|tx| recents.find(Fingerprint::of(tx))) {
+                Some(recent) if recent.is_expressed => {
+                    packing::ahead_of_its_ancestors(key, to, recents, pool)
+                }
+                _ => packing::with_unknown_ancestors(key, to, recents, pool),
+            }
+        })
     }
 
     /// Returns all of `package` if that can be paid for, or else what is [`needed`] of it. Failing

@@ -129,7 +129,7 @@ fn remainders(refused: &Candidate, refusal: &Refusal, pool: &Pool) -> Vec<Vec<Tx
         false => connected_parts(&untroubled(refused, refusal, pool)),
         // It lacked room, and a part of it has less to evict.
         true if beats_floor => lineages(txs),
-        // Every part of a chunk pays less than the whole.
+        // Every part of a chunk pays less than the whole. Other chunks that came with it are offered apart.
         true => Vec::new(),
     }
 }

@@ -219,3 +219,24 @@ fn a_parent_is_offered_by_itself_if_the_floor_passed_the_child_that_it_was_pushe
     mesh.run_ms(500);
     assert!(mesh.holds(0, &[&parent]) && !mesh.holds(0, &package));
 }
+
+#[test]
+fn a_parent_is_offered_by_itself_if_the_floor_passed_the_child_that_it_was_fetched_with() {
+    // The request may come before the next tick or after it.
+    for phase_ms in (0..100).step_by(10) {
+        let mut mesh = Mesh::with_builders(2, 1);
+        mesh.link(1, 0);
+        mesh.run_ms(3_000);
+        mesh.submit(1, &[&payment(1, 500_000)]);
+        mesh.run_ms(100 + phase_ms);
+
+        raise_floor(&mut mesh, 0);
+        let parent = payment(0, 500_000);
+        let too_heavy_to_push = TxBuilder::new([Utxo::of(&parent, 0)]).pad(30_000);
+        let package = [&parent, &too_heavy_to_push.fee_sat(100_000).build()];
+        mesh.submit(1, &package);
+        mesh.express(1, &package);
+        mesh.run_ms(500);
+        assert!(mesh.holds(0, &[&parent]) && !mesh.holds(0, &package), "{phase_ms}");
+    }
+}
