@@ -16,8 +16,9 @@ use crate::{LinkId, NodeId};
 pub const MAX_CIRCLE_NAMES: usize = 16;
 /// A sender hashes for each seal.
 pub const MAX_SEALS: usize = 8;
-/// The links that are told of one ending. Strangers can make a circle of their own, of any size.
-const MAX_TOLD: usize = 16;
+/// The links that are told of one ending: as many as a gateway can have nodes. Strangers can make a circle of
+/// their own, of any size.
+const MAX_TOLD: usize = 32;
 
 /// What a node tells the builders of a ladder that its wallet has ended.
 #[derive(Clone, Debug, PartialEq, Eq)]

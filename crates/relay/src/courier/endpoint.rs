@@ -288,8 +288,9 @@ impl Endpoint {
     fn pass_on(&self, from: LinkId, ending: &Ending, cx: &mut EndpointContext<'_>) {
         let others = self.circles.others(from);
         others.iter().for_each(|link| cx.outbox.send(*link, CourierMessage::Ended(ending.clone())));
-        self.send_checked(from, 0, cx.outbox);
+        // Any warning goes first, since the answer lets the next ending go.
         Self::charge(from, CIRCLE_OPS + TXID_OPS * others.len() as u64, cx);
+        self.send_checked(from, 0, cx.outbox);
     }
 
     fn send_checked(&self, link: LinkId, held: u16, outbox: &mut Outbox) {

@@ -416,7 +416,9 @@ impl Route {
     }
 
     fn may_send_aside(&self) -> bool {
-        self.asides.is_due() && self.fellows.is_some() && self.has_room_for_repeat()
+        // In a large circle, two cost more than a flooded builder forgives in the longest wait.
+        let is_dear = self.repeats.has_been_slowed() && self.asides.unanswered() > 0;
+        self.asides.is_due() && !is_dear && self.fellows.is_some() && self.has_room_for_repeat()
     }
 
     fn offers_resume_at(&self) -> Moment {

@@ -344,7 +344,7 @@ fn strangers_cannot_flood_a_courier_with_endings_through_a_builder() {
     let (ours, leaked) = (network.links()[0], ending::names_at(NodeId([1; 32]), &[7, 8]));
     for link in CROWD.map(LinkId) {
         let told = network.told_by(link, leaked.clone());
-        assert!(told.len() <= 16 && !told.contains(&ours));
+        assert!(told.len() <= 32 && !told.contains(&ours));
     }
     let (mate, names) = (LinkId(CROWD.end), ending::names_at(NodeId([0; 32]), &[9, 8]));
     assert_eq!(network.told_by(mate, names.clone()), [ours]);
@@ -357,12 +357,27 @@ fn strangers_cannot_flood_a_courier_with_endings_through_a_builder() {
     assert_eq!(network.told_by(mate, names), []);
 }
 
+/// A gateway may have 32 nodes.
+#[test]
+fn word_of_an_ending_reaches_the_oldest_link_of_the_largest_circle() {
+    let mut network = Network::new(1, &Settings::default());
+    network.send(0, &rescue(10_000, 1));
+    network.join(vec![7]);
+    let (ours, names) = (network.links()[0], ending::names_at(NodeId([0; 32]), &[7]));
+    for link in CROWD.take(31).map(LinkId) {
+        assert!(network.told_by(link, names.clone()).contains(&ours), "{link:?}");
+    }
+}
+
 #[test]
 fn endings_do_not_get_a_courier_paused_in_a_flood() {
-    for lag_ms in [0, 300, 700] {
+    for (lag_ms, mates) in [0, 300, 700].into_iter().flat_map(|it| [(it, 0), (it, 32)]) {
         let mut network = Network::new(1, &Settings::default());
         network.send_known(150);
         network.join(vec![7]);
+        for link in (CROWD.end..).take(mates).map(LinkId) {
+            network.told_by(link, ending::names_at(NodeId([0; 32]), &[7]));
+        }
         network.flood();
         network.builders[0].lag = Duration::from_millis(lag_ms);
         let asks = network.courier.stats().asks;
