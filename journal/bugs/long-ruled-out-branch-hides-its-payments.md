@@ -5,15 +5,16 @@
 - **Kind:** broken promise
 - **Found by:** a developer or a reviewer of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `what_has_confirmed_behind_a_relay_that_nobody_has_dialled_crosses_a_ruling`, `payments_cross_between_builders_that_have_been_apart_for_thirty_blocks`, `a_long_branch_that_is_ruled_out_is_read_and_not_stored`, `the_pool_of_a_relay_that_nobody_has_dialled_crosses_a_ruling`
+- **Tests:** `what_a_relay_has_pruned_crosses_a_ruling`, `what_is_pooled_or_confirmed_behind_such_a_relay_reaches_a_builder_that_has_ruled_it_out`, `a_stranger_s_stale_header_has_nothing_listed_and_an_old_one_is_not_asked_for`, `what_has_confirmed_behind_a_relay_that_nobody_has_dialled_crosses_a_ruling`, `payments_cross_between_builders_that_have_been_apart_for_thirty_blocks`, `a_long_branch_that_is_ruled_out_is_read_and_not_stored`, `the_pool_of_a_relay_that_nobody_has_dialled_crosses_a_ruling`
 
 ## Known issue
 
-While `invalidateblock` keeps nodes on different branches, a payment that confirms on one side while they are cut off from each other may never reach the other. That happens if every link between them was dialled by a relay on the confirming side, or if the peers there have pruned the block. A pooled one may not cross either, if those relays are not the ones that ruled. It takes a wallet's node whose courier is off, so leave the courier on, and rule a block out at every builder together.
+While `invalidateblock` keeps nodes on different branches, a payment that confirms on one side while they are cut off from each other may never reach the other. That takes a long cut. Either the peers on the confirming side have pruned the block meanwhile, or they are all relays that dialled the other side, and their own has made no block during the other's last 144. It also takes a wallet's node whose courier is off, so leave the courier on, and rule a block out at every builder together.
 
 ## Cause
 
-[Crossing a fork](ruled-out-branch-hides-its-payments.md) reads the other side's blocks, and syncs with its pool at its height. Neither is done for a stranger that stays apart, since any of them can claim an old tip.
+[Crossing a fork](ruled-out-branch-hides-its-payments.md) reads the other side's blocks from the peers that have them, and passes over those that they have pruned.
+A stranger's branch must be recent, or it could have every stale block in history read, round and round.
 
 ## Tried
 
@@ -23,5 +24,16 @@ A relay that has ruled a block out also answers the peers that it dialled at any
 
 That costs one block in memory, and a restart reads the branch again. A node fetches in vain what a peer offers and its own side has confirmed: all of it from such a relay, and otherwise what is over 24 blocks old.
 
-Reading strangers' branches too was built, and made the last test pass. But one old stale header from a stranger, who served nothing, then had the node list its last 24 blocks again after each
-new one. That is up to a million transactions a minute, at any node, with no ruling anywhere. It was left out.
+Then nothing that had confirmed crossed a link which a relay on the confirming side had dialled, since it is a stranger at the other end. The first cure treated strangers like other peers. But one old stale header
+then had a node list its last 24 blocks again after each new one, with no ruling anywhere, so it was left out.
+
+That part is cured now. A stranger stays apart only on a recent signed block that is off our chain. Its branch is never stored, each block is read once, and it comes after all other peers. Our own side
+is listed for it only while we hold one of those blocks, or if its branch is invalid here. So a bare stale header costs a request.
+
+A stranger that serves a recent stale block which the node never saw has that judged, and the node's own side listed, once. One that shows an invalid block, which takes a ruling or a bad builder, has it listed after each of
+the next 144 blocks. Strangers that show another such branch and serve nothing can keep an honest one waiting.
+
+## Left to try
+
+A builder could [plead](two-pruned-relays-carry-no-branch.md) for the pruned blocks. This was not built. A branch is read oldest first, and from its start after a restart, so new payments would wait for all
+its old blocks unless the gaps were tracked too. Each relay on the way would hold up to 256 MiB.

@@ -19,7 +19,7 @@ Neighbours on different tips put off their pool sync, since one was expected to 
 ## Fix
 
 A ready peer whose tip has been lower than ours, or ruled out, for four seconds is treated like one whose branch ties. Its blocks are fetched and read for their transactions, and its pool is synced at its own height.
-The chain now keeps the bodies of an invalid branch for that. A peer that [may only be slow](slow-neighbour-is-taken-for-a-fork.md) gets 30 s. Strangers do not count, since any of them can claim an old tip.
+The chain now keeps the bodies of an invalid branch for that. A peer that [may only be slow](slow-neighbour-is-taken-for-a-fork.md) gets 30 s. A stranger can claim any old tip, so it [counts only with a recent block of another branch](long-ruled-out-branch-hides-its-payments.md).
 
 A branch of over 24 blocks is [only read, and not stored](long-ruled-out-branch-hides-its-payments.md).
 

@@ -57,14 +57,19 @@ fn payments_cross_between_builders_that_have_been_apart_for_thirty_blocks() {
 /// The first builder has made 40 blocks. The second has ruled them out, and so has a relay that has dialled both.
 /// Nobody can dial the relay, and the builders have no link.
 fn bridged_by_a_relay() -> Rig {
+    bridged(&[1, RELAY], None)
+}
+
+fn bridged(rulers: &[usize], keep_blocks: Option<u32>) -> Rig {
     let mut settings = network(2, 1, 1_000_000, false);
+    settings[RELAY].chain.keep_blocks = keep_blocks;
     settings.iter_mut().for_each(|it| (it.peers.outbound, it.peers.bootstrap) = (0, Vec::new()));
     settings[RELAY].peers.addnode = vec![contact(0), contact(1)];
     let mut rig = Rig::new(settings, 1);
     run_ms(&mut rig, 20_000);
     (0..40).for_each(|_| make_block(&mut rig, 0, &[]));
     let first = rig.node(0).chain().hash_at(1).unwrap();
-    for host in [1, RELAY] {
+    for &host in rulers {
         rig.call(host, Call::Block(BlockCall::Invalidate(first)));
     }
     run_ms(&mut rig, 30_000);
@@ -100,8 +105,29 @@ fn the_pool_of_a_relay_that_nobody_has_dialled_crosses_a_ruling() {
 }
 
 #[test]
-#[should_panic(expected = "known bug long-ruled-out-branch-hides-its-payments")]
 fn what_has_confirmed_behind_a_relay_that_nobody_has_dialled_crosses_a_ruling() {
-    let lacking = lacking_after_a_cut(&mut bridged_by_a_relay(), (1, 0), 1);
-    assert!(lacking == 0, "known bug long-ruled-out-branch-hides-its-payments: {lacking}");
+    assert_eq!(lacking_after_a_cut(&mut bridged_by_a_relay(), (1, 0), 1), 0);
+}
+
+#[test]
+fn what_is_pooled_or_confirmed_behind_such_a_relay_reaches_a_builder_that_has_ruled_it_out() {
+    for blocks in [0, 1, 30] {
+        assert_eq!(lacking_after_a_cut(&mut bridged(&[1], None), (0, 1), blocks), 0, "{blocks}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug long-ruled-out-branch-hides-its-payments")]
+fn what_a_relay_has_pruned_crosses_a_ruling() {
+    let mut rig = bridged(&[1], Some(24));
+    rig.cut(1, RELAY);
+    let tx = payment(0, 5_000);
+    make_block(&mut rig, 0, std::slice::from_ref(&tx));
+    (0..60).for_each(|_| make_block(&mut rig, 0, &[]));
+    assert!(rig.node(RELAY).chain().pruned_height() > 41);
+    rig.cuts.clear();
+    run_ms(&mut rig, 120_000);
+    assert!(rig.node(1).blocks().stats().blocks_fetched > 60);
+    let has_crossed = rig.node(1).pool().contains(&tx.txid());
+    assert!(has_crossed, "known bug long-ruled-out-branch-hides-its-payments");
 }

@@ -1,6 +1,7 @@
 //! Reading the branch of a peer that stays apart, when it is too long to be stored as a rival.
 //!
 //! Its blocks are fetched one at a time, oldest first, and dropped once their transactions have been judged.
+//! A stranger's branch is read like that however short it is.
 
 use std::sync::Arc;
 
@@ -31,6 +32,9 @@ pub struct FarPeer {
     pub tip: HeaderId,
     /// Whether it has blocks that are still to be read.
     pub has_unread: bool,
+    /// Whether it is worth listing our own side for, and waiting for. Anyone can show a stale header, so a stranger
+    /// is only if we have ruled its branch out, or while we hold a block of it.
+    pub is_heeded: bool,
 }
 
 impl FarReading {
@@ -61,7 +65,10 @@ impl Blocks {
         let far = peers.filter_map(|(link, peer)| {
             let tip = peer.far_block(chain, now)?;
             let has_unread = self.far.first_unread(tip, peer, chain).is_some();
-            Some(FarPeer { link: *link, tip, has_unread })
+            let is_heeded = !peer.is_stranger()
+                || chain.tree()[tip].is_invalid()
+                || self.far_body().is_some_and(|(id, _)| peer.is_past(id, chain));
+            Some(FarPeer { link: *link, tip, has_unread, is_heeded })
         });
         far.collect()
     }
@@ -88,7 +95,8 @@ impl Blocks {
         peers.map(|(link, _)| *link).collect()
     }
 
-    /// A peer that fails to serve, or whose branch has no end, waits for the others.
+    /// A peer that fails to serve, or whose branch has no end, waits for the others. Strangers come last, and
+    /// count only for what no other peer has, which may be on its way to be stored.
     pub(super) fn choose_far_block(&mut self, chain: &Chain, now: Moment) {
         if self.far.body.is_some() {
             return;
@@ -96,7 +104,10 @@ impl Blocks {
         let unread = self.neighbours.values().filter_map(|peer| {
             let tip = peer.far_block(chain, now)?;
             let id = self.far.first_unread(tip, peer, chain)?;
-            Some((peer.strikes, chain.tree()[tip].height() - chain.tree()[id].height(), id))
+            let mut chosen = self.neighbours.values().filter(|it| !it.is_stranger());
+            let left = chain.tree()[tip].height() - chain.tree()[id].height();
+            let is_spare = peer.is_stranger() && chosen.any(|it| it.has(id, chain));
+            (!is_spare).then_some((peer.is_stranger(), peer.strikes, left, id))
         });
         self.far.next = unread.min().map(|(.., id)| id);
     }

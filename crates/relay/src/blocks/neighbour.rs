@@ -35,6 +35,9 @@ const APART: Duration = Duration::from_secs(4);
 const TRAILING: Duration = Duration::from_secs(30);
 /// Longer branches than this are not stored, whether they tie or stay apart.
 pub(crate) const MAX_FORK_DEPTH: u32 = 24;
+/// A stranger's branch is read only if it has grown since this many of our blocks ago. Otherwise it could go round
+/// all the stale blocks that there have ever been.
+const STRANGERS_HORIZON: u32 = 144;
 /// A peer that we chose, and that is at another height on a link this new, may have been cut off from us.
 const NEW_LINK: Duration = Duration::from_secs(20);
 /// The longest branch, counted from the fork, across which pools are synced before the two
@@ -146,7 +149,7 @@ impl Neighbour {
         let (tree, best) = (chain.tree(), chain.best_block());
         let (rival, height) = (self.claim.filter(|id| *id != best)?, tree[best].height());
         let depth = match tree[rival].height().cmp(&height) {
-            _ if self.stays_apart_from <= now && self.is_apart(chain) => MAX_FORK_DEPTH,
+            _ if !self.is_stranger() && self.stays_apart(chain, now) => MAX_FORK_DEPTH,
             _ if tree[rival].is_invalid() => return None,
             Ordering::Equal => MAX_FORK_DEPTH,
             Ordering::Less if self.may_end_partition(now) => MAX_LAG,
@@ -157,10 +160,14 @@ impl Neighbour {
         (tree[tree.fork(best, rival)].height() >= lowest).then_some(rival)
     }
 
-    /// Its tip, if it stays apart on a branch that is too long, or too old, to be a rival.
+    /// Its tip, if it stays apart on a branch that is too long, or too old, to be a rival. So is a stranger's.
     pub(super) fn far_block(&self, chain: &Chain, now: Moment) -> Option<HeaderId> {
-        let stays_apart = self.stays_apart_from <= now && self.is_apart(chain);
-        self.claim.filter(|_| stays_apart && self.rival_block(chain, now).is_none())
+        self.claim
+            .filter(|_| self.stays_apart(chain, now) && self.rival_block(chain, now).is_none())
+    }
+
+    fn stays_apart(&self, chain: &Chain, now: Moment) -> bool {
+        self.stays_apart_from <= now && self.is_apart(chain)
     }
 
     pub(super) fn is_ruled_out(&self, chain: &Chain, now: Moment) -> bool {
@@ -179,12 +186,20 @@ impl Neighbour {
         self.stays_apart_from = if self.is_apart(chain) { from } else { Moment::NEVER };
     }
 
-    /// Whether it is ready on a tip that we will never follow. A stranger could claim that for nothing.
+    /// Whether it is ready on a tip that we will never follow. A stranger can claim any old block for nothing, so
+    /// it must show one that a builder has lately made on another side.
     fn is_apart(&self, chain: &Chain) -> bool {
-        let tree = chain.tree();
-        let is_lower = |id: HeaderId| tree[id].height() < tree[chain.best_block()].height();
-        let is_left = self.claim.is_some_and(|id| tree[id].is_invalid() || is_lower(id));
-        is_left && self.is_caught_up && !self.is_stranger()
+        let (tree, best) = (chain.tree(), chain.best_block());
+        let is_left =
+            |id: HeaderId| tree[id].is_invalid() || tree[id].height() < tree[best].height();
+        let is_evidence = |id: HeaderId| {
+            let horizon =
+                tree.ancestor(best, tree[best].height().saturating_sub(STRANGERS_HORIZON));
+            let made_ms = |id: HeaderId| *tree.date(id).span_ms().end();
+            !tree.leads_to(id, best) && made_ms(id) >= made_ms(horizon)
+        };
+        self.is_caught_up
+            && self.claim.is_some_and(|id| is_left(id) && (!self.is_stranger() || is_evidence(id)))
     }
 
     /// Its tip, if that is a little ahead of ours on a new link.

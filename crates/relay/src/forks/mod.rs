@@ -63,6 +63,8 @@ struct Progress {
     /// The lowest of our blocks that the confirmed set has or is about to have.
     lowest_listed: Option<HeaderId>,
     unlisted: Vec<BlockReader>,
+    /// Whether the confirmed set is of this tip, so that deeper blocks are added to it.
+    has_own_set: bool,
     /// Whether the confirmed set does reach that far.
     is_listed: bool,
     /// How much of each of their blocks has been queued. The coinbase is of no use to a pool, and
@@ -129,10 +131,10 @@ impl Forks {
         chain: &Chain,
     ) -> bool {
         let (progress, tree, tip) = (&mut self.progress, chain.tree(), chain.tip_id());
-        for peer in peers {
-            progress.links.push((peer.link, tree[peer.tip].height()));
+        progress.links.extend(peers.iter().map(|peer| (peer.link, tree[peer.tip].height())));
+        for peer in peers.iter().filter(|it| it.is_heeded) {
             progress.awaited.extend(peer.has_unread.then_some(peer.link));
-            // A peer could otherwise have the list made again for each block of the chain.
+            // A peer could otherwise have the whole chain listed.
             let newest = tree.ancestor(tip, tree[tip].height().saturating_sub(MAX_FORK_DEPTH));
             progress.list_ours(tree.fork(tip, peer.tip).max(newest), chain);
         }
@@ -160,7 +162,8 @@ impl Forks {
         let work = if progress.unlisted.is_empty() {
             Work::Sift(progress.unread.pop_front()?, self.confirmed_set.clone())
         } else {
-            Work::List(std::mem::take(&mut progress.unlisted))
+            let above = self.confirmed_set.clone().filter(|_| progress.has_own_set);
+            Work::List(std::mem::take(&mut progress.unlisted), above)
         };
         progress.is_reading = true;
         Some(ForkJob { round: self.round, work })
@@ -175,6 +178,7 @@ impl Forks {
         match outcome.found {
             Found::ConfirmedSet(confirmed_set) => {
                 self.confirmed_set = Some(Arc::new(confirmed_set));
+                self.progress.has_own_set = true;
                 self.progress.is_listed = self.progress.unlisted.is_empty();
             }
             Found::Theirs(txs) => {
@@ -301,12 +305,14 @@ impl Progress {
         self.backlog.len() == 0 && self.unread.is_empty() && !self.is_reading
     }
 
-    /// Makes sure that the confirmed set reaches down to `fork`.
+    /// Makes sure that the confirmed set reaches down to `fork`. No block is read twice for one tip, however
+    /// a peer goes from one old tip to an older.
     fn list_ours(&mut self, fork: HeaderId, chain: &Chain) {
         let ours = chain.tree().path(fork, chain.tip_id());
         if self.lowest_listed.is_none_or(|lowest| ours.first().is_some_and(|id| *id < lowest)) {
+            let new = ours.iter().rev().filter(|id| self.lowest_listed.is_none_or(|it| **id < it));
+            self.unlisted.extend(new.filter_map(|id| chain.reader(*id)));
             (self.lowest_listed, self.is_listed) = (ours.first().copied(), ours.is_empty());
-            self.unlisted = ours.iter().rev().filter_map(|id| chain.reader(*id)).collect();
         }
     }
 

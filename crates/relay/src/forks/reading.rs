@@ -20,8 +20,8 @@ pub struct ForkJob {
 
 #[derive(Debug)]
 pub(super) enum Work {
-    /// Make a confirmed set of these blocks of ours, newest first.
-    List(Vec<BlockReader>),
+    /// Make a confirmed set of these blocks of ours, newest first, and of the set of those above them.
+    List(Vec<BlockReader>, Option<Arc<ConfirmedSet>>),
     /// Find the transactions in this piece that are not in the confirmed set.
     Sift(Piece, Option<Arc<ConfirmedSet>>),
 }
@@ -51,7 +51,7 @@ impl ForkJob {
     /// How many transactions it reads, for a caller that models its time.
     pub fn tx_count(&self) -> u64 {
         match &self.work {
-            Work::List(blocks) => blocks.iter().map(|block| u64::from(block.tx_count())).sum(),
+            Work::List(blocks, _) => blocks.iter().map(|block| u64::from(block.tx_count())).sum(),
             Work::Sift(Piece::Stored(_, positions), _) => positions.len() as u64,
             Work::Sift(Piece::Arrived(txs), _) => txs.len() as u64,
         }
@@ -60,9 +60,9 @@ impl ForkJob {
     /// Does the work.
     pub fn run(self) -> ForkOutcome {
         let found = match self.work {
-            Work::List(blocks) => {
+            Work::List(blocks, above) => {
                 let txs = blocks.iter().flat_map(|block| read(block, 1..block.tx_count()));
-                Found::ConfirmedSet(ConfirmedSet::new(txs.take(MAX_CONFIRMED_TXS)))
+                Found::ConfirmedSet(ConfirmedSet::new(above.as_deref(), txs))
             }
             Work::Sift(piece, ours) => {
                 let mut txs = match piece {
@@ -89,9 +89,12 @@ fn read(block: &BlockReader, positions: Range<u32>) -> impl Iterator<Item = Tx> 
 pub(super) struct ConfirmedSet(Vec<Fingerprint>);
 
 impl ConfirmedSet {
-    fn new(txs: impl Iterator<Item = Tx>) -> Self {
-        let mut fingerprints: Vec<_> = txs.map(|tx| Fingerprint::of(&tx)).collect();
-        fingerprints.sort_unstable_by_key(|fingerprint| fingerprint.prefix);
+    fn new(above: Option<&Self>, txs: impl Iterator<Item = Tx>) -> Self {
+        let above = above.map_or(&[][..], |it| &it.0);
+        let all = above.iter().copied().chain(txs.map(|tx| Fingerprint::of(&tx)));
+        let mut fingerprints: Vec<_> = all.take(MAX_CONFIRMED_TXS).collect();
+        // This sort merges with the part that is in order.
+        fingerprints.sort_by_key(|fingerprint| fingerprint.prefix);
         Self(fingerprints)
     }
 

@@ -1,12 +1,18 @@
 //! Peers that withhold, lie, forge and flood.
 
-use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{BuilderKey, ChainParams, SignedHeader};
+use std::sync::Arc;
 
-use super::rig::{Net, ONE_WAY, payments, seconds};
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{Block, BuilderKey, ChainParams, SignedHeader, StandInVerifier};
+use ferro_pool::{Limits, Pool};
+
+use super::rig::{Net, Node, ONE_WAY, payments, seconds};
 use crate::CloseReason::{self, Misbehaved, Unwanted};
 use crate::blocks::BlockMessage::{self, Request, Response};
 use crate::blocks::{BlockRequest, BlockResponse, ShortId};
+use crate::fingerprint::Fingerprint;
+use crate::forks::Forks;
+use crate::intake::Intake;
 
 const VICTIM: usize = 0;
 const ATTACKER: usize = 1;
@@ -287,4 +293,54 @@ fn a_builder_that_signs_one_far_branch_after_another_leaves_a_bounded_list() {
     let blocks = &net.nodes[VICTIM].blocks;
     assert!(blocks.stats().blocks_fetched > 80, "{:?}", blocks.stats());
     assert!(blocks.far.read.len() <= 32, "{}", blocks.far.read.len());
+}
+
+/// How many transactions of its own blocks the victim reads for the peers that are on other sides now.
+fn listed_txs(net: &Net, forks: &mut Forks) -> u64 {
+    let Node { chain, blocks, .. } = &net.nodes[VICTIM];
+    forks.follow(&blocks.rivals(chain, net.now), chain, |_| &[]);
+    forks.follow_far(&blocks.far_peers(chain, net.now), None, chain);
+    let Some(job) = forks.poll_job() else { return 0 };
+    let pool = Pool::new(Limits::default(), Arc::new(StandInVerifier::new(0)), 0);
+    let count = job.tx_count();
+    forks.handle_read(job.run(), &mut Intake::new(0, net.now), &pool);
+    count
+}
+
+#[test]
+fn a_peer_that_shows_one_older_tip_after_another_has_no_block_listed_twice() {
+    let (mut net, mut forks) = (Net::new(2), Forks::default());
+    let blocks =
+        Vec::from_iter((0..30).map(|at| net.mine(&[VICTIM, ATTACKER], payments(at..at + 1))));
+    net.link(VICTIM, ATTACKER);
+    net.run_for(seconds(1));
+    let show = |block: &Arc<Block>| {
+        net.send(ATTACKER, 0, tip(block.header()));
+        net.run_for(seconds(5));
+        listed_txs(&net, &mut forks)
+    };
+    // Each has a coinbase and a payment.
+    assert_eq!(blocks.iter().rev().map(show).sum::<u64>(), 24 * 2);
+    let is_listed =
+        |block: &Arc<Block>| forks.has_confirmed(Fingerprint::of(&block.txs()[1]).prefix, |_| true);
+    assert!(blocks[6..].iter().all(is_listed));
+}
+
+#[test]
+fn a_stranger_s_stale_header_has_nothing_listed_and_an_old_one_is_not_asked_for() {
+    for (later_blocks, is_asked_for) in [(30, true), (200, false)] {
+        let (mut net, mut forks) = (Net::new(3), Forks::default());
+        let mut stale = net.draft(HONEST, payments(0..1));
+        stale.unix_ms -= 1_000;
+        let stale = stale.assemble(&net.key).unwrap();
+        (0..later_blocks).for_each(|_| _ = net.mine(&[VICTIM], Vec::new()));
+        net.nodes[ATTACKER].tamper =
+            Box::new(|it| (!matches!(it, Request(_) | Response(_))).then_some(it));
+        net.link(ATTACKER, VICTIM);
+        net.run_for(seconds(1));
+        net.send(ATTACKER, 0, tip(stale.header()));
+        net.run_for(seconds(5));
+        assert_eq!(listed_txs(&net, &mut forks), 0);
+        assert_eq!(net.nodes[VICTIM].blocks.far.lacking().is_some(), is_asked_for);
+    }
 }
