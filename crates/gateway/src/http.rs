@@ -26,7 +26,7 @@ use crate::reads::Reader;
 use crate::report::{self, Changes};
 use crate::stamps::Stamps;
 use crate::writes::Writer;
-use crate::{polls, status};
+use crate::{paging, polls, status};
 
 /// Neighbouring changes in a client's batch go to the nodes together, and share a sync there.
 const CHANGES_AT_ONCE: usize = 256;
@@ -52,10 +52,8 @@ impl Kind {
         match call.method.as_str() {
             method if Writer::takes(method) => Self::Change { is_judged: call.is_judged() },
             "getpackagestatus" => Self::Status,
-            "getblocktemplate" => Self::Other,
-            "getblock" | "getrawmempool" | "listpackages" | "gettxspendingprevout" => {
-                Self::LargeRead
-            }
+            "getblocktemplate" | "listpackages" => Self::Other,
+            "getblock" | "getrawmempool" | "gettxspendingprevout" => Self::LargeRead,
             method if Reader::takes(method) => Self::Read,
             _ => Self::Other,
         }
@@ -161,6 +159,7 @@ impl Gateway {
         match call.method.as_str() {
             "waitfornewblock" => polls::wait_for_block(&self.reader.nodes, call).await,
             "getblocktemplate" => polls::template(&self.reader, call).await,
+            "listpackages" => paging::list(&self.reader, call).await,
             "submitblock" | "generatetoaddress" | "generateblock" => self.reader.build(call).await,
             "stop" => {
                 self.stopping.cancel();

@@ -21,6 +21,7 @@ mod hearsay;
 mod http;
 mod monitor;
 mod nodes;
+mod paging;
 mod polls;
 mod reads;
 mod release;

@@ -40,6 +40,7 @@ pub async fn run(node: Node) {
                     }
                     (it.is_up, it.is_filling, it.clock_offset_s) =
                         (true, unjudged > 0, clock_offset_s);
+                    it.is_peerless = warnings.iter().any(|warning| warning.contains("no peers"));
                     warnings.retain(|warning| warning.contains("packages"));
                     it.saving_troubles = warnings;
                     // A read may have brought a later tip meanwhile.

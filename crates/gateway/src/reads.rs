@@ -57,8 +57,17 @@ impl Reader {
 
     /// All the answers come from one node, so they are in order as they would be there.
     pub async fn read(&self, calls: &[Call]) -> Vec<Outcome> {
+        match self.reading(calls, None).await {
+            Some(reading) => self.show(reading),
+            None => vec![Err(no_node()); calls.len()],
+        }
+    }
+
+    /// The answers of any node that is fit, or `only` of one.
+    pub async fn reading(&self, calls: &[Call], only: Option<usize>) -> Option<Reading> {
         let start = self.start(calls);
-        let mut unasked = self.best_first(start).into_iter();
+        let nodes = only.map_or_else(|| self.best_first(start), |it| vec![self.nodes.get(it)]);
+        let mut unasked = nodes.into_iter();
         let mut asked = FuturesUnordered::new();
         // A pool may lack what another has, so "not found" is believed of a quorum, or of the last.
         let (mut readings, mut deadline) = (Vec::<Reading>::new(), None);
@@ -88,10 +97,7 @@ impl Reader {
         if let Some(reading) = best.as_ref().filter(|it| it.not_found() == 0) {
             self.favourite.store(reading.node, Relaxed);
         }
-        match best {
-            Some(reading) => self.show(reading),
-            None => vec![Err(no_node()); calls.len()],
-        }
+        best
     }
 
     /// Gives a call that makes a block to one node after another, until one is a builder. A builder
@@ -129,7 +135,8 @@ impl Reader {
         }
     }
 
-    fn show(&self, reading: Reading) -> Vec<Outcome> {
+    /// Notes that a client is about to see these answers.
+    pub fn show(&self, reading: Reading) -> Vec<Outcome> {
         self.nodes.show(reading.tips[1]);
         reading.outcomes
     }

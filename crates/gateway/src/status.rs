@@ -22,6 +22,8 @@ struct Testimony {
     tip: Option<Tip>,
     /// Whether the node has every change that it ever acknowledged.
     is_complete: bool,
+    /// Whether it has no peers, while another node has. Its pool and its rung may be out of date.
+    is_cut_off: bool,
 }
 
 /// Waits until every answer is sure, and a moment longer for the other nodes.
@@ -41,9 +43,12 @@ pub async fn read(nodes: &Nodes, calls: &[Call]) -> Vec<Outcome> {
         let Ok(reading) = reading else { continue };
         let tip = reading.is_on_tip(nodes, start).then_some(reading.tips[1]);
         let is_complete = standings[reading.node].is_complete;
+        let is_cut_off = standings[reading.node].is_peerless
+            && standings.iter().any(|it| it.is_up && !it.is_peerless);
         for (heard, outcome) in heard.iter_mut().zip(reading.outcomes) {
             let status = outcome.as_ref().ok().and_then(|it| serde_json::from_str(it.get()).ok());
-            heard.push(Testimony { outcome, status: status.unwrap_or_default(), tip, is_complete });
+            let status = status.unwrap_or_default();
+            heard.push(Testimony { outcome, status, tip, is_complete, is_cut_off });
         }
         let is_done = heard.iter().all(|heard| is_sure(heard, best(heard), nodes.quorum()));
         let wait = if is_done { nodes.head_start() } else { nodes.silence() };
@@ -52,11 +57,19 @@ pub async fn read(nodes: &Nodes, calls: &[Call]) -> Vec<Outcome> {
     heard.iter().map(|heard| conclude(heard, nodes)).collect()
 }
 
-/// The newest record that a node on the tip has.
+impl Testimony {
+    /// Whether a node that has peers could know better. What the chain has settled needs none.
+    fn is_blind(&self) -> bool {
+        self.is_cut_off && STATES[..2].iter().any(|state| self.status["state"] == *state)
+    }
+}
+
+/// The newest record that a node on the tip has. Of a ladder's rungs, it is the one that most builders hold.
 fn best(heard: &[Testimony]) -> Option<&Testimony> {
     heard.iter().filter(|it| it.tip.is_some() && it.outcome.is_ok()).max_by_key(|it| {
         let state = STATES.iter().position(|state| it.status["state"] == *state);
-        (it.status["stamp"].as_u64(), it.tip.map(|tip| tip.work), state)
+        let holding = it.status["builders"]["holding"].as_u64();
+        (it.status["stamp"].as_u64(), it.tip.map(|tip| tip.work), !it.is_blind(), state, holding)
     })
 }
 
@@ -69,6 +82,7 @@ fn is_sure(heard: &[Testimony], record: Option<&Testimony>, quorum: usize) -> bo
         None => is_not_found(&it.outcome),
     };
     heard.iter().filter(|it| it.is_complete).filter(agrees).count() >= quorum
+        && !record.is_some_and(Testimony::is_blind)
 }
 
 fn conclude(heard: &[Testimony], nodes: &Nodes) -> Outcome {

@@ -11,6 +11,7 @@ mod faults;
 mod free_relay;
 mod full_split;
 mod gateway;
+mod gateway_differences;
 mod gateway_faults;
 mod gateway_hearsay;
 mod gateway_reads;

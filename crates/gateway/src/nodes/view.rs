@@ -70,6 +70,8 @@ pub struct Standing {
     pub clock_offset_s: f64,
     /// Its own warnings that a package might not be saved.
     pub saving_troubles: Vec<String>,
+    /// Whether it says that it has no peers. Then its pool hears of no rival.
+    pub is_peerless: bool,
     /// The records that it is known to lack. Those not yet compared are not counted.
     pub missing: u64,
     /// Why its last repair did not give it all, if it did not.
