@@ -9,6 +9,7 @@ use ferro_measure::Block;
 pub(super) struct Cutoff {
     last_us: u64,
     parents: HashMap<BlockHash, BlockHash>,
+    heights: HashMap<BlockHash, u32>,
     first_seen_us: HashMap<BlockHash, u64>,
     counted: HashMap<usize, BlockHash>,
 }
@@ -16,12 +17,14 @@ pub(super) struct Cutoff {
 impl Cutoff {
     /// A block counts if some node showed it by `last_us`.
     pub(super) fn new<'a>(last_us: u64, blocks: impl Iterator<Item = &'a Block>) -> Self {
-        let parents = blocks.map(|block| (block.hash, block.previous)).collect();
-        Self { last_us, parents, first_seen_us: HashMap::new(), counted: HashMap::new() }
+        let (parents, heights) =
+            blocks.map(|it| ((it.hash, it.previous), (it.hash, it.height))).unzip();
+        Self { last_us, parents, heights, first_seen_us: HashMap::new(), counted: HashMap::new() }
     }
 
     /// A late block stands for its newest ancestor that counts, if that is news of this node: a slow
-    /// one can pass the last block that counts between two polls.
+    /// one can pass the last block that counts between two polls. A late branch that outgrows the node's own does
+    /// not, since the node never showed that ancestor, which may be lower.
     pub(super) fn counted_tip(
         &mut self,
         node: usize,
@@ -32,6 +35,11 @@ impl Cutoff {
         let counts = |hash: &_| self.first_seen_us.get(hash).is_some_and(|us| *us <= self.last_us);
         let line = std::iter::successors(Some(tip), |hash| self.parents.get(hash).copied());
         let counted = line.take(self.parents.len() + 1).find(counts)?;
+        let height = |hash: &BlockHash| self.heights.get(hash).copied().unwrap_or(0);
+        let last = self.counted.get(&node).map(height);
+        if last.is_some_and(|last| height(&counted) <= last && last < height(&tip)) {
+            return None;
+        }
         let is_news = self.counted.insert(node, counted) != Some(counted);
         (counted == tip || is_news).then_some(counted)
     }
@@ -60,5 +68,25 @@ mod tests {
         assert_eq!(see(1, 3, 12), Some(hash(2)), "it has passed 2 unseen");
         assert_eq!(see(2, 4, 13), None, "another branch leaves it on 1");
         assert_eq!(see(3, 5, 14), None, "so does a block that nobody recorded");
+    }
+
+    #[test]
+    fn a_late_reorganization_is_no_step_down_and_a_late_step_down_is_still_one() {
+        let hash = |number| BlockHash::from_byte_array([number; 32]);
+        let block = |(own, parent, height)| Block {
+            hash: hash(own),
+            previous: hash(parent),
+            height,
+            txids: Vec::new(),
+        };
+        let blocks = [(1, 0, 1), (2, 1, 2), (3, 1, 2), (4, 3, 3)].map(block);
+        let mut cutoff = Cutoff::new(10, blocks.iter());
+        let mut see = |node, tip, at_us| cutoff.counted_tip(node, hash(tip), at_us);
+        for (node, tip) in [1, 2].into_iter().flat_map(|tip| [0, 1, 2].map(|node| (node, tip))) {
+            assert_eq!(see(node, tip, 0), Some(hash(tip)));
+        }
+        assert_eq!(see(0, 4, 11), None);
+        assert_eq!(see(1, 1, 11), Some(hash(1)));
+        assert_eq!(see(2, 3, 11), Some(hash(1)), "a branch of equal work is no reason to move");
     }
 }
