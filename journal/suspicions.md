@@ -69,3 +69,5 @@ The reader found one bug, [in large circles](bugs/large-circle-misses-an-ending.
 | `empty-records` had not run. | That attacker had not finished one write in 38 s. Most of its links first have to take 32 MB. | The same. |
 
 Its demand for a floor above 50 sat/vB is the very condition that the benchmark waits for, for up to 25 s. The floor was 61 in all seven runs.
+
+So the test still needs CPU. Alone on two cores of a busy machine, its commands passed three times in four. Once no `one-peer` row had a median within 15 s.
