@@ -27,7 +27,7 @@ fn until_warned(gateway: &Node, words: &str) {
 }
 
 /// The results of one batch.
-fn batch(node: &Node, calls: &[(&str, Value)]) -> Vec<Value> {
+pub fn batch(node: &Node, calls: &[(&str, Value)]) -> Vec<Value> {
     let replies = RUNTIME.block_on(node.client.batch(calls.iter().cloned())).unwrap();
     replies.into_iter().map(|reply| reply.parse().unwrap()).collect()
 }

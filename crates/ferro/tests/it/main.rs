@@ -14,6 +14,7 @@ mod gateway;
 mod gateway_differences;
 mod gateway_faults;
 mod gateway_hearsay;
+mod gateway_order;
 mod gateway_reads;
 mod gateway_returns;
 mod harness;

@@ -3,6 +3,7 @@
 //! A node on another tip may accept a double spend, and its record would then spread and end the
 //! right one. So it is not asked while a node on the gateway's tip can be.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use ferro_rpc::error::Code;
@@ -11,10 +12,11 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use ferro_rpc::stamp::Stamp;
 
+use super::rulings::Rulings;
 use super::tally::{Answer, MISSING_INPUTS, Tally};
 use crate::nodes::{Call, Node, Nodes, View, outcome_of};
 
-const CHECK_PERIOD: Duration = Duration::from_millis(20);
+pub const CHECK_PERIOD: Duration = Duration::from_millis(20);
 
 /// What to do with a node that is on another tip.
 #[derive(Clone, Copy, PartialEq)]
@@ -25,25 +27,37 @@ pub enum Choice {
     Anyway,
 }
 
-/// Gives `calls`, which were made at `start`, to `node`, and returns where it stands on each.
+/// Gives `calls` to `node`, and returns where it stands on each.
 pub async fn ask(
     node: &Node,
     stamp: &Stamp,
     calls: &[Call],
-    start: Instant,
+    rulings: &Rulings,
     choice: Choice,
 ) -> Vec<Answer> {
-    let counts = !calls.iter().any(Call::is_judged) || gets_to_the_tip(node).await;
-    if !counts && choice == Choice::OnTip {
+    let is_judged = calls.iter().any(Call::is_judged);
+    let waits = is_judged && choice == Choice::OnTip;
+    let bars = if waits { rulings.bars_for(node).await } else { Vec::new() };
+    let counts = !is_judged || gets_to_the_tip(node).await;
+    let bar = |at: usize| bars.get(at).and_then(Option::as_ref);
+    if !counts && choice == Choice::OnTip || (0..calls.len()).all(|at| bar(at).is_some()) {
         let answer = if node.standing().is_up { Answer::Behind } else { Answer::Skipped };
         return vec![answer; calls.len()];
     }
-    let may_lack_parents = !has_informed_judge(&node.nodes, start);
-    let answers = match node.send(Some(stamp), calls).await {
+    let may_lack_parents = !has_informed_judge(&node.nodes, rulings.made_at);
+    let is_informed = rulings.is_informed(node);
+    let mut given = Cow::from(calls);
+    for (at, call) in calls.iter().enumerate() {
+        if let Some(refusal) = bar(at) {
+            given.to_mut()[at] = stand_in(call, refusal);
+        }
+    }
+    let answers = match node.send(Some(stamp), &given).await {
         Ok(replies) => replies.into_iter().map(|reply| Answer::new(outcome_of(reply))).collect(),
         Err(error) => vec![Answer::new(Err(error)); calls.len()],
     };
-    let discount = |answer| match answer {
+    let discount = |(at, answer)| match answer {
+        _ if bar(at).is_some() => Answer::Behind,
         Answer::Saved(_) if !counts => Answer::Copied,
         Answer::Refused(_) if !counts => Answer::Behind,
         _ if may_lack_parents && answer.refusal().is_some_and(|it| it.reason == MISSING_INPUTS) => {
@@ -53,21 +67,37 @@ pub async fn ask(
         }
         answer => answer,
     };
-    answers.into_iter().map(discount).collect()
+    let answers: Vec<_> = answers.into_iter().enumerate().map(discount).collect();
+    if is_informed {
+        rulings.note(&answers);
+    }
+    answers
+}
+
+/// Takes the place of a call that a node is not given, so that those behind it keep their stamps and parents.
+fn stand_in(call: &Call, refusal: &Answer) -> Call {
+    as_parent(call).filter(|_| lacks_fee(refusal)).unwrap_or_else(Call::tip)
+}
+
+/// What makes a node remember a payment for its child.
+fn as_parent(call: &Call) -> Option<Call> {
+    (call.method == "sendrawtransaction")
+        .then(|| Call { method: "rememberparent".into(), ..call.clone() })
+}
+
+fn lacks_fee(answer: &Answer) -> bool {
+    answer.refusal().is_some_and(|it| it.shortfall_sat.is_some())
 }
 
 /// Tells the nodes that were left out of the payments which were refused for their fees. Such a node
 /// may be the one on the tip when the child comes.
 pub async fn pass_on_parents(nodes: &Nodes, calls: &[Call], tallies: &[Tally]) {
-    let lacks_fee = |answer: &Answer| answer.refusal().is_some_and(|it| it.shortfall_sat.is_some());
     let pass_on = |node: Node| async move {
-        let parents = calls.iter().zip(tallies).filter(|(call, tally)| {
+        let parents = calls.iter().zip(tallies).filter(|(_, tally)| {
             matches!(tally.answers[node.index], Answer::Behind)
-                && call.method == "sendrawtransaction"
                 && tally.count(lacks_fee) > 0
         });
-        let remember = |call: &Call| Call { method: "rememberparent".into(), ..call.clone() };
-        let calls: Vec<_> = parents.map(|(call, _)| remember(call)).collect();
+        let calls: Vec<_> = parents.filter_map(|(call, _)| as_parent(call)).collect();
         if !calls.is_empty() {
             _ = timeout(nodes.patience(), node.send(None, &calls)).await;
         }

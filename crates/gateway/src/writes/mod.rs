@@ -3,6 +3,7 @@
 mod aftermath;
 mod judges;
 mod round;
+mod rulings;
 mod tally;
 
 use std::sync::Arc;

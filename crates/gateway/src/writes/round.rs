@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::aftermath::Aftermath;
 use super::judges::{self, Choice};
+use super::rulings::Rulings;
 use super::tally::{Answer, Tally, parse};
 use crate::nodes::{Call, Node, Nodes, outcome_of};
 
@@ -40,8 +41,7 @@ enum News {
 pub struct Round<'a> {
     nodes: &'a Nodes,
     calls: Arc<[Call]>,
-    /// When the client made them.
-    made_at: Instant,
+    rulings: Rulings,
     stamp: Stamp,
     tallies: Vec<Tally>,
     requests: FuturesUnordered<BoxFuture<'static, News>>,
@@ -65,7 +65,7 @@ impl<'a> Round<'a> {
         let mut round = Self {
             nodes,
             calls: calls.into(),
-            made_at,
+            rulings: Rulings::new(made_at),
             stamp,
             tallies: calls.iter().map(tally).collect(),
             requests: FuturesUnordered::new(),
@@ -110,9 +110,9 @@ impl<'a> Round<'a> {
     fn ask(&mut self, node: Node, choice: Choice) {
         let (index, stamp, calls) = (node.index, self.stamp.clone(), self.calls.clone());
         self.tallies.iter_mut().for_each(|tally| tally.answers[index] = Answer::Awaited);
-        let made_at = self.made_at;
+        let rulings = self.rulings.clone();
         let request =
-            tokio::spawn(async move { judges::ask(&node, &stamp, &calls, made_at, choice).await });
+            tokio::spawn(async move { judges::ask(&node, &stamp, &calls, &rulings, choice).await });
         let news =
             move |it: Result<_, _>| News::Answers(index, it.expect("a panic ends the process"));
         self.requests.push(request.map(news).boxed());

@@ -16,7 +16,7 @@ pub const MISSING_INPUTS: &str = "bad-txns-inputs-missingorspent";
 pub enum Answer {
     /// It is down, and was not asked or could not be reached. It has not saved the change.
     Skipped,
-    /// It is on another tip, so its verdict is worth nothing. It has not saved the change.
+    /// It is on another tip or lacks earlier changes, so its verdict is worth nothing. It has not saved the change.
     Behind,
     /// It has been asked, and has yet to answer.
     Awaited,

@@ -1,0 +1,91 @@
+//! Keeps a submission from a node that could accept it out of ignorance.
+//!
+//! A node that lacks an acknowledged package would accept a bump of it that pays too little. That
+//! record would spread and end the right one. So such a node waits until it has caught up, or until
+//! one that lacks nothing has ruled.
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::judges::CHECK_PERIOD;
+use super::tally::{Answer, MISSING_INPUTS};
+use crate::nodes::Node;
+
+/// What the nodes that lack nothing have said in one round. Clones share it.
+#[derive(Clone)]
+pub struct Rulings {
+    /// When the client made the calls.
+    pub made_at: Instant,
+    /// For each call, the refusal that keeps it from the others. Empty until one has ruled.
+    bars: watch::Sender<Vec<Option<Answer>>>,
+}
+
+impl Rulings {
+    pub fn new(made_at: Instant) -> Self {
+        Self { made_at, bars: watch::Sender::default() }
+    }
+
+    /// Whether `node` has all that was acknowledged before the calls.
+    pub fn is_informed(&self, node: &Node) -> bool {
+        is_current(node) && !node.debts(|it| it.owes_from(self.made_at))
+    }
+
+    /// Takes the answers of a node that was informed when it was asked.
+    pub fn note(&self, answers: &[Answer]) {
+        // Missing inputs may be that node's own ignorance.
+        let is_bar = |it: &&Answer| {
+            it.is_verdict()
+                && !it.is_on_disk()
+                && it.refusal().is_none_or(|it| it.reason != MISSING_INPUTS)
+        };
+        if answers.iter().any(Answer::is_verdict) {
+            self.bars.send_modify(|bars| {
+                if bars.is_empty() {
+                    bars.extend(answers.iter().map(|it| Some(it).filter(is_bar).cloned()));
+                }
+                let accepted = bars.iter_mut().zip(answers).filter(|(_, it)| it.is_on_disk());
+                accepted.for_each(|(bar, _)| *bar = None);
+            });
+        }
+    }
+
+    /// Waits until `node` may be asked, and returns the refusals of the calls that it must not be given.
+    /// If no informed node answers, a rescue is better off with the others than with none.
+    pub async fn bars_for(&self, node: &Node) -> Vec<Option<Answer>> {
+        if self.is_informed(node) {
+            return Vec::new();
+        }
+        let (nodes, mut bars) = (&node.nodes, self.bars.subscribe());
+        let hope = async {
+            while nodes.all().any(|it| self.may_rule_soon(&it)) {
+                sleep(CHECK_PERIOD).await;
+            }
+        };
+        let ruling = async {
+            tokio::select! {
+                _ = bars.wait_for(|it| !it.is_empty()) => {}
+                _ = timeout(nodes.silence(), hope) => {}
+            }
+            // Its own pool may yet take what another has refused.
+            if self.may_rule_soon(node) {
+                let none = bars.wait_for(|it| it.iter().all(Option::is_none));
+                _ = timeout(nodes.patience() / 2, none).await;
+            }
+        };
+        tokio::select! {
+            () = node.until_paid(self.made_at), if is_current(node) => Vec::new(),
+            () = ruling => self.bars.borrow().clone(),
+        }
+    }
+
+    /// Whether `node` is on the tip, and lacks nothing but what is on its way to it.
+    fn may_rule_soon(&self, node: &Node) -> bool {
+        is_current(node)
+            && node.nodes.view(|view| view.all[node.index].is_up && view.is_on_tip(node.index))
+            && !node.debts(|it| it.has_missed_by(self.made_at))
+    }
+}
+
+fn is_current(node: &Node) -> bool {
+    node.nodes.view(|view| view.all[node.index].is_current)
+}
