@@ -101,6 +101,12 @@ impl Stamps {
         let lead = u64::from(seen.stamp > 0);
         let (mut seen, hearsay) = (seen.clone(), Seen::new(0, self.hearsay()));
         seen.add(&hearsay);
+        // Or a batch could be shown one writer's calls one by one, in a round each.
+        if lead > 0 {
+            for (writer, heard, _) in &self.heard().writers {
+                seen.ticks.entry(*writer).and_modify(|tick| *tick = (*heard).max(*tick));
+            }
+        }
         self.next.fetch_max(unix_us(), Relaxed);
         let tick = self.next.fetch_add(count as u64 + lead, Relaxed);
         // An import may claim to be a later call of ours. Another writer can have seen that too.

@@ -134,7 +134,8 @@ pub enum Reply {
     /// the node is restarted before the disk recovers, the call may turn out to have succeeded.
     InDoubt(StorageError),
     /// A stamped call has met records that it has not seen, and had no effect. Here is their highest
-    /// stamp, and if the call has a mark, what they have seen.
+    /// stamp, and if the call has a mark, what they have seen. The calls behind one with a mark in its
+    /// batch get this too, with stamp 0 if they have met nothing themselves.
     LaterStamp(Stamp, Vec<Mark>),
     /// The last call of each writer that the node has heard of, the latest first.
     Marks(Vec<Mark>),

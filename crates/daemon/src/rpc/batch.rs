@@ -23,7 +23,7 @@ use super::envelope::{Body, Replies, Request};
 use super::error::{Code, RpcError};
 use super::methods::OPERATORS_ONLY;
 use super::methods::table;
-use super::plan::{Finish, Outcome, Plan, Read};
+use super::plan::{Finish, Outcome, Plan, Read, halted};
 use super::reply::{Draft, Reply, on_worker};
 
 /// A larger body is decoded on a worker thread, so that it holds up no other connection.
@@ -43,6 +43,7 @@ pub(super) async fn run(
     stamp: Option<GivenStamp>,
     may_wait: bool,
 ) -> (StatusCode, Reply) {
+    let is_writer = stamp.as_ref().is_some_and(|it| it.mark.is_some());
     let (mut replies, plans) = match body.len() {
         ..=INLINE_BODY_BYTES => decode(&body, role, stamp, &backend.budget),
         _ => {
@@ -70,6 +71,8 @@ pub(super) async fn run(
             }
             Plan::Task(task) => vec![task(backend.clone()).await],
         };
+        let is_overruled = |it: &Outcome| it.as_ref().is_err_and(|it| it.code == Code::LaterStamp);
+        let halts = is_writer && outcomes.iter().any(is_overruled);
         for mut outcome in outcomes {
             // A read that is not written might as well not have been run.
             if are_reads && let Err(error) = replies.check_room() {
@@ -82,7 +85,7 @@ pub(super) async fn run(
             }
         }
         tokio::task::consume_budget().await;
-        leave_to_run = may_go_on();
+        leave_to_run = if halts { Err(halted()) } else { may_go_on() };
     }
     replies.finish()
 }

@@ -118,6 +118,7 @@ pub(super) fn if_ready(reply: Reply) -> Result<Reply, RpcError> {
             "The call may or may not have taken effect, which a restart will show: {error}"
         ))),
         Reply::StorageFailed(error) => Err(storage_failed(&error)),
+        Reply::LaterStamp(Stamp(0), marks) if marks.is_empty() => Err(halted()),
         Reply::LaterStamp(Stamp(stamp), marks) => {
             let mut data = serde_json::json!({"later_stamp": stamp});
             if !marks.is_empty() {
@@ -129,6 +130,12 @@ pub(super) fn if_ready(reply: Reply) -> Result<Reply, RpcError> {
         }
         reply => Ok(reply),
     }
+}
+
+/// The error for a call that is behind one which its writer must send again.
+pub(super) fn halted() -> RpcError {
+    let message = "Not run: an earlier call of its batch met a change that it has not seen";
+    Code::LaterStamp.because(message).with_data(&serde_json::json!({"later_stamp": 0}))
 }
 
 pub(super) fn storage_failed(error: &StorageError) -> RpcError {

@@ -1,7 +1,7 @@
 //! A gateway answers as one node would that got the calls in order.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
@@ -58,4 +58,64 @@ fn a_short_bump_that_overtakes_its_package_on_the_way_to_one_node_is_refused() {
 #[test]
 fn a_short_bump_is_refused_though_one_node_has_missed_its_package() {
     bumps_too_little_before_a_node_has_the_payment(true);
+}
+
+/// Gives every node `txs` as the calls of a writer that no gateway will hear of, each later than the last.
+fn save_unheard_of(nodes: &[Node], txs: &[Tx]) {
+    let lone = Network::solo();
+    txs.iter().for_each(|tx| drop(lone[0].accept([tx])));
+    for entry in lone[0].call("listpackages", json!([]))["packages"].as_array().unwrap() {
+        nodes.iter().for_each(|node| drop(node.call("importpackage", json!([entry["record"]]))));
+    }
+    until("the pools", || nodes.iter().all(|node| node.holds(txs)));
+}
+
+#[test]
+fn a_batch_keeps_its_order_when_some_of_its_calls_must_be_sent_again() {
+    let network = Network::start("--nodes 4 --builders 1");
+    let (nodes, gateway) = (&network[1..], network.gateway(1.., 2));
+    save_unheard_of(nodes, &[payment(0, 1_000), payment(1, 1_000)]);
+    // Gossip would bring a node a call's transaction before the call.
+    nodes.iter().for_each(cut_off);
+    until_healthy(&gateway);
+
+    let [early_parent, late_parent] = [2, 3].map(|coin| payment(coin, 1_000));
+    let [early_child, late_child] = [&early_parent, &late_parent].map(|it| child_of(it, 0, 1_000));
+    let missing = "bad-txns-inputs-missingorspent";
+    let calls = [
+        (&early_child, missing, 0),
+        (&early_parent, "success", 0),
+        (&payment(0, 3_000), "success", 1),
+        (&payment(0, 2_900), "insufficient fee", 0),
+        (&payment(4, 1_000), "success", 0),
+        (&payment(4, 3_000), "success", 1),
+        (&late_child, missing, 0),
+        (&late_parent, "success", 0),
+        (&payment(1, 3_000), "success", 1),
+    ];
+    let replies = batch(&gateway, &submissions(&calls.map(|it| it.0)));
+    for ((_, verdict, replaced), reply) in calls.iter().zip(&replies) {
+        assert_eq!(reply["package_msg"], *verdict, "{replies:?}");
+        assert_eq!(reply["replaced-transactions"].as_array().unwrap().len(), *replaced, "{reply}");
+    }
+}
+
+#[test]
+fn a_batch_may_have_to_be_sent_again_for_each_of_its_calls() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let (nodes, gateway) = (&network[1..], network.gateway(1.., 2));
+    let [old, bumps] = [1_000, 3_000].map(|fee| Vec::from_iter((0..20).map(|it| payment(it, fee))));
+    save_unheard_of(nodes, &old);
+    nodes.iter().for_each(cut_off);
+    until_healthy(&gateway);
+
+    // A node takes these two kinds apart, so it shows only one call what it has not seen.
+    let mut calls = Vec::new();
+    for (coin, bump) in (0..).zip(&bumps) {
+        calls.push(("submitpackage", json!([hexes([bump])])));
+        calls.push(("sendrawtransaction", json!([hex(&payment(coin, 5_000))])));
+    }
+    for pair in batch(&gateway, &calls).chunks(2) {
+        assert!(pair[0]["package_msg"] == "success" && pair[1].is_string(), "{pair:?}");
+    }
 }

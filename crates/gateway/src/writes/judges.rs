@@ -94,8 +94,7 @@ fn lacks_fee(answer: &Answer) -> bool {
 pub async fn pass_on_parents(nodes: &Nodes, calls: &[Call], tallies: &[Tally]) {
     let pass_on = |node: Node| async move {
         let parents = calls.iter().zip(tallies).filter(|(_, tally)| {
-            matches!(tally.answers[node.index], Answer::Behind)
-                && tally.count(lacks_fee) > 0
+            matches!(tally.answers[node.index], Answer::Behind) && tally.count(lacks_fee) > 0
         });
         let calls: Vec<_> = parents.filter_map(|(call, _)| as_parent(call)).collect();
         if !calls.is_empty() {

@@ -17,7 +17,7 @@ use crate::nodes::{Call, Nodes, Outcome};
 use crate::stamps::{Seen, Stamps};
 
 /// Stops a call from chasing for ever another client that keeps changing the same package.
-/// Each node may have something else to show it first.
+/// Each node may have something else to show it first, and each call of a batch has as many.
 const MAX_ROUNDS: usize = 8;
 
 /// Carries out the calls that change saved packages.
@@ -42,20 +42,22 @@ impl Writer {
         let urls: Vec<_> = nodes.iter().map(|node| node.url()).collect();
         let (mut outcomes, mut were_tried) = (Vec::new(), vec![false; calls.len()]);
         let (mut seen, mut start) = (Seen::default(), Instant::now());
-        for round in 1..=MAX_ROUNDS {
+        let mut round = 0;
+        loop {
+            round += 1;
             let first = outcomes.len();
             let stamp = self.stamps.take(calls.len() - first, &seen);
             let known_at = Instant::now() + SPREAD;
             let tallies = Round::start(&self.nodes, &calls[first..], start, stamp).finish().await;
             tallies.iter().flat_map(|it| it.unseen()).for_each(|it| seen.add(it));
-            // The round may have ended early. So it is repeated from the first call that is not
-            // acknowledged, with all that follow it, which keeps their order.
+            // A node runs nothing behind a call that it overrules. So that call is repeated with all
+            // that follow it, which keeps their order.
             let is_repeated = round < MAX_ROUNDS
                 && (tallies.iter().any(|it| it.is_overruled())
                     || tallies.iter().any(judges::is_undecided)
                         && judges::gets_informed_judge(&self.nodes, start).await);
             let stands = |tally: &&tally::Tally| {
-                !is_repeated || (tally.is_acknowledged() && !tally.is_overruled())
+                !is_repeated || !(tally.is_overruled() || judges::is_undecided(tally))
             };
             let standing = tallies.iter().take_while(stands).zip(&were_tried[first..]);
             outcomes.extend(standing.map(|(tally, was_tried)| tally.outcome(&urls, *was_tried)));
@@ -71,7 +73,7 @@ impl Writer {
             }
             // What has just been acknowledged may be a parent of the rest.
             if outcomes.len() > first {
-                start = Instant::now();
+                (start, round) = (Instant::now(), 0);
             }
             were_tried[first..]
                 .iter_mut()

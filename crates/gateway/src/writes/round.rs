@@ -118,17 +118,18 @@ impl<'a> Round<'a> {
         self.requests.push(request.map(news).boxed());
     }
 
-    /// Waits until each change is settled or is overruled, or no more is to be hoped.
+    /// Waits until each change is settled, or no more is to be hoped. A lone one that is overruled is
+    /// sent again at once. In a batch it matters what each node has made of the others.
     async fn wait(&mut self) {
         let (start, mut first_answer) = (Instant::now(), None);
-        while self.tallies.iter().all(|tally| !tally.is_overruled()) {
+        while !matches!(&self.tallies[..], [only] if only.is_overruled()) {
             let Some(patience) = self.patience() else { break };
             // The others may take as long again as the first did, so a long batch is given its time.
             let deadline =
                 first_answer.map_or(start + FIRST_ANSWER, |at| at + (at - start) + patience);
             match timeout_at(deadline, self.requests.next()).await {
                 Ok(Some(News::Answers(node, answers))) => {
-                    if answers.iter().any(|it| matches!(it, Answer::Saved(_) | Answer::Refused(_)))
+                    if answers.iter().any(|it| it.is_verdict() || matches!(it, Answer::Refused(_)))
                     {
                         first_answer.get_or_insert_with(Instant::now);
                     }
@@ -143,8 +144,13 @@ impl<'a> Round<'a> {
                 Ok(Some(News::Copy { .. })) => {}
                 Ok(None) | Err(_) => break,
             }
-            (0..self.calls.len()).for_each(|change| self.start_copies(change));
+            (0..self.standing()).for_each(|change| self.start_copies(change));
         }
+    }
+
+    /// How many changes come before the first that is overruled. The rest will be sent again.
+    fn standing(&self) -> usize {
+        self.tallies.iter().take_while(|tally| !tally.is_overruled()).count()
     }
 
     /// Whether a change is acknowledged, and has met every acknowledged one that it should end. The
@@ -158,10 +164,11 @@ impl<'a> Round<'a> {
 
     /// How long the changes that are not yet settled are worth waiting for, if there are any.
     fn patience(&self) -> Option<Duration> {
-        let open = self.tallies.iter().filter(|tally| !self.is_settled(tally));
+        let (standing, repeated) = self.tallies.split_at(self.standing());
+        let open = standing.iter().filter(|tally| !self.is_settled(tally));
         let lacks_copies = |tally: &Tally| tally.saver().is_some() && !tally.is_acknowledged();
         let times = open.map(|tally| if lacks_copies(tally) { PATIENCES_FOR_COPIES } else { 1 });
-        times.max().map(|times| self.nodes.patience() * times)
+        times.chain(repeated.first().map(|_| 1)).max().map(|times| self.nodes.patience() * times)
     }
 
     /// Makes up the number of copies with nodes whose pools refused the package, and if that

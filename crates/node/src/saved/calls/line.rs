@@ -9,6 +9,9 @@ use smallvec::SmallVec;
 
 use crate::BatchId;
 
+/// More than the batches that can be under way at once. Nothing says when the last call of one has come.
+const MAX_HALTED: usize = 16_384;
+
 /// The calls that have arrived and not yet taken effect.
 ///
 /// A call *claims* its txids and the outpoints that it spends. It waits for the last earlier call
@@ -23,6 +26,8 @@ pub(super) struct CallQueue<T> {
     last_claimant: ShardedMap<u64, Ticket>,
     places: BTreeMap<Ticket, QueuedCall<T>>,
     batches: BTreeSet<(BatchId, Ticket)>,
+    /// The latest batches whose other calls must have no effect.
+    halted: BTreeSet<BatchId>,
     tickets_issued: u64,
 }
 
@@ -54,6 +59,7 @@ impl<T> CallQueue<T> {
             last_claimant: ShardedMap::new(seed),
             places: BTreeMap::new(),
             batches: BTreeSet::new(),
+            halted: BTreeSet::new(),
             tickets_issued: 0,
         }
     }
@@ -108,6 +114,18 @@ impl<T> CallQueue<T> {
     /// Whether the calls before this one in its batch have all left.
     pub(super) fn is_first(&self, ticket: Ticket) -> bool {
         self.places[&ticket].batch.is_none_or(|batch| self.first_of(batch) == Some(ticket))
+    }
+
+    /// Halts the calls behind this one in its batch, even those that have yet to arrive.
+    pub(super) fn halt_batch(&mut self, ticket: Ticket) {
+        self.halted.extend(self.places[&ticket].batch);
+        if self.halted.len() > MAX_HALTED {
+            self.halted.pop_first();
+        }
+    }
+
+    pub(super) fn is_halted(&self, ticket: Ticket) -> bool {
+        self.places[&ticket].batch.is_some_and(|batch| self.halted.contains(&batch))
     }
 
     /// Keeps a call that has started until it is the first of its batch.

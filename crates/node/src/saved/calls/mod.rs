@@ -44,6 +44,8 @@ use stamping::{Stamper, Stamping};
 /// The most times that a ladder's note is rewritten before the reply, in case the price keeps
 /// moving. After that the reply goes first, and the note follows.
 const MAX_REVISIONS: u8 = 8;
+/// The reply to a call that is behind one which its writer must send again.
+const HALTED: Reply = Reply::LaterStamp(Stamp(0), Vec::new());
 
 /// The calls that have arrived and have not been answered.
 pub(super) struct Calls {
@@ -312,6 +314,12 @@ impl Calls {
         }
         let (id, failure) = (call.id, failure_of(&call.request));
         let draft = draft(paired, &call.stamping, reconciler, cx);
+        let draft = match draft {
+            // Its writer is shown all that it can be in one round.
+            Err(Stop::Reply(ref reply)) if matches!(**reply, Reply::LaterStamp(..)) => draft,
+            _ if self.line.is_halted(ticket) => Err(Stop::Reply(Box::new(HALTED))),
+            _ => draft,
+        };
         let reply = match draft.and_then(|draft| self.write(draft, reconciler)) {
             Ok((write, entry, draft)) => {
                 let is_early = !self.line.is_first(ticket) || draft.relations.ends_a_part;
@@ -328,6 +336,10 @@ impl Calls {
             Err(Stop::Reply(reply)) => *reply,
             Err(Stop::Storage(error)) => failure(error),
         };
+        // A writer will send this call again, and those behind it must not have gone first.
+        if call.stamping.caller == Caller::Gateway && matches!(reply, Reply::LaterStamp(..)) {
+            self.line.halt_batch(ticket);
+        }
         self.reply(id, reply, cx);
         true
     }
@@ -343,6 +355,11 @@ impl Calls {
         if !self.line.is_first(ticket) {
             self.line.park(ticket, Step::Commit(saving));
             return false;
+        }
+        if self.line.is_halted(ticket) {
+            self.writing_bytes -= u64::from(saving.entry.disk_bytes);
+            self.undo(saving.id, HALTED, saving.entry, reconciler, cx);
+            return true;
         }
         // Pairing gives a call members that it has not claimed, so the line may have let a rival by.
         if let Some(call) = saving.early.take()
