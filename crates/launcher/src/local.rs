@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use ferro_relay::peers::{MAX_CONTACTS, MAX_OUTBOUND};
+use ferro_relay::peers::MAX_OUTBOUND;
 use rustix::process::{Pid, setpriority_process};
 
 use super::directory::{BOOTSTRAP_NODES, Lock};
@@ -60,10 +60,12 @@ impl LocalNetwork {
         network.wait(0..first, |_| usize::from(first > 1))?;
         network.spawn(first..names.len())?;
         network.wait(0..names.len(), |node| {
-            let fellow_builders = if node.builder { (options.builders - 1).min(64) } else { 0 };
-            // So many builders crowd the relays out of the contacts that they hear, and fill their slots slowly.
-            let outbound = if fellow_builders >= MAX_CONTACTS { 0 } else { options.outbound };
-            (outbound.min(MAX_OUTBOUND) + fellow_builders).min(options.nodes - 1)
+            let outbound = options.outbound.min(MAX_OUTBOUND).min(options.nodes - 1);
+            // Builders that started before the relays may hear of those only slowly.
+            match node.builder && options.builders > 1 {
+                true => (options.builders - 1).min(64),
+                false => outbound,
+            }
         })?;
         network.directory.write_listing(&network.nodes)?;
         Ok(network)

@@ -147,3 +147,8 @@ fn a_node_that_cannot_start_says_why() {
 fn more_outbound_links_than_a_node_may_open_count_as_the_most() {
     Network::start("--nodes 3 --builders 1 --outbound 500").mine(1);
 }
+
+#[test]
+fn a_network_of_many_builders_and_few_relays_comes_up() {
+    Network::start("--nodes 24 --builders 21");
+}
