@@ -21,7 +21,8 @@ pub(crate) struct Hosts {
 impl Hosts {
     /// Where to dial for `contact`, unless that is banned, or its name has no address yet.
     pub(crate) fn route(&self, contact: Contact) -> Option<Contact> {
-        let address = self.names.address_of(contact.id).unwrap_or(contact.address);
+        let named = self.names.address_of(contact.id).filter(|_| !self.names.is_literal(contact));
+        let address = named.unwrap_or(contact.address);
         (address.port() != 0 && self.allows(address)).then_some(Contact { address, ..contact })
     }
 

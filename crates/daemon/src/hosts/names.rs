@@ -4,14 +4,14 @@
 //! restarting, and a slow name server holds up nothing but its own names. A dial takes the last
 //! answer, and never waits for a new one.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::thread;
 use std::time::Duration;
 
-use ferro_relay::NodeId;
+use ferro_relay::{Contact, NodeId};
 use tracing::{info, warn};
 
 use crate::config::{Address, NodeAddress};
@@ -24,6 +24,8 @@ const RETRY: Duration = Duration::from_secs(2);
 pub(crate) struct Names {
     /// Those from the files, and those that `addnode` gave, which come first while they last.
     by_node: Mutex<HashMap<(NodeId, Origin), Arc<Name>>>,
+    /// The addresses that the operator gave as such. No name overrules these, as it does what peers say.
+    literal: Mutex<HashSet<(NodeId, SocketAddr)>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -42,12 +44,24 @@ struct Name {
 impl Names {
     /// Starts to look `node` up, if it has a host name.
     pub(crate) fn insert(&self, node: &NodeAddress, origin: Origin) -> io::Result<()> {
-        let Address::Name(host, port) = node.address.clone() else { return Ok(()) };
+        let Address::Name(host, port) = node.address.clone() else {
+            self.keep_literal(node.contact());
+            return Ok(());
+        };
         let name = Arc::new(Name { host, port, addresses: Mutex::default() });
         let watched = Arc::downgrade(&name);
         thread::Builder::new().name("lookup".into()).spawn(move || keep_fresh(&watched))?;
         lock(&self.by_node).insert((node.id, origin), name);
         Ok(())
+    }
+
+    /// Notes that the operator has given this very address.
+    pub(crate) fn keep_literal(&self, Contact { id, address }: Contact) {
+        lock(&self.literal).insert((id, address));
+    }
+
+    pub(crate) fn is_literal(&self, Contact { id, address }: Contact) -> bool {
+        address.port() != 0 && lock(&self.literal).contains(&(id, address))
     }
 
     /// Forgets the name that a call gave.

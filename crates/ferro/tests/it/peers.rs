@@ -49,6 +49,26 @@ fn gossip_and_the_courier_find_a_builder_by_its_host_name() {
 }
 
 #[test]
+fn an_added_address_is_dialled_though_a_file_gives_its_node_a_name() -> anyhow::Result<()> {
+    let network = Network::start("--nodes 2 --builders 1");
+    let (relay, Contact { id, address }) = (&network[1], contacts(&network)[0]);
+    for node in network.iter() {
+        let file = network.dir().join(&node.entry.name).join("node.toml");
+        fs::write(&file, fs::read_to_string(&file)?.replace("outbound = 8", "outbound = 0"))?;
+        node.kill();
+        node.wipe();
+    }
+    let file = network.dir().join("network.toml");
+    fs::write(&file, fs::read_to_string(&file)?.replace(&address.to_string(), "localhost:1"))?;
+    network.iter().for_each(Node::spawn);
+    network.until_all("the restart", |node| node.try_call("uptime", json!([])).is_ok());
+
+    relay.call("addnode", json!([format!("{id}@{address}"), "add"]));
+    until("the link", || links(relay) == ["manual"]);
+    Ok(())
+}
+
+#[test]
 fn an_added_node_is_kept_linked_until_it_is_removed() -> anyhow::Result<()> {
     let network = Network::start("--nodes 2 --builders 1");
     let (builder, relay) = (&network[0], &network[1]);

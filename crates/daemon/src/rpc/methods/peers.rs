@@ -97,6 +97,7 @@ fn addnode(args: &Args) -> Result<Plan, RpcError> {
     let node = parse_node(&args.required::<String>("node")?)?;
     match args.required::<String>("command")?.as_str() {
         "add" => Ok(Plan::task(|backend| async move {
+            backend.hosts.names.keep_literal(node.contact());
             order(&backend, PeerCommand::Add(node.contact())).await?.map_err(refused)?;
             let watched = backend.hosts.names.insert(&node, Origin::Call);
             watched.map_err(|error| Code::Misc.because(error.to_string())).and_then(Answer::of)
@@ -106,8 +107,12 @@ fn addnode(args: &Args) -> Result<Plan, RpcError> {
             let address = found.and_then(|found| found.min_by_key(SocketAddr::is_ipv6));
             let address =
                 address.ok_or_else(|| Code::Misc.because("Error: Cannot look up the host"))?;
-            let command = PeerCommand::TryOnce(Contact { id: node.id, address });
-            order(&backend, command).await?.map_err(refused).and_then(Answer::of)
+            let contact = Contact { id: node.id, address };
+            backend.hosts.names.keep_literal(contact);
+            order(&backend, PeerCommand::TryOnce(contact))
+                .await?
+                .map_err(refused)
+                .and_then(Answer::of)
         })),
         "remove" => Ok(Plan::task(move |backend| async move {
             order(&backend, PeerCommand::Remove(node.id)).await?.map_err(refused)?;
