@@ -60,6 +60,26 @@ fn a_short_bump_is_refused_though_one_node_has_missed_its_package() {
     bumps_too_little_before_a_node_has_the_payment(true);
 }
 
+#[test]
+#[should_panic(expected = "known bug short-bump-is-judged-by-a-node-that-lacks-its-package")]
+fn a_short_bump_is_not_acknowledged_while_the_only_node_that_has_its_package_is_down() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let (nodes, [first, short]) = (&network[1..], [2_000, 2_010].map(|fee| payment(0, fee)));
+    cut_off(&nodes[1]);
+    let word = hex(&first);
+    let lossy =
+        with_guard(&nodes[1], move |it| !it.contains(&word) && !it.contains("importpackage"));
+    let gateway = network.gateway_to(&[nodes[0].entry.clone(), lossy], 1);
+    until_healthy(&gateway);
+    gateway.accept([&first]);
+    nodes[0].kill();
+    let reply = gateway.try_call("submitpackage", json!([hexes([&short])]));
+    assert!(
+        !reply.is_ok_and(|it| it["package_msg"] == "success"),
+        "known bug short-bump-is-judged-by-a-node-that-lacks-its-package"
+    );
+}
+
 /// Gives every node `txs` as the calls of a writer that no gateway will hear of, each later than the last.
 fn save_unheard_of(nodes: &[Node], txs: &[Tx]) {
     let lone = Network::solo();

@@ -86,6 +86,7 @@ impl Rulings {
     }
 }
 
+/// Whether `node` has been refilled, and has offered its pool what it was given.
 fn is_current(node: &Node) -> bool {
-    node.nodes.view(|view| view.all[node.index].is_current)
+    node.nodes.view(|view| view.all[node.index].is_current && !view.all[node.index].is_filling)
 }

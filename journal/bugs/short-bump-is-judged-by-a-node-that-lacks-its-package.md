@@ -1,0 +1,24 @@
+# short-bump-is-judged-by-a-node-that-lacks-its-package
+
+- **State:** open
+- **Rank:** 2
+- **Kind:** wrong answer
+- **Found by:** its author, by reading
+- **Cases:** none
+- **Tests:** `a_short_bump_is_not_acknowledged_while_the_only_node_that_has_its_package_is_down`
+
+## Known issue
+
+A gateway can take a bump that pays too little from a node that has yet to get the package before it, and the bump then ends that package's record. That takes a second in which no node answers that has all which this gateway has acknowledged, or a bump through another gateway just after the package. Use one gateway for a channel, and send a bump again with a higher fee if its status shows that builders refuse it.
+
+## Cause
+
+It is what remains of [a wider bug](overtaken-call-gets-a-short-bump-acknowledged.md). The node has no conflict in its pool, so it accepts. Of a wallet's two records, the later ends the earlier on every node.
+
+## Why no fix is possible
+
+A gateway keeps no packages, so it cannot tell a short bump from a rescue that conflicts with nothing. While the nodes that could tell are silent, it must send both or neither, and it promises to send a rescue as long as any node is up.
+
+It knows nothing of what another gateway has acknowledged. To it, a node that lacks the package looks like one whose pool is free of a rival that pins the others, and whose acceptance must count.
+
+Keeping the earlier record whenever some pool refuses the later one would make the nodes' records depend on their pools, and they would never agree.
