@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-220 of 249 are fixed.
+224 of 254 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -54,6 +54,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [ladder-counts-old-blocks](ladder-counts-old-blocks.md) | 1 | wrong answer | fixed |
 | [lock-released-before-the-last-write](lock-released-before-the-last-write.md) | 1 | wrong answer | fixed |
 | [new-disk-climbs-a-stale-ladder](new-disk-climbs-a-stale-ladder.md) | 1 | wrong answer | fixed |
+| [overtaken-call-gets-a-short-bump-acknowledged](overtaken-call-gets-a-short-bump-acknowledged.md) | 1 | wrong answer | fixed |
 | [ready-without-evidence](ready-without-evidence.md) | 1 | wrong answer | fixed |
 | [refill-shows-a-replaced-ladder](refill-shows-a-replaced-ladder.md) | 1 | wrong answer | fixed |
 | [refusal-is-believed-for-ever](refusal-is-believed-for-ever.md) | 1 | broken promise, wrong answer | fixed |
@@ -98,6 +99,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [doubtful-write-is-misreported](doubtful-write-is-misreported.md) | 2 | wrong answer, crash or hang | fixed |
 | [events-miss-a-change-of-tip](events-miss-a-change-of-tip.md) | 2 | wrong answer | fixed |
 | [full-node-revives-packages-in-events](full-node-revives-packages-in-events.md) | 2 | wrong answer | fixed |
+| [gateway-batch-runs-out-of-order](gateway-batch-runs-out-of-order.md) | 2 | wrong answer | fixed |
 | [gateway-believes-a-lone-stranger](gateway-believes-a-lone-stranger.md) | 2 | wrong answer | fixed |
 | [gateway-drops-and-repeats-events](gateway-drops-and-repeats-events.md) | 2 | wrong answer | fixed |
 | [generateblock-returns-an-invalid-block](generateblock-returns-an-invalid-block.md) | 2 | wrong answer | fixed |
@@ -115,6 +117,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [peerless-node-overrules-a-status](peerless-node-overrules-a-status.md) | 2 | wrong answer | fixed |
 | [pool-is-read-while-it-refills](pool-is-read-while-it-refills.md) | 2 | wrong answer | fixed |
 | [restarted-nodes-list-too-little](restarted-nodes-list-too-little.md) | 2 | wrong answer | fixed |
+| [short-bump-is-judged-by-a-node-that-lacks-its-package](short-bump-is-judged-by-a-node-that-lacks-its-package.md) | 2 | wrong answer | **open** |
 | [unseen-package-stays-open](unseen-package-stays-open.md) | 2 | wrong answer | **open** |
 | [blocked-log-hangs-the-node](blocked-log-hangs-the-node.md) | 2 | crash or hang | fixed |
 | [builders-turns-go-wrong](builders-turns-go-wrong.md) | 2 | crash or hang, broken promise | fixed |
@@ -195,6 +198,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [slow-clients-hold-the-room-for-replies](slow-clients-hold-the-room-for-replies.md) | 3 | crash or hang | fixed |
 | [a-crowd-closes-a-wallets-connection](a-crowd-closes-a-wallets-connection.md) | 3 | broken promise | fixed |
 | [a-stall-ends-a-backup](a-stall-ends-a-backup.md) | 3 | broken promise | fixed |
+| [addnode-is-overruled-by-a-name](addnode-is-overruled-by-a-name.md) | 3 | broken promise | fixed |
 | [blocks-outrun-a-rescue](blocks-outrun-a-rescue.md) | 3 | broken promise | **open** |
 | [builders-refuse-what-a-wallets-node-takes](builders-refuse-what-a-wallets-node-takes.md) | 3 | broken promise | fixed |
 | [busy-connections-keep-a-rescue-out](busy-connections-keep-a-rescue-out.md) | 3 | broken promise | fixed |
@@ -233,6 +237,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [many-climbs-drain-the-reserve](many-climbs-drain-the-reserve.md) | 3 | broken promise | fixed |
 | [mended-clock-keeps-junk](mended-clock-keeps-junk.md) | 3 | broken promise | fixed |
 | [missed-probes-undo-a-refill](missed-probes-undo-a-refill.md) | 3 | broken promise | fixed |
+| [net-up-waits-for-a-builders-relays](net-up-waits-for-a-builders-relays.md) | 3 | broken promise | fixed |
 | [node-too-slow-for-its-own-work](node-too-slow-for-its-own-work.md) | 3 | broken promise | **open** |
 | [one-honest-link-is-too-slow-at-full-size](one-honest-link-is-too-slow-at-full-size.md) | 3 | broken promise | **open** |
 | [only-the-best-records-are-repeated](only-the-best-records-are-repeated.md) | 3 | broken promise | fixed |

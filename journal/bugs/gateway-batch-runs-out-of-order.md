@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a tester of the clients and connectors
 - **Cases:** none
-- **Tests:** `a_batch_keeps_its_order_when_some_of_its_calls_must_be_sent_again`, `a_batch_may_have_to_be_sent_again_for_each_of_its_calls`
+- **Tests:** `a_batch_keeps_its_order_when_some_of_its_calls_must_be_sent_again`, `a_batch_may_have_to_be_sent_again_for_each_of_its_calls`, `a_child_that_waits_for_a_repair_does_not_come_after_the_rest_of_its_batch`
 
 ## How it showed
 
@@ -20,6 +20,8 @@ It also ended the round at the first -40, and so repeated earlier calls that had
 ## Fix
 
 A node runs nothing behind a writer's call that gets -40. A call that had been written early is deleted again. The gateway waits for the nodes' answers to a batch, lets all before the first -40 stand, and sends the rest again.
+
+A child that [waited for a repair](gateway-gives-up-just-before-a-repair.md) was also sent again after the calls behind it. Now it gets -28 if any of those may have been saved.
 
 The limit of eight rounds now counts for each call. Few are needed: the halted calls are still shown what they have not seen, and a call that is shown a writer names the last tick that the gateway has heard of it.
 

@@ -47,6 +47,11 @@ Both runs ended with the same records on all nodes. A copy [now outlasts missed 
 
 The two sets judged 18,369 and 13,096 acknowledgements, and 5,786 and 4,356 records that had to be kept. No package was lost, and no read was wrong.
 
+## Seeds from 9201
+
+Test builds with the fixes for [an overtaken call](../bugs/overtaken-call-gets-a-short-bump-acknowledged.md) and [a batch out of order](../bugs/gateway-batch-runs-out-of-order.md), two at a time on three busy cores.
+9201 to 9204 passed, and so did 9205 and 9206 with the last part of the second fix. Each was run once. The wide test has not shown either bug, so this says only that the fixes broke nothing that it judges.
+
 ## Under load
 
 The command in [the watchtower's guide](../../docs/watchtower.md#three-nodes-measured), with a release build of 2ec1c38. [Before](promises.md#the-projects-own-fault-runs), both seeds failed on hundreds of errors -20,

@@ -574,6 +574,20 @@ fn a_child_waits_for_the_repair_that_brings_its_parent_to_the_node_on_the_tip() 
 }
 
 #[test]
+fn a_child_that_waits_for_a_repair_does_not_come_after_the_rest_of_its_batch() {
+    let network = Network::start("--nodes 2 --builders 2");
+    let slow = Tap::new(&network[1], "importpackage", 6 * FAR);
+    let entries = [network[0].entry.clone(), slow.entry.clone()];
+    let gateway = network.gateway_with_patience(&entries, 1, 4_000);
+    parent_that_the_tip_lacks(&network, &gateway);
+    let parent = payment(1, 500);
+    let calls = [&child_of(&parent, 0, 500), &parent].map(|it| ("sendrawtransaction", [hex(it)]));
+    let replies = RUNTIME.block_on(gateway.client.batch(calls)).unwrap();
+    let are_accepted = replies.into_iter().map(|it| it.parse::<String>().is_ok());
+    assert_eq!(Vec::from_iter(are_accepted), [false, true]);
+}
+
+#[test]
 fn a_read_waits_for_a_node_that_has_what_was_acknowledged() {
     let network = Network::start("--nodes 2 --builders 1");
     cut_off(&network[1]);

@@ -4,7 +4,6 @@
 //! right one. So it is not asked while a node on the gateway's tip can be.
 
 use std::borrow::Cow;
-use std::time::Duration;
 
 use ferro_rpc::error::Code;
 use futures_util::future::join_all;
@@ -12,11 +11,9 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use ferro_rpc::stamp::Stamp;
 
-use super::rulings::Rulings;
+use super::rulings::{CHECK_PERIOD, Rulings};
 use super::tally::{Answer, MISSING_INPUTS, Tally};
 use crate::nodes::{Call, Node, Nodes, View, outcome_of};
-
-pub const CHECK_PERIOD: Duration = Duration::from_millis(20);
 
 /// What to do with a node that is on another tip.
 #[derive(Clone, Copy, PartialEq)]

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use ferro_rpc::error::Code;
 use ferro_rpc::stamp::SPREAD;
 use round::Round;
+use tally::Tally;
 use tokio::time::{Instant, sleep_until};
 
 use crate::nodes::{Call, Nodes, Outcome};
@@ -50,18 +51,14 @@ impl Writer {
             let known_at = Instant::now() + SPREAD;
             let tallies = Round::start(&self.nodes, &calls[first..], start, stamp).finish().await;
             tallies.iter().flat_map(|it| it.unseen()).for_each(|it| seen.add(it));
-            // A node runs nothing behind a call that it overrules. So that call is repeated with all
-            // that follow it, which keeps their order.
-            let is_repeated = round < MAX_ROUNDS
-                && (tallies.iter().any(|it| it.is_overruled())
-                    || tallies.iter().any(judges::is_undecided)
-                        && judges::gets_informed_judge(&self.nodes, start).await);
-            let stands = |tally: &&tally::Tally| {
-                !is_repeated || !(tally.is_overruled() || judges::is_undecided(tally))
+            let repeated = match round < MAX_ROUNDS {
+                true => self.first_to_repeat(&tallies, start).await,
+                false => None,
             };
-            let standing = tallies.iter().take_while(stands).zip(&were_tried[first..]);
+            let standing = &tallies[..repeated.unwrap_or(tallies.len())];
+            let standing = standing.iter().zip(&were_tried[first..]);
             outcomes.extend(standing.map(|(tally, was_tried)| tally.outcome(&urls, *was_tried)));
-            if !is_repeated {
+            if repeated.is_none() {
                 // Its client may turn to another gateway, whose nodes need not have a call in doubt.
                 let is_in_doubt =
                     |it: &Outcome| it.as_ref().is_err_and(|it| it.code == Code::Database);
@@ -81,5 +78,17 @@ impl Writer {
                 .for_each(|(it, tally)| *it |= tally.may_be_saved());
         }
         outcomes
+    }
+
+    /// The call that is sent again with all that follow it. To keep their order, none of those may have had its effect.
+    async fn first_to_repeat(&self, tallies: &[Tally], start: Instant) -> Option<usize> {
+        // A node runs nothing behind a call that it overrules.
+        let overruled = tallies.iter().position(Tally::is_overruled);
+        let run = tallies[..overruled.unwrap_or(tallies.len())].iter().enumerate();
+        let idle = run.rev().take_while(|(_, it)| !it.may_be_saved());
+        match idle.filter(|(_, it)| judges::is_undecided(it)).last() {
+            Some((at, _)) if judges::gets_informed_judge(&self.nodes, start).await => Some(at),
+            _ => overruled,
+        }
     }
 }

@@ -4,12 +4,16 @@
 //! record would spread and end the right one. So such a node waits until it has caught up, or until
 //! one that lacks nothing has ruled.
 
+use std::time::Duration;
+
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::judges::CHECK_PERIOD;
 use super::tally::{Answer, MISSING_INPUTS};
 use crate::nodes::Node;
+
+/// How often a call that waits for an informed node looks at the nodes.
+pub const CHECK_PERIOD: Duration = Duration::from_millis(20);
 
 /// What the nodes that lack nothing have said in one round. Clones share it.
 #[derive(Clone)]
