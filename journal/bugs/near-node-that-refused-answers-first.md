@@ -19,10 +19,13 @@ A node whose pool has refused a change is [read last](gateway-misses-its-own-wri
 
 ## Fix
 
-An answer about the pool is held back while a fit node whose pool has taken every change for longer has yet to give its own. It is used if that one fails or goes down.
+An answer about the pool is held back while a fit node whose pool lacks fewer changes has yet to give its own. It is used if that one fails or goes down.
 Error -1 is treated like "not found", so further nodes are asked.
+
+At first that went by when each node had last failed to pool a change. A tester of the fix found that a new gateway knew of none, and that a rolling restart made the refuser the best.
+Now each node counts its `waiting` records in `getblockchaininfo`. The gateway adds one for a change that no repair has brought it yet.
 
 ## Cost
 
-Once all but one of the nodes have refused or missed some change, reads of the pool wait for that one. If it is paused, they wait until it counts as down, which takes a second. Reads of the chain and submissions do not.
-If each pool has refused a different package, no answer has them all.
+While one node has fewer waiting records than the others, reads of the pool wait for it. If it is paused, they wait until it counts as down, which takes a second. Reads of the chain and submissions do not.
+If each pool has refused a different package, no answer has them all. Nor has any if all the nodes that pooled it are down. Nodes of earlier versions count nothing, and so look best.

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a reviewer of the fixes
 - **Cases:** none
-- **Tests:** `no_pool_is_read_while_no_node_that_is_up_has_what_was_acknowledged`, `a_gateway_that_starts_later_reads_no_pool_from_those_nodes_either`, `a_gateway_that_starts_while_one_node_is_down_reads_the_pool_of_those_that_kept_running`
+- **Tests:** `no_pool_is_read_while_no_node_that_is_up_has_what_was_acknowledged`, `a_gateway_that_starts_later_reads_no_pool_from_those_nodes_either`, `a_gateway_that_starts_while_one_node_is_down_reads_the_pool_of_those_that_kept_running`, `a_node_that_is_complete_for_a_gateway_with_fewer_nodes_is_not_so_for_ours`
 
 ## How it showed
 
@@ -24,6 +24,7 @@ Only a sound node answers a read that shows the pool, or has its "missing inputs
 
 A gateway now starts with every node unsound. That alone would close the pool whenever one is started while a node is down. So a node remembers, until it stops, that some gateway has found it *complete*: given back all that its disk
 may have lost. A quorum of such nodes has each acknowledged change, so one that is compared with them is sound.
+A tester of this fix found that a gateway with fewer nodes could call an emptied one complete. So the word now holds only for gateways with the same addresses and `copies`.
 
 The first try refused `estimatesmartfee` too, and was left out because a wallet could not price its rescue. That call, templates, blocks, `gettxout` without the pool and `getrawtransaction` in a named block now go on. So do submissions.
 
@@ -32,7 +33,7 @@ The first try refused `estimatesmartfee` too, and was left out because a wallet 
 While a node is down, the gateway answers those reads with -28, after two seconds, if
 
 - all the others have restarted together, as after a power cut that one machine does not survive, or
-- it has itself started since, and fewer than a quorum of the others have kept running from when they were complete. That includes its very first start, and nodes of earlier versions.
+- it has itself started since, and fewer than a quorum of the others have kept running from when they were complete. That includes its very first start, a start with other addresses, and nodes of earlier versions.
 
 A wallet then sees a cheat only in a block, and cannot look a confirmed transaction up without its block's hash. To end that, bring the node back, start an empty one at its address, or take it out of the gateway's file.
 After every start of a gateway, those reads wait for the first comparison. One new method, `notecomplete`.

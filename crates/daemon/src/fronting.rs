@@ -20,14 +20,16 @@ const GATEWAY_FILE: &str = "gateway";
 const WRITERS_FILE: &str = "writers";
 /// While calls are being made there is always news, and each write takes two syncs.
 const WRITERS_PERIOD: Duration = Duration::from_secs(1);
+/// Stops a client from filling memory with groups. One that is forgotten is only compared again.
+const MAX_GROUPS: usize = 16;
 
 pub(crate) struct Fronting {
     /// As it was at the start.
     pub identity: Identity,
     pub dir: Arc<DataDir>,
     pub writers: Arc<Writers>,
-    /// Whether a gateway has given it back, in this run, all that its disk may have lost.
-    pub is_complete: AtomicBool,
+    /// The groups of nodes that have given it back, in this run, all that its disk may have lost.
+    pub complete_in: Mutex<Vec<u64>>,
 }
 
 /// The file of what the node has heard.
@@ -53,6 +55,16 @@ impl Fronting {
 
     pub fn has_hearsay(&self) -> bool {
         self.writers.has_hearsay.load(Relaxed)
+    }
+
+    /// Adds a group in which it is complete, if one is given, and returns them all.
+    pub fn note_complete(&self, group: Option<u64>) -> Vec<u64> {
+        let mut groups = self.complete_in.lock().expect("a panic ends the process");
+        if let Some(group) = group.filter(|it| !groups.contains(it)) {
+            groups.insert(0, group);
+            groups.truncate(MAX_GROUPS);
+        }
+        groups.clone()
     }
 
     pub fn remember_gateway(&self) -> io::Result<()> {

@@ -102,7 +102,7 @@ async fn serve(
         identity: ferro_rpc::Identity { network, key, run, doubts: 0 },
         dir: storage.dir(),
         writers: writers.clone(),
-        is_complete: false.into(),
+        complete_in: Default::default(),
     };
     node.share_marks(&writers.recall());
     if fronting.has_gateway() {

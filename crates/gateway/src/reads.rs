@@ -141,27 +141,27 @@ impl Reader {
         reading.outcomes
     }
 
-    /// Whether a read should wait for another node, whose pool has taken every change for longer. One
+    /// Whether a read should wait for another node, whose pool lacks fewer of the changes. One
     /// that is overdue with a change is not waited for.
     fn has_better_pool(&self, node: usize, start: Start) -> bool {
-        let unpooled = self.nodes.get(node).debts(|it| it.last_unpooled);
+        let unpooled = self.nodes.get(node).debts(Debts::unpooled);
         let due_at = start.at.checked_sub(self.nodes.patience()).unwrap_or(start.at);
         let is_better = |it: &Debts| {
-            it.last_unpooled < unpooled && !it.has_missed_by(start.at) && !it.owes_from(due_at)
+            it.unpooled() < unpooled && !it.has_missed_by(start.at) && !it.owes_from(due_at)
         };
         let is_fit = |it: &Node| self.nodes.view(|view| start.admits(view, it.index));
         start.shows_pool && self.nodes.all().any(|it| it.debts(is_better) && is_fit(&it))
     }
 
     /// The nodes that are up. First come those that need no waiting for, and of those the one whose
-    /// pool has taken every change for longest.
+    /// pool lacks the fewest changes.
     fn best_first(&self, start: Start) -> Vec<Node> {
         let favourite = self.favourite.load(Relaxed);
         let mut nodes: Vec<_> = self.nodes.all().filter(|node| node.standing().is_up).collect();
         nodes.sort_by_cached_key(|node| {
             let (owes, unpooled) = match start.reads_pool {
-                true => node.debts(|it| (it.owes_from(start.at), it.last_unpooled)),
-                false => (false, None),
+                true => node.debts(|it| (it.owes_from(start.at), it.unpooled())),
+                false => (false, 0),
             };
             let is_ready = !owes && self.nodes.view(|view| start.admits(view, node.index));
             (!is_ready, unpooled, node.index != favourite)
@@ -253,7 +253,8 @@ async fn ask_when_fit(node: Node, calls: &[Call], start: Start) -> Option<Readin
 /// Makes `calls` between two looks at the tip, in one batch.
 pub async fn ask(node: &Node, calls: &[Call]) -> Result<Reading, CallError> {
     let mut replies = node.read(&[&[Call::tip()], calls, &[Call::tip()]].concat()).await?;
-    let Info { tip: before, unjudged, .. } = replies.remove(0).parse()?;
+    let Info { tip: before, unjudged, waiting, .. } = replies.remove(0).parse()?;
+    node.update_debts(|it| it.waiting = waiting);
     let was_filling = unjudged > 0;
     let after: Tip = replies.remove(calls.len()).parse()?;
     // Replies overtake each other, so only the monitor may lower a node's tip, or find its pool filled.

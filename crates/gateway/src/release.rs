@@ -1,12 +1,14 @@
 //! Tells a node when it has been refilled. Until then it climbs no ladder that it has cause to doubt.
 //! It also keeps word of a complete refill there, since the gateway itself keeps nothing.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use ferro_chain::hashing::sha256;
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::nodes::{Node, Standing};
+use crate::nodes::{Node, Nodes, Standing};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -36,14 +38,15 @@ pub async fn run(node: Node) {
     }
 }
 
-/// Tells each run of a node when it is complete, unless it turns out that another gateway has.
+/// Tells each run of a node when it is complete, unless a gateway with the same nodes already has.
 pub async fn share_completeness(node: Node) {
+    let group = group_of(&node.nodes);
     loop {
         let is_open = |all: &[Standing]| all[node.index].is_up && !all[node.index].was_complete;
         let Standing { identity, is_complete, .. } = node.nodes.until(is_open).await[node.index];
-        let params = json!([identity.map(|it| it.to_string()), is_complete]);
+        let params = json!([identity.map(|it| it.to_string()), is_complete.then_some(group)]);
         // An older node does not have the method, and is sound only once all have been compared.
-        if let Ok(true) = node.ask("notecomplete", params).await {
+        if node.ask::<Vec<u64>>("notecomplete", params).await.is_ok_and(|it| it.contains(&group)) {
             let is_same_run =
                 |it: &Standing| it.identity.zip(identity).is_some_and(|(a, b)| a.is_same_run(b));
             node.update(|it| it.was_complete |= is_same_run(it));
@@ -51,4 +54,12 @@ pub async fn share_completeness(node: Node) {
             sleep(RETRY_PAUSE).await;
         }
     }
+}
+
+/// A node is complete only among certain others. A gateway with fewer nodes is content with less.
+fn group_of(nodes: &Nodes) -> u64 {
+    let urls = BTreeSet::from_iter(nodes.all().map(|it| it.url().to_owned()));
+    let hash = sha256(&[json!([nodes.copies(), urls]).to_string().as_bytes()]);
+    // Short enough for any client's numbers.
+    u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes")) >> 11
 }

@@ -502,13 +502,23 @@ fn a_gateway_that_starts_later_reads_no_pool_from_those_nodes_either() {
 }
 
 #[test]
+fn a_node_that_is_complete_for_a_gateway_with_fewer_nodes_is_not_so_for_ours() {
+    let network = Network::start("--nodes 4 --builders 1");
+    let gateway = gateway_whose_nodes_lack_a_payment(&network);
+    let other = network.gateway(2.., 2);
+    until("the other's listing", || other.try_call("listpackages", json!([])).is_ok());
+    // The first wait gives its word time to spread.
+    (0..2).for_each(|_| assert_eq!(gateway.error("getrawmempool", json!([])).code, -28));
+}
+
+#[test]
 fn a_gateway_that_starts_while_one_node_is_down_reads_the_pool_of_those_that_kept_running() {
     let network = Network::start("--nodes 4 --builders 1");
     let (gateway, tx) = (network.gateway(1.., 2), payment(0, 500));
     gateway.accept([&tx]);
     for node in &network[2..] {
         let run = node.post("{}").header("Ferro-Node").map(str::to_owned);
-        until("a complete refill", || node.call("notecomplete", json!([run, false])) == true);
+        until("a complete refill", || node.call("notecomplete", json!([run])) != json!([]));
     }
     [&gateway, &network[1]].into_iter().for_each(Node::kill);
     gateway.start();
@@ -610,6 +620,12 @@ fn a_far_pool_that_has_a_payment_is_waited_for_though_a_near_one_that_refused_it
     near.accept([&rival]);
     near.call("abandonpackage", json!([id(&rival)]));
     gateway.accept([&tx]);
+    assert_eq!(gateway.call("gettxout", json!([id(&tx), 0]))["confirmations"], 0);
+
+    // A gateway that has not seen the refusal goes by what the nodes count.
+    gateway.kill();
+    gateway.start();
+    until_healthy(&gateway);
     assert_eq!(gateway.call("gettxout", json!([id(&tx), 0]))["confirmations"], 0);
 }
 

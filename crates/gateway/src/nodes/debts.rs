@@ -21,6 +21,8 @@ pub struct Debts {
     pub repaired_to: Option<Instant>,
     /// The last change that its pool did not take when it was made.
     pub last_unpooled: Option<Instant>,
+    /// The saved records that its pool keeps out, as it last said.
+    pub waiting: u64,
 }
 
 impl Debts {
@@ -33,6 +35,11 @@ impl Debts {
     /// The same, for the changes that only a repair can bring it.
     pub fn has_missed_by(&self, moment: Instant) -> bool {
         self.missed.as_ref().is_some_and(|missed| *missed.start() <= moment)
+    }
+
+    /// About how many changes its pool lacks. It can count one only once a repair has brought it.
+    pub fn unpooled(&self) -> u64 {
+        self.waiting + u64::from(self.last_unpooled > self.repaired_to)
     }
 
     pub fn has_missed(&self) -> bool {

@@ -30,6 +30,8 @@ pub struct Info {
     #[serde(default)]
     pub unjudged: u64,
     #[serde(default)]
+    pub waiting: u64,
+    #[serde(default)]
     pub warnings: Vec<String>,
 }
 
@@ -45,7 +47,7 @@ pub struct Standing {
     /// Whether it was refilled from enough nodes to get back every package that it may have lost.
     /// Only then is a missing record there evidence of anything.
     pub is_complete: bool,
-    /// Whether this run of it has ever been complete, by the word of any gateway. It remembers that.
+    /// Whether this run of it has ever been complete, by the word of a gateway with the same nodes.
     pub was_complete: bool,
     /// The nodes from which it has been refilled since it came up, and whether each was complete then.
     pub sources: BTreeMap<usize, bool>,

@@ -3,7 +3,6 @@
 
 use std::fmt::Display;
 use std::ops::{ControlFlow, RangeInclusive};
-use std::sync::atomic::Ordering::Relaxed;
 
 use ferro_chain::Txid;
 use ferro_node::{
@@ -124,18 +123,23 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "notecomplete",
-        about: "For gateways: says or asks whether the node has been compared with so many others, \
-                since its start, that it has every change which it ever acknowledged. It remembers \
-                that until it stops, for gateways that start later.",
+        about: "For gateways: says or asks in which groups of nodes this one has been compared with so \
+                many others, since its start, that it has every change which it ever acknowledged. It \
+                remembers the last 16 until it stops, for gateways that start later.",
         params: &[
             Param::required(
                 "node",
                 Kind::Text,
                 "its header `Ferro-Node`; error -8 if it has restarted since",
             ),
-            Param::required("complete", Kind::Boolean, "true to say so, and false only to ask"),
+            Param::optional(
+                "group",
+                Kind::Number,
+                "none",
+                "a gateway's name for its list of nodes",
+            ),
         ],
-        result: "Whether any gateway has said so.",
+        result: "The groups for which that has been said.",
         plan: notecomplete,
     },
     Method {
@@ -237,10 +241,10 @@ fn setrefilled(args: &Args) -> Result<Plan, RpcError> {
 
 fn notecomplete(args: &Args) -> Result<Plan, RpcError> {
     let named = Identity::parse(&args.required::<String>("node")?);
-    let is_complete: bool = args.required("complete")?;
+    let group = args.optional("group")?;
     Ok(Plan::task(move |backend| async move {
         this_run(named, backend.fronting.identity)?;
-        Answer::of(backend.fronting.is_complete.fetch_or(is_complete, Relaxed) || is_complete)
+        Answer::of(backend.fronting.note_complete(group))
     }))
 }
 
