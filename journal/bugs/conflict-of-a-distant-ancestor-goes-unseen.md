@@ -9,11 +9,11 @@
 
 ## Known issue
 
-A package can read as `waiting` for a missing input when it is really `conflicted`. It takes a node that loses its chain, and a reorganization meanwhile that replaces an ancestor of which the record holds nothing: one that had over six confirmations when the package was saved, one that a failing disk could not give back then, or one of a very large family. Ask a node that kept its chain, and abandon the package.
+A package can read as `waiting` for a missing input when it is really `conflicted`. It takes a node that loses its chain, and a reorganization meanwhile that replaces an ancestor of which the record holds nothing: one that had over six confirmations when the package was saved, one that a failing disk could not give back then, or one of a very large family. Ask a node that kept its chain, and abandon the package. A node that keeps its chain misses it only if the package has over 2,560 undone ancestors or 160,000 inputs among them, or undone ancestors have filled the room that is kept for them.
 
 ## Cause
 
-The node never sees the undone ancestor again, so it cannot know what that spent. A record keeps 32 KiB of its young ancestors, [whole](conflicted-record-reads-as-waiting.md) or [sketched](conflict-of-a-large-ancestor-goes-unseen.md), and at most 16 beyond its parents.
+The node never sees the undone ancestor again, so it cannot know what that spent. A record keeps 32 KiB of its young ancestors, [whole](conflicted-record-reads-as-waiting.md) or [sketched](conflict-of-a-large-ancestor-goes-unseen.md), and at most 16 beyond its parents. Of those that it sees undone, it [watches a bounded number](conflict-in-a-wide-family-goes-unseen.md), since a stranger can hang whole blocks on one payment.
 
 A pruned node has a harmless relative of this. It keeps a settled record that a bump has superseded, if the bump leaves out a spent coin whose value the node has forgotten.
 

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use ferro_chain::{ChainView, GENESIS_TXID, OutPoint, Tx, Txid, YOUNG_BLOCKS};
 use ferro_pool::Pool;
 
-use super::limits::{MAX_CONFIRMED_BYTES, MAX_SKETCHES, Size};
+use super::limits::{MAX_CONFIRMED_BYTES, MAX_DISTANT_TXS, MAX_QUESTIONS, MAX_SKETCHES, Size};
 use super::record::Record;
 
 /// Ancestors with more confirmations than this are taken to be there for good.
@@ -26,7 +26,7 @@ pub(super) struct Sketch {
 }
 
 impl Sketch {
-    fn of(tx: &Tx) -> Self {
+    pub(super) fn of(tx: &Tx) -> Self {
         Self { txid: tx.txid(), coins: tx.outpoints().collect() }
     }
 }
@@ -47,6 +47,30 @@ pub(super) fn missing_from(
         {
             size = size.with(&tx, record.rung_count());
             if size.check_work().is_err() {
+                break;
+            }
+            wanted.extend(parents(&tx));
+            found.push(tx);
+        }
+    }
+    found
+}
+
+/// The `unknown` parents that `record` had no room for, and their ancestors, as far as `source` has them.
+pub(super) fn distant(
+    record: &Record,
+    unknown: impl Iterator<Item = Txid>,
+    mut source: impl FnMut(&Txid) -> Option<Tx>,
+) -> Vec<Tx> {
+    let mut wanted: VecDeque<Txid> = unknown.collect();
+    let mut asked: BTreeSet<Txid> = record.all_txs().map(Tx::txid).collect();
+    let (mut found, mut questions) = (Vec::new(), 0);
+    while let Some(txid) = wanted.pop_front().filter(|_| found.len() < MAX_DISTANT_TXS) {
+        if asked.insert(txid)
+            && let Some(tx) = source(&txid).filter(|tx| !tx.is_coinbase())
+        {
+            questions += record.rung_count() * tx.outpoints().count();
+            if questions > MAX_QUESTIONS {
                 break;
             }
             wanted.extend(parents(&tx));

@@ -96,8 +96,12 @@ impl Shown {
             joints =
                 cx.pool.sendable(&Vec::from_iter(confirmed.filter_map(proven)), true, cx.chain);
         }
-        let txs = cx.pool.sendable(txs, record.is_verified, cx.chain).into();
-        Self { record, rung, txs, joints: joints.into() }
+        let txs = cx.pool.sendable(txs, record.is_verified, cx.chain);
+        // With them the builders would refuse it as one package, although they take each part.
+        if txs.len() + joints.len() > cx.pool.limits().package_txs {
+            joints.clear();
+        }
+        Self { record, rung, txs: txs.into(), joints: joints.into() }
     }
 
     fn contents(&self) -> Contents {

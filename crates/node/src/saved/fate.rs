@@ -1,5 +1,7 @@
 //! What the chain has made of a record. It is always worked out afresh, from the record alone.
 
+use std::collections::BTreeMap;
+
 use ferro_chain::{ChainView, GENESIS_TXID, OutPoint, Tx, Txid};
 use ferro_pool::Pool;
 use smallvec::SmallVec;
@@ -52,8 +54,12 @@ impl<'a> TxIndex<'a> {
     }
 
     fn find(&self, txid: &Txid) -> Option<&'a Tx> {
+        self.position(txid).map(|at| self.0[at])
+    }
+
+    fn position(&self, txid: &Txid) -> Option<usize> {
         let at = self.0.partition_point(|tx| tx.txid() < *txid);
-        self.0.get(at).copied().filter(|tx| tx.txid() == *txid)
+        self.0.get(at).filter(|tx| tx.txid() == *txid).map(|_| at)
     }
 }
 
@@ -108,6 +114,8 @@ impl RungOutlook {
     ) -> Self {
         let mut outlook = Self::default();
         let mut family = SmallVec::<[Txid; 4]>::from_iter(txids);
+        let mut is_found = SmallVec::<[bool; 16]>::from_elem(false, record.0.len());
+        family.iter().filter_map(|txid| record.position(txid)).for_each(|at| is_found[at] = true);
         let (mut next, mut last_height, mut is_confirmed) = (0, 0, true);
         while let Some(txid) = family.get(next).copied() {
             next += 1;
@@ -124,7 +132,9 @@ impl RungOutlook {
             let Some(tx) = tx else { continue };
             outlook.unconfirmed.push(tx.clone());
             for parent in tx.outpoints().map(|coin| coin.txid) {
-                if record.find(&parent).is_some() && !family.contains(&parent) {
+                if let Some(at) = record.position(&parent)
+                    && !std::mem::replace(&mut is_found[at], true)
+                {
                     family.push(parent);
                 }
             }
@@ -145,11 +155,11 @@ impl RungOutlook {
         pool: &Pool,
         chain: &dyn ChainView,
     ) {
-        let (mut unseen, mut unconfirmed) =
-            (Vec::from_iter(sketches), self.unknown_parents.clone());
+        let mut unseen = BTreeMap::from_iter(sketches.iter().map(|it| (it.txid, &it.coins)));
+        let mut unconfirmed = self.unknown_parents.clone();
         while let Some(txid) = unconfirmed.pop() {
-            let at = unseen.iter().position(|it| it.txid == txid && !pool.contains(&txid));
-            let coins = at.iter().flat_map(|at| &unseen.swap_remove(*at).coins);
+            let coins = unseen.remove(&txid).filter(|_| !pool.contains(&txid));
+            let coins = coins.into_iter().flatten();
             for coin in coins.filter(|coin| chain.coin(coin).is_none()) {
                 match is_in_chain(&coin.txid, chain) {
                     true => self.lost_coins.push(*coin),

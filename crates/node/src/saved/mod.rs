@@ -14,7 +14,7 @@
 //! | [`index`], [`catalog`], [`visits`], [`cache`] | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | [`shared`] | The large undone ancestors, once for all records. |
 //! | [`records`] | Those, in step. |
-//! | [`work_queue`], [`scanner`], [`rechecker`], [`pushes`] | Who is due for a look: by blockers, by blocks, and in turn. |
+//! | [`bulky`], [`work_queue`], [`scanner`], [`rechecker`], [`pushes`] | Who is due for a look: by blockers, by blocks, and in turn. |
 //! | [`ladder`] | Where each ladder stands, and which rung it should show. |
 //! | [`census`] | Who can wait, after a start. |
 //! | [`checks`] | Who waits for signatures to be verified. |
@@ -28,6 +28,7 @@
 //! Only a start and a listing walk over all the records, because a watchtower has a million of them.
 
 mod ancestors;
+mod bulky;
 mod cache;
 mod calls;
 mod catalog;

@@ -1,6 +1,6 @@
 //! Gets as much of a record into the pool as the pool's rules allow.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_chain::{Tx, Txid};
 use ferro_pool::Refusal;
@@ -50,14 +50,10 @@ pub(super) fn offer<'a>(
 /// These have to confirm in turns, and if nobody else has the first of them, the rest would wait for
 /// ever.
 fn offer_in_pieces(txs: &[Tx], is_verified: bool, blockers: &mut Blockers, cx: &mut Context<'_>) {
-    let mut untried: BTreeSet<Txid> = txs.iter().map(Tx::txid).collect();
     // Those that lack only fee, which a child may pay. The descendants of any other are never tried.
     let mut underpaid: Vec<Tx> = Vec::new();
     let mut barred: BTreeSet<Txid> = BTreeSet::new();
-    while let Some(tx) = txs.iter().find(|tx| {
-        untried.contains(&tx.txid()) && parents(tx).all(|parent| !untried.contains(&parent))
-    }) {
-        untried.remove(&tx.txid());
+    for tx in parents_first(txs) {
         if cx.pool.contains(&tx.txid()) {
             continue;
         }
@@ -66,8 +62,10 @@ fn offer_in_pieces(txs: &[Tx], is_verified: bool, blockers: &mut Blockers, cx: &
             continue;
         }
         let mut piece = vec![tx.clone()];
-        for ancestor in underpaid.iter().rev().filter(|it| !cx.pool.contains(&it.txid())) {
-            if piece.iter().flat_map(parents).any(|parent| parent == ancestor.txid()) {
+        let mut wanted: BTreeSet<Txid> = parents(tx).collect();
+        for ancestor in underpaid.iter().rev() {
+            if wanted.contains(&ancestor.txid()) && !cx.pool.contains(&ancestor.txid()) {
+                wanted.extend(parents(ancestor));
                 piece.push(ancestor.clone());
             }
         }
@@ -79,4 +77,25 @@ fn offer_in_pieces(txs: &[Tx], is_verified: bool, blockers: &mut Blockers, cx: &
             barred.insert(tx.txid());
         }
     }
+}
+
+/// Each time the first of `txs` whose parents have all come.
+fn parents_first(txs: &[Tx]) -> impl Iterator<Item = &Tx> {
+    let positions: BTreeMap<Txid, usize> = txs.iter().map(Tx::txid).zip(0..).collect();
+    let (mut children, mut awaited) = (vec![Vec::new(); txs.len()], vec![0; txs.len()]);
+    for (child, tx) in txs.iter().enumerate() {
+        for parent in parents(tx).filter_map(|txid| positions.get(&txid)) {
+            children[*parent].push(child);
+            awaited[child] += 1;
+        }
+    }
+    let mut ready: BTreeSet<usize> = (0..txs.len()).filter(|at| awaited[*at] == 0).collect();
+    std::iter::from_fn(move || {
+        let next = ready.pop_first()?;
+        for &child in &children[next] {
+            awaited[child] -= 1;
+            ready.extend((awaited[child] == 0).then_some(child));
+        }
+        Some(&txs[next])
+    })
 }

@@ -13,7 +13,8 @@ use ferro_pool::{Reason, Refusal};
 use ferro_relay::Moment;
 use ferro_relay::gossip::Package;
 
-use super::ancestors::{find_tx, missing_from, pooled_tx};
+use super::ancestors::{Sketch, distant, find_tx, missing_from, pooled_tx};
+use super::bulky::is_bulky;
 use super::cache::{Effect, Shown};
 use super::catalog::{Entry, RecordSlot, State, Told};
 use super::checks::Checks;
@@ -132,7 +133,11 @@ impl Reconciler {
         cx: &mut Context,
     ) {
         self.work_queue.remove(self.records.catalog.rank(slot));
-        match self.judge(slot, record, cx) {
+        let judged = self.judge(slot, record, cx);
+        if let Ok(Some(judged)) = &judged {
+            self.weigh(judged, cx);
+        }
+        match judged {
             Ok(Some(judged)) if self.records.catalog[slot].is_open() => {
                 self.place(judged, is_new, cx)
             }
@@ -205,6 +210,8 @@ impl Reconciler {
             // What its relatives pay is part of its feerate.
             blockers.add_clusters_around(&txs, cx.pool);
         }
+        // The catalog does not know what its distant ancestors spend.
+        blockers.next_block |= self.records.shared.is_watching(slot);
         match blockers.is_incomplete {
             true => self.defer(slot, cx.clock.now),
             false => self.work_queue.wait(slot, &blockers),
@@ -368,6 +375,7 @@ impl Reconciler {
             self.emit(slot, record, EventKind::Ended(ending));
         }
         self.work_queue.remove(self.records.catalog.rank(slot));
+        self.work_queue.unmark_bulky(slot, &self.records.catalog);
         self.ladders.remove(slot);
         self.records.remove(slot, record);
     }
@@ -421,6 +429,20 @@ impl Reconciler {
         }
     }
 
+    /// Notes whether a record is bulky. If it has become so, its kin are taken to be so until their looks.
+    fn weigh(&mut self, Judged { slot, record, outlook }: &Judged, cx: &Context<'_>) {
+        let catalog = &self.records.catalog;
+        let fits = |it: &RungOutlook| !is_bulky(&it.unconfirmed, cx.pool);
+        if outlook.rungs.iter().all(fits) && !self.records.shared.is_watching(*slot) {
+            self.work_queue.unmark_bulky(*slot, catalog);
+        } else if self.work_queue.mark_bulky(*slot, catalog) {
+            let ends = record.members.last().into_iter().chain(record.ancestors.last());
+            for (kin, _) in ends.flat_map(|tx| catalog.find(Subject::Tx(tx.txid()))) {
+                self.work_queue.mark_bulky(kin, catalog);
+            }
+        }
+    }
+
     /// Stops a loop of bumps from filling the disk with superseded records.
     fn forget_surplus(&mut self, Judged { slot, record, .. }: &Judged) {
         for slot in self.records.catalog.surplus_beside(*slot, record) {
@@ -449,26 +471,35 @@ impl Reconciler {
     ) -> Result<Judged, StorageError> {
         let height_of = |txid: &Txid| self.scanner.height_in_tip(txid);
         let mut outlook = Outlook::knowing(&record, height_of, cx.pool, cx.chain);
-        if outlook.unknown_parents().next().is_some() {
-            let saved = self.records.read(slot)?.confirmed_ancestors;
-            let (once_confirmed, sketches) = (saved.decode(), saved.sketches());
-            let found = missing_from(&record, |txid| {
-                pooled_tx(cx.pool, txid).or_else(|| {
-                    cx.chain.confirmed_height(txid).is_none().then_some(())?;
-                    (find_tx(&once_confirmed, txid))
-                        .or_else(|| self.records.shared.get(txid).cloned())
-                        .or_else(|| self.scanner.undone_tx(txid))
-                        .or_else(|| self.scanner.recalled_tx(txid))
-                })
-            });
-            if !found.is_empty() {
-                let undone_height = self.scanner.lowest_undone_height();
-                record = self.records.add_ancestors(slot, found, undone_height)?;
-                outlook = Outlook::of(&record, cx.pool, cx.chain);
-            }
-            outlook.rungs.iter_mut().for_each(|it| it.check_sketches(&sketches, cx.pool, cx.chain));
+        if outlook.unknown_parents().next().is_none() {
+            self.records.shared.end_watch(slot);
+            return Ok(Judged { slot, record, outlook });
         }
+        let saved = self.records.read(slot)?.confirmed_ancestors;
+        let (once_confirmed, mut sketches) = (saved.decode(), saved.sketches());
+        let undone_height = self.scanner.lowest_undone_height();
+        let found = missing_from(&record, |txid| self.unconfirmed_tx(txid, &once_confirmed, cx));
+        if !found.is_empty() {
+            record = self.records.add_ancestors(slot, found, undone_height)?;
+            outlook = Outlook::of(&record, cx.pool, cx.chain);
+        }
+        let source = |txid: &Txid| self.unconfirmed_tx(txid, &once_confirmed, cx);
+        let distant = distant(&record, outlook.unknown_parents(), source);
+        self.records.watch(slot, &distant, undone_height);
+        sketches.extend(distant.iter().map(Sketch::of));
+        outlook.rungs.iter_mut().for_each(|it| it.check_sketches(&sketches, cx.pool, cx.chain));
         Ok(Judged { slot, record, outlook })
+    }
+
+    /// An ancestor that is not in the chain, from wherever this node has it.
+    fn unconfirmed_tx(&self, txid: &Txid, once_confirmed: &[Tx], cx: &Context<'_>) -> Option<Tx> {
+        pooled_tx(cx.pool, txid).or_else(|| {
+            cx.chain.confirmed_height(txid).is_none().then_some(())?;
+            (find_tx(once_confirmed, txid))
+                .or_else(|| self.records.shared.get(txid).cloned())
+                .or_else(|| self.scanner.undone_tx(txid))
+                .or_else(|| self.scanner.recalled_tx(txid))
+        })
     }
 
     /// The height of the block that left a record no rung, and the conflicts that were seen. If that

@@ -124,8 +124,7 @@ impl Records {
     ) -> Result<Arc<Record>, StorageError> {
         let mut body = self.read(slot)?;
         let old = self.with_loans(slot, body.record.clone());
-        self.taken_from_height =
-            self.unwritten_from_height().into_iter().chain(undone_height).min();
+        self.note_taken_from(undone_height);
         let may_grow = self.catalog.stats().bytes < self.growth_limit_bytes
             && self.store.unwritten_bytes() < MAX_UNWRITTEN_BYTES;
         let mut own_bytes: usize = body.record.ancestors.iter().map(|tx| tx.bytes().len()).sum();
@@ -149,6 +148,12 @@ impl Records {
         self.catalog.reindex(slot, Some(&old), &record);
         self.cache.replace(slot, &record);
         Ok(record)
+    }
+
+    /// Keeps the ancestors that a record has no room for, so that a conflict of one is found.
+    pub(super) fn watch(&mut self, slot: RecordSlot, distant: &[Tx], undone_height: Option<u32>) {
+        self.note_taken_from(undone_height.filter(|_| !distant.is_empty()));
+        self.shared.watch(slot, distant, &mut self.store);
     }
 
     /// Makes an imported record borrow its ancestors if they are large, as it did where it came from.
@@ -200,6 +205,11 @@ impl Records {
         self.cache.release(self.catalog.rank(slot));
         self.shared.end_loans(slot);
         self.catalog.remove(slot, record).keys().for_each(|key| self.store.delete_later(key));
+    }
+
+    fn note_taken_from(&mut self, undone_height: Option<u32>) {
+        self.taken_from_height =
+            self.unwritten_from_height().into_iter().chain(undone_height).min();
     }
 
     fn rewrite(&mut self, slot: RecordSlot, body: &Body) {

@@ -1,6 +1,8 @@
 //! The background work, a slice at a time: read new blocks, look at the records that are due, end
 //! those that are buried, and when there is nothing else to do, recheck the waiting ones.
 
+use std::collections::BTreeSet;
+
 use ferro_chain::DiskAllowance;
 use ferro_relay::Moment;
 
@@ -160,6 +162,9 @@ impl Schedule {
             }
         }
         let was_offered = reconciler.records.catalog.get(slot).is_some_and(|entry| entry.is_open());
+        if reconciler.work_queue.is_bulky(slot) {
+            return WORK_PER_SLICE;
+        }
         let rungs = reconciler.ladders.get(slot).map_or(1, |climb| climb.rung_count());
         read_work + rungs * (1 + if was_offered { OFFER_WORK } else { 0 })
     }
@@ -198,10 +203,12 @@ fn read_blocks(reconciler: &mut Reconciler, cx: &Context<'_>) {
     let mut woken = Vec::new();
     reconciler.scanner.read_slice(&reconciler.records, |slot| woken.push(slot));
     woken.dedup();
+    // A record is woken for each of its coins that a block spends.
+    let mut judged = BTreeSet::new();
     for slot in woken {
         reconciler.make_due(slot);
         // Its look is far off, and by then the height of a conflict would be forgotten.
-        if !cx.is_ready && !reconciler.scanner.lacks_rivals() {
+        if !cx.is_ready && !reconciler.scanner.lacks_rivals() && judged.insert(slot) {
             _ = reconciler.records.get(slot).and_then(|record| reconciler.judge(slot, record, cx));
         }
     }

@@ -9,6 +9,7 @@ use ferro_pool::blockers::{Blockers, WaitList};
 use ferro_pool::{Change, Pool};
 use ferro_relay::Moment;
 
+use super::bulky::BulkyLine;
 use super::catalog::{Catalog, Rank, RecordSlot};
 
 /// How long a deferred record rests. A rival that is bumped 500 times a second then costs ten
@@ -16,6 +17,8 @@ use super::catalog::{Catalog, Rank, RecordSlot};
 const REST: Duration = Duration::from_millis(100);
 /// The gap between deferred records, for the rival that blocks thousands of them at once.
 const PACE: Duration = Duration::from_micros(250);
+/// The same for bulky ones, which can be deferred for ever and must not take the whole processor.
+const BULKY_PACE: Duration = Duration::from_millis(50);
 /// How many records of the backlog are put in order in one turn: about half a millisecond.
 const BACKLOG_PER_SLICE: usize = if cfg!(test) { 2 } else { 2_048 };
 
@@ -39,6 +42,7 @@ pub(super) struct WorkQueue {
     backlog: Vec<RecordSlot>,
     deferred: BTreeSet<(Moment, RecordSlot)>,
     deferred_until: BTreeMap<RecordSlot, Moment>,
+    bulky: BulkyLine,
     waits: WaitList<RecordSlot>,
     /// The earliest start of the next round through the records that wait for room.
     next_round_at: Moment,
@@ -54,6 +58,7 @@ impl WorkQueue {
             backlog: Vec::new(),
             deferred: BTreeSet::new(),
             deferred_until: BTreeMap::new(),
+            bulky: BulkyLine::default(),
             waits: WaitList::new(seed),
             next_round_at: Moment::START,
             is_rounds_turn: false,
@@ -61,7 +66,30 @@ impl WorkQueue {
     }
 
     pub(super) fn make_due(&mut self, rank: Rank, urgency: Urgency) {
-        self.due.insert((urgency, rank));
+        if urgency == Urgency::Pressing || !self.bulky.make_due(rank.1) {
+            self.due.insert((urgency, rank));
+        }
+    }
+
+    /// Has a record stand in the [`BulkyLine`] from now on. Returns whether that is news.
+    pub(super) fn mark_bulky(&mut self, slot: RecordSlot, catalog: &Catalog) -> bool {
+        let rank = catalog.rank(slot);
+        let is_new = self.bulky.mark(rank, catalog[slot].serial);
+        if is_new && self.due.remove(&(Urgency::Usual, rank)) {
+            self.bulky.make_due(slot);
+        }
+        is_new
+    }
+
+    pub(super) fn is_bulky(&self, slot: RecordSlot) -> bool {
+        self.bulky.contains(slot)
+    }
+
+    /// Undoes [`mark_bulky`](Self::mark_bulky).
+    pub(super) fn unmark_bulky(&mut self, slot: RecordSlot, catalog: &Catalog) {
+        if self.bulky.unmark(slot) {
+            self.due.insert((Urgency::Usual, catalog.rank(slot)));
+        }
     }
 
     /// Puts a due record behind those that are likelier to be open.
@@ -85,9 +113,13 @@ impl WorkQueue {
     /// minutes long, so a pressing one does not join it.
     pub(super) fn defer(&mut self, slot: RecordSlot, urgency: Urgency, now: Moment) {
         if !self.deferred_until.contains_key(&slot) {
-            let last = self.deferred.last().filter(|_| urgency == Urgency::Usual);
-            let until = last.map_or(now, |(until, _)| *until + PACE).max(now + REST);
-            self.deferred.insert((until, slot));
+            let is_usual = urgency == Urgency::Usual;
+            let is_bulky = is_usual && self.bulky.contains(slot);
+            let line = if is_bulky { &mut self.bulky.deferred } else { &mut self.deferred };
+            let pace = if is_bulky { BULKY_PACE } else { PACE };
+            let last = line.last().filter(|_| is_usual);
+            let until = last.map_or(now, |(until, _)| *until + pace).max(now + REST);
+            line.insert((until, slot));
             self.deferred_until.insert(slot, until);
             self.waits.remove(slot);
         }
@@ -106,8 +138,10 @@ impl WorkQueue {
             self.unchecked.remove(&(urgency, rank));
         }
         self.waits.remove(slot);
+        self.bulky.remove(slot);
         if let Some(until) = self.deferred_until.remove(&slot) {
             self.deferred.remove(&(until, slot));
+            self.bulky.deferred.remove(&(until, slot));
         }
     }
 
@@ -130,6 +164,7 @@ impl WorkQueue {
     pub(super) fn begin_slice(&mut self, catalog: &Catalog, pool: &Pool, now: Moment) {
         let slots = self.backlog.drain(self.backlog.len().saturating_sub(BACKLOG_PER_SLICE)..);
         let ranks = slots.filter(|it| catalog.get(*it).is_some()).map(|it| catalog.rank(it));
+        let ranks = ranks.filter(|rank| !self.bulky.make_due(rank.1));
         self.due.extend(ranks.map(|rank| (Urgency::Usual, rank)));
         if self.backlog.is_empty() {
             self.backlog = Vec::new();
@@ -146,6 +181,14 @@ impl WorkQueue {
         if let Some((_, (_, slot))) = pressing.or(self.unchecked.first().filter(|_| can_check)) {
             return Some(*slot);
         }
+        if self.bulky.gives_way() {
+            self.next_usual(pool, now).or_else(|| self.bulky.next(now))
+        } else {
+            self.bulky.next(now).or_else(|| self.next_usual(pool, now))
+        }
+    }
+
+    fn next_usual(&mut self, pool: &Pool, now: Moment) -> Option<RecordSlot> {
         if let Some((_, slot)) = self.deferred.first().filter(|(until, _)| *until <= now) {
             return Some(*slot);
         }
@@ -160,7 +203,7 @@ impl WorkQueue {
 
     /// Whether any record is to be looked at as soon as possible.
     pub(super) fn has_due(&self) -> bool {
-        !self.due.is_empty() || !self.backlog.is_empty()
+        !self.due.is_empty() || !self.backlog.is_empty() || self.bulky.has_due()
     }
 
     /// Whether this record might have a look soon even if nothing more changed.
@@ -176,7 +219,8 @@ impl WorkQueue {
         if self.has_due() || self.waits.is_in_round() || can_check && !self.unchecked.is_empty() {
             return Moment::START;
         }
-        let deferred = self.deferred.first().map_or(Moment::NEVER, |(until, _)| *until);
+        let heads = self.deferred.first().into_iter().chain(self.bulky.deferred.first());
+        let deferred = heads.map(|(until, _)| *until).min().unwrap_or(Moment::NEVER);
         if self.waits.wants_round() { deferred.min(self.next_round_at) } else { deferred }
     }
 }

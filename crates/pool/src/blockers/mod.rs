@@ -67,9 +67,16 @@ impl Blockers {
     /// Adds the clusters of the pooled members, parents and rivals of `txs`.
     pub fn add_clusters_around(&mut self, txs: &[Tx], pool: &Pool) {
         // A pooled member is the spender of its own inputs, so this finds members too.
+        let mut last = [None; 2];
         for outpoint in txs.iter().flat_map(Tx::outpoints) {
+            if self.is_incomplete {
+                return;
+            }
             let neighbours = [pool.spender(&outpoint), pool.key_of(&outpoint.txid)];
-            neighbours.into_iter().flatten().for_each(|key| self.add_cluster(key, pool));
+            // Each costs a search of the list, and a transaction's inputs mostly have the same.
+            let fresh = neighbours.into_iter().filter(|key| !last.contains(key));
+            fresh.flatten().for_each(|key| self.add_cluster(key, pool));
+            last = neighbours;
         }
     }
 

@@ -215,3 +215,108 @@ fn a_second_restore_brings_the_ancestors_that_the_first_could_not() {
     assert_eq!(restored.import(&rig.exports()[0]), ImportOutcome::Known);
     assert!(family[..100].iter().all(|tx| restored.pool.contains(&tx.txid())));
 }
+
+/// Saves a sweep of 600 confirmed deposits, and then puts `branch` in the place of their block.
+fn undo_wide_family(rig: &mut Rig, branch: Vec<Tx>) -> (Vec<Tx>, Tx) {
+    let deposits = Vec::from_iter((0..600).map(|at| spend(&[coin(at)], 500).build()));
+    rig.mine(&Vec::from_iter(&deposits));
+    let coins = Vec::from_iter(deposits.iter().map(|tx| Utxo::of(tx, 0)));
+    let sweep = spend(&coins, 200_000).build();
+    rig.submit(&[&sweep]).unwrap();
+    rig.reorganize(1, &[branch, vec![]]);
+    rig.settle();
+    (deposits, sweep)
+}
+
+#[test]
+fn the_conflict_of_an_ancestor_that_a_record_has_no_room_for_comes_and_goes() {
+    let mut rig = Rig::new(Limits::default());
+    let (deposits, sweep) = undo_wide_family(&mut rig, vec![spend(&[coin(599)], 900).build()]);
+    assert_eq!(rig.saved.stats().conflicted, 1);
+    rig.restart();
+    rig.settle();
+    assert_eq!(rig.state(&sweep), Some(Conflicted));
+    rig.reorganize(2, &[deposits, vec![], vec![]]);
+    rig.settle();
+    assert!(rig.pool.contains(&sweep.txid()));
+    assert_eq!(rig.saved.reconciler.records.shared.bytes(), 0);
+}
+
+#[test]
+fn such_a_conflict_is_found_in_a_later_block_after_a_restart() {
+    let mut rig = Rig::new(Limits::default());
+    let (deposits, sweep) = undo_wide_family(&mut rig, vec![]);
+    rig.restart();
+    rig.mine(&Vec::from_iter(&deposits[..599]));
+    assert_eq!(rig.state(&sweep), Some(Waiting));
+    rig.mine(&[&spend(&[coin(599)], 900).build()]);
+    assert_eq!(rig.saved.stats().conflicted, 1);
+    (0..144).for_each(|_| rig.mine(&[]));
+    assert!(rig.is_disk_empty());
+}
+
+#[test]
+fn a_cheap_payment_does_not_wait_for_the_looks_at_an_undone_chain_of_change() {
+    let (mut rig, mut chain) = (Rig::new(Limits::default()), Vec::<Tx>::new());
+    for _ in 0..4 {
+        for _ in 0..50 {
+            let change = chain.last().map_or(coin(0), |tx| Utxo::of(tx, 0));
+            chain.push(spend(&[change], 2_000).build());
+            rig.submit(&[chain.last().unwrap()]).unwrap();
+        }
+        rig.mine(&Vec::from_iter(&chain[chain.len() - 50..]));
+    }
+    let cheap = spend(&[coin(1)], 500).build();
+    rig.submit(&[&cheap]).unwrap();
+    assert!(rig.relay(&[&spend(&[coin(1), coin(2)], 9_000).build()]));
+    rig.reorganize(4, &vec![vec![]; 5]);
+    rig.settle();
+
+    // The block wakes every record of the chain, and ends the payment's rival.
+    rig.reorganize(0, &[vec![chain[0].clone(), spend(&[coin(2)], 900).build()]]);
+    while !rig.pool.contains(&cheap.txid()) {
+        assert!(rig.timeout() <= rig.now);
+        rig.with(Saved::handle_timeout);
+    }
+    assert!(rig.saved.reconciler.work_queue.has_due(), "it had the last look of all");
+    rig.settle();
+    assert!(rig.pool.contains(&chain[64].txid()));
+}
+
+#[test]
+fn a_turn_has_one_look_at_a_large_undone_family_and_those_leave_time_for_other_work() {
+    let mut rig = Rig::new(Limits::default());
+    let mut family = Vec::from_iter((0..400).map(|at| spend(&[coin(at)], 500).build()));
+    let coins = Vec::from_iter(family.iter().map(|tx| Utxo::of(tx, 0)));
+    family.push(spend(&coins, 90_000).outputs(20).build());
+    undo(&mut rig, &family);
+    // Too much is in their way to be listed, so they are looked at again and again.
+    let looks = |rig: &Rig| -> u32 {
+        let entries = rig.saved.reconciler.records.catalog.range(0..20);
+        entries.map(|(_, entry)| u32::from(entry.vain_wakings)).sum()
+    };
+    let before = looks(&rig);
+    rig.run_for(Duration::from_secs(1));
+    assert!((1..=21).contains(&(looks(&rig) - before)), "{} looks", looks(&rig) - before);
+
+    let before = looks(&rig);
+    rig.now += Duration::from_secs(5);
+    rig.with(Saved::handle_timeout);
+    assert_eq!(looks(&rig) - before, 1);
+}
+
+#[test]
+fn a_confirmed_member_does_not_make_a_parcel_too_large_for_the_builders() {
+    let mut rig = Rig::new(Limits::default());
+    let parent = spend(&[coin(0)], 500).outputs(2).build();
+    rig.mine(&[&parent]);
+    let [left, right] = [0, 1].map(|vout| {
+        let funds = Vec::from_iter((1..36).map(|at| spend(&[coin(100 * vout + at)], 500).build()));
+        assert!(funds.iter().all(|tx| rig.relay(&[tx])));
+        let coins = funds.iter().map(|tx| Utxo::of(tx, 0)).chain([Utxo::of(&parent, vout)]);
+        spend(&Vec::from_iter(coins), 20_000).build()
+    });
+    rig.submit(&[&parent, &left, &right]).unwrap();
+    let shown = rig.saved.reconciler.records.cache.best_pooled().next().unwrap();
+    assert_eq!((shown.txs.len(), shown.joints.len()), (72, 0));
+}

@@ -1,0 +1,93 @@
+//! The line for records that are more than a pool takes in one package.
+//!
+//! A reorganization that undoes chains of change leaves thousands of these. Every block wakes them all,
+//! each look takes milliseconds, and nearly all are in vain. So they take turns with the other records.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ferro_chain::Tx;
+use ferro_pool::Pool;
+use ferro_relay::Moment;
+
+use super::catalog::{Rank, RecordSlot};
+use super::disk::format::Serial;
+
+/// This many looks at other records take about as long as one at a bulky record.
+const OTHERS_PER_TURN: usize = if cfg!(test) { 4 } else { 256 };
+
+/// More than fit in a package.
+const MAX_INPUTS: usize = 2_500;
+
+/// Whether these unconfirmed transactions make a record bulky.
+pub(super) fn is_bulky(txs: &[Tx], pool: &Pool) -> bool {
+    txs.len() > pool.limits().package_txs
+        || txs.iter().flat_map(Tx::outpoints).nth(MAX_INPUTS).is_some()
+}
+
+/// The bulky records, and which of them want a look.
+#[derive(Debug, Default)]
+pub(super) struct BulkyLine {
+    places: BTreeMap<RecordSlot, (Rank, Serial)>,
+    best: BTreeSet<Rank>,
+    /// The same records. The oldest of a chain is the first that a block lets in, whatever it pays.
+    oldest: BTreeSet<(Serial, RecordSlot)>,
+    pub(super) deferred: BTreeSet<(Moment, RecordSlot)>,
+    turns: usize,
+    others_left: usize,
+}
+
+impl BulkyLine {
+    /// Takes a record for bulky, and returns whether that is news.
+    pub(super) fn mark(&mut self, rank: Rank, serial: Serial) -> bool {
+        let is_new = !self.contains(rank.1);
+        self.places.entry(rank.1).or_insert((rank, serial));
+        is_new
+    }
+
+    /// Undoes that, and returns whether it was due.
+    pub(super) fn unmark(&mut self, slot: RecordSlot) -> bool {
+        let was_due = self.remove(slot);
+        self.places.remove(&slot);
+        was_due
+    }
+
+    pub(super) fn contains(&self, slot: RecordSlot) -> bool {
+        self.places.contains_key(&slot)
+    }
+
+    /// Returns whether the record is bulky. If not, it does nothing.
+    pub(super) fn make_due(&mut self, slot: RecordSlot) -> bool {
+        let Some(&(rank, serial)) = self.places.get(&slot) else { return false };
+        if self.best.insert(rank) {
+            self.oldest.insert((serial, slot));
+        }
+        true
+    }
+
+    /// The record is no longer due. Returns whether it was.
+    pub(super) fn remove(&mut self, slot: RecordSlot) -> bool {
+        let Some((rank, serial)) = self.places.get(&slot) else { return false };
+        self.best.remove(rank) && self.oldest.remove(&(*serial, slot))
+    }
+
+    pub(super) fn has_due(&self) -> bool {
+        !self.best.is_empty()
+    }
+
+    /// Counts a look at another record, and returns whether those may have it.
+    pub(super) fn gives_way(&mut self) -> bool {
+        let gives_way = self.others_left > 0;
+        self.others_left = self.others_left.saturating_sub(1);
+        gives_way
+    }
+
+    /// The best, the oldest and the deferred in turn. A look at the oldest is the least work.
+    pub(super) fn next(&mut self, now: Moment) -> Option<RecordSlot> {
+        let (best, oldest) = (self.best.first(), self.oldest.first());
+        let (best, oldest) = (best.map(|it| it.1), oldest.map(|it| it.1));
+        let deferred = self.deferred.first().filter(|it| it.0 <= now).map(|it| it.1);
+        let slot = [best, oldest, deferred, oldest][self.turns % 4].or(oldest).or(deferred)?;
+        (self.turns, self.others_left) = (self.turns + 1, OTHERS_PER_TURN);
+        Some(slot)
+    }
+}
