@@ -6,9 +6,10 @@ repeated for a pass. Each had a release build and 60 s of faults. The light prof
 
     python3 tests/outside/promises/promise_check.py --profile PROFILE --seed SEED
 
-These 165 runs had 2282 faults. Seeds 7401 to 7417 are one pass over every profile, at 999a5e3. Seeds 8101 to 8129 are a second, by another reviewer, with five seeds each of `cold`, `pruned` and `builders`.
+These 182 runs had 2521 faults. Seeds 7401 to 7417 are one pass over every profile, at 999a5e3. Seeds 8101 to 8129 are a second, by another reviewer, with five seeds each of `cold`, `pruned` and `builders`.
 Seeds 8501 to 8517 are a third, at c3c7329, by yet another. Seeds 8601 to 8617 are a fourth, at 1038d5b, by a new reviewer and each on cores of its own.
 Seeds 8621 to 8635 add five each of `cold`, `pruned` and `builders`. Seeds 8801 to 8817 repeat that reviewer's pass at 7efbf7d.
+Seeds 8901 to 8917 are a [tester's](testers.md) pass at bce0f29.
 
 | Commit | Profile | Seed | Faults | Acknowledged | Verdict | Why |
 |---|---|--:|--:|--:|---|---|
@@ -177,6 +178,23 @@ Seeds 8621 to 8635 add five each of `cold`, `pruned` and `builders`. Seeds 8801 
 | 7efbf7d | `reorg` | 8815 | 8 | 165,925 | held |  |
 | 7efbf7d | `builders` | 8816 | 6 | 150,527 | held |  |
 | 7efbf7d | `stacked` | 8817 | 8 | 158,083 | held |  |
+| bce0f29 | `mixed` | 8901 | 29 | 22,393 | held | |
+| bce0f29 | `calm` | 8902 | 0 | 25,015 | held | |
+| bce0f29 | `timer` | 8903 | 18 | 26,223 | held | |
+| bce0f29 | `scarce` | 8904 | 21 | 19,483 | held | |
+| bce0f29 | `floors` | 8905 | 7 | 13,906 | held | |
+| bce0f29 | `gossip` | 8906 | 18 | 24,307 | held | |
+| bce0f29 | `gossip+floors` | 8907 | 6 | 16,271 | held | |
+| bce0f29 | `island` | 8908 | 9 | 11,078 | held | |
+| bce0f29 | `pruned` | 8909 | 7 | 28,859 | held | |
+| bce0f29 | `lost-chain` | 8910 | 1 | 9,705 | **B3, R6 broken** |The same as 7104 |
+| bce0f29 | `disks` | 8911 | 40 | 23,960 | held | |
+| bce0f29 | `cold` | 8912 | 9 | 22,942 | held | |
+| bce0f29 | `quota` | 8913 | 27 | 18,011 | held | |
+| bce0f29 | `gateway` | 8914 | 23 | 24,488 | held | |
+| bce0f29 | `reorg` | 8915 | 8 | 177,515 | **S17 broken** |[Overlapping readings](#overlapping-readings) |
+| bce0f29 | `builders` | 8916 | 8 | 147,244 | held | |
+| bce0f29 | `stacked` | 8917 | 8 | 161,377 | **S27 broken** |[Refusals after packet loss](#refusals-after-packet-loss) |
 
 ## A confirmed ladder is called invalid
 
@@ -217,6 +235,16 @@ come since, so it [went on saving what it took before](../../docs/spec-notes.md)
 A relay that kept two blocks saved a payment whose parent and grandparent had confirmed in block 115, when its tip was at 117 or 118. A second later it had started over, on a branch that spent the grandparent's coin.
 It called those two `conflicted`, and the payment `waiting` for the remaining 68 s. It had deleted block 115 before the payment came, so the record held nothing of its parent.
 The bug is new: [conflict-of-a-pruned-parent-goes-unseen](../bugs/conflict-of-a-pruned-parent-goes-unseen.md).
+
+## Overlapping readings
+
+A template left out a payment that a reading of the pool had. The check takes that reading for the earlier, but the two calls were under way together, from 15.501 s and 15.505 s, and the node served the template first.
+So the report is the check's mistake. The check was not changed, and can make it again.
+
+## Refusals after packet loss
+
+Once, 2.3 s after a spell of 12% loss, a status named neither of two builders that still refused a package. Both were named again within 1.2 s. The likely cause is a courier link that was replaced, which voids
+a builder's answers until it gives them anew. That was not reproduced.
 
 ## The project's own fault runs
 
@@ -262,6 +290,8 @@ These had four or five cores. *Ample* and *scarce* are `tools/campaign`. *Mishap
 | 1038d5b | ample | 8619 | 21 | passed |
 | 7efbf7d | scarce | 8818 | 21 | passed |
 | 7efbf7d | ample | 8819 | 24 | passed |
+| bce0f29 | scarce | 8918 | 21 | passed |
+| bce0f29 | ample | 8919 | 23 | passed |
 
 Two more, with seeds 7133 and 7135, were started by mistake in a network whose loopback was down, and never began. Nor did 8131 to 8136, which were given a list of expected failures that was newer than the program.
 
