@@ -17,7 +17,7 @@ As in [replaced-ladder-outlives-its-bump](replaced-ladder-outlives-its-bump.md),
 
 ## Fix
 
-A superseded record is marked as abandoned once the payment that ended it has confirmed.
+A superseded record is marked as abandoned once the payment that ended it has confirmed. A tester of that fix showed that a backup from before the block lacks the mark. It now has [another](refill-shows-a-replaced-ladder.md).
 
 ## Cost
 

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a tester who checked clients' records against the promises
 - **Cases:** none
-- **Tests:** `a_node_that_cannot_save_what_it_lacks_is_not_heard`
+- **Tests:** `a_node_that_cannot_save_what_it_lacks_is_not_heard`, `a_node_whose_repair_hangs_on_its_disk_is_stuck`
 
 ## How it showed
 
@@ -17,7 +17,7 @@ A node was heard for as long as it stayed up, whatever it lacked.
 
 ## Fix
 
-A node is not heard while it reports trouble with saving and its repair fails, unless all are so. The gateway tells `missed` when that begins and ends, which covers what the node told just before.
+A node is not heard while it reports trouble with saving and lacks records, unless all are so. At first its repair had to fail, and a tester of the fix showed that on a hung disk it never does. The gateway tells `missed` when that begins and ends, which covers what the node told just before.
 
 Ignoring every node that lacks a change was turned down. Nodes lack some for a moment after each block, and every block would then be a gap.
 

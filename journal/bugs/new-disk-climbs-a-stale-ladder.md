@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a tester of the operator's tools
 - **Cases:** none
-- **Tests:** `a_new_disk_climbs_no_ladder_that_a_stale_source_gives_it_first`, `a_ladder_that_a_refill_brings_climbs_only_after_the_next_comparison`
+- **Tests:** `a_new_disk_climbs_no_ladder_that_a_stale_source_gives_it_first`, `a_ladder_that_a_refill_brings_climbs_only_after_the_next_comparison`, `a_ladder_that_is_restored_to_the_only_node_that_is_up_climbs`
 
 ## How it showed
 
@@ -19,7 +19,7 @@ A node held back only the ladders that it had at its start, and only if its disk
 
 A gateway announces a refill, by `setrefilled` with `done` false. That raises a doubt about every ladder that is imported until a later comparison answers it. A gateway that starts releases nobody until all its nodes have answered, or have had the time to.
 
-At first every import behind a gateway was a doubt. An older test showed that a ladder which was restored while the gateway was off then never climbed.
+At first every import behind a gateway was a doubt. An older test showed that a ladder which was restored while the gateway was off then never climbed. And a tester of the fix found the same at the only node that was up, so a refill is announced only once a source has something to give.
 
 ## Cost
 

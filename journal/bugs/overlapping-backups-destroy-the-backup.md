@@ -17,7 +17,7 @@ Each backup removed any draft that it found, made its own under that name, and i
 
 ## Fix
 
-A backup locks `FILE.lock` before it touches the draft, and fails if another holds that lock.
+A backup locks `FILE.lock` before it touches the draft, and fails if another holds that lock. Any user may read it: a tester of the fix found that a private one, left by root, stopped the backups of the node's user.
 
 ## Cost
 

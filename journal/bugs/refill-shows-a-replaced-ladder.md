@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a tester of the operator's tools
 - **Cases:** none
-- **Tests:** `an_ended_ladder_is_moved_after_the_abandoned_bump_that_ended_it`
+- **Tests:** `an_ended_ladder_is_moved_after_the_abandoned_bump_that_ended_it`, `a_replaced_ladder_stays_ended_if_it_is_moved_and_its_bump_is_not`, `another_nodes_word_ends_a_record_that_is_new_here_and_none_that_is_live`
 
 ## How it showed
 
@@ -19,8 +19,10 @@ No export says that a record is superseded, so a bump must arrive before what it
 
 Ended records are read in just the listed order, and a gateway copies them one part at a time. A restore sorts them itself, so older backups are safe too.
 
-An export that says "superseded" was turned down. A backup can hold a package that was bumped while it was taken, without the bump, and a restore would then have neither.
+Order alone was not enough. A tester of that fix had top rungs confirm when the bump's import failed, and when a gateway listed a ladder without its bump during a restore.
+So a record that was listed as ended is now fetched with a mark, and a node that lacks it saves it as superseded. The mark ends no copy that is live, since its bump may be on one disk and then be lost.
+A record that was open in the listing gets none, and a backup lists once more, so that it has the bump of each marked record.
 
 ## Cost
 
-A refill copies ended records with one fetch at a time, and reads some pages of large ones twice. A restore reads their lines twice. One that reads a pipe keeps the file's order, which is right only for a backup of this version.
+A refill copies ended records with one fetch at a time, and reads some pages of large ones twice. A restore reads their lines twice, and a backup that has any lists twice. `listpackages` has the option `endings`. Older nodes neither give nor heed the mark, so they and their backups have only the order, and a restore from a pipe has only the file's.

@@ -4,14 +4,14 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
-use std::fs::{self, File, OpenOptions, TryLockError};
+use std::fs::{self, File, OpenOptions, Permissions, TryLockError};
 use std::io::{BufRead, BufReader, BufWriter, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
-use ferro_gateway::transfer::{DIGITS_PER_BATCH, Failures, Fetch, import, list};
+use ferro_gateway::transfer::{DIGITS_PER_BATCH, Failures, Fetch, Listed, import, list};
 use ferro_rpc::client::Client;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Deserialize;
@@ -83,7 +83,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 async fn backup(client: &Client, path: &Path) -> anyhow::Result<String> {
     // Two at once would put each other's drafts in place.
     let lock = path.with_added_extension("lock");
-    let lock = OpenOptions::new().append(true).create(true).mode(0o600).open(lock)?;
+    // It stays, and another user may take the next backup.
+    let own = OpenOptions::new().append(true).create(true).open(&lock);
+    let lock = own.or_else(|error| File::open(&lock).map_err(|_| error))?;
+    _ = lock.set_permissions(Permissions::from_mode(0o644));
     match lock.try_lock() {
         Err(TryLockError::WouldBlock) => bail!("another backup to this file is running"),
         locked => locked?,
@@ -118,6 +121,8 @@ async fn write_records(client: &Client, out: &mut impl Write) -> anyhow::Result<
         let mut listed = list(client).await?;
         listed.retain(|it| asked.insert(it.id));
         let (mut fetch, bar) = (Fetch::new(&listed), progress(listed.len() as u64));
+        // A listing may miss the bump of a record that it finds idle. Only the first is sure of another.
+        fetch.with_endings = pass == 0;
         while let Some(page) = fetch.next(client).await? {
             page.iter().try_for_each(|it| writeln!(out, "{}", it.entry))?;
             entries += page.len();
@@ -127,7 +132,9 @@ async fn write_records(client: &Client, out: &mut impl Write) -> anyhow::Result<
         failures.add(fetch.failures);
         asked.retain(|id| !fetch.gone.contains(id));
         // Under a loop of bumps, some idle record goes in every pass.
-        if !listed.iter().any(|it| fetch.gone.contains(&it.id) && (pass == 0 || !it.is_idle())) {
+        let needs_a_pass =
+            |it: &Listed| if it.is_idle() { pass == 0 } else { fetch.gone.contains(&it.id) };
+        if !listed.iter().any(needs_a_pass) {
             return Ok((entries, failures));
         }
     }

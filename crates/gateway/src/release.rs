@@ -13,7 +13,7 @@ use crate::nodes::{Node, Nodes, Standing};
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Has a node that is not current doubt the ladders that it is about to be given. With a new disk it knows of no gateway.
-pub async fn announce(node: Node) {
+pub async fn announce(node: &Node) {
     let Standing { identity, is_current: false, .. } = node.standing() else { return };
     let params = json!([identity.map(|it| it.to_string()), false]);
     // An older node refuses the second, and must be refilled all the same.

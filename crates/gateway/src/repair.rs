@@ -139,8 +139,7 @@ pub async fn run(nodes: Nodes) {
                 let window =
                     window.filter(|_| standing.is_complete && !has_missed && !can_be_sound);
                 let (buried, turns) = (buried.clone(), turns[node.index].clone());
-                let work = repair_node(node.clone(), window, since, buried, turns);
-                *repair = Some(tokio::spawn(release::announce(node).then(|()| work)));
+                *repair = Some(tokio::spawn(repair_node(node, window, since, buried, turns)));
             } else if !differs {
                 node.update(|it| (it.missing, it.repair_error) = (0, None));
                 if surveyed.contains(&node.index) && surveyed.len() >= nodes.quorum() {
@@ -301,6 +300,9 @@ async fn copy_missing(
     let mut missing = find_missing(from, to, window).await?;
     missing.retain(|it| !lock(buried).contains(&(from.index, it.id, it.version)));
     to.update(|it| it.missing = missing.len() as u64);
+    if !missing.is_empty() {
+        release::announce(to).await;
+    }
     let mut failures = Failures::default();
     // An idle record that came before its bump would be offered until then, and the bump may be idle too.
     for part in missing.chunk_by(|a, b| a.is_idle() == b.is_idle()) {

@@ -79,6 +79,11 @@ pub fn with_wrong_clock(node: &Node) -> NodeEntry {
 /// An address at which `guard` sees each whole request first, and says whether it goes on to `node`.
 /// Each has a connection of its own, so the node may restart while one is held.
 pub fn with_guard(node: &Node, guard: impl Fn(&str) -> bool + Send + Sync + 'static) -> NodeEntry {
+    with_edit(node, move |request| if guard(request) { request.to_owned() } else { String::new() })
+}
+
+/// The same, but what goes on is what `edit` returns, if anything.
+pub fn with_edit(node: &Node, edit: impl Fn(&str) -> String + Send + Sync + 'static) -> NodeEntry {
     let (listener, address) = (TcpListener::bind("127.0.0.1:0").unwrap(), node.address());
     let rpc = format!("http://{}", listener.local_addr().unwrap());
     let serve = Arc::new(move |near: TcpStream| {
@@ -87,7 +92,8 @@ pub fn with_guard(node: &Node, guard: impl Fn(&str) -> bool + Send + Sync + 'sta
         let head = request.to_lowercase();
         let length = head.lines().find_map(|it| it.strip_prefix("content-length: "));
         reader.take(length.map_or(0, |it| it.parse().unwrap())).read_to_string(&mut request)?;
-        if request.is_empty() || !guard(&request) {
+        let request = if request.is_empty() { request } else { edit(&request) };
+        if request.is_empty() {
             return Ok(());
         }
         let mut far = TcpStream::connect(address)?;

@@ -1,5 +1,6 @@
 //! Backups, restores and refills account for every record, whatever its size and whatever happens to it.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Command, Output};
 use std::sync::{Arc, Mutex};
@@ -15,7 +16,7 @@ use serde_json::json;
 use crate::gateway::{health, knows, until_down, until_healthy};
 use crate::gateway_reads::cut_off;
 use crate::harness::*;
-use crate::tap::{Gate, Tap, with_guard};
+use crate::tap::{Gate, Tap, with_edit, with_guard};
 
 fn packages(verb: &str, node: &NodeEntry, file: &Path) -> Output {
     let mut command = Command::new(program());
@@ -115,6 +116,8 @@ fn a_backup_does_not_put_the_draft_of_another_in_place() {
         written
     });
     assert!(written.unwrap().unwrap().ends_with("{\"entries\":1}\n"));
+    // Another user may take the next.
+    assert_eq!(file.with_extension("lock").metadata().unwrap().mode() & 0o044, 0o044);
 }
 
 #[test]
@@ -173,6 +176,13 @@ fn end_a_ladder_and_its_bump(node: &Node) -> [Tx; 2] {
     rungs
 }
 
+/// The start of the record of this kind, which no other has.
+fn head_of(node: &Node, kind: &str) -> String {
+    let page = node.call("listpackages", json!([{"superseded": true}]));
+    let mut entries = page["packages"].as_array().unwrap().iter();
+    entries.find(|it| it["kind"] == kind).unwrap()["record"].as_str().unwrap()[..80].to_owned()
+}
+
 /// An address of `node`, and every request that has gone through it.
 fn overheard(node: &Node) -> (NodeEntry, Arc<Mutex<String>>) {
     let requests = Arc::<Mutex<String>>::default();
@@ -189,7 +199,8 @@ fn an_ended_ladder_is_moved_after_the_abandoned_bump_that_ended_it() {
     for is_refill in [false, true] {
         let network = Network::start("--nodes 2 --builders 1");
         let (source, file) = (&network[0], network.dir().join("backup"));
-        let rungs = end_a_ladder_and_its_bump(source);
+        end_a_ladder_and_its_bump(source);
+        let heads = ["package", "ladder"].map(|kind| head_of(source, kind));
         // So many ended records take several pages, and all come between the two in a node's own order.
         for coin in 0..200 {
             let large =
@@ -210,9 +221,8 @@ fn an_ended_ladder_is_moved_after_the_abandoned_bump_that_ended_it() {
             fs::write(&file, lines.join("\n")).unwrap();
             succeed("restore", &target, &file);
         }
-        let child = bump(&commitment(900), 901, 5_000).build();
-        let place = |tx: &Tx| requests.lock().unwrap().find(&hex(tx)).unwrap();
-        assert!(place(&child) < place(&rungs[1]), "refill: {is_refill}");
+        let places = heads.map(|head| requests.lock().unwrap().find(&head).unwrap());
+        assert!(places.is_sorted(), "refill: {is_refill}");
     }
 }
 
@@ -242,6 +252,49 @@ fn a_new_disk_climbs_no_ladder_that_a_stale_source_gives_it_first() {
     gate.open();
     until("the ending", || !knows(new, &rungs[0]));
     assert!(network[0].holds([&child]));
+}
+
+#[test]
+fn a_replaced_ladder_stays_ended_if_it_is_moved_and_its_bump_is_not() {
+    for is_refill in [false, true] {
+        let network = Network::start("--nodes 2 --builders 1");
+        let (source, target, file) = (&network[0], &network[1], network.dir().join("backup"));
+        let rungs = end_a_ladder_and_its_bump(source);
+        let child = head_of(source, "package");
+        let is_live = if is_refill {
+            // The bump's import is refused, as by a disk that fails once.
+            let entry =
+                with_edit(target, move |request| request.replace(&child, &"0".repeat(child.len())));
+            let _gateway = network.gateway_to(&[source.entry.clone(), entry], 1);
+            until("the refill", || count(target) == 2);
+            knows(target, &rungs[0])
+        } else {
+            succeed("backup", &source.entry, &file);
+            fs::write(&file, fs::read_to_string(&file).unwrap().replace(&child, "00")).unwrap();
+            assert!(!packages("restore", &target.entry, &file).status.success());
+            assert_eq!(count(target), 2);
+            knows(target, &rungs[0])
+        };
+        assert!(!is_live, "refill: {is_refill}");
+    }
+}
+
+#[test]
+fn a_ladder_that_is_restored_to_the_only_node_that_is_up_climbs() {
+    let network = Network::start("--nodes 4 --builders 1");
+    let (node, file, parent) = (&network[1], network.dir().join("backup"), commitment(0));
+    let rungs = [1_000, 9_000].map(|fee_sat| bump(&parent, 1, fee_sat).build());
+    node.call("submitladder", json!([hexes([&parent]), hexes(&rungs), 50]));
+    succeed("backup", &node.entry, &file);
+    let _gateway = network.gateway(1.., 2);
+    network[2..].iter().for_each(Node::kill);
+    empty(node);
+    // Two periods of repair.
+    thread::sleep(Duration::from_secs(1));
+    succeed("restore", &node.entry, &file);
+    until("the first rung", || node.holds([&rungs[0]]));
+    network[0].mine_only([]);
+    until("the climb", || node.holds([&rungs[1]]));
 }
 
 #[test]

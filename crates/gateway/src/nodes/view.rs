@@ -136,7 +136,9 @@ impl View {
     /// Whether node `index` lacks changes that it cannot save, while another does not. It goes on telling
     /// of packages that have ended.
     pub fn is_stuck(&self, index: usize) -> bool {
-        let fails = |it: &Standing| it.repair_error.is_some() && !it.saving_troubles.is_empty();
+        let fails = |it: &Standing| {
+            (it.missing > 0 || it.repair_error.is_some()) && !it.saving_troubles.is_empty()
+        };
         fails(&self.all[index]) && self.all.iter().any(|it| it.is_up && !fails(it))
     }
 
@@ -299,6 +301,16 @@ mod tests {
         assert_eq!(view.jumps, jumps);
         set(&mut view, 0, None);
         assert_eq!(view.jumps, jumps + 1);
+    }
+
+    #[test]
+    fn a_node_whose_repair_hangs_on_its_disk_is_stuck() {
+        let mut view = View::new(2);
+        (0..2).for_each(|index| _ = set(&mut view, index, Some(tip(1, 1))));
+        view.all[0].missing = 1;
+        assert!(!view.is_stuck(0));
+        view.all[0].saving_troubles.push("packages cannot be saved to the disk".into());
+        assert!(view.is_stuck(0));
     }
 
     #[test]

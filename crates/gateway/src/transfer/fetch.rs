@@ -25,6 +25,8 @@ pub struct Fetch {
     parts: Vec<Vec<u64>>,
     /// The place of each idle record. Those must come in order, since one may be all that ends another.
     idle: HashMap<u64, usize>,
+    /// Whether those are marked as such, so that they stay idle even if their bumps do not arrive.
+    pub with_endings: bool,
     /// A page that has been read, and the txids of the ancestors that must still go ahead of it.
     page: Vec<Fetched>,
     ancestors: BTreeSet<String>,
@@ -63,7 +65,7 @@ impl Fetch {
         let parts = parts.map(|part| part.iter().map(|it| it.id).collect()).collect();
         let idle = listed.iter().filter(|it| it.is_idle()).map(|it| it.id).zip(0..).collect();
         let (page, ancestors, earlier_failures, gone, failures) = Default::default();
-        Self { parts, idle, page, ancestors, earlier_failures, gone, failures }
+        Self { parts, idle, with_endings: true, page, ancestors, earlier_failures, gone, failures }
     }
 
     /// As many as the node gives at once, or `None` when all are accounted for. Ancestors come before
@@ -99,8 +101,20 @@ impl Fetch {
         let mut vain_tries = 0;
         while let Some(mut ids) = self.parts.pop() {
             let names: Vec<String> = ids.iter().map(|id| format!("{id:016x}")).collect();
-            let query = json!([{"ids": names, "limit": ids.len(), "superseded": true}]);
+            let mut query = json!([{"ids": names, "limit": ids.len(), "superseded": true}]);
+            let is_idle = self.idle.contains_key(&ids[0]);
+            if is_idle && self.with_endings {
+                query[0]["endings"] = true.into();
+            }
             let page: Page = match ask(port, "listpackages", query).await {
+                // An older node does not know the option.
+                Err(CallError::Rpc(error))
+                    if self.with_endings && error.message.contains("`endings`") =>
+                {
+                    self.with_endings = false;
+                    self.parts.push(ids);
+                    continue;
+                }
                 Err(CallError::Rpc(error)) if self.may_go_on_after(&error) => {
                     self.narrow_down(ids, error);
                     continue;
@@ -108,8 +122,7 @@ impl Fetch {
                 page => page?,
             };
             // The node has picked by an order of its own, so ask for as few as it gives whole.
-            if page.total > page.packages.len() && ids.len() > 1 && self.idle.contains_key(&ids[0])
-            {
+            if page.total > page.packages.len() && ids.len() > 1 && is_idle {
                 let count = (page.packages.len().min(ids.len()) / 2).max(1);
                 self.parts.extend(ids.chunks(count).rev().map(Vec::from));
                 continue;

@@ -39,6 +39,8 @@ pub struct Query {
     pub left_out: Option<RangeInclusive<Stamp>>,
     /// Superseded packages too. A superseded ladder is always listed.
     pub with_superseded: bool,
+    /// Whether exports say that they are superseded. Ask for that only if their bumps are moved too.
+    pub with_endings: bool,
     /// Only these.
     pub ids: Option<BTreeSet<PackageId>>,
     /// Only those whose bucket is true. There are as many buckets as this is long.
@@ -73,7 +75,7 @@ pub struct Listed {
     pub stamp: Stamp,
     /// The same on two nodes that have the same copy of it.
     pub version: u64,
-    /// Why it is idle, if it is. Only an abandonment is exported with it.
+    /// Why it is idle, if it is.
     pub ending: Option<Ending>,
     /// Which call made it.
     pub kind: RecordKind,
@@ -178,7 +180,9 @@ impl Listing {
         for (cursor, slot) in std::iter::from_fn(|| self.best.pop()).take(SLOTS_PER_SLICE / 2) {
             // The slot may hold another record by now, or none.
             if catalog.get(slot).is_some_and(|entry| self.query.picks(entry)) {
-                self.page.push(Listed::new(cursor, slot, reconciler, chain));
+                let mut listed = Listed::new(cursor, slot, reconciler, chain);
+                listed.note.is_superseded &= self.query.with_endings;
+                self.page.push(listed);
             }
         }
         Ok(self.best.is_empty())

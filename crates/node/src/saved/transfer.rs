@@ -45,8 +45,6 @@ impl Export {
         let txids = record.txids(note.progress.shown.into()).collect();
         let rungs = record.rungs().iter().map(|rung| &rung.child).map(Tx::txid).collect();
         let (body, mut bytes) = (Body::new(record, confirmed_ancestors).encode(), Vec::new());
-        // Else a package could be ended everywhere by a bump that is on one disk, and then lost.
-        let note = Note { is_superseded: false, ..note };
         bytes.varint(body.len() as u64).bytes(&body).bytes(&note.encode());
         bytes.extend(checksum(&bytes));
         Self { txids, rungs, ancestors, bytes }
@@ -67,7 +65,6 @@ impl Import {
             .map_err(|Excess(what)| WireError::Invalid(what))?;
         // A block template must never rest on another node's word.
         record.is_verified = false;
-        let note = Note { is_superseded: false, ..note };
         Ok(Self { body: Body::new(record, confirmed_ancestors), note, is_awaited: false })
     }
 }

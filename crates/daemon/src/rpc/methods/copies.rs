@@ -38,7 +38,8 @@ pub(super) const METHODS: &[Method] = &[
             "{}",
             "`after`: the `next` of the page before; `limit`: 1,000 by default and at most 10,000, \
              or 100,000 if `brief`; `brief`: leave out what must be read from the disk; `superseded`: \
-             list superseded packages too, which a backup needs. The rest are filters: `state`, \
+             list superseded packages too, which a backup needs; `endings`: mark their records, so that a node \
+             that lacks one saves it as superseded even if its bump has not come. The rest are filters: `state`, \
              `txid`, `ids`, and as in `getpackagedigests`, `before_stamp`, `after_stamp`, and \
              `buckets` with `in_buckets`, a list of bucket numbers",
         )],
@@ -272,6 +273,7 @@ struct Options {
     limit: Option<usize>,
     brief: bool,
     superseded: bool,
+    endings: bool,
     state: Option<String>,
     txid: Option<Txid>,
     ids: Option<Vec<String>>,
@@ -305,6 +307,7 @@ impl Options {
             states: state.transpose()?,
             left_out: left_out(self.before_stamp.map(Stamp), self.after_stamp.map(Stamp)),
             with_superseded: self.superseded,
+            with_endings: self.endings,
             ids: self.ids.map(|ids| ids.iter().map(id).collect()).transpose()?,
             buckets,
             txid: self.txid,

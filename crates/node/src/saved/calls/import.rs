@@ -96,7 +96,9 @@ fn merge(
     if is_package {
         body.record.terms = Terms::Package;
     }
-    (note.is_abandoned, note.is_superseded) = (is_abandoned, is_stale && entry.is_superseded);
+    // Another node's word ends nothing that is live here. Its bump may be on one disk, and then be lost.
+    note.is_superseded = is_stale && entry.is_superseded || note.is_superseded && entry.is_idle();
+    note.is_abandoned = is_abandoned;
     Ok(())
 }
 

@@ -52,7 +52,7 @@ pub(in crate::saved) struct EncodedTxs(pub Vec<u8>);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(in crate::saved) struct Note {
     pub is_abandoned: bool,
-    /// This node's own finding, which no export has.
+    /// This node's own finding. An export has it only on request.
     pub is_superseded: bool,
     /// The block that holds its conflict. The chain knows that a coin is spent, but not since when.
     pub conflict: Option<(u32, BlockHash)>,
