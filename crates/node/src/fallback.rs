@@ -1,6 +1,6 @@
 //! A payment goes by courier after all, unless the builders show that gossip has brought it to them.
 
-use ferro_relay::courier::{Contents, Lost, ParcelId};
+use ferro_relay::courier::{Contents, ParcelId};
 
 use crate::Node;
 
@@ -30,14 +30,9 @@ impl Node {
             self.gossip.show_own(txs, now);
         }
         let (links, floor) = (|| self.courier.links_with_summaries(), self.courier.lowest_floor());
-        let lost = self.monitor.handle_timeout(links, floor, &mut self.outbox, now);
-        for Lost { id, contents, is_new } in lost {
+        for lost in self.monitor.handle_timeout(links, floor, &mut self.outbox, now) {
             self.fallback_payments += 1;
-            if is_new {
-                self.courier.send_payment(id, contents, &mut self.outbox, now);
-            } else {
-                self.courier.resume(id, contents);
-            }
+            self.courier.send_payment(lost, &mut self.outbox, now);
         }
     }
 }

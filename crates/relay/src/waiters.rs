@@ -32,11 +32,14 @@ impl<W: Copy + Ord, E: Copy> Waiters<W, E> {
         self.by_key.is_empty()
     }
 
-    /// Notes that something happened to a key. Of several events, the first is kept.
-    pub(crate) fn mark(&mut self, key: u64, event: E) {
-        if self.first(key).is_some() {
+    /// Notes that something happened to a key, and says whether anyone waits for it. Of several events, the
+    /// first is kept.
+    pub(crate) fn mark(&mut self, key: u64, event: E) -> bool {
+        let is_awaited = self.first(key).is_some();
+        if is_awaited {
             self.marked.entry(key).or_insert(event);
         }
+        is_awaited
     }
 
     pub(crate) fn is_marked(&self) -> bool {

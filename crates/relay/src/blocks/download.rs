@@ -169,6 +169,8 @@ pub(super) struct Body {
     is_asked: Vec<bool>,
     /// Everything before this position is here or asked for.
     first_unasked: usize,
+    /// How many transactions one request names.
+    per_request: usize,
     received_bytes: u64,
     is_bulky: bool,
 }
@@ -197,6 +199,7 @@ impl Body {
             unfinished_pages: pages.iter().filter(|page| page.missing > 0).count(),
             is_asked: vec![false; found.slots.len()],
             first_unasked: 0,
+            per_request: MAX_REQUESTED_TXS,
             received_bytes: 0,
             outline,
             ids,
@@ -207,6 +210,12 @@ impl Body {
 
     /// Takes transactions, and checks each page that they fill. A wrong page is emptied.
     pub(super) fn add(&mut self, positions: &[u32], txs: Vec<Tx>, link: LinkId) -> Result<(), Lie> {
+        if txs.len() < positions.len() {
+            // They are large, so a few long requests would bring a few answers in each round trip. A peer
+            // gains nothing by causing this, since all that is missing still fits one window.
+            let missing: usize = self.pages.iter().map(|page| page.missing).sum();
+            self.per_request = missing.div_ceil(WINDOW - 1).max(txs.len()).min(MAX_REQUESTED_TXS);
+        }
         for (position, tx) in positions.iter().zip(txs) {
             let slot = &mut self.found.slots[*position as usize];
             if slot.is_some() {
@@ -254,7 +263,7 @@ impl Body {
 
     fn next_positions(&mut self) -> Vec<u32> {
         let mut positions = Vec::new();
-        while positions.len() < MAX_REQUESTED_TXS && self.first_unasked < self.is_asked.len() {
+        while positions.len() < self.per_request && self.first_unasked < self.is_asked.len() {
             let position = self.first_unasked;
             if self.found.slots[position].is_none() && !self.is_asked[position] {
                 self.is_asked[position] = true;

@@ -12,7 +12,7 @@ pub(super) const MAX_QUESTIONS: usize = u16::BITS as usize;
 /// The transactions in one question: a whole package.
 pub(super) const MAX_NAMES: usize = 64;
 
-/// Does the builder's pool have all of this parcel, with witnesses that are no heavier?
+/// Does the builder have all of this parcel, with witnesses that are no heavier?
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Question {
     pub(super) id: ParcelId,
@@ -44,13 +44,18 @@ impl Question {
         fits.then(|| Self { id, names: txs.iter().map(name).collect() })
     }
 
-    /// The pool's own copies of the transactions, if it has them all.
-    pub(super) fn find_in(&self, pool: &Pool) -> Option<Vec<Tx>> {
+    /// The pool's own copies of the transactions, if it has all that have not confirmed.
+    pub(super) fn find_in(
+        &self,
+        pool: &Pool,
+        has_confirmed: impl Fn(u64) -> bool,
+    ) -> Option<Vec<Tx>> {
         let find = |name: &Name| {
             let fits = |tx: &&Tx| start_of(&tx.txid()) == name.start && tx.vsize() <= name.vsize;
             pool.with_prefix(name.start as u32).map(|(_, tx)| tx).find(fits).cloned()
         };
-        self.names.iter().map(find).collect()
+        let found = self.names.iter().map(|name| (name.start, find(name)));
+        found.filter(|(start, tx)| tx.is_some() || !has_confirmed(*start)).map(|it| it.1).collect()
     }
 
     pub(super) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {

@@ -91,6 +91,7 @@ impl Endpoint {
     /// Blocks have been undone. What was held in them has no watch.
     pub fn handle_reorganization(&mut self) {
         self.reorganizations += 1;
+        self.watches.handle_reorganization();
     }
 
     /// Notes whether a sender looks in our summaries for the parcels that we lose.
@@ -273,7 +274,8 @@ impl Endpoint {
         let (mut held, mut ops) = (0, 0);
         for (bit, question) in questions.iter().enumerate() {
             ops += NAME_OPS * question.names.len() as u64;
-            let Some(txs) = question.find_in(cx.pool) else { continue };
+            let has_confirmed = |start| self.watches.has_confirmed(start);
+            let Some(txs) = question.find_in(cx.pool, has_confirmed) else { continue };
             held |= 1 << bit;
             if !self.watches.is_watching_held(link, question.id) {
                 ops +=

@@ -18,8 +18,8 @@ use super::rounds::{PERIODS, RENEWED};
 use super::route::{CourierStats, Route, RouteContext};
 use super::sources::SOURCES;
 use super::{
-    BuilderLink, BuilderSet, BuildersTip, Contents, CourierMessage, Ending, ParcelId, Priority,
-    Settings,
+    BuilderLink, BuilderSet, BuildersTip, Contents, CourierMessage, Ending, Lost, ParcelId,
+    Priority, Settings,
 };
 use crate::parts::childless;
 use crate::wire::MAX_MESSAGE_BYTES;
@@ -109,23 +109,23 @@ impl Courier {
 
     /// Sends a package to every builder that does not hold it, now, and keeps it there.
     pub fn send(&mut self, id: ParcelId, contents: Contents, outbox: &mut Outbox, now: Moment) {
-        self.send_by(Route::offer_at_once, id, contents, outbox, now);
+        self.send_by((Route::offer_at_once, 0), id, contents, outbox, now);
     }
 
-    /// The same for a payment that gossip may yet deliver. In a burst of those, the builders are asked first.
-    pub fn send_payment(
-        &mut self,
-        id: ParcelId,
-        contents: Contents,
-        outbox: &mut Outbox,
-        now: Moment,
-    ) {
-        self.send_by(Route::offer_payment, id, contents, outbox, now);
+    /// The same for a payment that gossip may yet deliver. The builders are asked first unless it is new, and
+    /// in a burst of those. Its holders are left to the rounds.
+    pub fn send_payment(&mut self, lost: Lost, outbox: &mut Outbox, now: Moment) {
+        let Lost { id, contents, is_new, holders } = lost;
+        if is_new {
+            self.send_by((Route::offer_payment, holders), id, contents, outbox, now);
+        } else {
+            self.ask_first(id, contents, holders);
+        }
     }
 
     fn send_by(
         &mut self,
-        offer: fn(&mut Route, ParcelId, usize),
+        (offer, holders): (fn(&mut Route, ParcelId, usize), BuilderSet),
         id: ParcelId,
         contents: Contents,
         outbox: &mut Outbox,
@@ -137,6 +137,7 @@ impl Courier {
         for index in 0..self.routes.len() {
             let route = &mut self.routes[index];
             match self.parcels.get(&id).map(|parcel| route.answers.holds(parcel, now)) {
+                _ if self.builders[index].1 & holders != 0 => {}
                 Some(true) => route.rounds.add(id, self.parcels.len()),
                 Some(false) => offer(route, id, self.parcels.len()),
                 None => {}
@@ -147,9 +148,15 @@ impl Courier {
 
     /// Takes charge of a package that the builders may well have: they are asked first.
     pub fn resume(&mut self, id: ParcelId, contents: Contents) {
+        self.ask_first(id, contents, 0);
+    }
+
+    fn ask_first(&mut self, id: ParcelId, contents: Contents, holders: BuilderSet) {
         self.insert(id, contents);
-        for route in self.routes.iter_mut().filter(|route| route.dialer.link().is_some()) {
-            route.rounds.add(id, self.parcels.len());
+        for (route, (_, bit)) in self.routes.iter_mut().zip(&self.builders) {
+            if route.dialer.link().is_some() && bit & holders == 0 {
+                route.rounds.add(id, self.parcels.len());
+            }
         }
         self.next_timeout = Moment::START;
     }

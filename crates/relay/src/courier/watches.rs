@@ -7,8 +7,9 @@ use ferro_chain::hashing::KeyedHasher;
 use ferro_pool::{Change, RemoveCause};
 
 use super::ParcelId;
-use crate::LinkId;
+use super::check::start_of;
 use crate::waiters::Waiters;
+use crate::{Generations, LinkId};
 
 /// Watches cost a sender little, so they are capped, at some tens of MiB in all. Past the cap a sender
 /// with few can still add some, or whoever came first would leave none for anyone else.
@@ -18,6 +19,9 @@ const WATCHES_ASSURED: usize = 8;
 pub(super) const MAX_TXIDS: usize = 64;
 /// The watches that are ended in one slice. One transaction, or one link, may have all of them.
 const WATCHES_PER_SLICE: usize = 256;
+/// The confirmed transactions that are sure to be remembered, in a few MiB. A stranger that has us watch more
+/// only makes others offer theirs once again.
+const CONFIRMED_TXS: usize = 1 << 17;
 
 /// The transactions that each receipt depends on. A watch fires once. If there is no room to watch
 /// a refusal, it fires at once, so that the sender keeps trying. If there is no room to watch a
@@ -37,6 +41,9 @@ pub(super) struct Watches {
     lapses: BTreeMap<LinkId, u64>,
     /// The same for those that read summaries. They count only once it stops.
     covered_lapses: BTreeMap<LinkId, u64>,
+    /// The starts of the txids that confirmed while they were watched, and of their parents. A sender asks after
+    /// those until it has the block too, and a question names too little of a txid to look in the chain.
+    confirmed: Generations<u64, (), CONFIRMED_TXS>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,6 +72,7 @@ impl Watches {
             unwatched,
             lapses,
             covered_lapses,
+            confirmed: Generations::default(),
         }
     }
 
@@ -128,9 +136,19 @@ impl Watches {
         };
         let ([refused, held], key) = (&mut self.waiters, self.hasher.hash(&tx.txid()));
         refused.mark(key, Happening::News);
-        if let Some(happening) = if_held {
-            held.mark(key, happening);
+        if if_held.is_some_and(|it| held.mark(key, it) && it == Happening::Confirmed) {
+            let parents = tx.outpoints().take(MAX_TXIDS).map(|it| it.txid);
+            parents.chain([tx.txid()]).for_each(|it| self.confirmed.insert(start_of(&it), ()));
         }
+    }
+
+    /// Whether the transaction whose txid starts so is known to be in the chain.
+    pub(super) fn has_confirmed(&self, start: u64) -> bool {
+        self.confirmed.get(&start).is_some()
+    }
+
+    pub(super) fn handle_reorganization(&mut self) {
+        self.confirmed = Generations::default();
     }
 
     pub(super) fn remove_sender(&mut self, link: LinkId) {

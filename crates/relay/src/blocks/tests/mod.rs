@@ -55,6 +55,25 @@ fn the_largest_transactions_travel_one_to_a_message() {
     assert_eq!((net.height(1), net.nodes[1].blocks.stats().transactions_fetched), (1, 8));
 }
 
+/// Seven fit an answer, and the window holds 23 answers.
+#[test]
+fn a_few_hundred_large_transactions_that_a_pool_lacks_come_in_few_round_trips() {
+    let large = |coin| TxBuilder::new([Utxo::genesis(coin)]).witness_pad(7_000).build();
+    for lacking in [100, 400] {
+        let (mut net, txs) = (Net::new(2), Vec::from_iter((0..1_000).map(large)));
+        net.link(0, 1);
+        net.run_for(seconds(1));
+        net.nodes[1].pool = txs[lacking..].to_vec();
+        net.mine(&[0], txs);
+        let round_trips = (1..).find(|_| {
+            net.run_for(2 * ONE_WAY);
+            net.height(1) == 1
+        });
+        assert!(round_trips <= Some(8), "{round_trips:?} for {lacking}");
+        assert_eq!(net.nodes[1].blocks.stats().transactions_fetched, lacking as u64);
+    }
+}
+
 #[test]
 fn a_reorganization_takes_its_transactions_from_the_blocks_that_it_replaces() {
     let mut net = Net::new(2);

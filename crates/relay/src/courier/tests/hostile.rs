@@ -443,7 +443,8 @@ fn a_rescue_does_not_wait_behind_what_a_reorganization_has_revived() {
 fn a_rescue_does_not_wait_behind_payments_that_gossip_has_delivered_after_all() {
     let fall_back = |network: &mut Network| {
         for (id, contents) in burst(network, 256) {
-            network.courier.send_payment(id, contents, &mut network.outbox, network.now);
+            let lost = Lost { id, contents, is_new: true, holders: 0 };
+            network.courier.send_payment(lost, &mut network.outbox, network.now);
         }
     };
     let (millis, _) = slowest_rescue_ms(fall_back);

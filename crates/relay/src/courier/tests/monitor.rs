@@ -202,7 +202,7 @@ fn a_builders_evidence_is_taken_back_in_slices() {
 fn beside_a_slow_builder(priority: impl Fn(u64) -> u32) -> Vec<(u64, u64)> {
     let mut monitor = DeliveryMonitor::new(4, 1, Moment::START);
     let (mut outbox, mut digests, mut gone) = (Outbox::default(), Vec::new(), Vec::new());
-    let mut serials = 0..9_000;
+    let (mut serials, mut offers) = (0..9_000, 0);
     for millis in (0..43_000).step_by(10) {
         let now = Moment::from_micros(millis * 1_000);
         for serial in serials.by_ref().take(if millis < 3_000 { 0 } else { 3 }) {
@@ -222,10 +222,11 @@ fn beside_a_slow_builder(priority: impl Fn(u64) -> u32) -> Vec<(u64, u64)> {
             let links = || describe(&[HOLDING; 4], millis);
             let lost = monitor.handle_timeout(links, Priority(5_000), &mut outbox, now);
             let wait = |serial| (serial, millis - 3_000 - serial / 3 * 10);
+            offers += lost.iter().map(|it| 4 - it.holders.count_ones()).sum::<u32>();
             gone.extend(lost.iter().map(|it| wait(it.id.serial)));
         }
     }
-    assert!(gone.len() <= 256 + 4 * 32, "{} went beside gossip", gone.len());
+    assert!(offers <= 4 * (256 + 4 * 32), "{offers} offers went beside gossip");
     gone
 }
 
@@ -248,11 +249,27 @@ fn dear_payments_that_a_slow_builder_lacks_leave_turns_for_the_oldest() {
 }
 
 #[test]
-#[should_panic(expected = "known bug rush-under-attack-makes-payments-late")]
 fn thirty_dear_payments_a_second_that_a_slow_builder_lacks_go_in_time() {
     let is_dear = |serial| serial % 10 == 9;
     let gone = beside_a_slow_builder(|it| if is_dear(it) { 50_000 } else { 5_000 });
     let in_time = gone.iter().filter(|it| is_dear(it.0) && it.1 <= 8_000).count();
-    assert!(in_time > 0, "the courier took none");
-    assert!(in_time == 9_000 / 10, "known bug rush-under-attack-makes-payments-late");
+    assert_eq!(in_time, 9_000 / 10);
+}
+
+/// The first builder has lied, and the second has not.
+#[test]
+fn a_payment_goes_at_once_only_to_those_that_have_not_shown_it_and_the_rest_are_asked_later() {
+    for is_new in [true, false] {
+        let (mut network, txs) = (Network::new(3, &Settings::default()), payment(0, 1_000));
+        network.run_ms(1_000);
+        network.builders[1].pool.submit(&txs, &network.chain, Options::default()).unwrap();
+        let lost = Lost { id: ID, contents: txs.into(), is_new, holders: 0b011 };
+        network.courier.send_payment(lost, &mut network.outbox, network.now);
+        network.run_ms(1_000);
+        let CourierStats { offers, asks, .. } = network.courier.stats();
+        assert_eq!((offers, asks), (1, u64::from(!is_new)));
+        assert_eq!(network.builders[2].pool.len(), 1);
+        network.run_ms(3_000);
+        assert_eq!(network.courier.receipts(ID, network.now).holding, 3);
+    }
 }

@@ -141,6 +141,33 @@ fn confirmed_parcels_that_are_kept_for_a_dead_builder_take_no_turns_at_the_other
     }
 }
 
+/// The builder is a block ahead of the courier's node, and then undoes that block.
+#[test]
+fn what_a_builder_has_confirmed_is_not_offered_again_until_it_is_undone() {
+    let mut network = Network::new(1, &Settings::default());
+    let mut block = Vec::new();
+    let mut send = |coin| {
+        let parent = TxBuilder::new([Utxo::genesis(coin)]).fee_sat(1_000).build();
+        let txs = [TxBuilder::new([Utxo::of(&parent, 0)]).fee_sat(1_000).build(), parent];
+        block.extend(txs.into_iter().rev());
+        network.send(coin.into(), &block[block.len() - 2..])
+    };
+    let ids = Vec::from_iter((0..100).map(&mut send));
+    network.run_ms(4_000);
+    network.chain.connect(&block);
+    network.builders[0].pool.apply_tip_change(&[], &[&block], &network.chain, 0);
+    network.at_endpoint(0, None);
+    network.run_ms(20_000);
+    assert_eq!(network.courier.stats().offers, 100);
+    assert!(ids.iter().all(|id| network.holding(*id) == 1));
+
+    network.chain.disconnect();
+    network.builders[0].pool = Builder::new().pool;
+    network.builders[0].endpoint.handle_reorganization();
+    network.run_ms(5_000);
+    assert_eq!(network.builders[0].pool.len(), 200);
+}
+
 /// They are offered again in every round, which takes all the budget for that.
 #[test]
 fn large_parcels_that_stay_pinned_do_not_hold_up_the_checks_of_the_others() {
