@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-228 of 258 are fixed.
+231 of 261 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -146,6 +146,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [import-weakens-a-package](import-weakens-a-package.md) | 2 | broken promise | fixed |
 | [junk-starves-a-gossip-link](junk-starves-a-gossip-link.md) | 2 | broken promise | fixed |
 | [ladder-shows-no-rung](ladder-shows-no-rung.md) | 2 | broken promise | fixed |
+| [large-transactions-hold-up-a-block](large-transactions-hold-up-a-block.md) | 2 | broken promise | fixed |
 | [late-old-blocks-count-at-an-unproven-clock](late-old-blocks-count-at-an-unproven-clock.md) | 2 | broken promise | fixed |
 | [ldk-node-stops-at-a-large-block](ldk-node-stops-at-a-large-block.md) | 2 | broken promise | **open** |
 | [long-uploads-hold-up-a-rescue](long-uploads-hold-up-a-rescue.md) | 2 | broken promise | fixed |
@@ -209,6 +210,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [cheap-payments-take-the-courier-s-turns](cheap-payments-take-the-courier-s-turns.md) | 3 | broken promise | fixed |
 | [child-waits-although-its-parent-is-paid-for](child-waits-although-its-parent-is-paid-for.md) | 3 | broken promise | fixed |
 | [clock-put-forward-ages-a-ladder](clock-put-forward-ages-a-ladder.md) | 3 | broken promise | fixed |
+| [confirmed-parcels-are-offered-again](confirmed-parcels-are-offered-again.md) | 3 | broken promise | fixed |
 | [courier-costs-a-builder-its-gossip-link](courier-costs-a-builder-its-gossip-link.md) | 3 | broken promise | fixed |
 | [dropped-junk-returns-too-cheaply](dropped-junk-returns-too-cheaply.md) | 3 | broken promise | fixed |
 | [endings-get-a-courier-paused](endings-get-a-courier-paused.md) | 3 | broken promise | fixed |
@@ -248,6 +250,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [parent-hides-behind-its-express-child](parent-hides-behind-its-express-child.md) | 3 | broken promise | fixed |
 | [pause-refuses-a-waiting-status](pause-refuses-a-waiting-status.md) | 3 | broken promise | fixed |
 | [refills-wait-for-the-only-refilled-node](refills-wait-for-the-only-refilled-node.md) | 3 | broken promise | fixed |
+| [refusal-expires-among-many-packages](refusal-expires-among-many-packages.md) | 3 | broken promise | fixed |
 | [relays-split-a-package](relays-split-a-package.md) | 3 | broken promise | **open** |
 | [remounted-disk-saves-nothing](remounted-disk-saves-nothing.md) | 3 | broken promise | fixed |
 | [rescue-waits-behind-a-burst-of-payments](rescue-waits-behind-a-burst-of-payments.md) | 3 | broken promise | fixed |

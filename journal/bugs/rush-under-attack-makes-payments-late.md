@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** the hostile benchmark, alternated with 33d1d67
 - **Cases:** none
-- **Tests:** `thirty_dear_payments_a_second_that_a_slow_builder_lacks_go_in_time`
+- **Tests:** `thirty_dear_payments_a_second_that_a_slow_builder_lacks_go_in_time`, `a_hundred_dear_payments_a_second_that_a_slow_builder_lacks_go_in_time`
 
 ## Known issue
 
@@ -17,15 +17,35 @@ In [runs alternated with 33d1d67](../runs/cost-of-the-fixes.md), that had 0, 0 a
 
 ## Cause
 
-This is not fully traced. In earlier runs the late payments all came from the busiest relays, and many took 14 to 16 s. That fits a payment which some builder lacks after 8 s, and which is then put off for 6 s more,
-since only four a second may go by courier to a builder that gossip has a direct way to. The test shows that limit. Nobody has yet seen which builder lacked them, or why gossip had not brought them in 8 s.
+We traced every offer, request and verdict in four runs at full size. A slow payment is on offer to every builder within a second or so, and waits in their queues of offers. The blocks, the bursts and the attacks together
+leave a builder less CPU than the traffic needs, for ten seconds or more. Half of all payments are timed, so the cheapest of those come last. In a flood a relay puts all of its own payments first, so the
+order among those of a busy relay ignores what they pay. Builders hardly shed gossip in those runs.
+
+The courier should then bring such a payment, but only so many may go to a builder that gossip has a direct way to. The open test shows that limit.
 
 ## Tried
 
 Three causes were removed, and the count fell from between 13 and 35: [slow neighbours taken for forks](slow-neighbour-is-taken-for-a-fork.md), [turns that cheap payments took](cheap-payments-take-the-courier-s-turns.md),
 and [bursts in the rescues' way](rescue-waits-behind-a-burst-of-payments.md). The build's profile was renewed at the same time, so their shares are not known.
 
+The trace found two more, which are fixed: [offers of what a builder had confirmed](confirmed-parcels-are-offered-again.md), and [blocks of large transactions](large-transactions-hold-up-a-block.md).
+
+A payment now goes only to the builders that have not shown it, and the rest are asked in the next round. The budget is the same number of offers. So if one builder of eight lacks them, 32 go in a second
+and 2,048 at once, where 4 and 256 did. The tests' bound counted payments, each of which went to all four builders, and now counts those offers. The cost is that the slow builder gets all of them.
+
+That was no cure. These runs are on 32 cores that had other work at a lower priority. The last three had the new budget, the cure for confirmed parcels, and only the first try for large transactions.
+
+| Build | Late: rescues, ordinary | Ordinary over 5 s | Calls with no answer | By courier in the reorganization: p50, p99, s | The gates |
+|---|---|--:|--:|---|---|
+| With the old budget | 0, 0 of 897 | 7 | 1,919 | 0.46, 1.77 | passed |
+| Mended | **6**, 0 of 1,094 | 35 | 948 | 0.35, never | **failed** |
+| Again | 0, 0 of 762 | 1 | 0 | 0.53, 1.57 | passed |
+| Again | **40, 7** of 1,040 | 42 | 1,055 | 0.41, 9.73 | **failed** |
+
+In both failures some relays answered -28, and all but two of the late rescues were sent during the reorganization. The full fix for large transactions is meant for that, and came after these runs.
+
 ## Left to try
 
-- Send a payment that is put off to the builders that lack it and to no others, which would allow a higher rate.
-- Keep the best offers flowing at a builder that sheds gossip, or that is still connecting blocks.
+- Have a busy relay put first only as many of its own payments as a receiver believes, and rank the rest.
+- A rescue reaches a builder in 0.1 s during the reorganization, and then waits in its intake for 0.5 s and more. Relays that have changed branch offer it over 1,000 packages a second at that time.
+- Two relays left the rush because no peer on an old link was ahead of them.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use ferro_chain::{Block, BlockHash, Outline, PAGE_TXS, Tx};
 
 use super::matching::Matches;
-use super::message::{BlockRequest, IDS_PER_BATCH, MAX_REQUESTED_TXS, batch_range};
+use super::message::{
+    BlockRequest, FULL_RESPONSE_BYTES, IDS_PER_BATCH, MAX_REQUESTED_TXS, batch_range,
+};
 use super::neighbour::WINDOW;
 use super::short_id::ShortId;
 use crate::LinkId;
@@ -169,7 +171,7 @@ pub(super) struct Body {
     is_asked: Vec<bool>,
     /// Everything before this position is here or asked for.
     first_unasked: usize,
-    /// How many transactions one request names.
+    /// How many transactions one request names: as many as fit an answer, to judge by the last.
     per_request: usize,
     received_bytes: u64,
     is_bulky: bool,
@@ -210,12 +212,11 @@ impl Body {
 
     /// Takes transactions, and checks each page that they fill. A wrong page is emptied.
     pub(super) fn add(&mut self, positions: &[u32], txs: Vec<Tx>, link: LinkId) -> Result<(), Lie> {
-        if txs.len() < positions.len() {
-            // They are large, so a few long requests would bring a few answers in each round trip. A peer
-            // gains nothing by causing this, since all that is missing still fits one window.
-            let missing: usize = self.pages.iter().map(|page| page.missing).sum();
-            self.per_request = missing.div_ceil(WINDOW - 1).max(txs.len()).min(MAX_REQUESTED_TXS);
-        }
+        // Longer requests would each bring a part of a page, and none could be checked until the end.
+        // A peer that makes them too short does so only until another has answered.
+        let bytes: usize = txs.iter().map(|tx| tx.bytes().len()).sum();
+        let fitting = (txs.len() * FULL_RESPONSE_BYTES).div_ceil(bytes.max(1));
+        self.per_request = fitting.clamp(1, MAX_REQUESTED_TXS);
         for (position, tx) in positions.iter().zip(txs) {
             let slot = &mut self.found.slots[*position as usize];
             if slot.is_some() {

@@ -65,6 +65,12 @@ impl Answers {
         (now - *at <= LIFE || self.is_long_shot(id, now)).then_some(refusal)
     }
 
+    /// The parcels whose refusals would expire if they waited for two more rounds, best first.
+    pub(super) fn aging_refusals(&self, now: Moment) -> impl Iterator<Item = ParcelId> {
+        let aging = self.refusals.iter().filter(move |(_, (_, at))| now - *at > LIFE / 3);
+        aging.map(|(id, _)| *id).filter(move |id| !self.is_long_shot(*id, now))
+    }
+
     /// Whether the builder's floor says that another offer would only be refused again.
     pub(super) fn is_long_shot(&self, id: ParcelId, now: Moment) -> bool {
         let is_recent = |(refusal, at): &(Box<Refusal>, Moment)| {

@@ -74,6 +74,23 @@ fn a_few_hundred_large_transactions_that_a_pool_lacks_come_in_few_round_trips() 
     }
 }
 
+/// Only a page that has been checked counts as progress.
+#[test]
+fn a_slow_block_of_large_transactions_is_seen_to_be_coming_all_the_while() {
+    let large = |coin| TxBuilder::new([Utxo::genesis(coin)]).witness_pad(2_000).build();
+    let mut net = Net::new(2);
+    net.link(0, 1);
+    net.run_for(seconds(1));
+    net.nodes[0].lag = 30 * ONE_WAY;
+    net.mine(&[0], (0..2_900).map(large).collect());
+    net.run_for(seconds(2));
+    for second in 2..30 {
+        assert!(net.height(1) == 1 || net.is_behind(1), "it gave up after {second} s");
+        net.run_for(seconds(1));
+    }
+    assert_eq!(net.height(1), 1);
+}
+
 #[test]
 fn a_reorganization_takes_its_transactions_from_the_blocks_that_it_replaces() {
     let mut net = Net::new(2);

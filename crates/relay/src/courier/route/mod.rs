@@ -43,6 +43,8 @@ const WASTE_BYTES_BURST: u64 = 1 << 20;
 /// The parcels under the builder's floor that are offered all the same in each round, since what a
 /// parcel pays changes with its relatives.
 const LONG_SHOTS_PER_ROUND: usize = 16;
+/// The refused parcels that join a round out of turn. A builder vouches for its receipts, but not for those.
+const REFUSALS_PER_ROUND: usize = 128;
 /// A link that has been silent about a new parcel for this long, which is well over any round trip, may
 /// have been cut. When its path is back, a new dial gets through sooner than TCP sends lost bytes again.
 const SILENCE: Duration = Duration::from_secs(1);
@@ -326,6 +328,9 @@ impl Route {
         let (may_walk, answers) = (self.may_walk(), &self.answers);
         if self.rounds.advance(at.parcels, |id, it| answers.is_done(id, it), may_walk, at.now) {
             self.long_shots_left = LONG_SHOTS_PER_ROUND;
+            let is_open = |id: &ParcelId| at.parcels.get(id).is_some_and(|it| !it.is_confirmed);
+            let aging = self.answers.aging_refusals(at.now).filter(is_open);
+            aging.take(REFUSALS_PER_ROUND).for_each(|id| self.rounds.add(id, at.parcels.len()));
         }
         let is_paused = self.has_new_parcel() && self.repeats.is_link_stuck(at.now);
         self.is_stuck = is_paused || self.stuck_at() <= at.now;

@@ -273,3 +273,13 @@ fn a_payment_goes_at_once_only_to_those_that_have_not_shown_it_and_the_rest_are_
         assert_eq!(network.courier.receipts(ID, network.now).holding, 3);
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug rush-under-attack-makes-payments-late")]
+fn a_hundred_dear_payments_a_second_that_a_slow_builder_lacks_go_in_time() {
+    let is_dear = |serial| serial % 3 == 2;
+    let gone = beside_a_slow_builder(|it| if is_dear(it) { 50_000 } else { 5_000 });
+    let in_time = gone.iter().filter(|it| is_dear(it.0) && it.1 <= 8_000).count();
+    assert!(in_time > 0, "the courier took none");
+    assert!(in_time == 9_000 / 3, "known bug rush-under-attack-makes-payments-late");
+}

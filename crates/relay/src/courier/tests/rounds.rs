@@ -141,6 +141,20 @@ fn confirmed_parcels_that_are_kept_for_a_dead_builder_take_no_turns_at_the_other
     }
 }
 
+#[test]
+fn a_refusal_stays_shown_among_thousands_of_better_parcels() {
+    let mut network = Network::new(1, &Settings::default());
+    network.resume_many(10_000);
+    network.run_ms(30_000);
+    network.plant(0, &payment(20_000, 8_000_000));
+    let id = ParcelId { priority: Priority(0), serial: u64::MAX };
+    network.courier.send(id, payment(20_000, 1_000).into(), &mut network.outbox, network.now);
+    for _ in 0..60 {
+        network.run_ms(1_000);
+        assert_eq!(network.courier.receipts(id, network.now).refusing.len(), 1);
+    }
+}
+
 /// The builder is a block ahead of the courier's node, and then undoes that block.
 #[test]
 fn what_a_builder_has_confirmed_is_not_offered_again_until_it_is_undone() {
