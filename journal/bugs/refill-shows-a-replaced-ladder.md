@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a tester of the operator's tools
 - **Cases:** none
-- **Tests:** `an_ended_ladder_is_moved_after_the_abandoned_bump_that_ended_it`, `a_replaced_ladder_stays_ended_if_it_is_moved_and_its_bump_is_not`, `another_nodes_word_ends_a_record_that_is_new_here_and_none_that_is_live`
+- **Tests:** `an_ended_ladder_is_moved_after_the_abandoned_bump_that_ended_it`, `a_replaced_ladder_stays_ended_if_it_is_moved_and_its_bump_is_not`, `another_nodes_word_keeps_a_record_out_and_ends_no_copy_that_is_live`
 
 ## How it showed
 
@@ -20,9 +20,9 @@ No export says that a record is superseded, so a bump must arrive before what it
 Ended records are read in just the listed order, and a gateway copies them one part at a time. A restore sorts them itself, so older backups are safe too.
 
 Order alone was not enough. A tester of that fix had top rungs confirm when the bump's import failed, and when a gateway listed a ladder without its bump during a restore.
-So a record that was listed as ended is now fetched with a mark, and a node that lacks it saves it as superseded. The mark ends no copy that is live, since its bump may be on one disk and then be lost.
+So a record that was listed as ended is now fetched with a mark, and a node where nothing ends it does not take it. At first the node saved it as superseded. Another tester lost an acknowledged package that way: its bump was on one disk, which died, and the live copy could not undo the mark.
 A record that was open in the listing gets none, and a backup lists once more, so that it has the bump of each marked record.
 
 ## Cost
 
-A refill copies ended records with one fetch at a time, and reads some pages of large ones twice. A restore reads their lines twice, and a backup that has any lists twice. `listpackages` has the option `endings`. Older nodes neither give nor heed the mark, so they and their backups have only the order, and a restore from a pipe has only the file's.
+A refill copies ended records with one fetch at a time, and reads some pages of large ones twice. A restore reads their lines twice, and a backup that has any lists twice. `listpackages` has the option `endings`. A record that was left out is offered again after ten minutes, and the nodes' digests differ until then. One that repeats or ends another there is still taken, and is live until its bump comes. Older nodes neither give nor heed the mark, so they and their backups have only the order, and a restore from a pipe has only the file's.

@@ -64,6 +64,8 @@ async fn serve(
     let (storage, disk) = Storage::open(&config.node.datadir, has_limit && !config.is_builder())?;
     let hosts = Arc::new(Hosts { names: Names::default(), bans: Bans::load(storage.dir()) });
     config.addresses().try_for_each(|node| hosts.names.insert(&node, Origin::File))?;
+    let own = config.node.peers.bootstrap.iter().chain(&config.node.peers.addnode);
+    own.for_each(|node| hosts.names.keep_literal(node.contact()));
 
     let identity = Identity::from_secret(config.secret.0);
     let latency = config.network.latency;

@@ -84,9 +84,15 @@ async fn backup(client: &Client, path: &Path) -> anyhow::Result<String> {
     // Two at once would put each other's drafts in place.
     let lock = path.with_added_extension("lock");
     // It stays, and another user may take the next backup.
-    let own = OpenOptions::new().append(true).create(true).open(&lock);
-    let lock = own.or_else(|error| File::open(&lock).map_err(|_| error))?;
-    _ = lock.set_permissions(Permissions::from_mode(0o644));
+    let lock = match File::create_new(&lock) {
+        Ok(new) => {
+            _ = new.set_permissions(Permissions::from_mode(0o644));
+            new
+        }
+        Err(error) => (OpenOptions::new().append(true).open(&lock))
+            .or_else(|_| File::open(&lock))
+            .map_err(|_| error)?,
+    };
     match lock.try_lock() {
         Err(TryLockError::WouldBlock) => bail!("another backup to this file is running"),
         locked => locked?,

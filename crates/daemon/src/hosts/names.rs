@@ -24,7 +24,8 @@ const RETRY: Duration = Duration::from_secs(2);
 pub(crate) struct Names {
     /// Those from the files, and those that `addnode` gave, which come first while they last.
     by_node: Mutex<HashMap<(NodeId, Origin), Arc<Name>>>,
-    /// The addresses that the operator gave as such. No name overrules these, as it does what peers say.
+    /// The addresses that the operator gave to this node. No name overrules these, as it does what peers
+    /// or the network's file say.
     literal: Mutex<HashSet<(NodeId, SocketAddr)>>,
 }
 
@@ -44,10 +45,7 @@ struct Name {
 impl Names {
     /// Starts to look `node` up, if it has a host name.
     pub(crate) fn insert(&self, node: &NodeAddress, origin: Origin) -> io::Result<()> {
-        let Address::Name(host, port) = node.address.clone() else {
-            self.keep_literal(node.contact());
-            return Ok(());
-        };
+        let Address::Name(host, port) = node.address.clone() else { return Ok(()) };
         let name = Arc::new(Name { host, port, addresses: Mutex::default() });
         let watched = Arc::downgrade(&name);
         thread::Builder::new().name("lookup".into()).spawn(move || keep_fresh(&watched))?;

@@ -49,6 +49,24 @@ fn gossip_and_the_courier_find_a_builder_by_its_host_name() {
 }
 
 #[test]
+fn an_added_name_leads_the_courier_to_a_builder_that_has_left_its_published_address()
+-> anyhow::Result<()> {
+    let network = Network::start("--nodes 2 --builders 1");
+    let (relay, Contact { id, address }) = (&network[1], contacts(&network)[0]);
+    relay.kill();
+    let file = network.dir().join("network.toml");
+    fs::write(&file, fs::read_to_string(&file)?.replace(&address.to_string(), "127.0.0.1:1"))?;
+    relay.spawn();
+    until("the restart", || relay.try_call("uptime", json!([])).is_ok());
+    relay.call("addnode", json!([format!("{id}@localhost:{}", address.port()), "add"]));
+    until("the tip", || relay.try_call("getblockcount", json!([])).is_ok());
+    let tx = payment(0, 500);
+    relay.accept([&tx]);
+    until("a receipt", || relay.status(&tx)["builders"]["holding"] == 1);
+    Ok(())
+}
+
+#[test]
 fn an_added_address_is_dialled_though_a_file_gives_its_node_a_name() -> anyhow::Result<()> {
     let network = Network::start("--nodes 2 --builders 1");
     let (relay, Contact { id, address }) = (&network[1], contacts(&network)[0]);

@@ -1,6 +1,6 @@
 //! Backups, restores and refills account for every record, whatever its size and whatever happens to it.
 
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::Path;
 use std::process::{Command, Output};
 use std::sync::{Arc, Mutex};
@@ -118,6 +118,16 @@ fn a_backup_does_not_put_the_draft_of_another_in_place() {
     assert!(written.unwrap().unwrap().ends_with("{\"entries\":1}\n"));
     // Another user may take the next.
     assert_eq!(file.with_extension("lock").metadata().unwrap().mode() & 0o044, 0o044);
+}
+
+#[test]
+fn a_backup_opens_up_no_file_that_its_lock_leads_to() {
+    let network = Network::solo();
+    let [file, secret] = ["backup", "secret"].map(|name| network.dir().join(name));
+    succeed("backup", &network[0].entry, &secret);
+    symlink(&secret, file.with_extension("lock")).unwrap();
+    succeed("backup", &network[0].entry, &file);
+    assert_eq!(secret.metadata().unwrap().mode() & 0o077, 0);
 }
 
 #[test]
@@ -245,7 +255,7 @@ fn a_new_disk_climbs_no_ladder_that_a_stale_source_gives_it_first() {
 
     let gate = Gate::default();
     gate.shut();
-    let entries = [stale.entry.clone(), new.entry.clone(), gate.before(sound, r#""ids""#)];
+    let entries = [stale.entry.clone(), new.entry.clone(), gate.before(sound, "POST")];
     let _gateway = network.gateway_with_patience(&entries, 2, 10_000);
     until("the stale copy", || knows(new, &rungs[0]));
     assert_eq!(new.status(&rungs[0])["txids"], ids([&parent, &rungs[0]]));
@@ -265,14 +275,13 @@ fn a_replaced_ladder_stays_ended_if_it_is_moved_and_its_bump_is_not() {
             // The bump's import is refused, as by a disk that fails once.
             let entry =
                 with_edit(target, move |request| request.replace(&child, &"0".repeat(child.len())));
-            let _gateway = network.gateway_to(&[source.entry.clone(), entry], 1);
-            until("the refill", || count(target) == 2);
+            let gateway = network.gateway_to(&[source.entry.clone(), entry], 1);
+            until("the refill", || health(&gateway).1.to_string().contains("1 records failed"));
             knows(target, &rungs[0])
         } else {
             succeed("backup", &source.entry, &file);
             fs::write(&file, fs::read_to_string(&file).unwrap().replace(&child, "00")).unwrap();
             assert!(!packages("restore", &target.entry, &file).status.success());
-            assert_eq!(count(target), 2);
             knows(target, &rungs[0])
         };
         assert!(!is_live, "refill: {is_refill}");

@@ -25,7 +25,7 @@ pub struct Fetch {
     parts: Vec<Vec<u64>>,
     /// The place of each idle record. Those must come in order, since one may be all that ends another.
     idle: HashMap<u64, usize>,
-    /// Whether those are marked as such, so that they stay idle even if their bumps do not arrive.
+    /// Whether those are marked as such, so that none comes to life if its bump does not arrive.
     pub with_endings: bool,
     /// A page that has been read, and the txids of the ancestors that must still go ahead of it.
     page: Vec<Fetched>,

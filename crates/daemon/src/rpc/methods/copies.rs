@@ -39,7 +39,7 @@ pub(super) const METHODS: &[Method] = &[
             "`after`: the `next` of the page before; `limit`: 1,000 by default and at most 10,000, \
              or 100,000 if `brief`; `brief`: leave out what must be read from the disk; `superseded`: \
              list superseded packages too, which a backup needs; `endings`: mark their records, so that a node \
-             that lacks one saves it as superseded even if its bump has not come. The rest are filters: `state`, \
+             that lacks the bump leaves the record out. The rest are filters: `state`, \
              `txid`, `ids`, and as in `getpackagedigests`, `before_stamp`, `after_stamp`, and \
              `buckets` with `in_buckets`, a list of bucket numbers",
         )],
@@ -78,7 +78,7 @@ pub(super) const METHODS: &[Method] = &[
             ),
         ],
         result: "`{outcome}`: `saved`, `known` if this node has that copy or a later one, \
-                 `superseded` if it has a later package that ends it, or `buried` if blocks have.",
+                 `superseded` if it has a later package that ends it, or `buried` if blocks have, or if it is marked by `endings` and nothing here ends it.",
         plan: importpackage,
     },
     Method {

@@ -23,6 +23,8 @@ pub(super) fn draft(
     reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<Draft, Stop> {
+    // Another node's word ends nothing. Its bump may be on one disk, and then be lost.
+    let is_marked = std::mem::take(&mut note.is_superseded);
     if is_awaited {
         relate(&mut body.record, Caller::Gateway, reconciler, cx)??;
     }
@@ -35,7 +37,10 @@ pub(super) fn draft(
     let state = state(&body.record, &note, cx);
     let catalog = &reconciler.records.catalog;
     let changes_others = relations.repeats.is_some() || !relations.ends.is_empty();
-    if !changes_others && catalog.would_be_buried(body.record.kind(), state, cx.tip_height()) {
+    // But it is reason not to take a record that would be live for lack of that bump.
+    let is_unwanted = is_marked && !note.is_idle()
+        || catalog.would_be_buried(body.record.kind(), state, cx.tip_height());
+    if !changes_others && is_unwanted {
         return Err(Reply::Imported(ImportOutcome::Buried).into());
     }
     let then = Then::Import { is_settled: state.settled_height().is_some() };
@@ -96,9 +101,7 @@ fn merge(
     if is_package {
         body.record.terms = Terms::Package;
     }
-    // Another node's word ends nothing that is live here. Its bump may be on one disk, and then be lost.
-    note.is_superseded = is_stale && entry.is_superseded || note.is_superseded && entry.is_idle();
-    note.is_abandoned = is_abandoned;
+    (note.is_abandoned, note.is_superseded) = (is_abandoned, is_stale && entry.is_superseded);
     Ok(())
 }
 

@@ -203,17 +203,20 @@ fn a_bumped_payment_stays_ended_in_a_copy_that_lacks_its_confirmed_bump() {
 }
 
 #[test]
-fn another_nodes_word_ends_a_record_that_is_new_here_and_none_that_is_live() {
+fn another_nodes_word_keeps_a_record_out_and_ends_no_copy_that_is_live() {
     let (mut source, mut empty, mut holder) = (rig(), rig(), rig());
     source.answer(package(5_000), None);
     holder.import(&source.exports()[0]);
     [5_000, 10_000].into_iter().for_each(|fee_sat| _ = source.answer(package(fee_sat), None));
     let query = Query { with_superseded: true, with_endings: true, ..Query::default() };
     let marked = source.list(query, 2)[1].export().unwrap().unwrap().bytes;
-    assert_eq!(empty.import(&marked), ImportOutcome::Superseded);
+    empty.import(&marked);
     holder.import(&marked);
     let child = rescue(5_000, 1).1;
     assert_eq!([empty.state(&child), holder.state(&child)], [None, Some(Pooled)]);
+    // The bump is lost with its disk.
+    empty.import(&holder.exports()[0]);
+    assert_eq!(empty.state(&child), Some(Pooled));
 }
 
 #[test]
