@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a tester of saved packages
 - **Cases:** none
-- **Tests:** `an_abandonment_ends_a_package_beside_one_that_many_writers_have_repeated`, `the_packages_of_more_writers_than_a_call_can_name_take_one_direct_abandonment_or_two_others`
+- **Tests:** `an_abandonment_ends_a_package_beside_one_that_many_writers_have_repeated`, `the_packages_of_more_writers_than_a_call_can_name_take_one_direct_abandonment_or_two_others`, `an_abandonment_ends_the_packages_of_more_writers_than_one_call_can_name`
 
 ## How it showed
 
@@ -19,8 +19,8 @@ A call takes over what the records in its way [have seen](clock-ends-an-acknowle
 ## Fix
 
 The calls that saved those records come first. What they have merely seen is taken over only up to 192 writers, the latest first.
-A direct call that still lacks the room ends what it would have seen, since it is later than all that its node holds.
+A direct call that still lacks the room ends what it would have seen, since it is later than all that its node holds. A gateway makes such an abandonment again for the rest, and gives -20 if eight rounds are not enough.
 
 ## Cost
 
-A call that meets more than 192 writers forgets the oldest of them, where it took 256 before. Through a gateway, [one call ends the open records of at most 255 other runs](unseen-package-stays-open.md).
+A call that meets more than 192 writers forgets the oldest of them, where it took 256 before. Through a gateway, [one bump ends the open records of at most 255 other runs](unseen-package-stays-open.md).

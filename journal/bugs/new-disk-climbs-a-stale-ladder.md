@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a tester of the operator's tools
 - **Cases:** none
-- **Tests:** `a_new_disk_climbs_no_ladder_that_a_stale_source_gives_it_first`, `a_ladder_that_a_refill_brings_climbs_only_after_the_next_comparison`, `a_ladder_that_is_restored_to_the_only_node_that_is_up_climbs`
+- **Tests:** `a_new_disk_climbs_no_ladder_that_a_stale_source_gives_it_first`, `a_ladder_that_a_refill_brings_climbs_only_after_the_next_comparison`, `a_ladder_that_is_restored_to_the_only_node_that_is_up_climbs`, `two_restarted_nodes_do_not_release_each_other_while_the_one_with_the_ending_is_late`
 
 ## How it showed
 
@@ -17,10 +17,10 @@ A node held back only the ladders that it had at its start, and only if its disk
 
 ## Fix
 
-A gateway announces a refill, by `setrefilled` with `done` false. That raises a doubt about every ladder that is imported until a later comparison answers it. A gateway that starts releases nobody until all its nodes have answered, or have had the time to.
+A gateway announces a refill, by `setrefilled` with `done` false. That raises a doubt about every ladder that is imported until a later comparison answers it. A gateway releases a node once that is [sound](pool-is-read-from-restarted-nodes.md), or has waited two minutes to be. At first it waited only a second, at its own start, and a tester of the fix started the third node four seconds late.
 
 At first every import behind a gateway was a doubt. An older test showed that a ladder which was restored while the gateway was off then never climbed. And a tester of the fix found the same at the only node that was up, so a refill is announced only once a source has something to give.
 
 ## Cost
 
-A refill takes one more comparison before it releases a node, about half a second. If the gateway dies in between, the copies wait until their deadlines are near, while their sources climb. `setrefilled` has a second parameter, and older nodes are not protected.
+A refill takes one more comparison before it releases a node, about half a second. If the gateway dies in between, the copies wait until their deadlines are near, while their sources climb. While one node is down and the others have restarted together, each doubt holds a ladder for two minutes, unless its deadline is near. [After that it climbs](cut-off-node-climbs-ended-ladders.md), since that node may be gone for good. `setrefilled` has a second parameter, and older nodes are not protected.

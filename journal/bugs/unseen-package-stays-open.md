@@ -9,7 +9,7 @@
 
 ## Known issue
 
-A package or ladder can stay open beside its bump or abandonment, and so be offered again or climb, if no word of its submission reached the node or gateway that took the later call in time. That takes a copy brought from a node or backup that no gateway had linked to it, two direct calls to different nodes within 0.2 s, or a submission whose gateway and nodes all died or were cut off before they had told one that kept running. Word is also lost if all who had it are killed within a second or lose their disks, or once 128 other runs of gateways or nodes have made calls while its node is down. One call through a gateway ends the open packages of at most 255 other runs. Run a gateway beside each node, and restore a backup before you bump; afterwards, repeat the bump or the abandonment.
+A package or ladder can stay open beside its bump or abandonment, and so be offered again or climb, if no word of its submission reached the node or gateway that took the later call in time. That takes a copy brought from a node or backup that no gateway had linked to it, two direct calls to different nodes within 0.2 s, or a submission whose gateway and nodes all died or were cut off before they had told one that kept running. Word is also lost if all who had it are killed within a second or lose their disks, or once 128 other runs of gateways or nodes have made calls while its node is down. One bump through a gateway ends the open packages of at most 255 other runs. Run a gateway beside each node, and restore a backup before you bump; afterwards, repeat the bump or the abandonment.
 
 ## Cause
 
@@ -23,7 +23,7 @@ News that is not on a disk yet is as good as not sent, and a rescue must not wai
 News goes only through gateways, so a node that is cut off from the wallet's has had no way to tell the others. [A gateway beside each node](cut-off-node-climbs-ended-ladders.md#tried) gives it one, for its ticks and its records alike.
 Sending ticks through the builders as well was not built. It would be one more route that can be down, and would cost every builder a message for each call.
 
-`ferro faults --gateway` reports this bug on a line of its own, and fails on it. It was an expected failure, and has not shown there since gateways have passed on ticks.
+`ferro faults --gateway` reports this bug on a line of its own, among the expected failures. That line was taken out, and put back when [seed 9108](../runs/gateway.md#with-strict-reads-of-the-pool) showed the bug.
 
 ## Why no fix is possible
 
@@ -33,5 +33,7 @@ Every process has had the same messages in both histories, and with one clock se
 
 Q could wait for word from everybody. But a node that is dead looks like one that is slow, and a rescue must not wait for either. Any bound on the wait leaves the same two histories.
 Keeping P costs at most the fees that its wallet signed for, and losing it can cost the channel. So P is kept.
+
+The bound on writers is not covered by that. A record needs some bound, and a gateway [repeats an abandonment](abandonment-misses-a-package-after-many-restarts.md) that meets it. It does not repeat a bump, which could overtake the later calls of its batch.
 
 No further route helps. Each takes time and can be cut, and a backup that lay in a drawer has none.

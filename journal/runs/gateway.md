@@ -67,11 +67,12 @@ The gateway [now waits for the repair](../bugs/gateway-gives-up-just-before-a-re
 
 ## With strict reads of the pool
 
-Test builds, while [reads of the pool](../bugs/pool-is-read-from-restarted-nodes.md) were made strict. No failure was listed as expected, and `gateway/unseen` did not occur.
+Test builds, while [reads of the pool](../bugs/pool-is-read-from-restarted-nodes.md) were made strict. No failure was listed as expected.
 
 | Run | Result |
 |---|---|
 | Seeds 9100 to 9105, on two cores. 9102 and 9103 were without `--wide` | Passed |
-| The promise check's profile `gateway`, seeds 31 to 33 | Held |
+| Seed 9108, with `--wide`, once pools were ranked by their waiting records | **Failed** once with `gateway/unseen`. A gateway was killed 16 ms into a call, whose package turned up later on one node. That node was cut off while the other two took the bump |
+| The promise check's profile `gateway`, seeds 31 to 34 | Held |
 | Under load on four cores, seed 7142, before [the last fix](../bugs/near-node-that-refused-answers-first.md) | **Failed**: 67 calls of the ordinary traffic got error -20, which the measurement does not allow. Every promise of the gateway held. The cause was not traced |
 | The same with that fix, and without any of these | Both passed, once each. That fix changes no submission, so this does not explain the failure |

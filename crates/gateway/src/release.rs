@@ -11,6 +11,8 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::nodes::{Node, Nodes, Standing};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// Nodes that may all lack an ending wait so many silences for one that has it. It may be gone for good.
+const SILENCES_FOR_SOUNDNESS: u32 = 120;
 
 /// Has a node that is not current doubt the ladders that it is about to be given. With a new disk it knows of no gateway.
 pub async fn announce(node: &Node) {
@@ -21,12 +23,13 @@ pub async fn announce(node: &Node) {
 }
 
 pub async fn run(node: Node) {
-    // A comparison that left out a node only for answering later would release too much.
-    _ = timeout(node.nodes.silence(), node.nodes.until(|all| all.iter().all(|it| it.is_up))).await;
     let mut released = None;
     loop {
         let is_new = |all: &[Standing]| all[node.index].identity != released;
-        let identity = node.nodes.until(is_new).await[node.index].identity;
+        node.nodes.until(|all| is_new(all) && all[node.index].is_up).await;
+        let is_sound = node.nodes.until_view(|view| view.is_sound(node.index));
+        _ = timeout(node.nodes.silence() * SILENCES_FOR_SOUNDNESS, is_sound).await;
+        let identity = node.standing().identity;
         // Only a comparison that begins now is sure to answer its doubts.
         node.until_compared(Instant::now()).await;
         node.nodes.until(|all| all[node.index].is_current).await;

@@ -12,7 +12,7 @@ use ferro_rpc::unix_us;
 use tokio::time::Instant;
 
 /// As many as a node keeps, and few enough for a request's head.
-const MAX_WRITERS: usize = 256;
+pub const MAX_WRITERS: usize = 256;
 /// The writers that a call has heard of, at most. Each takes 17 bytes in its record, and there must be room
 /// for those that nodes show it.
 const MAX_HEARD: usize = 128;

@@ -4,7 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use ferro_launcher::NodeEntry;
-use ferro_rpc::stamp::SPREAD;
+use ferro_rpc::stamp::{Marks, SPREAD, Stamp};
 use serde_json::{Value, json};
 
 use crate::gateway::knows;
@@ -109,4 +109,20 @@ fn a_node_that_is_stopped_keeps_the_news_of_its_last_second() {
     node.until_gone();
     node.start();
     assert_eq!(node.call("sharemarks", json!([""])), "5:8");
+}
+
+#[test]
+fn an_abandonment_ends_the_packages_of_more_writers_than_one_call_can_name() {
+    let network = Network::solo();
+    let node = &network[0];
+    let packages = Vec::from_iter((1..=300).map(|run| rescue(0, run, 5_000 * u64::from(run))));
+    for (package, writer) in packages.iter().zip(1..) {
+        let mut stamp = Stamp { unix_us: writer, marks: Marks(vec![(writer, writer)]) };
+        stamp.marks.0.extend((1..writer).rev().take(255).map(|it| (it, it)));
+        let calls = [("submitpackage", json!([hexes(package)]))];
+        RUNTIME.block_on(node.client.stamped_batch(Some(&stamp), calls)).unwrap();
+    }
+    assert!(packages.iter().all(|it| knows(node, &it[1])));
+    network.gateway(0.., 1).call("abandonpackage", json!([id(&packages[0][0])]));
+    assert!(!packages.iter().any(|it| knows(node, &it[1])));
 }

@@ -60,6 +60,26 @@ fn a_paused_node_climbs_no_ladder_that_has_ended_meanwhile() {
 }
 
 #[test]
+fn two_restarted_nodes_do_not_release_each_other_while_the_one_with_the_ending_is_late() {
+    let network = Network::start("--nodes 4 --builders 1");
+    let (nodes, gateway, ended) = (&network[1..], network.gateway(1.., 2), ladder(0));
+    gateway.call("submitladder", json!([[], hexes(&ended), 50]));
+    until("every copy", || nodes.iter().all(|node| knows(node, &ended[0])));
+    until_first_refill(&nodes[0]);
+    nodes[0].kill();
+    until_down(&gateway, 0);
+    gateway.accept([&payment(0, 9_000)]);
+    nodes[1..].iter().for_each(Node::kill);
+    (1..3).for_each(|at| until_down(&gateway, at));
+    nodes[1].wipe();
+    nodes[..2].iter().for_each(Node::start);
+    until("the stale copy", || nodes[1].answers() && knows(&nodes[1], &ended[0]));
+    assert!(stays_low(&network, &ended));
+    nodes[2].start();
+    until("the ending", || nodes[..2].iter().all(|node| !knows(node, &ended[0])));
+}
+
+#[test]
 fn a_node_climbs_again_once_its_gateway_has_refilled_it() {
     let network = Network::start("--nodes 2 --builders 1");
     let (node, _gateway) = (&network[1], network.gateway(1.., 1));

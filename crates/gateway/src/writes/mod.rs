@@ -15,7 +15,7 @@ use tally::Tally;
 use tokio::time::{Instant, sleep_until};
 
 use crate::nodes::{Call, Nodes, Outcome};
-use crate::stamps::{Seen, Stamps};
+use crate::stamps::{MAX_WRITERS, Seen, Stamps};
 
 /// Stops a call from chasing for ever another client that keeps changing the same package.
 /// Each node may have something else to show it first, and each call of a batch has as many.
@@ -48,8 +48,21 @@ impl Writer {
             round += 1;
             let first = outcomes.len();
             let stamp = self.stamps.take(calls.len() - first, &seen);
+            let is_partial = stamp.marks.0.len() == MAX_WRITERS
+                && calls[first..].iter().any(|it| it.method == "abandonpackage");
             let known_at = Instant::now() + SPREAD;
             let tallies = Round::start(&self.nodes, &calls[first..], start, stamp).finish().await;
+            // It had no room to name all that it must end, so it is made again for the rest.
+            if is_partial {
+                if round == MAX_ROUNDS {
+                    let doubt = "It has ended only some of the packages; send it again";
+                    outcomes.resize(calls.len(), Err(Code::Database.because(doubt)));
+                    break;
+                }
+                seen = Seen::default();
+                were_tried[first..].fill(true);
+                continue;
+            }
             tallies.iter().flat_map(|it| it.unseen()).for_each(|it| seen.add(it));
             let repeated = match round < MAX_ROUNDS {
                 true => self.first_to_repeat(&tallies, start).await,
