@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-231 of 261 are fixed.
+231 of 262 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -171,6 +171,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [stranger-silences-a-plea](stranger-silences-a-plea.md) | 3 | security | fixed |
 | [unchecked-branch-empties-a-pruned-relay](unchecked-branch-empties-a-pruned-relay.md) | 3 | crash or hang, security | **open** |
 | [abandonment-misses-a-package-after-many-restarts](abandonment-misses-a-package-after-many-restarts.md) | 3 | wrong answer | fixed |
+| [batch-is-run-twice-behind-an-unseen-package](batch-is-run-twice-behind-an-unseen-package.md) | 3 | wrong answer | **open** |
 | [builders-that-meet-only-at-relays](builders-that-meet-only-at-relays.md) | 3 | wrong answer | fixed |
 | [call-that-was-not-run-counts-as-refused](call-that-was-not-run-counts-as-refused.md) | 3 | wrong answer | fixed |
 | [conflict-of-a-distant-ancestor-goes-unseen](conflict-of-a-distant-ancestor-goes-unseen.md) | 3 | wrong answer | **open** |

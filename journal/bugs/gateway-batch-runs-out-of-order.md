@@ -27,4 +27,4 @@ The limit of eight rounds now counts for each call. Few are needed: the halted c
 
 ## Cost
 
-A batch that must be sent again waits up to `patience_ms` for a silent node. Nodes of earlier versions go on running such a batch out of order, until they are upgraded. Callers that give only `Ferro-Stamp` see no change.
+A batch that must be sent again waits up to `patience_ms` for a silent node. Nodes of earlier versions go on running such a batch out of order, until they are upgraded. Callers that give only `Ferro-Stamp` see no change. [A corner](batch-is-run-twice-behind-an-unseen-package.md) is left.

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a tester of the gateway's clients
 - **Cases:** none
-- **Tests:** `a_far_pool_that_has_a_payment_is_waited_for_though_a_near_one_that_refused_it_answers`, `a_block_that_one_node_has_pruned_is_read_from_another`
+- **Tests:** `a_far_pool_that_has_a_payment_is_waited_for_though_a_near_one_that_refused_it_answers`, `a_block_that_one_node_has_pruned_is_read_from_another`, `a_node_is_not_read_first_for_having_heard_of_no_rival`
 
 ## How it showed
 
@@ -23,9 +23,10 @@ An answer about the pool is held back while a fit node whose pool lacks fewer ch
 Error -1 is treated like "not found", so further nodes are asked.
 
 At first that went by when each node had last failed to pool a change. A tester of the fix found that a new gateway knew of none, and that a rolling restart made the refuser the best.
-Now each node counts its `waiting` records in `getblockchaininfo`. The gateway adds one for a change that no repair has brought it yet.
+Then it went by each node's waiting records, and another tester found that a node with no peers looked best, since no rival reached it.
+Now `getblockchaininfo` counts as `refused` only the records that the pool has never held. The gateway adds one for a change that no repair has brought yet, and ranks a node with no peers last.
 
 ## Cost
 
-While one node has fewer waiting records than the others, reads of the pool wait for it. If it is paused, they wait until it counts as down, which takes a second. Reads of the chain and submissions do not.
-If each pool has refused a different package, no answer has them all. Nor has any if all the nodes that pooled it are down. Nodes of earlier versions count nothing, and so look best.
+While one node has fewer refused records than the others, reads of the pool wait for it. If it is paused, they wait until it counts as down, which takes a second. Reads of the chain and submissions do not.
+If each pool has refused a different package, no answer has them all. Nor has any if all the nodes that pooled it are down. Nodes of earlier versions count nothing, and so look best. One that has restarted counts its displaced records as refused, so a node whose links are open but bring nothing can still look best. A byte for each record.

@@ -19,8 +19,8 @@ pub async fn run(node: Node) {
         let known_tip = node.standing().tip;
         let answer = timeout(node.nodes.silence(), probe(&node)).await;
         match answer.unwrap_or(Err(CallError::TimedOut)) {
-            Ok((Info { tip, unjudged, waiting, mut warnings }, clock_offset_s)) => {
-                node.update_debts(|it| it.waiting = waiting);
+            Ok((Info { tip, unjudged, refused, mut warnings }, clock_offset_s)) => {
+                node.update_debts(|it| it.refused = refused);
                 node.nodes.change(|view| {
                     if view.objection(node.index).is_some() {
                         return false;

@@ -144,13 +144,12 @@ impl Reader {
     /// Whether a read should wait for another node, whose pool lacks fewer of the changes. One
     /// that is overdue with a change is not waited for.
     fn has_better_pool(&self, node: usize, start: Start) -> bool {
-        let unpooled = self.nodes.get(node).debts(Debts::unpooled);
+        let own = gaps(&self.nodes.get(node));
         let due_at = start.at.checked_sub(self.nodes.patience()).unwrap_or(start.at);
-        let is_better = |it: &Debts| {
-            it.unpooled() < unpooled && !it.has_missed_by(start.at) && !it.owes_from(due_at)
-        };
+        let is_timely = |it: &Debts| !it.has_missed_by(start.at) && !it.owes_from(due_at);
         let is_fit = |it: &Node| self.nodes.view(|view| start.admits(view, it.index));
-        start.shows_pool && self.nodes.all().any(|it| it.debts(is_better) && is_fit(&it))
+        start.shows_pool
+            && self.nodes.all().any(|it| gaps(&it) < own && it.debts(is_timely) && is_fit(&it))
     }
 
     /// The nodes that are up. First come those that need no waiting for, and of those the one whose
@@ -160,8 +159,8 @@ impl Reader {
         let mut nodes: Vec<_> = self.nodes.all().filter(|node| node.standing().is_up).collect();
         nodes.sort_by_cached_key(|node| {
             let (owes, unpooled) = match start.reads_pool {
-                true => node.debts(|it| (it.owes_from(start.at), it.unpooled())),
-                false => (false, 0),
+                true => (node.debts(|it| it.owes_from(start.at)), gaps(node)),
+                false => Default::default(),
             };
             let is_ready = !owes && self.nodes.view(|view| start.admits(view, node.index));
             (!is_ready, unpooled, node.index != favourite)
@@ -197,6 +196,11 @@ impl Reading {
 
 pub fn is_not_found(outcome: &Outcome) -> bool {
     matches!(outcome, Err(error) if error.code == Code::NotFound)
+}
+
+/// What a node's pool lacks. One that has no peers lacks all that strangers have sent.
+fn gaps(node: &Node) -> (bool, u64) {
+    (node.nodes.view(|it| it.all[node.index].is_peerless), node.debts(Debts::unpooled))
 }
 
 fn reads_only_the_chain(method: &str) -> bool {
@@ -253,8 +257,8 @@ async fn ask_when_fit(node: Node, calls: &[Call], start: Start) -> Option<Readin
 /// Makes `calls` between two looks at the tip, in one batch.
 pub async fn ask(node: &Node, calls: &[Call]) -> Result<Reading, CallError> {
     let mut replies = node.read(&[&[Call::tip()], calls, &[Call::tip()]].concat()).await?;
-    let Info { tip: before, unjudged, waiting, .. } = replies.remove(0).parse()?;
-    node.update_debts(|it| it.waiting = waiting);
+    let Info { tip: before, unjudged, refused, .. } = replies.remove(0).parse()?;
+    node.update_debts(|it| it.refused = refused);
     let was_filling = unjudged > 0;
     let after: Tip = replies.remove(calls.len()).parse()?;
     // Replies overtake each other, so only the monitor may lower a node's tip, or find its pool filled.

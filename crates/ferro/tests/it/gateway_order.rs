@@ -139,3 +139,22 @@ fn a_batch_may_have_to_be_sent_again_for_each_of_its_calls() {
         assert!(pair[0]["package_msg"] == "success" && pair[1].is_string(), "{pair:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug batch-is-run-twice-behind-an-unseen-package")]
+fn a_batch_keeps_its_order_when_only_one_node_overrules_its_first_call() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let nodes = &network[1..];
+    // The gateway hears nothing of the first node's own call, and the second gets no copy of it.
+    let unheard = with_guard(&nodes[0], |request| !request.contains("sharemarks"));
+    let uncopied = with_guard(&nodes[1], |request| !request.contains("importpackage"));
+    let gateway = network.gateway_with_patience(&[unheard, uncopied], 2, 4_000);
+    until_healthy(&gateway);
+    let [old, bump, parent] = [payment(0, 2_000), payment(0, 9_000), payment(1, 2_000)];
+    nodes[0].accept([&old]);
+    let replies = batch(&gateway, &submissions(&[&bump, &child_of(&parent, 0, 500), &parent]));
+    assert_ne!(
+        replies[1]["package_msg"], "success",
+        "known bug batch-is-run-twice-behind-an-unseen-package"
+    );
+}

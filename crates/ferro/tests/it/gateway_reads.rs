@@ -630,6 +630,20 @@ fn a_far_pool_that_has_a_payment_is_waited_for_though_a_near_one_that_refused_it
 }
 
 #[test]
+fn a_node_is_not_read_first_for_having_heard_of_no_rival() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let (gateway, linked) = (network.gateway(1.., 2), &network[1]);
+    let [tx, rival] = [2_000, 5_000].map(|fee_sat| payment(0, fee_sat));
+    until_healthy(&gateway);
+    gateway.accept([&tx]);
+    cut_off(&network[2]);
+    network[0].accept([&rival]);
+    until("the rival", || linked.holds([&rival]));
+    assert!(linked.call("getblockchaininfo", json!([]))["refused"].is_null());
+    until("the rival to be read", || gateway.call("getrawmempool", json!([])) == ids([&rival]));
+}
+
+#[test]
 fn a_block_that_one_node_has_pruned_is_read_from_another() {
     let network = Network::start("--nodes 2 --builders 1 --set chain.keep_blocks=24");
     let gateway = network.gateway_to(&[1, 0].map(|at| network[at].entry.clone()), 1);

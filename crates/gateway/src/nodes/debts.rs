@@ -21,8 +21,8 @@ pub struct Debts {
     pub repaired_to: Option<Instant>,
     /// The last change that its pool did not take when it was made.
     pub last_unpooled: Option<Instant>,
-    /// The saved records that its pool keeps out, as it last said.
-    pub waiting: u64,
+    /// The saved records that its pool has never held, as it last said. A displaced one is no gap.
+    pub refused: u64,
 }
 
 impl Debts {
@@ -39,7 +39,7 @@ impl Debts {
 
     /// About how many changes its pool lacks. It can count one only once a repair has brought it.
     pub fn unpooled(&self) -> u64 {
-        self.waiting + u64::from(self.last_unpooled > self.repaired_to)
+        self.refused + u64::from(self.last_unpooled > self.repaired_to)
     }
 
     pub fn has_missed(&self) -> bool {

@@ -30,7 +30,7 @@ pub struct Info {
     #[serde(default)]
     pub unjudged: u64,
     #[serde(default)]
-    pub waiting: u64,
+    pub refused: u64,
     #[serde(default)]
     pub warnings: Vec<String>,
 }

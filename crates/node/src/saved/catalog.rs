@@ -35,6 +35,8 @@ pub(super) struct Catalog {
     /// The lowest tip at which one of those ends. Every turn of the main loop asks.
     first_end_height: Option<u32>,
     keep_blocks: u32,
+    /// For each slot, whether its record has been waiting ever since it was first offered.
+    is_refused: Vec<bool>,
     stats: SavedStats,
 }
 
@@ -107,6 +109,8 @@ pub struct SavedStats {
     pub pooled: u64,
     /// Out of the pool.
     pub waiting: u64,
+    /// Those of the waiting ones that it has not held since the node started or was given them.
+    pub refused: u64,
     /// Confirmed, and kept in case of a reorganization.
     pub confirmed: u64,
     /// Conflicted, and kept in case of a reorganization.
@@ -209,6 +213,7 @@ impl Catalog {
             settled: BTreeMap::new(),
             first_end_height: None,
             keep_blocks,
+            is_refused: Vec::new(),
             stats: SavedStats::default(),
         }
     }
@@ -223,6 +228,7 @@ impl Catalog {
 
     /// If the record could not be read, its tags stay in the index as false matches.
     pub(super) fn remove(&mut self, slot: RecordSlot, record: Option<&Record>) -> Entry {
+        self.set_refused(slot, false);
         let entry = self.place_mut(slot).take().expect("the slot is in use");
         self.index.remove(record.into_iter().flat_map(Record::subjects), slot.0);
         self.count(&entry, -1);
@@ -244,6 +250,10 @@ impl Catalog {
         debug_assert_eq!(new.priority, old.priority, "other parts find it by its rank");
         self.count(&old, -1);
         self.count(&new, 1);
+        let is_waiting = new.state == State::Waiting && new.is_wanted();
+        if !is_waiting || old.state != State::Waiting {
+            self.set_refused(slot, is_waiting && old.state == State::Unjudged);
+        }
         if let Some(term) = self
             .term(new.kind, new.state)
             .filter(|term| Some(*term) != self.term(old.kind, old.state))
@@ -409,6 +419,17 @@ impl Catalog {
     fn first_to_end(&self) -> Option<(u32, u32)> {
         let firsts = [self.payment_keep(), self.keep_blocks].map(|keep| self.first_term(keep));
         firsts.into_iter().flatten().min_by_key(|term| end_height(*term))
+    }
+
+    fn set_refused(&mut self, slot: RecordSlot, is_refused: bool) {
+        let at = slot.0 as usize;
+        if is_refused && self.is_refused.len() <= at {
+            self.is_refused.resize(at + 1, false);
+        }
+        if let Some(flag) = self.is_refused.get_mut(at) {
+            self.stats.refused += u64::from(is_refused);
+            self.stats.refused -= u64::from(std::mem::replace(flag, is_refused));
+        }
     }
 
     fn count(&mut self, entry: &Entry, sign: i64) {

@@ -35,9 +35,9 @@ pub(super) const METHODS: &[Method] = &[
         params: &[],
         result: "`{chain, blocks, headers, bestblockhash, bits, target, difficulty, time, \
                  mediantime, verificationprogress, initialblockdownload, chainwork, size_on_disk, \
-                 pruned, pruneheight?, unjudged?, waiting?, warnings}`. `unjudged` counts the saved \
+                 pruned, pruneheight?, unjudged?, refused?, warnings}`. `unjudged` counts the saved \
                  records that have yet to be offered to the pool, as after a start or an import, and \
-                 `waiting` those that it keeps out.",
+                 `refused` those that it has kept out ever since.",
         plan: |_| Ok(Plan::Read(Box::new(getblockchaininfo))),
     },
     Method {
@@ -138,7 +138,7 @@ fn getblockchaininfo(node: &Node) -> Outcome {
         pruned: bool,
         pruneheight: Option<u32>,
         unjudged: Option<u64>,
-        waiting: Option<u64>,
+        refused: Option<u64>,
         warnings: Vec<&'static str>,
     }
     let chain = node.chain();
@@ -165,7 +165,7 @@ fn getblockchaininfo(node: &Node) -> Outcome {
         pruned: chain.is_pruning(),
         pruneheight: chain.is_pruning().then_some(first_kept),
         unjudged: Some(node.saved_stats().unjudged).filter(|it| *it > 0),
-        waiting: Some(node.saved_stats().waiting).filter(|it| *it > 0),
+        refused: Some(node.saved_stats().refused).filter(|it| *it > 0),
         warnings: crate::rpc::health::warnings(node),
     })
 }
