@@ -25,5 +25,5 @@ To have each repeat inherit the list would make a record grow with a loop of bum
 
 ## Cost
 
-The first start after a salvage reads each live record once more. The mark takes the place of the census, so an older program opens the store and ignores it.
+The first start after a salvage reads each record [a few times more](start-after-salvage-takes-minutes.md). The mark takes the place of the census, so an older program opens the store and ignores it.
 A store that an older program salvaged has no mark: restore its backup into an empty directory. As with an import, a bump that leaves out a coin ends nothing unless the node can tell that coin's value.

@@ -21,7 +21,7 @@ use crate::saved::records::Records;
 use crate::saved::supersede::{supersedes, telling_coins};
 
 /// A coin that this many records spend is not worth counting further.
-const CROWD: usize = 8;
+pub(super) const CROWD: usize = 8;
 /// A call is shown more earlier spenders of its coins than this without their being read. Else every
 /// bump after a restart would read a whole loop of bumps with fresh coins.
 const MAX_UNSEEN_READS: usize = 16;
@@ -121,8 +121,14 @@ impl Relations {
         records: &Records,
         chain: &dyn ChainView,
     ) -> Result<Self, StorageError> {
-        let find = |txid: &Txid| records.shared.get(txid).cloned();
-        Self::among(record, None, records, &|coin| value_sat(coin, chain, find))
+        Self::among(record, None, records, &|coin| value_at_start(coin, records, chain))
+    }
+
+    /// Those that abandonments alone give it.
+    pub fn to_abandonments(record: &Record, records: &Records) -> Result<Self, StorageError> {
+        let mut search = Search::new(record, None, records, &|_| None);
+        search.find_abandonments()?;
+        Ok(search.found)
     }
 
     fn among(
@@ -369,6 +375,15 @@ impl Obstacles {
 
 fn handle(slot: RecordSlot, records: &Records) -> Handle {
     Handle { slot, serial: records.catalog[slot].serial }
+}
+
+/// What a coin is worth, as far as a node can tell when nothing is pooled.
+pub(super) fn value_at_start(
+    coin: &OutPoint,
+    records: &Records,
+    chain: &dyn ChainView,
+) -> Option<u64> {
+    value_sat(coin, chain, |txid| records.shared.get(txid).cloned())
 }
 
 /// What a coin is worth, spent or not, if its transaction can still be found.

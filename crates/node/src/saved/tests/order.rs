@@ -453,6 +453,21 @@ fn endings_count_together_in_any_order_and_only_once_each_call_has_one() {
 }
 
 #[test]
+fn endings_count_together_after_a_salvage_that_has_lost_every_note() {
+    let payment = spend(&[coin(0)], 1_000).build();
+    for are_abandoned in [[false, false], [false, true], [true, true]] {
+        for count in [3, 4] {
+            let mut rig = rig();
+            rig.import_all(&ended_apart(&payment, are_abandoned)[..count]);
+            let bodies = rig.disk.records().into_iter().filter(|(key, _)| key % 2 == 0);
+            rig.disk = Arc::new(bodies.chain([crate::SALVAGE_MARK]).collect());
+            rig.restart();
+            assert_eq!(rig.state(&payment).is_some(), count == 3, "{are_abandoned:?}");
+        }
+    }
+}
+
+#[test]
 fn endings_that_arrive_at_once_count_together_and_no_export_says_so() {
     let (mut home, payment) = (rig(), spend(&[coin(0)], 1_000).build());
     let exports = ended_apart(&payment, [false, true]);

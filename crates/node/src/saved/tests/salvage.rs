@@ -1,12 +1,14 @@
 //! The first start after a salvage, which may have lost any note and any deletion.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::copies::{package, rig};
 use super::*;
 use crate::saved::disk::format::Body;
-use crate::{LadderSubmission, SALVAGE_MARK};
+use crate::{LadderSubmission, SALVAGE_MARK, SavedReader};
 
 fn ladder() -> Request {
     let children = [1_000, 20_000, 900_000].map(|fee_sat| rescue(fee_sat, 1).1).into();
@@ -70,5 +72,52 @@ fn a_salvage_ends_no_more_and_no_less_than_the_calls_did() {
             (_, fee_sat) => package(fee_sat),
         };
         check_salvage((0..8).map(call), &format!("seed {seed}"));
+    }
+}
+
+/// A disk that counts its reads.
+#[derive(Debug)]
+struct Counted(Arc<MemorySaved>, AtomicUsize);
+
+impl SavedReader for Counted {
+    fn get(&self, key: u64) -> Result<Option<Vec<u8>>, StorageError> {
+        self.1.fetch_add(1, Ordering::Relaxed);
+        self.0.get(key)
+    }
+
+    fn scan(&self, visit: &mut dyn FnMut(u64, &[u8])) -> Result<(), StorageError> {
+        self.0.scan(visit)
+    }
+
+    fn spares(&self) -> Vec<(u64, Vec<u8>)> {
+        self.0.spares()
+    }
+
+    fn position(&self) -> u64 {
+        self.0.position()
+    }
+}
+
+#[test]
+fn a_start_after_a_salvage_reads_each_record_only_a_few_times_however_many_share_a_coin() {
+    const RECORDS: u32 = 100;
+    let payout = spend(&[coin(0)], 10_000).outputs(RECORDS as usize).build();
+    for is_payout in [false, true] {
+        let mut rig = rig();
+        is_payout.then(|| rig.mine(&[&payout]));
+        for index in 0..RECORDS {
+            let (parent, child) = match is_payout {
+                true => (payout.clone(), spend(&[Utxo::of(&payout, index)], 1_000).build()),
+                false => rescue(1_000 * u64::from(index + 1), index + 1),
+            };
+            rig.submit(&[&parent, &child]).unwrap();
+        }
+        let before = rig.digests();
+        rig.disk = Arc::new(rig.disk.records().into_iter().chain([SALVAGE_MARK]).collect());
+        let disk = Arc::new(Counted(rig.disk.clone(), AtomicUsize::new(0)));
+        rig.saved = Saved::load(&rig.settings, disk.clone(), &rig.chain, 2).unwrap();
+        let reads = disk.1.load(Ordering::Relaxed);
+        assert!(reads < 10 * RECORDS as usize, "{reads} reads, is_payout: {is_payout}");
+        assert_eq!(rig.digests(), before);
     }
 }
