@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-231 of 262 are fixed.
+232 of 263 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -269,6 +269,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 3 | broken promise | **open** |
 | [slow-disk-stalls-the-main-loop](slow-disk-stalls-the-main-loop.md) | 3 | broken promise | fixed |
 | [slow-neighbour-is-taken-for-a-fork](slow-neighbour-is-taken-for-a-fork.md) | 3 | broken promise | fixed |
+| [start-after-salvage-takes-minutes](start-after-salvage-takes-minutes.md) | 3 | broken promise | fixed |
 | [start-offers-a-rival-branch-nothing](start-offers-a-rival-branch-nothing.md) | 3 | broken promise | fixed |
 | [starved-builders-make-payments-late](starved-builders-make-payments-late.md) | 3 | broken promise | **open** |
 | [trickled-uploads-hold-up-a-large-rescue](trickled-uploads-hold-up-a-large-rescue.md) | 3 | broken promise | **open** |

@@ -37,11 +37,17 @@ pub(crate) struct Clocks {
     origin_ms: Option<u64>,
     /// Whether a block has had an odd date since the last round.
     is_in_doubt: bool,
-    own_index: Option<u16>,
-    /// Those of `peers` that have answered.
-    answered: BTreeSet<LinkId>,
-    /// Whether anybody has, since our clock was last set.
-    is_checked: bool,
+    jump: Option<Jump>,
+}
+
+/// The last jump of our clock, if it was forward, and what was known before it.
+#[derive(Debug)]
+struct Jump {
+    /// What the clock would have read without it.
+    from_ms: u64,
+    by_ms: i64,
+    builders: BTreeMap<u16, i64>,
+    agreed_ms: Option<i64>,
 }
 
 impl Clocks {
@@ -49,7 +55,6 @@ impl Clocks {
     pub(crate) fn new(own_index: Option<u16>) -> Self {
         Self {
             builders: own_index.map(|index| (index, 0)).into_iter().collect(),
-            own_index,
             ..Self::default()
         }
     }
@@ -57,24 +62,12 @@ impl Clocks {
     /// What a builder's clock read when ours read `unix_ms`.
     pub(crate) fn at_builder_ms(&self, builder: u16, unix_ms: u64) -> u64 {
         let ahead_ms = *self.builders.get(&builder).unwrap_or(&self.agreed_ms);
-        unix_ms.saturating_add_signed(ahead_ms)
-    }
-
-    /// How far the *common time* is ahead of our clock: by as much as all who have answered agree on. A moment
-    /// that is kept by it stays put when our clock is set, even while the node is down.
-    pub(crate) fn common_ms(&self) -> i64 {
-        let others = self.builders.iter().filter(|(index, _)| Some(**index) != self.own_index);
-        let peers = self.answered.iter().filter_map(|link| *self.peers.get(link)?);
-        let all = others.map(|(_, ahead_ms)| *ahead_ms).chain(peers);
-        all.clone()
-            .min()
-            .zip(all.max())
-            .map_or(self.agreed_ms, |(least, most)| 0.clamp(least, most))
-    }
-
-    /// Whether that is known for the clock as it is now.
-    pub(crate) fn is_checked(&self) -> bool {
-        self.is_checked
+        // The clock also jumps when the machine has been suspended. It was set only if it has gained on others.
+        let gained_ms = self.jump.as_ref().filter(|it| unix_ms <= it.from_ms).and_then(|it| {
+            let before_ms = it.builders.get(&builder).copied().or(it.agreed_ms)?;
+            Some(before_ms.saturating_sub(ahead_ms).clamp(0, it.by_ms))
+        });
+        unix_ms.saturating_add_signed(ahead_ms.saturating_add(gained_ms.unwrap_or(0)))
     }
 
     /// A block with this timestamp has joined the chain. A node without ladders asks again only for that.
@@ -91,7 +84,6 @@ impl Clocks {
 
     pub(crate) fn handle_peer_down(&mut self, link: LinkId) {
         self.peers.remove(&link);
-        self.answered.remove(&link);
     }
 
     /// An estimate moves only as far as an answer proves it wrong. So clocks that agree are compared
@@ -103,9 +95,7 @@ impl Clocks {
         }
         if let Some(peer) = self.peers.get_mut(&link) {
             correct(peer.get_or_insert(0));
-            self.answered.insert(link);
         }
-        self.is_checked = true;
         self.agree();
     }
 
@@ -115,6 +105,17 @@ impl Clocks {
         self.builders.retain(|builder, _| reach.contains(builder));
         self.peers.values_mut().for_each(|it| _ = it.get_or_insert(0));
         self.agree();
+    }
+
+    /// Keeps what it takes to date the readings from before a jump, which has brought our clock to `now_ms`.
+    fn note_jump(&mut self, forward_ms: Option<u64>, now_ms: u64) {
+        self.jump = forward_ms.map(|by_ms| Jump {
+            from_ms: now_ms.saturating_sub(by_ms),
+            by_ms: by_ms as i64,
+            builders: self.builders.clone(),
+            agreed_ms: (self.agreed_ms != 0 || self.peers.values().any(Option::is_some))
+                .then_some(self.agreed_ms),
+        });
     }
 
     fn agree(&mut self) {
@@ -150,10 +151,12 @@ impl Node {
     pub(crate) fn ask_for_times(&mut self) {
         let origin_ms = self.clock.unix_ms.saturating_sub(self.clock.now.as_micros() / 1_000);
         let before_ms = self.clocks.origin_ms.replace(origin_ms);
-        let has_jumped = before_ms.is_some_and(|it| it.abs_diff(origin_ms) > JUMP_MS);
-        self.clocks.is_checked &= !has_jumped;
+        let jumped_from_ms = before_ms.filter(|it| it.abs_diff(origin_ms) > JUMP_MS);
+        if let Some(before_ms) = jumped_from_ms {
+            self.clocks.note_jump(origin_ms.checked_sub(before_ms), self.clock.unix_ms);
+        }
         let has_cause = self.clocks.is_in_doubt || self.saved.has_ladders_to_climb();
-        if has_jumped || self.clock.now >= self.clocks.ask_at && has_cause {
+        if jumped_from_ms.is_some() || self.clock.now >= self.clocks.ask_at && has_cause {
             (self.clocks.ask_at, self.clocks.is_in_doubt) = (self.clock.now + ASK_EVERY, false);
             let mut reach = BTreeSet::from_iter(self.orders.builder_index());
             for info in self.peers.iter().filter(|info| is_asked(&info.peer)) {

@@ -30,8 +30,6 @@ pub(in crate::saved) struct Progress {
 pub(in crate::saved) struct Cutoff {
     /// Those that are dated before this were.
     pub unix_ms: u64,
-    /// Whether that is by the node's own clock, since it did not know the common time.
-    pub is_by_own_clock: bool,
     /// Whether a block is taken for one of them if its date is too coarse to tell.
     pub expects_old: bool,
     /// This block, whose header had arrived, was made before, and so were its ancestors.
@@ -80,17 +78,14 @@ impl Progress {
 impl Cutoff {
     /// Older nodes wrote a second word that was 0, or a Unix time if they expected old blocks.
     fn write(self, bytes: &mut Vec<u8>) -> &mut Vec<u8> {
-        let rest = self.unix_ms % 1_000
-            + 1_000 * u64::from(self.expects_old)
-            + 2_000 * u64::from(self.is_by_own_clock);
+        let rest = self.unix_ms % 1_000 + 1_000 * u64::from(self.expects_old);
         write_block(bytes.u32((self.unix_ms / 1_000) as u32).u32(rest as u32), self.coming)
     }
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         let (unix_s, rest) = (u64::from(reader.u32()?), u64::from(reader.u32()?));
-        let unix_ms = 1_000 * unix_s + if rest < 4_000 { rest % 1_000 } else { 0 };
-        let (is_by_own_clock, expects_old) = (rest / 2_000 == 1, !matches!(rest / 1_000, 0 | 2));
-        Ok(Self { unix_ms, is_by_own_clock, expects_old, coming: read_block(reader)? })
+        let unix_ms = 1_000 * unix_s + if rest < 2_000 { rest % 1_000 } else { 0 };
+        Ok(Self { unix_ms, expects_old: rest >= 1_000, coming: read_block(reader)? })
     }
 }
 

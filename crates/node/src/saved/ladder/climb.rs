@@ -165,7 +165,7 @@ impl Climb {
 
     /// Moves to this rung because of a rival or the price.
     pub fn outbid(&mut self, rung: u8, cx: &Context<'_>) {
-        self.raise_at(rung, Cutoff::now(cx), cx);
+        self.raise_at(rung, Cutoff::now(cx));
     }
 
     /// The network already has this rung, from another node or by hand. It is no rival.
@@ -174,7 +174,7 @@ impl Climb {
         if rung > self.progress.least {
             self.lone_reach();
         }
-        self.raise_at(rung, Cutoff::of_copy(cx), cx);
+        self.raise_at(rung, Cutoff::of_copy(cx));
     }
 
     /// The heights of the blocks that it has yet to count. A tip that is lower after a start, or on
@@ -234,10 +234,10 @@ impl Climb {
     }
 
     /// Raises it for something other than a block, so that older blocks count from the rung before.
-    fn raise_at(&mut self, rung: u8, cutoff: Cutoff, cx: &Context<'_>) {
+    fn raise_at(&mut self, rung: u8, cutoff: Cutoff) {
         let Progress { least, left, .. } = &mut self.progress;
         if rung > *least {
-            let merged = left.and_then(|(rung, earlier)| Some((rung, earlier.merged(cutoff, cx)?)));
+            let merged = left.and_then(|(rung, earlier)| Some((rung, earlier.merged(cutoff)?)));
             (*left, *least) = (merged.or(Some((*least, cutoff))), rung);
         }
     }

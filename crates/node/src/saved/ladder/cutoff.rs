@@ -15,40 +15,36 @@ impl Cutoff {
     /// This moment.
     pub(super) fn now(cx: &Context<'_>) -> Self {
         let coming = cx.coming.map(|it| (it.height, it.hash));
-        let is_by_own_clock = !cx.clocks.is_checked();
-        let unix_ms = cx.clock.unix_ms.saturating_add_signed(ahead_ms(is_by_own_clock, cx));
-        Self { unix_ms, is_by_own_clock, expects_old: cx.is_out_of_touch, coming }
+        Self { unix_ms: cx.clock.unix_ms, expects_old: cx.is_out_of_touch, coming }
     }
 
     /// This moment, when another node's rung has arrived. It may have overtaken the block that it
     /// was shown for, even within a millisecond.
     pub(super) fn of_copy(cx: &Context<'_>) -> Self {
-        let now = Self::now(cx);
-        Self { unix_ms: now.unix_ms + 1, expects_old: true, ..now }
+        Self { unix_ms: cx.clock.unix_ms + 1, expects_old: true, ..Self::now(cx) }
     }
 
-    /// If not, a clock has been set back, and the cutoff would make new blocks look old.
+    /// If not, the clock has been set back, and the cutoff would make new blocks look old.
     pub(super) fn has_come(&self, cx: &Context<'_>) -> bool {
-        self.own_ms(cx) <= cx.clock.unix_ms + 1
+        self.unix_ms <= Self::of_copy(cx).unix_ms
     }
 
     /// One cutoff for both, if `later` came so soon that the same blocks may still be on their way.
-    pub(super) fn merged(self, later: Self, cx: &Context<'_>) -> Option<Self> {
-        (later.own_ms(cx) <= self.own_ms(cx) + EXPECTED_MS).then(|| Self {
+    pub(super) fn merged(self, later: Self) -> Option<Self> {
+        (later.unix_ms <= self.unix_ms + EXPECTED_MS).then(|| Self {
+            unix_ms: self.unix_ms.max(later.unix_ms),
             expects_old: self.expects_old || later.expects_old,
             coming: later.coming.or(self.coming),
-            ..if self.own_ms(cx) > later.own_ms(cx) { self } else { later }
         })
     }
 
     /// Whether the chain's block at `height` was made before it.
     pub(super) fn is_after_block(&self, height: u32, cx: &Context<'_>) -> bool {
         let (builder, date) = cx.chain.origin_at(height);
-        let own_ms = self.own_ms(cx);
-        let (made_ms, cutoff_ms) = (date.span_ms(), cx.clocks.at_builder_ms(builder, own_ms));
+        let (made_ms, cutoff_ms) = (date.span_ms(), cx.clocks.at_builder_ms(builder, self.unix_ms));
         // A date with no lower bound would otherwise keep every such block from counting.
         let is_expected = self.expects_old
-            && (!matches!(date, Date::AtMost(_)) || cx.clock.unix_ms < own_ms + EXPECTED_MS);
+            && (!matches!(date, Date::AtMost(_)) || cx.clock.unix_ms < self.unix_ms + EXPECTED_MS);
         *(if is_expected { made_ms.start() } else { made_ms.end() }) < cutoff_ms
             || self.coming.is_some_and(|coming| height <= coming.0 && is_on_branch(coming, cx))
     }
@@ -57,16 +53,6 @@ impl Cutoff {
     pub(super) fn awaited_block(&self, cx: &Context<'_>) -> Option<BlockHash> {
         self.coming.filter(|(height, _)| *height > cx.tip_height()).map(|(_, hash)| hash)
     }
-
-    /// What the node's clock would have read then, had it been set as it is now.
-    fn own_ms(&self, cx: &Context<'_>) -> u64 {
-        self.unix_ms.saturating_sub_signed(ahead_ms(self.is_by_own_clock, cx))
-    }
-}
-
-/// How far the time that a cutoff is kept by is ahead of the node's clock.
-fn ahead_ms(is_by_own_clock: bool, cx: &Context<'_>) -> i64 {
-    if is_by_own_clock { 0 } else { cx.clocks.common_ms() }
 }
 
 /// Whether the chain holds this block, or is growing towards it.
