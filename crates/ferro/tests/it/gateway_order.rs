@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::gateway::{knows, until_healthy};
 use crate::gateway_reads::{batch, cut_off};
 use crate::harness::*;
-use crate::tap::with_guard;
+use crate::tap::{Gate, with_guard};
 
 fn submissions(txs: &[&Tx]) -> Vec<(&'static str, Value)> {
     txs.iter().map(|tx| ("submitpackage", json!([hexes([*tx])]))).collect()
@@ -58,6 +58,26 @@ fn a_short_bump_that_overtakes_its_package_on_the_way_to_one_node_is_refused() {
 #[test]
 fn a_short_bump_is_refused_though_one_node_has_missed_its_package() {
     bumps_too_little_before_a_node_has_the_payment(true);
+}
+
+#[test]
+fn a_short_bump_is_refused_by_a_gateway_that_has_yet_to_compare_its_nodes() {
+    let network = Network::start("--nodes 4 --builders 1");
+    let (nodes, [first, short]) = (&network[1..], [2_000, 2_010].map(|fee| payment(0, fee)));
+    cut_off(&nodes[2]);
+    nodes[..2].iter().for_each(|node| drop(node.accept([&first])));
+    let gate = Gate::default();
+    gate.shut();
+    let [a, b] = [0, 1].map(|at| gate.before(&nodes[at], "getpackagedigests"));
+    let stale = with_guard(&nodes[2], |it| !it.contains("importpackage"));
+    let gateway = network.gateway_with_patience(&[a, b, stale], 2, 4_000);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(Duration::from_millis(500));
+            gate.open();
+        });
+        gateway.refuse("insufficient fee", [&short]);
+    });
 }
 
 #[test]

@@ -60,8 +60,13 @@ impl Rulings {
             return Vec::new();
         }
         let (nodes, mut bars) = (&node.nodes, self.bars.subscribe());
+        // The others may be under comparison, or be filling their pools, and have what this one lacks.
+        let may_be_outdone = || {
+            let lacks = !node.standing().is_current || node.debts(|it| it.owes_from(self.made_at));
+            lacks && nodes.all().any(|it| it.index != node.index && it.standing().is_up)
+        };
         let hope = async {
-            while nodes.all().any(|it| self.may_rule_soon(&it)) {
+            while nodes.all().any(|it| self.may_rule_soon(&it)) || may_be_outdone() {
                 sleep(CHECK_PERIOD).await;
             }
         };
@@ -76,8 +81,14 @@ impl Rulings {
                 _ = timeout(nodes.patience() / 2, none).await;
             }
         };
+        let informed = async {
+            while !is_current(node) {
+                sleep(CHECK_PERIOD).await;
+            }
+            node.until_paid(self.made_at).await;
+        };
         tokio::select! {
-            () = node.until_paid(self.made_at), if is_current(node) => Vec::new(),
+            () = informed => Vec::new(),
             () = ruling => self.bars.borrow().clone(),
         }
     }
