@@ -30,7 +30,7 @@ and [bursts in the rescues' way](rescue-waits-behind-a-burst-of-payments.md). Th
 
 The trace found two more, which are fixed: [offers of what a builder had confirmed](confirmed-parcels-are-offered-again.md), and [blocks of large transactions](large-transactions-hold-up-a-block.md).
 
-A payment now goes only to the builders that have not shown it, and the rest are asked in the next round. The budget is the same number of offers. So if one builder of eight lacks them, 32 go in a second
+A payment now goes only to the builders that have not shown it, and the rest are asked. The budget is the same number of offers. So if one builder of eight lacks them, 32 go in a second
 and 2,048 at once, where 4 and 256 did. The tests' bound counted payments, each of which went to all four builders, and now counts those offers. The cost is that the slow builder gets all of them.
 
 That was no cure. These runs are on 32 cores that had other work at a lower priority. The last three had the new budget, the cure for confirmed parcels, and only the first try for large transactions.

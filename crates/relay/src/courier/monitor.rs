@@ -62,8 +62,9 @@ pub struct DeliveryMonitor {
     /// It counts a payment once for each builder that it goes to.
     beside_gossip: Budget,
     builders: u64,
-    /// What a payment must pay to get some of that, if it has run short since the last review.
-    least_served: Option<Priority>,
+    /// If that has run short since the last review: the first payment that it does not reach to, and whether
+    /// one pays more.
+    first_unserved: Option<Option<(ParcelId, bool)>>,
     next_review: Moment,
     /// After a stall of ours, nothing is decided until the summaries that waited have been read.
     decides_from: Moment,
@@ -80,7 +81,7 @@ pub struct Lost {
     pub contents: Contents,
     /// Whether it has just been submitted, so that there is no time to ask first.
     pub is_new: bool,
-    /// The builders that have shown it, and can wait for the courier's rounds.
+    /// The builders that have shown it, and need only be asked.
     pub holders: BuilderSet,
 }
 
@@ -134,7 +135,7 @@ impl DeliveryMonitor {
             floor: Priority::default(),
             beside_gossip: Budget::new(count * BESIDE_GOSSIP.0, count * BESIDE_GOSSIP.1, now),
             builders: count,
-            least_served: None,
+            first_unserved: None,
             next_review: now + PERIOD,
             decides_from: now,
             slow_until: now,
@@ -245,7 +246,7 @@ impl DeliveryMonitor {
     ) -> Vec<Lost> {
         let mut was_short = false;
         if self.next_review <= now {
-            was_short = self.least_served.take().is_some();
+            was_short = self.first_unserved.take().is_some();
             if now - self.next_review > PERIOD {
                 self.decides_from = now + PERIOD;
             }
@@ -321,7 +322,7 @@ impl DeliveryMonitor {
                 Finding::Safe => {}
                 _ if id.priority < self.floor => {}
                 Finding::Lost => lost.extend(self.give_up(id, is_new, 0)),
-                Finding::Missed if self.take_turn(id.priority, holders, now) => {
+                Finding::Missed if self.take_turn(id, holders, now) => {
                     lost.extend(self.give_up(id, is_new, holders));
                 }
                 Finding::Missed => {
@@ -334,17 +335,22 @@ impl DeliveryMonitor {
     }
 
     /// Whether a payment may go beside gossip. It leaves enough for the better ones that are soon decided.
-    fn take_turn(&mut self, priority: Priority, holders: BuilderSet, now: Moment) -> bool {
+    fn take_turn(&mut self, id: ParcelId, holders: BuilderSet, now: Moment) -> bool {
         let (left, cost) = (self.beside_gossip.left(now), self.cost(holders));
-        let find_least = || {
+        let find_unserved = || {
             let soon = self.doubts.keys().take_while(|(at, _)| *at <= now + PATIENCE_AGAIN);
             let (mut ids, turns) =
                 (Vec::from_iter(soon.map(|(_, id)| *id)), (left / cost) as usize);
-            let unserved = (ids.len() > turns).then(|| ids.select_nth_unstable(turns).1.priority);
-            Priority(unserved.map_or(0, |it| it.0.saturating_add(1)))
+            let (served, first, _) = (ids.len() > turns).then(|| ids.select_nth_unstable(turns))?;
+            Some((*first, served.iter().any(|it| it.priority > first.priority)))
+        };
+        // A crowd at one feerate may go on and on. Beside dearer payments it gets the burst of one builder.
+        let is_first_burst = left > (self.builders - cost) * BESIDE_GOSSIP.1;
+        let is_served = |(first, is_outbid): (ParcelId, bool)| {
+            id.priority > first.priority || id <= first && (is_first_burst || !is_outbid)
         };
         (left > self.builders * KEPT_FOR_BEST
-            || priority >= *self.least_served.get_or_insert_with(find_least))
+            || self.first_unserved.get_or_insert_with(find_unserved).is_none_or(is_served))
             && self.beside_gossip.try_spend(cost, now)
     }
 

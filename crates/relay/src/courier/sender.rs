@@ -113,13 +113,13 @@ impl Courier {
     }
 
     /// The same for a payment that gossip may yet deliver. The builders are asked first unless it is new, and
-    /// in a burst of those. Its holders are left to the rounds.
+    /// in a burst of those. Its holders are only asked, which also has them report a loss.
     pub fn send_payment(&mut self, lost: Lost, outbox: &mut Outbox, now: Moment) {
         let Lost { id, contents, is_new, holders } = lost;
         if is_new {
             self.send_by((Route::offer_payment, holders), id, contents, outbox, now);
         } else {
-            self.ask_first(id, contents, holders);
+            self.resume(id, contents);
         }
     }
 
@@ -137,9 +137,10 @@ impl Courier {
         for index in 0..self.routes.len() {
             let route = &mut self.routes[index];
             match self.parcels.get(&id).map(|parcel| route.answers.holds(parcel, now)) {
-                _ if self.builders[index].1 & holders != 0 => {}
-                Some(true) => route.rounds.add(id, self.parcels.len()),
-                Some(false) => offer(route, id, self.parcels.len()),
+                Some(false) if self.builders[index].1 & holders == 0 => {
+                    offer(route, id, self.parcels.len())
+                }
+                Some(_) => route.rounds.add(id, self.parcels.len()),
                 None => {}
             }
             self.drive(index, outbox, now);
@@ -148,15 +149,9 @@ impl Courier {
 
     /// Takes charge of a package that the builders may well have: they are asked first.
     pub fn resume(&mut self, id: ParcelId, contents: Contents) {
-        self.ask_first(id, contents, 0);
-    }
-
-    fn ask_first(&mut self, id: ParcelId, contents: Contents, holders: BuilderSet) {
         self.insert(id, contents);
-        for (route, (_, bit)) in self.routes.iter_mut().zip(&self.builders) {
-            if route.dialer.link().is_some() && bit & holders == 0 {
-                route.rounds.add(id, self.parcels.len());
-            }
+        for route in self.routes.iter_mut().filter(|route| route.dialer.link().is_some()) {
+            route.rounds.add(id, self.parcels.len());
         }
         self.next_timeout = Moment::START;
     }

@@ -256,9 +256,17 @@ fn thirty_dear_payments_a_second_that_a_slow_builder_lacks_go_in_time() {
     assert_eq!(in_time, 9_000 / 10);
 }
 
+#[test]
+fn payments_of_one_feerate_that_a_slow_builder_lacks_share_the_whole_burst() {
+    let in_time = |gone: Vec<(u64, u64)>| gone.iter().filter(|it| it.1 <= 8_000).count();
+    assert!(in_time(beside_a_slow_builder(|_| 5_000)) >= 4 * 256);
+    let one_in_300_is_dear = |serial| if serial % 300 == 0 { 50_000 } else { 5_000 };
+    assert!(in_time(beside_a_slow_builder(one_in_300_is_dear)) >= 256);
+}
+
 /// The first builder has lied, and the second has not.
 #[test]
-fn a_payment_goes_at_once_only_to_those_that_have_not_shown_it_and_the_rest_are_asked_later() {
+fn a_payment_goes_at_once_only_to_those_that_have_not_shown_it_and_the_rest_are_asked() {
     for is_new in [true, false] {
         let (mut network, txs) = (Network::new(3, &Settings::default()), payment(0, 1_000));
         network.run_ms(1_000);
@@ -267,9 +275,7 @@ fn a_payment_goes_at_once_only_to_those_that_have_not_shown_it_and_the_rest_are_
         network.courier.send_payment(lost, &mut network.outbox, network.now);
         network.run_ms(1_000);
         let CourierStats { offers, asks, .. } = network.courier.stats();
-        assert_eq!((offers, asks), (1, u64::from(!is_new)));
-        assert_eq!(network.builders[2].pool.len(), 1);
-        network.run_ms(3_000);
+        assert_eq!((offers, asks), (2, 2 + u64::from(!is_new)));
         assert_eq!(network.courier.receipts(ID, network.now).holding, 3);
     }
 }
