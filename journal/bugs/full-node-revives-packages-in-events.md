@@ -19,6 +19,8 @@ A node was heard for as long as it stayed up, whatever it lacked.
 
 A node is not heard while it reports trouble with saving and lacks records, unless all are so. At first its repair had to fail, and a tester of the fix showed that on a hung disk it never does. The gateway tells `missed` when that begins and ends, which covers what the node told just before.
 
+A healthy node that is only late [is another bug](waiting-stays-the-last-word.md).
+
 Ignoring every node that lacks a change was turned down. Nodes lack some for a moment after each block, and every block would then be a gap.
 
 ## Cost

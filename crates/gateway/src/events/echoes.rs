@@ -3,6 +3,9 @@
 //! Each package has a story, which is what clients have lately been told of it, and each node has a
 //! place in that story. An event is an echo only if the story has it after that place. Whatever a node
 //! tells after news of its own is therefore news too, and so the last word is never dropped.
+//!
+//! A node that has yet to tell of a call that ended the package only has stale news of it. It may die before
+//! it takes that back.
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
@@ -19,9 +22,17 @@ const MAX_REMEMBERED: usize = 1 << 18;
 #[derive(Default)]
 pub struct Echoes {
     hasher: RandomState,
-    /// For each story's hash, each event's hash with the set of nodes that are past it, oldest first.
-    stories: HashMap<u64, VecDeque<(u64, u32)>>,
+    /// For each story's hash, its events, oldest first.
+    stories: HashMap<u64, VecDeque<Entry>>,
     by_age: VecDeque<(Instant, u64)>,
+}
+
+struct Entry {
+    hash: u64,
+    /// The set of nodes that are past it.
+    past: u32,
+    /// Whether a call ended the package here, which every node will come to hear of.
+    is_ending: bool,
 }
 
 impl Echoes {
@@ -35,19 +46,24 @@ impl Echoes {
             _ => self.hasher.hash_one(event.get("children").unwrap_or(&event["txids"])),
         };
         let story = self.stories.entry(key).or_default();
-        let echoed = story.iter().position(|(told, past)| *told == hash && past & bit == 0);
+        let echoed = story.iter().position(|it| it.hash == hash && it.past & bit == 0);
         if echoed.is_none() {
-            story.push_back((hash, 0));
+            let is_stale = story.iter().any(|it| it.is_ending && it.past & bit == 0);
+            if is_stale && event["event"] != "saved" && event["event"] != "ended" {
+                return false;
+            }
+            let is_ending = event["event"] == "ended" && event["reason"] != "buried";
+            story.push_back(Entry { hash, past: 0, is_ending });
             self.by_age.push_back((now, key));
         }
         let place = echoed.map_or(story.len(), |at| at + 1);
-        story.iter_mut().take(place).for_each(|(_, past)| *past |= bit);
+        story.iter_mut().take(place).for_each(|it| it.past |= bit);
         echoed.is_none()
     }
 
     /// Notes that `node` has only now begun to be heard, so nothing that it tells is an echo yet.
     pub fn join(&mut self, node: usize) {
-        self.stories.values_mut().flatten().for_each(|(_, past)| *past |= 1 << node);
+        self.stories.values_mut().flatten().for_each(|it| it.past |= 1 << node);
     }
 
     fn forget_old(&mut self, now: Instant) {
@@ -85,6 +101,30 @@ mod tests {
         assert!(echoes.note(2, &event("out"), now));
         assert!(echoes.note(0, &event("in"), now + ECHO_TIME * 2));
         assert_eq!(echoes.stories.len(), 1);
+    }
+
+    #[test]
+    fn a_node_that_has_yet_to_hear_of_an_ending_does_not_revive_the_package() {
+        let (mut echoes, now) = (Echoes::default(), Instant::now());
+        let told = [(0, "ended"), (2, "displaced"), (1, "ended"), (2, "waiting")];
+        let news = told.map(|(node, name)| echoes.note(node, &event(name), now));
+        assert_eq!(news, [true, false, false, false]);
+
+        // It may be the first to save the package anew, without ever telling that ending.
+        let told = [(2, "saved"), (0, "saved"), (2, "waiting"), (0, "restored")];
+        let news = told.map(|(node, name)| echoes.note(node, &event(name), now));
+        assert_eq!(news, [true, false, true, true]);
+    }
+
+    #[test]
+    fn a_node_that_has_not_buried_a_package_is_heard_on_it() {
+        let (mut echoes, now) = (Echoes::default(), Instant::now());
+        assert!(echoes.note(
+            0,
+            &json!({"event": "ended", "reason": "buried", "txids": ["0"]}),
+            now
+        ));
+        assert!(echoes.note(1, &event("revived"), now));
     }
 
     #[test]
