@@ -21,4 +21,4 @@ The example keeps no tip. Each poll starts from the last block that LDK has seen
 
 ## Cost
 
-None.
+At first it [lost the header that it started on](ldk-example-sticks-on-an-orphaned-start.md).

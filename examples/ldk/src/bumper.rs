@@ -12,7 +12,7 @@ use lightning::sign::KeysManager;
 use crate::{Ferro, Log, Submission, Wallet};
 
 /// The most that a close will bid: 500 sat/vB. Choose yours from what the channel has at stake.
-const MAX_SAT_PER_KW: u32 = 125_000;
+pub(crate) const MAX_SAT_PER_KW: u32 = 125_000;
 
 type Coins = WalletSync<Arc<Wallet>, &'static Log>;
 

@@ -6,7 +6,7 @@
 //!   broadcasts into `submitpackage` calls.
 //! - [`Bumper`] makes the child that pays for a zero-fee commitment. When a pin is in the way, it
 //!   reads the price from the refusal and has LDK pay exactly that.
-//! - [`Wallet`], [`Store`] and [`LightningNode`] are the least that LDK needs around those two.
+//! - [`Wallet`], [`Store`], [`Sweeper`] and [`LightningNode`] are the least that LDK needs around those two.
 //!
 //! There is no rebroadcast timer and no watch for replacement cycling. Once ferro has said
 //! `success`, the package is on its disk, and it comes back by itself whenever it is displaced.
@@ -15,10 +15,12 @@ mod bumper;
 mod ferro;
 mod node;
 mod store;
+mod sweeper;
 mod wallet;
 
 pub use bumper::Bumper;
 pub use ferro::{Ferro, Refusal, Submission};
 pub use node::{LightningNode, Log};
 pub use store::Store;
+pub use sweeper::Sweeper;
 pub use wallet::Wallet;

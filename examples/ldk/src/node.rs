@@ -7,9 +7,9 @@ use std::sync::{Arc, RwLock};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, anyhow, ensure};
-use bitcoin::secp256k1::{PublicKey, Secp256k1, SecretKey};
+use bitcoin::secp256k1::{PublicKey, SecretKey};
 use bitcoin::{Amount, Network, TxOut};
-use lightning::chain::chaininterface::{BroadcasterInterface, ConfirmationTarget, FeeEstimator};
+use lightning::chain::chaininterface::{ConfirmationTarget, FeeEstimator};
 use lightning::chain::{Filter, chainmonitor};
 use lightning::events::{Event, EventsProvider};
 use lightning::ln::channelmanager::{ChainParameters, SimpleArcChannelManager};
@@ -18,7 +18,7 @@ use lightning::onion_message::messenger::DefaultMessageRouter;
 use lightning::routing::gossip::NetworkGraph;
 use lightning::routing::router::DefaultRouter;
 use lightning::routing::scoring::ProbabilisticScorer;
-use lightning::sign::{EntropySource, InMemorySigner, KeysManager, NodeSigner, OutputSpender};
+use lightning::sign::{EntropySource, InMemorySigner, KeysManager, NodeSigner};
 use lightning::util::config::UserConfig;
 use lightning::util::logger::{Logger, Record};
 use lightning_block_sync::poll::{ChainPoller, ChainTip, Validate};
@@ -26,7 +26,7 @@ use lightning_block_sync::{BlockSource, SpvClient, UnboundedCache, init};
 use lightning_net_tokio::SocketDescriptor;
 use tokio::net::TcpListener;
 
-use crate::{Bumper, Ferro, Store, Submission, Wallet};
+use crate::{Bumper, Ferro, Store, Submission, Sweeper, Wallet};
 
 type ChainMonitor = chainmonitor::ChainMonitor<
     InMemorySigner,
@@ -65,6 +65,7 @@ pub struct LightningNode {
     ferro: Arc<Ferro>,
     peers: Arc<PeerManager>,
     bumper: Bumper,
+    sweeper: Sweeper,
     headers: UnboundedCache,
 }
 
@@ -123,8 +124,21 @@ impl LightningNode {
 
         let address = listen(peers.clone()).await?;
         let bumper = Bumper::new(ferro.clone(), wallet.clone(), keys.clone());
-        let headers = UnboundedCache::new();
-        Ok(Self { channels, monitors, keys, wallet, address, ferro, peers, bumper, headers })
+        // If this block loses a fork, the node that we ask later may never have had it.
+        let headers = UnboundedCache::from([(tip.to_best_block().block_hash, tip)]);
+        let sweeper = Sweeper::new(ferro.clone(), wallet.clone(), keys.clone());
+        Ok(Self {
+            channels,
+            monitors,
+            keys,
+            wallet,
+            address,
+            ferro,
+            peers,
+            bumper,
+            sweeper,
+            headers,
+        })
     }
 
     /// Zero-fee commitments are off by default, and need inbound channels to be accepted by hand.
@@ -158,8 +172,10 @@ impl LightningNode {
         events.into_inner().into_iter().try_for_each(|event| self.handle(event))?;
         self.confirm_writes()?;
         self.peers.process_events();
+        self.sweeper.broadcast(self.channels.current_best_block().block_hash);
 
         let submissions = self.ferro.flush().await;
+        submissions.iter().for_each(|submission| self.sweeper.note(submission));
         submissions.iter().for_each(|submission| self.bumper.outbid(submission));
         estimated.and(followed).map(|()| submissions)
     }
@@ -222,21 +238,7 @@ impl LightningNode {
             Event::PaymentClaimable { purpose, .. } => {
                 self.channels.claim_funds(purpose.preimage().context("an unknown payment")?);
             }
-            Event::SpendableOutputs { outputs, .. } => {
-                let (outputs, to) = (Vec::from_iter(&outputs), self.wallet.script());
-                let sweep = self
-                    .keys
-                    .spend_spendable_outputs(
-                        &outputs,
-                        vec![],
-                        to,
-                        sat_per_kw,
-                        None,
-                        &Secp256k1::new(),
-                    )
-                    .map_err(|()| anyhow!("the outputs cannot pay for their own sweep"))?;
-                self.ferro.broadcast_transactions(&[&sweep]);
-            }
+            Event::SpendableOutputs { outputs, .. } => self.sweeper.add(outputs),
             _ => {}
         }
         Ok(())

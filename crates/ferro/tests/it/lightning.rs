@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use bitcoin::{Amount, BlockHash};
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_launcher::NodeEntry;
 use ferro_ldk_example::{Ferro, LightningNode, Log, Submission};
 use lightning::chain::chaininterface::BroadcasterInterface;
 use lightning::chain::channelmonitor::ChannelMonitor;
@@ -125,6 +126,55 @@ fn a_fetch_of_blocks_that_fails_half_way_is_an_error_and_is_taken_up_again() {
 }
 
 #[test]
+fn the_chain_is_followed_although_no_node_has_the_block_of_the_start() {
+    let network = Network::solo();
+    let node = &network[0];
+    node.mine_only([&payment(0, 1_000)]);
+    let ferro = Ferro::new(node.address(), &node.entry.auth);
+    let starting = LightningNode::start(ferro, [1; 32], network.dir().join("lightning"));
+    let mut lightning = RUNTIME.block_on(starting).unwrap();
+
+    node.kill();
+    node.wipe();
+    node.start();
+    node.mine(3);
+    step(&mut lightning);
+    assert_eq!(lightning.channels.current_best_block().height, 3);
+}
+
+#[test]
+fn a_sweep_that_is_refused_is_made_again() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let (builder, relay) = (&network[0], &network[1]);
+    let gives_estimates = Arc::new(Mutex::new(true));
+    let switch = gives_estimates.clone();
+    let entry = with_guard(relay, move |request| {
+        *switch.lock().unwrap() || !request.contains("estimatesmartfee")
+    });
+    let (mallory, bob) = (start(&network, &builder.entry, 1), start(&network, &entry, 2));
+    let (mut mallory, mut bob) = join(&network, mallory, bob);
+    pay(&mut mallory, &mut bob, 90_000_000);
+    let before = bob.wallet.balance();
+    let close = commitment_of(&mallory);
+    builder.mine_only([&close]);
+    network.mine(6);
+
+    // The price rises after Bob has last asked for it.
+    *gives_estimates.lock().unwrap() = false;
+    relay.kill();
+    relay.spawn_with("--set pool.min_relay_sat_per_vbyte=20");
+    until("the restart", || relay.answers());
+    assert!(RUNTIME.block_on(bob.step()).is_err());
+    assert!(relay.pool().is_empty());
+
+    *gives_estimates.lock().unwrap() = true;
+    network.mine(1);
+    collect(&network, &mut bob);
+    assert!((bob.wallet.balance() - before).to_sat() > 80_000);
+    assert!(step(&mut bob).is_empty());
+}
+
+#[test]
 #[should_panic(expected = "known bug ldk-node-stops-at-a-large-block")]
 fn ldks_own_client_reads_a_block_of_over_four_megabytes() {
     let network = Network::solo();
@@ -166,7 +216,14 @@ fn a_revoked_commitment_is_punished() {
 
 /// Starts a Lightning node on each ferro node. The first funds a channel to the second.
 fn open_channel(network: &Network, first: &Node, second: &Node) -> (LightningNode, LightningNode) {
-    let (mut funder, mut peer) = (start(network, first, 1), start(network, second, 2));
+    join(network, start(network, &first.entry, 1), start(network, &second.entry, 2))
+}
+
+fn join(
+    network: &Network,
+    mut funder: LightningNode,
+    mut peer: LightningNode,
+) -> (LightningNode, LightningNode) {
     let peer_id = peer.channels.get_our_node_id();
     RUNTIME.block_on(funder.connect(peer_id, peer.address)).unwrap();
     until("the Lightning handshake", || {
@@ -186,8 +243,9 @@ fn open_channel(network: &Network, first: &Node, second: &Node) -> (LightningNod
     (funder, peer)
 }
 
-fn start(network: &Network, node: &Node, seed: u8) -> LightningNode {
-    let (ferro, dir) = (Ferro::new(node.address(), &node.entry.auth), format!("ldk-{seed}"));
+fn start(network: &Network, entry: &NodeEntry, seed: u8) -> LightningNode {
+    let address = entry.rpc["http://".len()..].parse().unwrap();
+    let (ferro, dir) = (Ferro::new(address, &entry.auth), format!("ldk-{seed}"));
     let starting = LightningNode::start(ferro, [seed; 32], network.dir().join(dir));
     let mut lightning = RUNTIME.block_on(starting).unwrap();
 
