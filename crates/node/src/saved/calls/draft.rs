@@ -93,12 +93,14 @@ impl Draft {
         let terms = if by_courier { Terms::Package } else { Terms::Payment };
         let mut record = new_record(stamping, terms, members, &client_package.ancestors, cx);
         limits::check(&record).map_err(|it| Reply::Judged(Err(it.into())))?;
-        record.priority = worst_chunk(&accepted).map(Priority::from).unwrap_or_default();
         record.is_verified = is_verified;
         client_package.is_verified = has_verified(&record, &client_package.txs);
 
         let relations = relate(&mut record, stamping.caller, reconciler, cx)??;
         let old = repeated(&relations, reconciler);
+        // A confirmed package has no chunk, and needs its priority again if its block is undone.
+        let kept = old.map(|old| reconciler.records.catalog[old].priority);
+        record.priority = worst_chunk(&accepted).map(Priority::from).or(kept).unwrap_or_default();
         // If the earlier record used the courier, its repeat does too.
         if old.is_some_and(|old| reconciler.records.catalog[old].kind == RecordKind::Package) {
             record.terms = Terms::Package;

@@ -149,3 +149,19 @@ fn a_start_cuts_down_a_record_that_an_older_program_imported() {
     let (slot, _) = records.catalog.range(0..1).next().unwrap();
     assert_eq!(records.get(slot).unwrap().all_txs().count(), 512);
 }
+
+#[test]
+fn a_repeat_of_a_confirmed_package_keeps_its_priority() {
+    let mut rig = Rig::new(Limits::default());
+    let (parent, child) = rescue(5_000, 1);
+    let priorities = |rig: &Rig| {
+        let catalog = &rig.saved.reconciler.records.catalog;
+        Vec::from_iter(catalog.range(0..catalog.slot_count()).map(|(_, it)| it.priority))
+    };
+    rig.submit(&[&parent, &child]).unwrap();
+    let before = priorities(&rig);
+    rig.mine(&[&parent, &child]);
+    rig.submit(&[&parent, &child]).unwrap();
+    rig.restart();
+    assert_eq!(priorities(&rig), before);
+}
