@@ -115,6 +115,19 @@ tests:
             exp_annotations:
               summary: The disk fails, so blocks cannot be written.
 
+  - name: a damaged block does not come again
+    interval: 1m
+    input_series:
+      - { series: 'ferro_chain_damaged', values: 0 1x6 }
+    alert_rule_test:
+      - { alertname: FerroChainDamaged, eval_time: 5m }
+      - alertname: FerroChainDamaged
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: A block on the disk is damaged, and no peer has sent it again.
+
   - name: blocks stop, which matters only where they are due
     interval: 1m
     input_series:

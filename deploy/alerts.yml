@@ -54,6 +54,13 @@ groups:
         annotations:
           summary: The disk fails, so blocks cannot be written.
 
+      - alert: FerroChainDamaged
+        expr: ferro_chain_damaged == 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: A block on the disk is damaged, and no peer has sent it again.
+
       - alert: FerroStaleTip
         expr: |
           ferro_chain_tip_age_seconds > 10 * (ferro_chain_block_interval_seconds > 0)

@@ -154,6 +154,22 @@ fn alerts_fire_for_a_disk_that_takes_nothing() {
 }
 
 #[test]
+fn an_alert_fires_for_a_damaged_block() {
+    if has_promtool() {
+        let network = Network::solo();
+        let node = &network[0];
+        let block = node.mine(2).remove(0);
+        fire_after(&["FerroChainDamaged"], node, || {
+            node.kill();
+            fs::remove_file(node.entry.datadir.join(format!("chain/{block}.block"))).unwrap();
+            node.start();
+            _ = node.try_call("getblock", json!([block]));
+        });
+        assert!(warns(node, "damaged"));
+    }
+}
+
+#[test]
 fn a_gateway_is_not_healthy_while_its_nodes_cannot_save() {
     let network = Network::solo();
     let gateway = network.gateway(0.., 1);
