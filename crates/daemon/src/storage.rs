@@ -25,7 +25,7 @@ pub(crate) struct Storage {
     dir: Arc<DataDir>,
 }
 
-/// A node stops when it meets damaged coins. If it met them at every start, it would rebroadcast nothing.
+/// A node starts again when it meets damaged coins. If it met them at every start, it would rebroadcast nothing.
 fn open_chain(path: &Path, may_prune: bool) -> Result<DiskChainStore, StoreError> {
     if restart::is_after_damage() {
         return DiskChainStore::open_after_damage(path, may_prune);
@@ -89,12 +89,13 @@ impl Storage {
 /// Keeps what is intact of the saved packages in a data directory that no node is using.
 pub fn salvage(path: &Path) -> Result<Salvaged, StartError> {
     let saved = path.join(SAVED_DIR);
+    let is_segment = |it: &fs::DirEntry| it.path().extension().is_some_and(|it| it == "segment");
     let file = match fs::read_dir(&saved) {
         Err(error) if error.kind() == ErrorKind::NotFound => None,
-        files => files?.next().transpose()?,
+        files => files?.find(|it| it.as_ref().map_or(true, is_segment)).transpose()?,
     };
     let file = file.ok_or_else(|| StartError::NothingSaved(path.into()))?;
-    let owner = file.metadata()?.uid();
+    let owner = file.path().metadata()?.uid();
     if owner != geteuid().as_raw() {
         return Err(StartError::OtherUser(file.path(), owner));
     }
@@ -172,10 +173,29 @@ mod tests {
             let files = fs::read_dir(&saved).unwrap().map(|entry| entry.unwrap().path());
             files.for_each(|file| chown(file, Some(65_534), None).unwrap());
         } else {
-            symlink("/usr", &saved).unwrap();
+            fs::create_dir(&saved).unwrap();
+            symlink("/usr", saved.join("0000000000000000.segment")).unwrap();
         }
         let refusal = salvage(dir.path()).unwrap_err().to_string();
         assert!(refusal.contains("sudo -u"), "{refusal}");
+    }
+
+    #[test]
+    fn a_stray_file_is_not_taken_for_the_store() {
+        let dir = tempfile::tempdir().unwrap();
+        let saved = dir.path().join(SAVED_DIR);
+        fs::create_dir(&saved).unwrap();
+        fs::write(saved.join("0000000000000000.segment.bak"), "").unwrap();
+        assert!(matches!(salvage(dir.path()), Err(StartError::NothingSaved(_))));
+
+        drop(SavedStore::open(&saved).unwrap());
+        for name in 0..100 {
+            let stray = saved.join(format!("{name}.segment.bak"));
+            fs::write(&stray, "").unwrap();
+            // Only root may give a file away.
+            _ = chown(stray, Some(65_534), None);
+        }
+        salvage(dir.path()).unwrap();
     }
 
     #[test]
