@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-233 of 264 are fixed.
+240 of 272 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -121,8 +121,10 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [restarted-nodes-list-too-little](restarted-nodes-list-too-little.md) | 2 | wrong answer | fixed |
 | [short-bump-is-judged-by-a-node-that-lacks-its-package](short-bump-is-judged-by-a-node-that-lacks-its-package.md) | 2 | wrong answer | **open** |
 | [unseen-package-stays-open](unseen-package-stays-open.md) | 2 | wrong answer | **open** |
+| [waiting-stays-the-last-word](waiting-stays-the-last-word.md) | 2 | wrong answer | fixed |
 | [blocked-log-hangs-the-node](blocked-log-hangs-the-node.md) | 2 | crash or hang | fixed |
 | [builders-turns-go-wrong](builders-turns-go-wrong.md) | 2 | crash or hang, broken promise | fixed |
+| [damaged-chain-ends-the-process](damaged-chain-ends-the-process.md) | 2 | crash or hang, broken promise | fixed |
 | [first-dials-jam-a-builder](first-dials-jam-a-builder.md) | 2 | crash or hang, broken promise | fixed |
 | [island-stays-apart](island-stays-apart.md) | 2 | crash or hang | fixed |
 | [lost-blocks-stop-the-builders](lost-blocks-stop-the-builders.md) | 2 | crash or hang, broken promise | **open** |
@@ -148,6 +150,8 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [ladder-shows-no-rung](ladder-shows-no-rung.md) | 2 | broken promise | fixed |
 | [large-transactions-hold-up-a-block](large-transactions-hold-up-a-block.md) | 2 | broken promise | fixed |
 | [late-old-blocks-count-at-an-unproven-clock](late-old-blocks-count-at-an-unproven-clock.md) | 2 | broken promise | fixed |
+| [ldk-example-drops-a-refused-sweep](ldk-example-drops-a-refused-sweep.md) | 2 | broken promise | fixed |
+| [ldk-example-sticks-on-an-orphaned-start](ldk-example-sticks-on-an-orphaned-start.md) | 2 | broken promise | fixed |
 | [ldk-node-stops-at-a-large-block](ldk-node-stops-at-a-large-block.md) | 2 | broken promise | **open** |
 | [long-uploads-hold-up-a-rescue](long-uploads-hold-up-a-rescue.md) | 2 | broken promise | fixed |
 | [open-record-waits-after-a-start](open-record-waits-after-a-start.md) | 2 | broken promise | fixed |
@@ -213,6 +217,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [clock-put-forward-ages-a-ladder](clock-put-forward-ages-a-ladder.md) | 3 | broken promise | fixed |
 | [confirmed-parcels-are-offered-again](confirmed-parcels-are-offered-again.md) | 3 | broken promise | fixed |
 | [courier-costs-a-builder-its-gossip-link](courier-costs-a-builder-its-gossip-link.md) | 3 | broken promise | fixed |
+| [damaged-saved-store-ends-a-start](damaged-saved-store-ends-a-start.md) | 3 | broken promise | **open** |
 | [dropped-junk-returns-too-cheaply](dropped-junk-returns-too-cheaply.md) | 3 | broken promise | fixed |
 | [endings-get-a-courier-paused](endings-get-a-courier-paused.md) | 3 | broken promise | fixed |
 | [equal-payments-get-no-kept-turns](equal-payments-get-no-kept-turns.md) | 3 | broken promise | fixed |
@@ -246,6 +251,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [mended-clock-keeps-junk](mended-clock-keeps-junk.md) | 3 | broken promise | fixed |
 | [missed-probes-undo-a-refill](missed-probes-undo-a-refill.md) | 3 | broken promise | fixed |
 | [net-up-waits-for-a-builders-relays](net-up-waits-for-a-builders-relays.md) | 3 | broken promise | fixed |
+| [no-alert-for-a-damaged-chain](no-alert-for-a-damaged-chain.md) | 3 | broken promise | fixed |
 | [node-too-slow-for-its-own-work](node-too-slow-for-its-own-work.md) | 3 | broken promise | **open** |
 | [one-honest-link-is-too-slow-at-full-size](one-honest-link-is-too-slow-at-full-size.md) | 3 | broken promise | **open** |
 | [only-the-best-records-are-repeated](only-the-best-records-are-repeated.md) | 3 | broken promise | fixed |
@@ -255,12 +261,14 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [refusal-expires-among-many-packages](refusal-expires-among-many-packages.md) | 3 | broken promise | fixed |
 | [relays-split-a-package](relays-split-a-package.md) | 3 | broken promise | **open** |
 | [remounted-disk-saves-nothing](remounted-disk-saves-nothing.md) | 3 | broken promise | fixed |
+| [repeat-of-a-confirmed-package-loses-its-priority](repeat-of-a-confirmed-package-loses-its-priority.md) | 3 | broken promise | fixed |
 | [rescue-waits-behind-a-burst-of-payments](rescue-waits-behind-a-burst-of-payments.md) | 3 | broken promise | fixed |
 | [restart-forgets-rescues-for-a-rival-branch](restart-forgets-rescues-for-a-rival-branch.md) | 3 | broken promise | fixed |
 | [room-for-names-blocks-deletions](room-for-names-blocks-deletions.md) | 3 | broken promise | fixed |
 | [ruled-out-branch-hides-its-payments](ruled-out-branch-hides-its-payments.md) | 3 | broken promise | fixed |
 | [rung-is-lost-on-a-disk-that-takes-nothing](rung-is-lost-on-a-disk-that-takes-nothing.md) | 3 | broken promise | **open** |
 | [rung-is-lost-with-a-full-disk](rung-is-lost-with-a-full-disk.md) | 3 | broken promise | fixed |
+| [salvage-goes-by-any-file](salvage-goes-by-any-file.md) | 3 | broken promise | fixed |
 | [salvage-locks-the-node-out](salvage-locks-the-node-out.md) | 3 | broken promise | fixed |
 | [second-restart-hides-a-climb](second-restart-hides-a-climb.md) | 3 | broken promise | fixed |
 | [settings-break-the-ten-seconds](settings-break-the-ten-seconds.md) | 3 | broken promise | fixed |

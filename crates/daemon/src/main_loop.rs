@@ -467,7 +467,8 @@ impl MainLoop {
                 Output::RememberContacts(contacts) => self.storage.remember(contacts),
                 Output::Stop(damage) => {
                     self.exit = Err(damage);
-                    self.handle.stop();
+                    // `stop` would count as the operator's word, which forbids a restart.
+                    self.handle.request(Request::Stop);
                 }
                 Output::Restart => self.handle.request(Request::Restart),
             }

@@ -10,7 +10,7 @@ use serde_json::json;
 use crate::harness::*;
 
 /// A process that ends with the test.
-struct Running(Child);
+pub struct Running(pub Child);
 
 impl Running {
     /// Starts `node` again, from a shell that has run `prelude`. Nobody reads its log.
@@ -57,6 +57,53 @@ fn a_hangup_does_not_end_a_node() {
     running.signal(Signal::HUP);
     network[0].accept(&rescue(0, 1, 5_000));
     running.assert_stops_cleanly();
+}
+
+#[test]
+fn damaged_coins_do_not_end_a_node() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let (builder, relay, funding) = (&network[0], &network[1], payment(0, 1_000));
+    builder.mine_only([&funding]);
+    network.mine(8);
+    relay.call("stop", json!([]));
+    relay.until_gone();
+    relay.start();
+    let mut running = Running::restart(relay, "true");
+    let ledger = relay.entry.datadir.join("chain/ledger");
+    fs::write(&ledger, vec![0; ledger.metadata().unwrap().len() as usize]).unwrap();
+
+    let spend = child_of(&funding, 0, 2_000);
+    assert!(relay.try_call("submitpackage", json!([hexes([&spend])])).is_err(), "the control");
+    until("the node to go on", || {
+        assert_eq!(running.0.try_wait().unwrap(), None);
+        relay.try_call("submitpackage", json!([hexes([&spend])])).is_ok()
+    });
+    until("the builder", || builder.holds([&spend]));
+    running.assert_stops_cleanly();
+}
+
+#[test]
+#[should_panic(expected = "known bug damaged-saved-store-ends-a-start")]
+fn a_damaged_record_does_not_end_a_start() {
+    let network = Network::solo();
+    let (node, txs) = (&network[0], [0, 1, 2].map(|coin| payment(coin, 1_000)));
+    txs.iter().for_each(|tx| _ = node.accept([tx]));
+    node.call("stop", json!([]));
+    node.until_gone();
+    let path = node.entry.datadir.join("saved/0000000000000000.segment");
+    let (mut bytes, lost) = (fs::read(&path).unwrap(), txs[1].bytes());
+    let at = bytes.windows(lost.len()).position(|it| it == lost).unwrap();
+    bytes[at] ^= 1;
+    fs::write(&path, bytes).unwrap();
+
+    let mut command = Command::new(&node.entry.command[0]);
+    command.args(&node.entry.command[1..]).stderr(Stdio::null());
+    let mut running = Running(command.spawn().unwrap());
+    until("the start", || {
+        let exit = running.0.try_wait().unwrap();
+        assert_eq!(exit, None, "known bug damaged-saved-store-ends-a-start");
+        TcpStream::connect(node.address()).is_ok()
+    });
 }
 
 #[test]
