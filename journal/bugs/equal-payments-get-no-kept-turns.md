@@ -17,7 +17,7 @@ That change turned away all that tied with the first payment that the budget did
 
 ## Fix
 
-Ties go in their order. Beside dearer payments they get a burst of 256, and otherwise all of it. The builders that have shown a payment are asked after it.
+The change to the budget was undone, so ties go in their order. The builders that have shown a payment are asked after it.
 
 ## Cost
 

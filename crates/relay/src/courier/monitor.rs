@@ -35,9 +35,8 @@ const SLOW: Duration = Duration::from_millis(2_500);
 /// Evidence ends once this many blocks have left out a payment that outbid them. It was a false match,
 /// or a lie.
 const PASSES: u8 = 3;
-/// The payments that may go to every builder, each second and at once, for those that gossip has a direct
-/// way to. A payment goes only to those that have not shown it, and counts for their share of that. Otherwise
-/// a builder that is overloaded would be sent all the traffic a second time.
+/// The payments that go, each second and at once, for builders that gossip has a direct way to. Otherwise
+/// one that is overloaded would have all the traffic sent to every builder a second time.
 const BESIDE_GOSSIP: (u64, u64) = (4, 256);
 /// The last so many of those are kept for the best payments in doubt, and for the oldest.
 const KEPT_FOR_BEST: u64 = 224;
@@ -59,12 +58,9 @@ pub struct DeliveryMonitor {
     next_sweep: Option<Sweep>,
     /// The lowest of the builders' floors. A payment waits while it is under that.
     floor: Priority,
-    /// It counts a payment once for each builder that it goes to.
     beside_gossip: Budget,
-    builders: u64,
-    /// If that has run short since the last review: the first payment that it does not reach to, and whether
-    /// one pays more.
-    first_unserved: Option<Option<(ParcelId, bool)>>,
+    /// The worst payment that this budget reaches to, if it has run short since the last review.
+    worst_served: Option<ParcelId>,
     next_review: Moment,
     /// After a stall of ours, nothing is decided until the summaries that waited have been read.
     decides_from: Moment,
@@ -124,7 +120,6 @@ enum Finding {
 impl DeliveryMonitor {
     /// For a node whose courier may dial this many builders. With none, it watches nothing.
     pub fn new(builders: usize, seed: u64, now: Moment) -> Self {
-        let count = builders.max(1) as u64;
         Self {
             sources: Sources::new(builders, seed),
             payments: BTreeMap::new(),
@@ -133,9 +128,8 @@ impl DeliveryMonitor {
             sweep: None,
             next_sweep: None,
             floor: Priority::default(),
-            beside_gossip: Budget::new(count * BESIDE_GOSSIP.0, count * BESIDE_GOSSIP.1, now),
-            builders: count,
-            first_unserved: None,
+            beside_gossip: Budget::new(BESIDE_GOSSIP.0, BESIDE_GOSSIP.1, now),
+            worst_served: None,
             next_review: now + PERIOD,
             decides_from: now,
             slow_until: now,
@@ -246,7 +240,7 @@ impl DeliveryMonitor {
     ) -> Vec<Lost> {
         let mut was_short = false;
         if self.next_review <= now {
-            was_short = self.first_unserved.take().is_some();
+            was_short = self.worst_served.take().is_some();
             if now - self.next_review > PERIOD {
                 self.decides_from = now + PERIOD;
             }
@@ -317,49 +311,37 @@ impl DeliveryMonitor {
                 let owing = self.sources.heard_since(watched_at) & self.sources.taking(id.priority);
                 payment.dropped |= owing & !payment.shown;
             }
-            let holders = payment.shown;
-            match payment.finding(id.priority, &self.sources) {
+            let finding = payment.finding(id.priority, &self.sources);
+            let holders = if matches!(finding, Finding::Missed) { payment.shown } else { 0 };
+            match finding {
                 Finding::Safe => {}
                 _ if id.priority < self.floor => {}
-                Finding::Lost => lost.extend(self.give_up(id, is_new, 0)),
-                Finding::Missed if self.take_turn(id, holders, now) => {
-                    lost.extend(self.give_up(id, is_new, holders));
-                }
-                Finding::Missed => {
+                Finding::Missed if !self.take_turn(id, now) => {
                     self.doubt(id, now);
                     self.payments.entry(id).and_modify(|it| it.is_put_off = true);
                 }
+                _ => lost.extend(self.remove(id).map(|it| Lost {
+                    id,
+                    contents: it.contents,
+                    is_new,
+                    holders,
+                })),
             }
         }
         lost
     }
 
     /// Whether a payment may go beside gossip. It leaves enough for the better ones that are soon decided.
-    fn take_turn(&mut self, id: ParcelId, holders: BuilderSet, now: Moment) -> bool {
-        let (left, cost) = (self.beside_gossip.left(now), self.cost(holders));
-        let find_unserved = || {
+    fn take_turn(&mut self, id: ParcelId, now: Moment) -> bool {
+        let left = self.beside_gossip.left(now);
+        let find_worst = || {
             let soon = self.doubts.keys().take_while(|(at, _)| *at <= now + PATIENCE_AGAIN);
-            let (mut ids, turns) =
-                (Vec::from_iter(soon.map(|(_, id)| *id)), (left / cost) as usize);
-            let (served, first, _) = (ids.len() > turns).then(|| ids.select_nth_unstable(turns))?;
-            Some((*first, served.iter().any(|it| it.priority > first.priority)))
+            let mut ids = Vec::from_iter(soon.map(|(_, id)| *id));
+            let is_short = ids.len() > left as usize;
+            if is_short { *ids.select_nth_unstable(left as usize).1 } else { ParcelId::WORST }
         };
-        // A crowd at one feerate may go on and on. Beside dearer payments it gets the burst of one builder.
-        let is_first_burst = left > (self.builders - cost) * BESIDE_GOSSIP.1;
-        let is_served = |(first, is_outbid): (ParcelId, bool)| {
-            id.priority > first.priority || id <= first && (is_first_burst || !is_outbid)
-        };
-        (left > self.builders * KEPT_FOR_BEST
-            || self.first_unserved.get_or_insert_with(find_unserved).is_none_or(is_served))
-            && self.beside_gossip.try_spend(cost, now)
-    }
-
-    fn cost(&self, holders: BuilderSet) -> u64 {
-        self.builders.saturating_sub(holders.count_ones().into()).max(1)
-    }
-
-    fn give_up(&mut self, id: ParcelId, is_new: bool, holders: BuilderSet) -> Option<Lost> {
-        self.remove(id).map(|it| Lost { id, contents: it.contents, is_new, holders })
+        (left > KEPT_FOR_BEST || id <= *self.worst_served.get_or_insert_with(find_worst))
+            && self.beside_gossip.try_spend(1, now)
     }
 
     /// The oldest payment that has been put off. One goes with each review, at the others' expense.
@@ -374,9 +356,13 @@ impl DeliveryMonitor {
             }
         }
         let id = oldest?;
-        let holders = self.payments[&id].shown;
-        self.beside_gossip.spend(self.cost(holders), now);
-        self.give_up(id, false, holders)
+        self.beside_gossip.spend(1, now);
+        self.remove(id).map(|it| Lost {
+            id,
+            contents: it.contents,
+            is_new: false,
+            holders: it.shown,
+        })
     }
 
     /// Has a payment decided after a while, unless it is to be already. Gossip may have been quicker
