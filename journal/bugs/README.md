@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-240 of 272 are fixed.
+240 of 273 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -259,6 +259,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [pause-refuses-a-waiting-status](pause-refuses-a-waiting-status.md) | 3 | broken promise | fixed |
 | [refills-wait-for-the-only-refilled-node](refills-wait-for-the-only-refilled-node.md) | 3 | broken promise | fixed |
 | [refusal-expires-among-many-packages](refusal-expires-among-many-packages.md) | 3 | broken promise | fixed |
+| [refusals-of-large-packages-expire](refusals-of-large-packages-expire.md) | 3 | broken promise | **open** |
 | [relays-split-a-package](relays-split-a-package.md) | 3 | broken promise | **open** |
 | [remounted-disk-saves-nothing](remounted-disk-saves-nothing.md) | 3 | broken promise | fixed |
 | [repeat-of-a-confirmed-package-loses-its-priority](repeat-of-a-confirmed-package-loses-its-priority.md) | 3 | broken promise | fixed |

@@ -21,4 +21,5 @@ Each round also has the best 128 parcels whose refusals are over 4 s old, unless
 
 ## Cost
 
-Up to 128 more offers to each builder in a round, within the same budget for waste. That keeps about 250 refusals of each builder fresh. Any more still wait for the walk.
+Up to 128 more offers to each builder in a round, within the same budget for waste. That keeps about 250 refusals of each builder fresh, if the packages are small. Any more still wait for the walk.
+The budget covers about 1 MB of packages, so [the refusals of large ones still expire](refusals-of-large-packages-expire.md).

@@ -155,6 +155,35 @@ fn a_refusal_stays_shown_among_thousands_of_better_parcels() {
     }
 }
 
+/// Of 100 pinned parcels, the fewest that show their refusal at any second of a minute.
+fn fewest_refusals_shown(pad_bytes: usize) -> usize {
+    let mut network = Network::new(1, &Settings::default());
+    let pin_and_send = |coin: u32| {
+        let tx = TxBuilder::new([Utxo::genesis(coin)]).fee_sat(100_000).pad(pad_bytes);
+        network.plant(0, &payment(coin, 8_000_000));
+        network.send(coin.into(), &[tx.build()])
+    };
+    let ids: Vec<_> = (0..100).map(pin_and_send).collect();
+    let shown = |_| {
+        network.run_ms(1_000);
+        ids.iter().map(|id| network.courier.receipts(*id, network.now).refusing.len()).sum()
+    };
+    let shown: Vec<usize> = (0..60).map(shown).collect();
+    assert_eq!(shown[0], ids.len(), "not all were refused");
+    shown.into_iter().min().unwrap()
+}
+
+#[test]
+fn the_refusals_of_a_hundred_small_parcels_stay_shown() {
+    assert_eq!(fewest_refusals_shown(2_000), 100);
+}
+
+#[test]
+#[should_panic(expected = "known bug refusals-of-large-packages-expire")]
+fn the_refusals_of_a_hundred_large_parcels_stay_shown() {
+    assert_eq!(fewest_refusals_shown(20_000), 100, "known bug refusals-of-large-packages-expire");
+}
+
 /// The builder is a block ahead of the courier's node, and then undoes that block.
 #[test]
 fn what_a_builder_has_confirmed_is_not_offered_again_until_it_is_undone() {
