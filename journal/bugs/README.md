@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-240 of 273 are fixed.
+243 of 276 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -200,6 +200,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [start-beside-silent-peers](start-beside-silent-peers.md) | 3 | wrong answer | **open** |
 | [status-tells-of-an-unwritten-rung](status-tells-of-an-unwritten-rung.md) | 3 | wrong answer | fixed |
 | [unpaired-child-outlives-its-abandoned-parent](unpaired-child-outlives-its-abandoned-parent.md) | 3 | wrong answer | fixed |
+| [unsynced-spends-are-never-synced](unsynced-spends-are-never-synced.md) | 3 | wrong answer | fixed |
 | [wrong-clock-misjudges-a-rush](wrong-clock-misjudges-a-rush.md) | 3 | wrong answer | fixed |
 | [damaged-read-only-chain-stops-the-node](damaged-read-only-chain-stops-the-node.md) | 3 | crash or hang | fixed |
 | [failed-upgrade-looks-damaged](failed-upgrade-looks-damaged.md) | 3 | crash or hang | fixed |
@@ -212,6 +213,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [blocks-outrun-a-rescue](blocks-outrun-a-rescue.md) | 3 | broken promise | **open** |
 | [builders-refuse-what-a-wallets-node-takes](builders-refuse-what-a-wallets-node-takes.md) | 3 | broken promise | fixed |
 | [busy-connections-keep-a-rescue-out](busy-connections-keep-a-rescue-out.md) | 3 | broken promise | fixed |
+| [busy-filler-takes-the-room-for-rungs](busy-filler-takes-the-room-for-rungs.md) | 3 | broken promise | fixed |
 | [cheap-payments-take-the-courier-s-turns](cheap-payments-take-the-courier-s-turns.md) | 3 | broken promise | fixed |
 | [child-waits-although-its-parent-is-paid-for](child-waits-although-its-parent-is-paid-for.md) | 3 | broken promise | fixed |
 | [clock-put-forward-ages-a-ladder](clock-put-forward-ages-a-ladder.md) | 3 | broken promise | fixed |
@@ -261,6 +263,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [refusal-expires-among-many-packages](refusal-expires-among-many-packages.md) | 3 | broken promise | fixed |
 | [refusals-of-large-packages-expire](refusals-of-large-packages-expire.md) | 3 | broken promise | **open** |
 | [relays-split-a-package](relays-split-a-package.md) | 3 | broken promise | **open** |
+| [remounted-disk-has-no-reserve](remounted-disk-has-no-reserve.md) | 3 | broken promise | fixed |
 | [remounted-disk-saves-nothing](remounted-disk-saves-nothing.md) | 3 | broken promise | fixed |
 | [repeat-of-a-confirmed-package-loses-its-priority](repeat-of-a-confirmed-package-loses-its-priority.md) | 3 | broken promise | fixed |
 | [rescue-waits-behind-a-burst-of-payments](rescue-waits-behind-a-burst-of-payments.md) | 3 | broken promise | fixed |

@@ -21,4 +21,4 @@ The reserve lends 256 KiB at a time, until the write fits. After each such write
 
 ## Cost
 
-A few more system calls for each write while the disk is full. Room that is set aside can only be released whole, so it lies free between two of those calls. What another writer takes just then is made up from the next file that is cleaned away.
+A few more system calls for each write while the disk is full. What is lent lies free until the write takes it. What another writer takes just then is made up from the next file that is cleaned away. At first that was [the whole reserve](busy-filler-takes-the-room-for-rungs.md), and not only the step.

@@ -27,4 +27,4 @@ Also, a climb that did not fit among the 512 changes of a write that succeeded w
 ## Cost
 
 Beyond 512 ladders, 512 bytes of the disk for each, ended ones included until they are forgotten. Other records cost nothing. A node saves nothing new while it lacks that room, which after an upgrade can be a little sooner than before.
-Ladders that an older program acknowledged get their room at the first write, if there is any. A disk that is full and out of inodes [takes nothing](rung-is-lost-on-a-disk-that-takes-nothing.md) if it refuses links too, as tmpfs does, and ext4 after 65,000.
+Ladders that an older program acknowledged get their room at the first write, if there is any. The room was at first lent to the directory, where [another writer could take it](busy-filler-takes-the-room-for-rungs.md). A climb that gets no name is now written into the reserve's file.

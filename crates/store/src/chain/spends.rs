@@ -31,13 +31,17 @@ struct Unwritten {
 
 impl Spends {
     pub fn keep(&self, dir: &Path, height: u32, hash: &BlockHash, txs: Vec<Vec<OutPoint>>) {
-        // A commit that is tried again must not put a whole file at risk.
-        let last = TxLocation { height, index: txs.len().saturating_sub(1) as u32 };
-        if self.read(dir, hash, last).is_some() {
+        let number = height % SPENDS_KEPT;
+        if lock(&self.unwritten).get(&number).is_some_and(|it| it.hash == *hash) {
             return;
         }
-        let (number, is_written) = (height % SPENDS_KEPT, write(dir, height, hash, &txs).is_ok());
-        let _old = match is_written {
+        // A commit that is tried again must not put a whole file at risk. But a kill may have left it unsynced.
+        let last = TxLocation { height, index: txs.len().saturating_sub(1) as u32 };
+        let written = match read(dir, hash, last) {
+            Some(_) => File::open(path(dir, height)).and_then(|it| file::sync(&it)),
+            None => write(dir, height, hash, &txs),
+        };
+        let _old = match written.is_ok() {
             true => lock(&self.unwritten).remove(&number),
             false => lock(&self.unwritten).insert(number, Arc::new(Unwritten { hash: *hash, txs })),
         };

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use crate::dir::{PRIVATE_FILE, create_private_dir};
 
-const RESERVE_FILE: &str = "reserve";
+pub const RESERVE_FILE: &str = "reserve";
 
 /// A directory of files. A change to its names may be lost with the power until it is synced.
 pub trait Directory: Debug + Send {
@@ -24,6 +24,8 @@ pub trait Directory: Debug + Send {
     fn sync(&self) -> io::Result<()>;
     /// Sets at least this much room aside, or with 0, gives it all back.
     fn reserve(&self, bytes: u64) -> io::Result<()>;
+    /// Gives back what is set aside beyond this much, and holds on to the rest throughout.
+    fn cut_reserve(&self, bytes: u64) -> io::Result<()>;
     /// The room that nobody has taken or set aside.
     fn free_bytes(&self) -> io::Result<u64>;
 }
@@ -102,6 +104,15 @@ impl Directory for OsDirectory {
         Ok(())
     }
 
+    fn cut_reserve(&self, bytes: u64) -> io::Result<()> {
+        let file = File::options().write(true).open(self.path.join(RESERVE_FILE))?;
+        // Room beyond a file's end is only sure to go when the file gets shorter.
+        if file.size()? <= bytes {
+            file.set_len(bytes + 1)?;
+        }
+        file.set_len(bytes)
+    }
+
     fn free_bytes(&self) -> io::Result<u64> {
         let disk = rustix::fs::fstatvfs(&self.handle)?;
         Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
@@ -166,6 +177,21 @@ impl DiskFile for File {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_reserve_that_is_cut_gives_back_only_its_end() {
+        let path = tempfile::tempdir().unwrap();
+        let dir = OsDirectory::create(path.path()).unwrap();
+        if dir.reserve(4 << 20).is_err_and(|error| error.kind() == io::ErrorKind::Unsupported) {
+            return;
+        }
+        let file = File::open(path.path().join(RESERVE_FILE)).unwrap();
+        for mib in [3, 1] {
+            dir.cut_reserve(mib << 20).unwrap();
+            assert_eq!((file.metadata().unwrap().blocks() * 512) >> 20, mib);
+        }
+    }
 
     #[test]
     fn a_file_that_was_opened_read_only_takes_writes_once_it_can_and_no_other_file_does() {

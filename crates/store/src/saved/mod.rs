@@ -16,6 +16,7 @@ mod replay;
 mod reserve;
 mod salvage;
 mod segment;
+mod slots;
 mod spares;
 #[cfg(test)]
 mod tests;
@@ -103,7 +104,7 @@ impl SavedStore {
         self.reader.clone()
     }
 
-    /// The spares that it found when it was opened. Each may be older or newer than its record.
+    /// The spares that it found when it was opened. Each may be older or newer than its record, and a key may have two.
     pub fn spares(&self) -> &[Record] {
         &self.spares
     }
@@ -184,6 +185,7 @@ fn run_writer(mut log: Log, mut spares: Spares, writes: &Receiver<Write>) {
     let (mut written_bytes, mut reserve) = (0, Reserve::default());
     let mut sync_note_at: Option<Instant> = None;
     loop {
+        reserve.pin(spares.pinned_bytes());
         if sync_note_at.take_if(|at| *at <= Instant::now()).is_some() {
             // If the disk is failing, the next commit says so.
             _ = log.sync_note();
@@ -245,7 +247,7 @@ fn commit_group(
             Ok(()) => {
                 write.changes.iter().for_each(|(key, _)| spares.forget(*key, log.directory()))
             }
-            Err(_) => spares.keep(write.spares, log, reserve),
+            Err(_) => spares.keep(write.spares, log.directory()),
         }
         (write.done)(result.clone());
     }

@@ -1,8 +1,8 @@
 //! Room on the disk that only deleting, and a ladder's climb, may use.
 //!
 //! A deletion is an entry too, and a file can go only once its live records have been copied. So a log
-//! that had filled its disk could never give any of it back. A part is kept from the log, for the
-//! names of [spares](super::spares): the log takes room for each climb, and they take it once for each ladder.
+//! that had filled its disk could never give any of it back. A part is kept from the log, for
+//! [spares](super::spares): the log takes room for each climb, and they take it once for each ladder.
 
 use std::io::{self, ErrorKind};
 
@@ -16,11 +16,8 @@ const BYTES_PER_RESERVED: u64 = 16;
 const STEP_BYTES: u64 = 1 << 20;
 /// Names get at least this fraction of it besides.
 const LOG_BYTES_PER_NAME_BYTE: u64 = 4;
-/// The longest name, in a directory whose pages are half full.
+/// Twice a [slot](super::slots).
 const BYTES_PER_NAME: u64 = 512;
-/// A directory grows by a page, or by a few if its tree does too.
-const PAGE_BYTES: u64 = 4 << 10;
-const MOST_PAGES_FOR_A_NAME: u64 = 4;
 
 #[derive(Default)]
 pub struct Reserve {
@@ -31,6 +28,8 @@ pub struct Reserve {
     guards_names: bool,
     /// How many records may come to need a spare.
     names: u64,
+    /// How much of its file holds spares, and cannot be given back.
+    pinned_bytes: u64,
 }
 
 impl Reserve {
@@ -45,6 +44,10 @@ impl Reserve {
 
     pub fn expect_names(&mut self, names: u64) {
         self.names = names;
+    }
+
+    pub fn pin(&mut self, bytes: u64) {
+        self.pinned_bytes = bytes;
     }
 
     /// Runs `save` only if the reserve is whole.
@@ -71,6 +74,7 @@ impl Reserve {
             // An earlier run may have left a reserve.
             _ = self.fill(log);
             let for_names = u64::from(self.guards_names) * self.bytes_for_names(log);
+            let for_names = for_names.max(self.pinned_bytes);
             while self.held_bytes > for_names && freed.as_ref().is_err_and(is_for_lack_of_room) {
                 self.shrink_to(self.held_bytes.saturating_sub(GROWTH_BYTES).max(for_names), log);
                 freed = free(log);
@@ -82,37 +86,20 @@ impl Reserve {
         freed
     }
 
-    /// Runs `name`, and while the disk is full, again with a page more. If none helps, it takes them back.
-    pub fn lend_for_a_name(
-        &mut self,
-        log: &Log,
-        name: impl Fn() -> io::Result<()>,
-    ) -> io::Result<()> {
-        let (held_bytes, mut named) = (self.held_bytes, name());
-        for _ in 0..MOST_PAGES_FOR_A_NAME {
-            if !named.as_ref().is_err_and(is_full) {
-                return named;
-            }
-            self.shrink_to(self.held_bytes.saturating_sub(PAGE_BYTES), log);
-            named = name();
-        }
-        if named.is_err() && log.directory().reserve(held_bytes).is_ok() {
-            self.held_bytes = held_bytes;
-        }
-        named
-    }
-
     /// Takes as much as the disk has, and fails if that is too little.
     fn fill(&mut self, log: &Log) -> Result<(), Failure> {
         let wanted_bytes = bytes_for(log) + self.bytes_for_names(log);
         if self.held_bytes > 2 * wanted_bytes {
-            self.shrink_to(wanted_bytes, log);
+            // With room to spare it starts anew, since a file that is cut is no longer empty.
+            let has_room = log.directory().free_bytes().is_ok_and(|it| it > self.held_bytes);
+            self.shrink_to(if has_room { 0 } else { wanted_bytes }, log);
         }
         while self.held_bytes < wanted_bytes {
-            // Not every file system can set room aside.
             let bytes = (self.held_bytes + 1).next_multiple_of(GROWTH_BYTES);
             match log.directory().reserve(bytes) {
                 Err(error) if is_full(&error) => return Err(Failure::Io(error)),
+                // The next write tries again, unless the file system cannot set room aside at all.
+                Err(error) if error.kind() != ErrorKind::Unsupported => return Ok(()),
                 _ => self.held_bytes = bytes,
             }
         }
@@ -126,8 +113,11 @@ impl Reserve {
     }
 
     fn shrink_to(&mut self, bytes: u64, log: &Log) {
-        let dir = log.directory();
-        let is_held = dir.reserve(0).and_then(|()| dir.reserve(bytes)).is_ok();
+        let (dir, bytes) = (log.directory(), bytes.max(self.pinned_bytes));
+        // Deleting needs neither room nor a file descriptor, but leaves all of it lying for a moment.
+        let is_held = dir.cut_reserve(bytes).is_ok()
+            || self.pinned_bytes > 0
+            || dir.reserve(0).and_then(|()| dir.reserve(bytes)).is_ok();
         self.held_bytes = if is_held { bytes } else { 0 };
     }
 }

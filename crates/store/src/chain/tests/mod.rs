@@ -282,6 +282,21 @@ fn spends_that_the_disk_refuses_are_known_meanwhile_and_written_when_it_has_room
     }
 }
 
+#[test]
+fn spends_that_an_earlier_run_left_are_synced_or_else_written_again() {
+    let (hash, place) = (Block::genesis().hash(), TxLocation { height: 5, index: 0 });
+    let (fixture, txs) = (Fixture::new(1, 1), vec![vec![genesis_outpoint(7)]]);
+    fixture.store.keep_spends(5, &hash, txs.clone());
+    let mut fixture = fixture.reopen();
+    FAULT_PLAN.set((0, 1));
+    fixture.store.keep_spends(5, &hash, txs.clone());
+    assert_eq!(FAULT_PLAN.get(), (0, 0), "no sync was tried");
+    // What the sync did not get to the disk is lost.
+    fs::write(fixture.dir.path().join("1.spends"), []).unwrap();
+    fixture.advance();
+    assert_eq!(fixture.reopen().store.spends(&hash, place).as_ref(), txs.last());
+}
+
 /// The files are two commits of this history, from when each record and each body stood alone.
 #[test]
 fn a_store_in_the_first_format_is_read_and_carried_on() {

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::saved::disk::{Directory, DiskFile};
+use crate::saved::disk::{Directory, DiskFile, RESERVE_FILE};
 
 /// What each file holds, by name.
 pub type Files = BTreeMap<String, Vec<u8>>;
@@ -29,6 +29,9 @@ struct State {
     /// What its files and its reserve may take together.
     capacity: Option<usize>,
     reserved: usize,
+    /// Something else takes all free room at one in so many of the moments when the reserve gives some up.
+    filler_wins_one_in: Option<u32>,
+    releases: u32,
     /// Whether names take room: a page for each 20, as in a directory that is about half full.
     counts_names: bool,
     has_no_inodes: bool,
@@ -38,13 +41,31 @@ struct State {
 
 impl State {
     fn taken_bytes(&self) -> usize {
-        let sizes = self.names.cached.values().map(|at| self.contents[*at].cached.len());
+        let files = self.names.cached.values();
+        let sizes =
+            files.map(|at| self.contents[*at].cached.len().saturating_sub(self.set_aside_for(*at)));
         let pages = if self.counts_names { self.names.cached.len() / 20 } else { 0 };
         self.reserved + sizes.sum::<usize>() + 4_096 * pages
     }
 
+    fn set_aside_for(&self, file: usize) -> usize {
+        if self.names.cached.get(RESERVE_FILE) == Some(&file) { self.reserved } else { 0 }
+    }
+
     fn free_bytes(&self) -> usize {
         self.capacity.map_or(usize::MAX, |it| it.saturating_sub(self.taken_bytes()))
+    }
+
+    fn release(&mut self, kept_bytes: usize) {
+        self.reserved = self.reserved.min(kept_bytes);
+        if let Some(at) = self.names.cached.get(RESERVE_FILE) {
+            self.contents[*at].cached.truncate(kept_bytes);
+            self.contents[*at].synced.truncate(kept_bytes);
+        }
+        self.releases += 1;
+        if self.filler_wins_one_in.is_some_and(|it| self.releases.is_multiple_of(it)) {
+            self.capacity = Some(self.taken_bytes());
+        }
     }
 
     fn check_room_for_a_name(&self) -> io::Result<()> {
@@ -103,6 +124,10 @@ impl Disk {
         state.capacity = Some(state.taken_bytes() + bytes.min(state.free_bytes()));
     }
 
+    pub fn let_a_filler_win_one_in(&self, releases: u32) {
+        self.0.lock().unwrap().filler_wins_one_in = Some(releases);
+    }
+
     pub fn count_names(&self) {
         self.0.lock().unwrap().counts_names = true;
     }
@@ -111,8 +136,8 @@ impl Disk {
         self.0.lock().unwrap().has_no_inodes = true;
     }
 
-    pub fn set_read_only(&self) {
-        self.0.lock().unwrap().is_read_only = true;
+    pub fn set_read_only(&self, is_read_only: bool) {
+        self.0.lock().unwrap().is_read_only = is_read_only;
     }
 
     pub fn set_unreadable(&self, is_unreadable: bool) {
@@ -213,8 +238,24 @@ impl Directory for Disk {
 
     fn reserve(&self, bytes: u64) -> io::Result<()> {
         let mut state = self.0.lock().unwrap();
+        if state.is_read_only {
+            return Err(ErrorKind::ReadOnlyFilesystem.into());
+        }
         state.check_room((bytes as usize).saturating_sub(state.reserved))?;
-        state.reserved = if bytes == 0 { 0 } else { state.reserved.max(bytes as usize) };
+        if !state.names.cached.contains_key(RESERVE_FILE) {
+            let at = state.contents.len();
+            state.contents.push(Versions::default());
+            state.names.cached.insert(RESERVE_FILE.into(), at);
+        }
+        match bytes {
+            0 => state.release(0),
+            _ => state.reserved = state.reserved.max(bytes as usize),
+        }
+        Ok(())
+    }
+
+    fn cut_reserve(&self, bytes: u64) -> io::Result<()> {
+        self.0.lock().unwrap().release(bytes as usize);
         Ok(())
     }
 
@@ -240,7 +281,8 @@ impl DiskFile for OpenFile {
     /// A write that fails may have made its first pages, as on a full disk.
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let (offset, end) = (offset as usize, offset as usize + bytes.len());
-        let more = end.saturating_sub(self.size()? as usize);
+        let set_aside = self.0.0.lock().unwrap().set_aside_for(self.1);
+        let more = end.saturating_sub(set_aside.max(self.size()? as usize));
         self.0.0.lock().unwrap().check_room(more)?;
         let middle = offset.midpoint(end).next_multiple_of(4_096).min(end);
         for range in [offset..middle, middle..end].into_iter().filter(|range| !range.is_empty()) {

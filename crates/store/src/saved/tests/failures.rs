@@ -188,7 +188,7 @@ fn a_store_that_was_just_copied_into_place_outlasts_a_power_cut_once_it_is_open(
 fn a_read_only_disk_gives_its_records_and_takes_none() {
     let old = Fixture::new();
     let disk = Disk::holding(old.disk.after_kill());
-    disk.set_read_only();
+    disk.set_read_only(true);
     let mut fixture = Fixture::start(disk).unwrap();
     assert!(fixture.saved == old.saved);
     assert!(matches!(fixture.commit(&[put(99, 700)]), Err(Failure::Io(_))));
@@ -248,13 +248,11 @@ fn a_full_disk_takes_a_climb_into_its_reserve_or_else_as_a_spare() {
 }
 
 /// These ladders climb together on a full disk until the log takes no more. Returns how many keep that last rung.
-fn last_climbs_kept(ladders: u64, has_inodes: bool) -> u64 {
+fn last_climbs_kept(ladders: u64, prepare: fn(&Disk)) -> u64 {
     let mut kept = 0;
     on_a_full_disk(ladders, |disk, write, free_key| {
         disk.count_names();
-        if !has_inodes {
-            disk.use_up_inodes();
-        }
+        prepare(disk);
         let climb = |rung: u8| {
             // Something else takes whatever is left lying.
             disk.leave_free(0);
@@ -271,17 +269,65 @@ fn last_climbs_kept(ladders: u64, has_inodes: bool) -> u64 {
 
 #[test]
 fn many_climbs_on_a_full_disk_leave_room_for_the_names_of_later_ones() {
-    assert_eq!(last_climbs_kept(1_000, true), 1_000);
+    assert_eq!(last_climbs_kept(1_000, |_| {}), 1_000);
 }
 
 #[test]
 fn thousands_of_ladders_keep_their_rungs_on_a_full_disk() {
-    assert_eq!(last_climbs_kept(3_000, true), 3_000);
+    assert_eq!(last_climbs_kept(3_000, |_| {}), 3_000);
 }
 
 #[test]
 fn ladders_keep_their_rungs_on_a_full_disk_that_has_no_inode_either() {
-    assert_eq!(last_climbs_kept(1_000, false), 1_000);
+    assert_eq!(last_climbs_kept(1_000, Disk::use_up_inodes), 1_000);
+}
+
+#[test]
+fn ladders_keep_their_rungs_while_something_races_for_the_room_that_is_lent() {
+    assert_eq!(last_climbs_kept(1_000, |disk| disk.let_a_filler_win_one_in(3)), 1_000);
+    assert_eq!(last_climbs_kept(1_000, |disk| disk.let_a_filler_win_one_in(1)), 1_000);
+}
+
+#[test]
+fn spares_without_a_name_outlast_restarts_and_lending_until_the_log_takes_their_keys() {
+    let disk = Fixture::new().disk;
+    disk.reserve(1 << 20).unwrap();
+    disk.count_names();
+    disk.let_a_filler_win_one_in(1);
+    disk.leave_free(0);
+    let notes = |rung: u8| Vec::from_iter((0..100).map(|key| (key, vec![rung; 50])));
+    let found = || Spares::read(&Disk::holding(disk.after_power_cut(0))).unwrap().records();
+    for rung in 1..4 {
+        let mut spares = Spares::read(&disk).unwrap();
+        (0..100).step_by(3).for_each(|key| spares.forget(key, &disk));
+        spares.keep(notes(rung), &disk);
+
+        // A new run lends a deletion all that it can.
+        let (queue, writes) = mpsc::channel();
+        let changes = vec![put(200, 2 << 20), (201, None)];
+        for changes in [changes.clone(), changes] {
+            let done = Box::new(drop);
+            queue.send(Write { changes, spares: Vec::new(), most_spares: 0, done }).unwrap();
+        }
+        drop(queue);
+        run_writer(Fixture::start(disk.clone()).unwrap().log, spares, &writes);
+        assert_eq!(found(), notes(rung));
+    }
+    let mut spares = Spares::read(&disk).unwrap();
+    (0..100).for_each(|key| spares.forget(key, &disk));
+    assert!(spares.pinned_bytes() == 0 && Spares::read(&disk).unwrap().records().is_empty());
+}
+
+#[test]
+fn a_disk_that_was_read_only_gets_its_reserve_with_the_first_write_that_it_takes() {
+    let (Fixture { disk, mut log, .. }, mut reserve) = (Fixture::new(), Reserve::default());
+    disk.set_capacity(30 << 20);
+    let free_bytes = disk.free_bytes().unwrap();
+    disk.set_read_only(true);
+    assert!(reserve.keep(&mut log, |log| log.commit(Draft::new())).is_err());
+    disk.set_read_only(false);
+    reserve.keep(&mut log, |log| log.commit(Draft::new())).unwrap();
+    assert!(disk.free_bytes().unwrap() < free_bytes - (1 << 20));
 }
 
 #[test]
