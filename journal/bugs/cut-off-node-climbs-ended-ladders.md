@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a developer or a reviewer of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_ladder_does_not_climb_once_it_has_ended_at_a_node_that_can_tell_nobody`, `a_running_node_that_its_gateway_cannot_reach_climbs_no_ladder_that_has_ended`, `a_gateway_beside_a_node_brings_it_the_news_that_neither_the_wallets_nor_a_builder_can`
+- **Tests:** `a_ladder_does_not_climb_once_it_has_ended_at_a_node_that_can_tell_nobody`, `a_running_node_that_its_gateway_cannot_reach_climbs_no_ladder_that_has_ended`, `a_gateway_beside_a_node_brings_it_the_news_that_neither_the_wallets_nor_a_builder_can`, `a_node_that_may_lack_an_ending_is_not_released_for_having_waited`
 
 ## Known issue
 
@@ -43,6 +43,7 @@ What is left is a node that no news has reached yet by any route that it has, an
 Take two histories. In one the ladder has ended, and the gateway and the other nodes die or are cut off just afterwards. In the other they die just before, nothing has ended, and
 any rival is the counterparty's. The node has the same messages in both. In the second it must climb, since a ladder exists so that the wallet need not be there.
 Word that is still on its way, or that a flood holds up, leaves the same two histories.
+So does a node that stays down after all the others have restarted: it may hold the only copy of an ending, or nothing, and it may never return. Any wait for it is either too short for the first or strands a live ladder in the second.
 
 Near the deadline even the wallet's own rival proves nothing. The wallet may have broadcast it elsewhere, and kept the ladder as its safeguard. Nor does another node's word: the wallet may have
 restored the ladder here, and abandoned it at the machine that it was leaving. Then the top rung is promised, and waiting can lose the channel. In each pair, climbing costs at most a fee that the wallet has signed for.

@@ -29,4 +29,6 @@ Now `getblockchaininfo` counts as `refused` only the records that the pool has n
 ## Cost
 
 While one node has fewer refused records than the others, reads of the pool wait for it. If it is paused, they wait until it counts as down, which takes a second. Reads of the chain and submissions do not.
-If each pool has refused a different package, no answer has them all. Nor has any if all the nodes that pooled it are down. Nodes of earlier versions count nothing, and so look best. One that has restarted counts its displaced records as refused, so a node whose links are open but bring nothing can still look best. A byte for each record.
+A byte for each record.
+
+Two remainders are open. [A pool that has refused a payment is still read](pool-that-refused-a-payment-is-read.md) if there is no better one, and [a node on an island](node-on-an-island-hides-a-rival.md) can look best.

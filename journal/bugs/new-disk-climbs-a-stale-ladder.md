@@ -23,4 +23,4 @@ At first every import behind a gateway was a doubt. An older test showed that a 
 
 ## Cost
 
-A refill takes one more comparison before it releases a node, about half a second. If the gateway dies in between, the copies wait until their deadlines are near, while their sources climb. While one node is down and the others have restarted together, each doubt holds a ladder for two minutes, unless its deadline is near. [After that it climbs](cut-off-node-climbs-ended-ladders.md), since that node may be gone for good. `setrefilled` has a second parameter, and older nodes are not protected.
+A refill takes one more comparison before it releases a node, about half a second. If the gateway dies in between, the copies wait until their deadlines are near, while their sources climb. While one node is down and the others have restarted together, each doubt holds a ladder for two minutes, unless its deadline is near. [After that it climbs](cut-off-node-climbs-ended-ladders.md), since that node may be gone for good. A restart [begins the wait anew](restart-shortens-a-ladders-hold.md). `setrefilled` has a second parameter, and older nodes are not protected.

@@ -37,3 +37,5 @@ While a node is down, the gateway answers those reads with -28, after two second
 
 A wallet then sees a cheat only in a block, and cannot look a confirmed transaction up without its block's hash. To end that, bring the node back, start an empty one at its address, or take it out of the gateway's file.
 After every start of a gateway, those reads wait for the first comparison. One new method, `notecomplete`.
+
+A sound node has each acknowledged record, but its pool [may have refused one](pool-that-refused-a-payment-is-read.md). That is open.

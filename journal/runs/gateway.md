@@ -76,3 +76,7 @@ Test builds, while [reads of the pool](../bugs/pool-is-read-from-restarted-nodes
 | The promise check's profile `gateway`, seeds 31 to 34 | Held |
 | Under load on four cores, seed 7142, before [the last fix](../bugs/near-node-that-refused-answers-first.md) | **Failed**: 67 calls of the ordinary traffic got error -20, which the measurement does not allow. Every promise of the gateway held. The cause was not traced |
 | The same with that fix, and without any of these | Both passed, once each. That fix changes no submission, so this does not explain the failure |
+
+That failure cannot be put down to a known one. This workload [failed on errors -20 before](promises.md#the-projects-own-fault-runs), with the same seed and with every promise held too. But those were hundreds, and
+[their cause](../bugs/gateway-is-slow-to-see-a-reboot.md) was fixed: none is recorded in the four runs [under load](#under-load) that followed. The 67 fit a short spell in which one node was down and another
+counted as down or had yet to be seen again, as starved nodes [have done](#seeds-9001-to-9020). That is a guess, and the failure stays unexplained.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ferro_chain::hashing::sha256;
+use ferro_rpc::Identity;
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -27,9 +28,7 @@ pub async fn run(node: Node) {
     loop {
         let is_new = |all: &[Standing]| all[node.index].identity != released;
         node.nodes.until(|all| is_new(all) && all[node.index].is_up).await;
-        let is_sound = node.nodes.until_view(|view| view.is_sound(node.index));
-        _ = timeout(node.nodes.silence() * SILENCES_FOR_SOUNDNESS, is_sound).await;
-        let identity = node.standing().identity;
+        let identity = until_sound_or_overdue(&node).await;
         // Only a comparison that begins now is sure to answer its doubts.
         node.until_compared(Instant::now()).await;
         node.nodes.until(|all| all[node.index].is_current).await;
@@ -37,6 +36,22 @@ pub async fn run(node: Node) {
         match node.ask::<()>("setrefilled", params).await {
             Ok(()) => released = identity,
             Err(_) => sleep(RETRY_PAUSE).await,
+        }
+    }
+}
+
+/// Returns who has waited. Each run of a node waits anew, since it may have another disk.
+async fn until_sound_or_overdue(node: &Node) -> Option<Identity> {
+    let run_of = |it: &Standing| it.identity.map(|it| it.run);
+    loop {
+        let run = run_of(&node.standing());
+        let is_over = node
+            .nodes
+            .until_view(|view| view.is_sound(node.index) || run_of(&view.all[node.index]) != run);
+        _ = timeout(node.nodes.silence() * SILENCES_FOR_SOUNDNESS, is_over).await;
+        let standing = node.standing();
+        if run_of(&standing) == run {
+            return standing.identity;
         }
     }
 }
@@ -65,4 +80,47 @@ fn group_of(nodes: &Nodes) -> u64 {
     let hash = sha256(&[json!([nodes.copies(), urls]).to_string().as_bytes()]);
     // Short enough for any client's numbers.
     u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes")) >> 11
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WAIT: Duration = Duration::from_secs(120);
+
+    /// One of three nodes. The others never answer, so it stays unsound.
+    fn lone_node() -> Node {
+        let node = json!({"rpc": "http://127.0.0.1:1", "auth": ""});
+        let config =
+            json!({"listen": "127.0.0.1:0", "auth": "", "copies": 2, "nodes": [node, node, node]});
+        let node = Nodes::new(&serde_json::from_value(config).unwrap()).unwrap().get(0);
+        start(&node, 1);
+        node
+    }
+
+    fn start(node: &Node, run: u64) {
+        node.nodes
+            .change(|view| view.identify(0, Identity { network: 0, key: [0; 32], run, doubts: 0 }));
+        node.update(|it| it.is_up = true);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_restarts_near_the_end_of_its_wait_waits_anew() {
+        let node = lone_node();
+        let restart = async {
+            sleep(WAIT - Duration::from_secs(1)).await;
+            start(&node, 2);
+            Instant::now()
+        };
+        let (released, restarted_at) = tokio::join!(until_sound_or_overdue(&node), restart);
+        assert_eq!((released.map(|it| it.run), restarted_at.elapsed()), (Some(2), WAIT));
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known bug cut-off-node-climbs-ended-ladders")]
+    async fn a_node_that_may_lack_an_ending_is_not_released_for_having_waited() {
+        let node = lone_node();
+        let release = timeout(10 * WAIT, until_sound_or_overdue(&node)).await;
+        assert!(release.is_err(), "known bug cut-off-node-climbs-ended-ladders");
+    }
 }

@@ -1,13 +1,16 @@
 //! What a gateway says when its nodes have the same records and tip, and different pools.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use ferro_chain::Tx;
 use serde_json::{Value, json};
 
-use crate::gateway::{knows, until_healthy};
-use crate::gateway_reads::cut_off;
+use crate::gateway::{knows, until_down, until_healthy};
+use crate::gateway_reads::{FAR, cut_off};
 use crate::harness::*;
+use crate::peers::contacts;
+use crate::tap::Tap;
 
 #[test]
 fn a_node_without_peers_does_not_overrule_those_that_have_seen_a_rival() {
@@ -77,4 +80,94 @@ fn a_listing_stays_with_one_node_although_another_would_answer_sooner() {
     until("a refusal", || {
         gateway.error("listpackages", json!([{"after": first["next"]}])).code == -8
     });
+}
+
+/// Whether `is_wrong` ever holds. A gateway on a busy machine may answer -28 for a while first.
+fn ever(mut is_wrong: impl FnMut() -> bool) -> bool {
+    let start = Instant::now();
+    while start.elapsed() < PATIENCE {
+        if is_wrong() {
+            return true;
+        }
+        thread::sleep(Duration::from_millis(20));
+    }
+    false
+}
+
+/// A payment that only this node refuses. The node is cut off, and pools a rival that is not saved.
+/// No gateway may run yet, or it could copy the rival first.
+fn refused_by(node: &Node, coin: u32) -> Tx {
+    let rival = payment(coin, 5_000);
+    cut_off(node);
+    node.accept([&rival]);
+    node.call("abandonpackage", json!([id(&rival)]));
+    payment(coin, 2_000)
+}
+
+#[test]
+#[should_panic(expected = "known bug pool-that-refused-a-payment-is-read")]
+fn a_payment_is_not_denied_while_only_a_node_that_refused_it_is_up() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let tx = refused_by(&network[1], 0);
+    let gateway = network.gateway(0.., 2);
+    until_healthy(&gateway);
+    gateway.accept([&tx]);
+    network[0].kill();
+    until_down(&gateway, 0);
+    let is_denied = || gateway.try_call("gettxout", json!([id(&tx), 0])) == Ok(Value::Null);
+    assert!(!ever(is_denied), "known bug pool-that-refused-a-payment-is-read");
+}
+
+#[test]
+#[should_panic(expected = "known bug pool-that-refused-a-payment-is-read")]
+fn no_payment_is_left_out_when_each_node_has_refused_another() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let txs = [refused_by(&network[1], 0), refused_by(&network[2], 1)];
+    let gateway = network.gateway(1.., 2);
+    until_healthy(&gateway);
+    txs.iter().for_each(|tx| _ = gateway.accept([tx]));
+    let lacks_one = |pool: Value| txs.iter().any(|tx| !pool.to_string().contains(&id(tx)));
+    let is_short = || gateway.try_call("getrawmempool", json!([])).is_ok_and(lacks_one);
+    assert!(!ever(is_short), "known bug pool-that-refused-a-payment-is-read");
+}
+
+/// The builder and node 1 hear only each other, and so do nodes 2 and 3. A gateway fronts 1 and 2,
+/// and its reads of the pool are slow at 1. Returns it, and a payment that is displaced but on the island.
+fn displaced_but_on_an_island() -> (Network, Tap, Node, Tx) {
+    let network = Network::start("--nodes 4 --builders 1 --courier off");
+    network.iter().for_each(Node::kill);
+    network.iter().for_each(|node| node.spawn_with("--set peers.outbound=0"));
+    network.until_all("the restart", |node| node.try_call("assumeready", json!([])).is_ok());
+    for (from, to) in [(1, 0), (2, 3)] {
+        let peer = contacts(&network)[to];
+        network[from].call("addnode", json!([format!("{}@{}", peer.id, peer.address), "add"]));
+    }
+    network.until_all("the links", |node| node.call("getpeerinfo", json!([])) != json!([]));
+    let far = Tap::new(&network[1], "getrawmempool", FAR);
+    let gateway = network.gateway_to(&[network[2].entry.clone(), far.entry.clone()], 2);
+    until_healthy(&gateway);
+    let [tx, rival] = [2_000, 9_000].map(|fee_sat| payment(0, fee_sat));
+    gateway.accept([&tx]);
+    until("the payment", || network[1..3].iter().all(|node| node.holds([&tx])));
+    network[0].accept([&rival]);
+    until("the rival", || network[1].holds([&rival]));
+    (network, far, gateway, tx)
+}
+
+#[test]
+#[should_panic(expected = "known bug node-on-an-island-hides-a-rival")]
+fn a_node_on_an_island_does_not_overrule_one_that_has_seen_a_rival() {
+    let (_network, _far, gateway, tx) = displaced_but_on_an_island();
+    let is_surely_pooled = |it: Value| it["state"] == "pooled" && it["may_be_stale"] == false;
+    let is_wrong =
+        || gateway.try_call("getpackagestatus", json!([id(&tx)])).is_ok_and(is_surely_pooled);
+    assert!(!ever(is_wrong), "known bug node-on-an-island-hides-a-rival");
+}
+
+#[test]
+#[should_panic(expected = "known bug node-on-an-island-hides-a-rival")]
+fn the_pool_of_a_node_on_an_island_is_not_read_while_another_has_seen_a_rival() {
+    let (_network, _far, gateway, tx) = displaced_but_on_an_island();
+    let is_stale = || gateway.try_call("getrawmempool", json!([])) == Ok(ids([&tx]));
+    assert!(!ever(is_stale), "known bug node-on-an-island-hides-a-rival");
 }

@@ -16,7 +16,7 @@ use crate::tap::{Gate, Tap, with_guard, with_hung_disk, with_wrong_clock};
 use crate::watching::Events;
 
 /// Longer than a read is left to one node.
-const FAR: Duration = Duration::from_millis(500);
+pub const FAR: Duration = Duration::from_millis(500);
 
 pub fn cut_off(node: &Node) {
     node.call("setnetworkactive", json!([false]));

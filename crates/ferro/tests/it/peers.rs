@@ -9,7 +9,7 @@ use serde_json::json;
 use crate::clients::corepc;
 use crate::harness::*;
 
-fn contacts(network: &Network) -> Vec<Contact> {
+pub fn contacts(network: &Network) -> Vec<Contact> {
     Directory::new(network.dir()).unwrap().contacts().unwrap()
 }
 
