@@ -10,7 +10,6 @@ use ferro_pool::Pool;
 use ferro_relay::Moment;
 
 use super::catalog::{Rank, RecordSlot};
-use super::disk::format::Serial;
 
 /// This many looks at other records take about as long as one at a bulky record.
 const OTHERS_PER_TURN: usize = if cfg!(test) { 4 } else { 256 };
@@ -27,21 +26,23 @@ pub(super) fn is_bulky(txs: &[Tx], pool: &Pool) -> bool {
 /// The bulky records, and which of them want a look.
 #[derive(Debug, Default)]
 pub(super) struct BulkyLine {
-    places: BTreeMap<RecordSlot, (Rank, Serial)>,
+    places: BTreeMap<RecordSlot, (Rank, usize)>,
     best: BTreeSet<Rank>,
-    /// The same records. The oldest of a chain is the first that a block lets in, whatever it pays.
-    oldest: BTreeSet<(Serial, RecordSlot)>,
+    /// The same records. The head of a chain is the first that a block lets in, whatever it pays.
+    shallowest: BTreeSet<(usize, RecordSlot)>,
     pub(super) deferred: BTreeSet<(Moment, RecordSlot)>,
     turns: usize,
     others_left: usize,
 }
 
 impl BulkyLine {
-    /// Takes a record for bulky, and returns whether that is news.
-    pub(super) fn mark(&mut self, rank: Rank, serial: Serial) -> bool {
-        let is_new = !self.contains(rank.1);
-        self.places.entry(rank.1).or_insert((rank, serial));
-        is_new
+    /// Takes a record for bulky, with `depth` unconfirmed transactions.
+    pub(super) fn mark(&mut self, rank: Rank, depth: usize) {
+        let was_due = self.remove(rank.1);
+        self.places.insert(rank.1, (rank, depth));
+        if was_due {
+            self.make_due(rank.1);
+        }
     }
 
     /// Undoes that, and returns whether it was due.
@@ -57,17 +58,17 @@ impl BulkyLine {
 
     /// Returns whether the record is bulky. If not, it does nothing.
     pub(super) fn make_due(&mut self, slot: RecordSlot) -> bool {
-        let Some(&(rank, serial)) = self.places.get(&slot) else { return false };
+        let Some(&(rank, depth)) = self.places.get(&slot) else { return false };
         if self.best.insert(rank) {
-            self.oldest.insert((serial, slot));
+            self.shallowest.insert((depth, slot));
         }
         true
     }
 
     /// The record is no longer due. Returns whether it was.
     pub(super) fn remove(&mut self, slot: RecordSlot) -> bool {
-        let Some((rank, serial)) = self.places.get(&slot) else { return false };
-        self.best.remove(rank) && self.oldest.remove(&(*serial, slot))
+        let Some((rank, depth)) = self.places.get(&slot) else { return false };
+        self.best.remove(rank) && self.shallowest.remove(&(*depth, slot))
     }
 
     pub(super) fn has_due(&self) -> bool {
@@ -81,12 +82,12 @@ impl BulkyLine {
         gives_way
     }
 
-    /// The best, the oldest and the deferred in turn. A look at the oldest is the least work.
+    /// The best, the shallowest and the deferred in turn. A look at the shallowest is the least work.
     pub(super) fn next(&mut self, now: Moment) -> Option<RecordSlot> {
-        let (best, oldest) = (self.best.first(), self.oldest.first());
-        let (best, oldest) = (best.map(|it| it.1), oldest.map(|it| it.1));
+        let (best, head) = (self.best.first(), self.shallowest.first());
+        let (best, head) = (best.map(|it| it.1), head.map(|it| it.1));
         let deferred = self.deferred.first().filter(|it| it.0 <= now).map(|it| it.1);
-        let slot = [best, oldest, deferred, oldest][self.turns % 4].or(oldest).or(deferred)?;
+        let slot = [best, head, deferred, head][self.turns % 4].or(head).or(deferred)?;
         (self.turns, self.others_left) = (self.turns + 1, OTHERS_PER_TURN);
         Some(slot)
     }

@@ -431,14 +431,37 @@ impl Reconciler {
 
     /// Notes whether a record is bulky. If it has become so, its kin are taken to be so until their looks.
     fn weigh(&mut self, Judged { slot, record, outlook }: &Judged, cx: &Context<'_>) {
-        let catalog = &self.records.catalog;
+        let Self { records: Records { catalog, shared, .. }, work_queue, ladders, .. } = self;
+        let holders = |tx: &Tx| catalog.find(Subject::Tx(tx.txid())).map(|it| (it.1.serial, it.0));
+        let was_bulky = work_queue.is_bulky(*slot);
         let fits = |it: &RungOutlook| !is_bulky(&it.unconfirmed, cx.pool);
-        if outlook.rungs.iter().all(fits) && !self.records.shared.is_watching(*slot) {
-            self.work_queue.unmark_bulky(*slot, catalog);
-        } else if self.work_queue.mark_bulky(*slot, catalog) {
+        if outlook.rungs.iter().all(fits) && !shared.is_watching(*slot) {
+            if was_bulky {
+                work_queue.unmark_bulky(*slot, catalog);
+                // Its chain can move again. One look at the far end offers all that the pool has room for.
+                let can_move = outlook.rungs.iter().any(|it| !cx.is_pooled(&it.unconfirmed));
+                let end = record.members.last().filter(|_| can_move);
+                let kin = end.into_iter().flat_map(holders);
+                if let Some((_, last)) = kin.filter(|it| work_queue.is_bulky(it.1)).max() {
+                    work_queue.mark_bulky(last, 0, catalog);
+                }
+            }
+            return;
+        }
+        // A ladder has a deadline, and its rung may not be part of any other record.
+        let place = |slot, depth| if ladders.get(slot).is_some() { 0 } else { depth };
+        let depth = outlook.rungs.iter().map(|it| it.unconfirmed.len()).max().unwrap_or(0);
+        work_queue.mark_bulky(*slot, place(*slot, depth), catalog);
+        if !was_bulky {
             let ends = record.members.last().into_iter().chain(record.ancestors.last());
-            for (kin, _) in ends.flat_map(|tx| catalog.find(Subject::Tx(tx.txid()))) {
-                self.work_queue.mark_bulky(kin, catalog);
+            let kin: BTreeSet<_> = ends.flat_map(holders).collect();
+            // In a chain, each is one deeper than the one that was saved before it.
+            let older = kin.range(..(catalog[*slot].serial, *slot)).count();
+            for (at, (_, kin)) in kin.into_iter().enumerate() {
+                if !work_queue.is_bulky(kin) {
+                    let depth = (depth + at).saturating_sub(older).max(1);
+                    work_queue.mark_bulky(kin, place(kin, depth), catalog);
+                }
             }
         }
     }

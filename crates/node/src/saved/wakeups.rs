@@ -24,6 +24,9 @@ const PROMPT_WAKINGS: u8 = 4;
 /// them all every minute would be a flood.
 const REOFFERS_PER_BLOCK: usize = 64;
 
+/// This many climbing ladders have their looks first after a block. A watchtower's million must not.
+const FIRST_LADDERS: usize = if cfg!(test) { 2 } else { 256 };
+
 type Slots = SmallVec<[RecordSlot; 4]>;
 
 pub(super) fn pool_changed(reconciler: &mut Reconciler, change: &Change, pool: &Pool, now: Moment) {
@@ -81,9 +84,8 @@ pub(super) fn tip_changed(
     reconciler.work_queue.handle_block();
     // Whatever else a ladder waits for, a block may have passed it over or brought its deadline.
     let Reconciler { ladders, work_queue, records, .. } = reconciler;
-    work_queue.make_all_due(ladders.climbing());
-    ladders
-        .pressing()
+    work_queue.make_all_due(ladders.climbing().skip(FIRST_LADDERS));
+    (ladders.pressing().chain(ladders.climbing().take(FIRST_LADDERS)))
         .for_each(|it| work_queue.make_due(records.catalog.rank(it), Urgency::Pressing));
 }
 

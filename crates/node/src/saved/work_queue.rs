@@ -25,7 +25,7 @@ const BACKLOG_PER_SLICE: usize = if cfg!(test) { 2 } else { 2_048 };
 /// A watchtower can have a million records due, and all may pay more than the one that cannot wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Urgency {
-    /// A ladder in the last blocks before its deadline.
+    /// A ladder in the last blocks before its deadline, or one of a few that a block may have passed over.
     Pressing,
     Usual,
     /// A record that was settled before the node started.
@@ -71,14 +71,13 @@ impl WorkQueue {
         }
     }
 
-    /// Has a record stand in the [`BulkyLine`] from now on. Returns whether that is news.
-    pub(super) fn mark_bulky(&mut self, slot: RecordSlot, catalog: &Catalog) -> bool {
+    /// Has a record stand in the [`BulkyLine`] from now on, in the place for this `depth`.
+    pub(super) fn mark_bulky(&mut self, slot: RecordSlot, depth: usize, catalog: &Catalog) {
         let rank = catalog.rank(slot);
-        let is_new = self.bulky.mark(rank, catalog[slot].serial);
-        if is_new && self.due.remove(&(Urgency::Usual, rank)) {
+        self.bulky.mark(rank, depth);
+        if self.due.remove(&(Urgency::Usual, rank)) {
             self.bulky.make_due(slot);
         }
-        is_new
     }
 
     pub(super) fn is_bulky(&self, slot: RecordSlot) -> bool {

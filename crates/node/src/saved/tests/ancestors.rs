@@ -283,6 +283,65 @@ fn a_cheap_payment_does_not_wait_for_the_looks_at_an_undone_chain_of_change() {
     assert!(rig.pool.contains(&chain[64].txid()));
 }
 
+/// Has `wallets` spend their change for three blocks, and a cheaper one for the last two. Then undoes those.
+/// Returns the chains, with the cheap one last.
+fn undo_chains(rig: &mut Rig, wallets: usize) -> Vec<Vec<Tx>> {
+    let mut chains = vec![Vec::<Tx>::new(); wallets + 1];
+    for payers in [wallets, wallets + 1, wallets + 1] {
+        let mut block = Vec::new();
+        for at in (0..50).flat_map(|_| 0..payers) {
+            let change = chains[at].last().map_or(coin(100 + at as u32), |tx| Utxo::of(tx, 0));
+            let tx = spend(&[change], if at == wallets { 500 } else { 2_000 }).build();
+            rig.send(&[&tx]);
+            rig.sync();
+            chains[at].push(tx.clone());
+            block.push(tx);
+        }
+        rig.mine(&Vec::from_iter(&block));
+    }
+    rig.reorganize(3, &vec![vec![]; 4]);
+    rig.settle();
+    chains
+}
+
+/// Connects a block, and returns how many turns it then takes until `tx` is pooled.
+fn turns_until_pooled(rig: &mut Rig, block: Vec<Tx>, tx: &Tx) -> usize {
+    rig.reorganize(0, &[block]);
+    // Outside tests, a block is read far faster than its records are looked at.
+    let (reconciler, mut woken) = (&mut rig.saved.reconciler, Vec::new());
+    while reconciler.scanner.is_reading() {
+        reconciler.scanner.read_slice(&reconciler.records, |slot| woken.push(slot));
+    }
+    woken.into_iter().for_each(|slot| reconciler.make_due(slot));
+    let is_pooled = |_: &usize| {
+        rig.with(Saved::handle_timeout);
+        rig.pool.contains(&tx.txid())
+    };
+    (1..10_000).find(is_pooled).expect("it comes back")
+}
+
+fn heads(chains: &[Vec<Tx>]) -> Vec<Tx> {
+    chains.iter().flat_map(|it| it[..64].to_vec()).collect()
+}
+
+#[test]
+fn a_young_cheap_chain_does_not_wait_for_the_looks_at_older_undone_chains() {
+    let mut rig = Rig::new(Limits::default());
+    let chains = undo_chains(&mut rig, 3);
+    let turns = turns_until_pooled(&mut rig, heads(&chains), chains[3].last().unwrap());
+    assert!(turns < 20, "{turns} turns");
+}
+
+#[test]
+fn a_ladder_that_a_block_passes_over_climbs_before_the_looks_at_undone_chains() {
+    let mut rig = Rig::new(Limits::default());
+    let chains = undo_chains(&mut rig, 3);
+    let children = [300, 400, 500].map(|fee_sat| rescue(fee_sat, 1).1);
+    rig.try_ladder(&children, 1_000).unwrap().verdict.unwrap();
+    rig.run_for(Duration::from_secs(60));
+    assert_eq!(turns_until_pooled(&mut rig, heads(&chains), &children[1]), 1);
+}
+
 #[test]
 fn a_turn_has_one_look_at_a_large_undone_family_and_those_leave_time_for_other_work() {
     let mut rig = Rig::new(Limits::default());
