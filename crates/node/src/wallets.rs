@@ -80,6 +80,7 @@ impl Node {
         let mut cx = Context {
             is_ready: self.tends_records(),
             held_back_from: self.chain.held_back_from(),
+            steps_being_saved: self.chain.steps_being_saved(),
             coming: self.coming_block(),
             is_out_of_touch: !self.is_builder()
                 && (self.clock.now < self.in_touch_from || !self.blocks.knows_a_peers_tip()),
@@ -143,6 +144,7 @@ impl Node {
         {
             self.drive_saved(|saved, cx| saved.handle_rival(loser, txs, cx));
         }
+        self.saved.handle_chain_saved(self.chain.steps_being_saved().start);
         self.saved.drain_outputs(&mut self.outputs, self.clock.now);
         if let Some(writers) = self.saved.poll_circle(self.clock.now) {
             self.courier.set_circle(writers);

@@ -1,5 +1,6 @@
 //! Bringing the store up to date, and letting go of what it now holds.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bitcoin::BlockHash;
@@ -15,6 +16,8 @@ const MAX_UNSAVED_BYTES: u64 = 192 << 20;
 const MAX_UNSAVED_STEPS: usize = 256;
 /// A commit that has run for this many ticks may never end.
 const HUNG_TICKS: u32 = 15;
+/// No client is kept waiting for one that has run for this many.
+const SLOW_TICKS: u32 = 2;
 /// A saved body stays in memory for this many ticks, while the block spreads.
 const HOLD_TICKS: u32 = 3;
 /// Bounds those bodies when blocks come in a rush. The newest one always stays.
@@ -37,6 +40,8 @@ pub(super) struct Saving {
     /// The young ones among those, with their heights.
     pub(super) leaving: Vec<(u32, BlockReader)>,
     has_failed: bool,
+    /// The steps of all the commits of this run.
+    saved_steps: u64,
     /// Since the latest commit began.
     pub(super) ticks: u32,
 }
@@ -45,6 +50,15 @@ impl Chain {
     /// Whether a restart would find the chain as it is now.
     pub fn is_saved(&self) -> bool {
         self.saving.worker != Worker::Busy && !self.tree.has_news() && self.coins.unsaved.is_empty()
+    }
+
+    /// The tip's moves that the store is about to have, numbered from the start of this run. There are
+    /// none if it is failing, or too slow to wait for.
+    pub fn steps_being_saved(&self) -> Range<u64> {
+        let Saving { worker, saved_steps, has_failed, ticks, .. } = self.saving;
+        let end = saved_steps + self.coins.unsaved.len() as u64;
+        let is_slow = worker == Worker::Busy && ticks >= SLOW_TICKS;
+        if has_failed || is_slow || !self.needs_tick() { end..end } else { saved_steps..end }
     }
 
     /// Whether the latest attempt to write or read the store failed.
@@ -121,6 +135,7 @@ impl Chain {
             return result;
         }
         self.saving.worker = Worker::Idle;
+        self.saving.saved_steps += self.saving.steps as u64;
         self.saving.to_delete.clear();
         self.saving.leaving.clear();
         for id in std::mem::take(&mut self.saving.bodies) {

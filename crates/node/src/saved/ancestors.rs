@@ -81,7 +81,11 @@ pub(super) fn distant(
 }
 
 /// The ancestors of `record` that confirmed in the last few blocks: whole, or sketched in what room is left.
-pub(super) fn recently_confirmed(record: &Record, chain: &dyn ChainView) -> (Vec<Tx>, Vec<Sketch>) {
+/// The last is whether it may have left out any, or any part of one.
+pub(super) fn recently_confirmed(
+    record: &Record,
+    chain: &dyn ChainView,
+) -> (Vec<Tx>, Vec<Sketch>, bool) {
     let min_height = (chain.tip().height + 1).saturating_sub(MAX_CONFIRMATIONS);
     let (mut lookups_left, mut bytes_left) = (MAX_CONFIRMED_LOOKUPS, MAX_CONFIRMED_BYTES);
     let mut misfits = Vec::new();
@@ -109,11 +113,12 @@ pub(super) fn recently_confirmed(record: &Record, chain: &dyn ChainView) -> (Vec
         bytes_left = left;
         Some(tx)
     });
+    let is_partial = lookups_left == 0 || !misfits.is_empty();
     let further = |txid: &Txid| {
         lookups_left = lookups_left.checked_sub(1)?;
         chain.confirmed_tx(txid, min_height).map(|tx| Sketch::of(&tx)).or_else(|| pruned(txid))
     };
-    (whole, sketch(misfits, further, bytes_left))
+    (whole, sketch(misfits, further, bytes_left), is_partial)
 }
 
 /// As many of `txs` as fit, and then of the ancestors of those that `source` has.

@@ -1,5 +1,7 @@
 //! What saved packages see of the rest of the node. Every verdict of the pool comes through here.
 
+use std::ops::Range;
+
 use ferro_chain::{BlockHash, ChainView, Tx};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Bid, BidAccepted, Options, Pool, Reason, Refusal, Standing};
@@ -17,6 +19,8 @@ pub(crate) struct Context<'a> {
     pub(crate) is_ready: bool,
     /// The height of the best header, while the disk keeps the tip from it.
     pub(crate) held_back_from: Option<u32>,
+    /// The tip's moves that are on their way to the disk.
+    pub(crate) steps_being_saved: Range<u64>,
     /// The best block that it knows of, if that is above the tip and so still on its way.
     pub(crate) coming: Option<Coming>,
     /// Whether blocks may have been made that it cannot know of: it has just woken, or no peer has shown it a tip.

@@ -316,6 +316,11 @@ impl Saved {
         writes_at.min(self.schedule.poll_timeout(&self.reconciler, is_ready, tip_height))
     }
 
+    /// The chain's store has this many steps, or is not worth waiting for.
+    pub(crate) fn handle_chain_saved(&mut self, steps: u64) {
+        self.calls.release_replies(steps);
+    }
+
     /// Adds its writes, events and replies to `outputs`. Call it once the pool's changes are told.
     pub(crate) fn drain_outputs(&mut self, outputs: &mut VecDeque<Output>, now: Moment) {
         let ladders = self.reconciler.ladders.count() + self.calls.writing_ladders;

@@ -214,3 +214,60 @@ fn a_builder_waits_for_peers_that_are_slow_but_not_for_ever() {
         assert_eq!((chain.tip().height, chain.confirmed_height(&tx.txid())), (1, height));
     }
 }
+
+/// Confirms a chain of twenty, and submits a payment on its end as soon as the relay shows that block.
+/// The relay's commit of the block takes `commit_time`.
+fn pay_on_a_new_block(commit_time: Duration) -> (Rig, Tx) {
+    let mut rig = Rig::new(network(1, 1, 1_000_000, true), 1);
+    run(&mut rig);
+    let mut txs = vec![payment(0, 1_000)];
+    for at in 0..20 {
+        txs.push(TxBuilder::new([Utxo::of(&txs[at], 0)]).fee_sat(1_000).build());
+    }
+    let ours = txs.pop().unwrap();
+    rig.hosts[RELAY].commit_time = commit_time;
+    let block = BlockCall::Generate { payout: Script::faucet(), txs: Some(txs), submit: true };
+    rig.call(BUILDER, Call::Block(block));
+    let end = rig.now + Duration::from_secs(5);
+    while rig.node(RELAY).chain().tip().height == 0 {
+        rig.turn(end).expect("the block arrives");
+    }
+    let submission = Submission { txs: vec![ours.clone()], max_feerate: None, by_courier: true };
+    let id = rig.call(RELAY, Call::Submit(submission));
+    while !rig.replies.iter().any(|it| it.0 == id && matches!(it.1, Reply::Judged(Ok(_)))) {
+        rig.turn(end).expect("it is acknowledged, whatever the chain's disk does");
+    }
+    (rig, ours)
+}
+
+/// What that payment is said to be, if the relay is killed at once and the chain's root is then replaced.
+fn state_after_a_kill(commit_time: Duration) -> PackageState {
+    let (mut rig, ours) = pay_on_a_new_block(commit_time);
+    rig.kill(RELAY, 0);
+    rig.hosts[RELAY].commit_time = Duration::ZERO;
+    let first = rig.node(BUILDER).chain().hash_at(1).unwrap();
+    call(&mut rig, BUILDER, Call::Block(BlockCall::Invalidate(first)));
+    make_block(&mut rig, vec![payment(0, 900)]);
+    make_block(&mut rig, Vec::new());
+    rig.start(RELAY);
+    run_ms(&mut rig, 30_000);
+    match call(&mut rig, RELAY, Call::PackageStatus(ours.txid())) {
+        Reply::PackageStatus(Some(status)) => status.state,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_kill_just_after_a_block_does_not_hide_the_conflict_of_an_ancestor_in_it() {
+    assert_eq!(state_after_a_kill(Duration::from_secs(1)), PackageState::Conflicted);
+}
+
+#[test]
+#[should_panic(expected = "known bug conflict-of-a-distant-ancestor-goes-unseen")]
+fn nor_does_a_kill_while_the_disk_is_far_behind() {
+    assert_eq!(
+        state_after_a_kill(Duration::from_secs(60)),
+        PackageState::Conflicted,
+        "known bug conflict-of-a-distant-ancestor-goes-unseen"
+    );
+}

@@ -50,7 +50,7 @@ pub(super) fn commit(
     cx: &mut Context<'_>,
 ) -> Result<Reply, Box<Reply>> {
     let wanted_before = draft.repeated(reconciler);
-    let Draft { body, note: written, relations, then } = draft;
+    let Draft { body, note: written, relations, then, .. } = draft;
     let (record, mut note) = (Arc::new(body.record), written);
     let is_submission = matches!(then, Then::Admit(_) | Then::Climb(..));
     let ending = Ending::by(record.kind());

@@ -31,6 +31,8 @@ pub(super) struct Draft {
     pub note: Note,
     pub relations: Relations,
     pub then: Then,
+    /// Whether only the latest blocks can tell what some of its ancestors spend.
+    pub needs_blocks: bool,
 }
 
 /// The rest of a call.
@@ -106,7 +108,8 @@ impl Draft {
             record.terms = Terms::Package;
         }
         let note = old.map(|old| reconciler.note(old, cx.chain)).unwrap_or_default();
-        Ok(Self { body: body_of(record, cx), note, relations, then: Then::Admit(client_package) })
+        let (body, needs_blocks) = body_of(record, cx);
+        Ok(Self { body, note, relations, then: Then::Admit(client_package), needs_blocks })
     }
 
     pub fn ladder(
@@ -141,12 +144,8 @@ impl Draft {
         cx.test_package(&client_package).map_err(|refusal| refused(rung, refusal))?;
         // Last, so that a gateway does not try again a call that is refused in any case.
         let relations = relate(&mut record, stamping.caller, reconciler, cx)??;
-        Ok(Self {
-            body: body_of(record, cx),
-            note,
-            relations,
-            then: Then::Climb(ladder, ancestors),
-        })
+        let (body, needs_blocks) = body_of(record, cx);
+        Ok(Self { body, note, relations, then: Then::Climb(ladder, ancestors), needs_blocks })
     }
 
     pub fn abandonment(
@@ -171,7 +170,13 @@ impl Draft {
         }
         let relations = relate(&mut record, stamping.caller, reconciler, cx)??;
         let body = Body::new(record, EncodedTxs::default());
-        Ok(Self { body, note: Note::default(), relations, then: Then::Abandon })
+        Ok(Self {
+            body,
+            note: Note::default(),
+            relations,
+            then: Then::Abandon,
+            needs_blocks: false,
+        })
     }
 }
 
@@ -351,7 +356,7 @@ fn has_verified(record: &Record, txs: &[Tx]) -> bool {
     record.is_verified && txs.iter().all(|tx| record.find(&tx.txid()) == Some(tx))
 }
 
-fn body_of(record: Record, cx: &Context<'_>) -> Body {
-    let (whole, sketches) = recently_confirmed(&record, cx.chain);
-    Body::new(record, EncodedTxs::new(&whole, &sketches))
+fn body_of(record: Record, cx: &Context<'_>) -> (Body, bool) {
+    let (whole, sketches, is_partial) = recently_confirmed(&record, cx.chain);
+    (Body::new(record, EncodedTxs::new(&whole, &sketches)), is_partial)
 }

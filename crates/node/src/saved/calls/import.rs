@@ -44,7 +44,7 @@ pub(super) fn draft(
         return Err(Reply::Imported(ImportOutcome::Buried).into());
     }
     let then = Then::Import { is_settled: state.settled_height().is_some() };
-    let mut draft = Draft { body, note, relations, then };
+    let mut draft = Draft { body, note, relations, then, needs_blocks: false };
     draft.note.progress = imported_progress(note, draft.repeated(reconciler), reconciler);
     Ok(draft)
 }

@@ -56,6 +56,8 @@ pub(super) struct Calls {
     /// What to do when each unfinished write is done, oldest first.
     pending: VecDeque<(WriteId, Pending)>,
     replies: VecDeque<(CallId, Reply)>,
+    /// Replies that wait until the chain's store has this many steps. Their records are in effect.
+    held: VecDeque<(u64, CallId, Reply)>,
     pub(super) next_serial: Serial,
     pub(super) stamper: Stamper,
     quota_bytes: u64,
@@ -127,6 +129,7 @@ impl Calls {
             checks: Checks::new(Owner::Calls),
             pending: VecDeque::new(),
             replies: VecDeque::new(),
+            held: VecDeque::new(),
             next_serial,
             stamper: Stamper::new(seed),
             quota_bytes: settings.quota_bytes,
@@ -267,6 +270,12 @@ impl Calls {
         }
     }
 
+    pub(super) fn release_replies(&mut self, saved_steps: u64) {
+        while let Some((_, id, reply)) = self.held.pop_front_if(|it| it.0 <= saved_steps) {
+            self.replies.push_back((id, reply));
+        }
+    }
+
     pub(super) fn poll_reply(&mut self) -> Option<(CallId, Reply)> {
         self.replies.pop_front()
     }
@@ -392,7 +401,13 @@ impl Calls {
         }
         let Saving { id, entry, draft, .. } = *saving;
         self.end_writing(&entry);
+        // A kill would lose those blocks, and nobody sends a block again once it has been undone.
+        let is_early = draft.needs_blocks && !cx.steps_being_saved.is_empty();
         match commit(entry, draft, reconciler, cx) {
+            Ok(mut reply) if is_early => {
+                self.pairing.handle_reply(id, &mut reply, cx.clock.now);
+                self.held.push_back((cx.steps_being_saved.end, id, reply));
+            }
             Ok(reply) => self.reply(id, reply, cx),
             Err(reply) => self.undo(id, *reply, entry, reconciler, cx),
         }

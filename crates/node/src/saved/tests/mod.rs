@@ -96,6 +96,7 @@ impl Rig {
             is_ready: true,
             coming: self.coming,
             held_back_from: None,
+            steps_being_saved: 0..0,
             clocks: &Default::default(),
             is_out_of_touch: self.is_out_of_touch,
         };

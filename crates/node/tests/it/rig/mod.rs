@@ -68,6 +68,9 @@ pub struct Host {
     pub is_paused: bool,
     /// While this is set, a commit of the chain never ends.
     pub is_chain_hung: bool,
+    /// How long such a commit waits before it reaches the disk.
+    pub commit_time: Duration,
+    commit: Option<(Moment, Job)>,
     pub wants_restart: bool,
     /// How many of its jobs were [`Urgency::Overdue`].
     pub overdue_jobs: usize,
@@ -94,6 +97,8 @@ impl Rig {
             events: Vec::new(),
             is_paused: false,
             is_chain_hung: false,
+            commit_time: Duration::ZERO,
+            commit: None,
             wants_restart: false,
             overdue_jobs: 0,
             stops: None,
@@ -156,6 +161,7 @@ impl Rig {
     pub fn kill(&mut self, index: usize, surviving_writes: usize) {
         let host = &mut self.hosts[index];
         (host.node, host.timeout) = (None, Moment::NEVER);
+        host.commit = None;
         host.saved.lose_power(surviving_writes);
         self.inbox.retain(|(to, _)| *to != index);
         self.coming.retain(|_, (to, _)| *to != index);
@@ -252,6 +258,10 @@ impl Rig {
         if host.is_chain_hung && format!("{job:?}").contains("ChainJob::Save") {
             return;
         }
+        if !host.commit_time.is_zero() && format!("{job:?}").contains("ChainJob::Save") {
+            host.commit = Some((done_at + host.commit_time, job));
+            return self.queue_at(done_at + self.hosts[index].commit_time, index, Input::Timer);
+        }
         if let Job::Verify(job) = &job {
             done_at =
                 done_at.max(host.verifies_until) + host.signature_time * job.signatures() as u32;
@@ -261,7 +271,10 @@ impl Rig {
     }
 
     fn deliver(&mut self, host: usize, input: Input) {
-        let clock = self.clock_of(host);
+        let (clock, now) = (self.clock_of(host), self.now);
+        if let Some((_, job)) = self.hosts[host].commit.take_if(|it| it.0 <= now) {
+            self.inbox.push_back((host, Input::JobDone(job.run())));
+        }
         self.node_mut(host).handle(clock, input);
         self.carry_out(host);
     }
