@@ -69,7 +69,7 @@ pub(super) fn distant(
         if asked.insert(txid)
             && let Some(tx) = source(&txid).filter(|tx| !tx.is_coinbase())
         {
-            questions += record.rung_count() * tx.outpoints().count();
+            questions += tx.outpoints().count();
             if questions > MAX_QUESTIONS {
                 break;
             }

@@ -7,6 +7,7 @@ use ferro_pool::Pool;
 use smallvec::SmallVec;
 
 use super::ancestors::Sketch;
+use super::limits::MAX_QUESTIONS;
 use super::record::Record;
 
 /// What the chain has made of a whole record.
@@ -92,6 +93,38 @@ impl Outlook {
     pub(super) fn unknown_parents(&self) -> impl Iterator<Item = Txid> {
         self.rungs.iter().flat_map(|rung| &rung.unknown_parents).copied()
     }
+
+    /// Adds the lost coins of sketched ancestors that are neither confirmed nor pooled. The chain is
+    /// asked about each of those once, however many rungs descend from it.
+    pub(super) fn check_sketches(
+        &mut self,
+        sketches: &[Sketch],
+        pool: &Pool,
+        chain: &dyn ChainView,
+    ) {
+        let positions: BTreeMap<Txid, usize> = sketches.iter().map(|it| it.txid).zip(0..).collect();
+        let position = |txid: &Txid| positions.get(txid).copied();
+        let ask = |Sketch { txid, coins }: &Sketch| {
+            let coins = coins.iter().filter(|it| !pool.contains(txid) && chain.coin(it).is_none());
+            let (lost, unknown): (Vec<OutPoint>, _) =
+                coins.partition(|coin| is_in_chain(&coin.txid, chain));
+            (lost, Vec::from_iter(unknown.iter().filter_map(|coin| position(&coin.txid))))
+        };
+        let mut answers = vec![None; sketches.len()];
+        let max_lost = MAX_QUESTIONS / self.rungs.len().max(1);
+        for rung in &mut self.rungs {
+            let (mut is_seen, mut room) = (vec![false; sketches.len()], max_lost);
+            let mut unconfirmed = Vec::from_iter(rung.unknown_parents.iter().filter_map(position));
+            while let Some(at) = unconfirmed.pop() {
+                if !std::mem::replace(&mut is_seen[at], true) {
+                    let (lost, parents) = answers[at].get_or_insert_with(|| ask(&sketches[at]));
+                    rung.lost_coins.extend(lost.iter().take(room));
+                    room = room.saturating_sub(lost.len());
+                    unconfirmed.extend(parents.iter().filter(|it| !is_seen[**it]));
+                }
+            }
+        }
+    }
 }
 
 impl RungOutlook {
@@ -146,27 +179,6 @@ impl RungOutlook {
 
     pub(super) fn is_open(&self) -> bool {
         self.confirmed_height.is_none() && self.lost_coins.is_empty()
-    }
-
-    /// Adds the lost coins of sketched ancestors that are neither confirmed nor pooled.
-    pub(super) fn check_sketches(
-        &mut self,
-        sketches: &[Sketch],
-        pool: &Pool,
-        chain: &dyn ChainView,
-    ) {
-        let mut unseen = BTreeMap::from_iter(sketches.iter().map(|it| (it.txid, &it.coins)));
-        let mut unconfirmed = self.unknown_parents.clone();
-        while let Some(txid) = unconfirmed.pop() {
-            let coins = unseen.remove(&txid).filter(|_| !pool.contains(&txid));
-            let coins = coins.into_iter().flatten();
-            for coin in coins.filter(|coin| chain.coin(coin).is_none()) {
-                match is_in_chain(&coin.txid, chain) {
-                    true => self.lost_coins.push(*coin),
-                    false => unconfirmed.push(coin.txid),
-                }
-            }
-        }
     }
 
     fn check_coins(&mut self, pool: &Pool, chain: &dyn ChainView) {

@@ -510,7 +510,7 @@ impl Reconciler {
         let distant = distant(&record, outlook.unknown_parents(), source);
         self.records.watch(slot, &distant, undone_height);
         sketches.extend(distant.iter().map(Sketch::of));
-        outlook.rungs.iter_mut().for_each(|it| it.check_sketches(&sketches, cx.pool, cx.chain));
+        outlook.check_sketches(&sketches, cx.pool, cx.chain);
         Ok(Judged { slot, record, outlook })
     }
 

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::saved::PackageState::{Confirmed, Conflicted, Waiting};
-use crate::{Ancestor, ImportOutcome, Query};
+use crate::{Ancestor, ImportOutcome, LadderSubmission, Query};
 
 /// Large transactions, and after them one that spends them all and pays this many wallets.
 fn payout(funds: u32, wallets: usize) -> Vec<Tx> {
@@ -253,6 +253,25 @@ fn such_a_conflict_is_found_in_a_later_block_after_a_restart() {
     assert_eq!(rig.saved.stats().conflicted, 1);
     (0..144).for_each(|_| rig.mine(&[]));
     assert!(rig.is_disk_empty());
+}
+
+#[test]
+fn a_tall_ladder_sees_the_conflict_of_as_distant_an_ancestor_as_a_package_does() {
+    let (mut rig, mut chain) = (Rig::new(Limits::default()), Vec::<Tx>::new());
+    for at in 0..600 {
+        let change = chain.last().map_or(coin(1), |tx| Utxo::of(tx, 0));
+        let coins = Vec::from_iter((0..9).map(|it| coin(100 + 9 * at + it)).chain([change]));
+        chain.push(spend(&coins, 2_000).build());
+    }
+    rig.mine(&Vec::from_iter(&chain));
+    let parent = spend(&[Utxo::of(&chain[599], 0)], 500).build();
+    let rung = |at: u64| spend(&[Utxo::of(&parent, 0), coin(2)], 2_000 * at).build();
+    let (parents, children) = (vec![parent.clone()], Vec::from_iter((1..=64).map(rung)));
+    rig.call(Request::Ladder(LadderSubmission { parents, children, deadline_height: 1_000 }));
+    rig.settle();
+    rig.reorganize(1, &[vec![spend(&[coin(1)], 900).build()], vec![]]);
+    rig.settle();
+    assert_eq!(rig.state(&parent), Some(Conflicted));
 }
 
 #[test]
