@@ -458,7 +458,7 @@ impl Reconciler {
             // In a chain, each is one deeper than the one that was saved before it.
             let older = kin.range(..(catalog[*slot].serial, *slot)).count();
             for (at, (_, kin)) in kin.into_iter().enumerate() {
-                if !work_queue.is_bulky(kin) {
+                if !work_queue.is_bulky(kin) && catalog[kin].state != State::Pooled {
                     let depth = (depth + at).saturating_sub(older).max(1);
                     work_queue.mark_bulky(kin, place(kin, depth), catalog);
                 }

@@ -355,7 +355,7 @@ fn a_young_cheap_chain_does_not_wait_for_the_looks_at_older_undone_chains() {
 fn a_ladder_that_a_block_passes_over_climbs_before_the_looks_at_undone_chains() {
     let mut rig = Rig::new(Limits::default());
     let chains = undo_chains(&mut rig, 3);
-    let children = [300, 400, 500].map(|fee_sat| rescue(fee_sat, 1).1);
+    let children = [400, 800, 1_200].map(|fee_sat| rescue(fee_sat, 1).1);
     rig.try_ladder(&children, 1_000).unwrap().verdict.unwrap();
     rig.run_for(Duration::from_secs(60));
     assert_eq!(turns_until_pooled(&mut rig, heads(&chains), &children[1]), 1);
