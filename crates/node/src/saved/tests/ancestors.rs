@@ -302,7 +302,7 @@ fn a_cheap_payment_does_not_wait_for_the_looks_at_an_undone_chain_of_change() {
     assert!(rig.pool.contains(&chain[64].txid()));
 }
 
-/// Has `wallets` spend their change for three blocks, and a cheaper one for the last two. Then undoes those.
+/// Has `wallets` spend their change for three blocks, and a cheaper one for the last two. Then undoes every block.
 /// Returns the chains, with the cheap one last.
 fn undo_chains(rig: &mut Rig, wallets: usize) -> Vec<Vec<Tx>> {
     let mut chains = vec![Vec::<Tx>::new(); wallets + 1];
@@ -318,7 +318,8 @@ fn undo_chains(rig: &mut Rig, wallets: usize) -> Vec<Vec<Tx>> {
         }
         rig.mine(&Vec::from_iter(&block));
     }
-    rig.reorganize(3, &vec![vec![]; 4]);
+    let height = rig.chain.tip().height as usize;
+    rig.reorganize(height, &vec![vec![]; height + 1]);
     rig.settle();
     chains
 }
@@ -359,6 +360,19 @@ fn a_ladder_that_a_block_passes_over_climbs_before_the_looks_at_undone_chains() 
     rig.try_ladder(&children, 1_000).unwrap().verdict.unwrap();
     rig.run_for(Duration::from_secs(60));
     assert_eq!(turns_until_pooled(&mut rig, heads(&chains), &children[1]), 1);
+}
+
+#[test]
+#[should_panic(expected = "known bug wide-record-waits-behind-undone-chains")]
+fn nor_does_a_cheap_sweep_wait_for_those_looks_when_a_block_confirms_all_its_deposits() {
+    let mut rig = Rig::new(Limits::default());
+    let deposits = Vec::from_iter((1_000..1_200).map(|at| spend(&[coin(at)], 500).build()));
+    rig.mine(&Vec::from_iter(&deposits));
+    let sweep = spend(&Vec::from_iter(deposits.iter().map(|tx| Utxo::of(tx, 0))), 30_000).build();
+    rig.submit(&[&sweep]).unwrap();
+    let chains = undo_chains(&mut rig, 3);
+    let turns = turns_until_pooled(&mut rig, [heads(&chains), deposits].concat(), &sweep);
+    assert!(turns < 20, "known bug wide-record-waits-behind-undone-chains: {turns} turns");
 }
 
 #[test]
