@@ -5,11 +5,11 @@
 - **Kind:** wrong answer
 - **Found by:** a developer or a reviewer of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_record_with_a_deep_parent_is_conflicted_although_the_chain_was_lost`
+- **Tests:** `a_record_with_a_deep_parent_is_conflicted_although_the_chain_was_lost`, `a_kill_while_the_disk_is_far_behind_does_not_hide_it_either`
 
 ## Known issue
 
-A package can read as `waiting` for a missing input when it is really `conflicted`. It takes a node that loses its chain, and a reorganization meanwhile that replaces an ancestor of which the record holds nothing: one that had over six confirmations when the package was saved, one that a failing disk could not give back then, or one of a very large family. Ask a node that kept its chain, and abandon the package. A node that keeps its chain misses it only if the package has over 2,560 undone ancestors or 160,000 inputs among them, or undone ancestors have filled the room that is kept for them.
+A package can read as `waiting` for a missing input when it is really `conflicted`. It takes a node that loses its chain, and a reorganization meanwhile that replaces an ancestor of which the record holds nothing: one that had over six confirmations when the package was saved, one that a failing disk could not give back then, or one beyond the 16 nearest above its parents or beyond 32 KiB. A kill loses the newest blocks in the same way, if their write had failed or taken over two seconds, or if the package was imported just then. Ask a node that kept its chain, and abandon the package. A node that keeps its chain misses it only if the package has over 2,560 undone ancestors (2,048 if they have many inputs) or 160,000 inputs among them, or undone ancestors have filled the room that is kept for them.
 
 ## Cause
 

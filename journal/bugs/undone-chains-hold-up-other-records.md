@@ -23,4 +23,4 @@ Skipping a record whose parent waits in another was rejected. The queue decides 
 
 ## Cost
 
-A bulky record waits for up to 256 other looks at each turn, however well it pays, unless its deadline is near. The vain looks are still made, so the node is busy for a while after each block until the chains have confirmed. In the run above, both now took 0.9 s. Records that are not bulky are still served by feerate alone, and each chain has 64 of those. With 200 wallets and three blocks, an unoptimized build took 6.6 s, and 11.6 s while tests shared its three cores. A release build had taken 24.5 s.
+A bulky record waits for up to 256 other looks at each turn, however well it pays, unless its deadline is near. The vain looks are still made, so the node is busy for a while after each block until the chains have confirmed. In the run above, both now took 0.9 s. A chain that was neither the best nor among the oldest [still waited](young-undone-chain-waits.md). Records that are not bulky are still served by feerate alone, and each chain has 64 of those. With 200 wallets and three blocks, an unoptimized build took 6.6 s, and 11.6 s while tests shared its three cores. A release build had taken 24.5 s.

@@ -10,6 +10,7 @@ use ferro_pool::Pool;
 use ferro_relay::Moment;
 
 use super::catalog::{Rank, RecordSlot};
+use super::disk::format::Serial;
 
 /// This many looks at other records take about as long as one at a bulky record.
 const OTHERS_PER_TURN: usize = if cfg!(test) { 4 } else { 256 };
@@ -26,9 +27,11 @@ pub(super) fn is_bulky(txs: &[Tx], pool: &Pool) -> bool {
 /// The bulky records, and which of them want a look.
 #[derive(Debug, Default)]
 pub(super) struct BulkyLine {
-    places: BTreeMap<RecordSlot, (Rank, usize)>,
+    places: BTreeMap<RecordSlot, (Rank, Serial, usize)>,
     best: BTreeSet<Rank>,
-    /// The same records. The head of a chain is the first that a block lets in, whatever it pays.
+    /// The same records.
+    oldest: BTreeSet<(Serial, RecordSlot)>,
+    /// And again. The head of a chain is the first that a block lets in, whatever it pays.
     shallowest: BTreeSet<(usize, RecordSlot)>,
     pub(super) deferred: BTreeSet<(Moment, RecordSlot)>,
     turns: usize,
@@ -37,9 +40,9 @@ pub(super) struct BulkyLine {
 
 impl BulkyLine {
     /// Takes a record for bulky, with `depth` unconfirmed transactions.
-    pub(super) fn mark(&mut self, rank: Rank, depth: usize) {
+    pub(super) fn mark(&mut self, rank: Rank, serial: Serial, depth: usize) {
         let was_due = self.remove(rank.1);
-        self.places.insert(rank.1, (rank, depth));
+        self.places.insert(rank.1, (rank, serial, depth));
         if was_due {
             self.make_due(rank.1);
         }
@@ -58,8 +61,9 @@ impl BulkyLine {
 
     /// Returns whether the record is bulky. If not, it does nothing.
     pub(super) fn make_due(&mut self, slot: RecordSlot) -> bool {
-        let Some(&(rank, depth)) = self.places.get(&slot) else { return false };
+        let Some(&(rank, serial, depth)) = self.places.get(&slot) else { return false };
         if self.best.insert(rank) {
+            self.oldest.insert((serial, slot));
             self.shallowest.insert((depth, slot));
         }
         true
@@ -67,8 +71,10 @@ impl BulkyLine {
 
     /// The record is no longer due. Returns whether it was.
     pub(super) fn remove(&mut self, slot: RecordSlot) -> bool {
-        let Some((rank, depth)) = self.places.get(&slot) else { return false };
-        self.best.remove(rank) && self.shallowest.remove(&(*depth, slot))
+        let Some((rank, serial, depth)) = self.places.get(&slot) else { return false };
+        self.best.remove(rank)
+            && self.oldest.remove(&(*serial, slot))
+            && self.shallowest.remove(&(*depth, slot))
     }
 
     pub(super) fn has_due(&self) -> bool {
@@ -82,12 +88,14 @@ impl BulkyLine {
         gives_way
     }
 
-    /// The best, the shallowest and the deferred in turn. A look at the shallowest is the least work.
+    /// The best, the shallowest, the oldest and the deferred in turn. A look at the best is the most work.
     pub(super) fn next(&mut self, now: Moment) -> Option<RecordSlot> {
         let (best, head) = (self.best.first(), self.shallowest.first());
         let (best, head) = (best.map(|it| it.1), head.map(|it| it.1));
+        let oldest = self.oldest.first().map(|it| it.1);
         let deferred = self.deferred.first().filter(|it| it.0 <= now).map(|it| it.1);
-        let slot = [best, head, deferred, head][self.turns % 4].or(head).or(deferred)?;
+        let slot =
+            [best, head, oldest, deferred, head, oldest][self.turns % 6].or(head).or(deferred)?;
         (self.turns, self.others_left) = (self.turns + 1, OTHERS_PER_TURN);
         Some(slot)
     }

@@ -74,7 +74,7 @@ impl WorkQueue {
     /// Has a record stand in the [`BulkyLine`] from now on, in the place for this `depth`.
     pub(super) fn mark_bulky(&mut self, slot: RecordSlot, depth: usize, catalog: &Catalog) {
         let rank = catalog.rank(slot);
-        self.bulky.mark(rank, depth);
+        self.bulky.mark(rank, catalog[slot].serial, depth);
         if self.due.remove(&(Urgency::Usual, rank)) {
             self.bulky.make_due(slot);
         }

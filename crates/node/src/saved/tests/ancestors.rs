@@ -302,9 +302,9 @@ fn a_cheap_payment_does_not_wait_for_the_looks_at_an_undone_chain_of_change() {
     assert!(rig.pool.contains(&chain[64].txid()));
 }
 
-/// Has `wallets` spend their change for three blocks, and a cheaper one for the last two. Then undoes every block.
+/// Has `wallets` spend their change for three blocks, and a cheaper one for the last two.
 /// Returns the chains, with the cheap one last.
-fn undo_chains(rig: &mut Rig, wallets: usize) -> Vec<Vec<Tx>> {
+fn confirm_chains(rig: &mut Rig, wallets: usize) -> Vec<Vec<Tx>> {
     let mut chains = vec![Vec::<Tx>::new(); wallets + 1];
     for payers in [wallets, wallets + 1, wallets + 1] {
         let mut block = Vec::new();
@@ -318,14 +318,18 @@ fn undo_chains(rig: &mut Rig, wallets: usize) -> Vec<Vec<Tx>> {
         }
         rig.mine(&Vec::from_iter(&block));
     }
+    chains
+}
+
+fn undo_all(rig: &mut Rig) {
     let height = rig.chain.tip().height as usize;
     rig.reorganize(height, &vec![vec![]; height + 1]);
     rig.settle();
-    chains
 }
 
 /// Connects a block, and returns how many turns it then takes until `tx` is pooled.
 fn turns_until_pooled(rig: &mut Rig, block: Vec<Tx>, tx: &Tx) -> usize {
+    assert!(!rig.pool.contains(&tx.txid()));
     rig.reorganize(0, &[block]);
     // Outside tests, a block is read far faster than its records are looked at.
     let (reconciler, mut woken) = (&mut rig.saved.reconciler, Vec::new());
@@ -347,31 +351,47 @@ fn heads(chains: &[Vec<Tx>]) -> Vec<Tx> {
 #[test]
 fn a_young_cheap_chain_does_not_wait_for_the_looks_at_older_undone_chains() {
     let mut rig = Rig::new(Limits::default());
-    let chains = undo_chains(&mut rig, 3);
+    let chains = confirm_chains(&mut rig, 3);
+    undo_all(&mut rig);
     let turns = turns_until_pooled(&mut rig, heads(&chains), chains[3].last().unwrap());
     assert!(turns < 20, "{turns} turns");
 }
 
 #[test]
-fn a_ladder_that_a_block_passes_over_climbs_before_the_looks_at_undone_chains() {
+fn a_ladder_climbs_before_the_looks_at_the_better_records_that_a_block_confirms() {
     let mut rig = Rig::new(Limits::default());
-    let chains = undo_chains(&mut rig, 3);
+    let payments = Vec::from_iter((100..1_100).map(|at| spend(&[coin(at)], 2_000).build()));
+    payments.iter().for_each(|tx| _ = rig.send(&[tx]));
     let children = [400, 800, 1_200].map(|fee_sat| rescue(fee_sat, 1).1);
     rig.try_ladder(&children, 1_000).unwrap().verdict.unwrap();
     rig.run_for(Duration::from_secs(60));
-    assert_eq!(turns_until_pooled(&mut rig, heads(&chains), &children[1]), 1);
+    assert_eq!(turns_until_pooled(&mut rig, payments, &children[1]), 1);
 }
 
-#[test]
-#[should_panic(expected = "known bug wide-record-waits-behind-undone-chains")]
-fn nor_does_a_cheap_sweep_wait_for_those_looks_when_a_block_confirms_all_its_deposits() {
+/// The turns that a cheap sweep waits for when a block confirms its undone deposits. It is saved before
+/// some undone chains, or after them.
+fn turns_of_a_sweep(is_young: bool) -> usize {
     let mut rig = Rig::new(Limits::default());
     let deposits = Vec::from_iter((1_000..1_200).map(|at| spend(&[coin(at)], 500).build()));
     rig.mine(&Vec::from_iter(&deposits));
     let sweep = spend(&Vec::from_iter(deposits.iter().map(|tx| Utxo::of(tx, 0))), 30_000).build();
-    rig.submit(&[&sweep]).unwrap();
-    let chains = undo_chains(&mut rig, 3);
-    let turns = turns_until_pooled(&mut rig, [heads(&chains), deposits].concat(), &sweep);
+    (!is_young).then(|| rig.submit(&[&sweep]).unwrap());
+    let chains = confirm_chains(&mut rig, 3);
+    is_young.then(|| rig.submit(&[&sweep]).unwrap());
+    undo_all(&mut rig);
+    turns_until_pooled(&mut rig, [heads(&chains), deposits].concat(), &sweep)
+}
+
+#[test]
+fn an_old_sweep_does_not_wait_for_the_looks_at_undone_chains() {
+    let turns = turns_of_a_sweep(false);
+    assert!(turns < 20, "{turns} turns");
+}
+
+#[test]
+#[should_panic(expected = "known bug wide-record-waits-behind-undone-chains")]
+fn a_young_sweep_does_not_wait_for_the_looks_at_undone_chains() {
+    let turns = turns_of_a_sweep(true);
     assert!(turns < 20, "known bug wide-record-waits-behind-undone-chains: {turns} turns");
 }
 
