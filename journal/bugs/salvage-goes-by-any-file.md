@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a tester of the fix for salvage-locks-the-node-out
 - **Cases:** none
-- **Tests:** `a_stray_file_is_not_taken_for_the_store`
+- **Tests:** `a_stray_file_is_not_taken_for_the_store`, `a_salvage_mends_a_store_that_has_lost_its_only_segment`
 
 ## How it showed
 
@@ -18,6 +18,8 @@ It took the first file in the directory for the store.
 ## Fix
 
 It goes by a file whose name ends in `.segment`.
+
+A tester of that found that a store which had lost its only segment could then neither start nor be salvaged. The store's other files count too.
 
 ## Cost
 

@@ -89,10 +89,13 @@ impl Storage {
 /// Keeps what is intact of the saved packages in a data directory that no node is using.
 pub fn salvage(path: &Path) -> Result<Salvaged, StartError> {
     let saved = path.join(SAVED_DIR);
-    let is_segment = |it: &fs::DirEntry| it.path().extension().is_some_and(|it| it == "segment");
+    let is_of_store = |it: &fs::DirEntry| {
+        it.path().extension().is_some_and(|it| it == "segment" || it == "redb")
+            || it.file_name() == "logged"
+    };
     let file = match fs::read_dir(&saved) {
         Err(error) if error.kind() == ErrorKind::NotFound => None,
-        files => files?.find(|it| it.as_ref().map_or(true, is_segment)).transpose()?,
+        files => files?.find(|it| it.as_ref().map_or(true, is_of_store)).transpose()?,
     };
     let file = file.ok_or_else(|| StartError::NothingSaved(path.into()))?;
     let owner = file.path().metadata()?.uid();
@@ -155,6 +158,16 @@ mod tests {
         let (storage, _disk) = Storage::open(dir.path(), false).unwrap();
         drop(storage);
         assert!(matches!(DataDir::lock(dir.path()), Err(LockError::InUse(_))));
+    }
+
+    #[test]
+    fn a_salvage_mends_a_store_that_has_lost_its_only_segment() {
+        let dir = tempfile::tempdir().unwrap();
+        let saved = dir.path().join(SAVED_DIR);
+        drop(SavedStore::open(&saved).unwrap());
+        fs::remove_file(saved.join("0000000000000000.segment")).unwrap();
+        salvage(dir.path()).unwrap();
+        SavedStore::open(&saved).unwrap();
     }
 
     #[test]

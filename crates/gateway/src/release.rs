@@ -28,14 +28,26 @@ pub async fn run(node: Node) {
     loop {
         let is_new = |all: &[Standing]| all[node.index].identity != released;
         node.nodes.until(|all| is_new(all) && all[node.index].is_up).await;
-        let identity = until_sound_or_overdue(&node).await;
-        // Only a comparison that begins now is sure to answer its doubts.
-        node.until_compared(Instant::now()).await;
+        let identity = until_answered(&node).await;
         node.nodes.until(|all| all[node.index].is_current).await;
         let params = json!([identity.map(|it| it.to_string())]);
         match node.ask::<()>("setrefilled", params).await {
             Ok(()) => released = identity,
             Err(_) => sleep(RETRY_PAUSE).await,
+        }
+    }
+}
+
+/// Returns whose doubts a comparison has answered. That may itself show the node to be unsound.
+async fn until_answered(node: &Node) -> Option<Identity> {
+    let is_sound = || node.nodes.view(|view| view.is_sound(node.index));
+    loop {
+        let identity = until_sound_or_overdue(node).await;
+        let is_overdue = !is_sound();
+        // Only a comparison that begins now is sure to answer its doubts.
+        node.until_compared(Instant::now()).await;
+        if is_overdue || is_sound() {
+            return identity;
         }
     }
 }
@@ -114,6 +126,23 @@ mod tests {
         };
         let (released, restarted_at) = tokio::join!(until_sound_or_overdue(&node), restart);
         assert_eq!((released.map(|it| it.run), restarted_at.elapsed()), (Some(2), WAIT));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_its_comparison_finds_unsound_is_not_released_by_it() {
+        let (node, start) = (lone_node(), Instant::now());
+        node.update(|it| it.is_unsound = false);
+        let comparisons = async {
+            loop {
+                sleep(Duration::from_secs(1)).await;
+                node.update(|it| it.is_unsound = true);
+                node.update_debts(|it| it.note_repair(Instant::now(), None));
+            }
+        };
+        tokio::select! {
+            _ = until_answered(&node) => assert!(start.elapsed() >= WAIT),
+            () = comparisons => {}
+        }
     }
 
     #[tokio::test(start_paused = true)]

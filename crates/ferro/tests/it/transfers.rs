@@ -282,6 +282,7 @@ fn a_replaced_ladder_stays_ended_if_it_is_moved_and_its_bump_is_not() {
             succeed("backup", &source.entry, &file);
             fs::write(&file, fs::read_to_string(&file).unwrap().replace(&child, "00")).unwrap();
             assert!(!packages("restore", &target.entry, &file).status.success());
+            assert_eq!(count(target), 1, "only the abandonment is taken");
             knows(target, &rungs[0])
         };
         assert!(!is_live, "refill: {is_refill}");

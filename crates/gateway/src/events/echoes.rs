@@ -31,7 +31,7 @@ struct Entry {
     hash: u64,
     /// The set of nodes that are past it.
     past: u32,
-    /// Whether a call ended the package here, which every node will come to hear of.
+    /// Whether a call ended the package here.
     is_ending: bool,
 }
 
@@ -49,7 +49,10 @@ impl Echoes {
         let echoed = story.iter().position(|it| it.hash == hash && it.past & bit == 0);
         if echoed.is_none() {
             let is_stale = story.iter().any(|it| it.is_ending && it.past & bit == 0);
-            if is_stale && event["event"] != "saved" && event["event"] != "ended" {
+            // The ending may die with its node, so what blocks and ladders do is told all the same.
+            if is_stale
+                && matches!(event["event"].as_str(), Some("displaced" | "waiting" | "restored"))
+            {
                 return false;
             }
             let is_ending = event["event"] == "ended" && event["reason"] != "buried";
@@ -117,6 +120,12 @@ mod tests {
     }
 
     #[test]
+    fn an_ending_that_only_one_node_has_told_hides_no_confirmation() {
+        let (mut echoes, now) = (Echoes::default(), Instant::now());
+        assert!(echoes.note(0, &event("ended"), now) && echoes.note(1, &event("confirmed"), now));
+    }
+
+    #[test]
     fn a_node_that_has_not_buried_a_package_is_heard_on_it() {
         let (mut echoes, now) = (Echoes::default(), Instant::now());
         assert!(echoes.note(
@@ -124,7 +133,7 @@ mod tests {
             &json!({"event": "ended", "reason": "buried", "txids": ["0"]}),
             now
         ));
-        assert!(echoes.note(1, &event("revived"), now));
+        assert!(echoes.note(1, &event("revived"), now) && echoes.note(1, &event("waiting"), now));
     }
 
     #[test]

@@ -251,8 +251,9 @@ impl Catalog {
         self.count(&old, -1);
         self.count(&new, 1);
         let is_waiting = new.state == State::Waiting && new.is_wanted();
-        if !is_waiting || old.state != State::Waiting {
-            self.set_refused(slot, is_waiting && old.state == State::Unjudged);
+        if !is_waiting || old.state != State::Waiting || new.is_under_floor {
+            let is_own_doing = old.state == State::Unjudged || new.is_under_floor;
+            self.set_refused(slot, is_waiting && is_own_doing);
         }
         if let Some(term) = self
             .term(new.kind, new.state)

@@ -37,7 +37,7 @@ pub(super) const METHODS: &[Method] = &[
                  mediantime, verificationprogress, initialblockdownload, chainwork, size_on_disk, \
                  pruned, pruneheight?, unjudged?, refused?, warnings}`. `unjudged` counts the saved \
                  records that have yet to be offered to the pool, as after a start or an import, and \
-                 `refused` those that it has kept out ever since.",
+                 `refused` those that it has kept out ever since, or has no room for.",
         plan: |_| Ok(Plan::Read(Box::new(getblockchaininfo))),
     },
     Method {

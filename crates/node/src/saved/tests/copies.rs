@@ -220,6 +220,16 @@ fn another_nodes_word_keeps_a_record_out_and_ends_no_copy_that_is_live() {
 }
 
 #[test]
+fn a_record_that_a_full_pool_has_evicted_counts_as_refused() {
+    let mut rig = Rig::new(Limits { max_vbytes: 1_000, ..Limits::default() });
+    let payment = spend(&[coin(0)], 200).build();
+    rig.submit(&[&payment]).unwrap();
+    (1..20).for_each(|at| _ = rig.relay(&[&spend(&[coin(at)], 9_000).build()]));
+    rig.run_for(Duration::from_secs(1));
+    assert_eq!((rig.state(&payment), rig.saved.stats().refused), (Some(Waiting), 1));
+}
+
+#[test]
 fn pages_have_abandonments_first_and_then_the_best() {
     let mut rig = rig();
     let txs =
