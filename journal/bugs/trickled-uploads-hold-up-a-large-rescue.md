@@ -5,11 +5,11 @@
 - **Kind:** broken promise
 - **Found by:** a developer or a reviewer of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_large_package_is_read_behind_a_long_line_that_has_sent_much`, `a_large_package_is_read_behind_a_long_line_of_trickles`, `a_large_package_is_read_while_others_of_its_size_trickle_in`, `a_long_poll_gives_up_its_room_and_work_does_not`, `a_crowd_of_slow_uploads_that_keep_coming_back_all_get_through`
+- **Tests:** `a_large_package_is_read_behind_a_long_line_of_trickles`, `a_large_package_is_read_while_others_of_its_size_trickle_in`, `a_long_poll_gives_up_its_room_and_work_does_not`, `a_crowd_of_slow_uploads_that_keep_coming_back_all_get_through`
 
 ## Known issue
 
-**A client with the password can delay a rescue whose request is over 128 KiB, at a node or a gateway, by putting a long line of slow uploads in front of it, of which those that wait have sent 32 MiB between them.** The rescue then waits five seconds for each 16 requests of 2 MiB in that line, and a ladder of over 2 MiB waits as long for each of 32 MiB, however little those have sent. Smaller requests never wait for those, so send a rescue outside a batch, and give the password only to clients that you trust.
+**A client with the password can delay a rescue whose request is over 128 KiB, at a node or a gateway, by putting a long line of slow uploads in front of it.** The rescue waits five seconds for each 16 requests of 2 MiB in that line, and a ladder of over 2 MiB waits as long for each of 32 MiB. Smaller requests never wait for those, so send a rescue outside a batch, and give the password only to clients that you trust.
 
 ## How it showed
 
@@ -21,21 +21,29 @@ Large requests [share room by size](long-uploads-hold-up-a-rescue.md), and each 
 
 ## Tried
 
-Uploads and long polls now make way by [the rule for connections](busy-connections-keep-a-rescue-out.md), so the line always moves. Behind 32 trickles the rescue is read within five seconds. Behind 1,000 it took 305 s.
+Uploads and long polls now make way by [the rule for connections](busy-connections-keep-a-rescue-out.md), so the line always moves. Behind 32 trickles the rescue is read within five seconds. Behind 1,000 it takes 305 s.
 
 The older half of the room is left alone, since slow links would otherwise drop each other for ever. That halves the speed of a line of uploads that have stalled outright. An upload in the newer half that takes over five seconds gets status 408 if another is waiting.
 
-Two more cures were built, and measured in virtual time with a rescue of 0.8 MiB behind 1,000 uploads. One lets a request that waits in the line go on reading into spare memory, charged by the bytes that have come. The other cuts the turn from 5 s to 0.15 s.
+Two more cures were built, and measured in virtual time with a rescue of 0.8 MiB behind 1,000 uploads. One lets a request that waits in the line go on reading into 64 MiB more, charged by the bytes that have come. The other cuts the turn from 5 s to 0.15 s.
 
-| Ahead of the rescue | Before | Reading in the line | Short turn |
+| Ahead of the rescue | As it is | Reading in the line | Short turn |
 |---|--:|--:|--:|
 | Trickles | 304 s | 0 s | 8 s |
 | The same, behind 70 that send nearly 2 MiB at once and then trickle | 324 s | 324 s | 9 s |
 | Only such uploads | 304 s | 304 s | 8 s |
 | Trickles, and more behind it, if its own link carries 1 MB/s | 305 s | 0.8 s | dropped |
 
-The first is kept, with 32 MiB where those runs had 64. It cures mere trickles, and costs up to twice that much memory, since buffers grow by doubling. A client that sends enough still undoes it.
-The second was not kept. It turns a late rescue into one that never gets through.
+Neither was kept. The first passes this bug's test, but 70 uploads undo it, and it takes more memory. The second turns a late rescue into one that never gets through.
+
+The first was later put in with 32 MiB, since it cures mere trickles, and then undone. A tester of that fix found that it took memory outside every budget.
+900 connections each announced 2 MiB and sent 0.3 or 1.5 MB of it. A node grew by 559 to 815 MiB in a second, against 96 to 105 MiB without the change. The 4,096 connections allowed would take about 3 GiB, which was not run.
+Each waiter read its first 128 KiB free, and one more chunk of up to about 400 KiB before it was charged. The HTTP server's read buffer grew as much. That is worse than a late rescue.
+
+## Left to try
+
+Read in the line, but charge before reading: take a chunk's worth of the spare memory before each read, from the first byte. That alone lets 80 trickles take all of it, so also cap hyper's `max_buf_size`.
+This could cure mere trickles. It cannot cure uploads that send much, as follows.
 
 ## Why no fix is possible
 

@@ -1,14 +1,12 @@
 //! Reading the body of a call, within bounds on memory.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, BodyDataStream, Bytes, HttpBody, to_bytes};
+use axum::body::{Body, Bytes, HttpBody, to_bytes};
 use axum::extract::Request;
 use axum::http::header::{HOST, ORIGIN};
 use axum::http::{HeaderMap, StatusCode};
 use futures_util::StreamExt;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::room::{Guest, Place, Room, may_go_on};
@@ -22,9 +20,6 @@ const PACKAGE_REQUEST_BYTES: usize = 2 << 20;
 /// All those together, and as much for all longer ones. Stops many clients with long batches from
 /// exhausting memory.
 const LANE_BYTES: usize = 64 << 20;
-/// Requests of a package's size go on being read while they wait, until they have this much between
-/// them beyond their first `SMALL_REQUEST_BYTES`. So slow uploads hold up only as much as they have sent.
-const SPARE_BYTES: usize = 32 << 20;
 /// Stops a client that is paused or cut off half way from keeping its place, or that room.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -34,27 +29,16 @@ pub struct Requests {
     limit_bytes: usize,
     /// The longest request of each lane, and its room.
     lanes: [(usize, Room); 2],
-    spare: Arc<Semaphore>,
 }
 
 /// A request's body, and the room that a large one takes. Keep that until it is answered.
-pub type Read = (Bytes, Option<Share>);
-
-/// Memory for one request, until it is dropped.
-#[derive(Debug)]
-pub enum Share {
-    /// For all that it may come to.
-    Reserved(Place),
-    /// For what it came to while it waited for that.
-    Spare(OwnedSemaphorePermit),
-}
+pub type Read = (Bytes, Option<Place>);
 
 impl Requests {
     /// Reads requests of up to `limit_bytes`.
     pub fn new(limit_bytes: usize) -> Self {
         let longest = [PACKAGE_REQUEST_BYTES.min(limit_bytes), limit_bytes];
-        let lanes = longest.map(|bytes| (bytes, Room::for_bytes(LANE_BYTES)));
-        Self { limit_bytes, lanes, spare: Arc::new(Semaphore::new(SPARE_BYTES)) }
+        Self { limit_bytes, lanes: longest.map(|bytes| (bytes, Room::for_bytes(LANE_BYTES))) }
     }
 
     /// The request's body, or why it is turned away. Its `Content-Type` is ignored: clients send
@@ -101,44 +85,14 @@ impl Requests {
             if known_bytes > most_bytes {
                 let (longest_bytes, room) = self.lanes.iter().find(|it| known_bytes <= it.0)?;
                 most_bytes = announced.unwrap_or(*longest_bytes).max(known_bytes);
-                place = tokio::select! {
-                    biased;
-                    place = room.enter(most_bytes, guest) => Some(Share::Reserved(place)),
-                    spare = self.read_in_line(&mut chunks, &mut bytes),
-                        if most_bytes <= PACKAGE_REQUEST_BYTES =>
-                    {
-                        return Some((bytes.into(), Some(Share::Spare(spare?))));
-                    }
-                };
-                bytes.reserve_exact(announced.unwrap_or(0).saturating_sub(bytes.len()));
-                continue;
+                place = Some(room.enter(most_bytes, guest).await);
+                bytes.reserve_exact(announced.unwrap_or(0));
             }
             let Some(chunk) = timeout(UPLOAD_TIMEOUT, chunks.next()).await.ok()? else {
                 return Some((bytes.into(), place));
             };
             bytes.extend_from_slice(&chunk.ok()?);
         }
-    }
-
-    /// Reads on into the spare memory, and never returns if that is not enough. `None` if the body is broken.
-    async fn read_in_line(
-        &self,
-        chunks: &mut BodyDataStream,
-        bytes: &mut Vec<u8>,
-    ) -> Option<OwnedSemaphorePermit> {
-        let take = |count: usize| self.spare.clone().try_acquire_many_owned(count as u32).ok();
-        let mut taken = take(0)?;
-        while bytes.len() <= PACKAGE_REQUEST_BYTES {
-            let owed = bytes.len().saturating_sub(SMALL_REQUEST_BYTES) - taken.num_permits();
-            let Some(more) = take(owed) else { break };
-            taken.merge(more);
-            match chunks.next().await {
-                Some(Ok(chunk)) => bytes.extend_from_slice(&chunk),
-                end => return end.is_none().then_some(taken),
-            }
-        }
-        // It still holds what it has read, until it has its place.
-        std::future::pending().await
     }
 }
 
@@ -183,10 +137,6 @@ mod tests {
             assert!(read(PACKAGE_REQUEST_BYTES + 1).is_none());
             let packages = (0..LIMIT / PACKAGE_REQUEST_BYTES).map(|_| read(PACKAGE_REQUEST_BYTES));
             let _rooms = Vec::from_iter(packages.map(|it| it.flatten().unwrap()));
-            let spare = read(PACKAGE_REQUEST_BYTES).flatten().unwrap();
-            let rest = SPARE_BYTES - (PACKAGE_REQUEST_BYTES - SMALL_REQUEST_BYTES);
-            let _rest = requests.spare.try_acquire_many(rest as u32).unwrap();
-            assert_eq!(spare.0.len(), PACKAGE_REQUEST_BYTES);
             assert!(read(SMALL_REQUEST_BYTES + 1).is_none());
             assert!(read(SMALL_REQUEST_BYTES).flatten().is_some());
         }
@@ -263,32 +213,18 @@ mod tests {
         }
     }
 
-    /// How long a package waits behind so many uploads that stall near their end, and 1,000 trickles.
-    async fn wait_behind_a_long_line(nearly_whole: usize) -> Duration {
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known bug trickled-uploads-hold-up-a-large-rescue")]
+    async fn a_large_package_is_read_behind_a_long_line_of_trickles() {
         let requests = Requests::new(MAX_REQUEST_BYTES);
-        let stalled = |_| {
-            let start = stream::iter([io::Result::Ok(vec![0; PACKAGE_REQUEST_BYTES - 1])]);
-            Body::from_stream(start.chain(stream::pending()))
-        };
-        let line = (0..nearly_whole).map(stalled).chain((0..1_000).map(|_| slow(usize::MAX)));
+        let trickles = (0..1_000).map(|_| requests.read_body(slow(usize::MAX)));
         let package = sleep(STALL).then(|()| requests.read_body(announced(1 << 20)));
         let start = tokio::time::Instant::now();
         tokio::select! {
-            read = timeout(UPLOAD_TIMEOUT * 10, package) => assert!(!matches!(read, Ok(None))),
-            _ = join_all(line.map(|it| requests.read_body(it))) => {}
+            _ = timeout(UPLOAD_TIMEOUT * 10, package) => {}
+            _ = join_all(trickles) => {}
         }
-        start.elapsed()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_large_package_is_read_behind_a_long_line_of_trickles() {
-        assert_eq!(wait_behind_a_long_line(0).await, STALL);
-    }
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known bug trickled-uploads-hold-up-a-large-rescue")]
-    async fn a_large_package_is_read_behind_a_long_line_that_has_sent_much() {
-        let wait = wait_behind_a_long_line(400).await;
+        let wait = start.elapsed();
         assert!(
             wait < UPLOAD_TIMEOUT,
             "known bug trickled-uploads-hold-up-a-large-rescue: {wait:?}"
