@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-247 of 283 are fixed.
+246 of 283 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -127,7 +127,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [waiting-stays-the-last-word](waiting-stays-the-last-word.md) | 2 | wrong answer | fixed |
 | [blocked-log-hangs-the-node](blocked-log-hangs-the-node.md) | 2 | crash or hang | fixed |
 | [builders-turns-go-wrong](builders-turns-go-wrong.md) | 2 | crash or hang, broken promise | fixed |
-| [damaged-chain-ends-the-process](damaged-chain-ends-the-process.md) | 2 | crash or hang, broken promise | fixed |
+| [damaged-chain-ends-the-process](damaged-chain-ends-the-process.md) | 2 | crash or hang, broken promise | **open** |
 | [first-dials-jam-a-builder](first-dials-jam-a-builder.md) | 2 | crash or hang, broken promise | fixed |
 | [island-stays-apart](island-stays-apart.md) | 2 | crash or hang | fixed |
 | [lost-blocks-stop-the-builders](lost-blocks-stop-the-builders.md) | 2 | crash or hang, broken promise | **open** |

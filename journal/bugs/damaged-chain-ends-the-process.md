@@ -1,26 +1,31 @@
 # damaged-chain-ends-the-process
 
-- **State:** fixed
+- **State:** open
 - **Rank:** 2
 - **Kind:** crash or hang, broken promise
 - **Found by:** a tester who checked clients' records against the promises
-- **Cases:** `disk_that_is_away_at_a_start_does_not_end_the_node`, `one_fellows_word_costs_a_builder_no_intact_block`
-- **Tests:** `damaged_coins_do_not_end_a_node`, `a_node_whose_job_meets_damage_says_so_and_starts_over`
+- **Cases:** none
+- **Tests:** `damaged_coins_do_not_end_a_node`
 
-## How it showed
+## Known issue
 
-No fault should make a node exit. But one whose coins were damaged or unreadable panicked or exited, and so did one that gave up a lost block, or whose disk gave no reads at its start. With no supervisor, nothing then looked after its packages.
+A node exits if its coins are damaged, if its chain is unreadable, or when it gives up a lost block, although no fault should make a node exit. Nothing looks after its packages until it is started again, which the unit in `deploy` does after 2 s. Use that unit or another supervisor. A builder that is started during a lasting outage of `chain/` goes on without its chain until it is restarted, so restart it once the disk is back.
 
 ## Cause
 
-Only a start can make the coins again, and that start was left to the supervisor.
+Only a start can make the coins again, and that start is left to the supervisor.
 
-## Fix
+## Tried
 
-The node runs its own command again, in the same process. The new run logs why. After a failed read, or any fault but the first, it waits 2 s, as the unit in `deploy` does. So a fault that lasts costs one start every 2 s. A first try always waited, and a case that gives damage 2 s failed. Any other panic still ends the process, as do a full disk in an upgrade, a wrong setting and [damaged saved packages](damaged-saved-store-ends-a-start.md).
+The node ran its own command again, in the same process: from a panic hook after a failed read, and after a start or a run that ended in damage or an I/O error. It paused 2 s if the fault might last. That passed the test above, but was undone, since a tester of the fix found four bugs in it:
 
-Two tests waited for the exit, and now wait for that line in the log. `ferro faults` kills a node that logs it, so its judge still counts an exit that only damage excuses.
+- SIGHUP or SIGXFSZ killed a node that was starting again, before it had set its handlers: 2 of 2 runs each. systemd counts death by SIGHUP as clean, and would not start it again.
+- With `node.key` on the failing disk, as in the shipped layout, the node still exited: 2 of 2.
+- A restart from a job's thread left the whole node at nice 10: 2 of 2.
+- Five seconds without reads of `chain/` left a lone builder answering -28 after its disk was back: 2 of 2. The second start goes on without the chain, and never looks again. A supervisor's restarts should do the same, though that was not run.
 
-## Cost
+The hook also swallowed the panic that other tests look for. Their checks that the node did not die became vacuous: the steps of a case of [read-error-aborts-the-node](read-error-aborts-the-node.md) passed while the node panicked. `ferro faults` could not see a restart on a full disk, which took no log line.
 
-Callers lose their connections, as at a kill. A supervisor counts no restart, so watch `FerroDown` and the log. A node with a sector of its saved packages that stays unreadable tries for ever, and must be stopped for a salvage.
+## Left to try
+
+The same restart, with the signals ignored first, the configuration and key read inside the retry, and the `exec` made by a thread at nice 0. A node that started without its chain must try the files again. Every check that a node did not die must also see a restart, by a sign that needs no disk.

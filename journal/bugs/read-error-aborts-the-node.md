@@ -23,4 +23,4 @@ An unreadable or missing block is fetched again, like a damaged one. If a move n
 
 ## Cost
 
-A read that keeps failing holds its thread for 0.1 s. Coins that stay unreadable still [cost a restart](damaged-chain-ends-the-process.md), since any answer would be a guess.
+A read that keeps failing holds its thread for 0.1 s. Coins that stay unreadable still [end the process](damaged-chain-ends-the-process.md), since any answer would be a guess.

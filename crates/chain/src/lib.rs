@@ -47,8 +47,8 @@ pub use state::{
     YOUNG_BLOCKS,
 };
 pub use store::{
-    BlockReader, ChainStore, Commit, HeaderRecord, Loss, STORE_PANIC, Step, StoreError, StoredBody,
-    StoredChain, StoredOutput, TxLocation, UndoneBlock, UndoneTxs,
+    BlockReader, ChainStore, Commit, HeaderRecord, Loss, Step, StoreError, StoredBody, StoredChain,
+    StoredOutput, TxLocation, UndoneBlock, UndoneTxs,
 };
 pub use tx::{DecodeError, Input, Output, Tx, Witness};
 pub use view::{ChainView, DiskAllowance, MemoryView, Tip};

@@ -467,8 +467,7 @@ impl MainLoop {
                 Output::RememberContacts(contacts) => self.storage.remember(contacts),
                 Output::Stop(damage) => {
                     self.exit = Err(damage);
-                    // `stop` would count as the operator's word, which forbids a restart.
-                    self.handle.request(Request::Stop);
+                    self.handle.stop();
                 }
                 Output::Restart => self.handle.request(Request::Restart),
             }

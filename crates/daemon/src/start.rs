@@ -26,7 +26,7 @@ use crate::pace::Pace;
 use crate::rpc::{self, Auth, Authenticator, EventLog, Server};
 use crate::storage::Storage;
 use crate::workers::Workers;
-use crate::{NodeHandle, logs, restart};
+use crate::{NodeHandle, logs};
 
 /// File descriptors kept from couriers, for gossip, handshakes, RPC clients and the disk.
 const RESERVED_FILES: u64 = 4_800;
@@ -34,7 +34,7 @@ const RESERVED_FILES: u64 = 4_800;
 /// Runs a node on this thread until SIGTERM, SIGINT or the `stop` call. The process should exit
 /// afterwards: the pool's memory is left for the system to reclaim.
 pub fn run(config: Config) -> Result<Exit, StartError> {
-    let logs = logs::start_logs(&config.node.log, config.node.log_json)?;
+    let _logs = logs::start_logs(&config.node.log, config.node.log_json)?;
     for DefenceOff { setting, risk } in config.node.defences_off() {
         warn!(setting, "a defence is switched off: {risk}");
     }
@@ -48,22 +48,7 @@ pub fn run(config: Config) -> Result<Exit, StartError> {
         flag::register(signal, is_told_to_stop.clone())?;
         flag::register_conditional_shutdown(signal, 0, is_restarting.clone())?;
     }
-    restart::pause_after_fault(&is_told_to_stop);
-    if is_told_to_stop.load(SeqCst) {
-        return Ok(Exit::Stopped);
-    }
-    restart::catch_failed_reads(is_told_to_stop.clone());
-    let exit = workers.main.block_on(serve(config, (handle, requests), workers.clone()));
-    if let Err(error) = &exit
-        && restart::may_cure(error)
-    {
-        is_restarting.store(true, SeqCst);
-        drop(logs);
-        if !is_told_to_stop.load(SeqCst) {
-            restart::restart_after_fault(&error.to_string());
-        }
-    }
-    let exit = exit?;
+    let exit = workers.main.block_on(serve(config, (handle, requests), workers.clone()))?;
     is_restarting.store(exit == Exit::Restart, SeqCst);
     Ok(if is_told_to_stop.load(SeqCst) { Exit::Stopped } else { exit })
 }

@@ -1,6 +1,5 @@
 //! The nodes' processes, and the operator who starts them again.
 
-use std::io::{Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -49,14 +48,8 @@ impl Processes {
         lock(&self.network).nodes()[node].datadir.clone()
     }
 
-    /// A node that starts itself again is killed, so that the judge hears of it as of any exit.
     pub fn is_running(&self, node: usize) -> bool {
-        // The lock is held throughout, so that the log is that of the process which is killed.
-        let (log, network) = (self.log_path(node), lock(&self.network));
-        if self.since_start(&log, node).contains("starting again after a fault") {
-            network.kill(node);
-        }
-        network.is_running(node)
+        lock(&self.network).is_running(node)
     }
 
     pub fn signal(&self, node: usize, signal: Signal) {
@@ -132,20 +125,14 @@ impl Processes {
 
     /// Damage excuses an exit only if the node says that this is why.
     pub fn note_exit(&self, witness: &Witness, node: usize) {
-        let log = self.since_start(&self.log_path(node), node);
+        let log = fs::read(self.log_path(node)).unwrap_or_default();
+        let since_start = log.get(lock(&self.log_starts)[node]..).unwrap_or_default();
+        let log = String::from_utf8_lossy(since_start);
         // A backtrace is indented, and would hide the message before it.
         let lines: Vec<_> = log.lines().filter(|line| !line.starts_with(' ')).collect();
         let log = lines[lines.len().saturating_sub(5)..].join("\n");
         let damaged = !lock(&self.damaged)[node].is_empty() && log.contains("damage");
         witness.record(Event::Exited { at_us: witness.now_us(), node, damaged, log });
-    }
-
-    fn since_start(&self, log: &Path, node: usize) -> String {
-        let (start, mut bytes) = (lock(&self.log_starts)[node] as u64, Vec::new());
-        if let Ok(mut log) = fs::File::open(log) {
-            _ = log.seek(SeekFrom::Start(start)).and_then(|_| log.read_to_end(&mut bytes));
-        }
-        String::from_utf8_lossy(&bytes).into_owned()
     }
 
     fn log_path(&self, node: usize) -> PathBuf {

@@ -88,11 +88,7 @@ impl Saboteur {
     /// Notes and restarts, for ever, any node that stops by itself.
     pub async fn supervise(&self) -> Error {
         loop {
-            // One that starts itself again must not be seen to run, even while a fault has claimed it.
-            for _ in 0..10 {
-                sleep(Duration::from_millis(20)).await;
-                (0..self.claims.len()).for_each(|node| _ = self.processes.is_running(node));
-            }
+            sleep(Duration::from_millis(200)).await;
             for (node, claim) in self.claims.iter().enumerate() {
                 let Ok(_claim) = claim.try_lock() else { continue };
                 if !self.processes.is_running(node) {

@@ -272,9 +272,6 @@ impl StoreError {
     }
 }
 
-/// How the message of a panic begins if the disk is to blame, and no bug.
-pub const STORE_PANIC: &str = "stopping rather than answer without the chain";
-
 pub(crate) fn stop<T>(error: StoreError) -> T {
-    panic!("{STORE_PANIC}: {error}")
+    panic!("stopping rather than answer without the chain: {error}")
 }

@@ -9,7 +9,6 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::harness::{FERRO, Network, Node, RUNTIME, hexes, payment, until};
-use crate::process::Running;
 
 fn gossip_links(node: &NodeEntry) -> Option<usize> {
     let peers = RUNTIME.block_on(node.client().unwrap().call("getpeerinfo", ()));
@@ -66,17 +65,19 @@ fn a_node_whose_job_meets_damage_says_so_and_starts_over() {
     let blocks = node.mine(1);
     node.accept([&payment(0, 1_000)]);
     damage(node, &blocks[0]);
-    let log = network.dir().join("damaged.log");
     let mut command = Command::new(&node.entry.command[0]);
-    command.args(&node.entry.command[1..]).stderr(fs::File::create(&log).unwrap());
-    let mut running = Running(command.spawn().unwrap());
+    let mut process =
+        command.args(&node.entry.command[1..]).stderr(Stdio::piped()).spawn().unwrap();
+    let stderr = process.stderr.take().unwrap();
+    let said = std::thread::spawn(|| std::io::read_to_string(stderr).unwrap());
     // Serving the block to the other builder is a job, and the first to read it.
     other.call("setnetworkactive", json!([true]));
-    let said = "starting again after a fault of the disk: the chain's data is damaged";
-    until("the node to say so", || fs::read_to_string(&log).unwrap().contains(said));
+    until("the node to stop", || process.try_wait().unwrap().is_some());
+    let said = said.join().unwrap();
+    assert_eq!(process.wait().unwrap().code(), Some(1), "{said}");
+    assert!(said.contains("error: the chain's data is damaged") && said.contains("Restart"));
 
-    until("the node to go on", || node.answers());
-    assert_eq!(running.0.try_wait().unwrap(), None);
+    node.start();
     assert_eq!(node.call("getblockcount", json!([])), 1);
     until("the saved package", || node.holds([&payment(0, 1_000)]));
     // The other builder could have filled the pool, but not the store.

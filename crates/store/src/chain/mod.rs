@@ -179,7 +179,7 @@ impl DiskChainStore {
             Ok(_) => _ = sync_dir(&self.path),
             Err(_) => (self.on_unrecorded_damage)(),
         }
-        let damage = format!("{fault}, in {path}. The next start makes the coins again");
+        let damage = format!("{fault}, in {path}. Restart to make the coins again");
         self.damage.get_or_init(|| StoreError::Damaged(damage)).clone()
     }
 }
