@@ -9,11 +9,11 @@
 
 ## Known issue
 
-While builders are flooded and short of CPU, a rush of full blocks or a reorganization can make a well-paying `sendrawtransaction` from a busy node take over ten seconds: up to 1% of those timed in `ferro bench --hostile`, which then fails its gates. That happens more often than at 33d1d67. Use `submitpackage` for anything with a deadline.
+While builders are flooded and short of CPU, a rush of full blocks or a reorganization can make a well-paying `sendrawtransaction` from a busy node take over ten seconds: 2% to 4% of those timed in `ferro bench --hostile`, which then fails its gates. That happens more often than at 33d1d67. Use `submitpackage` for anything with a deadline.
 
 ## How it showed
 
-In [runs alternated with 33d1d67](../runs/cost-of-the-fixes.md), that had 0, 0 and 1 late, and the latest build had 8, 6 and 0, of about 800. No rescue was late in any.
+In [runs alternated with 33d1d67](../runs/cost-of-the-fixes.md), that had 0, 0 and 1 late, and the latest build had 8, 6 and 0, of about 800. No rescue was late in any. At 4703fcf it was 16, 0 and 0 against 16, 16 and 35, and two rescues by `sendrawtransaction` were late in the last.
 
 ## Cause
 
@@ -46,6 +46,7 @@ In both failures some relays answered -28, and all but two of the late rescues w
 
 ## Left to try
 
+- Find out which 16 payments were late in three runs, one of them at 33d1d67.
 - Have a busy relay put first only as many of its own payments as a receiver believes, and rank the rest.
 - A rescue reaches a builder in 0.1 s during the reorganization, and then waits in its intake for 0.5 s and more. Relays that have changed branch offer it over 1,000 packages a second at that time.
 - Two relays left the rush because no peer on an old link was ahead of them.

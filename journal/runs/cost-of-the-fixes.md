@@ -151,6 +151,23 @@ The others had first call on 32, and kept their data in memory. *Mended* has [th
 | 32 | Mended, at 754b3be | 0.52, 1.82 | 18 | 0, 0 |
 | 32 | The same without shedding, refills or the fallback of revived payments | 0.44, 1.25 | 19 | 0, 0 |
 
+## The hostile benchmark after the testers' finds
+
+33d1d67 and 4703fcf in turn, three times, on 32 cores that had no other work of ours. The build's profile was not renewed. The host made both wait at times, most in the first run of the one and the last of the other.
+
+| | 33d1d67 | 4703fcf |
+|---|---|---|
+| The gates | **failed**, passed, passed | **failed, failed, failed** |
+| Late ordinary payments, of 750 to 900 | 16, 0, 0 | 16, 16, 35 |
+| Late rescues, of 2,291 | 0, 0, 0 | 0, 0, 2 |
+| The worst p99 by courier, s | 1.95, 0.83, 0.59 | 2.10, 1.23, 6.39 |
+| Calls with no answer | 0, 0, 0 | 0, 0, 1 |
+| A relay's CPU for each transaction, µs | 95, 88, 90 | 96, 94, 101 |
+| A relay's mean memory, MiB | 321, 304, 309 | 339, 332, 379 |
+| Waits for the host's cores, s | 189, 13, 74 | 56, 27, 264 |
+
+So [the regression](../bugs/rush-under-attack-makes-payments-late.md) is not cured, and these runs are worse than the last. Three of them had exactly 16 late, which suggests one group of payments. It has not been traced.
+
 ## A starved relay
 
 One relay of six nodes shares a core with 22 busy loops, under 3,000 tx/s and a block every 20 s. Its own wallets send 40 tx/s. One run of 80 or 120 s each, with quick builds.

@@ -23,3 +23,28 @@ and four runs of mixed versions in which `holding` left out old builders for a c
 |---|---|--:|--:|
 | 4db9b62 | Backups, restores and refills | 8 | 3 |
 | 4db9b62 | The gateway's reads and events | 5 | 2 |
+| 9771582 | Salvage, the reserve and the dating of rungs | 5 | 3 |
+| 9771582 | Large families, gossip and `addnode` | 4 | 1 |
+| 9771582 | The gateway's writes, and marked records | 5 | 3 |
+| 9d8c0a1 | The courier and large blocks | 3 | 2 |
+| f599fc5 | The gateway's holds, uploads and events | 4 | 3 |
+| f599fc5 | Starting again after damage, and salvage | 5 | 3 |
+
+Four changes were undone for what these found: [the dating of rungs by a common time](../bugs/ladder-misdates-a-block-it-cannot-check.md), [a larger budget for the fallback](../bugs/rush-under-attack-makes-payments-late.md),
+[reading uploads while they wait](../bugs/trickled-uploads-hold-up-a-large-rescue.md), and [starting again after damage](../bugs/damaged-chain-ends-the-process.md).
+
+No tester has attacked the last mends: the soundness test after a comparison, evictions that count as refusals, the events that follow an ending, a salvage without segments, the line for young chains, and replies that wait for a block.
+
+## Tests that were eased
+
+- CI runs `hosts_play_the_hostile_benchmark_between_them` alone. Its assertions are the same, but no other test competes for the cores. It still failed one run of four on two busy cores.
+- A builder may tell 32 links of an ending, where its test allowed 16. A gateway may have 32 nodes.
+- `gateway/unseen` is still in `tools/expected-failures`, where it was not at 33d1d67. A tester counts that as an excuse in a judge.
+
+## Leads that nobody has followed
+
+- With 200 clients that send large batches of reads, a gateway answered -28 to between 28% and 71% of its share, and four replies were not JSON.
+- A restore counts a marked record that it left out among those restored.
+- A passing read error in `saved/reserve` may bring rungs back lower.
+- A bump that is stamped below its ladder would defeat the order of a transfer between older nodes.
+- Two salvages of 60 lost four records that looked intact. They may have been deleted copies.
