@@ -9,7 +9,7 @@
 
 ## Known issue
 
-A running node that no gateway can reach can climb a ladder that you abandon meanwhile, for which you get error -20, or that you replace without showing it a rival that spends one of your keys' coins from a rung. Run a gateway beside each node too: the ending then reaches it with the next comparisons, in about a second and a second more for each 200,000 records, if it can reach any node that has it. Without those it stops only once another node's word comes through a builder. A flood at the builders can delay that word. None comes if no builder has courier links to both nodes, if they have none of their last 16 runs of gateways or nodes in common, or if the node has never been refilled or got its copy by a call that the others have not heard of. Either news can come after a block or the replacement. If every node that saved the ending is down or has lost its disk, the others climb after waiting two minutes for it. Such a node, or one that returns, also shows the top rung of any ended ladder that is still unconfirmed two blocks before its deadline. If that would cost you money, stop a node that the gateway's `/health` names as down, and empty its `saved` directory before you start it.
+A running node that no gateway can reach can climb a ladder that you abandon meanwhile, for which you get error -20, or that you replace without showing it a rival that spends one of your keys' coins from a rung. Run a gateway beside each node too: the ending then reaches it with the next comparisons, in about a second and a second more for each 200,000 records, if it can reach any node that has it. Without those it stops only once another node's word comes through a builder. A flood at the builders can delay that word. None comes if no builder has courier links to both nodes, if they have none of their last 16 runs of gateways or nodes in common, or if the node has never been refilled or got its copy by a call that the others have not heard of. Either news can come after a block or the replacement. If every node that saved the ending is down or has lost its disk, the others climb after waiting two minutes for it, or at once if a second gateway, which did not carry the ending, compares them. Such a node, or one that returns, also shows the top rung of any ended ladder that is still unconfirmed two blocks before its deadline. If that would cost you money, stop a node that the gateway's `/health` names as down, and empty its `saved` directory before you start it.
 
 ## Cause
 
@@ -35,6 +35,10 @@ A gateway is off whenever its wallet's machine is, which is when a ladder is nee
 The third climbed all 20. With a gateway beside each node it climbed none, and had each ending within 0.6 s. Three more gateways cost each idle node 7% of a core in a test build, and each took as much itself.
 The [guide](../../docs/watchtower.md#a-gateway-beside-each-node) now sets that up.
 It is not done unasked, because it takes a route from each node's machine to the others' RPC ports, which only the operator can open.
+
+## Left to try
+
+A tester found that a second gateway releases a cut-off node at once, after comparing it with an emptied one, since the node owes it nothing. It could count any node that has been down as unsound until it has been given all.
 
 ## Why no fix is possible
 

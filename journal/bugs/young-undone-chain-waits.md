@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a tester of the fix for undone-chains-hold-up-other-records
 - **Cases:** none
-- **Tests:** `a_young_cheap_chain_does_not_wait_for_the_looks_at_older_undone_chains`, `an_old_sweep_does_not_wait_for_the_looks_at_undone_chains`, `a_ladder_climbs_before_the_looks_at_the_better_records_that_a_block_confirms`
+- **Tests:** `a_young_cheap_chain_does_not_wait_for_the_looks_at_older_undone_chains`, `an_old_sweep_does_not_wait_for_the_looks_at_undone_chains`, `a_ladder_climbs_before_the_looks_at_the_better_records_that_a_block_confirms`, `a_ladder_near_its_deadline_climbs_before_dearer_ones_that_are_far_from_theirs`
 
 ## How it showed
 
@@ -19,10 +19,10 @@ The [line of bulky records](undone-chains-hold-up-other-records.md) served its b
 
 The line also serves the record that had the fewest unconfirmed transactions at its last look. That is the head of a chain, whatever its age. When a head can move again, the far end of its chain is next, since one look at that offers all that the pool has room for. Ladders stand first in that order. Pooled kin are no longer taken for bulky.
 
-After a block, up to 256 climbing ladders have their looks before any other record.
+After a block, up to 256 climbing ladders have their looks before other records. At first they ranked with those near their deadlines, and left the bulky line. A tester of the fix had 256 bulky ones hold a top rung back for 20 s, and past its deadline. Now they come second, and bulky ones stay in their line.
 
 Going by depth in the place of age was tried. It made an old, wide record wait, so both orders stay.
 
 ## Cost
 
-The best bulky record has one turn in six, and not one in four. A ladder near its deadline can wait for the looks at those 256. The waits above are now under a second. [A young, wide record still waits](wide-record-waits-behind-undone-chains.md).
+The best bulky record has one turn in six, and not one in four. The waits above are now under a second. [A young, wide record still waits](wide-record-waits-behind-undone-chains.md).

@@ -29,11 +29,12 @@ and four runs of mixed versions in which `holding` left out old builders for a c
 | 9d8c0a1 | The courier and large blocks | 3 | 2 |
 | f599fc5 | The gateway's holds, uploads and events | 4 | 3 |
 | f599fc5 | Starting again after damage, and salvage | 5 | 3 |
+| 1149dad, a release build | The last mends, and undone chains | 2 | 1 |
 
 Four changes were undone for what these found: [the dating of rungs by a common time](../bugs/ladder-misdates-a-block-it-cannot-check.md), [a larger budget for the fallback](../bugs/rush-under-attack-makes-payments-late.md),
 [reading uploads while they wait](../bugs/trickled-uploads-hold-up-a-large-rescue.md), and [starting again after damage](../bugs/damaged-chain-ends-the-process.md).
 
-No tester has attacked the last mends: the soundness test after a comparison, evictions that count as refusals, the events that follow an ending, a salvage without segments, the line for young chains, and replies that wait for a block.
+No tester has attacked the very last change, which ranks ladders near their deadlines first again.
 
 ## Tests that were eased
 
@@ -45,6 +46,8 @@ No tester has attacked the last mends: the soundness test after a comparison, ev
 
 - With 200 clients that send large batches of reads, a gateway answered -28 to between 28% and 71% of its share, and four replies were not JSON.
 - A restore counts a marked record that it left out among those restored.
+- A gateway's two-minute wait for soundness also runs while the node is down, so one that returns may be released by its first comparison.
+- A stray `*.redb` in an empty `saved` makes `--salvage` call a new store undamaged.
 - A passing read error in `saved/reserve` may bring rungs back lower.
 - A bump that is stamped below its ladder would defeat the order of a transfer between older nodes.
 - Two salvages of 60 lost four records that looked intact. They may have been deleted copies.

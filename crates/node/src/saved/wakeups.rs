@@ -85,8 +85,9 @@ pub(super) fn tip_changed(
     // Whatever else a ladder waits for, a block may have passed it over or brought its deadline.
     let Reconciler { ladders, work_queue, records, .. } = reconciler;
     work_queue.make_all_due(ladders.climbing().skip(FIRST_LADDERS));
-    (ladders.pressing().chain(ladders.climbing().take(FIRST_LADDERS)))
-        .for_each(|it| work_queue.make_due(records.catalog.rank(it), Urgency::Pressing));
+    let first = ladders.climbing().take(FIRST_LADDERS).map(|it| (it, Urgency::Early));
+    (ladders.pressing().map(|it| (it, Urgency::Pressing)).chain(first))
+        .for_each(|(it, urgency)| work_queue.make_due(records.catalog.rank(it), urgency));
 }
 
 /// The records have caught up with a new tip. If the block left out our best packages, they may

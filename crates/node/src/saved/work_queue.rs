@@ -25,8 +25,10 @@ const BACKLOG_PER_SLICE: usize = if cfg!(test) { 2 } else { 2_048 };
 /// A watchtower can have a million records due, and all may pay more than the one that cannot wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Urgency {
-    /// A ladder in the last blocks before its deadline, or one of a few that a block may have passed over.
+    /// A ladder in the last blocks before its deadline.
     Pressing,
+    /// One of a few ladders that a block may have passed over. A bulky one stays in its own line.
+    Early,
     Usual,
     /// A record that was settled before the node started.
     Settled,
@@ -132,7 +134,7 @@ impl WorkQueue {
     /// Takes a record off every list, because it is having its look or has ended.
     pub(super) fn remove(&mut self, rank: Rank) {
         let slot = rank.1;
-        for urgency in [Urgency::Pressing, Urgency::Usual, Urgency::Settled] {
+        for urgency in [Urgency::Pressing, Urgency::Early, Urgency::Usual, Urgency::Settled] {
             self.due.remove(&(urgency, rank));
             self.unchecked.remove(&(urgency, rank));
         }

@@ -368,6 +368,31 @@ fn a_ladder_climbs_before_the_looks_at_the_better_records_that_a_block_confirms(
     assert_eq!(turns_until_pooled(&mut rig, payments, &children[1]), 1);
 }
 
+#[test]
+fn a_ladder_near_its_deadline_climbs_before_dearer_ones_that_are_far_from_theirs() {
+    let mut rig = Rig::new(Limits::default());
+    let mut submit = |at: u32, fees_sat: [u64; 2], deadline_height| {
+        let parent = spend(&[coin(at)], 200).build();
+        let children = fees_sat.map(|fee_sat| spend(&[Utxo::of(&parent, 0)], fee_sat).build());
+        let ladder = crate::LadderSubmission {
+            parents: vec![parent],
+            children: children.to_vec(),
+            deadline_height,
+        };
+        rig.answer(Request::Ladder(ladder), None);
+        children[1].clone()
+    };
+    (100..104).for_each(|at| _ = submit(at, [5_000, 50_000], 1_000));
+    let top = submit(1, [400, 800], 3);
+    rig.run_for(Duration::from_secs(60));
+    rig.events.clear();
+    rig.mine(&[]);
+    let mut climbs =
+        rig.events.iter().filter(|it| matches!(it.kind, crate::EventKind::Climbed { .. }));
+    assert!(climbs.next().unwrap().txids.contains(&top.txid()));
+    assert_eq!(climbs.count(), 4);
+}
+
 /// The turns that a cheap sweep waits for when a block confirms its undone deposits. It is saved before
 /// some undone chains, or after them.
 fn turns_of_a_sweep(is_young: bool) -> usize {
