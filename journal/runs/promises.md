@@ -6,10 +6,10 @@ repeated for a pass. Each had a release build and 60 s of faults. The light prof
 
     python3 tests/outside/promises/promise_check.py --profile PROFILE --seed SEED
 
-These 182 runs had 2521 faults. Seeds 7401 to 7417 are one pass over every profile, at 999a5e3. Seeds 8101 to 8129 are a second, by another reviewer, with five seeds each of `cold`, `pruned` and `builders`.
+These 199 runs had 2748 faults. Seeds 7401 to 7417 are one pass over every profile, at 999a5e3. Seeds 8101 to 8129 are a second, by another reviewer, with five seeds each of `cold`, `pruned` and `builders`.
 Seeds 8501 to 8517 are a third, at c3c7329, by yet another. Seeds 8601 to 8617 are a fourth, at 1038d5b, by a new reviewer and each on cores of its own.
 Seeds 8621 to 8635 add five each of `cold`, `pruned` and `builders`. Seeds 8801 to 8817 repeat that reviewer's pass at 7efbf7d.
-Seeds 8901 to 8917 are a [tester's](testers.md) pass at bce0f29.
+Seeds 8901 to 8917 are a [tester's](testers.md) pass at bce0f29, and 9301 to 9317 another's at 1149dad.
 
 | Commit | Profile | Seed | Faults | Acknowledged | Verdict | Why |
 |---|---|--:|--:|--:|---|---|
@@ -195,6 +195,23 @@ Seeds 8901 to 8917 are a [tester's](testers.md) pass at bce0f29.
 | bce0f29 | `reorg` | 8915 | 8 | 177,515 | **S17 broken** |[Overlapping readings](#overlapping-readings) |
 | bce0f29 | `builders` | 8916 | 8 | 147,244 | held | |
 | bce0f29 | `stacked` | 8917 | 8 | 161,377 | **S27 broken** |[Refusals after packet loss](#refusals-after-packet-loss) |
+| 1149dad | `mixed` | 9301 | 25 | 23,950 | held | |
+| 1149dad | `calm` | 9302 | 0 | 24,996 | held | |
+| 1149dad | `timer` | 9303 | 24 | 25,866 | held | |
+| 1149dad | `scarce` | 9304 | 21 | 14,791 | **S10 broken** |[A reorganization between two readings](#a-reorganization-between-two-readings) |
+| 1149dad | `floors` | 9305 | 8 | 16,952 | held | |
+| 1149dad | `gossip` | 9306 | 14 | 22,790 | held | |
+| 1149dad | `gossip+floors` | 9307 | 7 | 14,251 | held | |
+| 1149dad | `island` | 9308 | 8 | 10,687 | held | |
+| 1149dad | `pruned` | 9309 | 6 | 24,826 | held | |
+| 1149dad | `lost-chain` | 9310 | 1 | 9,808 | **B3, R6 broken** |The same as 7104 |
+| 1149dad | `disks` | 9311 | 30 | 25,359 | held | |
+| 1149dad | `cold` | 9312 | 9 | 19,091 | held | |
+| 1149dad | `quota` | 9313 | 24 | 16,800 | held | |
+| 1149dad | `gateway` | 9314 | 25 | 23,943 | held | |
+| 1149dad | `reorg` | 9315 | 9 | 193,337 | **S26 broken** |[A receipt between two readings](#a-receipt-between-two-readings) |
+| 1149dad | `builders` | 9316 | 8 | 158,301 | held | |
+| 1149dad | `stacked` | 9317 | 8 | 166,792 | held | |
 
 ## A confirmed ladder is called invalid
 
@@ -246,6 +263,11 @@ So the report is the check's mistake. The check was not changed, and can make it
 Once, 2.3 s after a spell of 12% loss, a status named neither of two builders that still refused a package. Both were named again within 1.2 s. The likely cause is a courier link that was replaced, which voids
 a builder's answers until it gives them anew. That was not reproduced.
 
+## A receipt between two readings
+
+A status counted a builder as holding a payment with a relative lock. It was saved at 54.41 s, and was valid on that builder's tip until a reorganization at about 54.45 s. The readings of that pool are from 54.13 s and 54.49 s, so none has it.
+The next status, at 55.5 s, had withdrawn the receipt. So the report is probably the check's mistake, though no reading proves that. The check was not changed.
+
 ## The project's own fault runs
 
 These had four or five cores. *Ample* and *scarce* are `tools/campaign`. *Mishaps* and *loaded* are `ferro faults --gateway`, with the flags in
@@ -292,6 +314,8 @@ These had four or five cores. *Ample* and *scarce* are `tools/campaign`. *Mishap
 | 7efbf7d | ample | 8819 | 24 | passed |
 | bce0f29 | scarce | 8918 | 21 | passed |
 | bce0f29 | ample | 8919 | 23 | passed |
+| 1149dad | scarce | 9318 | 23 | passed |
+| 1149dad | ample | 9319 | 21 | passed |
 
 Two more, with seeds 7133 and 7135, were started by mistake in a network whose loopback was down, and never began. Nor did 8131 to 8136, which were given a list of expected failures that was newer than the program.
 
