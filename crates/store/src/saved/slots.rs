@@ -12,6 +12,9 @@ use super::disk::{Directory, DiskFile, RESERVE_FILE};
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, strip_checksum};
 
 const SLOT_BYTES: usize = 256;
+const PAGE_BYTES: usize = 4_096;
+/// A read can take seconds to fail, and the start waits for it.
+const MAX_BAD_PAGES: usize = 4;
 const FREE: [u8; SLOT_BYTES] = [0; SLOT_BYTES];
 
 /// The slots of one directory.
@@ -28,7 +31,8 @@ pub struct Slots {
 impl Slots {
     pub fn read(dir: &dyn Directory) -> io::Result<Self> {
         let (file, mut slots) = (dir.open(RESERVE_FILE)?, Self::default());
-        let all = file.read(0, file.size()? as usize)?;
+        let size = file.size()? as usize;
+        let all = file.read(0, size).unwrap_or_else(|_| read_what_is_sound(&*file, size));
         let mut gap = Vec::new();
         for (offset, slot) in (0..).step_by(SLOT_BYTES).zip(all.chunks(SLOT_BYTES)) {
             let Some((key, bytes)) = decode(slot, offset) else {
@@ -84,6 +88,18 @@ impl Slots {
             self.free.clear();
         }
     }
+}
+
+/// The file's bytes, with free slots for each page that cannot be read.
+fn read_what_is_sound(file: &dyn DiskFile, size: usize) -> Vec<u8> {
+    let (mut all, mut bad_pages) = (Vec::new(), 0);
+    while all.len() < size && bad_pages < MAX_BAD_PAGES {
+        let len = PAGE_BYTES.min(size - all.len());
+        let page = file.read(all.len() as u64, len);
+        bad_pages += usize::from(page.is_err());
+        all.extend(page.unwrap_or_else(|_| vec![0; len]));
+    }
+    all
 }
 
 fn encode(key: u64, bytes: &[u8], offset: u64) -> Option<Vec<u8>> {

@@ -37,6 +37,8 @@ struct State {
     has_no_inodes: bool,
     is_read_only: bool,
     is_unreadable: bool,
+    /// The offset of a byte of the reserve's file that cannot be read.
+    bad_in_reserve: Option<u64>,
 }
 
 impl State {
@@ -142,6 +144,10 @@ impl Disk {
 
     pub fn set_unreadable(&self, is_unreadable: bool) {
         self.0.lock().unwrap().is_unreadable = is_unreadable;
+    }
+
+    pub fn spoil_reserve_at(&self, offset: u64) {
+        self.0.lock().unwrap().bad_in_reserve = Some(offset);
     }
 
     pub fn failures_left(&self) -> u32 {
@@ -270,10 +276,12 @@ impl DiskFile for OpenFile {
     }
 
     fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        if self.0.0.lock().unwrap().is_unreadable {
+        let state = self.0.0.lock().unwrap();
+        let is_spoilt = state.names.cached.get(RESERVE_FILE) == Some(&self.1)
+            && state.bad_in_reserve.is_some_and(|it| (offset..offset + len as u64).contains(&it));
+        if state.is_unreadable || is_spoilt {
             return Err(io::Error::other("a bad sector"));
         }
-        let state = self.0.0.lock().unwrap();
         let bytes = state.contents[self.1].cached.get(offset as usize..offset as usize + len);
         Ok(bytes.ok_or(ErrorKind::UnexpectedEof)?.to_vec())
     }

@@ -260,7 +260,8 @@ fn last_climbs_kept(ladders: u64, prepare: fn(&Disk)) -> u64 {
                 (0..ladders).map(|at| (free_key + at, vec![rung; 50])).collect();
             write(notes.iter().cloned().map(|(key, note)| (key, Some(note))).collect(), notes)
         };
-        let rung = (1..).find(|rung| !climb(*rung)).unwrap();
+        // The cleaning races with this thread, and can make room for hundreds of climbs.
+        let rung = (1..).map(|it: u32| it as u8).find(|rung| !climb(*rung)).unwrap();
         let spares = Spares::read(&Disk::holding(disk.after_power_cut(0))).unwrap().records();
         kept = spares.iter().filter(|(_, note)| note[0] == rung).count() as u64;
     });
@@ -316,6 +317,22 @@ fn spares_without_a_name_outlast_restarts_and_lending_until_the_log_takes_their_
     let mut spares = Spares::read(&disk).unwrap();
     (0..100).for_each(|key| spares.forget(key, &disk));
     assert!(spares.pinned_bytes() == 0 && Spares::read(&disk).unwrap().records().is_empty());
+}
+
+#[test]
+fn a_bad_sector_in_the_reserve_costs_only_the_spares_on_its_page() {
+    let disk = Fixture::new().disk;
+    disk.reserve(1 << 20).unwrap();
+    disk.count_names();
+    disk.leave_free(0);
+    let notes = Vec::from_iter((0..100).map(|key| (key, vec![1; 50])));
+    Spares::read(&disk).unwrap().keep(notes, &disk);
+    let sound = Spares::read(&disk).unwrap();
+    assert_eq!(sound.records().len(), 100);
+
+    disk.spoil_reserve_at(5_000);
+    let spoilt = Spares::read(&disk).unwrap();
+    assert_eq!((spoilt.records().len(), spoilt.pinned_bytes()), (100 - 16, sound.pinned_bytes()));
 }
 
 #[test]
