@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-247 of 284 are fixed.
+251 of 288 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -18,6 +18,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [clock-ends-an-acknowledged-package](clock-ends-an-acknowledged-package.md) | 1 | lost data | fixed |
 | [damaged-chain-acknowledges](damaged-chain-acknowledges.md) | 1 | lost data | fixed |
 | [damaged-saved-store-acknowledges](damaged-saved-store-acknowledges.md) | 1 | lost data | fixed |
+| [ldk-example-drops-events-after-an-error](ldk-example-drops-events-after-an-error.md) | 1 | lost data | fixed |
 | [lost-block-costs-the-only-chain](lost-block-costs-the-only-chain.md) | 1 | lost data, security | fixed |
 | [one-damaged-record-costs-all](one-damaged-record-costs-all.md) | 1 | lost data | fixed |
 | [one-disk-counts-as-two](one-disk-counts-as-two.md) | 1 | lost data, wrong answer | fixed |
@@ -103,6 +104,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [full-node-revives-packages-in-events](full-node-revives-packages-in-events.md) | 2 | wrong answer | fixed |
 | [gateway-batch-runs-out-of-order](gateway-batch-runs-out-of-order.md) | 2 | wrong answer | fixed |
 | [gateway-believes-a-lone-stranger](gateway-believes-a-lone-stranger.md) | 2 | wrong answer | fixed |
+| [gateway-denies-a-block-that-one-node-has](gateway-denies-a-block-that-one-node-has.md) | 2 | wrong answer | fixed |
 | [gateway-drops-and-repeats-events](gateway-drops-and-repeats-events.md) | 2 | wrong answer | fixed |
 | [generateblock-returns-an-invalid-block](generateblock-returns-an-invalid-block.md) | 2 | wrong answer | fixed |
 | [health-and-alerts-stay-silent](health-and-alerts-stay-silent.md) | 2 | wrong answer | fixed |
@@ -224,6 +226,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [cheap-payments-take-the-courier-s-turns](cheap-payments-take-the-courier-s-turns.md) | 3 | broken promise | fixed |
 | [child-waits-although-its-parent-is-paid-for](child-waits-although-its-parent-is-paid-for.md) | 3 | broken promise | fixed |
 | [clock-put-forward-ages-a-ladder](clock-put-forward-ages-a-ladder.md) | 3 | broken promise | fixed |
+| [command-line-cannot-page-through-a-gateway](command-line-cannot-page-through-a-gateway.md) | 3 | broken promise | fixed |
 | [confirmed-parcels-are-offered-again](confirmed-parcels-are-offered-again.md) | 3 | broken promise | fixed |
 | [courier-costs-a-builder-its-gossip-link](courier-costs-a-builder-its-gossip-link.md) | 3 | broken promise | fixed |
 | [damaged-saved-store-ends-a-start](damaged-saved-store-ends-a-start.md) | 3 | broken promise | **open** |
@@ -295,6 +298,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [trickled-uploads-hold-up-a-large-rescue](trickled-uploads-hold-up-a-large-rescue.md) | 3 | broken promise | **open** |
 | [two-pruned-relays-carry-no-branch](two-pruned-relays-carry-no-branch.md) | 3 | broken promise | fixed |
 | [unsaved-package-is-not-restored](unsaved-package-is-not-restored.md) | 3 | broken promise | fixed |
+| [upgrade-binds-to-a-wrong-network-file](upgrade-binds-to-a-wrong-network-file.md) | 3 | broken promise | fixed |
 | [wide-record-waits-behind-undone-chains](wide-record-waits-behind-undone-chains.md) | 3 | broken promise | **open** |
 
 <!-- End of the list. -->

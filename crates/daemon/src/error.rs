@@ -15,7 +15,8 @@ pub enum StartError {
     /// The data directory was used with other builders, or another size of block.
     #[error(
         "{0} belongs to another network: its builders or its `block_vbytes` are not those of the \
-         network file. Restore that file, or choose another `datadir`"
+         network file. Restore that file, or choose another `datadir`. If it was the first start after an \
+         upgrade that had the wrong one, delete the file `network` in that directory"
     )]
     OtherNetwork(PathBuf),
     /// There is nothing to salvage, as on a disk that is not mounted.

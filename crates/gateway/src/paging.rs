@@ -43,7 +43,8 @@ fn runs_of(reader: &Reader) -> Vec<String> {
 fn split(call: &Call) -> (Call, Option<String>) {
     let parts = || {
         let mut params: Value = serde_json::from_str(call.params.as_ref()?.get()).ok()?;
-        let path = if params.is_array() { "/0/after" } else { "/options/after" };
+        let places = ["/0/after", "/options/after", "/args/0/after"];
+        let path = places.into_iter().find(|it| params.pointer(it).is_some())?;
         let after = params.pointer_mut(path)?;
         let (run, cursor) = after.as_str()?.split_once('.')?;
         let (run, cursor) = (run.to_owned(), cursor.into());

@@ -70,6 +70,9 @@ impl Reader {
         let mut unasked = nodes.into_iter();
         let mut asked = FuturesUnordered::new();
         // A pool may lack what another has, so "not found" is believed of a quorum, or of the last.
+        // A quorum says nothing of blocks: one node alone may have a stale or an old one.
+        let reads_block =
+            calls.iter().any(|it| ["getblock", "getblockheader"].contains(&&*it.method));
         let (mut readings, mut deadline) = (Vec::<Reading>::new(), None);
         let is_second_best = |it: &Reading| self.has_better_pool(it.node, start);
         loop {
@@ -84,7 +87,8 @@ impl Reader {
             if readings.iter().all(is_second_best) {
                 continue;
             }
-            if readings.len() >= self.nodes.quorum()
+            let is_settled = !reads_block && readings.iter().all(|it| it.unable() == 0);
+            if is_settled && readings.len() >= self.nodes.quorum()
                 || readings.iter().any(|it| it.not_found() == 0)
             {
                 break;
@@ -92,7 +96,9 @@ impl Reader {
             deadline.get_or_insert(Instant::now() + self.nodes.patience());
         }
         // What a later tip lacks is not looked for on an earlier one.
-        let rank = |it: &Reading| (it.tips[0].work, Reverse((it.not_found(), is_second_best(it))));
+        let rank = |it: &Reading| {
+            (it.tips[0].work, Reverse((it.not_found(), is_second_best(it))), it.unable())
+        };
         let best = readings.into_iter().max_by_key(rank);
         if let Some(reading) = best.as_ref().filter(|it| it.not_found() == 0) {
             self.favourite.store(reading.node, Relaxed);
@@ -187,10 +193,15 @@ impl Reading {
         nodes.view(|view| self.tips.iter().all(|tip| view.was_tip_since(start, *tip)))
     }
 
-    /// How many of the calls another node may be able to answer. This one may have pruned a block.
+    /// How many of the calls another node may be able to answer.
     fn not_found(&self) -> usize {
-        let is_unable = |it: &Outcome| it.as_ref().is_err_and(|error| error.code == Code::Misc);
-        self.outcomes.iter().filter(|it| is_not_found(it) || is_unable(it)).count()
+        self.outcomes.iter().filter(|it| is_not_found(it)).count() + self.unable()
+    }
+
+    /// How many it could not look up, as when a block is pruned or damaged.
+    fn unable(&self) -> usize {
+        let errors = self.outcomes.iter().filter_map(|it| it.as_ref().err());
+        errors.filter(|it| [Code::Misc, Code::Database].contains(&it.code)).count()
     }
 }
 

@@ -169,15 +169,20 @@ impl LightningNode {
         };
         self.channels.process_pending_events(&collect);
         self.monitors.process_pending_events(&collect);
-        events.into_inner().into_iter().try_for_each(|event| self.handle(event))?;
-        self.confirm_writes()?;
+        for event in events.into_inner() {
+            // LDK gives each event once, and any peer can make one fail by withdrawing its request.
+            if let Err(error) = self.handle(event) {
+                tracing::warn!(%error, "cannot act on an event");
+            }
+        }
+        let confirmed = self.confirm_writes();
         self.peers.process_events();
         self.sweeper.broadcast(self.channels.current_best_block().block_hash);
 
         let submissions = self.ferro.flush().await;
         submissions.iter().for_each(|submission| self.sweeper.note(submission));
         submissions.iter().for_each(|submission| self.bumper.outbid(submission));
-        estimated.and(followed).map(|()| submissions)
+        estimated.and(followed).and(confirmed).map(|()| submissions)
     }
 
     async fn follow_chain(&mut self) -> anyhow::Result<()> {

@@ -74,6 +74,10 @@ fn a_listing_stays_with_one_node_although_another_would_answer_sooner() {
     });
     assert!(name(&second) == tops[1 - at] && second["total"] == 1, "{second}");
 
+    // The command line sends its arguments in this way.
+    let by_args = json!({"args": [{"limit": 1, "after": first["next"]}]});
+    until("a page by `args`", || gateway.try_call("listpackages", by_args.clone()).is_ok());
+
     // It may come back with another disk.
     nodes[at].kill();
     nodes[at].start();

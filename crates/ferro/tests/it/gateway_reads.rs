@@ -655,6 +655,37 @@ fn a_block_that_one_node_has_pruned_is_read_from_another() {
 }
 
 #[test]
+fn a_block_that_two_nodes_have_pruned_is_read_from_the_third() {
+    let network = Network::start("--nodes 3 --builders 1 --set chain.keep_blocks=24");
+    let gateway = network.gateway_to(&[1, 2, 0].map(|at| network[at].entry.clone()), 2);
+    until_healthy(&gateway);
+    let first = network.mine(1).remove(0);
+    (0..40).for_each(|_| _ = network.mine(1));
+    let has_pruned = |node: &Node| node.try_call("getblock", json!([first])).is_err();
+    until("pruning", || network[1..].iter().all(has_pruned));
+    until("the tip", || gateway.tip() == network[0].tip());
+    assert_eq!(gateway.call("getblock", json!([first]))["height"], 1);
+}
+
+#[test]
+fn a_stale_block_that_only_one_node_of_three_has_is_found() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let (builder, relays) = (&network[0], &network[1..]);
+    relays.iter().for_each(Node::kill);
+    let stale = builder.mine_only([&payment(0, 1_000)]);
+    builder.call("invalidateblock", json!([stale]));
+    builder.mine(2);
+    relays.iter().for_each(Node::start);
+    network.until_all("the tip", |node| node.tip() == builder.tip());
+
+    // A new gateway asks its nodes in the order of its list.
+    let gateway = network.gateway_to(&[1, 2, 0].map(|at| network[at].entry.clone()), 2);
+    until_healthy(&gateway);
+    assert!(relays.iter().all(|it| it.error("getblockheader", json!([stale])).code == -5));
+    assert_eq!(gateway.call("getblockheader", json!([stale]))["confirmations"], -1);
+}
+
+#[test]
 fn long_polls_reach_no_node_and_later_calls_of_a_batch_wait_for_them() {
     let network = Network::solo();
     let tap = Tap::new(&network[0], "waitfornewblock", Duration::ZERO);

@@ -175,6 +175,24 @@ fn a_sweep_that_is_refused_is_made_again() {
 }
 
 #[test]
+fn an_event_that_fails_keeps_no_close_from_being_submitted() {
+    let network = Network::solo();
+    let (mut alice, mut mallory) = open_channel(&network, &network[0], &network[0]);
+    let open = channel(&alice);
+    let (id, peer) = (open.channel_id, open.counterparty.node_id);
+
+    // Alice cannot fund this one, and finds that out in the step in which she closes the other.
+    alice.channels.create_channel(peer, 2 * WALLET_SAT, 0, 0, None, None).unwrap();
+    step(&mut alice);
+    until("Mallory to accept", || {
+        step(&mut mallory);
+        alice.channels.list_channels().iter().all(|it| it.confirmations_required.is_some())
+    });
+    alice.channels.force_close_broadcasting_latest_txn(&id, &peer, "no reply".into()).unwrap();
+    assert_eq!(accepted(step(&mut alice).remove(0)).len(), 2);
+}
+
+#[test]
 #[should_panic(expected = "known bug ldk-node-stops-at-a-large-block")]
 fn ldks_own_client_reads_a_block_of_over_four_megabytes() {
     let network = Network::solo();

@@ -92,3 +92,19 @@ fn the_packages_of_another_network_are_refused() {
     until("the node to refuse", || node.has_exited() || ours[0].answers());
     assert!(node.has_exited() && node.says("belongs to another network"));
 }
+
+#[test]
+fn a_directory_that_was_bound_by_mistake_opens_if_the_refusal_is_followed() {
+    let (network, saved) = (Network::solo(), payment(0, 1_000));
+    network[0].accept([&saved]);
+    network[0].kill();
+    let binding = network[0].entry.datadir.join("network");
+    fs::copy(Network::solo()[0].entry.datadir.join("network"), &binding).unwrap();
+    let mut node = Process::spawn(FERRO.as_ref(), &network[0]);
+    until("the node to refuse", || node.has_exited());
+    assert!(node.says("delete the file `network`"));
+
+    fs::remove_file(binding).unwrap();
+    network[0].start();
+    until("the payment", || network[0].holds([&saved]));
+}

@@ -1,0 +1,24 @@
+# command-line-cannot-page-through-a-gateway
+
+- **State:** fixed
+- **Rank:** 3
+- **Kind:** broken promise
+- **Found by:** a tester of the clients and connectors
+- **Cases:** none
+- **Tests:** `a_listing_stays_with_one_node_although_another_would_answer_sooner`
+
+## How it showed
+
+The second page of `ferro rpc listpackages` at a gateway was always error -8.
+
+## Cause
+
+The [fix that keeps a listing at one node](paging-skips-across-nodes.md) looked for the cursor in two of the three ways to give arguments. The command line uses the third, `args`.
+
+## Fix
+
+It looks there too.
+
+## Cost
+
+None.

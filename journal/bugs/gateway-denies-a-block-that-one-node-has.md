@@ -1,0 +1,24 @@
+# gateway-denies-a-block-that-one-node-has
+
+- **State:** fixed
+- **Rank:** 2
+- **Kind:** wrong answer
+- **Found by:** a tester of the clients and connectors
+- **Cases:** none
+- **Tests:** `a_stale_block_that_only_one_node_of_three_has_is_found`, `a_block_that_two_nodes_have_pruned_is_read_from_the_third`
+
+## How it showed
+
+A gateway showed a tip that only one of its three nodes got, and that block then lost a fork. `getblockheader` of it was -5 in 20 calls of 20, so a wallet could not walk back from its last tip. With two pruning nodes and one that keeps everything, `getblock` of an old block was "pruned". A block that was damaged at one node was -20 although the others had it.
+
+## Cause
+
+A read ended once a quorum had failed to find something. A quorum covers what was acknowledged, and says nothing of blocks. Error -20 was taken for an answer.
+
+## Fix
+
+A read of a block or a header goes on to every node, and so does any read that a node was unable to look up. If none finds it, a node's "pruned" or -20 is preferred to another's "not found".
+
+## Cost
+
+A read of an unknown block asks one more node of three, and waits out the gateway's patience if that one has just fallen silent. A stale block is still not found while the only node that has it is down.
