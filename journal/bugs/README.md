@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-251 of 288 are fixed.
+253 of 290 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -64,6 +64,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [replaced-package-comes-back](replaced-package-comes-back.md) | 1 | wrong answer, broken promise | fixed |
 | [returning-node-climbs-ended-ladders](returning-node-climbs-ended-ladders.md) | 1 | wrong answer | fixed |
 | [salvage-revives-a-ladder-for-good](salvage-revives-a-ladder-for-good.md) | 1 | wrong answer | fixed |
+| [second-gateway-releases-a-cut-off-node](second-gateway-releases-a-cut-off-node.md) | 1 | wrong answer | fixed |
 | [tip-dips-in-a-large-reorganization](tip-dips-in-a-large-reorganization.md) | 1 | wrong answer | fixed |
 | [unproven-price-raises-a-submitted-ladder](unproven-price-raises-a-submitted-ladder.md) | 1 | wrong answer | fixed |
 | [waiting-quote-follows-junk](waiting-quote-follows-junk.md) | 1 | wrong answer | fixed |
@@ -116,6 +117,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [losing-branch-is-heard](losing-branch-is-heard.md) | 2 | wrong answer | fixed |
 | [near-node-that-refused-answers-first](near-node-that-refused-answers-first.md) | 2 | wrong answer | fixed |
 | [node-on-an-island-hides-a-rival](node-on-an-island-hides-a-rival.md) | 2 | wrong answer | **open** |
+| [outage-shortens-a-ladders-hold](outage-shortens-a-ladders-hold.md) | 2 | wrong answer | fixed |
 | [own-stamp-goes-back](own-stamp-goes-back.md) | 2 | wrong answer | fixed |
 | [paging-skips-across-nodes](paging-skips-across-nodes.md) | 2 | wrong answer | fixed |
 | [paused-gateway-forgets-hearsay](paused-gateway-forgets-hearsay.md) | 2 | wrong answer | fixed |

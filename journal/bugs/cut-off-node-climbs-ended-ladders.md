@@ -9,7 +9,7 @@
 
 ## Known issue
 
-A running node that no gateway can reach can climb a ladder that you abandon meanwhile, for which you get error -20, or that you replace without showing it a rival that spends one of your keys' coins from a rung. Run a gateway beside each node too: the ending then reaches it with the next comparisons, in about a second and a second more for each 200,000 records, if it can reach any node that has it. Without those it stops only once another node's word comes through a builder. A flood at the builders can delay that word. None comes if no builder has courier links to both nodes, if they have none of their last 16 runs of gateways or nodes in common, or if the node has never been refilled or got its copy by a call that the others have not heard of. Either news can come after a block or the replacement. If every node that saved the ending is down or has lost its disk, the others climb after waiting two minutes for it, or at once if a second gateway, which did not carry the ending, compares them. Such a node, or one that returns, also shows the top rung of any ended ladder that is still unconfirmed two blocks before its deadline. If that would cost you money, stop a node that the gateway's `/health` names as down, and empty its `saved` directory before you start it.
+A running node that no gateway can reach can climb a ladder that you abandon meanwhile, for which you get error -20, or that you replace without showing it a rival that spends one of your keys' coins from a rung. Run a gateway beside each node too: the ending then reaches it with the next comparisons, in about a second and a second more for each 200,000 records, if it can reach any node that has it. Without those it stops only once another node's word comes through a builder. A flood at the builders can delay that word. None comes if no builder has courier links to both nodes, if they have none of their last 16 runs of gateways or nodes in common, or if the node has never been refilled or got its copy by a call that the others have not heard of. Either news can come after a block or the replacement. If every node that saved the ending is down or has lost its disk, the others climb after waiting two minutes for it, or at once if a second gateway compares them that has neither carried the ending nor seen them down since. Such a node, or one that returns, also shows the top rung of any ended ladder that is still unconfirmed two blocks before its deadline. If that would cost you money, stop a node that the gateway's `/health` names as down, and empty its `saved` directory before you start it.
 
 ## Cause
 
@@ -36,9 +36,7 @@ The third climbed all 20. With a gateway beside each node it climbed none, and h
 The [guide](../../docs/watchtower.md#a-gateway-beside-each-node) now sets that up.
 It is not done unasked, because it takes a route from each node's machine to the others' RPC ports, which only the operator can open.
 
-## Left to try
-
-A tester found that a second gateway releases a cut-off node at once, after comparing it with an emptied one, since the node owes it nothing. It could count any node that has been down as unsound until it has been given all.
+**Doubting a node that has been down.** That cured [a second gateway's release](second-gateway-releases-a-cut-off-node.md) of a node that it had seen down, and [a wait that ran during an outage](outage-shortens-a-ladders-hold.md).
 
 ## Why no fix is possible
 
@@ -48,6 +46,8 @@ Take two histories. In one the ladder has ended, and the gateway and the other n
 any rival is the counterparty's. The node has the same messages in both. In the second it must climb, since a ladder exists so that the wallet need not be there.
 Word that is still on its way, or that a flood holds up, leaves the same two histories.
 So does a node that stays down after all the others have restarted: it may hold the only copy of an ending, or nothing, and it may never return. Any wait for it is either too short for the first or strands a live ladder in the second.
+
+A second gateway that has seen the node up all along has the same two histories, if the others fail before its next comparison has copied the ending. To doubt that node is to hold every ladder, and refuse every read, whenever two others fail.
 
 Near the deadline even the wallet's own rival proves nothing. The wallet may have broadcast it elsewhere, and kept the ladder as its safeguard. Nor does another node's word: the wallet may have
 restored the ladder here, and abandoned it at the machine that it was leaving. Then the top rung is promised, and waiting can lose the channel. In each pair, climbing costs at most a fee that the wallet has signed for.

@@ -46,7 +46,6 @@ No tester has attacked the very last change, which ranks ladders near their dead
 
 - With 200 clients that send large batches of reads, a gateway answered -28 to between 28% and 71% of its share, and four replies were not JSON.
 - A restore counts a marked record that it left out among those restored.
-- A gateway's two-minute wait for soundness also runs while the node is down, so one that returns may be released by its first comparison.
 - A stray `*.redb` in an empty `saved` makes `--salvage` call a new store undamaged.
 - A passing read error in `saved/reserve` may bring rungs back lower.
 - A bump that is stamped below its ladder would defeat the order of a transfer between older nodes.

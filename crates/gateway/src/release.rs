@@ -53,17 +53,20 @@ async fn until_answered(node: &Node) -> Option<Identity> {
 }
 
 /// Returns who has waited. Each run of a node waits anew, since it may have another disk.
+/// So do the doubts that it brings back from an outage, since a ladder may have ended during that.
 async fn until_sound_or_overdue(node: &Node) -> Option<Identity> {
     let run_of = |it: &Standing| it.identity.map(|it| it.run);
     loop {
-        let run = run_of(&node.standing());
+        let before = &node.nodes.until(|all| all[node.index].is_up).await[node.index];
+        let run = run_of(before);
         let is_over = node
             .nodes
             .until_view(|view| view.is_sound(node.index) || run_of(&view.all[node.index]) != run);
-        _ = timeout(node.nodes.silence() * SILENCES_FOR_SOUNDNESS, is_over).await;
+        let wait = timeout(node.nodes.silence() * SILENCES_FOR_SOUNDNESS, is_over).await;
         let standing = node.standing();
         if run_of(&standing) == run {
-            return standing.identity;
+            let covers_all = wait.is_ok() || standing.outages == before.outages;
+            return if covers_all { standing.identity } else { before.identity };
         }
     }
 }
@@ -126,6 +129,38 @@ mod tests {
         };
         let (released, restarted_at) = tokio::join!(until_sound_or_overdue(&node), restart);
         assert_eq!((released.map(|it| it.run), restarted_at.elapsed()), (Some(2), WAIT));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_doubt_that_a_node_brings_back_from_an_outage_is_not_answered_by_an_older_wait() {
+        let node = lone_node();
+        let (old, start) = (node.standing().identity, Instant::now());
+        let outage = async {
+            sleep(Duration::from_secs(1)).await;
+            node.update(Standing::go_down);
+            sleep(WAIT - Duration::from_secs(2)).await;
+            node.nodes.change(|view| view.identify(0, Identity { doubts: 1, ..old.unwrap() }));
+            node.update(|it| it.is_up = true);
+        };
+        let (released, ()) = tokio::join!(until_sound_or_overdue(&node), outage);
+        // The older doubts wait no longer for that, or a bad link would hold them for good.
+        assert_eq!((released, start.elapsed()), (old, WAIT));
+        assert_eq!(until_sound_or_overdue(&node).await.map(|it| it.doubts), Some(1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_restarts_during_its_wait_begins_the_next_once_it_has_caught_up() {
+        let node = lone_node();
+        let restart = async {
+            sleep(Duration::from_secs(1)).await;
+            start(&node, 2);
+            node.update(|it| it.is_up = false);
+            sleep(WAIT).await;
+            node.update(|it| it.is_up = true);
+            Instant::now()
+        };
+        let (_, up_at) = tokio::join!(until_sound_or_overdue(&node), restart);
+        assert_eq!(up_at.elapsed(), WAIT);
     }
 
     #[tokio::test(start_paused = true)]

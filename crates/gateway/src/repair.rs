@@ -129,11 +129,12 @@ pub async fn run(nodes: Nodes) {
                 && nodes.are_enough_sources(others.clone().map(|(_, it)| it.is_complete));
             let can_be_sound = standing.is_unsound
                 && (others.clone().any(|(_, it)| !it.is_unsound)
-                    || others.count() + 1 == nodes.count()
+                    || others.clone().count() + 1 == nodes.count()
                     || all.iter().filter(|it| it.is_up && it.was_complete).count()
                         >= nodes.quorum());
             let lacks_sources = !standing.is_current || can_complete || can_be_sound;
-            let has_missed = node.debts(|it| it.has_missed());
+            let has_missed = node.debts(|it| it.has_missed())
+                || standing.was_away && others.count() + 1 >= nodes.quorum();
             // Nodes end records when a block reaches them, so a difference seen once may be nothing.
             if lacks_sources || has_missed || (differs && differed) {
                 let window =
@@ -183,7 +184,7 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried,
             continue;
         };
         // Read first, since a node becomes unsound before it is let off its debts.
-        let owes = source.debts(|it| it.has_missed() || it.owes_from(since));
+        let owes = source.debts(|it| it.owes_from(since)) || may_have_missed(&source);
         let Standing { is_complete, was_complete, is_unsound, identity, .. } = source.standing();
         let is_trusted = source.is_trusted();
         let is_same_run =
@@ -223,19 +224,19 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried,
     }
     // A quorum of complete nodes includes one that has each acknowledged change.
     has_all |= sources + 1 == node.nodes.count() || complete >= node.nodes.quorum();
-    if sources + 1 >= node.nodes.quorum() {
-        if !has_all && sound_sources + 1 < node.nodes.quorum() && node.debts(|it| it.has_missed()) {
+    let has_quorum = sources + 1 >= node.nodes.quorum();
+    if has_quorum {
+        if !has_all && sound_sources + 1 < node.nodes.quorum() && may_have_missed(&node) {
             node.update(|it| it.is_unsound = true);
         }
         node.update_debts(|it| it.note_repair(since, window));
-        let mut all = node.nodes.standings().into_iter().zip(turns.iter());
-        is_current |=
-            sources > 0 && all.all(|(it, turn)| !it.is_current || turn.is_hung.load(Relaxed));
+        is_current |= sources > 0 && do_all_current_hang(&node.nodes, &turns);
     }
     node.update(|it| {
         it.repair_error = last_error;
         let has_stayed = it.is_up && it.outages == outages;
         it.is_unsound &= !(has_all && has_stayed && window.is_none());
+        it.was_away &= !((has_all || has_quorum) && has_stayed && window.is_none());
         if is_current && has_stayed {
             if !it.is_current {
                 tracing::info!(node = node.url(), sources, "a node has been refilled");
@@ -244,6 +245,16 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried,
             it.is_complete |= node.nodes.are_enough_sources(it.sources.values().copied());
         }
     });
+}
+
+/// Whether it lacks a change of this gateway's, or may lack another's.
+fn may_have_missed(node: &Node) -> bool {
+    node.debts(|it| it.has_missed()) || node.standing().was_away
+}
+
+fn do_all_current_hang(nodes: &Nodes, turns: &[Turn]) -> bool {
+    let mut all = nodes.standings().into_iter().zip(turns);
+    all.all(|(it, turn)| !it.is_current || turn.is_hung.load(Relaxed))
 }
 
 /// Goes on with a copy whose pages have not come in time.

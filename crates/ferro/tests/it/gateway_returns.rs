@@ -80,6 +80,48 @@ fn two_restarted_nodes_do_not_release_each_other_while_the_one_with_the_ending_i
 }
 
 #[test]
+fn a_gateway_that_did_not_carry_an_ending_does_not_release_a_node_by_an_emptied_one() {
+    let network = Network::start("--nodes 4 --builders 1");
+    let (nodes, ended) = (&network[1..], ladder(0));
+    let (carrier, idle) = (network.gateway(1.., 2), network.gateway(1.., 2));
+    carrier.call("submitladder", json!([[], hexes(&ended), 50]));
+    until("every copy", || nodes.iter().all(|node| knows(node, &ended[0])));
+    until("a sound node", || idle.try_call("getrawmempool", json!([])).is_ok());
+    until_first_refill(&nodes[0]);
+    nodes[0].pause();
+    [&carrier, &idle].into_iter().for_each(|gateway| until_down(gateway, 0));
+    carrier.accept([&payment(0, 9_000)]);
+    nodes[1..].iter().for_each(Node::kill);
+    (1..3).for_each(|at| until_down(&idle, at));
+    nodes[1].wipe();
+    nodes[1].start();
+    nodes[0].resume();
+    until("the stale copy", || nodes[1].answers() && knows(&nodes[1], &ended[0]));
+    assert!(stays_low(&network, &ended));
+    assert_eq!(idle.error("listpackages", json!([])).code, -28);
+    nodes[2].start();
+    until("the ending", || nodes[..2].iter().all(|node| !knows(node, &ended[0])));
+}
+
+#[test]
+fn nodes_that_were_only_paused_together_climb_and_are_read_while_the_third_is_down() {
+    let network = Network::start("--nodes 4 --builders 1");
+    let (nodes, gateway, rungs) = (&network[1..], network.gateway(1.., 2), ladder(0));
+    nodes.iter().for_each(until_first_refill);
+    gateway.call("submitladder", json!([[], hexes(&rungs), 1_000_000]));
+    nodes[2].kill();
+    until_down(&gateway, 2);
+    nodes[..2].iter().for_each(Node::pause);
+    (0..2).for_each(|at| until_down(&gateway, at));
+    nodes[..2].iter().for_each(Node::resume);
+    until("the climb", || {
+        network[0].mine_only([]);
+        network[0].holds([&rungs[2]])
+    });
+    until("a listing", || gateway.try_call("listpackages", json!([])).is_ok());
+}
+
+#[test]
 fn a_node_climbs_again_once_its_gateway_has_refilled_it() {
     let network = Network::start("--nodes 2 --builders 1");
     let (node, _gateway) = (&network[1], network.gateway(1.., 1));

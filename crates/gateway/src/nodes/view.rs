@@ -54,6 +54,9 @@ pub struct Standing {
     /// Whether it may lack an acknowledged change that no debt stands for. It or the gateway has
     /// started, or its debts were paid by such nodes. It has not been given all of those changes since.
     pub is_unsound: bool,
+    /// Whether it has been down, and no repair has made up for that. It may have missed another
+    /// gateway's change, which leaves no debt here.
+    pub was_away: bool,
     /// Whether it has records that it has yet to offer to its pool.
     pub is_filling: bool,
     /// Whether its events are being read.
@@ -111,6 +114,7 @@ impl Standing {
             (self.is_up, self.is_current, self.is_complete) = (false, false, false);
             self.sources.clear();
             self.outages += 1;
+            self.was_away = true;
         }
     }
 }
