@@ -23,4 +23,4 @@ The gateway notes which nodes warn that they have no peers. While another has so
 ## Cost
 
 If only such a node has the latest record or tip, a status waits for the other nodes and says `may_be_stale`. A node whose links are silent counts as having peers until they time out, and so does
-one on an island. It can then still make a status `pooled`, which is [an open bug](node-on-an-island-hides-a-rival.md). The gateway's `/health` does not repeat the node's warning.
+one on an island. It can then still make a status `pooled`, though [not a sure one](island-makes-a-status-sure.md) if another node disputes it. The gateway's `/health` does not repeat the node's warning.

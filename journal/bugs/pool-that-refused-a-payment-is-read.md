@@ -5,20 +5,22 @@
 - **Kind:** wrong answer
 - **Found by:** the author of the fix for near-node-that-refused-answers-first, by reading
 - **Cases:** none
-- **Tests:** `a_payment_is_not_denied_while_only_a_node_that_refused_it_is_up`, `no_payment_is_left_out_when_each_node_has_refused_another`
+- **Tests:** `no_payment_is_left_out_when_each_node_has_refused_another`, `a_coin_is_not_called_unspent_by_a_node_that_refused_its_spender`
 
 ## Known issue
 
-A gateway's read of the pool, such as `gettxout` or `getrawmempool`, can leave out a payment that it has acknowledged. It takes a node whose pool refused that payment, as when it held a rival, and either that all the nodes which pooled it are down, or that each of them has refused another. A node of an earlier version reports no refusals, so it can be read even without that. The payment is still saved. Ask `getpackagestatus` before you take one to be gone.
+A gateway's listing of the pool, such as `getrawmempool`, can leave out a payment that it has acknowledged, and `gettxspendingprevout` or `gettxout` can miss that the payment spends a coin. It takes a node whose pool refused that payment, as when it held a rival, and either that all the nodes which pooled it are down, or that each of them has refused another. The payment itself is denied only by a node that has yet to be given its copy, or by one of an earlier version, which reports no refusals and so can be read at any time. The payment is still saved. Ask `getpackagestatus` before you take one to be gone.
 
 ## Cause
 
 A node that refuses a payment still saves a copy, which waits outside its pool. A read comes from one node, and the gateway [picks the one that has refused the fewest](near-node-that-refused-answers-first.md).
-It knows how many each has refused, but not which. It answers even if that number is not zero.
+It answers even if that number is not zero. It can ask a node about a record by txid, but not by coin.
 
-## Left to try
+## Tried
 
-Nothing was built. Answering -28 whenever every node has refused something would be simple. But a counterparty could then close all reads of the pool with one rival, for as long as the record waits.
+A read that names the payment [is now -28 in place of a denial](refused-payment-is-denied.md). That check is a second call, so a denial also stands if the pool takes the payment in between.
 
-A node could instead say whether a read names a transaction or a coin of a record that it has refused. The gateway would then ask another node, and answer -28 if none is left. That cures the reads of one transaction or coin.
-A listing would have to be merged from several pools, which may hold rivals of each other.
+For the rest, `getrawmempool` and `gettxspendingprevout` answered -28 whenever the node that was read had refused anything. One rival displaced one payment. Then one of two nodes was refilled, and the other stopped.
+That closed 100 of 100 listings, and 100 of 100 searches for the spender of an unrelated coin, against none before. It lasts for as long as the record waits, and a watchtower finds rivals by that search. It was not kept.
+
+A new call that finds refused records by coin was not built. It would close fewer searches, but one names many coins, so a single rival would still close all of a watchtower's. A merged listing would hold rivals of each other.

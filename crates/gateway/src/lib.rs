@@ -16,6 +16,7 @@
 //! - `http` routes calls to those, and `report` serves health and metrics.
 
 mod config;
+mod denials;
 mod events;
 mod hearsay;
 mod http;

@@ -11,6 +11,7 @@ use futures_util::stream::FuturesUnordered;
 use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use crate::denials;
 use crate::nodes::{Call, Debts, Info, Node, Nodes, Outcome, Tip, View, outcome_of};
 
 /// Carries out the calls that change nothing.
@@ -28,6 +29,8 @@ pub struct Reading {
     pub tips: [Tip; 2],
     /// Whether its pool may have lacked records that it has saved.
     was_filling: bool,
+    /// How many saved records its pool had never held.
+    pub refused: u64,
 }
 
 /// The moment at which a read began, and what it asks of a node.
@@ -58,7 +61,7 @@ impl Reader {
     /// All the answers come from one node, so they are in order as they would be there.
     pub async fn read(&self, calls: &[Call]) -> Vec<Outcome> {
         match self.reading(calls, None).await {
-            Some(reading) => self.show(reading),
+            Some(reading) => self.show(denials::check(self, calls, reading).await),
             None => vec![Err(no_node()); calls.len()],
         }
     }
@@ -100,7 +103,7 @@ impl Reader {
             (it.tips[0].work, Reverse((it.not_found(), is_second_best(it))), it.unable())
         };
         let best = readings.into_iter().max_by_key(rank);
-        if let Some(reading) = best.as_ref().filter(|it| it.not_found() == 0) {
+        if let Some(reading) = best.as_ref().filter(|it| only.is_none() && it.not_found() == 0) {
             self.favourite.store(reading.node, Relaxed);
         }
         best
@@ -219,14 +222,15 @@ fn reads_only_the_chain(method: &str) -> bool {
         || ["getbestblockhash", "getchaintips"].contains(&method)
 }
 
-fn shows_pool(call: &Call) -> bool {
-    let param = |index: usize, name: &str| {
-        let params: Value = serde_json::from_str(call.params.as_ref()?.get()).ok()?;
-        params.get(index).or(params.get(name)).cloned()
-    };
+pub fn param(call: &Call, index: usize, name: &str) -> Option<Value> {
+    let params: Value = serde_json::from_str(call.params.as_ref()?.get()).ok()?;
+    params.get(index).or(params.get(name)).or(params["args"].get(index)).cloned()
+}
+
+pub fn shows_pool(call: &Call) -> bool {
     match call.method.as_str() {
-        "gettxout" => param(2, "include_mempool").is_none_or(|it| it != false),
-        "getrawtransaction" => param(2, "blockhash").is_none_or(|it| !it.is_string()),
+        "gettxout" => param(call, 2, "include_mempool").is_none_or(|it| it != false),
+        "getrawtransaction" => param(call, 2, "blockhash").is_none_or(|it| !it.is_string()),
         method => method.contains("mempool") || method == "gettxspendingprevout",
     }
 }
@@ -254,7 +258,7 @@ async fn ask_when_fit(node: Node, calls: &[Call], start: Start) -> Option<Readin
             Err(error @ CallError::NoRoom) => {
                 let outcomes = vec![Err(Code::Misc.because(error.to_string())); calls.len()];
                 let (node, tips) = (node.index, [start.tip; 2]);
-                return Some(Reading { node, outcomes, tips, was_filling: false });
+                return Some(Reading { node, outcomes, tips, was_filling: false, refused: 0 });
             }
             reading => reading.ok()?,
         };
@@ -278,7 +282,7 @@ pub async fn ask(node: &Node, calls: &[Call]) -> Result<Reading, CallError> {
         it.is_filling |= was_filling;
     });
     let outcomes = replies.into_iter().map(outcome_of).collect::<Result<_, _>>()?;
-    Ok(Reading { node: node.index, outcomes, tips: [before, after], was_filling })
+    Ok(Reading { node: node.index, outcomes, tips: [before, after], was_filling, refused })
 }
 
 pub fn no_node() -> RpcError {

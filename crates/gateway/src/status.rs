@@ -50,7 +50,7 @@ pub async fn read(nodes: &Nodes, calls: &[Call]) -> Vec<Outcome> {
             let status = status.unwrap_or_default();
             heard.push(Testimony { outcome, status, tip, is_complete, is_cut_off });
         }
-        let is_done = heard.iter().all(|heard| is_sure(heard, best(heard), nodes.quorum()));
+        let is_done = heard.iter().all(|heard| is_sure(heard, best(heard), nodes));
         let wait = if is_done { nodes.head_start() } else { nodes.silence() };
         deadline = deadline.min(Instant::now() + wait);
     }
@@ -60,7 +60,20 @@ pub async fn read(nodes: &Nodes, calls: &[Call]) -> Vec<Outcome> {
 impl Testimony {
     /// Whether a node that has peers could know better. What the chain has settled needs none.
     fn is_blind(&self) -> bool {
-        self.is_cut_off && STATES[..2].iter().any(|state| self.status["state"] == *state)
+        self.is_cut_off && self.is_open()
+    }
+
+    fn is_open(&self) -> bool {
+        STATES[..2].iter().any(|state| self.status["state"] == *state)
+    }
+
+    /// Whether it has the same record and tip as `shown`, but keeps it out of its pool or is on another
+    /// rung. Either may be on an island. A record that only waits for its turn tells of no rival.
+    fn disputes(&self, shown: &Testimony) -> bool {
+        let differs = |field: &str| self.status[field] != shown.status[field];
+        let is_displaced = shown.status["state"] == "pooled" && self.status["refusal"].is_object();
+        let is_alike = self.tip == shown.tip && !differs("stamp") && !self.is_blind();
+        is_alike && (is_displaced || differs("txids") && shown.is_open() && self.is_open())
     }
 }
 
@@ -75,23 +88,25 @@ fn best(heard: &[Testimony]) -> Option<&Testimony> {
 
 /// Whether a quorum of complete nodes agree that this is the record, or that there is none. One of
 /// those has had every acknowledged change. It is not enough that they answered: "unknown" is also
-/// what a node says of a record that it has ended.
-fn is_sure(heard: &[Testimony], record: Option<&Testimony>, quorum: usize) -> bool {
+/// what a node says of a record that it has ended. For `pooled`, most nodes must have had their say.
+fn is_sure(heard: &[Testimony], record: Option<&Testimony>, nodes: &Nodes) -> bool {
     let agrees = |it: &&Testimony| match record {
         Some(record) => it.status["stamp"] == record.status["stamp"],
         None => is_not_found(&it.outcome),
     };
-    heard.iter().filter(|it| it.is_complete).filter(agrees).count() >= quorum
+    let is_pooled = record.is_some_and(|it| it.status["state"] == "pooled");
+    heard.iter().filter(|it| it.is_complete).filter(agrees).count() >= nodes.quorum()
+        && (!is_pooled || 2 * heard.iter().filter(agrees).count() > nodes.count())
         && !record.is_some_and(Testimony::is_blind)
 }
 
 fn conclude(heard: &[Testimony], nodes: &Nodes) -> Outcome {
     let record = best(heard);
-    let is_sure = is_sure(heard, record, nodes.quorum());
-    if let Some(Testimony { status, tip: Some(tip), .. }) = record {
+    let is_sure = is_sure(heard, record, nodes);
+    if let Some(shown @ Testimony { status, tip: Some(tip), .. }) = record {
         nodes.show(*tip);
         let mut merged = merge(status.clone(), heard);
-        merged["may_be_stale"] = (!is_sure).into();
+        merged["may_be_stale"] = (!is_sure || heard.iter().any(|it| it.disputes(shown))).into();
         return Ok(to_raw_value(&merged).expect("it is JSON already"));
     }
     let errors = || heard.iter().filter_map(|it| it.outcome.as_ref().err());

@@ -109,7 +109,6 @@ fn refused_by(node: &Node, coin: u32) -> Tx {
 }
 
 #[test]
-#[should_panic(expected = "known bug pool-that-refused-a-payment-is-read")]
 fn a_payment_is_not_denied_while_only_a_node_that_refused_it_is_up() {
     let network = Network::start("--nodes 2 --builders 1");
     let tx = refused_by(&network[1], 0);
@@ -119,7 +118,45 @@ fn a_payment_is_not_denied_while_only_a_node_that_refused_it_is_up() {
     network[0].kill();
     until_down(&gateway, 0);
     let is_denied = || gateway.try_call("gettxout", json!([id(&tx), 0])) == Ok(Value::Null);
-    assert!(!ever(is_denied), "known bug pool-that-refused-a-payment-is-read");
+    assert!(!ever(is_denied));
+}
+
+#[test]
+fn only_the_reads_of_a_refused_payment_are_closed_and_only_while_another_pool_may_hold_it() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let txs = [refused_by(&network[1], 0), refused_by(&network[2], 1)];
+    let gateway = network.gateway(1.., 2);
+    until_healthy(&gateway);
+    txs.iter().for_each(|tx| _ = gateway.accept([tx]));
+    let coin = |tx: &Tx| gateway.try_call("gettxout", json!([id(tx), 0]));
+    let is_null = |tx: &Tx| coin(tx) == Ok(Value::Null);
+    until("one of them", || txs.iter().any(|tx| coin(tx).is_ok()));
+    (0..20).for_each(|_| assert!(!txs.iter().any(is_null)));
+
+    // Now both pools lack the first.
+    let rival = payment(0, 9_000);
+    network[2].accept([&rival]);
+    until("a denial that both bear out", || is_null(&txs[0]));
+    network[2].kill();
+    until_down(&gateway, 1);
+    until("the other reads", || is_null(&payment(7, 1_000)) && coin(&txs[1]).is_ok());
+}
+
+#[test]
+#[should_panic(expected = "known bug pool-that-refused-a-payment-is-read")]
+fn a_coin_is_not_called_unspent_by_a_node_that_refused_its_spender() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let parent = refused_by(&network[1], 0);
+    let child = child_of(&parent, 0, 500);
+    let gateway = network.gateway(0.., 2);
+    until_healthy(&gateway);
+    gateway.accept([&parent, &child]);
+    network[0].kill();
+    until_down(&gateway, 0);
+    let is_unspent = |it: Value| it[0]["spendingtxid"].is_null();
+    let coins = json!([[{"txid": id(&parent), "vout": 0}]]);
+    let is_wrong = || gateway.try_call("gettxspendingprevout", coins.clone()).is_ok_and(is_unspent);
+    assert!(!ever(is_wrong), "known bug pool-that-refused-a-payment-is-read");
 }
 
 #[test]
@@ -159,13 +196,12 @@ fn displaced_but_on_an_island() -> (Network, Tap, Node, Tx) {
 }
 
 #[test]
-#[should_panic(expected = "known bug node-on-an-island-hides-a-rival")]
 fn a_node_on_an_island_does_not_overrule_one_that_has_seen_a_rival() {
     let (_network, _far, gateway, tx) = displaced_but_on_an_island();
     let is_surely_pooled = |it: Value| it["state"] == "pooled" && it["may_be_stale"] == false;
     let is_wrong =
         || gateway.try_call("getpackagestatus", json!([id(&tx)])).is_ok_and(is_surely_pooled);
-    assert!(!ever(is_wrong), "known bug node-on-an-island-hides-a-rival");
+    assert!(!ever(is_wrong));
 }
 
 #[test]
@@ -173,5 +209,27 @@ fn a_node_on_an_island_does_not_overrule_one_that_has_seen_a_rival() {
 fn the_pool_of_a_node_on_an_island_is_not_read_while_another_has_seen_a_rival() {
     let (_network, _far, gateway, tx) = displaced_but_on_an_island();
     let is_stale = || gateway.try_call("getrawmempool", json!([])) == Ok(ids([&tx]));
+    assert!(!ever(is_stale), "known bug node-on-an-island-hides-a-rival");
+}
+
+#[test]
+#[should_panic(expected = "known bug node-on-an-island-hides-a-rival")]
+fn an_island_is_not_preferred_to_a_node_that_has_restarted_since_it_saw_a_rival() {
+    let (network, _far, gateway, tx) = displaced_but_on_an_island();
+    // It must hear of the rival before it gets its record back.
+    gateway.kill();
+    network[1].kill();
+    network[1].wipe();
+    network[1].spawn_with("--set peers.outbound=0");
+    until("the restart", || network[1].try_call("assumeready", json!([])).is_ok());
+    let peer = contacts(&network)[0];
+    _ = network[1].try_call("addnode", json!([format!("{}@{}", peer.id, peer.address), "add"]));
+    until("the rival", || network[1].holds([&payment(0, 9_000)]));
+    gateway.start();
+    until("the refusal", || network[1].call("getblockchaininfo", json!([]))["refused"] == 1);
+    until_healthy(&gateway);
+    // This read is as quick at either node.
+    let is_stale =
+        || gateway.try_call("gettxout", json!([id(&tx), 0])).is_ok_and(|it| !it.is_null());
     assert!(!ever(is_stale), "known bug node-on-an-island-hides-a-rival");
 }
