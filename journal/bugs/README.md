@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-253 of 290 are fixed.
+256 of 294 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -111,6 +111,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [health-and-alerts-stay-silent](health-and-alerts-stay-silent.md) | 2 | wrong answer | fixed |
 | [hearsay-is-forgotten](hearsay-is-forgotten.md) | 2 | wrong answer | fixed |
 | [hung-disk-is-healthy](hung-disk-is-healthy.md) | 2 | wrong answer | fixed |
+| [island-makes-a-status-sure](island-makes-a-status-sure.md) | 2 | wrong answer | fixed |
 | [ladder-is-called-unconnected](ladder-is-called-unconnected.md) | 2 | wrong answer | fixed |
 | [ldk-example-skips-blocks](ldk-example-skips-blocks.md) | 2 | wrong answer | fixed |
 | [listing-ends-early](listing-ends-early.md) | 2 | wrong answer | fixed |
@@ -122,8 +123,10 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [paging-skips-across-nodes](paging-skips-across-nodes.md) | 2 | wrong answer | fixed |
 | [paused-gateway-forgets-hearsay](paused-gateway-forgets-hearsay.md) | 2 | wrong answer | fixed |
 | [peerless-node-overrules-a-status](peerless-node-overrules-a-status.md) | 2 | wrong answer | fixed |
+| [peerless-node-wins-a-read-by-finding](peerless-node-wins-a-read-by-finding.md) | 2 | wrong answer | fixed |
 | [pool-is-read-while-it-refills](pool-is-read-while-it-refills.md) | 2 | wrong answer | fixed |
 | [pool-that-refused-a-payment-is-read](pool-that-refused-a-payment-is-read.md) | 2 | wrong answer | **open** |
+| [refused-payment-is-denied](refused-payment-is-denied.md) | 2 | wrong answer | fixed |
 | [restart-shortens-a-ladders-hold](restart-shortens-a-ladders-hold.md) | 2 | wrong answer | fixed |
 | [restarted-nodes-list-too-little](restarted-nodes-list-too-little.md) | 2 | wrong answer | fixed |
 | [short-bump-is-judged-by-a-node-that-lacks-its-package](short-bump-is-judged-by-a-node-that-lacks-its-package.md) | 2 | wrong answer | **open** |
@@ -239,6 +242,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [flood-fills-a-builder-s-downlink](flood-fills-a-builder-s-downlink.md) | 3 | broken promise | **open** |
 | [full-relay-fetches-what-it-cannot-hold](full-relay-fetches-what-it-cannot-hold.md) | 3 | broken promise | fixed |
 | [gateway-gives-up-just-before-a-repair](gateway-gives-up-just-before-a-repair.md) | 3 | broken promise | fixed |
+| [gateway-is-healthy-without-peers](gateway-is-healthy-without-peers.md) | 3 | broken promise | **open** |
 | [gateway-is-slow-to-see-a-reboot](gateway-is-slow-to-see-a-reboot.md) | 3 | broken promise | fixed |
 | [gossip-overtakes-a-parcel](gossip-overtakes-a-parcel.md) | 3 | broken promise | fixed |
 | [hung-source-holds-up-a-refill](hung-source-holds-up-a-refill.md) | 3 | broken promise | fixed |

@@ -98,9 +98,14 @@ impl Reader {
             }
             deadline.get_or_insert(Instant::now() + self.nodes.patience());
         }
+        // A node without peers may find a transaction only because it has heard of no rival.
+        let is_peerless = |it: &Reading| gaps(&self.nodes.get(it.node)).0;
+        let has_witness =
+            start.shows_pool && readings.iter().any(|it| !is_peerless(it) && it.unable() == 0);
         // What a later tip lacks is not looked for on an earlier one.
         let rank = |it: &Reading| {
-            (it.tips[0].work, Reverse((it.not_found(), is_second_best(it))), it.unable())
+            let faults = (has_witness && is_peerless(it), it.not_found(), is_second_best(it));
+            (it.tips[0].work, Reverse(faults), it.unable())
         };
         let best = readings.into_iter().max_by_key(rank);
         if let Some(reading) = best.as_ref().filter(|it| only.is_none() && it.not_found() == 0) {

@@ -4,9 +4,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use ferro_chain::Tx;
+use ferro_rpc::client::CallError;
 use serde_json::{Value, json};
 
-use crate::gateway::{knows, until_down, until_healthy};
+use crate::gateway::{health, knows, until_down, until_healthy};
 use crate::gateway_reads::{FAR, cut_off};
 use crate::harness::*;
 use crate::peers::contacts;
@@ -37,6 +38,24 @@ fn a_node_without_peers_does_not_overrule_those_that_have_seen_a_rival() {
         assert!(sure(&displaced).is_none_or(is_waiting));
         assert!(sure(&parent).is_none_or(|it| it["txids"] == ids([&parent, &rungs[1]])));
     }
+}
+
+#[test]
+fn a_node_without_peers_does_not_win_a_read_by_finding_what_a_rival_has_displaced() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let gateway =
+        network.gateway_with_patience(&[1, 2].map(|at| network[at].entry.clone()), 1, 4_000);
+    until_healthy(&gateway);
+    let [tx, rival] = [2_000, 9_000].map(|fee_sat| payment(0, fee_sat));
+    gateway.accept([&tx]);
+    network.until_all("the payment", |node| node.holds([&tx]));
+    cut_off(&network[2]);
+    network[0].accept([&rival]);
+    until("the rival", || network[1].holds([&rival]));
+    let entry = || gateway.try_call("getmempoolentry", json!([id(&tx)]));
+    let is_denied = || matches!(entry(), Err(CallError::Rpc(error)) if error.code == -5);
+    until("the gateway to hear of the cut", is_denied);
+    (0..20).for_each(|_| assert!(entry().is_err()));
 }
 
 #[test]
@@ -108,6 +127,11 @@ fn refused_by(node: &Node, coin: u32) -> Tx {
     payment(coin, 2_000)
 }
 
+/// A node that is behind with the last change is not asked once another has refused.
+fn until_accepted(gateway: &Node, tx: &Tx) {
+    until("the payment", || gateway.submit([tx])["package_msg"] == "success");
+}
+
 #[test]
 fn a_payment_is_not_denied_while_only_a_node_that_refused_it_is_up() {
     let network = Network::start("--nodes 2 --builders 1");
@@ -127,7 +151,7 @@ fn only_the_reads_of_a_refused_payment_are_closed_and_only_while_another_pool_ma
     let txs = [refused_by(&network[1], 0), refused_by(&network[2], 1)];
     let gateway = network.gateway(1.., 2);
     until_healthy(&gateway);
-    txs.iter().for_each(|tx| _ = gateway.accept([tx]));
+    txs.iter().for_each(|tx| until_accepted(&gateway, tx));
     let coin = |tx: &Tx| gateway.try_call("gettxout", json!([id(tx), 0]));
     let is_null = |tx: &Tx| coin(tx) == Ok(Value::Null);
     until("one of them", || txs.iter().any(|tx| coin(tx).is_ok()));
@@ -166,7 +190,7 @@ fn no_payment_is_left_out_when_each_node_has_refused_another() {
     let txs = [refused_by(&network[1], 0), refused_by(&network[2], 1)];
     let gateway = network.gateway(1.., 2);
     until_healthy(&gateway);
-    txs.iter().for_each(|tx| _ = gateway.accept([tx]));
+    txs.iter().for_each(|tx| until_accepted(&gateway, tx));
     let lacks_one = |pool: Value| txs.iter().any(|tx| !pool.to_string().contains(&id(tx)));
     let is_short = || gateway.try_call("getrawmempool", json!([])).is_ok_and(lacks_one);
     assert!(!ever(is_short), "known bug pool-that-refused-a-payment-is-read");
@@ -232,4 +256,16 @@ fn an_island_is_not_preferred_to_a_node_that_has_restarted_since_it_saw_a_rival(
     let is_stale =
         || gateway.try_call("gettxout", json!([id(&tx), 0])).is_ok_and(|it| !it.is_null());
     assert!(!ever(is_stale), "known bug node-on-an-island-hides-a-rival");
+}
+
+#[test]
+#[should_panic(expected = "known bug gateway-is-healthy-without-peers")]
+fn a_gateway_warns_when_none_of_its_nodes_has_a_peer() {
+    let network = Network::start("--nodes 3 --builders 1");
+    network[1..].iter().for_each(cut_off);
+    let has_none = |node: &Node| node.call("getpeerinfo", json!([])) == json!([]);
+    until("the cut", || network[1..].iter().all(has_none));
+    let gateway = network.gateway(1.., 2);
+    let is_ok = || health(&gateway).1["status"] == "ok";
+    assert!(!ever(is_ok), "known bug gateway-is-healthy-without-peers");
 }
