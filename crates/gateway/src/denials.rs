@@ -8,10 +8,17 @@ use futures_util::future::join_all;
 use serde_json::{Value, json};
 
 use crate::nodes::{Call, Node, Outcome};
-use crate::reads::{Reader, Reading, ask, is_not_found, param, shows_pool};
+use crate::reads::{Reader, Reading, ask, is_not_found, no_node, param, shows_pool};
 
-/// `reading`, without the denials that another node might contradict.
-pub async fn check(reader: &Reader, calls: &[Call], mut reading: Reading) -> Reading {
+/// The answers of one node, without the denials that another might contradict.
+pub async fn read(reader: &Reader, calls: &[Call]) -> Vec<Outcome> {
+    match reader.reading(calls, None).await {
+        Some(reading) => reader.show(check(reader, calls, reading).await),
+        None => vec![Err(no_node()); calls.len()],
+    }
+}
+
+async fn check(reader: &Reader, calls: &[Call], mut reading: Reading) -> Reading {
     if reading.refused == 0 || reader.nodes.count() == 1 {
         return reading;
     }

@@ -26,7 +26,7 @@ use crate::reads::Reader;
 use crate::report::{self, Changes};
 use crate::stamps::Stamps;
 use crate::writes::Writer;
-use crate::{paging, polls, status};
+use crate::{denials, paging, polls, status};
 
 /// Neighbouring changes in a client's batch go to the nodes together, and share a sync there.
 const CHANGES_AT_ONCE: usize = 256;
@@ -150,7 +150,7 @@ impl Gateway {
                 outcomes
             }
             Kind::Status => status::read(&self.reader.nodes, calls).await,
-            Kind::Read | Kind::LargeRead => self.reader.read(calls).await,
+            Kind::Read | Kind::LargeRead => denials::read(&self.reader, calls).await,
             Kind::Other => vec![self.answer(&calls[0]).await],
         }
     }

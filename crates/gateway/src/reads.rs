@@ -11,7 +11,6 @@ use futures_util::stream::FuturesUnordered;
 use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use crate::denials;
 use crate::nodes::{Call, Debts, Info, Node, Nodes, Outcome, Tip, View, outcome_of};
 
 /// Carries out the calls that change nothing.
@@ -61,7 +60,7 @@ impl Reader {
     /// All the answers come from one node, so they are in order as they would be there.
     pub async fn read(&self, calls: &[Call]) -> Vec<Outcome> {
         match self.reading(calls, None).await {
-            Some(reading) => self.show(denials::check(self, calls, reading).await),
+            Some(reading) => self.show(reading),
             None => vec![Err(no_node()); calls.len()],
         }
     }
