@@ -6,12 +6,13 @@ use std::thread;
 use std::time::Duration;
 
 use ferro_chain::Tx;
+use ferro_chain::wallet::{TxBuilder, Utxo};
 use serde_json::{Value, json};
 
 use crate::gateway::{knows, until_healthy};
 use crate::gateway_reads::{batch, cut_off};
 use crate::harness::*;
-use crate::tap::{Gate, with_guard};
+use crate::tap::{Gate, Tap, with_guard};
 
 fn submissions(txs: &[&Tx]) -> Vec<(&'static str, Value)> {
     txs.iter().map(|tx| ("submitpackage", json!([hexes([*tx])]))).collect()
@@ -161,7 +162,6 @@ fn a_batch_may_have_to_be_sent_again_for_each_of_its_calls() {
 }
 
 #[test]
-#[should_panic(expected = "known bug batch-is-run-twice-behind-an-unseen-package")]
 fn a_batch_keeps_its_order_when_only_one_node_overrules_its_first_call() {
     let network = Network::start("--nodes 3 --builders 1");
     let nodes = &network[1..];
@@ -173,8 +173,63 @@ fn a_batch_keeps_its_order_when_only_one_node_overrules_its_first_call() {
     let [old, bump, parent] = [payment(0, 2_000), payment(0, 9_000), payment(1, 2_000)];
     nodes[0].accept([&old]);
     let replies = batch(&gateway, &submissions(&[&bump, &child_of(&parent, 0, 500), &parent]));
-    assert_ne!(
-        replies[1]["package_msg"], "success",
-        "known bug batch-is-run-twice-behind-an-unseen-package"
-    );
+    assert_ne!(replies[1]["package_msg"], "success");
+}
+
+#[test]
+fn a_batch_keeps_its_order_when_gossip_overtakes_it_on_the_way_to_one_node() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let late = Tap::new(&network[2], "submitpackage", Duration::from_millis(1_500));
+    let gateway = network.gateway_with_patience(&[network[1].entry.clone(), late.entry], 2, 10_000);
+    until_healthy(&gateway);
+    let [parent, old, bump] = [payment(0, 2_000), payment(1, 2_000), payment(1, 9_000)];
+    let replies =
+        batch(&gateway, &submissions(&[&child_of(&parent, 0, 500), &parent, &old, &bump]));
+    let verdicts: Vec<_> = replies.iter().map(|it| &it["package_msg"]).collect();
+    assert_eq!(verdicts, ["bad-txns-inputs-missingorspent", "success", "success", "success"]);
+}
+
+#[test]
+fn the_rest_of_a_batch_goes_at_once_when_a_node_has_held_up_its_first_part() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let counted = Tap::new(&network[1], "submitpackage", Duration::ZERO);
+    let stuck = Tap::new(&network[2], "submitpackage", Duration::from_secs(600));
+    let gateway = network.gateway_with_patience(&[counted.entry.clone(), stuck.entry], 2, 400);
+    until_healthy(&gateway);
+    let bumps = Vec::from_iter((1..=8).map(|it| payment(0, 2_000 * it)));
+    RUNTIME.block_on(gateway.client.batch(submissions(&Vec::from_iter(&bumps)))).unwrap();
+    assert!(counted.count() < bumps.len(), "each has waited for the one before it");
+}
+
+/// The verdict on a payment that is too cheap, until the call behind it evicts its rival through
+/// another coin. The batch begins with a bump of `payment(0, 2_000)`.
+fn verdict_before_an_eviction(gateway: &Node, meanwhile: impl FnOnce()) -> Value {
+    until_healthy(gateway);
+    gateway.accept([&TxBuilder::new([1, 2].map(Utxo::genesis)).fee_sat(5_000).build()]);
+    meanwhile();
+    let [bump, cheap, evicting] = [payment(0, 9_000), payment(1, 1_000), payment(2, 20_000)];
+    batch(gateway, &submissions(&[&bump, &cheap, &evicting]))[1]["package_msg"].take()
+}
+
+#[test]
+fn calls_that_share_no_coin_keep_their_order_behind_one_that_every_node_overrules() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let nodes = &network[1..];
+    save_unheard_of(nodes, &[payment(0, 2_000)]);
+    nodes.iter().for_each(cut_off);
+    let gateway = network.gateway(1.., 2);
+    assert_eq!(verdict_before_an_eviction(&gateway, || {}), "insufficient fee");
+}
+
+#[test]
+#[should_panic(expected = "known bug batch-is-run-twice-behind-an-unseen-package")]
+fn calls_that_share_no_coin_keep_their_order_behind_one_that_only_one_node_overrules() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let nodes = &network[1..];
+    let unheard = with_guard(&nodes[0], |request| !request.contains("sharemarks"));
+    let uncopied = with_guard(&nodes[1], |request| !request.contains("importpackage"));
+    let gateway = network.gateway_with_patience(&[unheard, uncopied], 2, 4_000);
+    let verdict =
+        verdict_before_an_eviction(&gateway, || drop(nodes[0].accept([&payment(0, 2_000)])));
+    assert_ne!(verdict, "success", "known bug batch-is-run-twice-behind-an-unseen-package");
 }

@@ -2,6 +2,7 @@
 
 mod aftermath;
 mod judges;
+mod parts;
 mod round;
 mod rulings;
 mod tally;
@@ -35,10 +36,20 @@ impl Writer {
     }
 
     /// Makes `calls` in order, and returns what the client is told of each.
-    ///
+    pub async fn write(&self, calls: &[Call]) -> Vec<Outcome> {
+        let (mut outcomes, start) = (Vec::new(), Instant::now());
+        while let rest @ [_, ..] = &calls[outcomes.len()..] {
+            // Each part may wait for a node that hangs, and a rescue may be in the last.
+            let has_time = start.elapsed() < self.nodes.silence();
+            let len = if has_time { parts::first_len(rest) } else { rest.len() };
+            outcomes.extend(self.write_part(&rest[..len]).await);
+        }
+        outcomes
+    }
+
     /// A call is shown other changes only while its client waits. Once it has been answered or given
     /// up, such a change may be that client's own next call, which must stand.
-    pub async fn write(&self, calls: &[Call]) -> Vec<Outcome> {
+    async fn write_part(&self, calls: &[Call]) -> Vec<Outcome> {
         let nodes: Vec<_> = self.nodes.all().collect();
         let urls: Vec<_> = nodes.iter().map(|node| node.url()).collect();
         let (mut outcomes, mut were_tried) = (Vec::new(), vec![false; calls.len()]);
