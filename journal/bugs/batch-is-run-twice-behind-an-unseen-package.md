@@ -24,7 +24,7 @@ Four cures were built. Each was given batches through two nodes, with one that o
 | Cure | Behind an overruled call | With a late node | What else it did |
 |---|---|---|---|
 | None | 4 of 5 wrong | 3 of 3 wrong | |
-| Repeat only what no node may have saved | 4 wrong | 3 wrong | A repeated bump came after its own bump. Both got -20, and both stayed open. |
+| Repeat only what no node may have saved | 4 wrong | 3 wrong | Of two bumps, the first was repeated after the second. Both got -20, and both stayed open. |
 | Repeat only what no node has judged, and the overruled call; copy the rest | 2 wrong | 3 wrong | The same. |
 | Send each call alone | none wrong | none wrong | 256 unrelated payments took 1.0 s in place of 0.04 s. Each call waits for a node that hangs, and holds up the rescues behind it. |
 | Cut the batch where its calls are related | 1 wrong | 1 wrong | Kept. |

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferro_rpc::client::CallError;
 use ferro_rpc::unix_us;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::nodes::{Call, Info, Node};
 
@@ -42,6 +42,9 @@ pub async fn run(node: Node) {
                     (it.is_up, it.is_filling, it.clock_offset_s) =
                         (true, unjudged > 0, clock_offset_s);
                     it.is_peerless = warnings.iter().any(|warning| warning.contains("no peers"));
+                    if !before.is_up && it.outages > 0 || before.is_peerless && !it.is_peerless {
+                        it.rejoined_at = Some(Instant::now());
+                    }
                     warnings.retain(|warning| warning.contains("packages"));
                     it.saving_troubles = warnings;
                     // A read may have brought a later tip meanwhile.

@@ -9,9 +9,10 @@ use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use serde_json::{Value, json};
 
-use crate::gateway::{knows, until_healthy};
+use crate::gateway::{knows, until_down, until_healthy};
 use crate::gateway_reads::{batch, cut_off};
 use crate::harness::*;
+use crate::peers::contacts;
 use crate::tap::{Gate, Tap, with_guard};
 
 fn submissions(txs: &[&Tx]) -> Vec<(&'static str, Value)> {
@@ -232,4 +233,72 @@ fn calls_that_share_no_coin_keep_their_order_behind_one_that_only_one_node_overr
     let verdict =
         verdict_before_an_eviction(&gateway, || drop(nodes[0].accept([&payment(0, 2_000)])));
     assert_ne!(verdict, "success", "known bug batch-is-run-twice-behind-an-unseen-package");
+}
+
+#[test]
+fn a_node_without_peers_does_not_accept_what_another_refuses_for_a_rival() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let [sound, cut] = [&network[1], &network[2]];
+    cut_off(cut);
+    until("the cut", || cut.call("getblockchaininfo", json!([])).to_string().contains("no peers"));
+    let rival = payment(0, 8_000);
+    network[0].accept([&rival]);
+    until("the rival", || sound.holds([&rival]));
+    let gateway =
+        network.gateway_with_patience(&[cut.entry.clone(), sound.entry.clone()], 2, 4_000);
+    until_healthy(&gateway);
+    gateway.refuse("insufficient fee", [&payment(0, 2_000)]);
+    gateway.accept([&payment(0, 20_000)]);
+    sound.kill();
+    until_down(&gateway, 1);
+    let tx = payment(1, 2_000);
+    assert_eq!(gateway.error("submitpackage", json!([hexes([&tx])])).code, -20);
+    assert!(knows(cut, &tx), "with no other to go first, it is still given a rescue");
+}
+
+/// A gateway to nodes 1 and 2, which both have peers. A rival of 8,000 sat has reached only the first.
+fn with_a_rival_on_one_side() -> (Network, Node) {
+    let network = Network::start("--nodes 4 --builders 1 --courier off");
+    network.iter().for_each(Node::kill);
+    [0, 3].into_iter().for_each(|at| start_beside(&network, at, None));
+    [(1, 0), (2, 3)].into_iter().for_each(|(at, peer)| start_beside(&network, at, Some(peer)));
+    let entries = [1, 2].map(|at| network[at].entry.clone());
+    let gateway = network.gateway_with_patience(&entries, 2, 4_000);
+    until_healthy(&gateway);
+    let rival = payment(0, 8_000);
+    network[0].accept([&rival]);
+    until("the rival", || network[1].holds([&rival]));
+    (network, gateway)
+}
+
+/// Starts a node that dials nobody but `peer`.
+fn start_beside(network: &Network, at: usize, peer: Option<usize>) {
+    let node = &network[at];
+    node.spawn_with("--set peers.outbound=0");
+    until("the start", || node.try_call("assumeready", json!([])).is_ok());
+    if let Some(peer) = peer.map(|it| contacts(network)[it]) {
+        node.call("addnode", json!([format!("{}@{}", peer.id, peer.address), "add"]));
+        until("the link", || node.call("getpeerinfo", json!([])) != json!([]));
+    }
+}
+
+#[test]
+fn a_node_that_has_just_restarted_does_not_accept_what_another_refuses_for_a_rival() {
+    let (network, gateway) = with_a_rival_on_one_side();
+    network[2].kill();
+    until_down(&gateway, 1);
+    start_beside(&network, 2, Some(3));
+    until_healthy(&gateway);
+    gateway.refuse("insufficient fee", [&payment(0, 2_000)]);
+}
+
+#[test]
+#[should_panic(expected = "known bug node-that-lacks-a-rival-overrules-a-refusal")]
+fn a_node_on_an_island_does_not_accept_what_another_refuses_for_a_rival() {
+    let (_network, gateway) = with_a_rival_on_one_side();
+    let reply = gateway.call("submitpackage", json!([hexes([&payment(0, 2_000)])]));
+    assert_ne!(
+        reply["package_msg"], "success",
+        "known bug node-that-lacks-a-rival-overrules-a-refusal"
+    );
 }

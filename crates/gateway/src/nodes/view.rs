@@ -77,6 +77,8 @@ pub struct Standing {
     pub saving_troubles: Vec<String>,
     /// Whether it says that it has no peers. Then its pool hears of no rival.
     pub is_peerless: bool,
+    /// When it last came back from an outage, or found peers again.
+    pub rejoined_at: Option<Instant>,
     /// The records that it is known to lack. Those not yet compared are not counted.
     pub missing: u64,
     /// Why its last repair did not give it all, if it did not.

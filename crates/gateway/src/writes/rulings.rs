@@ -2,7 +2,7 @@
 //!
 //! A node that lacks an acknowledged package would accept a bump of it that pays too little. That
 //! record would spread and end the right one. So such a node waits until it has caught up, or until
-//! one that lacks nothing has ruled.
+//! one that lacks nothing has ruled. One whose pool may lack a stranger's rival also lets another go first.
 
 use std::time::Duration;
 
@@ -14,6 +14,8 @@ use crate::nodes::Node;
 
 /// How often a call that waits for an informed node looks at the nodes.
 pub const CHECK_PERIOD: Duration = Duration::from_millis(20);
+/// How long a node that has rejoined is given to fetch its peers' pools. For 100,000 payments it needs 3 s.
+const POOL_FETCH: Duration = Duration::from_secs(30);
 
 /// What the nodes that lack nothing have said in one round. Clones share it.
 #[derive(Clone)]
@@ -54,8 +56,21 @@ impl Rulings {
     }
 
     /// Waits until `node` may be asked, and returns the refusals of the calls that it must not be given.
-    /// If no informed node answers, a rescue is better off with the others than with none.
     pub async fn bars_for(&self, node: &Node) -> Vec<Option<Answer>> {
+        let bars = self.bars_for_missed_changes(node).await;
+        let own = deafness(node);
+        let knows_better = |it: Node| deafness(&it) < own && self.may_rule_soon(&it);
+        if !node.nodes.all().any(knows_better) {
+            return bars;
+        }
+        // It gives up sooner than the others do, since it may have the change that they are waiting for.
+        let mut bars = self.bars.subscribe();
+        _ = timeout(node.nodes.silence() / 2, bars.wait_for(|it| !it.is_empty())).await;
+        self.bars.borrow().clone()
+    }
+
+    /// If no informed node answers, a rescue is better off with the others than with none.
+    async fn bars_for_missed_changes(&self, node: &Node) -> Vec<Option<Answer>> {
         if self.is_informed(node) {
             return Vec::new();
         }
@@ -104,4 +119,12 @@ impl Rulings {
 /// Whether `node` has been refilled, and has offered its pool what it was given.
 fn is_current(node: &Node) -> bool {
     node.nodes.view(|view| view.all[node.index].is_current && !view.all[node.index].is_filling)
+}
+
+/// The higher this is, the likelier the pool of `node` is to lack what strangers have sent.
+fn deafness(node: &Node) -> (bool, Option<Instant>) {
+    node.nodes.view(|view| {
+        let it = &view.all[node.index];
+        (it.is_peerless, it.rejoined_at.filter(|at| at.elapsed() < POOL_FETCH))
+    })
 }

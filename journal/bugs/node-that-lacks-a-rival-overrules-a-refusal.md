@@ -1,0 +1,23 @@
+# node-that-lacks-a-rival-overrules-a-refusal
+
+- **State:** open
+- **Rank:** 2
+- **Kind:** wrong answer
+- **Found by:** the author of the fix for peerless-node-overrules-two-refusals, by reading
+- **Cases:** none
+- **Tests:** `a_node_on_an_island_does_not_accept_what_another_refuses_for_a_rival`
+
+## Known issue
+
+A gateway can answer `success` in place of a quote, if one of its nodes has peers but lacks a rival that the others have. A cheap bump can then end a ladder that has climbed on the others. That node is on an island, or has yet to hear of the rival, or is still fetching its pool after a restart that the gateway did not see or that was over 30 s ago. A node that has no peers or has just restarted can do the same, if the others take over half a second to judge. After a success, go by `builders` in the status.
+
+## Cause
+
+One node that accepts is enough. The gateway [lets another go first](peerless-node-overrules-two-refusals.md) only if it has seen a node lose its peers or go down, and waits no longer than a rescue can afford.
+
+## Tried
+
+The gateway was made not to copy a record while any node had answered with a quote. With one of two nodes on an island, three tries of a pinned payment each got -20, and repair still put it on both nodes within 2 s.
+A node that accepts has saved the package, so no refusal can be true after that.
+
+It also gave -20 to a good payment, when one node's pool had kept an abandoned rival. The answers do not say which pool is the wrong one. The change was not kept.

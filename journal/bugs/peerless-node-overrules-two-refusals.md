@@ -1,0 +1,27 @@
+# peerless-node-overrules-two-refusals
+
+- **State:** fixed
+- **Rank:** 1
+- **Kind:** wrong answer
+- **Found by:** a tester of the clients and connectors
+- **Cases:** none
+- **Tests:** `a_node_without_peers_does_not_accept_what_another_refuses_for_a_rival`, `a_node_that_has_just_restarted_does_not_accept_what_another_refuses_for_a_rival`
+
+## How it showed
+
+One of a gateway's three nodes had no peers. A pinned rescue got `success` in place of a quote, so its wallet did not bump. A child of 3,000 sat ended a ladder that had climbed to 20,000 on the other two, and a pin then confirmed.
+For 2.4 s after a node restarted beside a pool of 106,000, every pinned rescue got `success` too: 121 in three restarts.
+
+## Cause
+
+That node's pool lacked the rival. It had every record, so it was asked at once. One node that accepts is enough, and its record was copied to those that had refused.
+
+## Fix
+
+A node that has no peers, or has come back or found peers in the last 30 s, [lets another rule first](../../crates/gateway/src/writes/rulings.rs), if one on the tip has had peers for longer. It is not given what that one refuses, unless for missing inputs.
+The tester's cases now get the same quotes as without the fault, and none of 688 pinned rescues got `success` in three restarts.
+
+## Cost
+
+Such a node is asked one round trip later, or half a second later if the others hang. For that time, the gateway refuses a package that only its pool would have taken.
+[A node that lacks a rival for another reason](node-that-lacks-a-rival-overrules-a-refusal.md) still overrules the rest.
