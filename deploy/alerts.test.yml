@@ -44,6 +44,14 @@ tests:
               summary: A ladder is unconfirmed and on its top rung. Blocks left, 2.
       - { alertname: FerroDeadlineNear, eval_time: 5m }
 
+  - name: a start has yet to see that an old ladder has confirmed
+    interval: 1m
+    input_series:
+      - { series: 'ferro_saved_nearest_deadline_blocks', values: Inf -5 Inf }
+      - { series: 'ferro_ready', values: 1 0 1 }
+    alert_rule_test:
+      - { alertname: FerroDeadlineNear, eval_time: 1m }
+
   - name: receipts on their way are quiet, and a pin at the builders is not
     interval: 1m
     input_series:

@@ -12,7 +12,8 @@ groups:
           summary: The node is down or catching up, so nothing looks after its saved packages.
 
       - alert: FerroDeadlineNear
-        expr: ferro_saved_nearest_deadline_blocks <= 2
+        # A node that is starting has yet to find which of its ladders have confirmed.
+        expr: ferro_saved_nearest_deadline_blocks <= 2 unless ferro_ready == 0
         labels: { severity: page }
         annotations:
           summary: A ladder is unconfirmed and on its top rung. Blocks left, {{ $value }}.

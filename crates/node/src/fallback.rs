@@ -1,6 +1,7 @@
 //! A payment goes by courier after all, unless the builders show that gossip has brought it to them.
 
-use ferro_relay::courier::{Contents, ParcelId};
+use ferro_chain::Tx;
+use ferro_relay::courier::{Contents, ParcelId, Priority};
 
 use crate::Node;
 
@@ -17,7 +18,13 @@ impl Node {
         } else {
             // A node that is short of CPU was slow to save it and will be slow to send it. Gossip gets that much less.
             let since = self.clock.now.earlier_by(2 * self.gossip.lasting_grace());
+            let pays = |tx: &Tx| self.pool.chunk_feerate(self.pool.key_of(&tx.txid())?);
+            let worst = || contents.txs.iter().map(|tx| pays(tx).map(Priority::from)).min()?;
+            let priority = if is_new { None } else { worst() };
             self.monitor.watch(id, contents, is_new, since);
+            if let Some(priority) = priority {
+                self.monitor.raise(id, priority, since);
+            }
         }
     }
 

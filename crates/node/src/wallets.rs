@@ -166,7 +166,15 @@ impl Node {
                     self.drive_gossip(|gossip, context| gossip.express(&txs, context));
                 }
                 Effect::Resume(id, contents) => self.courier.resume(id, contents),
-                Effect::Retry(id) => self.courier.retry(id),
+                Effect::Retry(id) => {
+                    self.courier.retry(id);
+                    // A builder counts itself, so it may have been the one that was lacking.
+                    if self.is_builder()
+                        && let Some(news) = self.courier.delivery(id, self.clock.now)
+                    {
+                        self.held_news.entry(id).or_insert(news);
+                    }
+                }
                 Effect::Forget(id) => {
                     self.monitor.forget(id);
                     self.courier.forget(id);

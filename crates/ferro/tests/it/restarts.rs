@@ -108,3 +108,38 @@ fn a_directory_that_was_bound_by_mistake_opens_if_the_refusal_is_followed() {
     network[0].start();
     until("the payment", || network[0].holds([&saved]));
 }
+
+#[test]
+fn a_node_whose_saved_files_are_deleted_acknowledges_nothing_until_it_is_restarted() {
+    let network = Network::solo();
+    let node = &network[0];
+    node.accept(&rescue(0, 1, 5_000));
+    for file in fs::read_dir(node.entry.datadir.join("saved")).unwrap() {
+        fs::remove_file(file.unwrap().path()).unwrap();
+    }
+    let later = rescue(2, 3, 5_000);
+    node.refuse("storage-failed", &later);
+    assert_eq!(node.http("GET /health", "", "").status, 503);
+
+    node.kill();
+    node.start();
+    node.accept(&later);
+}
+
+#[test]
+fn a_node_that_has_stopped_pruning_still_says_which_blocks_it_lacks() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let relay = &network[1];
+    relay.kill();
+    relay.spawn_with("--set chain.keep_blocks=24");
+    until("the start", || relay.answers());
+    let first = network.mine(1).remove(0);
+    (0..40).for_each(|_| _ = network.mine(1));
+    until("pruning", || relay.try_call("getblock", json!([first])).is_err());
+    network.mine(1);
+    relay.call("stop", json!([]));
+    relay.until_gone();
+    relay.start();
+    let info = relay.call("getblockchaininfo", json!([]));
+    assert!(info["pruned"] == true && info["pruneheight"].as_u64() > Some(1), "{info}");
+}

@@ -85,6 +85,27 @@ fn events_tell_a_packages_story_across_dropped_connections() {
 }
 
 #[test]
+fn a_builder_does_not_call_a_package_delivered_until_it_holds_it_too() {
+    let network = Network::start("--nodes 2 --builders 2");
+    let (own, other) = (&network[0], &network[1]);
+    let package @ [parent, child] = &rescue(0, 1, 10_000);
+    let mut events = Events::open(own, &format!("?txid={}", id(child)), None);
+    other.call("setnetworkactive", json!([false]));
+    own.accept(package);
+    // The rival cannot enter the other builder, which holds a dearer spender of its second coin.
+    other.accept([&payment(2, 50_050)]);
+    let rival = bump(parent, 2, 50_000).build();
+    own.accept([&rival]);
+    events.next("displaced");
+    other.call("setnetworkactive", json!([true]));
+    until("the receipt", || own.status(child)["builders"]["holding"] == 1);
+
+    own.accept([&payment(2, 90_000)]);
+    assert_eq!(events.next_of(&["restored", "delivered"])["event"], "restored");
+    events.next("delivered");
+}
+
+#[test]
 fn metrics_total_the_replacements_that_came_from_peers() {
     let network = Network::start("--nodes 2 --builders 1");
     let (builder, wallet) = (&network[0], &network[1]);

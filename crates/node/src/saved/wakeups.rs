@@ -120,7 +120,12 @@ pub(super) fn builders_answered(
     let Some(record) = cache.get(slot).map(|shown| shown.record.clone()) else { return };
     drop(holders);
     let Some((builder, refusal)) = news.refusal else {
-        return reconciler.emit(slot, &record, EventKind::Delivered);
+        // The courier leaves this node out of its count.
+        let lacks_own = cx.is_builder && catalog[slot].state == State::Waiting;
+        if !lacks_own || receipts.holding * 100 >= builder_count * 95 {
+            reconciler.emit(slot, &record, EventKind::Delivered);
+        }
+        return;
     };
     if reconciler.ladders.get(slot).is_some_and(|climb| !climb.is_on_top()) {
         reconciler.ladders.hold.note_conflicts(slot, &refusal.conflicts, catalog, cx);

@@ -85,6 +85,8 @@ pub struct Lost {
 struct Payment {
     contents: Contents,
     name: Fingerprint,
+    /// What it pays, which is more than its id says once a cheap ancestor has confirmed.
+    priority: Priority,
     /// The builders that have shown it, and not its loss.
     shown: BuilderSet,
     /// And those that have shown its loss, or that it never arrived.
@@ -149,7 +151,7 @@ impl DeliveryMonitor {
         self.doubts.range(first(from)..first(until)).filter_map(|((_, id), _)| {
             let payment = &self.payments[id];
             let is_slow = payment.is_new && !self.sources.is_quorum(payment.shown);
-            (is_slow && id.priority >= self.floor).then_some(&payment.contents.txs[..])
+            (is_slow && payment.priority >= self.floor).then_some(&payment.contents.txs[..])
         })
     }
 
@@ -167,10 +169,29 @@ impl DeliveryMonitor {
         self.forget(id);
         self.prefixes.insert(id, &contents);
         let (shown, dropped, decided_at, is_put_off, passes) = Default::default();
-        let payment =
-            Payment { contents, name, shown, dropped, decided_at, is_new, is_put_off, passes };
+        let payment = Payment {
+            contents,
+            name,
+            priority: id.priority,
+            shown,
+            dropped,
+            decided_at,
+            is_new,
+            is_put_off,
+            passes,
+        };
         self.payments.insert(id, payment);
         self.doubt(id, now);
+    }
+
+    /// A payment now pays this much, so builders that had no room for it may want it.
+    pub fn raise(&mut self, id: ParcelId, priority: Priority, now: Moment) {
+        if let Some(payment) = self.payments.get_mut(&id).filter(|it| it.priority < priority) {
+            payment.priority = priority;
+            if priority >= self.floor && payment.finding(&self.sources) != Finding::Safe {
+                self.doubt(id, now);
+            }
+        }
     }
 
     /// Stops watching a payment, if this is one.
@@ -207,9 +228,7 @@ impl DeliveryMonitor {
             let payment = summary.has_arrived(*digest).then(|| self.payments.get_mut(id)).flatten();
             let Some(payment) = payment else { return true };
             payment.shown |= bit;
-            if heard & !payment.shown == 0
-                && payment.finding(id.priority, &self.sources) == Finding::Safe
-            {
+            if heard & !payment.shown == 0 && payment.finding(&self.sources) == Finding::Safe {
                 (payment.decided_at, payment.is_new) = (None, false);
                 payment.is_put_off = false;
             }
@@ -277,15 +296,16 @@ impl DeliveryMonitor {
             last = Some(id);
             let voided = payment.shown & sweep.void;
             payment.shown ^= voided & !self.sources.showing(payment.name, voided);
-            if sweep.price.is_some_and(|price| id.priority > price) && payment.decided_at.is_none()
+            if sweep.price.is_some_and(|price| payment.priority > price)
+                && payment.decided_at.is_none()
             {
                 payment.passes = payment.passes.saturating_add(1);
                 payment.shown *= BuilderSet::from(payment.passes < PASSES);
             }
             // A builder that has restarted shows it again, but only a doubt is looked for in summaries.
             let is_thin = voided != 0 && (payment.shown.count_ones() as usize) < SOURCES;
-            let is_safe = || payment.finding(id.priority, &self.sources) == Finding::Safe;
-            doubted.extend((is_thin || id.priority >= self.floor && !is_safe()).then_some(id));
+            let is_safe = || payment.finding(&self.sources) == Finding::Safe;
+            doubted.extend((is_thin || payment.priority >= self.floor && !is_safe()).then_some(id));
         }
         doubted.into_iter().for_each(|id| self.doubt(id, now));
         self.sweep = last.map(|_| Sweep { last, ..sweep });
@@ -308,14 +328,15 @@ impl DeliveryMonitor {
             if is_new {
                 // These would have listed it by now.
                 let watched_at = Moment::START + (at - Moment::START - PATIENCE);
-                let owing = self.sources.heard_since(watched_at) & self.sources.taking(id.priority);
+                let owing =
+                    self.sources.heard_since(watched_at) & self.sources.taking(payment.priority);
                 payment.dropped |= owing & !payment.shown;
             }
-            let finding = payment.finding(id.priority, &self.sources);
+            let finding = payment.finding(&self.sources);
             let holders = if matches!(finding, Finding::Missed) { payment.shown } else { 0 };
             match finding {
                 Finding::Safe => {}
-                _ if id.priority < self.floor => {}
+                _ if payment.priority < self.floor => {}
                 Finding::Missed if !self.take_turn(id, now) => {
                     self.doubt(id, now);
                     self.payments.entry(id).and_modify(|it| it.is_put_off = true);
@@ -350,7 +371,7 @@ impl DeliveryMonitor {
         for (id, payment) in &self.payments {
             if payment.is_put_off
                 && oldest.is_none_or(|it| id.serial < it.serial)
-                && payment.finding(id.priority, &self.sources) == Finding::Missed
+                && payment.finding(&self.sources) == Finding::Missed
             {
                 oldest = Some(*id);
             }
@@ -385,12 +406,12 @@ impl DeliveryMonitor {
 }
 
 impl Payment {
-    fn finding(&self, priority: Priority, sources: &Sources) -> Finding {
+    fn finding(&self, sources: &Sources) -> Finding {
         if !sources.is_quorum(self.shown) {
             return Finding::Lost;
         }
         let apart = sources.apart_from(self.shown);
-        let lacking = (self.dropped | apart) & !self.shown & sources.taking(priority);
+        let lacking = (self.dropped | apart) & !self.shown & sources.taking(self.priority);
         if lacking.count_ones() <= u32::from(sources.are_many()) {
             Finding::Safe
         } else if lacking & apart == 0 {

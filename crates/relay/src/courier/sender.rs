@@ -479,10 +479,21 @@ impl Courier {
         let parcel = self.parcels.get(&id)?;
         let refusal =
             route.answers.last_refusal(id).map(|it| (route.dialer.contact.id, it.clone()));
-        let enough = (self.routes.len() * 95).div_ceil(100);
-        let is_delivered = route.answers.was_held(parcel) && self.ever_holding(parcel) == enough;
+        let is_delivered =
+            route.answers.was_held(parcel) && self.ever_holding(parcel) == self.enough();
         let news = |refusal| News { id, txid: childless(&parcel.contents.txs)[0], refusal };
         (refusal.is_some() || is_delivered).then(|| news(refusal))
+    }
+
+    /// The news of its delivery once more, if the receipts still bear that out.
+    pub fn delivery(&self, id: ParcelId, now: Moment) -> Option<News> {
+        let parcel =
+            self.parcels.get(&id).filter(|_| self.holding(id, now) >= self.enough().max(1))?;
+        Some(News { id, txid: childless(&parcel.contents.txs)[0], refusal: None })
+    }
+
+    fn enough(&self) -> usize {
+        (self.routes.len() * 95).div_ceil(100)
     }
 
     fn holding(&self, id: ParcelId, now: Moment) -> usize {

@@ -36,6 +36,10 @@ pub trait DiskFile: Debug + Send + Sync {
     fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>>;
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// Whether it has no name any more, so that no start would find it.
+    fn is_deleted(&self) -> bool {
+        false
+    }
 }
 
 /// A directory of the operating system.
@@ -152,6 +156,10 @@ impl DiskFile for OpenedReadOnly {
     fn sync(&self) -> io::Result<()> {
         self.writable.get().unwrap_or(&self.file).sync()
     }
+
+    fn is_deleted(&self) -> bool {
+        self.file.is_deleted()
+    }
 }
 
 impl DiskFile for File {
@@ -171,6 +179,10 @@ impl DiskFile for File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn is_deleted(&self) -> bool {
+        self.metadata().is_ok_and(|it| it.nlink() == 0)
     }
 }
 

@@ -138,6 +138,16 @@ impl Segment {
         self.file.sync()
     }
 
+    /// Writes to a file that has been deleted succeed, and are lost.
+    pub fn check_named(&self) -> io::Result<()> {
+        match self.file.is_deleted() {
+            true => {
+                Err(io::Error::other("its files have been deleted or replaced. Restart the node"))
+            }
+            false => Ok(()),
+        }
+    }
+
     /// Lengthens the file from `limit` to at least `wanted` with synced zeros. Returns its new limit.
     pub fn grow(&self, limit: u64, wanted: u64) -> io::Result<u64> {
         let grown = self.start + (wanted - self.start).next_multiple_of(GROWTH_BYTES);

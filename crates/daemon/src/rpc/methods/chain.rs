@@ -150,6 +150,7 @@ fn getblockchaininfo(node: &Node) -> Outcome {
     }
     let (tip, pruned_height) = (&chain.tree()[chain.tip_id()], chain.pruned_height());
     let first_kept = if pruned_height == 0 { 0 } else { pruned_height + 1 };
+    let pruned = chain.is_pruning() || pruned_height > 0;
     Answer::of(Info {
         chain: "regtest",
         blocks: tip.height(),
@@ -162,8 +163,8 @@ fn getblockchaininfo(node: &Node) -> Outcome {
         initialblockdownload: !node.is_ready(),
         chainwork: chainwork(tip.chainwork()),
         size_on_disk: chain.size_on_disk(),
-        pruned: chain.is_pruning(),
-        pruneheight: chain.is_pruning().then_some(first_kept),
+        pruned,
+        pruneheight: pruned.then_some(first_kept),
         unjudged: Some(node.saved_stats().unjudged).filter(|it| *it > 0),
         refused: Some(node.saved_stats().refused).filter(|it| *it > 0),
         warnings: crate::rpc::health::warnings(node),

@@ -114,6 +114,22 @@ fn a_payment_goes_once_a_floor_has_fallen_and_gossip_has_not_brought_it() {
     assert_eq!(time_to_notice(&[HOLDING, HOLDING, HOLDING, full]), Some(19_000));
 }
 
+#[test]
+fn a_payment_under_the_floors_goes_once_it_pays_more() {
+    let mut monitor = DeliveryMonitor::new(3, 1, Moment::START);
+    monitor.watch(ID, payment(0, 1_000).into(), true, Moment::START);
+    let links = describe(&[Speaker { full_until_ms: u64::MAX, ..LACKING }; 3], 0);
+    let floor = links[0].floor.unwrap();
+    let lost_at = (0..60_000).step_by(100).find(|millis| {
+        let now = Moment::from_micros(millis * 1_000);
+        if *millis == 20_000 {
+            monitor.raise(ID, floor, now);
+        }
+        !monitor.handle_timeout(|| links.clone(), floor, &mut Outbox::default(), now).is_empty()
+    });
+    assert_eq!(lost_at, Some(26_000));
+}
+
 /// Any two of forty, or any part of them that the rest have no link to.
 #[test]
 fn builders_that_gossip_misses_are_noticed_even_if_they_have_no_room_for_us() {
