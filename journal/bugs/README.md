@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-257 of 296 are fixed.
+264 of 303 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -18,6 +18,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [clock-ends-an-acknowledged-package](clock-ends-an-acknowledged-package.md) | 1 | lost data | fixed |
 | [damaged-chain-acknowledges](damaged-chain-acknowledges.md) | 1 | lost data | fixed |
 | [damaged-saved-store-acknowledges](damaged-saved-store-acknowledges.md) | 1 | lost data | fixed |
+| [emptied-saved-goes-on-acknowledging](emptied-saved-goes-on-acknowledging.md) | 1 | lost data | fixed |
 | [ldk-example-drops-events-after-an-error](ldk-example-drops-events-after-an-error.md) | 1 | lost data | fixed |
 | [lost-block-costs-the-only-chain](lost-block-costs-the-only-chain.md) | 1 | lost data, security | fixed |
 | [one-damaged-record-costs-all](one-damaged-record-costs-all.md) | 1 | lost data | fixed |
@@ -189,6 +190,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [unchecked-branch-empties-a-pruned-relay](unchecked-branch-empties-a-pruned-relay.md) | 3 | crash or hang, security | **open** |
 | [abandonment-misses-a-package-after-many-restarts](abandonment-misses-a-package-after-many-restarts.md) | 3 | wrong answer | fixed |
 | [batch-is-run-twice-behind-an-unseen-package](batch-is-run-twice-behind-an-unseen-package.md) | 3 | wrong answer | **open** |
+| [builder-calls-delivered-what-it-lacks](builder-calls-delivered-what-it-lacks.md) | 3 | wrong answer | fixed |
 | [builders-that-meet-only-at-relays](builders-that-meet-only-at-relays.md) | 3 | wrong answer | fixed |
 | [call-that-was-not-run-counts-as-refused](call-that-was-not-run-counts-as-refused.md) | 3 | wrong answer | fixed |
 | [conflict-of-a-distant-ancestor-goes-unseen](conflict-of-a-distant-ancestor-goes-unseen.md) | 3 | wrong answer | **open** |
@@ -201,17 +203,20 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [forgotten-package-comes-back](forgotten-package-comes-back.md) | 3 | wrong answer | **open** |
 | [gateway-is-healthy-but-cannot-save](gateway-is-healthy-but-cannot-save.md) | 3 | wrong answer | fixed |
 | [gateway-is-silent-in-a-long-gap](gateway-is-silent-in-a-long-gap.md) | 3 | wrong answer | fixed |
+| [hung-chain-disk-is-healthy](hung-chain-disk-is-healthy.md) | 3 | wrong answer | fixed |
 | [idle-relay-misses-a-short-pause](idle-relay-misses-a-short-pause.md) | 3 | wrong answer | fixed |
 | [joint-package-is-called-refused](joint-package-is-called-refused.md) | 3 | wrong answer | fixed |
 | [kill-after-a-block-hides-a-conflict](kill-after-a-block-hides-a-conflict.md) | 3 | wrong answer | fixed |
 | [lost-spends-hide-a-conflict](lost-spends-hide-a-conflict.md) | 3 | wrong answer | **open** |
 | [merged-package-hides-a-later-status](merged-package-hides-a-later-status.md) | 3 | wrong answer | fixed |
 | [pool-is-read-from-restarted-nodes](pool-is-read-from-restarted-nodes.md) | 3 | wrong answer | fixed |
+| [pruned-node-says-it-is-whole](pruned-node-says-it-is-whole.md) | 3 | wrong answer | fixed |
 | [read-races-pruning](read-races-pruning.md) | 3 | wrong answer | fixed |
 | [receipts-expire-without-watches](receipts-expire-without-watches.md) | 3 | wrong answer | fixed |
 | [repeat-lowers-a-stamp](repeat-lowers-a-stamp.md) | 3 | wrong answer | fixed |
 | [returned-builder-is-not-counted](returned-builder-is-not-counted.md) | 3 | wrong answer | fixed |
 | [start-beside-silent-peers](start-beside-silent-peers.md) | 3 | wrong answer | **open** |
+| [start-pages-for-a-confirmed-ladder](start-pages-for-a-confirmed-ladder.md) | 3 | wrong answer | fixed |
 | [status-tells-of-an-unwritten-rung](status-tells-of-an-unwritten-rung.md) | 3 | wrong answer | fixed |
 | [tall-ladder-misses-a-distant-conflict](tall-ladder-misses-a-distant-conflict.md) | 3 | wrong answer | fixed |
 | [unpaired-child-outlives-its-abandoned-parent](unpaired-child-outlives-its-abandoned-parent.md) | 3 | wrong answer | fixed |
@@ -273,10 +278,12 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [net-up-waits-for-a-builders-relays](net-up-waits-for-a-builders-relays.md) | 3 | broken promise | fixed |
 | [no-alert-for-a-damaged-chain](no-alert-for-a-damaged-chain.md) | 3 | broken promise | fixed |
 | [node-too-slow-for-its-own-work](node-too-slow-for-its-own-work.md) | 3 | broken promise | **open** |
+| [nodes-differ-after-a-quick-bump](nodes-differ-after-a-quick-bump.md) | 3 | broken promise | fixed |
 | [one-honest-link-is-too-slow-at-full-size](one-honest-link-is-too-slow-at-full-size.md) | 3 | broken promise | **open** |
 | [only-the-best-records-are-repeated](only-the-best-records-are-repeated.md) | 3 | broken promise | fixed |
 | [parent-hides-behind-its-express-child](parent-hides-behind-its-express-child.md) | 3 | broken promise | fixed |
 | [pause-refuses-a-waiting-status](pause-refuses-a-waiting-status.md) | 3 | broken promise | fixed |
+| [payment-keeps-its-old-feerate](payment-keeps-its-old-feerate.md) | 3 | broken promise | fixed |
 | [refills-wait-for-the-only-refilled-node](refills-wait-for-the-only-refilled-node.md) | 3 | broken promise | fixed |
 | [refusal-expires-among-many-packages](refusal-expires-among-many-packages.md) | 3 | broken promise | fixed |
 | [refusals-of-large-packages-expire](refusals-of-large-packages-expire.md) | 3 | broken promise | **open** |

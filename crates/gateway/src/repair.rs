@@ -308,8 +308,13 @@ async fn copy_missing(
     buried: &Buried,
     patience: Duration,
 ) -> Result<Failures, CallError> {
+    let is_wanted = |it: &Listed| !lock(buried).contains(&(from.index, it.id, it.version));
     let mut missing = find_missing(from, to, window).await?;
-    missing.retain(|it| !lock(buried).contains(&(from.index, it.id, it.version)));
+    // An idle record is called buried if its bump has not come, and the window may hide that.
+    if window.is_some() && missing.iter().any(|it| it.is_idle() && is_wanted(it)) {
+        missing = find_missing(from, to, None).await?;
+    }
+    missing.retain(is_wanted);
     to.update(|it| it.missing = missing.len() as u64);
     if !missing.is_empty() {
         release::announce(to).await;

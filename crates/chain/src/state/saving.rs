@@ -66,6 +66,11 @@ impl Chain {
         self.saving.has_failed || self.mover == Worker::Resting
     }
 
+    /// Whether a commit has run for so long that it may never end.
+    pub fn is_store_hung(&self) -> bool {
+        self.saving.worker == Worker::Busy && self.saving.ticks >= HUNG_TICKS
+    }
+
     /// Whether the tip ought to move, and cannot until the store works again.
     pub fn is_stuck(&self) -> bool {
         let is_out_of_room = self.saving.has_failed && !self.has_room_to_move();
@@ -74,10 +79,9 @@ impl Chain {
 
     /// The height of the best header, if the store is what keeps the tip from getting there.
     pub fn held_back_from(&self) -> Option<u32> {
-        let is_hung = self.saving.worker == Worker::Busy && self.saving.ticks >= HUNG_TICKS;
         let is_full = || !self.has_room_to_save() || !self.has_room_to_move();
-        let is_held =
-            self.mover == Worker::Resting || (self.saving.has_failed || is_hung) && is_full();
+        let is_held = self.mover == Worker::Resting
+            || (self.saving.has_failed || self.is_store_hung()) && is_full();
         Some(self.height_of(self.best_header))
             .filter(|it| is_held && *it > self.height_of(self.tip_id()))
     }

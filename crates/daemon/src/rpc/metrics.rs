@@ -130,8 +130,8 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
     page.add("ferro_chain_tip_age_seconds", "Its age, or the time since it moved if that is more.",
         node.tip_age().as_secs() as f64);
     page.add("ferro_chain_disk_bytes", "The chain's size on disk.", chain.size_on_disk() as f64);
-    page.add("ferro_chain_store_failing", "Whether the last write of blocks failed.",
-        chain.is_store_failing());
+    page.add("ferro_chain_store_failing", "Whether the last write of blocks failed, or hangs.",
+        chain.is_store_failing() || chain.is_store_hung());
     page.add("ferro_chain_damaged", "Whether a block on the disk is damaged, and has not come again.",
         chain.is_damaged());
     page.add("ferro_chain_block_interval_seconds", "The time between blocks; 0 if on request.",

@@ -269,3 +269,23 @@ fn a_gateway_warns_when_none_of_its_nodes_has_a_peer() {
     let is_ok = || health(&gateway).1["status"] == "ok";
     assert!(!ever(is_ok), "known bug gateway-is-healthy-without-peers");
 }
+
+#[test]
+fn the_nodes_agree_on_packages_that_were_soon_bumped_at_one_of_them() {
+    let network = Network::start("--nodes 4 --builders 1");
+    let (nodes, gateway) = (&network[1..], network.gateway(1.., 2));
+    until_healthy(&gateway);
+    // Some comparison is sure to come between the two calls of one of these.
+    thread::scope(|scope| {
+        for at in 0..40 {
+            scope.spawn(move || {
+                thread::sleep(Duration::from_millis(110) * at);
+                nodes[0].accept(&rescue(2 * at, 2 * at + 1, 2_000));
+                thread::sleep(Duration::from_millis(100) * (2 + at % 11));
+                nodes[0].accept(&rescue(2 * at, 2 * at + 1, 5_000));
+            });
+        }
+    });
+    let digests = |node: &Node| node.call("getpackagedigests", json!([1]));
+    until("the same records", || nodes.iter().all(|it| digests(it) == digests(&nodes[0])));
+}

@@ -134,12 +134,28 @@ fn a_node_that_has_stopped_pruning_still_says_which_blocks_it_lacks() {
     relay.spawn_with("--set chain.keep_blocks=24");
     until("the start", || relay.answers());
     let first = network.mine(1).remove(0);
+    let file = relay.entry.datadir.join(format!("chain/{first}.block"));
+    until("the block's file", || file.exists());
     (0..40).for_each(|_| _ = network.mine(1));
-    until("pruning", || relay.try_call("getblock", json!([first])).is_err());
-    network.mine(1);
-    relay.call("stop", json!([]));
-    relay.until_gone();
+    until("pruning", || relay.try_call("getblock", json!([first])).is_err() && !file.exists());
+    relay.kill();
     relay.start();
     let info = relay.call("getblockchaininfo", json!([]));
     assert!(info["pruned"] == true && info["pruneheight"].as_u64() > Some(1), "{info}");
+}
+
+#[test]
+fn a_node_whose_chain_hangs_is_not_healthy() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let relay = &network[1];
+    let status = || relay.http("GET /health", "", "").status;
+    until("health", || status() == 200);
+    // Each commit opens the log, and opening a pipe that nobody reads never ends.
+    let [log, pipe] = ["chain/log", "pipe"].map(|it| relay.entry.datadir.join(it));
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    fs::rename(pipe, log).unwrap();
+    network[0].mine(1);
+    until("the warning", || status() == 503);
+    assert_eq!(relay.metric("ferro_chain_store_failing"), 1.);
+    relay.kill();
 }
