@@ -9,7 +9,7 @@
 
 ## Known issue
 
-While builders are flooded and short of CPU, a rush of full blocks or a reorganization can make a well-paying `sendrawtransaction` from a busy node take over ten seconds: 2% to 4% of those timed in `ferro bench --hostile`, which then fails its gates. That happens more often than at 33d1d67. Use `submitpackage` for anything with a deadline.
+While builders are flooded and short of CPU, a rush of full blocks or a reorganization can make a well-paying `sendrawtransaction` from a busy node take over ten seconds: 2% to 4% of those timed in `ferro bench --hostile`, which then fails its gates. That happens more often than at 33d1d67. Use `submitpackage` for anything with a deadline, though a builder that is very short of CPU can make that late too.
 
 ## How it showed
 
@@ -19,9 +19,12 @@ In [runs alternated with 33d1d67](../runs/cost-of-the-fixes.md), that had 0, 0 a
 
 We traced every offer, request and verdict in four runs at full size. A slow payment is on offer to every builder within a second or so, and waits in their queues of offers. The blocks, the bursts and the attacks together
 leave a builder less CPU than the traffic needs, for ten seconds or more. Half of all payments are timed, so the cheapest of those come last. In a flood a relay puts all of its own payments first, so the
-order among those of a busy relay ignores what they pay. Builders hardly shed gossip in those runs.
+order among those of a busy relay ignores what they pay. Builders hardly shed gossip in those runs, but one did in a later run.
 
 The courier should then bring such a payment, but only so many may go to a builder that gossip has a direct way to. The open test shows that limit.
+
+Exactly 16 were late in three runs, which suggested one group of payments. Those histories were not kept, but [a traced run](../runs/cost-of-the-fixes.md#which-payments-are-late) had 16 again, and they were no group.
+They were the timed sample of about a thousand late payments, nearly all from the busiest relays and late at one builder. The benchmark timed them rightly.
 
 ## Tried
 
@@ -44,9 +47,11 @@ Nor had the larger budget been a cure. These runs are on 32 cores that had other
 
 In both failures some relays answered -28, and all but two of the late rescues were sent during the reorganization. The full fix for large transactions is meant for that, and came after these runs.
 
+Shedding is new since 33d1d67, and it held the slowest builder of one run to 400 requests a second. So we built a node that does not shed if it is a builder. In its [one run](../runs/cost-of-the-fixes.md#which-payments-are-late) 16 were late, against 21,
+and the branches were not ready in time for the reorganization. The slowest builder then asked for 1,800 to 3,800 a second, and still fell behind. That is no cure, and it was not kept.
+
 ## Left to try
 
-- Find out which 16 payments were late in three runs, one of them at 33d1d67.
 - Have a busy relay put first only as many of its own payments as a receiver believes, and rank the rest.
-- A rescue reaches a builder in 0.1 s during the reorganization, and then waits in its intake for 0.5 s and more. Relays that have changed branch offer it over 1,000 packages a second at that time.
+- A rescue reaches a builder in 0.1 s during the reorganization, and then waits in its intake for 0.5 s and more. Relays that have changed branch offer it over 1,000 packages a second at that time. On 22 cores, a tenth of what couriers brought to the slowest builder then took 9 s to enter its pool.
 - Two relays left the rush because no peer on an old link was ahead of them.

@@ -166,7 +166,38 @@ The others had first call on 32, and kept their data in memory. *Mended* has [th
 | A relay's mean memory, MiB | 321, 304, 309 | 339, 332, 379 |
 | Waits for the host's cores, s | 189, 13, 74 | 56, 27, 264 |
 
-So [the regression](../bugs/rush-under-attack-makes-payments-late.md) is not cured, and these runs are worse than the last. Three of them had exactly 16 late, which suggests one group of payments. It has not been traced.
+So [the regression](../bugs/rush-under-attack-makes-payments-late.md) is not cured, and these runs are worse than the last. Three of them had exactly 16 late, which suggested one group of payments.
+
+## Which payments are late
+
+    ferro bench --hostile --program FERRO --history FILE
+
+Three runs at full size, with release builds of 96c7375 that logged every offer, request and change of the pool. They had first call on their cores and kept their data in memory. The first had nothing late, so the others were given fewer cores.
+The logs also time the payments that the benchmark does not: the table counts all that spend one genesis coin, pay 10 sat/vB or more, and were not replaced.
+
+| | 96c7375 | 96c7375 | With builders that do not shed |
+|---|---|---|---|
+| Cores | 32 | 22 | 22 |
+| The gates | passed | **failed** | **failed** |
+| Late rescues | 0 of 2,291 | **5** of 2,291, none by courier | 0 of 2,171 |
+| Timed ordinary submissions that were late | 0 of 729 | **21** of 916, one of them a package | **16** of 954 |
+| When those were sent | | 1 to 6 s after the deciding block | 8 to 17 s after the six blocks |
+| Payments that were late by the logs | 0 of 47,548 | 739 of 54,108 | 960 of 56,816 |
+| Of those, from the three relays that sent half of all | | 671 | 887 |
+| With the same builder last | | 739, the jammed one | 954, one that nobody attacks |
+| The p99 by courier in the reorganization, s | 0.82 | 7.07 | the branches were not ready in time |
+| Calls with no answer | 0 | 0 | 70 |
+
+The last run also counted one violation: the builder that was making the rival branch was [on another tip](#what-was-counted-wrong).
+
+The 16 were sent to three relays over eight seconds, among timed payments that were not late, and only one in a burst. Nothing in the workload comes in sixteens. It times one submission in each 100 ms, so the count
+says for how long a builder was behind, and it seems to have been chance that it repeated. The benchmark's times were never under those of the logs, and at most 1 s over.
+
+In the second run the slowest builder had the deciding block for 8.5 s before it had switched. Its ticks ran 100 ms late, so it shed gossip and asked for 400 payments a second, where another builder asked for 2,400.
+In the third the slowest did not shed, but its queues grew to 790,000 offers.
+
+Two small runs came first, to try the tools. They had ten nodes on three busy cores, `--scale 40 --seconds 15`, and neither the split attacks nor `bytes`, `identities` and `rpc-slots`. Both **failed**.
+1149dad at 1,000 tx/s had 14 of 802 rescues late, and none of 596 ordinary submissions. 96c7375 at 1,200 had 5 of 802, and 322 of 841.
 
 ## A starved relay
 
