@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-264 of 303 are fixed.
+267 of 305 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -156,6 +156,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [fallen-floor-is-not-refilled](fallen-floor-is-not-refilled.md) | 2 | broken promise | fixed |
 | [first-block-passes-over-rescues](first-block-passes-over-rescues.md) | 2 | broken promise | fixed |
 | [full-disk-cannot-free-itself](full-disk-cannot-free-itself.md) | 2 | broken promise | fixed |
+| [full-disk-of-the-first-judge-stops-acknowledgements](full-disk-of-the-first-judge-stops-acknowledgements.md) | 2 | broken promise | fixed |
 | [gossip-misses-events](gossip-misses-events.md) | 2 | broken promise | fixed |
 | [idle-connections-keep-a-rescue-out](idle-connections-keep-a-rescue-out.md) | 2 | broken promise | fixed |
 | [import-weakens-a-package](import-weakens-a-package.md) | 2 | broken promise | fixed |
@@ -189,6 +190,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [stranger-silences-a-plea](stranger-silences-a-plea.md) | 3 | security | fixed |
 | [unchecked-branch-empties-a-pruned-relay](unchecked-branch-empties-a-pruned-relay.md) | 3 | crash or hang, security | **open** |
 | [abandonment-misses-a-package-after-many-restarts](abandonment-misses-a-package-after-many-restarts.md) | 3 | wrong answer | fixed |
+| [backup-replaces-a-link](backup-replaces-a-link.md) | 3 | wrong answer | fixed |
 | [batch-is-run-twice-behind-an-unseen-package](batch-is-run-twice-behind-an-unseen-package.md) | 3 | wrong answer | **open** |
 | [builder-calls-delivered-what-it-lacks](builder-calls-delivered-what-it-lacks.md) | 3 | wrong answer | fixed |
 | [builders-that-meet-only-at-relays](builders-that-meet-only-at-relays.md) | 3 | wrong answer | fixed |
@@ -249,7 +251,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [flood-fills-a-builder-s-downlink](flood-fills-a-builder-s-downlink.md) | 3 | broken promise | **open** |
 | [full-relay-fetches-what-it-cannot-hold](full-relay-fetches-what-it-cannot-hold.md) | 3 | broken promise | fixed |
 | [gateway-gives-up-just-before-a-repair](gateway-gives-up-just-before-a-repair.md) | 3 | broken promise | fixed |
-| [gateway-is-healthy-without-peers](gateway-is-healthy-without-peers.md) | 3 | broken promise | **open** |
+| [gateway-is-healthy-without-peers](gateway-is-healthy-without-peers.md) | 3 | broken promise | fixed |
 | [gateway-is-slow-to-see-a-reboot](gateway-is-slow-to-see-a-reboot.md) | 3 | broken promise | fixed |
 | [gossip-overtakes-a-parcel](gossip-overtakes-a-parcel.md) | 3 | broken promise | fixed |
 | [hung-source-holds-up-a-refill](hung-source-holds-up-a-refill.md) | 3 | broken promise | fixed |

@@ -1,20 +1,24 @@
 # gateway-is-healthy-without-peers
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a tester of the clients and connectors
 - **Cases:** none
 - **Tests:** `a_gateway_warns_when_none_of_its_nodes_has_a_peer`
 
-## Known issue
+## How it showed
 
-A gateway's `/health` is `ok` even if none of its nodes has a peer. It tells only whether packages have their copies. Watch each node's own `/health` too, which is `degraded` then.
+With all three of its nodes cut off and `degraded`, a gateway's `/health` was `ok`, although a gateway is the advice for a node that may be cut off.
 
 ## Cause
 
-Of a node's warnings, the gateway passes on only those about saving packages.
+Of a node's warnings, the gateway passed on only those about saving packages.
 
-## Left to try
+## Fix
 
-Nothing was built. The gateway already knows which nodes have no peers, and could warn of them. Several tests cut nodes off and then wait for `ok`, so those would need another sign that the copies are made.
+It is `degraded`, with a warning, while no node that is up has a peer. The status stays 200, since packages are still saved.
+
+## Cost
+
+The tests' wait for a healthy gateway now allows that one warning.

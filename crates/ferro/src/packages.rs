@@ -81,6 +81,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 async fn backup(client: &Client, path: &Path) -> anyhow::Result<String> {
+    // A link would be replaced, and what it leads to would stay old. To follow it would let its maker choose a victim.
+    let is_plain = fs::symlink_metadata(path).map_or(true, |it| it.is_file());
+    ensure!(is_plain, "a backup replaces only a regular file: give the real path of a link");
     // Two at once would put each other's drafts in place.
     let lock = path.with_added_extension("lock");
     // It stays, and another user may take the next backup.

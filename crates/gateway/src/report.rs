@@ -51,6 +51,9 @@ pub fn health(nodes: &Nodes) -> (StatusCode, Value) {
                 .into(),
         );
     }
+    if up > 0 && nodes.standings().iter().all(|it| !it.is_up || it.is_peerless) {
+        warnings.push("no node has a peer, so answers may be stale".into());
+    }
     let copies = nodes.copies();
     let (code, status) = if up < copies {
         warnings.push(format!("{up} nodes are up, and a package needs {copies} copies"));

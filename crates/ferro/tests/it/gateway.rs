@@ -24,8 +24,13 @@ pub fn health(gateway: &Node) -> (u16, Value) {
     (response.status, response.json())
 }
 
+/// Some tests cut all the nodes off, which gives one warning.
 pub fn until_healthy(gateway: &Node) {
-    until("every node to be refilled", || health(gateway).1["status"] == "ok");
+    let cut_off = json!(["no node has a peer, so answers may be stale"]);
+    until("every node to be refilled", || {
+        let health = health(gateway).1;
+        health["status"] == "ok" || health["warnings"] == cut_off
+    });
 }
 
 pub fn until_down(gateway: &Node, index: usize) {

@@ -259,15 +259,17 @@ fn an_island_is_not_preferred_to_a_node_that_has_restarted_since_it_saw_a_rival(
 }
 
 #[test]
-#[should_panic(expected = "known bug gateway-is-healthy-without-peers")]
 fn a_gateway_warns_when_none_of_its_nodes_has_a_peer() {
     let network = Network::start("--nodes 3 --builders 1");
     network[1..].iter().for_each(cut_off);
     let has_none = |node: &Node| node.call("getpeerinfo", json!([])) == json!([]);
     until("the cut", || network[1..].iter().all(has_none));
     let gateway = network.gateway(1.., 2);
-    let is_ok = || health(&gateway).1["status"] == "ok";
-    assert!(!ever(is_ok), "known bug gateway-is-healthy-without-peers");
+    until_healthy(&gateway);
+    assert_eq!(health(&gateway).1["status"], "degraded");
+
+    network[1].call("setnetworkactive", json!([true]));
+    until("health", || health(&gateway).1["status"] == "ok");
 }
 
 #[test]

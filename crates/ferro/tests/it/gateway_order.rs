@@ -256,6 +256,20 @@ fn a_node_without_peers_does_not_accept_what_another_refuses_for_a_rival() {
     assert!(knows(cut, &tx), "with no other to go first, it is still given a rescue");
 }
 
+#[test]
+fn nodes_without_peers_acknowledge_what_the_one_with_peers_cannot_save() {
+    let network = Network::start("--nodes 4 --builders 1");
+    network[2..].iter().for_each(cut_off);
+    let is_cut =
+        |it: &Node| it.call("getblockchaininfo", json!([])).to_string().contains("no peers");
+    until("the cut", || network[2..].iter().all(is_cut));
+    let entries = [1, 2, 3].map(|at| network[at].entry.clone());
+    let gateway = network.gateway_with_patience(&entries, 2, 4_000);
+    until_healthy(&gateway);
+    network[1].fill_disk();
+    gateway.accept(&rescue(0, 1, 5_000));
+}
+
 /// A gateway to nodes 1 and 2, which both have peers. A rival of 8,000 sat has reached only the first.
 fn with_a_rival_on_one_side() -> (Network, Node) {
     let network = Network::start("--nodes 4 --builders 1 --courier off");

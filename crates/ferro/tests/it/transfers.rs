@@ -131,6 +131,16 @@ fn a_backup_opens_up_no_file_that_its_lock_leads_to() {
 }
 
 #[test]
+fn a_backup_leaves_a_link_alone() {
+    let network = Network::solo();
+    let [link, far] = ["backup", "far"].map(|name| network.dir().join(name));
+    succeed("backup", &network[0].entry, &far);
+    symlink(&far, &link).unwrap();
+    assert!(!packages("backup", &network[0].entry, &link).status.success());
+    assert!(link.is_symlink());
+}
+
+#[test]
 fn a_source_that_comes_back_empty_half_way_refills_nobody() {
     let network = Network::start("--nodes 3 --builders 1");
     let (source, target, tx) = (&network[1], &network[2], payment(0, 500));

@@ -111,8 +111,11 @@ impl<'a> Round<'a> {
         let (index, stamp, calls) = (node.index, self.stamp.clone(), self.calls.clone());
         self.tallies.iter_mut().for_each(|tally| tally.answers[index] = Answer::Awaited);
         let rulings = self.rulings.clone();
-        let request =
-            tokio::spawn(async move { judges::ask(&node, &stamp, &calls, &rulings, choice).await });
+        let request = tokio::spawn(async move {
+            let answers = judges::ask(&node, &stamp, &calls, &rulings, choice).await;
+            rulings.note_end(&node);
+            answers
+        });
         let news =
             move |it: Result<_, _>| News::Answers(index, it.expect("a panic ends the process"));
         self.requests.push(request.map(news).boxed());

@@ -24,11 +24,13 @@ pub struct Rulings {
     pub made_at: Instant,
     /// For each call, the refusal that keeps it from the others. Empty until one has ruled.
     bars: watch::Sender<Vec<Option<Answer>>>,
+    /// The nodes whose requests have ended, with a verdict or without.
+    done: watch::Sender<Vec<usize>>,
 }
 
 impl Rulings {
     pub fn new(made_at: Instant) -> Self {
-        Self { made_at, bars: watch::Sender::default() }
+        Self { made_at, bars: watch::Sender::default(), done: watch::Sender::default() }
     }
 
     /// Whether `node` has all that was acknowledged before the calls.
@@ -55,17 +57,26 @@ impl Rulings {
         }
     }
 
+    pub fn note_end(&self, node: &Node) {
+        self.done.send_modify(|it| it.push(node.index));
+    }
+
     /// Waits until `node` may be asked, and returns the refusals of the calls that it must not be given.
     pub async fn bars_for(&self, node: &Node) -> Vec<Option<Answer>> {
         let bars = self.bars_for_missed_changes(node).await;
         let own = deafness(node);
-        let knows_better = |it: Node| deafness(&it) < own && self.may_rule_soon(&it);
-        if !node.nodes.all().any(knows_better) {
+        let knows_better = |it: &Node| deafness(it) < own && self.may_rule_soon(it);
+        let better = Vec::from_iter(node.nodes.all().filter(knows_better).map(|it| it.index));
+        if better.is_empty() {
             return bars;
         }
+        let (mut bars, mut done) = (self.bars.subscribe(), self.done.subscribe());
         // It gives up sooner than the others do, since it may have the change that they are waiting for.
-        let mut bars = self.bars.subscribe();
-        _ = timeout(node.nodes.silence() / 2, bars.wait_for(|it| !it.is_empty())).await;
+        tokio::select! {
+            _ = bars.wait_for(|it| !it.is_empty()) => {}
+            _ = done.wait_for(|done| better.iter().all(|it| done.contains(it))) => {}
+            () = sleep(node.nodes.silence() / 2) => {}
+        }
         self.bars.borrow().clone()
     }
 

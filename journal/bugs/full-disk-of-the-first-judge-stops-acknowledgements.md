@@ -1,0 +1,24 @@
+# full-disk-of-the-first-judge-stops-acknowledgements
+
+- **State:** fixed
+- **Rank:** 2
+- **Kind:** broken promise
+- **Found by:** a tester of the fix for peerless-node-overrules-two-refusals
+- **Cases:** none
+- **Tests:** `nodes_without_peers_acknowledge_what_the_one_with_peers_cannot_save`
+
+## How it showed
+
+Two of a gateway's nodes had just been restarted, or had no peers, and the disk of the third filled. Every rescue then got error -20, although the two saved it: 514 of 514 over 26 s after the restarts, and 777 of 777 without peers.
+
+## Cause
+
+[That fix](peerless-node-overrules-two-refusals.md) made them wait half a second for the third's verdict. `storage-failed` is no verdict, but it starts the round's shorter wait for the rest.
+
+## Fix
+
+A node waits only until the requests to the better ones have ended, with a verdict or without.
+
+## Cost
+
+None.
