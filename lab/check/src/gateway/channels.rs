@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::history::{Call, Child, Entry, Held, Look, Outcome, Request};
-use super::model::{Fate, fate, holds, may_take_effect, records};
+use super::model::{Fate, fate, holds, is_open, may_take_effect, records};
 use super::unseen::Faults;
 use super::{Channels, Promise, Report};
 
@@ -90,7 +90,9 @@ fn judge_status(
         Outcome::NotFound => kept.count() == 0,
         _ => return,
     };
-    let is_unseen = is_gone && holders.iter().any(|record| faults.can_hide(record, before));
+    // Such a status is true of the nodes. Any other, such as one from a node that is behind, has no excuse.
+    let is_of = |record| matches!(call.outcome, Outcome::Found(stamp) if faults.stays_open(call.channel, record, stamp));
+    let is_unseen = is_gone && holders.iter().any(|it| is_of(it) && faults.can_hide(it, before));
     let promise = if is_unseen { Promise::Unseen } else { Promise::Statuses };
     report.note(promise, is_right, || format!("{fates:?}, yet {}", describe(call)));
 }
@@ -130,10 +132,6 @@ fn judge_end(channel: u32, calls: &[&Call], looks: &[Look], faults: &Faults, rep
         let is_saved = stamps.range(call.sent_us..=call.answered_us).next().is_some();
         report.note(Promise::Refusals, !is_saved, || describe(call));
     }
-}
-
-pub(super) fn is_open(held: &Held) -> bool {
-    ["pooled", "waiting"].contains(&held.state.as_str())
 }
 
 fn describe(Call { channel, sent_us, request, outcome, .. }: &Call) -> String {

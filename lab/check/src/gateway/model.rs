@@ -3,7 +3,7 @@
 //! A call without a clear answer may or may not have reached it, so the model says of each record
 //! only what holds either way.
 
-use super::history::{Call, Child, Outcome, Request, Shape};
+use super::history::{Call, Child, Held, Outcome, Request, Shape};
 
 /// What must be true of a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +62,10 @@ pub(super) fn records<'a>(calls: &[&'a Call]) -> Vec<&'a [Child]> {
 
 pub(super) fn may_take_effect(call: &Call) -> bool {
     !matches!(call.outcome, Outcome::Refused(_) | Outcome::NotReady)
+}
+
+pub(super) fn is_open(held: &Held) -> bool {
+    ["pooled", "waiting"].contains(&held.state.as_str())
 }
 
 pub(super) fn holds(record: &[Child], name: Option<Child>) -> bool {

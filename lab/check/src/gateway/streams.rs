@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::channels::is_open;
 use super::history::{Entry, Outcome, Request};
+use super::model::is_open;
 use super::{Channels, Promise, Report};
 
 /// A gateway takes a silent node for down within seconds, so a later `missed` is about another gap.

@@ -4,12 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use super::history::{Call, Child, Entry, Held, Outcome, Request};
-use super::model::{holds, may_take_effect, supersedes};
+use super::model::{holds, is_open, may_take_effect, supersedes};
 
 /// Word of a call gets from a gateway to a node, or back, within this time, though some calls are lost.
 const NEWS_US: u64 = 2_000_000;
-/// For so long at least it is kept.
-const MEMORY_US: u64 = 50_000_000;
 
 /// The faults that can keep a call from seeing an earlier one.
 #[derive(Default)]
@@ -22,6 +20,8 @@ pub(super) struct Faults {
     restarts: Vec<(usize, u64)>,
     /// Every record that a node has ever shown of each channel.
     shown: BTreeMap<u32, Vec<Held>>,
+    /// Those that were still open at the end.
+    left_open: BTreeMap<u32, Vec<Held>>,
     /// How many disks an acknowledgement takes.
     copies: usize,
 }
@@ -30,6 +30,10 @@ impl Faults {
     pub fn of(history: &[Entry], copies: usize) -> Self {
         let mut faults = Self { copies, ..Self::default() };
         for entry in history {
+            if let Entry::Final { channel, looks } = entry {
+                let open = looks.iter().flatten().flatten().filter(|it| is_open(it));
+                faults.left_open.insert(*channel, open.cloned().collect());
+            }
             match *entry {
                 Entry::Fault { node, at_us, until_us, loses_disk, .. } => {
                     faults.outages.push((node, at_us, until_us));
@@ -54,6 +58,12 @@ impl Faults {
         self.losses.iter().any(|it| it.0 == node && it.1 <= to_us && it.2 >= from_us)
     }
 
+    /// Whether the version of `record` with this stamp was still open once the nodes were at rest.
+    pub fn stays_open(&self, channel: u32, record: &[Child], stamp: u64) -> bool {
+        let mut open = self.left_open.get(&channel).into_iter().flatten();
+        open.any(|it| it.children == record && it.stamp == stamp)
+    }
+
     /// Whether `node` may have got `held` only after `later`, from a call that this had not seen.
     pub fn can_come_unseen(
         &self,
@@ -66,6 +76,14 @@ impl Faults {
             matches!(&it.request, Request::Submit(children) if *children == held.children)
                 && may_take_effect(it)
         };
+        let shows = |call: &&Call| {
+            let mut look = call.looks.get(node).into_iter().flatten().flatten();
+            look.any(|it| it.children == held.children && it.stamp == held.stamp)
+                && !self.lost_disk(node, call.sent_us, later.answered_us)
+        };
+        if before.iter().any(shows) {
+            return false;
+        }
         before.iter().filter(saves).any(|it| {
             let is_copy =
                 |copy: &Held| copy.children == held.children && copy.stamp >= it.least_stamp();
@@ -148,7 +166,7 @@ impl Faults {
                 .iter()
                 .any(|it| it.0 == node && it.1 <= to_us && it.2 + NEWS_US >= from_us)
         };
-        !(from_us + NEWS_US..earlier.sent_us + MEMORY_US).contains(&to_us)
+        to_us < from_us + NEWS_US
             || was_restarted(earlier, earlier.sent_us..=from_us + NEWS_US)
             || was_restarted(later, to_us - NEWS_US..=later.answered_us)
             || !(0..later.looks.len()).any(has_carried)
@@ -246,7 +264,32 @@ mod tests {
             judge(&history, 2).broken().contains(&Promise::Ended)
         };
         assert!(!broken(NEWS_US, None) && broken(2 * NEWS_US, None));
+        assert!(broken(100 * NEWS_US, None), "word is not forgotten");
         assert!(!broken(2 * NEWS_US, Some(Entry::Restart { gateway: 0, at_us: 20 })));
+    }
+
+    #[test]
+    fn a_wrong_status_is_excused_only_if_it_is_of_the_very_record_that_stays_open() {
+        let broken = |stamp, holders| {
+            let history = [
+                call(0, 10, Request::Submit(vec![OLD]), Outcome::InDoubt(1), looks(OLD, 1)),
+                call(1, 20, Request::Submit(vec![BUMP]), Outcome::Done, looks(BUMP, 3)),
+                call(1, 30, Request::Status(Some(OLD)), Outcome::Found(stamp), Vec::new()),
+                Entry::Final { channel: 0, looks: looks(OLD, holders) },
+            ];
+            judge(&history, 2).broken().contains(&Promise::Statuses)
+        };
+        assert_eq!([broken(10, 3), broken(11, 3), broken(10, 0)], [false, true, true]);
+    }
+
+    #[test]
+    fn an_abandonment_in_doubt_is_not_excused_on_a_node_that_was_seen_to_have_the_package() {
+        let history = [
+            call(0, 10, Request::Submit(vec![OLD]), Outcome::Done, looks(OLD, 2)),
+            call(0, 15, Request::Submit(vec![BUMP]), Outcome::NotReady, looks(OLD, 3)),
+            call(1, 20, Request::Abandon(None), Outcome::InDoubt(1), looks(OLD, 3)),
+        ];
+        assert_eq!(judge(&history, 2).broken()[0], Promise::Doubts);
     }
 
     #[test]
