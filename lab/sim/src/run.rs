@@ -55,7 +55,12 @@ pub fn run(plan: &Plan, mut on_progress: impl FnMut(Progress)) -> Summary {
             traffic.record_usage(&mut stage.network);
         }
         let is_over = traffic.is_done() && stage.watches.is_empty() || stage.elapsed() >= limit;
-        if !is_measuring && is_over && scripts.iter().all(|script| script.is_done(&stage)) {
+        let owes_reply = |index| stage.network.world.host(index).owes_reply();
+        if !is_measuring
+            && is_over
+            && scripts.iter().all(|script| script.is_done(&stage))
+            && !(0..stage.network.nodes).any(owes_reply)
+        {
             let may_disagree = stage.elapsed() >= limit * 2 || plan.scenario == Scenario::Faults;
             if may_disagree || traffic.tips_agree(&mut stage.network) {
                 break;

@@ -1,10 +1,13 @@
 //! Every planted fault fails every scenario that claims to cover it.
 
+use std::time::Duration;
+
 use clap::ValueEnum;
-use ferro_sim::{Planted, Scenario, Summary};
+use ferro_sim::engine::Costs;
+use ferro_sim::{Plan, Planted, Scenario, Summary};
 use rayon::prelude::*;
 
-use crate::{assert_passes, name_of, sim};
+use crate::{assert_passes, name_of, plan, sim};
 
 /// `FERRO_SEEDS` asks for more.
 const SEEDS: u64 = 3;
@@ -51,13 +54,22 @@ fn patience_loses_every_payment_that_a_silent_relay_offers_first() {
     });
 }
 
+/// `faults` excuses wrong answers, and the ledger only counts the calls that have none.
+#[test]
+fn a_call_that_hangs_fails_even_a_run_with_faults() {
+    let costs = Costs { sync: Duration::from_secs(20), ..Costs::default() };
+    let summary = ferro_sim::run(&Plan { costs, ..plan("faults --nodes 6") }, |_| ());
+    assert!(summary.examples.iter().any(|it| it.contains("has had no reply")), "{summary}");
+}
+
 /// Whether the run failed in the way that this fault should make it.
 fn shows(plant: Planted, summary: &Summary) -> bool {
     let reports = |fault| summary.examples.iter().any(|example| example.contains(fault));
     let never_arrives = |class| summary.contested[class].max_s.is_infinite();
     match plant {
         Planted::FreeReplacement => reports("promise 2"),
-        Planted::Patience => summary.late > 0,
+        // The bait of `withhold` is always lost, so it does not count: the workload's own packages must be late.
+        Planted::Patience => summary.report.gates.late > 0,
         Planted::LyingDisk => reports("promise 4"),
         Planted::NoRestoration => never_arrives("cycled"),
         Planted::NoCourier => summary.late > 10,

@@ -1,17 +1,19 @@
 //! One machine: runs its process against its events, and carries out what the process wants.
 
+mod calls;
 mod siege;
 mod wiring;
 
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use ferro_attack::Move;
 use ferro_chain::Tx;
-use ferro_node::{Call, CallId, HOLD, Input, Node, Output, Reply};
+use ferro_node::{Call, CallId, Input, Node, Output, Reply};
 use ferro_relay::wire::{MAX_MESSAGE_BYTES, Message, WireError};
 use ferro_relay::{Clock, LinkId, Moment};
 
+use self::calls::Calls;
 pub use self::siege::Siege;
 use super::event::{End, Event, Scheduled};
 use super::links::{Links, Wire};
@@ -36,9 +38,7 @@ pub struct Host {
     /// The processor is busy, or the process frozen, until then.
     now: Moment,
     last_sync: Moment,
-    /// Calls that wait for the node to be ready again, and until when any do.
-    held: VecDeque<Input>,
-    holds_until: Option<Moment>,
+    calls: Calls,
     /// The links written to in this turn.
     written: Vec<LinkId>,
     usage: Usage,
@@ -89,8 +89,7 @@ impl Host {
             siege: None,
             now: Moment::START,
             last_sync: Moment::START,
-            held: VecDeque::new(),
-            holds_until: None,
+            calls: Calls::default(),
             written: Vec::new(),
             usage: Usage::default(),
         }
@@ -137,17 +136,18 @@ impl Host {
         self.schedule_input(self.now, Input::Timer);
     }
 
-    /// Ends the process. Unsynced writes are lost, and a peer finds out when it next sends.
+    /// Ends the process. Unsynced writes are lost, calls get no reply, and a peer finds out when it next sends.
     pub fn cut_power(&mut self) {
         self.process = None;
         self.life += 1;
-        (self.held, self.holds_until) = Default::default();
+        self.calls = Calls::default();
         self.links = Links::default();
     }
 
     /// Freezes the process.
     pub fn freeze(&mut self, span: Duration) {
         self.now += span;
+        self.calls.allow(span);
     }
 
     /// Makes a local client's call reach the node at `at`.
@@ -209,8 +209,10 @@ impl Host {
             let timer = self.process.as_ref().map_or(Moment::NEVER, Process::poll_timeout);
             let event = self.queue.peek().map_or(Moment::NEVER, |next| next.at);
             let next = timer.min(event).max(self.now);
+            // No turn is made for this, or it would let go of calls that the daemon would leave waiting.
+            self.judge_calls(next.min(end), world);
             if next >= end {
-                return next;
+                return next.min(self.calls.next_due());
             }
             self.now = next;
             // When both are due they take turns, as they do in the daemon.
@@ -221,26 +223,6 @@ impl Host {
                 self.handle(*scheduled.event, scheduled.at, world);
             }
             self.release_held(world);
-        }
-    }
-
-    /// Gives the node its calls, but holds them for a while if it has ceased to be ready, as the daemon does.
-    fn release_held(&mut self, world: &mut Surroundings<'_>) {
-        let turn = world.atlas.costs.turn;
-        loop {
-            if !self.held.is_empty() && self.node().is_some_and(|it| it.was_paused(self.clock())) {
-                self.holds_until = None;
-                self.feed(Input::Timer, turn, world);
-            }
-            if self.node().is_none_or(|node| node.is_ready() || !node.has_started()) {
-                self.holds_until = None;
-            } else if !self.held.is_empty()
-                && self.now < *self.holds_until.get_or_insert(self.now + HOLD)
-            {
-                return;
-            }
-            let Some(call) = self.held.pop_front() else { return };
-            self.feed(call, turn, world);
         }
     }
 
@@ -283,9 +265,9 @@ impl Host {
                 self.feed(written, costs.turn, world);
             }
             Event::Local { life, input } if life == self.life => {
-                if matches!(*input, Input::Call(..)) {
+                if let Input::Call(id, _) = *input {
                     self.usage.cpu += costs.call;
-                    return self.held.push_back(*input);
+                    return self.take_call(id, *input, world);
                 }
                 self.feed(*input, costs.turn, world);
             }
@@ -317,6 +299,7 @@ impl Host {
         match next {
             Move::Output(Output::Link(action)) => self.act(action, world),
             Move::Output(Output::Reply(id, reply)) => {
+                self.calls.note_reply(id);
                 world.notes.push((self.index(), Note::Replied(self.now, id, Box::new(reply))));
             }
             Move::Output(Output::Job(job)) => {
