@@ -343,8 +343,12 @@ fn strangers_cannot_flood_a_courier_with_endings_through_a_builder() {
     network.join(vec![7, 8]);
     let (ours, leaked) = (network.links()[0], ending::names_at(NodeId([1; 32]), &[7, 8]));
     for link in CROWD.map(LinkId) {
+        let wasted_ops = |network: &Network| network.builders[0].intake.stats().wasted_ops;
+        let before = wasted_ops(&network);
         let told = network.told_by(link, leaked.clone());
         assert!(told.len() <= 32 && !told.contains(&ours));
+        // Each link is paid for, on top of the two requests. So a larger circle is no free way to make a builder write.
+        assert!(wasted_ops(&network) - before >= 2 * 920 + 100 * told.len() as u64);
     }
     let (mate, names) = (LinkId(CROWD.end), ending::names_at(NodeId([0; 32]), &[9, 8]));
     assert_eq!(network.told_by(mate, names.clone()), [ours]);
