@@ -146,11 +146,15 @@ impl Fork {
     ) -> Result<Self, AttackError> {
         let first = directory.reserve_coins(COIN_COUNTER, FIRST_ATTACKER_COIN, DOUBLE_SPENDS)?;
         let (victims, rivals) = double_spends(first);
-        let (fork, undone_txs) = grow_old_branch(old, undone, &victims).await?;
+        let (base, undone_txs) = grow_old_branch(old, undone, &victims).await?;
         await_tip(followers, old.call("getbestblockhash", ()).await?).await?;
 
         let doomed: HashSet<Txid> = victims.iter().flatten().map(Tx::txid).collect();
-        new.call::<()>("invalidateblock", [fork]).await?;
+        // Another builder's block may have lost to the old branch, and `new` must not fall back on that.
+        while new.call::<u32>("getblockcount", ()).await? > base {
+            let first: BlockHash = new.call("getblockhash", [base + 1]).await?;
+            new.call::<()>("invalidateblock", [first]).await?;
+        }
         let (first_txs, later_txs) = match undone {
             Undone::Raced => (usize::MAX, usize::MAX),
             Undone::Emptied | Undone::Small => (0, 0),
@@ -181,12 +185,12 @@ fn double_spends(first_coin: u32) -> (Vec<[Tx; 2]>, Vec<Tx>) {
         .unzip()
 }
 
-/// Returns the first of the six blocks, and how many transactions they hold.
+/// Returns the height below the six blocks, and how many transactions they hold.
 async fn grow_old_branch(
     builder: &Client,
     undone: Undone,
     victims: &[[Tx; 2]],
-) -> Result<(BlockHash, u64), CallError> {
+) -> Result<(u32, u64), CallError> {
     #[derive(Deserialize)]
     struct Header {
         #[serde(rename = "nTx")]
@@ -215,7 +219,7 @@ async fn grow_old_branch(
         let hash: BlockHash = builder.call("getblockhash", [height]).await?;
         txs += builder.call::<Header>("getblockheader", [hash]).await?.txs - 1;
     }
-    Ok((builder.call("getblockhash", [base + 1]).await?, txs))
+    Ok((base, txs))
 }
 
 #[derive(Deserialize)]
