@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ferro_node::{CallId, HOLD, Input};
+use ferro_node::{BlockCall, Call, CallId, HOLD, Input};
 use ferro_relay::Moment;
 
 use super::{Host, Note, Surroundings};
 
 /// A node that runs for this long without answering a call has hung. No scenario excuses that.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// Before it makes a block, a builder may also wait 30 s for blocks, and as long for its peers' pools.
+const BLOCK_PATIENCE: Duration = Duration::from_secs(70);
 
 /// The calls that have reached a process.
 #[derive(Default)]
@@ -48,8 +50,10 @@ impl Host {
 
     pub(super) fn take_call(&mut self, id: CallId, call: Input, world: &mut Surroundings<'_>) {
         if self.node().is_some() {
-            self.calls.due.insert(id, self.now + PATIENCE);
-            self.calls.next_due.get_or_insert(self.now + PATIENCE);
+            let is_order = matches!(call, Input::Call(_, Call::Block(BlockCall::Generate { .. })));
+            let due = self.now + if is_order { BLOCK_PATIENCE } else { PATIENCE };
+            self.calls.due.insert(id, due);
+            self.calls.next_due = Some(self.calls.next_due().min(due));
         }
         if self.is_holding(world) || !self.calls.held.is_empty() {
             return self.calls.held.push_back(call);
@@ -94,8 +98,7 @@ impl Host {
         }
         let index = self.index();
         for (CallId(id), _) in self.calls.due.extract_if(.., |_, due| *due < now) {
-            let hang = format!("call {id} has had no reply for {} s", PATIENCE.as_secs());
-            world.notes.push((index, Note::Broke(hang)));
+            world.notes.push((index, Note::Broke(format!("call {id} has had no reply in time"))));
         }
         self.calls.next_due = self.calls.due.values().copied().min();
     }
