@@ -38,9 +38,39 @@ No tester has attacked the very last change, which ranks ladders near their dead
 
 ## Tests that were eased
 
-- CI runs `hosts_play_the_hostile_benchmark_between_them` alone. Its assertions are the same, but no other test competes for the cores. It still failed one run of four on two busy cores.
-- A builder may tell 32 links of an ending, where its test allowed 16. A gateway may have 32 nodes.
-- `gateway/unseen` is still in `tools/expected-failures`, where it was not at 33d1d67. A tester counts that as an excuse in a judge.
+A reader who had written none of them went through the changes to the judges since 3af3606. None of `lab/check` changed between bce0f29 and 96c7375.
+
+| What had changed | As strict? | What was done |
+|---|---|---|
+| CI runs `hosts_play_the_hostile_benchmark_between_them` alone. | Its assertions are the same, but it has more CPU. | It stays alone. [Its failures](#the-hostile-benchmarks-test-on-busy-cores) were traced. |
+| `gateway/unseen` is in `tools/expected-failures`, where it was not at 33d1d67. | No. It is the expected failure of [an open bug](../bugs/unseen-package-stays-open.md), but it took in more. | A wrong status counts under it only if that very record is still open at the end. Calls over 50 s apart no longer do, nor does a node that was seen to have the package before its abandonment. Three tests fail without that. |
+| `reorg` undoes its blocks 0.5 s later. | No. | `tools/storms` plays `sudden-reorg` too, which has the old timing. |
+| The simulator holds calls, and nothing judged one that was never answered. | No. | A call without a reply for 10 s fails any scenario, and no run ends while one is open. A pause renews the hold only once, as in the daemon. Neither has a timer for held calls: both rely on the node's. |
+| The bait of `withhold` alone could catch a planted `patience`. | No. | The workload's own packages must be late again. They were with each of seeds 1 to 60, but with two only once: it is still a race. |
+| A builder may tell 32 links of an ending, where its test allowed 16. | No, but 16 was [a bug](../bugs/large-circle-misses-an-ending.md). | It stays. The test now also demands that the stranger is charged for each link. |
+| `rescues/outrun` also needs that builder to have been out of reach. Three excuses for ladders are gone. | Stricter. | |
+| A block is dated to the millisecond, and not by the end of its second. | It proves more blocks to be older than a rung, and rightly. It trusts the header, as before. | |
+| A status may not be of a superseded record. An event must come after its cause. A record that no call can have saved must be nowhere. Reads and backups are judged. | Stricter. | |
+| Stamps allow for wrong clocks, and children have shapes. | The same in the runs that there were. | |
+| `scarcity.rs` demands no violation as well as nothing late, with three more seeds, and has three more open bugs. | Stricter. | |
+
+The new judge of hangs first gave an order for a block 10 s too. Seed 446 of `faults` failed that by 0.8 s, at a builder that had just woken. A builder is meant to wait then, so an order has 70 s.
+
+## The hostile benchmark's test on busy cores
+
+Its commands ran with test builds, and with a busy loop on each core. Compilers shared those cores as well.
+
+| Cores | Runs | Result |
+|--:|--:|---|
+| 2 | 4 | Two passed. One **failed** with no `one-peer` rescue in 15 s, and one with no reorganization |
+| 16 | 2 | Both passed |
+
+**`one-peer`** is the system's, on too little CPU. On two cores the main loop of the lone node's relay got 0.01 to 0.04 of a core, and waited for one 95% of the time or more. It left inbound links unread for seconds, and closed them as silent.
+In a run that just passed, the lone node then dialled a peer that answered nothing, and its rescues took 9 s. The run that failed had no trace, so that it had the same cause is inferred. This is [starved-relay-drops-an-unread-peer](../bugs/starved-relay-drops-an-unread-peer.md).
+So the test does assert a speed, and two cores are too few for its 11 nodes and 20 attackers.
+
+**The reorganization** was the test's. The old branch took so long that it raced the closing block of the ordinary traffic, and won. The reorganizer ruled it out, and fell back on that block. Its own next one was then invalid.
+It now rules out every block at that height.
 
 ## Leads that nobody has followed
 
