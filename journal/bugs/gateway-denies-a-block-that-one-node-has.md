@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a tester of the clients and connectors
 - **Cases:** none
-- **Tests:** `a_stale_block_that_only_one_node_of_three_has_is_found`, `a_block_that_two_nodes_have_pruned_is_read_from_the_third`
+- **Tests:** `a_stale_block_that_only_one_node_of_three_has_is_found`, `a_block_that_two_nodes_have_pruned_is_read_from_the_third`, `a_block_is_not_denied_while_its_only_holder_is_still_on_it`
 
 ## How it showed
 
@@ -19,6 +19,8 @@ A read ended once a quorum had failed to find something. A quorum covers what wa
 
 A read of a block or a header goes on to every node, and so does any read that a node was unable to look up. If none finds it, a node's "pruned" or -20 is preferred to another's "not found".
 
+A tester of that fix found the block still denied while its holder had yet to leave it. Such a node is not read, since it would miscount confirmations. It is now asked for the header, and if it has that the answer is -28.
+
 ## Cost
 
-A read of an unknown block asks one more node of three, and waits out the gateway's patience if that one has just fallen silent. A stale block is still not found while the only node that has it is down.
+A read of an unknown block asks one more node of three, and waits out the gateway's patience of 0.2 s if a node has just fallen silent or is on another tip. A stale block is still not found while the only node that has it is down.

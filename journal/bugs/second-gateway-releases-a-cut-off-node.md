@@ -26,4 +26,4 @@ It is not unsound merely for having been down. Then the last node that is up wou
 ## Cost
 
 Say one of three nodes is down, and the second restarts while the gateway cannot reach the third. Until the first is back, reads of the pool are -28, and each doubt holds a ladder for two minutes unless its deadline is near.
-That was so already if the gateway had carried a change meanwhile. A gateway that has not seen the node down [still releases it](cut-off-node-climbs-ended-ladders.md).
+One missed probe of the third while the other two are down is enough, however long before. That was so already if the gateway had carried a change meanwhile. A gateway that has not seen the node down [still releases it](cut-off-node-climbs-ended-ladders.md).

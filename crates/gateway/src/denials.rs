@@ -1,11 +1,13 @@
 //! A pool that has refused a saved transaction is not believed alone when it says that there is none.
 //!
 //! Such an answer becomes -28, and never another node's, which may not have heard of a rival. So a
-//! counterparty can close only the reads of a transaction that it keeps out.
+//! counterparty can close only the reads of a transaction that it keeps out. Nor is a block denied that a node
+//! on another tip has.
 
 use ferro_rpc::error::Code;
 use futures_util::future::join_all;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::nodes::{Call, Node, Outcome};
 use crate::reads::{Reader, Reading, ask, is_not_found, no_node, param, shows_pool};
@@ -13,8 +15,33 @@ use crate::reads::{Reader, Reading, ask, is_not_found, no_node, param, shows_poo
 /// The answers of one node, without the denials that another might contradict.
 pub async fn read(reader: &Reader, calls: &[Call]) -> Vec<Outcome> {
     match reader.reading(calls, None).await {
-        Some(reading) => reader.show(check(reader, calls, reading).await),
+        Some(mut reading) => {
+            check_blocks(reader, calls, &mut reading.outcomes).await;
+            reader.show(check(reader, calls, reading).await)
+        }
         None => vec![Err(no_node()); calls.len()],
+    }
+}
+
+/// A node on another tip is not read, since it would miscount the block's confirmations.
+async fn check_blocks(reader: &Reader, calls: &[Call], outcomes: &mut [Outcome]) {
+    let is_block = |it: &Call| ["getblock", "getblockheader"].contains(&&*it.method);
+    let denials =
+        calls.iter().zip(outcomes).filter(|(call, it)| is_block(call) && is_not_found(it));
+    let header = |call| Call::new("getblockheader", json!([param(call, 0, "blockhash")]));
+    let (headers, mut denials): (Vec<_>, Vec<_>) =
+        denials.map(|(call, it)| (header(call), it)).unzip();
+    if headers.is_empty() {
+        return;
+    }
+    let nodes = &reader.nodes;
+    let is_apart = |it: &Node| it.standing().is_up && !nodes.view(|view| view.is_on_tip(it.index));
+    let apart = Vec::from_iter(nodes.all().filter(is_apart));
+    let readings = join_all(apart.iter().map(|it| timeout(nodes.patience(), ask(it, &headers))));
+    for reading in readings.await.into_iter().flatten().flatten() {
+        for (denial, _) in denials.iter_mut().zip(reading.outcomes).filter(|(_, it)| it.is_ok()) {
+            **denial = Err(Code::NotReady.because("Only a node on another tip has that block"));
+        }
     }
 }
 

@@ -686,6 +686,22 @@ fn a_stale_block_that_only_one_node_of_three_has_is_found() {
 }
 
 #[test]
+fn a_block_is_not_denied_while_its_only_holder_is_still_on_it() {
+    let network = Network::start("--nodes 3 --builders 2");
+    let (loser, winner) = (&network[0], &network[1]);
+    cut_off(loser);
+    let stale = loser.mine_only([&payment(0, 1_000)]);
+    winner.mine(2);
+    until("the relay", || network[2].tip() == winner.tip());
+    let gateway = network.gateway(0.., 2);
+    until("the tip", || gateway.answers() && gateway.tip() == winner.tip());
+    until("the loser", || health(&gateway).1["nodes"][0]["up"] == true);
+    let code = |hash: &str| gateway.error("getblockheader", json!([hash])).code;
+    until("a doubt", || code(&stale) == -28);
+    assert_eq!(code(&"1".repeat(64)), -5);
+}
+
+#[test]
 fn long_polls_reach_no_node_and_later_calls_of_a_batch_wait_for_them() {
     let network = Network::solo();
     let tap = Tap::new(&network[0], "waitfornewblock", Duration::ZERO);
