@@ -48,7 +48,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'ferro_saved_nearest_deadline_blocks', values: Inf -5 Inf }
-      - { series: 'ferro_ready', values: 1 0 1 }
+      - { series: 'ferro_saved_packages{state="unjudged"}', values: 0 1 0 }
     alert_rule_test:
       - { alertname: FerroDeadlineNear, eval_time: 1m }
 

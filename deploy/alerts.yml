@@ -12,8 +12,10 @@ groups:
           summary: The node is down or catching up, so nothing looks after its saved packages.
 
       - alert: FerroDeadlineNear
-        # A node that is starting has yet to find which of its ladders have confirmed.
-        expr: ferro_saved_nearest_deadline_blocks <= 2 unless ferro_ready == 0
+        # A ladder that has confirmed counts as open until it has been looked at, as after a start.
+        expr: >-
+          ferro_saved_nearest_deadline_blocks <= 2
+          unless ignoring(state) ferro_saved_packages{state="unjudged"} > 0
         labels: { severity: page }
         annotations:
           summary: A ladder is unconfirmed and on its top rung. Blocks left, {{ $value }}.

@@ -5,7 +5,7 @@
 - **Kind:** lost data
 - **Found by:** a tester of the operator's tools
 - **Cases:** none
-- **Tests:** `a_node_whose_saved_files_are_deleted_acknowledges_nothing_until_it_is_restarted`
+- **Tests:** `a_node_whose_saved_files_are_deleted_acknowledges_nothing_until_it_is_restarted`, `nor_does_a_node_while_its_saved_files_are_moved_aside`
 
 ## How it showed
 
@@ -17,8 +17,8 @@ The log writes through a file that it opened at its start, and that succeeds alt
 
 ## Fix
 
-Before each commit and after its sync, the log checks that its newest file still has a name. Otherwise the answer is `storage-failed`, and `/health` is 503, until a restart.
+Before each commit and after its sync, the log checks that its newest file's path still leads to it. At first it only counted the file's links, and a tester of that fix got round it by moving the directory aside. Otherwise every answer is `storage-failed` until a restart, and `/health` is 503 for a minute after each. The node still reads what it had saved, so the error says to take a backup before that restart.
 
 ## Cost
 
-Two `fstat` calls for each commit. A directory that is only renamed is not noticed, and keeps all that is written to it. Nor is a copy that is written over the same files.
+Four `stat` calls for each commit. A copy that is written into the same files is not noticed.

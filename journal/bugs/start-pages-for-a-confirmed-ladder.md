@@ -17,8 +17,8 @@ A ladder counts as open until it has been looked at, and a node looks at none un
 
 ## Fix
 
-The alert is silent while `ferro_ready` is 0. `FerroDown` pages for that.
+The alert is silent while any record is `unjudged`. Going by `ferro_ready` was tried first, but a tester of that fix found it 1 for 0.3 s before the records had been looked at.
 
 ## Cost
 
-A real deadline at a node that is not ready pages after the two minutes of `FerroDown`, and not at once.
+A real deadline does not page while a start, an import or a reorganization has left records to look at. If a start does not end, `FerroDown` pages after two minutes.

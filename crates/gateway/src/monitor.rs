@@ -42,7 +42,8 @@ pub async fn run(node: Node) {
                     (it.is_up, it.is_filling, it.clock_offset_s) =
                         (true, unjudged > 0, clock_offset_s);
                     it.is_peerless = warnings.iter().any(|warning| warning.contains("no peers"));
-                    if !before.is_up && it.outages > 0 || before.is_peerless && !it.is_peerless {
+                    let is_back = !before.is_up && (it.outages > 0 || has_complained);
+                    if is_back || before.is_peerless && !it.is_peerless {
                         it.rejoined_at = Some(Instant::now());
                     }
                     warnings.retain(|warning| warning.contains("packages"));

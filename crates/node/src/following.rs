@@ -152,7 +152,7 @@ impl Node {
             self.drive_saved(Saved::handle_held_back);
         }
         self.start_chain_jobs();
-        if self.chain.needs_tick() {
+        if self.chain.needs_tick() || self.chain.is_committing() {
             self.following.tick_at = self.following.tick_at.min(now + TICK);
         }
     }

@@ -66,9 +66,14 @@ impl Chain {
         self.saving.has_failed || self.mover == Worker::Resting
     }
 
+    /// Whether a commit is under way. Only ticks can tell that it hangs.
+    pub fn is_committing(&self) -> bool {
+        self.saving.worker == Worker::Busy
+    }
+
     /// Whether a commit has run for so long that it may never end.
     pub fn is_store_hung(&self) -> bool {
-        self.saving.worker == Worker::Busy && self.saving.ticks >= HUNG_TICKS
+        self.is_committing() && self.saving.ticks >= HUNG_TICKS
     }
 
     /// Whether the tip ought to move, and cannot until the store works again.

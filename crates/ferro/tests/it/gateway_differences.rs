@@ -106,7 +106,7 @@ fn a_listing_stays_with_one_node_although_another_would_answer_sooner() {
 }
 
 /// Whether `is_wrong` ever holds. A gateway on a busy machine may answer -28 for a while first.
-fn ever(mut is_wrong: impl FnMut() -> bool) -> bool {
+pub fn ever(mut is_wrong: impl FnMut() -> bool) -> bool {
     let start = Instant::now();
     while start.elapsed() < PATIENCE {
         if is_wrong() {

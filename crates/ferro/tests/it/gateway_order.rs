@@ -307,6 +307,19 @@ fn a_node_that_has_just_restarted_does_not_accept_what_another_refuses_for_a_riv
 }
 
 #[test]
+fn nor_does_one_that_starts_just_after_its_gateway() {
+    let (network, _) = with_a_rival_on_one_side();
+    network[2].kill();
+    let entries = [1, 2].map(|at| network[at].entry.clone());
+    let gateway = network.stopped_gateway(&entries, 2, 4_000);
+    gateway.spawn();
+    until("the gateway", || gateway.answers());
+    start_beside(&network, 2, Some(3));
+    until_healthy(&gateway);
+    gateway.refuse("insufficient fee", [&payment(0, 2_000)]);
+}
+
+#[test]
 #[should_panic(expected = "known bug node-that-lacks-a-rival-overrules-a-refusal")]
 fn a_node_on_an_island_does_not_accept_what_another_refuses_for_a_rival() {
     let (_network, gateway) = with_a_rival_on_one_side();

@@ -1,13 +1,14 @@
 //! Starts that must be refused, and nodes that restart themselves.
 
-use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::{fs, thread};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
+use crate::gateway_differences::ever;
 use crate::harness::*;
 
 /// A node's command, run by the test. It is killed when this is dropped.
@@ -127,6 +128,20 @@ fn a_node_whose_saved_files_are_deleted_acknowledges_nothing_until_it_is_restart
 }
 
 #[test]
+fn nor_does_a_node_while_its_saved_files_are_moved_aside() {
+    let network = Network::solo();
+    let (node, package) = (&network[0], rescue(0, 1, 5_000));
+    let [saved, aside] = ["saved", "aside"].map(|it| node.entry.datadir.join(it));
+    fs::rename(&saved, &aside).unwrap();
+    fs::create_dir(&saved).unwrap();
+    node.refuse("storage-failed", &package);
+
+    fs::remove_dir_all(&saved).unwrap();
+    fs::rename(&aside, &saved).unwrap();
+    node.accept(&package);
+}
+
+#[test]
 fn a_node_that_has_stopped_pruning_still_says_which_blocks_it_lacks() {
     let network = Network::start("--nodes 2 --builders 1");
     let relay = &network[1];
@@ -147,15 +162,29 @@ fn a_node_that_has_stopped_pruning_still_says_which_blocks_it_lacks() {
 #[test]
 fn a_node_whose_chain_hangs_is_not_healthy() {
     let network = Network::start("--nodes 2 --builders 1");
-    let relay = &network[1];
-    let status = || relay.http("GET /health", "", "").status;
+    hang_chain(&network[1], || _ = network[0].mine(1));
+}
+
+#[test]
+fn nor_is_a_builder_that_hangs_over_its_own_block() {
+    let network = Network::solo();
+    let builder = &network[0];
+    thread::scope(|scope| {
+        let order = || builder.try_call("generatetoaddress", json!([1, FAUCET_ADDRESS]));
+        hang_chain(builder, || _ = scope.spawn(order));
+    });
+}
+
+/// Makes the commit of the next block hang, and kills the node once it has said so.
+fn hang_chain(node: &Node, make_block: impl FnOnce()) {
+    let status = || node.http("GET /health", "", "").status;
     until("health", || status() == 200);
     // Each commit opens the log, and opening a pipe that nobody reads never ends.
-    let [log, pipe] = ["chain/log", "pipe"].map(|it| relay.entry.datadir.join(it));
+    let [log, pipe] = ["chain/log", "pipe"].map(|it| node.entry.datadir.join(it));
     assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
     fs::rename(pipe, log).unwrap();
-    network[0].mine(1);
-    until("the warning", || status() == 503);
-    assert_eq!(relay.metric("ferro_chain_store_failing"), 1.);
-    relay.kill();
+    make_block();
+    let has_warned = ever(|| status() == 503 && node.metric("ferro_chain_store_failing") == 1.);
+    node.kill();
+    assert!(has_warned);
 }

@@ -28,6 +28,10 @@ pub trait Directory: Debug + Send {
     fn cut_reserve(&self, bytes: u64) -> io::Result<()>;
     /// The room that nobody has taken or set aside.
     fn free_bytes(&self) -> io::Result<u64>;
+    /// Whether `name` is known to lead to `file` no longer, so that no start would find that.
+    fn has_lost(&self, _name: &str, _file: &dyn DiskFile) -> bool {
+        false
+    }
 }
 
 /// An open file. Until it is synced, each 512-byte sector of a write may be lost with the power.
@@ -36,9 +40,9 @@ pub trait DiskFile: Debug + Send + Sync {
     fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>>;
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
-    /// Whether it has no name any more, so that no start would find it.
-    fn is_deleted(&self) -> bool {
-        false
+    /// Its device and inode, if those can be told.
+    fn identity(&self) -> Option<(u64, u64)> {
+        None
     }
 }
 
@@ -121,6 +125,13 @@ impl Directory for OsDirectory {
         let disk = rustix::fs::fstatvfs(&self.handle)?;
         Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
     }
+
+    fn has_lost(&self, name: &str, file: &dyn DiskFile) -> bool {
+        match fs::metadata(self.path.join(name)) {
+            Ok(named) => file.identity().is_some_and(|it| it != (named.dev(), named.ino())),
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        }
+    }
 }
 
 /// A file that was opened while its disk was read-only. Each write tries again.
@@ -157,8 +168,8 @@ impl DiskFile for OpenedReadOnly {
         self.writable.get().unwrap_or(&self.file).sync()
     }
 
-    fn is_deleted(&self) -> bool {
-        self.file.is_deleted()
+    fn identity(&self) -> Option<(u64, u64)> {
+        self.file.identity()
     }
 }
 
@@ -181,8 +192,8 @@ impl DiskFile for File {
         self.sync_data()
     }
 
-    fn is_deleted(&self) -> bool {
-        self.metadata().is_ok_and(|it| it.nlink() == 0)
+    fn identity(&self) -> Option<(u64, u64)> {
+        self.metadata().ok().map(|it| (it.dev(), it.ino()))
     }
 }
 

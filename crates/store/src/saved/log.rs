@@ -148,7 +148,7 @@ impl Log {
         let lacks_some = || self.newest.read(self.end, entry.len()).is_ok_and(|it| it != entry);
         let is_whole = written.is_ok() || !lacks_some();
         let synced = written.and_then(|()| self.newest.sync());
-        if let Err(error) = synced.and_then(|()| self.newest.check_named()) {
+        if let Err(error) = synced.and_then(|()| self.newest.check_named(&*self.dir)) {
             self.torn_bytes = entry.len() as u64;
             let may_return = self.erase_torn().is_err() && is_whole;
             return Err(if may_return { Failure::InDoubt(error) } else { Failure::Io(error) });
@@ -264,7 +264,7 @@ impl Log {
     /// Makes sure of synced zeros for an entry, and for the blank head that will mark the end.
     fn make_room(&mut self, entry_bytes: u64) -> io::Result<()> {
         // A new segment would hide that, and leave a log that no start accepts.
-        self.newest.check_named()?;
+        self.newest.check_named(&*self.dir)?;
         self.erase_torn()?;
         let wanted = |log: &Self| log.end + entry_bytes + HEAD_BYTES as u64;
         if wanted(self) > self.limit {

@@ -138,12 +138,12 @@ impl Segment {
         self.file.sync()
     }
 
-    /// Writes to a file that has been deleted succeed, and are lost.
-    pub fn check_named(&self) -> io::Result<()> {
-        match self.file.is_deleted() {
-            true => {
-                Err(io::Error::other("its files have been deleted or replaced. Restart the node"))
-            }
+    /// Writes to a file that has been deleted or moved succeed, and are lost.
+    pub fn check_named(&self, dir: &dyn Directory) -> io::Result<()> {
+        match dir.has_lost(&self.name(), &*self.file) {
+            true => Err(io::Error::other(
+                "its files have been deleted or moved. Back the node up, restart it, and restore",
+            )),
             false => Ok(()),
         }
     }
