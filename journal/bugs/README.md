@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-267 of 306 are fixed.
+267 of 307 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -317,6 +317,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [two-pruned-relays-carry-no-branch](two-pruned-relays-carry-no-branch.md) | 3 | broken promise | fixed |
 | [unsaved-package-is-not-restored](unsaved-package-is-not-restored.md) | 3 | broken promise | fixed |
 | [upgrade-binds-to-a-wrong-network-file](upgrade-binds-to-a-wrong-network-file.md) | 3 | broken promise | fixed |
+| [waiting-package-is-pushed-only-once](waiting-package-is-pushed-only-once.md) | 3 | broken promise | **open** |
 | [wide-record-waits-behind-undone-chains](wide-record-waits-behind-undone-chains.md) | 3 | broken promise | **open** |
 
 <!-- End of the list. -->

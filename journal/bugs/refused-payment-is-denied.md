@@ -25,7 +25,7 @@ At first the question to another node made that the next to be read, so two refu
 
 ## Cost
 
-`gettxout`, `getrawtransaction` and `getmempoolentry` and its like can be -28 for a waiting transaction, while a node is down or the pools differ on it. That includes one that was only displaced,
+A tester saw batches of such denials run at 15,000 a second, against 56,000 before, on a busy machine. `gettxout`, `getrawtransaction` and `getmempoolentry` and its like can be -28 for a waiting transaction, while a node is down or the pools differ on it. That includes one that was only displaced,
 if the node has refused some other record. Reads of other transactions stay open, and so does the search for a coin's spender.
 
 Each denial by such a node takes one more call, and a few more if the record waits. In a development build, 1,000 of them took 1.0 s, against 0.4 to 0.6 s from a node that had refused nothing.

@@ -95,7 +95,10 @@ impl Reader {
             {
                 break;
             }
-            deadline.get_or_insert(Instant::now() + self.nodes.patience());
+            // A node that has pruned a block says so much sooner than another can read it.
+            if readings.iter().any(|it| it.unable() == 0) {
+                deadline.get_or_insert(Instant::now() + self.nodes.patience());
+            }
         }
         // A node without peers may find a transaction only because it has heard of no rival.
         let is_peerless = |it: &Reading| gaps(&self.nodes.get(it.node)).0;

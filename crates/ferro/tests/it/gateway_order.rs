@@ -1,7 +1,7 @@
 //! A gateway answers as one node would that got the calls in order.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
@@ -309,12 +309,17 @@ fn a_node_that_has_just_restarted_does_not_accept_what_another_refuses_for_a_riv
 #[test]
 fn nor_does_one_that_starts_just_after_its_gateway() {
     let (network, _) = with_a_rival_on_one_side();
-    network[2].kill();
-    let entries = [1, 2].map(|at| network[at].entry.clone());
-    let gateway = network.stopped_gateway(&entries, 2, 4_000);
+    let (start, probes) = (Gate::default(), Arc::new(AtomicUsize::new(0)));
+    let (is_starting, count) = (start.clone(), probes.clone());
+    start.shut();
+    let late = with_guard(&network[2], move |_| {
+        count.fetch_add(1, Relaxed);
+        !is_starting.is_shut()
+    });
+    let gateway = network.stopped_gateway(&[network[1].entry.clone(), late], 2, 4_000);
     gateway.spawn();
-    until("the gateway", || gateway.answers());
-    start_beside(&network, 2, Some(3));
+    until("some failed probes", || probes.load(Relaxed) > 3);
+    start.open();
     until_healthy(&gateway);
     gateway.refuse("insufficient fee", [&payment(0, 2_000)]);
 }

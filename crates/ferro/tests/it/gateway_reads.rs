@@ -657,7 +657,9 @@ fn a_block_that_one_node_has_pruned_is_read_from_another() {
 #[test]
 fn a_block_that_two_nodes_have_pruned_is_read_from_the_third() {
     let network = Network::start("--nodes 3 --builders 1 --set chain.keep_blocks=24");
-    let gateway = network.gateway_to(&[1, 2, 0].map(|at| network[at].entry.clone()), 2);
+    let slow = Tap::new(&network[0], r#""getblock""#, Duration::from_millis(600));
+    let entries = [&network[1].entry, &network[2].entry, &slow.entry].map(Clone::clone);
+    let gateway = network.gateway_with_patience(&entries, 2, 200);
     until_healthy(&gateway);
     let first = network.mine(1).remove(0);
     (0..40).for_each(|_| _ = network.mine(1));

@@ -312,6 +312,20 @@ fn every_waiting_payment_returns_to_a_builder_that_restarts() {
 }
 
 #[test]
+#[should_panic(expected = "known bug waiting-package-is-pushed-only-once")]
+fn without_a_courier_a_waiting_payment_returns_before_the_next_block() {
+    let mut rig = full_relay(false);
+    let txs: Vec<Tx> = (0..40).map(|coin| payment(coin, 1_000)).collect();
+    let are_held = |rig: &mut Rig| txs.iter().all(|tx| rig.node(0).pool().contains(&tx.txid()));
+    txs.iter().for_each(|tx| send_raw(&mut rig, 1, tx));
+    run_ms(&mut rig, 10_000);
+    assert!(are_held(&mut rig), "the control");
+    restart(&mut rig, 0..1);
+    run_ms(&mut rig, 30_000);
+    assert!(are_held(&mut rig), "known bug waiting-package-is-pushed-only-once");
+}
+
+#[test]
 fn a_waiting_package_that_memory_has_no_room_for_returns_to_a_builder_that_restarts() {
     let mut rig = full_relay(false);
     let heavy =
