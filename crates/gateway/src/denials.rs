@@ -1,8 +1,8 @@
 //! A pool that has refused a saved transaction is not believed alone when it says that there is none.
 //!
 //! Such an answer becomes -28, and never another node's, which may not have heard of a rival. So a
-//! counterparty can close only the reads of a transaction that it keeps out. Nor is a block denied that a node
-//! on another tip has.
+//! counterparty can close only the reads of a transaction that it keeps out. Nor is a block denied unless
+//! every node denies it.
 
 use ferro_rpc::error::Code;
 use futures_util::future::join_all;
@@ -23,24 +23,29 @@ pub async fn read(reader: &Reader, calls: &[Call]) -> Vec<Outcome> {
     }
 }
 
-/// A node on another tip is not read, since it would miscount the block's confirmations.
+/// One node alone may have a stale block. If it is on another tip, it would miscount the confirmations.
 async fn check_blocks(reader: &Reader, calls: &[Call], outcomes: &mut [Outcome]) {
     let is_block = |it: &Call| ["getblock", "getblockheader"].contains(&&*it.method);
     let denials =
         calls.iter().zip(outcomes).filter(|(call, it)| is_block(call) && is_not_found(it));
     let header = |call| Call::new("getblockheader", json!([param(call, 0, "blockhash")]));
-    let (headers, mut denials): (Vec<_>, Vec<_>) =
-        denials.map(|(call, it)| (header(call), it)).unzip();
+    let (headers, denials): (Vec<_>, Vec<_>) = denials.map(|(call, it)| (header(call), it)).unzip();
     if headers.is_empty() {
         return;
     }
-    let nodes = &reader.nodes;
-    let is_apart = |it: &Node| it.standing().is_up && !nodes.view(|view| view.is_on_tip(it.index));
-    let apart = Vec::from_iter(nodes.all().filter(is_apart));
-    let readings = join_all(apart.iter().map(|it| timeout(nodes.patience(), ask(it, &headers))));
-    for reading in readings.await.into_iter().flatten().flatten() {
-        for (denial, _) in denials.iter_mut().zip(reading.outcomes).filter(|(_, it)| it.is_ok()) {
-            **denial = Err(Code::NotReady.because("Only a node on another tip has that block"));
+    let (nodes, headers) = (&reader.nodes, &headers);
+    let look = |node: Node| async move {
+        node.standing().is_up.then_some(())?;
+        timeout(nodes.silence(), ask(&node, headers)).await.ok()?.ok()
+    };
+    let readings = join_all(nodes.all().map(look)).await;
+    for (at, denial) in denials.into_iter().enumerate() {
+        let lacks =
+            |it: &Option<Reading>| it.as_ref().is_some_and(|it| is_not_found(&it.outcomes[at]));
+        if !readings.iter().all(lacks) {
+            *denial =
+                Err(Code::NotReady
+                    .because("A node that is down or on another tip may have that block"));
         }
     }
 }

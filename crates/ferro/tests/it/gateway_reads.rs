@@ -665,8 +665,8 @@ fn a_block_that_two_nodes_have_pruned_is_read_from_the_third() {
     (0..40).for_each(|_| _ = network.mine(1));
     let has_pruned = |node: &Node| node.try_call("getblock", json!([first])).is_err();
     until("pruning", || network[1..].iter().all(has_pruned));
-    until("the tip", || gateway.tip() == network[0].tip());
-    assert_eq!(gateway.call("getblock", json!([first]))["height"], 1);
+    let read = || gateway.try_call("getblock", json!([first]));
+    until("the block", || read().is_ok_and(|it| it["height"] == 1));
 }
 
 #[test]
@@ -681,7 +681,8 @@ fn a_stale_block_that_only_one_node_of_three_has_is_found() {
     network.until_all("the tip", |node| node.tip() == builder.tip());
 
     // A new gateway asks its nodes in the order of its list.
-    let gateway = network.gateway_to(&[1, 2, 0].map(|at| network[at].entry.clone()), 2);
+    let entries = [1, 2, 0].map(|at| network[at].entry.clone());
+    let gateway = network.gateway_with_patience(&entries, 2, 10_000);
     until_healthy(&gateway);
     assert!(relays.iter().all(|it| it.error("getblockheader", json!([stale])).code == -5));
     assert_eq!(gateway.call("getblockheader", json!([stale]))["confirmations"], -1);
@@ -700,7 +701,11 @@ fn a_block_is_not_denied_while_its_only_holder_is_still_on_it() {
     until("the loser", || health(&gateway).1["nodes"][0]["up"] == true);
     let code = |hash: &str| gateway.error("getblockheader", json!([hash])).code;
     until("a doubt", || code(&stale) == -28);
-    assert_eq!(code(&"1".repeat(64)), -5);
+    until("a denial", || code(&"1".repeat(64)) == -5);
+
+    loser.kill();
+    until_down(&gateway, 0);
+    assert_eq!(code(&stale), -28);
 }
 
 #[test]
