@@ -13,6 +13,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::nodes::{Call, Debts, Info, Node, Nodes, Outcome, Tip, View, outcome_of};
 
+/// A node that alone has a block gets so many times the allowed silence to read it. The largest take 2.4 s.
+const SILENCES_FOR_A_BLOCK: u32 = 10;
+
 /// Carries out the calls that change nothing.
 pub struct Reader {
     pub nodes: Nodes,
@@ -96,9 +99,13 @@ impl Reader {
                 break;
             }
             // A node that has pruned a block says so much sooner than another can read it.
-            if readings.iter().any(|it| it.unable() == 0) {
-                deadline.get_or_insert(Instant::now() + self.nodes.patience());
-            }
+            let has_looked = readings.iter().any(|it| it.unable() == 0);
+            let wait = if has_looked {
+                self.nodes.patience()
+            } else {
+                self.nodes.silence() * SILENCES_FOR_A_BLOCK
+            };
+            deadline = deadline.into_iter().chain([Instant::now() + wait]).min();
         }
         // A node without peers may find a transaction only because it has heard of no rival.
         let is_peerless = |it: &Reading| gaps(&self.nodes.get(it.node)).0;

@@ -667,6 +667,13 @@ fn a_block_that_two_nodes_have_pruned_is_read_from_the_third() {
     until("pruning", || network[1..].iter().all(has_pruned));
     let read = || gateway.try_call("getblock", json!([first]));
     until("the block", || read().is_ok_and(|it| it["height"] == 1));
+
+    // A keeper whose disk hangs is not waited for without end.
+    let hung = Tap::new(&network[0], r#""getblock""#, PATIENCE / 2);
+    let entries = [&network[1].entry, &network[2].entry, &hung.entry].map(Clone::clone);
+    let gateway = network.gateway_with_patience(&entries, 2, 200);
+    until_healthy(&gateway);
+    assert!(gateway.try_call("getblock", json!([first])).is_err());
 }
 
 #[test]
