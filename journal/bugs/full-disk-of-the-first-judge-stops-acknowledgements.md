@@ -21,4 +21,4 @@ A node waits only until the requests to the better ones have ended, with a verdi
 
 ## Cost
 
-None.
+Once the two have acknowledged something, the third lacks it and no longer judges first. If they have no peers, they then [overrule its refusals](node-that-lacks-a-rival-overrules-a-refusal.md) again: a tester of this fix saw 59 of 60 pinned rescues get `success`.

@@ -9,7 +9,7 @@
 
 ## Known issue
 
-A gateway can answer `success` in place of a quote, if one of its nodes has peers but lacks a rival that the others have. A cheap bump can then end a ladder that has climbed on the others. That node is on an island, or has yet to hear of the rival, or is still fetching its pool after a restart that the gateway did not see or that was over 30 s ago. A node that has no peers or has just restarted can do the same, if the others take over half a second to judge. After a success, go by `builders` in the status.
+A gateway can answer `success` in place of a quote, if one of its nodes has peers but lacks a rival that the others have. A cheap bump can then end a ladder that has climbed on the others. That node is on an island, or has yet to hear of the rival, or is still fetching its pool after a restart that the gateway did not see or that was over 30 s ago. A node that has no peers or has just restarted can do the same, if the others take over half a second to judge, or lack an acknowledged package, as when their disks are full. After a success, go by `builders` in the status.
 
 ## Cause
 

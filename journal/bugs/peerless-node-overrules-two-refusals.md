@@ -25,5 +25,5 @@ A tester of the fix found [one new bug](full-disk-of-the-first-judge-stops-ackno
 
 ## Cost
 
-Such a node is asked one round trip later, or half a second later if the others hang. For that time, the gateway refuses a package that only its pool would have taken. Under full load and faults on four busy cores, ordinary payments were acknowledged in a median of 7.0 and 7.4 s, against 5.3 and 4.1 s before this fix and [the cutting of batches](batch-is-run-twice-behind-an-unseen-package.md).
+Such a node is asked one round trip later, or half a second later if the others hang. After a cold start of everything, that goes for all but the first to come up. For that time, the gateway refuses a package that only its pool would have taken. Under full load and faults on four busy cores, ordinary payments were acknowledged in a median of 7.0 and 7.4 s, against 5.3 and 4.1 s before this fix and [the cutting of batches](batch-is-run-twice-behind-an-unseen-package.md).
 [A node that lacks a rival for another reason](node-that-lacks-a-rival-overrules-a-refusal.md) still overrules the rest.
