@@ -19,8 +19,8 @@ A read ended once a quorum had failed to find something. A quorum covers what wa
 
 A read of a block or a header goes on to every node, and so does any read that a node was unable to look up. If none finds it, a node's "pruned" or -20 is preferred to another's "not found".
 
-A tester of that fix found the block still denied while its holder had yet to leave it. Such a node is not read, since it would miscount confirmations. A second reader found the same while it was paused. Now every node is asked for the header, and unless all deny it the answer is -28. And a large block was still "pruned", since its keeper took over 0.2 s to read it. That patience now begins only once some node has really looked. Until then the limit is 10 s, since a third tester found that with none a read hung for as long as the keeper's disk.
+A tester of that fix found the block still denied while its holder had yet to leave it. Such a node is not read, since it would miscount confirmations. A second reader found the same while it was paused. Now every node is asked for the header, and unless all deny it the answer is -28. "Pruned" too stands only if every node has answered. And a large block was still "pruned", since its keeper took over 0.2 s to read it. That patience now begins only once some node has really looked. Until then the limit is 10 s, since a third tester found that with none a read hung for as long as the keeper's disk.
 
 ## Cost
 
-A read of an unknown block asks one more node of three, and waits out the gateway's patience of 0.2 s if a node has just fallen silent or is on another tip. A pruned block or transaction takes 2 s while a node is on another tip, and 10 s while its keeper's disk hangs. A call behind it in the batch waits as long. While any node is down, an unknown block is -28 in place of -5. "Pruned" means that no node which answers has it.
+A read of an unknown block asks one more node of three, and waits out the gateway's patience of 0.2 s if a node has just fallen silent or is on another tip. A pruned block or transaction takes 2 s while a node is on another tip, and 10 s while its keeper's disk hangs. A call behind it in the batch waits as long. While any node is down, an unknown block is -28 in place of -5, and a pruned one in place of -1.

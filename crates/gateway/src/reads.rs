@@ -116,7 +116,9 @@ impl Reader {
             let faults = (has_witness && is_peerless(it), it.not_found(), is_second_best(it));
             (it.tips[0].work, Reverse(faults), it.unable())
         };
-        let best = readings.into_iter().max_by_key(rank);
+        let has_heard_all = only.is_some() || readings.len() == self.nodes.count();
+        let mut best = readings.into_iter().max_by_key(rank);
+        best.iter_mut().filter(|_| !has_heard_all).for_each(Reading::doubt_pruning);
         if let Some(reading) = best.as_ref().filter(|it| only.is_none() && it.not_found() == 0) {
             self.favourite.store(reading.node, Relaxed);
         }
@@ -213,6 +215,14 @@ impl Reading {
     /// How many of the calls another node may be able to answer.
     fn not_found(&self) -> usize {
         self.outcomes.iter().filter(|it| is_not_found(it)).count() + self.unable()
+    }
+
+    /// A node that has not answered may keep what this one has pruned.
+    fn doubt_pruning(&mut self) {
+        let errors = self.outcomes.iter_mut().filter_map(|it| it.as_mut().err());
+        for error in errors.filter(|it| it.code == Code::Misc && it.message.contains("pruned")) {
+            *error = Code::NotReady.because("The nodes that answer have pruned that block");
+        }
     }
 
     /// How many it could not look up, as when a block is pruned or damaged.

@@ -657,23 +657,23 @@ fn a_block_that_one_node_has_pruned_is_read_from_another() {
 #[test]
 fn a_block_that_two_nodes_have_pruned_is_read_from_the_third() {
     let network = Network::start("--nodes 3 --builders 1 --set chain.keep_blocks=24");
-    let slow = Tap::new(&network[0], r#""getblock""#, Duration::from_millis(600));
+    let slow = Tap::new(&network[0], r#""getblock""#, Duration::from_secs(6));
     let entries = [&network[1].entry, &network[2].entry, &slow.entry].map(Clone::clone);
-    let gateway = network.gateway_with_patience(&entries, 2, 200);
+    let gateway = network.gateway_with_patience(&entries, 2, 2_000);
     until_healthy(&gateway);
     let first = network.mine(1).remove(0);
     (0..40).for_each(|_| _ = network.mine(1));
     let has_pruned = |node: &Node| node.try_call("getblock", json!([first])).is_err();
     until("pruning", || network[1..].iter().all(has_pruned));
-    let read = || gateway.try_call("getblock", json!([first]));
-    until("the block", || read().is_ok_and(|it| it["height"] == 1));
+    until("the tip", || gateway.tip() == network[0].tip());
+    assert_eq!(gateway.call("getblock", json!([first]))["height"], 1);
 
     // A keeper whose disk hangs is not waited for without end.
     let hung = Tap::new(&network[0], r#""getblock""#, PATIENCE / 2);
     let entries = [&network[1].entry, &network[2].entry, &hung.entry].map(Clone::clone);
     let gateway = network.gateway_with_patience(&entries, 2, 200);
     until_healthy(&gateway);
-    assert!(gateway.try_call("getblock", json!([first])).is_err());
+    assert_eq!(gateway.error("getblock", json!([first])).code, -28);
 }
 
 #[test]
