@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-267 of 307 are fixed.
+267 of 308 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -313,6 +313,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [start-offers-a-rival-branch-nothing](start-offers-a-rival-branch-nothing.md) | 3 | broken promise | fixed |
 | [starved-builders-make-payments-late](starved-builders-make-payments-late.md) | 3 | broken promise | **open** |
 | [starved-relay-drops-an-unread-peer](starved-relay-drops-an-unread-peer.md) | 3 | broken promise | **open** |
+| [template-waits-behind-block-searches](template-waits-behind-block-searches.md) | 3 | broken promise | **open** |
 | [trickled-uploads-hold-up-a-large-rescue](trickled-uploads-hold-up-a-large-rescue.md) | 3 | broken promise | **open** |
 | [two-pruned-relays-carry-no-branch](two-pruned-relays-carry-no-branch.md) | 3 | broken promise | fixed |
 | [unsaved-package-is-not-restored](unsaved-package-is-not-restored.md) | 3 | broken promise | fixed |
