@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-267 of 308 are fixed.
+267 of 309 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -233,6 +233,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [a-stall-ends-a-backup](a-stall-ends-a-backup.md) | 3 | broken promise | fixed |
 | [addnode-is-overruled-by-a-name](addnode-is-overruled-by-a-name.md) | 3 | broken promise | fixed |
 | [bad-sector-costs-every-slot](bad-sector-costs-every-slot.md) | 3 | broken promise | fixed |
+| [barred-package-waits-for-a-block](barred-package-waits-for-a-block.md) | 3 | broken promise | **open** |
 | [blocks-outrun-a-rescue](blocks-outrun-a-rescue.md) | 3 | broken promise | **open** |
 | [builders-refuse-what-a-wallets-node-takes](builders-refuse-what-a-wallets-node-takes.md) | 3 | broken promise | fixed |
 | [busy-connections-keep-a-rescue-out](busy-connections-keep-a-rescue-out.md) | 3 | broken promise | fixed |

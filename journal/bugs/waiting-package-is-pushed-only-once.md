@@ -18,6 +18,7 @@ A full relay had one link, to the builder. After a cut of half a second around t
 ## Cause
 
 No pool here has it for a neighbour to fetch, so it can only be pushed. A push is dropped if there is no route or allowance, and is [repeated only after a block](waiting-records-are-not-sent-again.md).
+A package that its node [bars as junk](barred-package-waits-for-a-block.md) is pushed in the same way.
 
 ## Left to try
 

@@ -15,6 +15,29 @@ Nothing was ignored. Each seed is played in four kinds of network.
 
 At 9b2e8f0 the 40 fixed seeds and the 9 short cases passed.
 
+### The last run
+
+At be554db, with `--seeds 37001 37100`. The fixed seeds and the 9 short cases all passed.
+
+| Ordinary | Scarce | Courier off | Island | Failed |
+|--:|--:|--:|--:|---|
+| 100 | 100 | **99** | 100 | 37005: [barred-package-waits-for-a-block](../bugs/barred-package-waits-for-a-block.md), which is new and open |
+
+The run counts as failed. At step 69, r0's package f56a4d was waiting, and the builders allowed it but lacked it. The judge was right: r0 had dropped the package's rival as junk, and so barred its coin.
+
+That seed was replayed up to step 69, only to trace it. It depends on timing, and the replays shared two cores, a dozen or more at once.
+
+| Commit | Replays | Failed | With f56a4d barred at r0 |
+|---|--:|--:|--:|
+| be554db | 24 | 14 | 13 |
+| 96c7375 | 12 | 7 | 7 |
+| 33d1d67 | 12 | 10 | 4 |
+
+One whole replay of each failed at be554db (at step 79) and at 96c7375, and passed at 33d1d67.
+
+Some replays, two of them at be554db, complained of packages that their own nodes held and the relays on the way lacked. Those were not traced one by one. The bug's second case has the same symptom.
+Its two cases are expected to fail, so `delivery_cases.py` with no arguments now exits with 1.
+
 ## Simulated faults at the full rate
 
 `ferro sim faults --nodes 16 --tx-per-s 3000` passed seeds 340001 to 340040, at 999a5e3 and at 6bced87.
