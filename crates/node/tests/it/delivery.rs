@@ -79,6 +79,21 @@ fn a_payment_leaves_an_island_after_its_node_restarts() {
 }
 
 #[test]
+fn a_payment_leaves_an_island_once_its_cheap_parent_has_confirmed() {
+    let mut rig = distant_island();
+    (0..BUILDERS).for_each(|at| rig.hosts[at].settings.pool.min_relay_sat_per_vbyte = 20);
+    restart(&mut rig, 0..BUILDERS);
+    let mut rig = settled(rig);
+    let parent = TxBuilder::new([Utxo::genesis(0)]).fee_sat(5_000).pad(3_000).build();
+    let child = TxBuilder::new([Utxo::of(&parent, 0)]).fee_sat(11_000).build();
+    [&parent, &child].into_iter().for_each(|it| send_raw(&mut rig, RELAY, it));
+    run_ms(&mut rig, 30_000);
+    assert_eq!(rig.node(RELAY).fallback_payments(), 0, "the control");
+    make_block(&mut rig, &[&parent]);
+    assert_arrives(&mut rig, (BUILDERS, &child), |_| {});
+}
+
+#[test]
 fn a_payment_leaves_an_island_after_its_node_was_cut_off() {
     let (mut rig, tx) = (settled(island()), payment(0, 5_000));
     send_raw(&mut rig, RELAY, &tx);
