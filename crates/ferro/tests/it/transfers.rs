@@ -98,6 +98,28 @@ fn a_backup_fails_if_its_node_comes_back_empty_half_way() {
 }
 
 #[test]
+#[should_panic(expected = "known bug backup-chases-the-bumps")]
+fn a_backup_does_not_grow_with_the_bumps_that_are_made_while_it_runs() {
+    let network = Network::solo();
+    let (node, file, gate) = (&network[0], network.dir().join("backup"), Gate::default());
+    let entry = gate.before(node, r#""ids""#);
+    let bump = |count: u64| _ = node.accept([&payment(0, 1_000 * count)]);
+    let lines = || fs::read_to_string(&file).unwrap().lines().count();
+    (1..=2).for_each(bump);
+    succeed("backup", &entry, &file);
+    assert_eq!(lines(), 3, "the control");
+
+    gate.shut();
+    thread::scope(|scope| {
+        scope.spawn(|| succeed("backup", &entry, &file));
+        until("the listing", || gate.count() > 0);
+        (3..100).for_each(bump);
+        gate.open();
+    });
+    assert!(lines() < 10, "known bug backup-chases-the-bumps");
+}
+
+#[test]
 fn a_backup_does_not_put_the_draft_of_another_in_place() {
     let network = Network::solo();
     let (node, file) = (&network[0], network.dir().join("backup"));
