@@ -23,4 +23,4 @@ A tester of that fix found the block still denied while its holder had yet to le
 
 ## Cost
 
-A read of an unknown block asks one more node of three, and waits out the gateway's patience of 0.2 s if a node has just fallen silent or is on another tip. A pruned block or transaction takes 2 s while a node is on another tip, and 10 s while its keeper's disk hangs. A call behind it in the batch waits as long. While any node is down, an unknown block is -28 in place of -5, and a pruned one in place of -1.
+A read of an unknown block asks one more node of three, and waits out the gateway's patience of 0.2 s if a node has just fallen silent or is on another tip. A pruned block or transaction takes 2 s while a node is on another tip, and 10 s while its keeper's disk hangs. A call behind it in the batch waits as long. While any node is down, an unknown block is -28 in place of -5, and a pruned one in place of -1. A search by `gettxspendingprevout` still gets -1 then, which says truly how far back it looked.

@@ -9,11 +9,11 @@
 
 ## Known issue
 
-While builders are flooded and short of CPU, a rush of full blocks or a reorganization can make a well-paying `sendrawtransaction` from a busy node take over ten seconds: 2% to 4% of those timed in `ferro bench --hostile`, which then fails its gates. That happens more often than at 33d1d67. Use `submitpackage` for anything with a deadline, though a builder that is very short of CPU can make that late too.
+While builders are flooded and short of CPU, a rush of full blocks or a reorganization can make a well-paying `sendrawtransaction` from a busy node take over ten seconds: 1% to 4% of those timed in `ferro bench --hostile`, which then fails its gates. It did in two of the last three runs, and in none of three at 33d1d67. Use `submitpackage` for anything with a deadline, though a builder that is very short of CPU can make that late too.
 
 ## How it showed
 
-In [runs alternated with 33d1d67](../runs/cost-of-the-fixes.md), that had 0, 0 and 1 late, and the latest build had 8, 6 and 0, of about 800. No rescue was late in any. At 4703fcf it was 16, 0 and 0 against 16, 16 and 35, and two rescues by `sendrawtransaction` were late in the last.
+In [runs alternated with 33d1d67](../runs/cost-of-the-fixes.md), that had 0, 0 and 1 late, and the latest build had 8, 6 and 0, of about 800. No rescue was late in any. At 4703fcf it was 16, 0 and 0 against 16, 16 and 35, and two rescues by `sendrawtransaction` were late in the last. On the final code it was 0, 0 and 0 against 6, 0 and 10, and no rescue.
 
 ## Cause
 

@@ -3,6 +3,43 @@
 Each [bug's page](../bugs/README.md) has the cost of its own fix, and the [changelog](../../CHANGELOG.md) has the changes of format, wire and availability.
 This page has what they cost together.
 
+## The final code
+
+33d1d67 and be554db in turn, three times, on 32 otherwise idle cores of a virtual machine. The build's profile is new.
+
+| `ferro bench --hostile` | 33d1d67 | be554db |
+|---|---|---|
+| The gates | passed, passed, passed | **failed**, passed, **failed** |
+| Late ordinary payments, of 730 to 820 | 0, 0, 0 | **6**, 0, **10** |
+| Late rescues, of 2,291 | 0, 0, 0 | 0, 0, 0 |
+| The worst class's p99 by courier, s | 0.67, 0.38, 0.71 | **1.50, 1.85, 1.27** |
+| By gossip alone | 1.21, 0.94, 1.50 | 1.99, 2.47, 1.57 |
+| By `sendrawtransaction` | 2.29, 1.58, 1.69 | 2.13, 2.45, 2.84 |
+| By courier, but for the reorganization | 0.67, 0.38, 0.71 | 0.47, 0.70, 1.00 |
+| Calls with no answer, and wrong answers | none | none |
+| A relay's CPU for each transaction, µs | 83, 80, 81 | 88, 89, 92 |
+| A builder's | 158, 154, 155 | 175, 168, 160 |
+| A relay's mean memory, MiB | 301, 285, 311 | 337, 301, 378 |
+| A builder's | 526, 530, 532 | 578, 577, 575 |
+| Waits for the host's cores, s | 59, 31, 30 | 5, 95, 236 |
+
+So the fixes cost about a tenth more CPU and memory under attack, and a second more for a rescue during the reorganization. [The late payments](../bugs/rush-under-attack-makes-payments-late.md) are not the host's doing: the run that it delayed least had six.
+
+CALM
+
+These are one run each of `ferro bench-saved --packages 400000 --seconds 10 --rate 200`, on two cores of a busy machine.
+
+| | 33d1d67 | be554db |
+|---|--:|--:|
+| Packages saved a second, in batches | 25,011 | 17,572 |
+| The CPU time of a lone one, µs | 740 | 1,090 |
+| From a kill to the first answer, with 402,000 records, s | 2.00 | 2.12 |
+| Until the best 1,000 are pooled | 2.52 | 3.21 |
+| Peak memory after that start, MiB | 494 | 527 |
+| That is, for each record with its share of the pool, bytes | 1,290 | 1,370 |
+
+## On the way there
+
     ferro bench --hostile
 
 33d1d67 and 5bcf3a1, timed alternately on 32 otherwise idle cores of a virtual machine. 5bcf3a1 has most of the fixes, but not the later ones to gossip and to the

@@ -6,10 +6,11 @@ repeated for a pass. Each had a release build and 60 s of faults. The light prof
 
     python3 tests/outside/promises/promise_check.py --profile PROFILE --seed SEED
 
-These 199 runs had 2748 faults. Seeds 7401 to 7417 are one pass over every profile, at 999a5e3. Seeds 8101 to 8129 are a second, by another reviewer, with five seeds each of `cold`, `pruned` and `builders`.
+These 233 runs had 3205 faults. Seeds 7401 to 7417 are one pass over every profile, at 999a5e3. Seeds 8101 to 8129 are a second, by another reviewer, with five seeds each of `cold`, `pruned` and `builders`.
 Seeds 8501 to 8517 are a third, at c3c7329, by yet another. Seeds 8601 to 8617 are a fourth, at 1038d5b, by a new reviewer and each on cores of its own.
 Seeds 8621 to 8635 add five each of `cold`, `pruned` and `builders`. Seeds 8801 to 8817 repeat that reviewer's pass at 7efbf7d.
-Seeds 8901 to 8917 are a [tester's](testers.md) pass at bce0f29, and 9301 to 9317 another's at 1149dad.
+Seeds 8901 to 8917 are a [tester's](testers.md) pass at bce0f29, 9301 to 9317 another's at 1149dad, and 9401 to 9417 a third's at 96c7375.
+**Seeds 9501 to 9517 are a fourth's, on the final code.** Seeds 9521 to 9545, five each of `cold`, `pruned` and `builders`, were started by an author of the fixes.
 
 | Commit | Profile | Seed | Faults | Acknowledged | Verdict | Why |
 |---|---|--:|--:|--:|---|---|
@@ -212,6 +213,40 @@ Seeds 8901 to 8917 are a [tester's](testers.md) pass at bce0f29, and 9301 to 931
 | 1149dad | `reorg` | 9315 | 9 | 193,337 | **S26 broken** |[A receipt between two readings](#a-receipt-between-two-readings) |
 | 1149dad | `builders` | 9316 | 8 | 158,301 | held | |
 | 1149dad | `stacked` | 9317 | 8 | 166,792 | held | |
+| 96c7375 | `mixed` | 9401 | 25 | 21,950 | held | |
+| 96c7375 | `calm` | 9402 | 0 | 24,790 | held | |
+| 96c7375 | `timer` | 9403 | 23 | 23,101 | held | |
+| 96c7375 | `scarce` | 9404 | 25 | 15,200 | held | |
+| 96c7375 | `floors` | 9405 | 8 | 15,634 | held | |
+| 96c7375 | `gossip` | 9406 | 18 | 24,947 | held | |
+| 96c7375 | `gossip+floors` | 9407 | 6 | 16,056 | held | |
+| 96c7375 | `island` | 9408 | 6 | 12,399 | held | |
+| 96c7375 | `pruned` | 9409 | 7 | 24,072 | held | |
+| 96c7375 | `lost-chain` | 9410 | 1 | 9,780 | **B3, R6 broken** | The same as 7104 |
+| 96c7375 | `disks` | 9411 | 33 | 24,606 | held | |
+| 96c7375 | `cold` | 9412 | 6 | 22,414 | held | |
+| 96c7375 | `quota` | 9413 | 25 | 18,277 | held | |
+| 96c7375 | `gateway` | 9414 | 28 | 26,829 | **G5 broken** | [nodes-differ-after-a-quick-bump](../bugs/nodes-differ-after-a-quick-bump.md), since fixed |
+| 96c7375 | `reorg` | 9415 | 8 | 167,970 | held | |
+| 96c7375 | `builders` | 9416 | 7 | 143,322 | held | |
+| 96c7375 | `stacked` | 9417 | 7 | 137,094 | held | |
+| be554db | `mixed` | 9501 | 22 | 23,519 | **E3 broken** | [A receipt between two readings](#a-receipt-between-two-readings) |
+| be554db | `calm` | 9502 | 0 | 24,883 | held | |
+| be554db | `timer` | 9503 | 28 | 22,701 | held | |
+| be554db | `scarce` | 9504 | 25 | 15,043 | held | |
+| be554db | `floors` | 9505 | 6 | 13,868 | held | |
+| be554db | `gossip` | 9506 | 16 | 25,970 | held | |
+| be554db | `gossip+floors` | 9507 | 7 | 14,323 | held | |
+| be554db | `island` | 9508 | 7 | 12,508 | held | |
+| be554db | `pruned` | 9509 | 8 | 27,457 | held | |
+| be554db | `lost-chain` | 9510 | 1 | 9,638 | **B3, R6 broken** | The same as 7104 |
+| be554db | `disks` | 9511 | 34 | 24,163 | held | |
+| be554db | `cold` | 9512 | 6 | 21,482 | held | |
+| be554db | `quota` | 9513 | 21 | 18,682 | held | |
+| be554db | `gateway` | 9514 | 23 | 21,648 | held | |
+| be554db | `reorg` | 9515 | 8 | 178,545 | **S17, S18 broken** | S17: [overlapping readings](#overlapping-readings). S18: [template-waits-behind-block-searches](../bugs/template-waits-behind-block-searches.md) |
+| be554db | `builders` | 9516 | 4 | 146,457 | held | |
+| be554db | `stacked` | 9517 | 8 | 148,193 | **B3, B4 broken** | [slow-disk-or-stacked-faults-are-late](../bugs/slow-disk-or-stacked-faults-are-late.md): a restarted builder took in 96,000 transactions under packet loss. 16,753 deliveries were late, the slowest at 13.1 s |
 
 ## A confirmed ladder is called invalid
 
@@ -267,6 +302,7 @@ a builder's answers until it gives them anew. That was not reproduced.
 
 A status counted a builder as holding a payment with a relative lock. It was saved at 54.41 s, and was valid on that builder's tip until a reorganization at about 54.45 s. The readings of that pool are from 54.13 s and 54.49 s, so none has it.
 The next status, at 55.5 s, had withdrawn the receipt. So the report is probably the check's mistake, though no reading proves that. The check was not changed.
+Seed 9501 had the like in an event: such a payment was `delivered` at 30.54 s, a builder's tip moved at 30.57 s or later, and its pool was read only at 30.32 and 30.67 s.
 
 ## The project's own fault runs
 
@@ -316,6 +352,10 @@ These had four or five cores. *Ample* and *scarce* are `tools/campaign`. *Mishap
 | bce0f29 | ample | 8919 | 23 | passed |
 | 1149dad | scarce | 9318 | 23 | passed |
 | 1149dad | ample | 9319 | 21 | passed |
+| 96c7375 | scarce | 9418 | 22 | passed |
+| 96c7375 | ample | 9419 | 23 | passed |
+| be554db | scarce | 9518 | 21 | **failed as expected**: `rescues/outrun` |
+| be554db | ample | 9519 | 14 | passed |
 
 Two more, with seeds 7133 and 7135, were started by mistake in a network whose loopback was down, and never began. Nor did 8131 to 8136, which were given a list of expected failures that was newer than the program.
 

@@ -34,7 +34,22 @@ and four runs of mixed versions in which `holding` left out old builders for a c
 Four changes were undone for what these found: [the dating of rungs by a common time](../bugs/ladder-misdates-a-block-it-cannot-check.md), [a larger budget for the fallback](../bugs/rush-under-attack-makes-payments-late.md),
 [reading uploads while they wait](../bugs/trickled-uploads-hold-up-a-large-rescue.md), and [starting again after damage](../bugs/damaged-chain-ends-the-process.md).
 
-No tester has attacked the very last change, which ranks ladders near their deadlines first again.
+## At 96c7375, a release build
+
+| Part | What was run | Finds |
+|---|---|--:|
+| The core, and clients' records against the promises | [A pass of the saved check](promises.md), with 278 faults. 16 runs with a checker of the tester's own, with 555 faults and 73,373 acknowledgements. Five runs of racing clients, with 520,000 calls. | 4 |
+| Clients and connectors | Six runs through two gateways, with 244 faults and 248,000 calls. Three of forks, with 77,000 statuses. 12,000 fuzzed calls. | 6 |
+| The operator's tools | 98 histories with 1,409 wipes, rollbacks, restores, salvages and upgrades. 79 cold starts, 150 of `net up`, and an upgrade of 60,000 records with 14 kills. | 6 |
+
+The random runs lost nothing that was acknowledged, but for one that met the documented limit of a backup by 33d1d67. Two finds lose data, and both are fixed: [files deleted under a node](../bugs/emptied-saved-goes-on-acknowledging.md),
+and [events that the Lightning example dropped](../bugs/ldk-example-drops-events-after-an-error.md).
+
+Six more testers and readers then took the fixes, for 5 to 25 minutes each. They found two new bugs that fixes had made, both mended: [a full disk stopped acknowledgements](../bugs/full-disk-of-the-first-judge-stops-acknowledgements.md),
+and [a read of a block waited without end](../bugs/gateway-denies-a-block-that-one-node-has.md). They also found gaps in five fixes, and costs that the pages had understated. Those pages say so.
+The last of them ran the closing pass, which found [one more](../bugs/template-waits-behind-block-searches.md). **So no round of testers has yet come back with nothing.**
+
+The loaded run through a gateway **failed** in two of three tries with those fixes, and in two of two at 96c7375, on four busy cores. Each time five to seven ordinary calls got -20 or -28, and every promise of the gateway held. That was not traced.
 
 ## Tests that were eased
 
@@ -56,6 +71,8 @@ A reader who had written none of them went through the changes to the judges sin
 
 The new judge of hangs first gave an order for a block 10 s too. Seed 446 of `faults` failed that by 0.8 s, at a builder that had just woken. A builder is meant to wait then, so an order has 70 s.
 
+Another reader then went through every change to a test or a judge since 96c7375, and found none eased. One new test was loosened for a few minutes, and a third reader had it made strict again.
+
 ## The hostile benchmark's test on busy cores
 
 Its commands ran with test builds, and with a busy loop on each core. Compilers shared those cores as well.
@@ -75,8 +92,12 @@ It now rules out every block at that height.
 ## Leads that nobody has followed
 
 - With 200 clients that send large batches of reads, a gateway answered -28 to between 28% and 71% of its share, and four replies were not JSON.
-- A restore counts a marked record that it left out among those restored.
-- A stray `*.redb` in an empty `saved` makes `--salvage` call a new store undamaged.
-- A passing read error in `saved/reserve` may bring rungs back lower.
 - A bump that is stamped below its ladder would defeat the order of a transfer between older nodes.
 - Two salvages of 60 lost four records that looked intact. They may have been deleted copies.
+- Once, a builder stayed at height 0 for 4 s beside a named relay at 5, and `assumeready` then undid those blocks. It did not repeat in 20 tries.
+- Once, a `submitblock` of 36 MB broke its connection at a gateway, and worked at the builder.
+- One batch of 200 bumps got 21 errors -20 on starved cores, with no fault.
+- The Lightning example funded two channels from one coin, and may never send a refused cooperative close again.
+- A page of the reserve that stays bad may keep new slots from being written.
+- Pushes and reminders go by a payment's feerate at the time of saving, as [its watch did](../bugs/payment-keeps-its-old-feerate.md).
+- The units were not run under systemd, and nothing ran on NFS, btrfs or XFS.
