@@ -5,6 +5,7 @@ Measurements of earlier commits, with their commands, as they were written down 
 
 | | |
 |---|---|
+| [The final code](final.md) | Every closing run, after the last fix |
 | [Hostile](hostile.md) | The main benchmark, before and after the first defences |
 | [Calm](calm.md) | The calm benchmark, step by step |
 | [The pool](pool.md) | The pool alone, and Kaspa's |

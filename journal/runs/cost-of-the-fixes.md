@@ -25,7 +25,20 @@ This page has what they cost together.
 
 So the fixes cost about a tenth more CPU and memory under attack, and a second more for a rescue during the reorganization. [The late payments](../bugs/rush-under-attack-makes-payments-late.md) are not the host's doing: the run that it delayed least had six.
 
-CALM
+| `ferro bench --seed 251` | 33d1d67 | be554db |
+|---|---|---|
+| The gates | all passed | all passed |
+| Rescue p99, s | 0.180, 0.179, 0.179 | 0.179, 0.179, 0.179 |
+| Ordinary payments' p99, s | 1.01, 0.95, 1.00 | 0.93, 0.96, 1.00 |
+| The median acknowledgement, ms | 30, 27, 32 | 27, 24, 28 |
+| The slowest | 214, 159, 141 | **456, 622, 733** |
+| A relay's CPU for each transaction, µs | 26.9, 24.6, 24.0 | 25.5, 26.8, 26.2 |
+| A builder's | 45.5, 43.7, 42.5 | 45.9, 48.6, 47.8 |
+| A relay's bytes for each byte | 1.19, 1.19, 1.20 | 1.25, 1.24, 1.24 |
+| A builder's | 1.29, 1.27, 1.28 | **1.48, 1.49, 1.49** |
+| A relay's mean memory, MiB | 252, 251, 249 | 254, 255, 255 |
+
+When calm, a rescue is as quick as before. A builder pays a tenth more CPU and a sixth more bytes. The slowest acknowledgement was not traced.
 
 These are one run each of `ferro bench-saved --packages 400000 --seconds 10 --rate 200`, on two cores of a busy machine.
 
@@ -63,8 +76,6 @@ courier's budget. Its [recorded profile](../profile-guided.md) is still that of 
 The host was busy, and more so for 5bcf3a1, so most differences prove nothing. Two showed in every run. A rescue by courier takes over a second during the
 six-block reorganization, against a goal of 0.5 s. And some ordinary calls get no verdict. The likely cause of both is that a node which is three blocks behind, or
 has been stalled for a second, now holds its calls and then answers -28.
-
-The calm benchmark has not been measured again.
 
 Two later commits were timed in the same way, and **failed the gates in every run**. Both still had the old profile.
 

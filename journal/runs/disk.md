@@ -16,6 +16,8 @@ Both have the sealed log.
 One run, on that draft of d9a6b1d. Three wallets bumped as fast as the node would answer, 1,891,350 times during the backup. That took 395 s, and wrote 971,792 records in 1.3 GB.
 An empty node restored them in 73 s, and was killed and started again. **It had an open record for each of the 900,000 channels.**
 
+On the final code it [**did not end** while the bumps went on](../bugs/backup-chases-the-bumps.md).
+
 ## Upgrades of real directories
 
 Each of 33d1d67, 3af3606 (as built at 999a5e3) and e160449 saved 900 packages of 12 kB. Then 16d0a22 started on that directory, and [sealed](../bugs/salvage-believes-a-forged-record.md) its log. The tools were those of `disk_cases.py`.

@@ -6,7 +6,7 @@ repeated for a pass. Each had a release build and 60 s of faults. The light prof
 
     python3 tests/outside/promises/promise_check.py --profile PROFILE --seed SEED
 
-These 233 runs had 3205 faults. Seeds 7401 to 7417 are one pass over every profile, at 999a5e3. Seeds 8101 to 8129 are a second, by another reviewer, with five seeds each of `cold`, `pruned` and `builders`.
+These 248 runs had 3322 faults. Seeds 7401 to 7417 are one pass over every profile, at 999a5e3. Seeds 8101 to 8129 are a second, by another reviewer, with five seeds each of `cold`, `pruned` and `builders`.
 Seeds 8501 to 8517 are a third, at c3c7329, by yet another. Seeds 8601 to 8617 are a fourth, at 1038d5b, by a new reviewer and each on cores of its own.
 Seeds 8621 to 8635 add five each of `cold`, `pruned` and `builders`. Seeds 8801 to 8817 repeat that reviewer's pass at 7efbf7d.
 Seeds 8901 to 8917 are a [tester's](testers.md) pass at bce0f29, 9301 to 9317 another's at 1149dad, and 9401 to 9417 a third's at 96c7375.
@@ -247,6 +247,21 @@ Seeds 8901 to 8917 are a [tester's](testers.md) pass at bce0f29, 9301 to 9317 an
 | be554db | `reorg` | 9515 | 8 | 178,545 | **S17, S18 broken** | S17: [overlapping readings](#overlapping-readings). S18: [template-waits-behind-block-searches](../bugs/template-waits-behind-block-searches.md) |
 | be554db | `builders` | 9516 | 4 | 146,457 | held | |
 | be554db | `stacked` | 9517 | 8 | 148,193 | **B3, B4 broken** | [slow-disk-or-stacked-faults-are-late](../bugs/slow-disk-or-stacked-faults-are-late.md): a restarted builder took in 96,000 transactions under packet loss. 16,753 deliveries were late, the slowest at 13.1 s |
+| be554db | `cold` | 9521 | 9 | 20,317 | held | |
+| be554db | `cold` | 9522 | 9 | 20,752 | held | |
+| be554db | `cold` | 9523 | 9 | 16,821 | held | |
+| be554db | `cold` | 9524 | 10 | 18,382 | held | |
+| be554db | `cold` | 9525 | 9 | 19,292 | held | |
+| be554db | `pruned` | 9531 | 8 | 28,279 | held | |
+| be554db | `pruned` | 9532 | 8 | 23,669 | held | |
+| be554db | `pruned` | 9533 | 8 | 25,381 | held | |
+| be554db | `pruned` | 9534 | 6 | 27,585 | held | |
+| be554db | `pruned` | 9535 | 9 | 25,913 | held | |
+| be554db | `builders` | 9541 | 7 | 145,863 | held | |
+| be554db | `builders` | 9542 | 5 | 145,517 | held | |
+| be554db | `builders` | 9543 | 5 | 164,770 | held | |
+| be554db | `builders` | 9544 | 7 | 147,030 | held | |
+| be554db | `builders` | 9545 | 8 | 167,568 | held | |
 
 ## A confirmed ladder is called invalid
 
@@ -356,6 +371,16 @@ These had four or five cores. *Ample* and *scarce* are `tools/campaign`. *Mishap
 | 96c7375 | ample | 9419 | 23 | passed |
 | be554db | scarce | 9518 | 21 | **failed as expected**: `rescues/outrun` |
 | be554db | ample | 9519 | 14 | passed |
+| be554db | ample | 9701 | 21 | passed |
+| be554db | scarce | 9702 | 22 | passed |
+| be554db | ample | 9703 | 28 | passed |
+| be554db | scarce | 9704 | 22 | passed |
+| be554db | ample | 9705 | 23 | passed |
+| be554db | scarce | 9706 | 22 | passed |
+| be554db | ample | 9707 | 21 | passed |
+| be554db | scarce | 9708 | 21 | passed |
+| be554db | ample | 9709 | 21 | passed |
+| be554db | scarce | 9710 | 23 | passed |
 
 Two more, with seeds 7133 and 7135, were started by mistake in a network whose loopback was down, and never began. Nor did 8131 to 8136, which were given a list of expected failures that was newer than the program.
 
