@@ -73,6 +73,16 @@ The new judge of hangs first gave an order for a block 10 s too. Seed 446 of `fa
 
 Another reader then went through every change to a test or a judge since 96c7375, and found none eased. One new test was loosened for a few minutes, and a third reader had it made strict again.
 
+A last reader went through all of `lab` since 33d1d67. No seed or numeric limit had changed, but these had not been listed here. Each stays.
+
+| What had changed | As strict? |
+|---|---|
+| `ferro net merge` drops a late tip that is higher than the node's last counted one, if its counted ancestor is not. It used to report a step down. | No: it is a new excuse. It looks right, since the node never showed that ancestor, and a test keeps the real steps down. |
+| Error -20 passes if the call overlaps that node's full disk. | No, but it is narrow and sound. |
+| `thrift` allows a rung for a block that replaced a lost one after a restart. | No, but `climbs` demands that rung. |
+| A block that is older than a ladder costs it nothing, and a header's date is proof of that. One assertion was reversed. | No, but it fits the specification of 33d1d67. The observer decodes dates with the node's own code, so a bug that backdated them would excuse itself. |
+| The attack that splits pools delays its blockers after a lost race. | It is [a change of workload](../attacking-again.md). |
+
 ## The hostile benchmark's test on busy cores
 
 Its commands ran with test builds, and with a busy loop on each core. Compilers shared those cores as well.
