@@ -5,7 +5,7 @@ import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 
-from ferro import FAUCET_ADDRESS, Gateway, Network, RpcError, Tx, coin, sat, until
+from ferro import FAUCET_ADDRESS, Gateway, Network, RpcError, Tx, coin, group, sat, until
 
 
 def rescue(funding, fee, wallet, **child):
@@ -256,7 +256,7 @@ def floor_of_the_builders_counts_when_relays_are_full_of_junk():
 
 
 def gateway_rescue_outlives_the_machine_that_took_it():
-    with Network(nodes=5, builders=2) as nodes, Gateway(nodes[2:], copies=2) as gateway:
+    with Network(nodes=5, builders=2, **group(3)) as nodes, Gateway(nodes[2:], copies=2) as gateway:
         builder, parent = nodes[0], rescue(0, 0, 1)[0]
         rungs = [rescue(0, fee, 1)[1] for fee in (2_000, 8_000, 32_000, 128_000)]
         assert gateway.submitladder([parent.hex], [rung.hex for rung in rungs], 50)["package_msg"] == "success"
