@@ -109,7 +109,11 @@ impl Network {
 
     /// `flags` go to `ferro net up`.
     pub fn start(flags: &str) -> Self {
-        let dir = TempDir::new().unwrap();
+        Self::continue_in(TempDir::new().unwrap(), flags)
+    }
+
+    /// The same, with the keys and data that are in `dir`.
+    pub fn continue_in(dir: TempDir, flags: &str) -> Self {
         let launcher = Command::new(program())
             .args(["net", "up", "--dir"])
             .arg(dir.path())

@@ -32,6 +32,7 @@ mod prices;
 mod process;
 mod rescue;
 mod restarts;
+mod samples;
 mod tap;
 mod tools;
 mod transfers;
