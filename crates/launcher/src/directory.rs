@@ -20,6 +20,7 @@ use ferro_daemon::config::{Builder, Config, NetworkFile, Override, Secret};
 use ferro_relay::{Contact, NodeId};
 use ferro_transport::Region;
 
+use super::options::group_setting;
 use super::{NetworkError, NodeEntry, Options, at};
 
 /// The first nodes are everyone's bootstrap addresses.
@@ -71,6 +72,7 @@ impl Directory {
     ) -> Result<Vec<String>, NetworkError> {
         options.check()?;
         self.check_continues(options)?;
+        let options = &self.with_group(options, placements)?;
         let mut network = options.network_file();
         let mut names = Vec::new();
         for (index, placement) in placements.iter().enumerate() {
@@ -86,6 +88,23 @@ impl Directory {
         }
         self.write_network_file(&network)?;
         Ok(names)
+    }
+
+    /// Gives the members of the group, if there is to be one, their keys and their list.
+    fn with_group(
+        &self,
+        options: &Options,
+        placements: &[Placement],
+    ) -> Result<Options, NetworkError> {
+        let places = placements.len().saturating_sub(options.group.unwrap_or(0))..placements.len();
+        let contact = |index: usize| {
+            let (_, id) = self.create_node(options, index, placements[index])?;
+            Ok(Contact { id, address: placements[index].listen })
+        };
+        let members = places.clone().map(contact).collect::<Result<Vec<_>, NetworkError>>()?;
+        let mut options = options.clone();
+        options.exceptions.extend(places.map(|index| (index, group_setting(&members))));
+        Ok(options)
     }
 
     /// Writes one node's settings, and its key if it has none. Returns its name and identity.

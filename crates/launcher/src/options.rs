@@ -2,8 +2,8 @@
 
 use clap::ArgAction;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use ferro_daemon::config::{NetworkFile, Override};
-use ferro_relay::peers;
+use ferro_daemon::config::{GROUP_SIZES, NetworkFile, Override};
+use ferro_relay::{Contact, peers};
 use ferro_transport::Latency;
 
 use super::NetworkError;
@@ -21,6 +21,9 @@ pub struct Options {
     /// How many of the nodes make blocks
     #[arg(long, value_name = "B", default_value_t = Self::default().builders)]
     pub builders: usize,
+    /// Make the last 3 or 5 relays a group, which shares its saved packages
+    #[arg(long, value_name = "N")]
+    pub group: Option<usize>,
     /// The time between blocks; 0 makes blocks only on request
     #[arg(long = "block-interval", value_name = "SECONDS")]
     #[arg(default_value_t = Self::default().block_interval_s)]
@@ -61,6 +64,10 @@ impl Options {
             "--builders must be at least 1, and at most --nodes"
         } else if self.outbound == 0 && self.builders < self.nodes {
             "--outbound must be at least 1, or the relays would have no links"
+        } else if self.group.is_some_and(|members| !GROUP_SIZES.contains(&members)) {
+            "--group must be 3 or 5"
+        } else if self.group.is_some_and(|members| members > self.nodes - self.builders) {
+            "--group takes relays, so --nodes must be at least --builders and --group together"
         } else {
             return Ok(());
         };
@@ -103,6 +110,7 @@ impl Default for Options {
         Self {
             nodes: 8,
             builders: 1,
+            group: None,
             block_interval_s: network.block_interval_s,
             block_vbytes: network.block_vbytes,
             pool_vbytes: None,
@@ -114,6 +122,11 @@ impl Default for Options {
             exceptions: Vec::new(),
         }
     }
+}
+
+/// What makes a node one of the group of `members`.
+pub(super) fn group_setting(members: &[Contact]) -> Override {
+    Override::new("group.members", Vec::from_iter(members.iter().map(Contact::to_string)))
 }
 
 /// Parses the value of a flag such as `--courier`.

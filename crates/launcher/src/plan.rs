@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::directory::{node_name, write_private};
 use super::hosts::{Host, resolve, share_out};
+use super::options::group_setting;
 use super::{Directory, NetworkError, NodeEntry, Options, Placement, at};
 
 /// One node on each of this many hosts introduces the others, so that no single one is stormed.
@@ -106,7 +107,7 @@ impl Plan {
     /// or address to a line, followed by any part that the host plays, and `#` begins a comment.
     pub fn new(hosts: &str, options: &Options, layout: &Layout) -> Result<Self, NetworkError> {
         options.check()?;
-        let plan = Self {
+        let mut plan = Self {
             secret: Secret::random().0.to_lower_hex_string(),
             first_port: layout.first_port,
             remote_rpc: layout.remote_rpc,
@@ -118,7 +119,11 @@ impl Plan {
             hosts: share_out(hosts, options, layout.builder_weight)?,
             exceptions: Vec::new(),
         };
-        plan.check().map(|()| plan)
+        plan.check()?;
+        let group = plan.members().split_off(plan.nodes() - options.group.unwrap_or(0));
+        let contacts = Vec::from_iter(group.iter().map(|member| plan.contact(member)));
+        group.iter().for_each(|member| plan.make_exception(member.index, group_setting(&contacts)));
+        Ok(plan)
     }
 
     /// Reads a plan, which may have been edited.

@@ -5,6 +5,7 @@
 
 mod address;
 mod defences;
+mod group;
 mod network;
 mod node;
 mod secret;
@@ -20,6 +21,7 @@ use ferro_relay::peers::Membership;
 
 pub use self::address::{Address, NodeAddress, ParseAddressError};
 pub use self::defences::DefenceOff;
+pub use self::group::{GROUP_SIZES, GroupSection};
 pub use self::network::{Builder, NetworkFile};
 pub use self::node::{NodeFile, RpcSection};
 pub use self::secret::Secret;
@@ -40,9 +42,12 @@ impl Config {
     /// Reads the node file at `path`, applies `overrides`, and reads the files that it names. A key
     /// file that does not exist is created.
     pub fn load(path: &Path, overrides: &[Override]) -> Result<Self, ConfigError> {
-        let node = NodeFile::load(path, overrides)?;
+        let mut node = NodeFile::load(path, overrides)?;
         let network = NetworkFile::load(&node.network)?;
-        Ok(Self { secret: Secret::load_or_create(&node.key_file)?, node, network })
+        let secret = Secret::load_or_create(&node.key_file)?;
+        let joined = node.group.join(secret.id(), &mut node.peers.addnode);
+        joined.map_err(|problem| ConfigError::in_file(path, problem))?;
+        Ok(Self { node, network, secret })
     }
 
     /// The node's identity.

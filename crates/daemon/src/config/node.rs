@@ -11,7 +11,7 @@ use ferro_relay::{courier, gossip};
 use serde::Deserialize;
 
 use super::defences::{self, DefenceOff};
-use super::{ConfigError, NodeAddress, Override, Source};
+use super::{ConfigError, GroupSection, NodeAddress, Override, Source};
 
 /// One node's own settings.
 #[derive(Clone, Debug, Deserialize)]
@@ -38,6 +38,8 @@ pub struct NodeFile {
     pub job_niceness: u8,
     /// Where clients connect.
     pub rpc: RpcSection,
+    /// The nodes with which it shares its saved packages.
+    pub group: GroupSection,
     /// How many links the node opens and takes.
     pub peers: peers::Settings<NodeAddress>,
     /// How it keeps and checks the chain.
@@ -108,6 +110,7 @@ impl NodeFile {
         let is_apart = !overlap || peers.port() != clients.port() || peers.port() == 0;
         source.require(is_apart, "listen", "must have a different port from `rpc.listen`")?;
         source.require_log_filter(&self.log)?;
+        self.group.check(source)?;
         source.require(self.pool.max_vbytes > 0, "pool.max_vbytes", "must be at least 1")?;
         let keeps_enough = self.chain.keep_blocks.is_none_or(|blocks| blocks >= MIN_KEEP_BLOCKS);
         let at_least = format!("must be at least {MIN_KEEP_BLOCKS}");
@@ -133,6 +136,7 @@ impl Default for NodeFile {
             gather_ms: 100,
             job_niceness: 10,
             rpc: RpcSection::default(),
+            group: GroupSection::default(),
             peers: peers::Settings::default(),
             chain: ChainSettings::default(),
             pool: Limits::default(),

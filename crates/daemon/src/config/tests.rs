@@ -67,6 +67,38 @@ fn a_wrong_setting_is_refused_with_its_place_and_its_fix() {
 }
 
 #[test]
+fn a_group_has_three_or_five_members_of_which_this_node_is_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let key_file = dir.path().join("node.key");
+    let own = Secret::load_or_create(&key_file).unwrap().id();
+    let others = Vec::from_iter((1..=9).map(|byte| Secret([byte; 32]).id()));
+    let list = |ids: &[NodeId]| {
+        Vec::from_iter(ids.iter().zip(1..).map(|(id, host)| format!("{id}@10.0.0.{host}:1")))
+    };
+    let load = |members: &[String], added: &[String]| {
+        let sections = format!("[group]\nmembers = {members:?}\n[peers]\naddnode = {added:?}");
+        load(&format!("key_file = {key_file:?}\n{sections}"), &[])
+    };
+
+    let three = list(&[others[1], own, others[0]]);
+    let node = load(&three, &three[..1]).unwrap().node;
+    assert!(node.group.members.is_sorted_by_key(|member| member.id));
+    assert!(node.peers.addnode.len() == 2 && node.peers.addnode.iter().all(|peer| peer.id != own));
+
+    let one_address = [own, others[0], others[1]].map(|id| format!("{id}@10.0.0.1:1"));
+    for (members, added, fix) in [
+        (&three[..2], &[][..], "line 3: `group.members` must list three or five nodes"),
+        (&list(&[own, others[0], own]), &[], "an id twice"),
+        (&one_address, &[], "an address twice"),
+        (&list(&others[..3]), &[], &format!("this node too, whose id is {own}")),
+        (&three, &list(&others[2..]), "8 nodes together"),
+    ] {
+        let error = load(members, added).unwrap_err().to_string();
+        assert!(error.contains(fix), "{error}");
+    }
+}
+
+#[test]
 fn a_key_is_made_once() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("node.key");

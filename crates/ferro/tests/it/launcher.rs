@@ -49,6 +49,20 @@ fn no_node_outlives_its_launcher_even_if_paused() {
     }
 }
 
+#[test]
+fn the_members_of_a_group_keep_links_to_each_other() {
+    let network = Network::start("--nodes 6 --outbound 1 --group 3");
+    let linked_members = |node: &Node| {
+        let added = node.call("getaddednodeinfo", json!([]));
+        added.as_array().unwrap().iter().filter(|member| member["connected"] == true).count()
+    };
+    until("the members' links", || network.iter().map(linked_members).eq([0, 0, 0, 2, 2, 2]));
+
+    let up = [FERRO, "net", "up", "--dir", "unused"].map(String::from);
+    assert!(complaint(&up, "--group 4").contains("3 or 5"));
+    assert!(complaint(&up, "--nodes 3 --group 3").contains("takes relays"));
+}
+
 /// Kills the node, and zeroes one of its blocks.
 fn damage(node: &Node, block: &str) {
     node.kill();
