@@ -17,7 +17,8 @@ use crate::return_job::ReturnJob;
 use crate::storage::{StorageError, Write, WriteId};
 use crate::{
     AbandonError, Assembly, BadLadder, BatchId, BlockCall, BlockRefusal, Event, GivenStamp, Import,
-    ImportOutcome, LadderSubmission, LadderVerdict, Mark, PackageStatus, Stamp, Submission,
+    ImportOutcome, LadderSubmission, LadderVerdict, Mark, PackageStatus, Routing, Stamp,
+    Submission,
 };
 
 /// Something that happened.
@@ -98,6 +99,10 @@ pub enum Call {
     /// A call that saves, and that gets the answer which it would get after the earlier calls of its
     /// batch have had theirs. They may share a sync all the same.
     Batched(BatchId, Box<Call>),
+    /// A `Submit`, `Ladder`, `Abandon` or `Import` from a group's router. A lone node ignores the routing.
+    Routed(Routing, Box<Call>),
+    /// A `Submit` or `Test` from a stranger. Its record has a quota of its own, and changes no wallet's.
+    FromStranger(Box<Call>),
     /// Save a record that some node has listed, whether or not the pool takes it now.
     Import(Box<Import>),
     /// Save an ancestor that the next imports will need.
@@ -137,6 +142,20 @@ pub enum Reply {
     /// stamp, and if the call has a mark, what they have seen. The calls behind one with a mark in its
     /// batch get this too, with stamp 0 if they have met nothing themselves.
     LaterStamp(Stamp, Vec<Mark>),
+    /// This member may not judge the call. Nothing was logged or parked.
+    NotLeader,
+    /// The log has an entry that bears on the call, and that its router did not know of. Nothing was
+    /// logged or parked.
+    Void {
+        /// An index with which the call can be sent again.
+        committed: u64,
+    },
+    /// This member has accepted the call alone. It offers the package, and keeps it for the next leader.
+    Parked,
+    /// The call is in this member's log, and may or may not be committed.
+    Undecided,
+    /// The abandonment is committed, but these members are not known to have applied it.
+    Behind(Vec<NodeId>),
     /// The last call of each writer that the node has heard of, the latest first.
     Marks(Vec<Mark>),
     /// A record could not be read, or an import could not be saved. The call had no effect.

@@ -282,6 +282,12 @@ impl Node {
             Call::Batched(batch, call) => {
                 self.handle_call(id, *call, Sequence { batch: Some(batch), ..sequence })
             }
+            Call::Routed(routing, call) => {
+                self.handle_call(id, *call, Sequence { routing: Some(routing), ..sequence })
+            }
+            Call::FromStranger(call) => {
+                self.handle_call(id, *call, Sequence { is_from_stranger: true, ..sequence })
+            }
             Call::Block(call) => self.handle_block_call(id, call),
             Call::SetNetworkActive(is_active) => {
                 self.peers.set_active(&mut self.outbox, is_active);

@@ -90,6 +90,7 @@ impl Node {
             saving_price: self.saving_price(),
             pool: &mut self.pool,
             chain: &self.chain,
+            log: None,
             clock: self.clock,
         };
         input(&mut self.saved, &mut cx)

@@ -7,12 +7,16 @@ use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Bid, BidAccepted, Options, Pool, Reason, Refusal, Standing};
 use ferro_relay::Clock;
 
+use super::log::Log;
 use crate::clocks::Clocks;
 
 /// The parts of the node that saved packages work on.
 pub(crate) struct Context<'a> {
     pub(crate) pool: &'a mut Pool,
     pub(crate) chain: &'a dyn ChainView,
+    /// Absent on a lone node.
+    #[allow(dead_code, reason = "members are not wired in yet")]
+    pub(crate) log: Option<&'a mut dyn Log>,
     pub(crate) clock: Clock,
     pub(crate) clocks: &'a Clocks,
     /// Whether the node has caught up with the chain, or as far as its disk lets it.

@@ -43,6 +43,7 @@ mod ladder;
 mod limits;
 mod listing;
 mod loader;
+mod log;
 mod offer;
 mod order;
 mod pushes;
@@ -81,7 +82,7 @@ use crate::{CallId, Output, StorageError, WriteId};
 pub(crate) use cache::Effect;
 use calls::Calls;
 pub use calls::request::{
-    AbandonError, BatchId, ImportOutcome, LadderSubmission, LadderVerdict, Submission,
+    AbandonError, BatchId, ImportOutcome, LadderSubmission, LadderVerdict, Routing, Submission,
 };
 pub(crate) use calls::request::{Request, Sequence};
 pub use catalog::SavedStats;
@@ -94,6 +95,8 @@ use ladder::endings::{MAX_SHARING_A_RUNG, ending_of, proves_end};
 pub use ladder::vetting::BadLadder;
 pub use listing::{Digests, LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
+#[allow(unused_imports, reason = "members are not wired in yet")]
+pub(crate) use log::Log;
 pub use order::{GivenStamp, Mark, Stamp};
 use questions::HeldQuestions;
 pub(crate) use questions::Question;

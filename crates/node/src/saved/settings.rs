@@ -19,6 +19,9 @@ pub struct SavedSettings {
     /// on.
     #[serde(skip)]
     pub couriers_all: bool,
+    /// Whether the node is a member of a group. Its own settings say so.
+    #[serde(skip)]
+    pub is_member: bool,
 }
 
 impl Default for SavedSettings {
@@ -29,6 +32,7 @@ impl Default for SavedSettings {
             quota_bytes: 8 << 30,
             rechecks_per_s: 256,
             couriers_all: false,
+            is_member: false,
         }
     }
 }

@@ -146,7 +146,7 @@ impl Calls {
         &mut self,
         id: CallId,
         request: Request,
-        Sequence { stamp, batch }: Sequence,
+        Sequence { stamp, batch, .. }: Sequence,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {

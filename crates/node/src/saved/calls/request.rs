@@ -13,10 +13,23 @@ pub struct BatchId(pub u64);
 
 /// Where a call stands among others, if its caller says.
 #[derive(Debug, Default)]
+#[allow(dead_code, reason = "members are not wired in yet")]
 pub(crate) struct Sequence {
     /// Without one it is later than all before it. An import brings its own.
     pub(crate) stamp: Option<GivenStamp>,
     pub(crate) batch: Option<BatchId>,
+    /// Without this, a call to a group's leader has seen its whole log.
+    pub(crate) routing: Option<Routing>,
+    pub(crate) is_from_stranger: bool,
+}
+
+/// What a group's router says of a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Routing {
+    /// The highest committed index that the router knows. The call ends no record of a later entry.
+    pub after: u64,
+    /// Whether no leader has answered, so that a member is to judge the call alone and send it on.
+    pub is_parked: bool,
 }
 
 /// A call that needs the disk.

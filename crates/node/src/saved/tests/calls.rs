@@ -41,7 +41,7 @@ fn a_batch_gets_the_answers_that_its_calls_would_get_one_by_one() {
             let limits = Limits { cluster_txs: 4, cluster_vbytes: 900, ..Limits::default() };
             let mut rig = Rig::new(Limits { max_vbytes, ..limits });
             for (at, tx) in (0..).zip(&txs) {
-                let sequence = Sequence { stamp: None, batch };
+                let sequence = Sequence { batch, ..Sequence::default() };
                 rig.with(|saved, cx| saved.handle_request(CallId(at), lone(tx), sequence, cx));
                 if batch.is_none() {
                     rig.sync();

@@ -92,6 +92,7 @@ impl Rig {
             saving_price: self.unproven_price.unwrap_or(going_price),
             pool: &mut self.pool,
             chain: &self.chain,
+            log: None,
             clock,
             is_ready: true,
             coming: self.coming,
@@ -125,7 +126,7 @@ impl Rig {
         self.calls += 1;
         let id = CallId(self.calls);
         self.with(|saved, cx| {
-            saved.handle_request(id, request, Sequence { stamp, batch: None }, cx)
+            saved.handle_request(id, request, Sequence { stamp, ..Sequence::default() }, cx)
         });
         id
     }
