@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use cpu_time::ProcessTime;
-use ferro_relay::NodeId;
 use ferro_transport::Latency;
 use futures::StreamExt;
 use libp2p::core::ConnectedPoint;
@@ -21,6 +20,7 @@ use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::time::{Instant, sleep_until};
+use ferro_wire::{NodeId};
 
 use crate::socket::{self, Meter};
 use crate::{Args, WARM_UP};

@@ -10,11 +10,12 @@ use std::time::Duration;
 use clap::Parser;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_daemon::config::NetworkFile;
-use ferro_relay::courier::{CourierMessage, ParcelId, Priority, Question};
-use ferro_relay::peers::{Membership, PeerMessage, Peers, Settings};
-use ferro_relay::wire::Message;
-use ferro_relay::{LinkId, Moment, Outbox};
+use ferro_relay::Outbox;
+use ferro_relay::peers::{Membership, Peers, Settings};
 use ferro_transport::{Config, Event, Identity, Transport};
+use ferro_wire::courier::{CourierMessage, ParcelId, Priority, Question};
+use ferro_wire::peers::PeerMessage;
+use ferro_wire::{LinkId, Message, Moment};
 use tokio::time::timeout_at;
 
 /// The links take turns, so that they dial and tick at different times.

@@ -10,10 +10,9 @@ use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
 use ferro_daemon::config::NetworkFile;
-use ferro_relay::peers::{Hello, PeerMessage};
-use ferro_relay::wire::{Lane, MAX_MESSAGE_BYTES, Message, VERSION, Writer};
-use ferro_relay::{Contact, LinkId, Purpose};
 use ferro_transport::{Config, Event, Identity, Transport};
+use ferro_wire::peers::{Hello, PeerMessage};
+use ferro_wire::{Contact, Lane, LinkId, MAX_MESSAGE_BYTES, Message, Purpose, VERSION, Writer};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpSocket;
 use tokio::time::{sleep, timeout};

@@ -1,7 +1,7 @@
 //! How long calls wait for a node that has started and is not ready.
 
 use ferro_node::HOLD;
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 
 #[derive(Default)]
 pub(crate) struct Holding {

@@ -8,8 +8,7 @@
 
 use std::time::Duration;
 
-use ferro_relay::Moment;
-use ferro_relay::wire::Message;
+use ferro_wire::{Message, Moment};
 
 /// A relay in a hurry rests this many times less, and a builder not at all. That is also all that a
 /// peer can make them do.
@@ -91,7 +90,7 @@ impl Pace {
 
 #[cfg(test)]
 mod tests {
-    use ferro_relay::gossip::{GossipMessage, Package};
+    use ferro_wire::gossip::{GossipMessage, Package};
 
     use super::*;
 

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use ferro_chain::{HeaderId, StoreError};
 use ferro_node::{Disk, Input, Node, SALVAGE_MARK, SavedReader, StorageError, Write};
-use ferro_relay::Contact;
 use ferro_store::{DataDir, DiskChainStore, Salvaged, SavedError, SavedStore};
+use ferro_wire::Contact;
 use rustix::process::geteuid;
 
 use crate::handle::Request;

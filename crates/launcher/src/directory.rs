@@ -17,8 +17,8 @@ use std::path::{self, Path, PathBuf};
 
 use bitcoin::hex::DisplayHex;
 use ferro_daemon::config::{Builder, Config, NetworkFile, Override, Secret};
-use ferro_relay::{Contact, NodeId};
 use ferro_transport::Region;
+use ferro_wire::{Contact, NodeId};
 
 use super::options::group_setting;
 use super::{NetworkError, NodeEntry, Options, at};

@@ -15,8 +15,8 @@ use std::time::Duration;
 use bitcoin::hex::{DisplayHex, FromHex};
 use ferro_chain::hashing::sha256;
 use ferro_daemon::config::{Builder, NetworkFile, NodeFile, Override, Secret};
-use ferro_relay::Contact;
 use ferro_transport::Region;
+use ferro_wire::Contact;
 use serde::{Deserialize, Serialize};
 
 use super::directory::{node_name, write_private};

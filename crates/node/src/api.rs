@@ -6,12 +6,12 @@ use std::sync::Arc;
 use ferro_chain::{Block, ChainJob, ChainOutcome, InvalidateError, StoreError, Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Refusal, Returning};
+use ferro_relay::LinkAction;
 use ferro_relay::blocks::{BlockJob, BlockOutcome};
 use ferro_relay::forks::{ForkJob, ForkOutcome};
 use ferro_relay::intake;
 use ferro_relay::peers::{PeerCommand, PeerCommandError};
-use ferro_relay::wire::{Message, WireError};
-use ferro_relay::{Contact, LinkAction, LinkId, NodeId};
+use ferro_wire::{Contact, LinkId, Message, NodeId, WireError};
 
 use crate::return_job::ReturnJob;
 use crate::storage::{StorageError, Write, WriteId};

@@ -9,8 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use ferro_relay::peers::PeerMessage;
-use ferro_relay::{Direction, LinkId, Moment, Peer, Purpose};
+use ferro_relay::{Direction, Peer};
+use ferro_wire::peers::PeerMessage;
+use ferro_wire::{LinkId, Moment, Purpose};
 
 use crate::Node;
 

@@ -2,9 +2,11 @@
 
 use ferro_chain::ChainView;
 use ferro_relay::blocks::Blocks;
-use ferro_relay::courier::{ArrivalFeed, Courier, CourierMessage, Endpoint, EndpointContext};
+use ferro_relay::courier::{ArrivalFeed, Courier, Endpoint, EndpointContext};
 use ferro_relay::intake::Origin;
-use ferro_relay::{Direction, Moment, Peer};
+use ferro_relay::{Direction, Peer};
+use ferro_wire::Moment;
+use ferro_wire::courier::CourierMessage;
 
 use crate::Node;
 

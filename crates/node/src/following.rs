@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use ferro_chain::{Chain, ChainEvent, ChainOutcome, ChainView, StoreError};
 use ferro_pool::Listing;
-use ferro_relay::Moment;
 use ferro_relay::blocks::{Blocks, Context};
+use ferro_wire::Moment;
 
 use crate::saved::Saved;
 use crate::{Job, Node, Output};

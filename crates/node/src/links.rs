@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 
-use ferro_relay::courier::builder_bit;
-use ferro_relay::peers::{GoodbyeReason, PeerMessage, Peers};
-use ferro_relay::wire::Message;
-use ferro_relay::{CloseReason, Contact, LinkAction, LinkId, NodeId, Peer, Purpose};
+use ferro_relay::peers::Peers;
+use ferro_relay::{CloseReason, LinkAction, Peer};
+use ferro_wire::courier::builder_bit;
+use ferro_wire::peers::{GoodbyeReason, PeerMessage};
+use ferro_wire::{Contact, LinkId, Message, NodeId, Purpose};
 
 use crate::{Node, Output};
 

@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use ferro_chain::{Block, ChainView, NextTip, TipChange, UndoneTxs};
 use ferro_pool::{BlockTxs, Returning};
-use ferro_relay::Moment;
 use ferro_relay::blocks::Blocks;
+use ferro_wire::Moment;
 
 use crate::return_job::ReturnJob;
 use crate::saved::Joined;

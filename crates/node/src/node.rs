@@ -7,14 +7,14 @@ use std::sync::Arc;
 use ferro_chain::{Chain, ChainStore, ChainView, NextTip, Retention, StandInVerifier, StoreError};
 use ferro_pool::{Limits, Pool};
 use ferro_relay::blocks::Blocks;
-use ferro_relay::courier::{
-    ArrivalFeed, Courier, DeliveryMonitor, Endpoint, News, ParcelId, Reporter, builder_bit,
-};
+use ferro_relay::courier::{ArrivalFeed, Courier, DeliveryMonitor, Endpoint, News, Reporter};
 use ferro_relay::forks::Forks;
 use ferro_relay::gossip::Gossip;
 use ferro_relay::intake::Intake;
 use ferro_relay::peers::Peers;
-use ferro_relay::{Clock, CloseReason, Contact, LinkId, Moment, Outbox};
+use ferro_relay::{CloseReason, Outbox};
+use ferro_wire::courier::{ParcelId, builder_bit};
+use ferro_wire::{Clock, Contact, LinkId, Moment};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -2,8 +2,8 @@
 
 use ferro_chain::{Tx, prefetch};
 use ferro_pool::{Bid, BidAccepted, Change, Options, Pool, Refusal};
-use ferro_relay::Moment;
 use ferro_relay::gossip::{Context, Gossip};
+use ferro_wire::Moment;
 
 use crate::Node;
 

@@ -2,8 +2,8 @@
 
 use ferro_chain::{ChainView, Tx, Txid};
 use ferro_linearize::FeeRate;
-use ferro_relay::LinkId;
 use ferro_relay::courier::Receipts;
+use ferro_wire::LinkId;
 
 use crate::saved::{Coming, Context, Effect, LocalStatus, Question, Request, Saved, Sequence};
 use crate::{

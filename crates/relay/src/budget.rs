@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::Moment;
+use ferro_wire::Moment;
 
 /// An allowance that refills at a steady rate. The cost of a thing is often known only once it has
 /// been paid, so spending always succeeds, and the caller acts on the [`debt`](Self::debt).

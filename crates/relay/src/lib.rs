@@ -18,7 +18,6 @@
 pub mod blocks;
 mod budget;
 pub mod courier;
-mod fingerprint;
 pub mod forks;
 mod generations;
 pub mod gossip;
@@ -27,11 +26,8 @@ mod link;
 mod outbox;
 mod parts;
 pub mod peers;
-mod time;
 mod waiters;
-pub mod wire;
 
 pub use generations::Generations;
-pub use link::{CloseReason, Contact, Direction, LinkId, NodeId, ParseNameError, Peer, Purpose};
+pub use link::{CloseReason, Direction, Peer};
 pub use outbox::{CONNECT_AGAIN, LinkAction, Outbox};
-pub use time::{Clock, Moment};

@@ -1,97 +1,8 @@
-//! The names of nodes and of the links between them.
+//! A link that has been greeted, and why one is ended.
 
-use std::fmt;
 use std::net::SocketAddr;
-use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
-
-/// One connection, for as long as it lasts. A node never uses the same id twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LinkId(pub u64);
-
-/// A node's identity: the ed25519 public key that it proves in the handshake.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct NodeId(pub [u8; 32]);
-
-impl fmt::Display for NodeId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
-    }
-}
-
-impl fmt::Debug for NodeId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "NodeId({:.8})", self.to_string())
-    }
-}
-
-impl FromStr for NodeId {
-    type Err = ParseNameError;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let mut id = [0; 32];
-        hex::decode_to_slice(text, &mut id).map_err(|_| ParseNameError::Id)?;
-        Ok(Self(id))
-    }
-}
-
-/// Where a node listens, and who must answer there. It is written `ID@IP:PORT`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct Contact {
-    /// The identity that the handshake must prove.
-    pub id: NodeId,
-    /// The address to dial.
-    pub address: SocketAddr,
-}
-
-impl fmt::Display for Contact {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}@{}", self.id, self.address)
-    }
-}
-
-impl FromStr for Contact {
-    type Err = ParseNameError;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let (id, address) = text.split_once('@').ok_or(ParseNameError::Contact)?;
-        Ok(Self { id: id.parse()?, address: address.parse().map_err(|_| ParseNameError::Contact)? })
-    }
-}
-
-/// Why some text is not a [`NodeId`] or a [`Contact`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ParseNameError {
-    /// The identity is wrong.
-    #[error("write a node's id as 64 hexadecimal digits")]
-    Id,
-    /// The rest is.
-    #[error("write a contact as ID@IP:PORT")]
-    Contact,
-}
-
-/// Lets serde read and write a name as its text.
-macro_rules! serde_as_text {
-    ($($name:ty),*) => {$(
-        impl TryFrom<String> for $name {
-            type Error = ParseNameError;
-
-            fn try_from(text: String) -> Result<Self, Self::Error> {
-                text.parse()
-            }
-        }
-
-        impl From<$name> for String {
-            fn from(name: $name) -> Self {
-                name.to_string()
-            }
-        }
-    )*};
-}
-serde_as_text!(NodeId, Contact);
+use ferro_wire::{Contact, LinkId, NodeId, Purpose};
 
 /// Who opened a link. We chose our outbound peers, so an attacker is less likely to be one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,15 +11,6 @@ pub enum Direction {
     Inbound,
     /// We dialled them.
     Outbound,
-}
-
-/// What a link is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
-    /// Packages, blocks and addresses, in both directions.
-    Gossip,
-    /// Packages to a builder, and receipts back.
-    Courier,
 }
 
 /// The other end of a link that has been greeted.
@@ -126,7 +28,7 @@ pub struct Peer {
     pub purpose: Purpose,
     /// Whether the network file lists them as a builder.
     pub is_builder: bool,
-    /// The [`REVISION`](crate::wire::REVISION) that they have stated, or 0. Only a courier that
+    /// The [`REVISION`](ferro_wire::REVISION) that they have stated, or 0. Only a courier that
     /// dialled us has stated it by the time the link is up.
     pub revision: u8,
 }

@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::wire::Message;
-use crate::{CloseReason, Contact, LinkId, Moment};
+use ferro_wire::{Contact, LinkId, Message, Moment};
+
+use crate::CloseReason;
 
 /// Collects [`LinkAction`]s in order. The node empties it after every input.
 #[derive(Debug, Default)]

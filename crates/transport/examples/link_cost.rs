@@ -7,10 +7,9 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use clap::Parser;
-use ferro_relay::peers::{MAX_CONTACTS, PeerMessage};
-use ferro_relay::wire::Message;
-use ferro_relay::{Contact, LinkId};
 use ferro_transport::{Config, Event, Identity, Transport};
+use ferro_wire::peers::{MAX_CONTACTS, PeerMessage};
+use ferro_wire::{Contact, LinkId, Message};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};

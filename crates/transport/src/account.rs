@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 
 use crate::credit::Credit;
 use crate::schedule::{Class, Position};

@@ -2,8 +2,8 @@
 
 use std::net::SocketAddr;
 
-use ferro_relay::LinkId;
 use ferro_relay::peers::EvictionOrder;
+use ferro_wire::LinkId;
 
 use crate::link::Link;
 use crate::schedule::{Class, Position};

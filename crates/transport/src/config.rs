@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use ferro_relay::NodeId;
+use ferro_wire::NodeId;
 
 use crate::Latency;
 

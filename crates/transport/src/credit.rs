@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use ferro_relay::{Generations, NodeId};
+use ferro_relay::Generations;
+use ferro_wire::NodeId;
 
 /// The time that each satoshi of fees earns, and the most that can be saved up. A rescue buys a
 /// hundred times what it costs to read.

@@ -1,7 +1,7 @@
 //! What a transport reports.
 
-use ferro_relay::wire::{Message, WireError};
-use ferro_relay::{Contact, Direction, LinkId};
+use ferro_relay::Direction;
+use ferro_wire::{Contact, LinkId, Message, WireError};
 
 use crate::{Incoming, LinkError};
 

@@ -1,6 +1,6 @@
 //! The bytes of one lane: each message is a four-byte length and then that many bytes.
 
-use ferro_relay::wire::{MAX_MESSAGE_BYTES, Message, WireError};
+use ferro_wire::{MAX_MESSAGE_BYTES, Message, WireError};
 
 const PREFIX_BYTES: usize = size_of::<u32>();
 /// The room that a frame starts with, which holds a tick's offers without growing.

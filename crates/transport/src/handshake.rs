@@ -9,7 +9,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_relay::{CONNECT_AGAIN, Contact};
+use ferro_relay::CONNECT_AGAIN;
+use ferro_wire::Contact;
 use futures::future::{BoxFuture, select};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use ferro_relay::NodeId;
+use ferro_wire::NodeId;
 use libp2p_identity::{Keypair, ed25519};
 
 /// An ed25519 key. Its public half is the [`NodeId`].

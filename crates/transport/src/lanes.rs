@@ -7,7 +7,7 @@
 use std::io;
 use std::task::{Context, Poll, ready};
 
-use ferro_relay::wire::{Lane, Message, WireError};
+use ferro_wire::{Lane, Message, WireError};
 
 use crate::backlog::Backlog;
 use crate::channel::Channel;

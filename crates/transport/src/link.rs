@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
-use ferro_relay::peers::PeerMessage;
-use ferro_relay::wire::{Message, WireError};
-use ferro_relay::{Direction, NodeId, Purpose};
+use ferro_relay::Direction;
+use ferro_wire::peers::PeerMessage;
+use ferro_wire::{Message, NodeId, Purpose, WireError};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::account::Account;

@@ -1,6 +1,6 @@
 //! One bound on the buffers of all links.
 
-use ferro_relay::LinkId;
+use ferro_wire::LinkId;
 
 use crate::schedule::Class;
 

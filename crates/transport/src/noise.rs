@@ -3,7 +3,7 @@
 //! `snow` does the cryptography. Reading is done here, so that no message is longer than an honest
 //! one, and nothing is computed or allocated for a caller until its first message is whole.
 
-use ferro_relay::NodeId;
+use ferro_wire::NodeId;
 use futures::{AsyncReadExt, AsyncWriteExt};
 use libp2p_identity::PublicKey;
 use prost::Message;

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Wake, Waker};
 
-use ferro_relay::LinkId;
+use ferro_wire::LinkId;
 
 /// The links that were woken, and have not been given a place in the schedule yet.
 #[derive(Default)]

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ferro_relay::LinkId;
+use ferro_wire::LinkId;
 
 /// Links that share one part of the time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,7 +123,7 @@ impl Schedule {
 mod tests {
     use std::collections::HashMap;
 
-    use ferro_relay::Moment;
+    use ferro_wire::Moment;
 
     use super::*;
     use crate::account::{Account, NEWCOMER_TIME};

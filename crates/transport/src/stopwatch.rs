@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use cpu_time::ThreadTime;
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 
 /// Work that seems to take longer than this may have been interrupted.
 const SUSPECT: Duration = Duration::from_micros(100);

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use ferro_relay::wire::{Lane, Message};
-use ferro_relay::{Contact, Direction, LinkAction, LinkId, Moment, NodeId};
+use ferro_relay::{Direction, LinkAction};
+use ferro_wire::{Contact, Lane, LinkId, Message, Moment, NodeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 

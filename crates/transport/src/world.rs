@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferro_relay::NodeId;
+use ferro_wire::NodeId;
 use serde::{Deserialize, Serialize};
 
 /// How much delay is added to links.

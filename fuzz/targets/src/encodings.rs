@@ -8,7 +8,7 @@ use ferro_chain::{
     Block, BuilderKey, ChainParams, ChainView, Draft, MemoryView, Outline, Script, Tx, rules,
 };
 use ferro_pool::{Limits, Options, Pool};
-use ferro_relay::wire::Message;
+use ferro_wire::Message;
 
 use crate::choices::Choices;
 use crate::wallet::Wallet;

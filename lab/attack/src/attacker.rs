@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ferro_chain::Tx;
 use ferro_node::{Input, Output};
-use ferro_relay::{Clock, LinkId, Moment};
+use ferro_wire::{Clock, LinkId, Moment};
 
 /// One hostile identity, or a crowd that has one for each link. It is driven exactly as a [`Node`](ferro_node::Node) is, so it may wrap
 /// a real node and bend only some of what that says.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ferro_chain::{ChainStore, MemoryStore};
 use ferro_measure::quorum;
 use ferro_node::Settings;
-use ferro_relay::Contact;
+use ferro_wire::Contact;
 use ferro_workload::FIRST_ATTACKER_COIN;
 use serde::{Deserialize, Serialize};
 

@@ -5,9 +5,8 @@ use std::mem::replace;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{COIN_SAT, Tx};
-use ferro_relay::gossip::{GossipMessage, Salt, ShortId};
-use ferro_relay::wire::Message;
-use ferro_relay::{Contact, LinkId, Moment};
+use ferro_wire::gossip::{GossipMessage, Salt, ShortId};
+use ferro_wire::{Contact, LinkId, Message, Moment};
 
 use super::Brief;
 use super::intruder::{Hands, Tactic, Use};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{Script, Tx};
-use ferro_relay::{Contact, Moment};
+use ferro_wire::{Contact, Moment};
 
 use super::Brief;
 use super::intruder::{Hands, Tactic, Use};

@@ -8,9 +8,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 
 use ferro_chain::hashing::sha256;
-use ferro_relay::Purpose;
-use ferro_relay::peers::{Hello, PeerMessage};
-use ferro_relay::wire::{self, Message};
+use ferro_wire::peers::{Hello, PeerMessage};
+use ferro_wire::{self, Message, Purpose};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use ring::hmac;
 use ring::signature::{Ed25519KeyPair, KeyPair};

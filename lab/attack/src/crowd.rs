@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use ferro_chain::Tx;
 use ferro_node::{Input, Output};
-use ferro_relay::wire::Message;
-use ferro_relay::{Clock, Contact, LinkAction, LinkId, Moment};
+use ferro_relay::LinkAction;
+use ferro_wire::{Clock, Contact, LinkId, Message, Moment};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};

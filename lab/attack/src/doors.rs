@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{Script, Tx};
-use ferro_relay::courier::CourierMessage;
-use ferro_relay::wire::Message;
-use ferro_relay::{Contact, LinkId, Moment};
+use ferro_wire::courier::CourierMessage;
+use ferro_wire::{Contact, LinkId, Message, Moment};
 use rand::Rng;
 
 use super::Brief;

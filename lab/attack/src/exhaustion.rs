@@ -7,10 +7,9 @@ use std::time::Duration;
 
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_relay::Purpose;
-use ferro_relay::courier::{CourierMessage, ParcelId, Priority};
-use ferro_relay::gossip::{GossipMessage, Salt};
-use ferro_relay::wire::Message;
+use ferro_wire::courier::{CourierMessage, ParcelId, Priority};
+use ferro_wire::gossip::{GossipMessage, Salt};
+use ferro_wire::{Message, Purpose};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until, timeout};

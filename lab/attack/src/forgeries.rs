@@ -4,10 +4,9 @@ use bitcoin::BlockHash;
 use bitcoin::consensus::serialize;
 use bitcoin::hashes::Hash;
 use ferro_chain::SignedHeader;
-use ferro_relay::LinkId;
-use ferro_relay::blocks::{BlockMessage, BlockResponse};
-use ferro_relay::gossip::{GossipMessage, Package};
-use ferro_relay::wire::{MAX_MESSAGE_BYTES, Message};
+use ferro_wire::blocks::{BlockMessage, BlockResponse};
+use ferro_wire::gossip::{GossipMessage, Package};
+use ferro_wire::{LinkId, MAX_MESSAGE_BYTES, Message};
 use rand::Rng;
 
 use super::Move;

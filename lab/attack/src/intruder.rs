@@ -7,12 +7,12 @@ use std::time::Duration;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{BlockHash, COIN_SAT, Tx};
 use ferro_node::{Input, Output};
-use ferro_relay::blocks::BlockMessage;
-use ferro_relay::courier::{CourierMessage, ParcelId, Priority};
-use ferro_relay::gossip::{GossipMessage, Magnitude, Offer, Package, PageEnd, Salt, ShortId};
-use ferro_relay::peers::{GoodbyeReason, Hello, PeerMessage};
-use ferro_relay::wire::{self, Message};
-use ferro_relay::{Clock, CloseReason, Contact, LinkAction, LinkId, Moment, Purpose};
+use ferro_relay::{CloseReason, LinkAction};
+use ferro_wire::blocks::BlockMessage;
+use ferro_wire::courier::{CourierMessage, ParcelId, Priority};
+use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, Package, PageEnd, Salt, ShortId};
+use ferro_wire::peers::{GoodbyeReason, Hello, PeerMessage};
+use ferro_wire::{self, Clock, Contact, LinkId, Message, Moment, Purpose};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

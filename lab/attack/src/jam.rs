@@ -6,9 +6,8 @@ use std::time::Duration;
 use bitcoin::Witness;
 use bitcoin::consensus::serialize;
 use ferro_chain::Tx;
-use ferro_relay::gossip::{GossipMessage, Package};
-use ferro_relay::wire::Message;
-use ferro_relay::{Contact, LinkId, Moment};
+use ferro_wire::gossip::{GossipMessage, Package};
+use ferro_wire::{Contact, LinkId, Message, Moment};
 
 use super::Brief;
 use super::intruder::{Hands, Tactic, Use};

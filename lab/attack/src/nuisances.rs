@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ferro_chain::Tx;
-use ferro_relay::blocks::BlockMessage;
-use ferro_relay::gossip::{GossipMessage, Offer, Package, ShortId};
-use ferro_relay::peers::PeerMessage;
-use ferro_relay::wire::Message;
-use ferro_relay::{Contact, LinkAction, LinkId, Moment};
+use ferro_relay::LinkAction;
+use ferro_wire::blocks::BlockMessage;
+use ferro_wire::gossip::{GossipMessage, Offer, Package, ShortId};
+use ferro_wire::peers::PeerMessage;
+use ferro_wire::{Contact, LinkId, Message, Moment};
 use rand::Rng;
 
 use super::Brief;

@@ -1,6 +1,6 @@
 //! From a brief to the attacker that carries it out.
 
-use ferro_relay::Clock;
+use ferro_wire::Clock;
 
 use super::Attacker;
 use super::brief::{Brief, Kind};

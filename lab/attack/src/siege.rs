@@ -6,8 +6,8 @@
 use std::io;
 
 use ferro_launcher::{LocalNetwork, NetworkError};
-use ferro_relay::Contact;
 use ferro_store::DataDir;
+use ferro_wire::Contact;
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;

@@ -3,9 +3,8 @@
 use std::time::SystemTime;
 
 use ferro_node::{Input, Output};
-use ferro_relay::Clock;
-use ferro_relay::wire::Lane;
 use ferro_transport::{Event, Transport};
+use ferro_wire::{Clock, Lane};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 

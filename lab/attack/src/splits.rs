@@ -11,9 +11,8 @@ use std::time::Duration;
 use ferro_actors::channel::{padded, paying};
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_relay::courier::{Answer, CourierMessage};
-use ferro_relay::wire::Message;
-use ferro_relay::{Contact, LinkId, Moment};
+use ferro_wire::courier::{Answer, CourierMessage};
+use ferro_wire::{Contact, LinkId, Message, Moment};
 
 use super::Brief;
 use super::intruder::{Hands, Tactic, Use};

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_node::{Disk, Input, MemorySaved, Node, Output};
-use ferro_relay::blocks::BlockMessage;
-use ferro_relay::gossip::{GossipMessage, Magnitude, Offer, Package, ShortId};
-use ferro_relay::peers::{MAX_CONTACTS, PeerMessage};
-use ferro_relay::wire::Message;
-use ferro_relay::{Clock, Contact, LinkAction, LinkId, Moment, NodeId};
+use ferro_relay::LinkAction;
+use ferro_wire::blocks::BlockMessage;
+use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, Package, ShortId};
+use ferro_wire::peers::{MAX_CONTACTS, PeerMessage};
+use ferro_wire::{Clock, Contact, LinkId, Message, Moment, NodeId};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

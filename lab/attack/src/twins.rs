@@ -6,7 +6,7 @@ use std::time::Duration;
 use bitcoin::consensus::serialize;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{Script, Tx};
-use ferro_relay::{Contact, LinkId, Moment};
+use ferro_wire::{Contact, LinkId, Moment};
 
 use super::Brief;
 use super::doors::{MOST_INPUTS, REPLANT_GAP};

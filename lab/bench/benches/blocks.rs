@@ -16,9 +16,9 @@ use ferro_chain::{
 };
 use ferro_pool::{Limits, Listing, Options, Pool, TemplateDraft};
 use ferro_relay::blocks::{Blocks, Context};
-use ferro_relay::wire::Message;
-use ferro_relay::{Direction, LinkAction, LinkId, Moment, NodeId, Outbox, Peer, Purpose};
+use ferro_relay::{Direction, LinkAction, Outbox, Peer};
 use ferro_store::DiskChainStore;
+use ferro_wire::{LinkId, Message, Moment, NodeId, Purpose};
 use ferro_workload::{FIRST_ATTACKER_COIN, Profile, Terrain, Workload};
 
 /// The allocator of a node, which decides where transactions lie.

@@ -9,7 +9,7 @@ use ferro_actors::channel::{Channel, paying};
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_measure::PROMISED_S;
-use ferro_relay::gossip::{GossipMessage, MAX_ITEMS, Magnitude, Offer, ShortId};
+use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, Magnitude, Offer, ShortId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::Instant;

@@ -3,11 +3,10 @@
 use std::collections::HashSet;
 
 use ferro_launcher::Directory;
-use ferro_relay::gossip::{GossipMessage, Salt};
-use ferro_relay::peers::{Hello, PeerMessage};
-use ferro_relay::wire::{Message, VERSION};
-use ferro_relay::{LinkId, Purpose};
 use ferro_transport::{Config, Event, Identity, Transport};
+use ferro_wire::gossip::{GossipMessage, Salt};
+use ferro_wire::peers::{Hello, PeerMessage};
+use ferro_wire::{LinkId, Message, Purpose, VERSION};
 
 use super::StoryError;
 

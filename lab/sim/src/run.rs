@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 
 use crate::engine::Note;
 use crate::network::Network;

@@ -7,7 +7,7 @@ use ferro_chain::wallet::Utxo;
 use ferro_chain::{BlockHash, ChainView, Tx};
 use ferro_measure::quorum;
 use ferro_node::{Call, CallId, Node, Reply, Submission};
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ferro_chain::{BlockHash, ChainView, Tx, Txid};
 use ferro_measure::{Answer, Event, Ledger, Percentiles, Report, Setup};
 use ferro_node::{CallId, Node, Reply};
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 use ferro_workload::{Profile, Terrain, Workload};
 
 use crate::Scenario;

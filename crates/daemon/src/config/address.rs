@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::str::FromStr;
 
-use ferro_relay::{Contact, NodeId};
+use ferro_wire::{Contact, NodeId};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 /// Where a node listens: `IP:PORT` or `NAME:PORT`.

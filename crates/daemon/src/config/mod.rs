@@ -16,8 +16,8 @@ mod tests;
 use std::path::Path;
 use std::sync::Arc;
 
-use ferro_relay::NodeId;
 use ferro_relay::peers::Membership;
+use ferro_wire::NodeId;
 
 pub use self::address::{Address, NodeAddress, ParseAddressError};
 pub use self::defences::DefenceOff;

@@ -5,9 +5,9 @@ use std::path::Path;
 
 use ferro_chain::ChainParams;
 use ferro_chain::hashing::sha256;
-use ferro_relay::NodeId;
 use ferro_relay::peers::Network;
 use ferro_transport::Latency;
+use ferro_wire::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::{Address, ConfigError, NodeAddress, Source};

@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::{fmt, fs, io};
 
-use ferro_relay::NodeId;
 use ferro_transport::Identity;
+use ferro_wire::NodeId;
 
 use super::ConfigError;
 

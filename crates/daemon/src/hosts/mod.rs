@@ -7,7 +7,7 @@ mod names;
 
 use std::net::SocketAddr;
 
-use ferro_relay::Contact;
+use ferro_wire::Contact;
 
 pub(crate) use self::bans::{Ban, BanError, Bans, now_s};
 pub(crate) use self::names::{Names, Origin};

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::thread;
 use std::time::Duration;
 
-use ferro_relay::{Contact, NodeId};
+use ferro_wire::{Contact, NodeId};
 use tracing::{info, warn};
 
 use crate::config::{Address, NodeAddress};

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use ferro_node::Node;
-use ferro_relay::Purpose;
+use ferro_wire::Purpose;
 use serde::Serialize;
 
 use super::Backend;

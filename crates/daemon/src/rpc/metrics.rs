@@ -12,7 +12,8 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use ferro_node::{LadderVerdict, Node, Reply};
 use ferro_pool::Reason;
-use ferro_relay::{Direction, Purpose};
+use ferro_relay::Direction;
+use ferro_wire::Purpose;
 use prometheus::core::Collector;
 use prometheus::{
     CounterVec, GaugeVec, Histogram, HistogramOpts, IntCounterVec, Opts, Registry, TEXT_FORMAT,

@@ -3,7 +3,7 @@
 use std::fs;
 
 use ferro_launcher::Directory;
-use ferro_relay::Contact;
+use ferro_wire::Contact;
 use serde_json::json;
 
 use crate::clients::corepc;

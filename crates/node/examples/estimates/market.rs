@@ -5,7 +5,7 @@ use std::f64::consts::TAU;
 
 use ferro_chain::{BlockPrices, FeeTally};
 use ferro_linearize::{FeeRate, Histogram};
-use ferro_relay::courier::Report;
+use ferro_wire::courier::Report;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

@@ -15,8 +15,8 @@ use ferro_chain::{
     InvalidateError, Script,
 };
 use ferro_pool::{Template, TemplateDraft};
-use ferro_relay::Moment;
 use ferro_relay::gossip::Heard;
+use ferro_wire::Moment;
 
 use api::Source;
 pub use api::{Assembly, BlockCall, BlockRefusal};

@@ -8,7 +8,7 @@
 
 use ferro_chain::BlockPrices;
 use ferro_linearize::{Band, FeeRate};
-use ferro_relay::courier::Report;
+use ferro_wire::courier::Report;
 
 /// How many blocks of history are consulted, beyond the target's own length.
 const HISTORY_BLOCKS: usize = 288;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use ferro_linearize::FeeRate;
-use ferro_relay::courier::Report;
-use ferro_relay::{LinkId, NodeId};
+use ferro_wire::courier::Report;
+use ferro_wire::{LinkId, NodeId};
 
 /// Without a quorum of reports, the going price is the median of this many blocks' prices.
 const RECENT_BLOCKS: usize = 3;

@@ -8,7 +8,7 @@ mod going;
 use ferro_chain::{Chain, ChainView, TipChange};
 use ferro_linearize::FeeRate;
 use ferro_pool::BlockEvidence;
-use ferro_relay::courier::Report;
+use ferro_wire::courier::Report;
 
 pub use forecast::{Confidence, estimate_feerate};
 pub(crate) use going::GoingPrice;

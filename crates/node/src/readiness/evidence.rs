@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use ferro_relay::Purpose;
 use ferro_relay::blocks::{FAR_BEHIND, Standing};
 use ferro_relay::peers::Trust;
+use ferro_wire::Purpose;
 
 use super::Doubt;
 use super::words::Word;

@@ -1,9 +1,10 @@
 //! Builders that publish no address never link to each other. They learn each other's tips from the relays
 //! that they name, which is what a network needs where no node is ready.
 
-use ferro_relay::NodeId;
-use ferro_relay::blocks::{Roll, Standing};
+use ferro_relay::blocks::Standing;
 use ferro_relay::peers::Trust;
+use ferro_wire::NodeId;
+use ferro_wire::blocks::Roll;
 
 use crate::Node;
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use ferro_chain::{ChainView, HeaderId};
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 
 use crate::Node;
 

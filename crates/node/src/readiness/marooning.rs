@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use ferro_chain::{HeaderId, Loss};
-use ferro_relay::Moment;
 use ferro_relay::peers::Trust;
+use ferro_wire::Moment;
 
 use super::words::Word;
 use crate::{Node, Output};

@@ -18,8 +18,8 @@ use std::time::Duration;
 
 use ferro_chain::ChainView;
 use ferro_relay::blocks::FAR_BEHIND;
-use ferro_relay::courier::BuildersTip;
-use ferro_relay::{Clock, LinkId, Moment, NodeId};
+use ferro_wire::courier::BuildersTip;
+use ferro_wire::{Clock, LinkId, Moment, NodeId};
 
 use crate::Node;
 use seeking::Seeking;

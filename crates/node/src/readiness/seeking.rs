@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use ferro_relay::Moment;
 use ferro_relay::blocks::Standing;
+use ferro_wire::Moment;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -2,9 +2,9 @@
 
 use ferro_chain::HeaderId;
 use ferro_relay::blocks::{Shown, Standing};
-use ferro_relay::courier::BuildersTip;
 use ferro_relay::peers::Trust;
-use ferro_relay::{Moment, NodeId};
+use ferro_wire::courier::BuildersTip;
+use ferro_wire::{Moment, NodeId};
 
 use super::Doubt;
 use crate::Node;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_chain::Tx;
 use ferro_pool::Pool;
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 
 use super::catalog::{Rank, RecordSlot};
 use super::disk::format::Serial;

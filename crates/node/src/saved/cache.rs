@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use ferro_chain::Tx;
 use ferro_chain::table::ShardedMap;
-use ferro_relay::Moment;
-use ferro_relay::courier::{Contents, ParcelId, Priority, connected_parts};
+use ferro_relay::courier::{Contents, connected_parts};
+use ferro_wire::Moment;
+use ferro_wire::courier::{ParcelId, Priority};
 
 use super::catalog::{Catalog, Rank, RecordSlot, State};
 use super::context::Context;

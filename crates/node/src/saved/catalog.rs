@@ -6,7 +6,7 @@ use std::ops::{Index, Range};
 
 use ferro_chain::prefetch;
 use ferro_pool::blockers::Subject;
-use ferro_relay::courier::Priority;
+use ferro_wire::courier::Priority;
 
 use super::disk::format::Serial;
 use super::index::SubjectIndex;

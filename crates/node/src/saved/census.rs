@@ -3,7 +3,7 @@
 //! A busy relay has a million settled records, and finding that out again takes seconds. The note only
 //! sets the order of the looks, so it does no harm if it is stale, wrong or missing.
 
-use ferro_relay::wire::{Reader, WireError, Writer};
+use ferro_wire::{Reader, WireError, Writer};
 
 use super::disk::Store;
 use super::disk::format::{CENSUS_KEY, Serial};

@@ -5,7 +5,7 @@ use std::ops::Range;
 use ferro_chain::{BlockHash, ChainView, Tx};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Bid, BidAccepted, Options, Pool, Reason, Refusal, Standing};
-use ferro_relay::Clock;
+use ferro_wire::Clock;
 
 use super::log::Log;
 use crate::clocks::Clocks;

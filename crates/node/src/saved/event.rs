@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ferro_chain::{BlockHash, Tx, Txid};
 use ferro_pool::Refusal;
-use ferro_relay::NodeId;
+use ferro_wire::NodeId;
 
 use super::catalog::RecordSlot;
 use super::record::RecordKind;

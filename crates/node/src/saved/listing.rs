@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use ferro_chain::{ChainView, Txid};
-use ferro_relay::courier::Priority;
+use ferro_wire::courier::Priority;
 
 use super::catalog::{Catalog, Entry, RecordSlot};
 use super::disk::SavedReader;

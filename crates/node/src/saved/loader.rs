@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ferro_chain::{ChainView, Tx, Txid};
-use ferro_relay::wire::WireError;
+use ferro_wire::WireError;
 
 use super::catalog::{Entry, RecordSlot};
 use super::census::Census;

@@ -74,9 +74,9 @@ use ferro_chain::{BlockReader, ChainView, Tx, Txid, UndoneTxs};
 use ferro_linearize::FeeRate;
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, SignatureCheck};
-use ferro_relay::courier::{self, News, Receipts};
-use ferro_relay::gossip::Package;
-use ferro_relay::{Clock, Moment};
+use ferro_relay::courier::{News, Receipts};
+use ferro_wire::gossip::Package;
+use ferro_wire::{Clock, Moment};
 
 use crate::{CallId, Output, StorageError, WriteId};
 pub(crate) use cache::Effect;
@@ -214,7 +214,7 @@ impl Saved {
     }
 
     /// A builder passes on word that a ladder has ended elsewhere.
-    pub(crate) fn handle_ending(&mut self, ending: &courier::Ending) {
+    pub(crate) fn handle_ending(&mut self, ending: &ferro_wire::courier::Ending) {
         let Reconciler { records, ladders, .. } = &mut self.reconciler;
         let named = records.catalog.find(Subject::Tx(ending.rung));
         let open = named.filter(|(slot, it)| it.is_open() && ladders.get(*slot).is_some());
@@ -231,7 +231,7 @@ impl Saved {
     }
 
     /// The next word for the builders of a ladder that has ended here, and that other nodes could still climb.
-    pub(crate) fn poll_ending(&mut self, now: Moment) -> Option<courier::Ending> {
+    pub(crate) fn poll_ending(&mut self, now: Moment) -> Option<ferro_wire::courier::Ending> {
         let Reconciler { records, ladders, .. } = &mut self.reconciler;
         loop {
             let (slot, shown) = ladders.next_ending(&records.catalog, now)?;

@@ -9,7 +9,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use ferro_relay::wire::{Reader, WireError, Writer};
+use ferro_wire::{Reader, WireError, Writer};
 use smallvec::{SmallVec, smallvec};
 
 /// Stops a record that is repeated through many restarts from growing for ever, and keeps what a

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use ferro_relay::courier::Priority;
+use ferro_wire::courier::Priority;
 
 use super::catalog::{Entry, RecordSlot, State};
 use super::records::Records;

@@ -1,7 +1,7 @@
 //! Statuses that wait for the disk.
 
 use ferro_chain::Txid;
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 
 use super::disk::Store;
 use super::status::LocalStatus;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use ferro_relay::Moment;
-use ferro_relay::courier::Priority;
+use ferro_wire::Moment;
+use ferro_wire::courier::Priority;
 
 use super::catalog::{Catalog, RecordSlot, State};
 use super::record::RecordKind;

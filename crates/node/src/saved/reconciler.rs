@@ -10,8 +10,8 @@ use std::sync::Arc;
 use ferro_chain::{ChainView, Tx, Txid};
 use ferro_pool::blockers::{Blockers, Subject};
 use ferro_pool::{Reason, Refusal};
-use ferro_relay::Moment;
-use ferro_relay::gossip::Package;
+use ferro_wire::Moment;
+use ferro_wire::gossip::Package;
 
 use super::ancestors::{Sketch, distant, find_tx, missing_from, pooled_tx};
 use super::bulky::is_bulky;

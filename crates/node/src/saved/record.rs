@@ -3,7 +3,7 @@
 use ferro_chain::hashing::sha256;
 use ferro_chain::{ChainView, OutPoint, Tx, Txid};
 use ferro_pool::blockers::Subject;
-use ferro_relay::courier::Priority;
+use ferro_wire::courier::Priority;
 use smallvec::{SmallVec, smallvec};
 
 use super::order::{Order, Stamp};

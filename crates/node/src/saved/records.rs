@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ferro_chain::{Tx, Txid};
 use ferro_pool::Pool;
 use ferro_pool::blockers::Subject;
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 
 use super::ancestors::pooled_tx;
 use super::cache::Cache;

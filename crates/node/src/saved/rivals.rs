@@ -11,7 +11,7 @@ use ferro_chain::{AcceptAllVerifier, Tx, Txid};
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Options, Pool};
 use ferro_relay::courier::connected_parts;
-use ferro_relay::gossip::Package;
+use ferro_wire::gossip::Package;
 
 use super::catalog::RecordSlot;
 use super::context::Context;

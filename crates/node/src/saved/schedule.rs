@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use ferro_chain::DiskAllowance;
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 
 use super::cache::Shown;
 use super::catalog::{RecordSlot, State};

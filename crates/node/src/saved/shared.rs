@@ -10,8 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::{Tx, Txid};
-use ferro_relay::Moment;
-use ferro_relay::wire::{Reader, WireError, Writer};
+use ferro_wire::{Moment, Reader, WireError, Writer};
 
 use super::ancestors::missing_from;
 use super::catalog::RecordSlot;

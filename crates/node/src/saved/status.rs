@@ -5,8 +5,9 @@ use std::sync::Arc;
 use ferro_chain::{ChainView, Tx, Txid};
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Pool, Refusal};
-use ferro_relay::NodeId;
-use ferro_relay::courier::{ParcelId, connected_parts, heavier_twin};
+use ferro_relay::courier::{connected_parts, heavier_twin};
+use ferro_wire::NodeId;
+use ferro_wire::courier::ParcelId;
 
 use super::catalog::{Entry, State};
 use super::context::Context;

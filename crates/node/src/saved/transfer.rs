@@ -2,7 +2,7 @@
 
 use ferro_chain::hashing::sha256;
 use ferro_chain::{Tx, Txid};
-use ferro_relay::wire::{Reader, WireError, Writer};
+use ferro_wire::{Reader, WireError, Writer};
 
 use super::disk::format::{Body, Note, VERSION};
 use super::limits::{self, Excess};

@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 
 use super::catalog::RecordSlot;
 

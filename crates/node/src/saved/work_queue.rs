@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ferro_pool::blockers::{Blockers, WaitList};
 use ferro_pool::{Change, Pool};
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 
 use super::bulky::BulkyLine;
 use super::catalog::{Catalog, Rank, RecordSlot};

@@ -5,8 +5,8 @@ use std::time::Duration;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{ChainView, Script, Tx};
 use ferro_node::{BlockCall, Call, Reply, Submission};
-use ferro_relay::Purpose;
-use ferro_relay::courier::CourierMessage;
+use ferro_wire::Purpose;
+use ferro_wire::courier::CourierMessage;
 
 use crate::fallback::{BUILDERS, RELAY, assert_arrives, island, offer, payment, run_ms, send_raw};
 use crate::rig::{Rig, contact, network};

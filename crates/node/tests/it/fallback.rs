@@ -7,11 +7,11 @@ use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_node::{Call, Settings, Submission};
 use ferro_pool::Pool;
-use ferro_relay::courier::{CourierMessage, ParcelId, Priority};
-use ferro_relay::gossip::{GossipMessage, Magnitude, Offer, Package, Salt, ShortId};
-use ferro_relay::peers::{PeerInfo, PeerMessage};
-use ferro_relay::wire::Message;
-use ferro_relay::{LinkId, Purpose};
+use ferro_relay::peers::PeerInfo;
+use ferro_wire::courier::{CourierMessage, ParcelId, Priority};
+use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, Package, Salt, ShortId};
+use ferro_wire::peers::PeerMessage;
+use ferro_wire::{LinkId, Message, Purpose};
 
 use crate::rig::{Rig, contact, network};
 
@@ -372,7 +372,7 @@ fn subscribing_does_not_get_a_courier_paused_in_a_flood() {
     let mut rig = Rig::new(network(1, 0, 30_000_000, true), 1);
     run_ms(&mut rig, 20_000);
     let subscribe = |rig: &mut Rig| {
-        let revision = PeerMessage::Revision(ferro_relay::wire::REVISION).into();
+        let revision = PeerMessage::Revision(ferro_wire::REVISION).into();
         let messages = [revision, CourierMessage::WantArrivals(true).into()];
         let link = rig.say_as_stranger(0, Purpose::Courier, messages);
         run_ms(rig, 0);

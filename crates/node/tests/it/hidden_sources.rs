@@ -1,8 +1,7 @@
 //! What a shortlist tells those who ask for it about a node's own payments.
 
-use ferro_relay::gossip::{GossipMessage, Magnitude, Salt};
-use ferro_relay::wire::Message;
-use ferro_relay::{LinkId, Purpose};
+use ferro_wire::gossip::{GossipMessage, Magnitude, Salt};
+use ferro_wire::{LinkId, Message, Purpose};
 
 use crate::fallback::{payment, run_ms, send_raw};
 use crate::rig::{Rig, contact, network};

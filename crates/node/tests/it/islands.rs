@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_node::{Call, Submission};
-use ferro_relay::Purpose;
-use ferro_relay::courier::CourierMessage;
+use ferro_wire::Purpose;
+use ferro_wire::courier::CourierMessage;
 
 use crate::rig::{Rig, network};
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{ChainView, Script, Tx};
 use ferro_node::{BlockCall, Call, PackageState, Reply, Submission};
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 
 use crate::rig::{Rig, network};
 

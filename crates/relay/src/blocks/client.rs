@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::message::BlockRequest;
-use crate::Moment;
+use ferro_wire::Moment;
+use ferro_wire::blocks::BlockRequest;
 
 /// Unused allowance is kept for this long.
 const BURST: Duration = Duration::from_millis(100);

@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use ferro_chain::{Block, BlockHash, Outline, PAGE_TXS, Tx};
+use ferro_wire::LinkId;
+use ferro_wire::blocks::{
+    BlockRequest, FULL_RESPONSE_BYTES, IDS_PER_BATCH, MAX_REQUESTED_TXS, ShortId, batch_range,
+};
 
 use super::matching::Matches;
-use super::message::{
-    BlockRequest, FULL_RESPONSE_BYTES, IDS_PER_BATCH, MAX_REQUESTED_TXS, batch_range,
-};
 use super::neighbour::WINDOW;
-use super::short_id::ShortId;
-use crate::LinkId;
 
 /// More missing transactions than this take several round trips from one peer.
 const BULKY_TXS: usize = 2 * WINDOW * MAX_REQUESTED_TXS;

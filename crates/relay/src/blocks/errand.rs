@@ -11,10 +11,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::{Block, Chain, HeaderId};
+use ferro_wire::blocks::BlockMessage;
+use ferro_wire::{LinkId, Moment};
 
 use super::neighbour::Neighbour;
-use super::{BlockMessage, Blocks, Context};
-use crate::{LinkId, Moment};
+use super::{Blocks, Context};
 
 /// What is held at a time, beyond the builder's own height. It bounds the memory that a builder can take
 /// by claiming to be behind. There is room for one block in any case.

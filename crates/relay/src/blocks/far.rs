@@ -6,10 +6,10 @@
 use std::sync::Arc;
 
 use ferro_chain::{Block, Chain, HeaderId};
+use ferro_wire::{LinkId, Moment};
 
 use super::Blocks;
 use super::neighbour::Neighbour;
-use crate::{LinkId, Moment};
 
 /// The branches whose place is remembered. A builder can sign any number, and each is looked at after every message.
 const MAX_BRANCHES: usize = 32;

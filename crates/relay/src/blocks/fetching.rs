@@ -6,14 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::{BlockReader, Chain, ChainView, HeaderId, Outline, Tx};
+use ferro_wire::blocks::{BlockMessage, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES};
+use ferro_wire::{LinkId, Moment};
 
 use super::download::{Body, Download, IdList, Lie};
 use super::errand::Errand;
 use super::matching::{Matches, Matching};
-use super::message::{BlockMessage, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES};
 use super::neighbour::{Neighbour, SentRequest};
 use super::{Blocks, Context, Misbehaviour};
-use crate::{CloseReason, LinkId, Moment};
+use crate::CloseReason;
 
 /// Blocks fetched at once toward one tip, so that many small ones share each round trip.
 const MAX_BLOCKS_AHEAD: u32 = 64;

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{BlockReader, Outline, PAGE_TXS, PositionTable, Tx, prefetch};
-
-use super::short_id::ShortId;
+use ferro_wire::blocks::ShortId;
 
 /// Other blocks are searched, which may mean reading them, only while more than one transaction in
 /// this many is missing.

@@ -28,12 +28,10 @@ mod far;
 mod fetching;
 mod headers;
 mod matching;
-mod message;
 mod neighbour;
 mod pleas;
 mod readiness;
 mod serving;
-mod short_id;
 #[cfg(test)]
 mod tests;
 mod wait;
@@ -44,6 +42,8 @@ use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{Chain, HeaderId, Tx};
+use ferro_wire::blocks::{BlockMessage, BlockRequest};
+use ferro_wire::{LinkId, Moment};
 
 use client::Pace;
 use errand::Errand;
@@ -51,16 +51,14 @@ pub use far::FarPeer;
 use far::FarReading;
 use fetching::Fetch;
 use matching::{Matches, Matching};
-pub use message::{BlockMessage, BlockRequest, BlockResponse, Roll};
 pub(crate) use neighbour::MAX_FORK_DEPTH;
 use neighbour::Neighbour;
 use pleas::Trail;
 pub use readiness::{FAR_BEHIND, Shown, Standing};
 use serving::{Answer, Task};
-pub use short_id::ShortId;
 use wait::Wait;
 
-use crate::{CloseReason, LinkId, Moment, Outbox, Peer};
+use crate::{CloseReason, Outbox, Peer};
 
 /// A link that leaves a request unanswered for this long is given up, to make room for a better.
 const DEAD_AFTER: Duration = Duration::from_secs(60);

@@ -6,11 +6,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ferro_chain::{Chain, HeaderId, SignedHeader};
+use ferro_wire::Moment;
+use ferro_wire::blocks::{BlockRequest, Roll};
 
 use super::client::Client;
-use super::message::{BlockRequest, Roll};
 use crate::budget::Budget;
-use crate::{Direction, Moment, Peer};
+use crate::{Direction, Peer};
 
 /// Unanswered requests on a link. About a megabyte can then be in flight, which is a whole list of
 /// short ids. A peer that sends more is flooding.

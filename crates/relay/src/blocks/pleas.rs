@@ -8,12 +8,13 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use ferro_chain::{BuilderKey, Chain, ChainView, HeaderId, Plea};
+use ferro_wire::blocks::BlockMessage;
+use ferro_wire::{LinkId, Moment};
 
 use super::errand::GIVE_UP_AFTER;
 use super::neighbour::Neighbour;
-use super::{BlockMessage, Blocks, Context, Misbehaviour};
+use super::{Blocks, Context, Misbehaviour};
 use crate::budget::Budget;
-use crate::{LinkId, Moment};
 
 /// The revision of the wire that has pleas.
 const REVISION: u8 = 2;

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use ferro_chain::{Chain, HeaderId};
+use ferro_wire::blocks::{BlockMessage, Roll};
+use ferro_wire::{LinkId, Moment};
 
+use super::Blocks;
 use super::neighbour::{GRACES, PATIENCE};
 use super::wait::SILENCE;
-use super::{BlockMessage, Blocks, Roll};
-use crate::{LinkId, Moment, Outbox};
+use crate::Outbox;
 
 /// A node that lacks this many blocks is behind. Fewer are ordinary news.
 pub const FAR_BEHIND: u32 = 3;

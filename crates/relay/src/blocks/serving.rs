@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use ferro_chain::{BlockHash, BlockReader, Chain, HeaderId, SignedHeader, StoreError, prefetch};
+use ferro_wire::blocks::{
+    BlockMessage, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES, MAX_HEADERS, ShortId,
+    batch_range,
+};
+use ferro_wire::{LinkId, Message, Moment};
 
 use super::errand::Errand;
-use super::message::{
-    BlockMessage, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES, MAX_HEADERS, batch_range,
-};
 use super::neighbour::{Neighbour, WINDOW};
-use super::short_id::ShortId;
 use super::{BlockJob, Blocks, Context, Misbehaviour, Work};
-use crate::wire::Message;
-use crate::{Direction, LinkId, Moment};
+use crate::Direction;
 
 /// What one peer may make us send, so that asking for old blocks in a loop gains it little.
 const PEER_BYTES_PER_S: u64 = 32 << 20;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::Moment;
+use ferro_wire::Moment;
 
 /// What a new header earns, and each piece of a block.
 pub(super) const SILENCE: Duration = Duration::from_secs(6);

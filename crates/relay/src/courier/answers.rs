@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferro_pool::{Reason, Refusal};
+use ferro_wire::Moment;
+use ferro_wire::courier::{ParcelId, Priority};
 
 use super::parcel::Parcel;
-use super::{ParcelId, Priority};
-use crate::Moment;
 
 /// An answer expires unless it is renewed in this time. That is over the longest that a builder can
 /// make us hold back our checks.

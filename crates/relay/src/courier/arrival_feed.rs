@@ -9,15 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_pool::{Change, RemoveCause};
+use ferro_wire::courier::{Arrivals, CourierMessage, MAX_TXS, Summary, start_of};
+use ferro_wire::{Fingerprint, LinkId, Message, Moment, prefix_of};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::CourierMessage;
-use super::arrivals::{Arrivals, MAX_TXS, Summary};
-use super::check::start_of;
-use crate::fingerprint::{Fingerprint, prefix_of};
-use crate::wire::Message;
-use crate::{LinkId, Moment, Outbox, Peer};
+use crate::{Outbox, Peer};
 
 /// The time that one summary covers.
 pub(super) const PERIOD: Duration = Duration::from_secs(1);

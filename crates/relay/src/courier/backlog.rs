@@ -10,8 +10,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use ferro_wire::Moment;
+
 use super::repeats::FIRST_WINDOW;
-use crate::Moment;
 
 /// The window of a link that is read slowly. A builder reads that few ahead of those who have a backlog.
 const NARROWEST: usize = 2;

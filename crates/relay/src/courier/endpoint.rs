@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 
 use ferro_chain::{ChainView, Tx, Txid};
 use ferro_pool::{Change, Pool, Reason, Refusal};
+use ferro_wire::courier::{
+    Answer, Checked, CourierMessage, Ending, MAX_CIRCLE_NAMES, ParcelId, Question,
+};
+use ferro_wire::{LinkId, Moment};
 
-use super::ending::Circles;
+use super::circles::Circles;
 use super::watches::{MAX_TXIDS, Watches};
-use super::{Answer, Checked, CourierMessage, Ending, MAX_CIRCLE_NAMES, ParcelId, Question};
 use crate::intake::{Arrival, Intake, Origin, Outcome, Verdict, receiving_ops};
 use crate::parts::{childless, connected_parts};
-use crate::{CloseReason, LinkId, Moment, Outbox, Peer};
+use crate::{CloseReason, Outbox, Peer};
 
 /// Reading a request and writing its receipt, in the intake's operations.
 const REQUEST_OPS: u64 = 600;

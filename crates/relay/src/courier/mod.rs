@@ -16,19 +16,14 @@
 
 mod answers;
 mod arrival_feed;
-mod arrivals;
 mod backlog;
-mod builder_set;
-mod check;
+mod circles;
 mod dialer;
-mod ending;
 mod endpoint;
-mod message;
 mod monitor;
 mod parcel;
 mod prefixes;
 mod repeats;
-mod report;
 mod reporter;
 mod rounds;
 mod route;
@@ -41,15 +36,9 @@ mod watches;
 
 pub use crate::parts::connected_parts;
 pub use arrival_feed::ArrivalFeed;
-pub use arrivals::{Arrivals, Summary};
-pub use builder_set::{BuilderSet, builder_bit};
-pub use check::{Checked, Question};
-pub use ending::{Ending, MAX_CIRCLE_NAMES, MAX_SEALS, Seal};
 pub use endpoint::{Endpoint, EndpointContext, EndpointStats, heavier_twin};
-pub use message::{Answer, CourierMessage};
 pub use monitor::{DeliveryMonitor, Lost};
-pub use parcel::{Contents, ParcelId, Priority};
-pub use report::{BuildersTip, Report};
+pub use parcel::Contents;
 pub use reporter::Reporter;
 pub use route::CourierStats;
 pub use sender::{Courier, News, Receipts};

@@ -16,15 +16,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::Tx;
+use ferro_wire::courier::{BuilderSet, ParcelId, Priority, Summary};
+use ferro_wire::{Fingerprint, LinkId, Moment};
 
 use super::arrival_feed::PERIOD;
 use super::prefixes::Prefixes;
 use super::sources::{SOURCES, Sources};
-use super::{BuilderLink, BuilderSet, Contents, ParcelId, Priority, Summary};
+use super::{BuilderLink, Contents};
+use crate::Outbox;
 use crate::budget::Budget;
-use crate::fingerprint::Fingerprint;
 use crate::parts::childless;
-use crate::{LinkId, Moment, Outbox};
 
 /// How long gossip gets for a new payment, summaries included. The courier takes under two seconds more.
 const PATIENCE: Duration = Duration::from_secs(8);

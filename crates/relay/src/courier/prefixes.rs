@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use super::{Contents, ParcelId};
-use crate::fingerprint::prefix_of;
+use ferro_wire::courier::ParcelId;
+use ferro_wire::prefix_of;
+
+use super::Contents;
 use crate::parts::childless;
 
 /// Each parcel, under the txid prefixes of its childless transactions. A pool never drops a parent and

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use crate::Moment;
+use ferro_wire::Moment;
 
 /// The unanswered repeats that a run starts with. They fit the least that any builder tolerates.
 pub(super) const FIRST_WINDOW: usize = 4;

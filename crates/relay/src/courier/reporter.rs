@@ -5,10 +5,10 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use ferro_pool::Pool;
+use ferro_wire::courier::{BuilderSet, BuildersTip, CourierMessage, Report};
+use ferro_wire::{LinkId, Moment};
 
-use super::report::{BuildersTip, Report};
-use super::{BuilderSet, CourierMessage};
-use crate::{CloseReason, LinkId, Moment, Outbox};
+use crate::{CloseReason, Outbox};
 
 /// How often the pool is looked at while it changes.
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -163,10 +163,10 @@ mod tests {
     use ferro_chain::wallet::{TxBuilder, Utxo};
     use ferro_chain::{AcceptAllVerifier, ChainView, MemoryView};
     use ferro_pool::{Limits, Options};
+    use ferro_wire::Message;
 
     use super::*;
     use crate::LinkAction;
-    use crate::wire::Message;
 
     /// Runs the reporter until it rests, and returns each report with its link and its time.
     fn run(

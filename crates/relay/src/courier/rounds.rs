@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
-use super::ParcelId;
+use ferro_wire::Moment;
+use ferro_wire::courier::ParcelId;
+
 use super::parcel::Parcel;
 use super::turns::Turns;
-use crate::Moment;
 
 /// The least and the most time between rounds. Each route draws its own, so that couriers which a
 /// block has set going together drift apart.

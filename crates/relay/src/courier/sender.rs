@@ -5,25 +5,24 @@ use std::time::Duration;
 
 use ferro_chain::Txid;
 use ferro_pool::Refusal;
+use ferro_wire::courier::{
+    BuilderSet, BuildersTip, CourierMessage, Ending, MAX_PARCEL_TXS, ParcelId, Priority,
+};
+use ferro_wire::{Contact, LinkId, MAX_MESSAGE_BYTES, Moment, NodeId};
 use rand::rngs::SmallRng;
 use rand::seq::{IteratorRandom, index};
 use rand::{Rng, SeedableRng};
 
+use super::circles::names_at;
 use super::dialer::{Dialer, Need};
-use super::ending::names_at;
-use super::message::MAX_PARCEL_TXS;
 use super::parcel::Parcel;
 use super::prefixes::Prefixes;
 use super::rounds::{PERIODS, RENEWED};
 use super::route::{CourierStats, Route, RouteContext};
 use super::sources::SOURCES;
-use super::{
-    BuilderLink, BuilderSet, BuildersTip, Contents, CourierMessage, Ending, Lost, ParcelId,
-    Priority, Settings,
-};
+use super::{BuilderLink, Contents, Lost, Settings};
 use crate::parts::childless;
-use crate::wire::MAX_MESSAGE_BYTES;
-use crate::{CloseReason, Contact, LinkId, Moment, NodeId, Outbox};
+use crate::{CloseReason, Outbox};
 
 /// How long a parcel that has confirmed is kept for a builder that has not answered.
 const CONFIRMED_KEPT_FOR: Duration = Duration::from_secs(300);

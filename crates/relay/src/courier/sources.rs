@@ -9,15 +9,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use ferro_wire::courier::{BuilderSet, CourierMessage, Priority, Summary};
+use ferro_wire::{Fingerprint, LinkId, Moment};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
 use super::arrival_feed::HISTORY;
-use super::{BuilderSet, CourierMessage, Priority, Summary};
 use crate::budget::Budget;
-use crate::fingerprint::Fingerprint;
-use crate::{CloseReason, LinkId, Moment, Outbox};
+use crate::{CloseReason, Outbox};
 
 /// The builders whose summaries a node insists on.
 pub(super) const SOURCES: usize = 3;

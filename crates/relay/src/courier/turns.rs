@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Bound;
 
-use super::ParcelId;
+use ferro_wire::courier::ParcelId;
 
 /// Half of all that is spent goes to the best parcel, and half to each in turn. So a counterparty
 /// that keeps putting a large, well-paying parcel back at the front cannot starve the others.

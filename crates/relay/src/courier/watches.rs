@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use ferro_chain::Txid;
 use ferro_chain::hashing::KeyedHasher;
 use ferro_pool::{Change, RemoveCause};
+use ferro_wire::LinkId;
+use ferro_wire::courier::{ParcelId, start_of};
 
-use super::ParcelId;
-use super::check::start_of;
+use crate::Generations;
 use crate::waiters::Waiters;
-use crate::{Generations, LinkId};
 
 /// Watches cost a sender little, so they are capped, at some tens of MiB in all. Past the cap a sender
 /// with few can still add some, or whoever came first would leave none for anyone else.

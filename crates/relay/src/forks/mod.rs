@@ -21,11 +21,11 @@ use std::sync::Arc;
 use bitcoin::hashes::Hash;
 use ferro_chain::{Block, BlockHash, BlockReader, Chain, HeaderId, Tx};
 use ferro_pool::{Pool, Standing};
+use ferro_wire::LinkId;
 
 use self::backlog::Backlog;
 use self::reading::{ConfirmedSet, Found, Piece, Work};
 pub use self::reading::{ForkJob, ForkOutcome};
-use crate::LinkId;
 use crate::blocks::{FarPeer, MAX_FORK_DEPTH};
 use crate::intake::{Arrival, Intake, Origin, Outcome, Verdict};
 

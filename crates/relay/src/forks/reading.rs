@@ -4,8 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ferro_chain::{BlockReader, PAGE_TXS, Tx};
-
-use crate::fingerprint::Fingerprint;
+use ferro_wire::Fingerprint;
 
 /// Six ample blocks, in 16 MiB. What a longer branch holds below them is fetched in vain if it is
 /// offered, and charged like any other waste.

@@ -13,18 +13,17 @@ use std::time::Duration;
 use ferro_chain::{Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_pool::{AddCause, Change, Chunk, Pool, RemoveCause, TxKey};
+use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, Magnitude, sat_per_kvb};
+use ferro_wire::{Fingerprint, Moment, prefix_of};
 
 use super::context::{Common, Context};
-use super::id::{Fingerprint, Magnitude, prefix_of, sat_per_kvb};
 use super::inventory::{Inventory, TIP_SETTLES, find_pooled};
 use super::listing::Listing;
-use super::message::{GossipMessage, MAX_ITEMS};
 use super::pacer::{LIGHT_SPEED, Pacer};
 use super::packing::{LIGHT_BYTES, bytes_at, has_child_in_chunk, lineage_and_chunk};
 use super::ranking::Way;
 use super::requests::{DIGEST_BYTES, REQUEST_BYTES};
 use super::slots::{PeerSlot, PeerSlotSet, PerPeer};
-use crate::Moment;
 use crate::budget::Budget;
 
 /// One turn makes this many offers, to all neighbours together. The rest of a tick's follow at once.

@@ -3,16 +3,17 @@
 use ferro_chain::ChainView;
 use ferro_linearize::FeeRate;
 use ferro_pool::Pool;
+use ferro_wire::Clock;
+use ferro_wire::gossip::GossipMessage;
 
 use super::inventory::Inventory;
 use super::listing::Listing;
-use super::message::GossipMessage;
 use super::neighbour::Neighbours;
 use super::slots::PeerSlot;
 use super::stats::GossipStats;
+use crate::Outbox;
 use crate::forks::Forks;
 use crate::intake::Intake;
-use crate::{Clock, Outbox};
 
 /// The rest of the node, as gossip sees it for the length of one call.
 pub struct Context<'a> {

@@ -14,17 +14,18 @@ use std::time::Duration;
 
 use ferro_chain::Tx;
 use ferro_pool::{Accepted, Pool, Reason, Refusal, Standing};
+use ferro_wire::gossip::{
+    GossipMessage, MAX_ITEMS, Magnitude, Offer, Package, Scope, ShortId, bytes_of,
+};
+use ferro_wire::{Fingerprint, LinkId, Moment, prefix_of};
 
 use super::context::{Common, Context};
-use super::id::{Fingerprint, Magnitude, ShortId, prefix_of};
 use super::inventory::find_pooled;
-use super::message::{GossipMessage, MAX_ITEMS, Offer, Package, Scope, bytes_of};
 use super::requests::{Answered, MAX_WAIT, Needs, Outcome, Question, Source, Tracker, WantedOffer};
 use super::settings::Settings;
 use super::slots::{PeerSlot, PerPeer};
 use crate::forks::Forks;
 use crate::intake::{self, Arrival, Origin, Verdict};
-use crate::{LinkId, Moment};
 
 /// How long an orphan waits for a parent that has been asked for, before we ask for it again.
 const PARENT_WAIT: Duration = Duration::from_millis(200);

@@ -13,16 +13,16 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ferro_pool::{AddCause, Change, Chunk, ChunkCursor, Pool, TxKey};
+use ferro_wire::Moment;
+use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, Magnitude, Package, bytes_of};
 
 use super::context::{Common, Context};
-use super::id::Magnitude;
 use super::listing::Listing;
-use super::message::{GossipMessage, MAX_ITEMS, Package, bytes_of};
 use super::packing::{self, LIGHT_BYTES};
 use super::requests::Tracker;
 use super::slots::{PeerSlot, PeerSlotSet, PerPeer};
 use super::stats::PeerStats;
-use crate::{Direction, Moment};
+use crate::Direction;
 
 /// Each link has a score, its *doubt*. An offer that we did not need adds this much, and a
 /// transaction that the link brings first takes one off. So under a sixteenth of what comes eagerly

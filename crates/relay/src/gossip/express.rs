@@ -25,27 +25,26 @@ use std::sync::Arc;
 
 use ferro_chain::{OutPoint, Tx, Txid};
 use ferro_pool::{PassedAtPrice, Pool};
+use ferro_wire::gossip::{
+    GossipMessage, MAX_ITEMS, MAX_PACKAGE_TXS, MAX_RIVAL_TXS, MAX_SHORT_RIVAL_TXS, Offer, Package,
+    Scope, ShortId, bytes_of, sat_per_kvb,
+};
+use ferro_wire::{Fingerprint, MAX_MESSAGE_BYTES, Moment};
 
 use super::context::{Common, Context};
-use super::id::{Fingerprint, ShortId, sat_per_kvb};
 use super::inventory::find_pooled;
 use super::listing::Listing;
-use super::message::{
-    GossipMessage, MAX_ITEMS, MAX_PACKAGE_TXS, MAX_RIVAL_TXS, MAX_SHORT_RIVAL_TXS, Offer, Package,
-    Scope, bytes_of,
-};
 use super::neighbour::{MESSAGE_COST_BYTES, Neighbour};
 use super::packing;
 use super::ranking::{Ranker, Way, rank};
 use super::routes::Routes;
 use super::slots::{PeerSlot, PeerSlotSet, PerPeer};
 use super::trails::{Sender, Trails};
+use crate::Direction;
 use crate::budget::Budget;
 use crate::generations::Generations;
 use crate::intake::{Outcome, Verdict};
 use crate::parts::{childless, connected_parts};
-use crate::wire::MAX_MESSAGE_BYTES;
-use crate::{Direction, Moment};
 
 /// What we push on one link, each second and at once, if the receiver takes us for a stranger. With
 /// our offers it stays within what `neighbour` allows one.

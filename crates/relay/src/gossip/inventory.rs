@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
 use ferro_pool::{Change, Pool, RemoveCause, TxKey};
+use ferro_wire::gossip::{Salt, ShortId};
+use ferro_wire::{Fingerprint, Moment};
 
-use super::id::{Fingerprint, Salt, ShortId};
 use super::recent::{Recent, Recents};
 use super::refusals::Refusals;
-use crate::Moment;
 
 /// By this long after a block even a slow neighbour has it, and has said what its floor has become.
 pub(super) const TIP_SETTLES: Duration = Duration::from_secs(6);

@@ -7,8 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_pool::TxKey;
-
-use super::id::Magnitude;
+use ferro_wire::gossip::Magnitude;
 
 pub(super) struct Line<T> {
     entries: BTreeMap<TxKey, (Place, T)>,

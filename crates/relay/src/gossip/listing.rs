@@ -3,10 +3,10 @@
 use ferro_chain::Tx;
 use ferro_linearize::FeeRate;
 use ferro_pool::{Pool, TxKey};
+use ferro_wire::Fingerprint;
+use ferro_wire::gossip::{Magnitude, Offer, Salt, sat_per_kvb};
 use smallvec::SmallVec;
 
-use super::id::{Fingerprint, Magnitude, Salt, sat_per_kvb};
-use super::message::Offer;
 use super::packing::{bytes_at, companions, has_child_in_chunk, is_relayable};
 
 /// An [`Offer`] before it is salted for a link.

@@ -25,11 +25,9 @@ mod context;
 mod downloads;
 mod eager;
 mod express;
-mod id;
 mod inventory;
 mod line;
 mod listing;
-mod message;
 mod neighbour;
 mod pacer;
 mod packing;
@@ -57,6 +55,8 @@ use std::time::Duration;
 
 use ferro_chain::{BlockHash, Tx, Txid};
 use ferro_pool::{Change, Pool, TxKey};
+use ferro_wire::gossip::{GossipMessage, Offer, Package, PageEnd, Salt, bytes_of};
+use ferro_wire::{Fingerprint, LinkId, Moment, prefix_of};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
@@ -66,10 +66,7 @@ pub use self::context::Context;
 use self::downloads::Downloads;
 use self::eager::Eager;
 use self::express::Express;
-pub use self::id::{Magnitude, Salt, ShortId};
 use self::inventory::Inventory;
-use self::message::bytes_of;
-pub use self::message::{GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, PageStart, Scope};
 use self::neighbour::{MESSAGE_COST_BYTES, Neighbours};
 pub use self::refill::Heard;
 pub use self::requests::MAX_WAIT;
@@ -84,7 +81,7 @@ pub use self::stats::{GossipStats, PeerStats};
 use self::sync::PoolSync;
 use self::ticker::Ticker;
 use crate::intake::Verdict;
-use crate::{CloseReason, LinkId, Moment, Peer};
+use crate::{CloseReason, Peer};
 
 /// One node's gossip.
 pub struct Gossip {
@@ -175,7 +172,7 @@ impl Gossip {
 
     /// The intake has judged packages that came by gossip.
     pub fn handle_verdicts(&mut self, verdicts: Vec<Verdict>, cx: &mut Context<'_>) {
-        let prefixes = verdicts.iter().map(|it| id::prefix_of(it.target.txid()));
+        let prefixes = verdicts.iter().map(|it| prefix_of(it.target.txid()));
         self.downloads.tracker.prefetch_requests(prefixes.clone());
         self.common.inventory.recent.prefetch(prefixes, drop);
         for verdict in verdicts {
@@ -221,7 +218,7 @@ impl Gossip {
 
     /// A transaction that has just entered the pool is not to be announced.
     pub fn keep_quiet(&mut self, tx: &Tx) {
-        self.common.inventory.quiet.insert(id::Fingerprint::of(tx));
+        self.common.inventory.quiet.insert(Fingerprint::of(tx));
     }
 
     /// Tells the neighbours that the branch of `tip` has entered the pool unannounced.
@@ -243,7 +240,7 @@ impl Gossip {
         let is_passed_over = |tx: &Tx| {
             let feerate = cx.pool.key_of(&tx.txid()).and_then(|key| cx.pool.chunk_feerate(key));
             feerate.is_some_and(|it| it.cmp_rate(cx.block_price).is_gt())
-                && self.common.inventory.recent.find(id::Fingerprint::of(tx)).is_none()
+                && self.common.inventory.recent.find(Fingerprint::of(tx)).is_none()
         };
         if package.iter().any(is_passed_over) {
             self.express(package, cx);

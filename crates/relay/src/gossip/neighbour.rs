@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use super::id::Salt;
-use super::message::Offer;
+use ferro_wire::gossip::{Offer, Salt};
+use ferro_wire::{LinkId, Moment};
+
 use super::slots::{MAX_NEIGHBOURS, PeerSlot, PeerSlotSet, PerPeer};
 use super::stats::PeerStats;
 use crate::budget::Budget;
-use crate::{Direction, LinkId, Moment, Peer};
+use crate::{Direction, Peer};
 
 /// What a peer may send unasked, in bytes a second and at once, before we stop reading from it for a
 /// while. This stops floods of pushes and of empty messages.

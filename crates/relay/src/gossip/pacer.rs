@@ -7,13 +7,13 @@
 //! asked for after them. A version that is replaced meanwhile is never sent.
 
 use ferro_pool::{Pool, TxKey};
+use ferro_wire::Moment;
+use ferro_wire::gossip::Magnitude;
 
-use super::id::Magnitude;
 use super::line::Line;
 use super::listing::Listing;
 use super::packing::{LIGHT_BYTES, bytes_at, lineage};
 use super::ranking::{Ranker, Way, claimed_wait, rank};
-use crate::Moment;
 use crate::budget::Budget;
 
 /// What each lane offers in a second, and at once. The light one is as fast as a core can admit

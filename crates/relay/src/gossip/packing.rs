@@ -4,10 +4,10 @@
 use ferro_chain::Tx;
 use ferro_linearize::FeeRate;
 use ferro_pool::{Chunk, Pool, TxKey};
+use ferro_wire::Fingerprint;
+use ferro_wire::gossip::{Package, Scope, sat_per_kvb};
 use smallvec::SmallVec;
 
-use super::id::{Fingerprint, sat_per_kvb};
-use super::message::{Package, Scope};
 use super::recent::Recents;
 use super::slots::PeerSlot;
 

@@ -13,9 +13,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::id::Magnitude;
+use ferro_wire::Moment;
+use ferro_wire::gossip::Magnitude;
+
 use super::slots::PeerSlot;
-use crate::Moment;
 
 /// What has come counts half as much after each of these.
 const HALF_LIFE: Duration = Duration::from_secs(4);

@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
+use ferro_wire::gossip::{Magnitude, Salt, ShortId};
+use ferro_wire::{Fingerprint, Moment};
 
-use super::id::{Fingerprint, Magnitude, Salt, ShortId};
 use super::prefix_map::PrefixMap;
 use super::slots::{PeerSlot, PeerSlotSet};
-use crate::Moment;
 
 /// A transaction counts as recent for one to two of these spans, which is longer than it takes to
 /// cross the network.

@@ -1,10 +1,10 @@
 //! How far a builder has come with reading its neighbours' pools, before it makes a block from its own.
 
 use ferro_pool::Pool;
+use ferro_wire::Moment;
+use ferro_wire::gossip::Magnitude;
 
 use super::Gossip;
-use super::id::Magnitude;
-use crate::Moment;
 
 /// Of how many neighbours' pools all has arrived that could be in the next block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,11 +9,9 @@ use std::time::Duration;
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{Tx, Txid};
 use ferro_pool::{Pool, Reason, Refusal, TxKey};
+use ferro_wire::gossip::{MAX_HAVE, Salt, Scope, ShortId};
+use ferro_wire::{Fingerprint, Moment};
 use hashbrown::HashTable;
-
-use super::id::{Fingerprint, Salt, ShortId};
-use super::message::{MAX_HAVE, Scope};
-use crate::Moment;
 
 /// The refusals in one generation. This bounds memory under a flood.
 const GENERATION_ENTRIES: usize = 50_000;

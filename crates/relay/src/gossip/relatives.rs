@@ -6,15 +6,15 @@
 //! its whole size, and comes with all its ancestors when it is fetched.
 
 use ferro_pool::TxKey;
+use ferro_wire::Moment;
+use ferro_wire::gossip::Magnitude;
 
-use super::id::Magnitude;
 use super::line::Line;
 use super::listing::Listing;
 use super::pacer::LIGHT_SPEED;
 use super::ranking::{self, claimed_wait};
 use super::recent::Recents;
 use super::requests::REQUEST_BYTES;
-use crate::Moment;
 use crate::budget::Budget;
 use crate::generations::Generations;
 

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use ferro_wire::gossip::GossipMessage;
+
 use super::context::Common;
-use super::message::GossipMessage;
 use super::slots::{PeerSlot, PerPeer};
 use crate::{Direction, Outbox};
 

@@ -16,21 +16,21 @@ use std::time::Duration;
 use ferro_chain::{OutPoint, prefetch};
 use ferro_linearize::FeeRate;
 use ferro_pool::{ChunkCursor, Pool, TxKey};
+use ferro_wire::gossip::{
+    GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, PageStart, Scope, ShortId, bytes_of,
+    sat_per_kvb,
+};
+use ferro_wire::{Fingerprint, Moment};
 use smallvec::SmallVec;
 
 use super::context::{Common, Context};
-use super::id::{Fingerprint, ShortId, sat_per_kvb};
 use super::inventory::find_pooled;
 use super::listing::Listing;
-use super::message::{
-    GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, PageStart, Scope, bytes_of,
-};
 use super::neighbour::Neighbour;
 use super::packing::{self, LIGHT_BYTES, is_relayable};
 use super::recent::Recents;
 use super::relatives::{RELATIVES_BYTES, Relatives};
 use super::slots::{PeerSlot, PerPeer};
-use crate::Moment;
 use crate::budget::Budget;
 
 /// What a peer may have us send beyond what we offered it, each second and at once. This stops a few

@@ -16,16 +16,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferro_chain::Tx;
+use ferro_wire::Moment;
+use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, Salt, ShortId};
 
 use super::context::{Common, Context};
-use super::id::{Magnitude, Salt, ShortId};
 use super::inventory::find_pooled;
 use super::listing::Listing;
-use super::message::{GossipMessage, Offer};
 use super::ranking::{Ranker, Way, claimed_wait, rank};
 use super::routes::Routes;
 use super::slots::{PeerSlot, PeerSlotSet, PerPeer};
-use crate::{Direction, Moment};
+use crate::Direction;
 
 /// A way is quiet while it has lately brought at most this much. That is about 50 payments a second.
 const QUIET_BYTES: u64 = 64 << 10;

@@ -19,13 +19,13 @@ use std::time::Duration;
 
 use bitcoin::hashes::Hash;
 use ferro_chain::BlockHash;
+use ferro_wire::Moment;
+use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, PageEnd, PageStart};
 use rand::Rng;
 
 use super::context::{Common, Context};
 use super::inventory::TIP_SETTLES;
-use super::message::{GossipMessage, MAX_ITEMS, PageEnd, PageStart};
 use super::slots::{PeerSlot, PerPeer};
-use crate::Moment;
 use crate::budget::Budget;
 
 /// The least time from one request of a full sync to the next.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::Moment;
+use ferro_wire::Moment;
 
 /// With nothing in hand, gossip wakes once in this many ticks, for pool sync and expiry.
 const IDLE_TICKS: u32 = 10;

@@ -3,9 +3,10 @@
 use ferro_chain::{Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_pool::{PassedAtPrice, Pool, Reason, Refusal};
+use ferro_wire::gossip::Package;
 
 use super::meter::{BYTES_PER_OP, DECODE_TX_OPS, SIGNATURE_OPS};
-use super::{Arrival, Origin, Outcome, Package, Verdict};
+use super::{Arrival, Origin, Outcome, Verdict};
 use crate::parts::{relatives, spends};
 
 /// The memory of a package's place in a queue or the orphanage, beside its transactions.

@@ -2,11 +2,12 @@
 
 use ferro_chain::{Tx, Txid};
 use ferro_pool::{Accepted, Options, Pool, Reason, Refusal, Sender};
+use ferro_wire::gossip::Scope;
 
 use super::candidate::Candidate;
 use super::relatives::{MAX_PACKAGE_TXS, grow};
 use super::unpaid::Unpaid;
-use super::{Context, Origin, Scope};
+use super::{Context, Origin};
 
 /// Once a package has taken this much work, about 2 ms, it is not tried in any other way.
 /// Otherwise one more member would double the longest turn that a stranger can cause.

@@ -11,8 +11,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ferro_wire::{Moment, NodeId};
+
 use super::Origin;
-use crate::{Generations, Moment, NodeId};
+use crate::Generations;
 
 pub(super) const NANOS_PER_OP: u64 = 15;
 /// Reading, decrypting and hashing.

@@ -33,6 +33,7 @@ use std::time::Duration;
 use ferro_chain::{ChainView, DiskAllowance};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Change, Pool, Reason, RemoveCause, SignatureCheck};
+use ferro_wire::{Clock, LinkId, Moment, Purpose};
 
 pub(crate) use self::candidate::receiving_ops;
 use self::candidate::{Candidate, MAIN_LOOP_WEIGHT, checking_ops};
@@ -41,10 +42,10 @@ use self::orphanage::{Event, Orphanage};
 use self::queue::{Claim, Queue};
 use self::turns::Turns;
 use self::unpaid::Unpaid;
-pub use self::verdict::{Arrival, Origin, Outcome, Package, Scope, Verdict};
+pub use self::verdict::{Arrival, Origin, Outcome, Verdict};
 pub use self::verifier::{LIGHT_THREADS, MAX_LIGHT_JOBS, SignatureJob, SignatureOutcome};
 use self::verifier::{Lane, Verifier, Waiter};
-use crate::{Clock, Direction, LinkId, Moment, Outbox, Peer, Purpose};
+use crate::{Direction, Outbox, Peer};
 
 /// The [priority](Arrival::priority) of a package that a gossip peer sent unasked.
 pub const PUSHED_PRIORITY: u32 = u32::MAX;

@@ -11,10 +11,10 @@ use std::time::Duration;
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{Txid, Wtxid};
 use ferro_pool::blockers::Blockers;
+use ferro_wire::Moment;
 
 use super::Origin;
 use super::candidate::Candidate;
-use crate::Moment;
 use crate::waiters::Waiters;
 
 /// One peer's quota. It holds the heaviest package, and bounds an orphan flood to 64 MiB even if

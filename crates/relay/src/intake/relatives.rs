@@ -1,8 +1,7 @@
 //! Growing a package by its members' parents or children.
 
 use ferro_chain::{Tx, Txid};
-
-use super::Package;
+use ferro_wire::gossip::Package;
 
 /// The most transactions in one package.
 pub(super) const MAX_PACKAGE_TXS: usize = 64;

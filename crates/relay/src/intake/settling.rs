@@ -3,10 +3,11 @@
 use ferro_chain::Tx;
 use ferro_pool::blockers::Blockers;
 use ferro_pool::{Accepted, Pool, Refusal};
+use ferro_wire::gossip::Package;
 
 use super::candidate::Candidate;
 use super::judge::{invalid_member, lacking};
-use super::{Arrival, Context, Intake, Origin, Outcome, Package};
+use super::{Arrival, Context, Intake, Origin, Outcome};
 use crate::CloseReason;
 use crate::parts::{connected_parts, relatives, spends};
 

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::hashes::Hash;
 use ferro_chain::{Tx, Txid};
+use ferro_wire::gossip::Package;
 
-use super::Package;
 use super::relatives::{MAX_PACKAGE_TXS, grow};
 
 /// Bounds what is set aside when a whole fork is under our floor. A child follows its parents

@@ -2,12 +2,8 @@
 
 use ferro_chain::{Tx, Txid};
 use ferro_pool::{Accepted, PassedAtPrice, Refusal};
-use smallvec::SmallVec;
-
-use crate::LinkId;
-
-/// Transactions that travel and are judged together.
-pub type Package = SmallVec<[Tx; 2]>;
+use ferro_wire::LinkId;
+use ferro_wire::gossip::{Package, Scope};
 
 /// Where a package came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -84,13 +80,4 @@ pub enum Outcome {
     Invalid(Refusal),
     /// It was not judged, because its link closed or the queue was full.
     Dropped,
-}
-
-/// Which relatives of a transaction are wanted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Scope {
-    /// Its unconfirmed ancestors.
-    Ancestors,
-    /// Those, and the rest of its cluster, which may pay for them.
-    Cluster,
 }

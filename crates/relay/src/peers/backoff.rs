@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
+use ferro_wire::{Contact, Moment};
 use rand::Rng;
-
-use crate::{Contact, Moment};
 
 const FIRST_WAIT: Duration = Duration::from_millis(100);
 

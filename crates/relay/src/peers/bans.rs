@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::{Moment, NodeId};
+use ferro_wire::{Moment, NodeId};
 
 const BAN: Duration = Duration::from_mins(10);
 

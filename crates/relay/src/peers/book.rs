@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ferro_wire::peers::MAX_CONTACTS;
+use ferro_wire::{Contact, Moment, NodeId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::backoff::Retry;
 use super::group::Group;
-use super::message::MAX_CONTACTS;
-use crate::{Contact, Moment, NodeId};
 
 /// The longest that we wait before dialling a contact again, after it has failed or said that it is
 /// busy.

@@ -1,9 +1,13 @@
 //! From a finished handshake to a link that is up.
 
+use ferro_wire as wire;
+use ferro_wire::peers::{GoodbyeReason, Hello, PeerMessage};
+use ferro_wire::{Contact, LinkId, Moment, Purpose};
+
+use super::Peers;
 use super::book::Evidence;
 use super::link::{Link, Role, Stage};
-use super::{GoodbyeReason, Hello, PeerMessage, Peers};
-use crate::{CloseReason, Contact, Direction, LinkId, Moment, Outbox, Peer, Purpose, wire};
+use crate::{CloseReason, Direction, Outbox, Peer};
 
 /// Connections that have shaken hands and not greeted. An honest greeting comes with the end of
 /// the handshake, so the oldest of these is an attacker's.

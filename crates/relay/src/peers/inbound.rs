@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
+use ferro_wire::peers::{GoodbyeReason, Hello, PeerMessage};
+use ferro_wire::{Contact, LinkId, Moment, Purpose};
 use rand::seq::IndexedRandom;
 
 use super::book::Evidence;
 use super::group::Group;
 use super::link::{Link, Role, Stage};
 use super::outbound::Dialer;
-use super::{GoodbyeReason, Hello, MAX_GOSSIP_LINKS, PeerMessage, Peers};
-use crate::{Contact, Direction, LinkId, Moment, Outbox, Peer, Purpose};
+use super::{MAX_GOSSIP_LINKS, Peers};
+use crate::{Direction, Outbox, Peer};
 
 /// Two dials between the same nodes crossed if they are closer together than this.
 const CROSSING: Duration = Duration::from_secs(2);

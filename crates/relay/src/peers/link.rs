@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use ferro_wire::peers::PeerMessage;
+use ferro_wire::{Moment, Purpose};
 use rand::Rng;
 
-use super::PeerMessage;
 use crate::budget::Budget;
-use crate::{Direction, Moment, Peer, Purpose};
+use crate::{Direction, Peer};
 
 // Silence is counted in ticks and not on the clock, so that a node that was itself paused or
 // stalled does not blame its peers.

@@ -3,10 +3,13 @@
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 
+use ferro_wire::peers::GoodbyeReason;
+use ferro_wire::{Contact, LinkId, Moment, NodeId};
+
+use super::Peers;
 use super::backoff::Retry;
 use super::link::Role;
-use super::{GoodbyeReason, Peers};
-use crate::{Contact, LinkId, Moment, NodeId, Outbox, Peer};
+use crate::{Outbox, Peer};
 
 /// The most nodes that an operator may add. Their links must fit in
 /// [`MAX_GOSSIP_LINKS`](super::MAX_GOSSIP_LINKS) beside a builder's 64 and the outbound ones.

@@ -20,7 +20,6 @@ mod group;
 mod inbound;
 mod link;
 mod manual;
-mod message;
 mod outbound;
 mod settings;
 mod table;
@@ -31,6 +30,9 @@ mod witnesses;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ferro_wire as wire;
+use ferro_wire::peers::{GoodbyeReason, PeerMessage};
+use ferro_wire::{Contact, LinkId, Moment, Purpose};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -40,12 +42,11 @@ pub use self::eviction::EvictionOrder;
 pub use self::link::PeerInfo;
 use self::link::{Link, Pulse, Role, Stage};
 pub use self::manual::{MAX_ADDED, PeerCommand, PeerCommandError};
-pub use self::message::{GoodbyeReason, Hello, MAX_CONTACTS, PeerMessage};
 use self::outbound::Dialer;
 pub use self::settings::{MAX_GOSSIP_LINKS, MAX_OUTBOUND, Membership, Network, Settings};
 use self::table::Table;
 pub use self::witnesses::Trust;
-use crate::{CloseReason, Contact, Direction, LinkId, Moment, Outbox, Peer, Purpose, wire};
+use crate::{CloseReason, Direction, Outbox, Peer};
 
 const TICK: Duration = Duration::from_secs(1);
 

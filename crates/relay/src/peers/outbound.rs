@@ -9,14 +9,16 @@
 
 use std::time::Duration;
 
+use ferro_wire::peers::{GoodbyeReason, PeerMessage};
+use ferro_wire::{Contact, LinkId, Moment, NodeId, Purpose};
 use rand::seq::IteratorRandom;
 
 use super::backoff::Retry;
 use super::group::Group;
 use super::link::{Link, Role, Stage};
 use super::manual::Added;
-use super::{GoodbyeReason, Membership, PeerMessage, Peers, Settings};
-use crate::{Contact, Direction, LinkId, Moment, NodeId, Outbox, Purpose};
+use super::{Membership, Peers, Settings};
+use crate::{Direction, Outbox};
 
 /// How soon a node with something left to dial looks again.
 const LOOK_AGAIN: Duration = Duration::from_millis(100);

@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
+use ferro_wire::{Contact, NodeId};
 use serde::Deserialize;
-
-use crate::{Contact, NodeId};
 
 /// The most gossip links that a node ever has at once, of all kinds.
 pub const MAX_GOSSIP_LINKS: usize = 128;

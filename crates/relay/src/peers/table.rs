@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ferro_wire::{LinkId, NodeId};
+
 use super::EvictionOrder;
 use super::link::{Link, Role};
-use crate::{Direction, LinkId, NodeId};
+use crate::Direction;
 
 /// Every link that is being dialled or is open. Work on the few gossip links never walks a
 /// builder's thousands of courier links.

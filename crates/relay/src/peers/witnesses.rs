@@ -1,11 +1,13 @@
 //! Whose word about the chain counts, and reaching them when it is lacking.
 
+use ferro_wire::peers::GoodbyeReason;
+use ferro_wire::{Contact, LinkId, Moment, NodeId, Purpose};
 use rand::seq::IndexedRandom;
 
 use super::backoff::Retry;
 use super::link::{Role, Stage};
-use super::{GoodbyeReason, MAX_GOSSIP_LINKS, Peers};
-use crate::{Contact, Direction, LinkId, Moment, NodeId, Outbox, Peer, Purpose};
+use super::{MAX_GOSSIP_LINKS, Peers};
+use crate::{Direction, Outbox, Peer};
 
 /// Who picked a peer. It goes by identity: two nodes share one link, and which of them dialled is a race.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

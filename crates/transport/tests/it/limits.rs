@@ -1,7 +1,7 @@
 //! What hostile peers cannot do.
 
-use ferro_relay::wire::{Lane, MAX_MESSAGE_BYTES};
 use ferro_transport::LinkError;
+use ferro_wire::{Lane, MAX_MESSAGE_BYTES};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 

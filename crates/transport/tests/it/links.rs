@@ -3,9 +3,9 @@
 use std::time::Instant;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_relay::gossip::GossipMessage;
-use ferro_relay::wire::Lane;
 use ferro_transport::{Latency, LinkError};
+use ferro_wire::Lane;
+use ferro_wire::gossip::GossipMessage;
 
 use super::*;
 

@@ -7,10 +7,9 @@ mod links;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use ferro_relay::peers::PeerMessage;
-use ferro_relay::wire::Message;
-use ferro_relay::{Contact, LinkId};
 use ferro_transport::{Config, Event, Identity, Transport};
+use ferro_wire::peers::PeerMessage;
+use ferro_wire::{Contact, LinkId, Message};
 
 /// Far longer than anything here should take. It only turns a hang into a failure.
 const PATIENCE: Duration = Duration::from_secs(60);

@@ -8,11 +8,11 @@ use std::time::Duration;
 use cpu_time::ThreadTime;
 use ferro_chain::Tx;
 use ferro_node::{Input, Output};
-use ferro_relay::courier::{CourierMessage, ParcelId, Priority};
-use ferro_relay::gossip::{GossipMessage, Magnitude, Offer, PageEnd, Salt, Scope, ShortId};
-use ferro_relay::peers::PeerMessage;
-use ferro_relay::wire::{MAX_MESSAGE_BYTES, Message};
-use ferro_relay::{LinkAction, LinkId, Purpose};
+use ferro_relay::LinkAction;
+use ferro_wire::courier::{CourierMessage, ParcelId, Priority};
+use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, PageEnd, Salt, Scope, ShortId};
+use ferro_wire::peers::PeerMessage;
+use ferro_wire::{LinkId, MAX_MESSAGE_BYTES, Message, Purpose};
 
 use super::host::contact;
 use super::puppet::{SALT, earn_invitation, hello, peer_message};

@@ -9,8 +9,9 @@ use ferro_node::{
     Settings, StorageError, Write,
 };
 use ferro_pool::Limits;
+use ferro_relay::courier;
 use ferro_relay::peers::{self, Membership, Network};
-use ferro_relay::{Clock, Contact, NodeId, courier};
+use ferro_wire::{Clock, Contact, NodeId};
 
 /// The identity of the builder that the fuzzer plays. The hosts come before it, strangers after.
 pub(super) const PUPPET_BUILDER: usize = super::HOSTS;

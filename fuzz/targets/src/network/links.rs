@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 
 use ferro_chain::Tx;
 use ferro_node::Input;
-use ferro_relay::courier::CourierMessage;
-use ferro_relay::gossip::GossipMessage;
-use ferro_relay::wire::{Lane, MAX_MESSAGE_BYTES, Message};
-use ferro_relay::{CloseReason, Contact, LinkAction, LinkId};
+use ferro_relay::{CloseReason, LinkAction};
+use ferro_wire::courier::CourierMessage;
+use ferro_wire::gossip::GossipMessage;
+use ferro_wire::{Contact, Lane, LinkId, MAX_MESSAGE_BYTES, Message};
 
 use super::host::contact;
 use super::{HOSTS, World};

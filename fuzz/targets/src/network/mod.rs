@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use ferro_chain::{Block, Txid};
 use ferro_node::{Input, Output};
-use ferro_relay::{Clock, Moment};
+use ferro_wire::{Clock, Moment};
 
 use crate::choices::Choices;
 use crate::wallet::Wallet;

@@ -7,14 +7,13 @@ use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{Block, BlockHash, BuilderKey, ChainView, Draft, Script, Tip, Tx};
 use ferro_linearize::{Band, FeeRate};
 use ferro_pool::{MAX_VACANCIES, Reason, Refusal};
-use ferro_relay::Purpose;
-use ferro_relay::blocks::{self, BlockMessage, BlockRequest, BlockResponse};
-use ferro_relay::courier::{Answer, CourierMessage, ParcelId, Priority, Report};
-use ferro_relay::gossip::{
+use ferro_wire::blocks::{BlockMessage, BlockRequest, BlockResponse};
+use ferro_wire::courier::{Answer, CourierMessage, ParcelId, Priority, Report};
+use ferro_wire::gossip::{
     GossipMessage, Magnitude, Offer, Package, PageEnd, PageStart, Salt, Scope, ShortId,
 };
-use ferro_relay::peers::{GoodbyeReason, Hello, PeerMessage};
-use ferro_relay::wire::{Message, VERSION};
+use ferro_wire::peers::{GoodbyeReason, Hello, PeerMessage};
+use ferro_wire::{Message, Purpose, VERSION};
 
 use super::World;
 use super::host::{PUPPET_BUILDER, contact, secret};
@@ -162,7 +161,9 @@ impl World {
             BlockRequest::Outline(hash) => BlockResponse::Outline(find(hash)?.outline().clone()),
             BlockRequest::ShortIds { block, .. } => {
                 let txs = find(block)?.txs().iter();
-                BlockResponse::ShortIds(txs.map(|tx| blocks::ShortId::new(block, tx)).collect())
+                BlockResponse::ShortIds(
+                    txs.map(|tx| ferro_wire::blocks::ShortId::new(block, tx)).collect(),
+                )
             }
             BlockRequest::Transactions { block, positions } => {
                 let txs = find(block)?.txs();

@@ -1,13 +1,13 @@
 //! The messages that revisions have added to the wire, as the fuzzer says them.
 
 use ferro_chain::{BuilderKey, GENESIS_TXID, Plea, Tx};
-use ferro_relay::blocks::{BlockMessage, Roll};
-use ferro_relay::courier::{
+use ferro_wire::blocks::{BlockMessage, Roll};
+use ferro_wire::courier::{
     BuildersTip, Checked, CourierMessage, Ending, ParcelId, Priority, Question, Seal, Summary,
 };
-use ferro_relay::gossip::GossipMessage;
-use ferro_relay::peers::PeerMessage;
-use ferro_relay::wire::{Message, REVISION};
+use ferro_wire::gossip::GossipMessage;
+use ferro_wire::peers::PeerMessage;
+use ferro_wire::{Message, REVISION};
 
 use super::World;
 use super::host::{PUPPET_BUILDER, contact, secret};

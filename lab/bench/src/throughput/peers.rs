@@ -10,13 +10,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ferro_chain::{Tx, Txid};
-use ferro_relay::gossip::{
+use ferro_transport::{Config, Event, Identity, Transport};
+use ferro_wire::gossip::{
     GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, PageStart, Scope, ShortId,
 };
-use ferro_relay::peers::{Hello, PeerMessage};
-use ferro_relay::wire::Message;
-use ferro_relay::{Contact, LinkId};
-use ferro_transport::{Config, Event, Identity, Transport};
+use ferro_wire::peers::{Hello, PeerMessage};
+use ferro_wire::{Contact, LinkId, Message};
 use tokio::time::{Instant, interval_at};
 
 use super::ThroughputError;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ferro_chain::{AcceptAllVerifier, MemoryView, Tx, Txid};
 use ferro_pool::{Limits, Pool};
-use ferro_relay::gossip::{Magnitude, Offer, Package, Salt, ShortId};
+use ferro_wire::gossip::{Magnitude, Offer, Package, Salt, ShortId};
 use ferro_workload::{Profile, Submission, Terrain, Workload};
 
 use super::Options;

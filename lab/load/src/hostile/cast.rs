@@ -10,7 +10,7 @@ use cpu_time::ThreadTime;
 use ferro_attack::{Aim, Kind};
 use ferro_chain::hashing::sha256;
 use ferro_launcher::{NodeEntry, Override, ScratchNetwork};
-use ferro_relay::NodeId;
+use ferro_wire::NodeId;
 use serde::Deserialize;
 use tokio::task::block_in_place;
 use tokio::time::timeout;

@@ -3,8 +3,7 @@
 use std::cmp::Ordering;
 
 use ferro_node::{Input, Write};
-use ferro_relay::wire::{Message, WireError};
-use ferro_relay::{Contact, LinkId, Moment, NodeId};
+use ferro_wire::{Contact, LinkId, Message, Moment, NodeId, WireError};
 
 /// One end of a connection. A restarted process names its links afresh, hence the `life`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

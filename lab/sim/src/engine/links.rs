@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ferro_relay::wire::Lane;
-use ferro_relay::{LinkId, Moment};
+use ferro_wire::{Lane, LinkId, Moment};
 
 use super::event::{End, Frame};
 

@@ -17,8 +17,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferro_chain::{Tx, Txid};
-use ferro_relay::{Contact, Moment};
 use ferro_transport::Region;
+use ferro_wire::{Contact, Moment};
 use rayon::prelude::*;
 
 pub use self::cost::Costs;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferro_attack::{Attacker, Move};
 use ferro_node::{Input, MemorySaved, Node, StorageError, Write};
-use ferro_relay::{Clock, Contact, LinkId, Moment};
+use ferro_wire::{Clock, Contact, LinkId, Moment};
 
 use super::Costs;
 use crate::audit::Balance;

@@ -9,7 +9,7 @@ use ferro_chain::{ChainView, Script as Payout, Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_node::{BlockCall, Call, Node, Reply};
 use ferro_pool::Pool;
-use ferro_relay::Purpose;
+use ferro_wire::Purpose;
 use rand::Rng;
 
 use super::Script;

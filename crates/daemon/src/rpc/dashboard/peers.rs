@@ -6,8 +6,9 @@ use std::net::SocketAddr;
 use axum::Json;
 use axum::extract::State;
 use ferro_node::Node;
+use ferro_relay::Direction;
 use ferro_relay::peers::PeerInfo;
-use ferro_relay::{Direction, NodeId, Purpose};
+use ferro_wire::{NodeId, Purpose};
 use serde::Serialize;
 
 use crate::Gauges;

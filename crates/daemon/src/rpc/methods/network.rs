@@ -4,10 +4,12 @@ use std::collections::HashMap;
 use std::time::{Duration, UNIX_EPOCH};
 
 use ferro_node::{Call, Node};
+use ferro_relay::Direction;
 use ferro_relay::gossip::PeerStats;
 use ferro_relay::peers::PeerInfo;
-use ferro_relay::{Direction, Purpose, wire};
 use ferro_transport::Traffic;
+use ferro_wire as wire;
+use ferro_wire::Purpose;
 use serde_json::{Value, json};
 
 use super::pool::relay_feerates;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use ferro_node::{Call, Node, Reply};
 use ferro_relay::peers::{PeerCommand, PeerCommandError};
-use ferro_relay::{Contact, Direction, LinkId, Peer, Purpose};
+use ferro_relay::{Direction, Peer};
+use ferro_wire::{Contact, LinkId, Purpose};
 use ipnet::IpNet;
 use serde_json::{Value, json};
 

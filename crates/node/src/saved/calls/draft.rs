@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use ferro_chain::{Tx, Txid};
 use ferro_pool::Standing;
-use ferro_relay::courier::Priority;
+use ferro_wire::courier::Priority;
 
 use super::relations::{Caller, Relations, repeat_of};
 use super::request::{AbandonError, LadderSubmission, LadderVerdict, Submission};

@@ -21,7 +21,7 @@ use std::collections::VecDeque;
 use ferro_chain::Tx;
 use ferro_linearize::FeeRate;
 use ferro_pool::{Reason, Refusal, SignatureCheck};
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 
 use super::catalog::Entry;
 use super::checks::{Checks, Owner};

@@ -11,7 +11,7 @@ use ferro_chain::table::ShardedMap;
 use ferro_chain::{ChainView, Tx, Txid};
 use ferro_linearize::MAX_TXS;
 use ferro_pool::{Accepted, Refusal};
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 
 use super::request::{LadderVerdict, Request};
 use crate::{CallId, Reply};

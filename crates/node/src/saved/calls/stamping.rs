@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use ferro_relay::Moment;
-use ferro_relay::courier::MAX_CIRCLE_NAMES;
+use ferro_wire::Moment;
+use ferro_wire::courier::MAX_CIRCLE_NAMES;
 
 use super::relations::{Caller, Obstacles, Relations};
 use crate::saved::catalog::Entry;

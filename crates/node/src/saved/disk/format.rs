@@ -5,8 +5,8 @@
 //! learned again from the chain, is in a small [`Note`] under the next key.
 
 use ferro_chain::{BlockHash, ChainView, OutPoint, Tx};
-use ferro_relay::courier::Priority;
-use ferro_relay::wire::{Reader, WireError, Writer};
+use ferro_wire::courier::Priority;
+use ferro_wire::{Reader, WireError, Writer};
 
 use super::progress::{Progress, read_block, write_block};
 use crate::saved::ancestors::Sketch;

@@ -2,8 +2,8 @@
 //! A start converts what it finds, and writes it back in the background.
 
 use ferro_chain::{BlockHash, Tx};
-use ferro_relay::courier::Priority;
-use ferro_relay::wire::{Reader, WireError};
+use ferro_wire::courier::Priority;
+use ferro_wire::{Reader, WireError};
 
 use super::format::{Body, EncodedTxs, Note, Serial};
 use super::progress::{Progress, read_block};

@@ -2,7 +2,7 @@
 //! import makes a block count twice or gives a builder a second say.
 
 use ferro_chain::BlockHash;
-use ferro_relay::wire::{Reader, WireError, Writer};
+use ferro_wire::{Reader, WireError, Writer};
 
 /// How far a ladder has climbed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_relay::{Clock, Moment};
+use ferro_wire::{Clock, Moment};
 
 use super::SavedReader;
 use super::format::FIRST_SHARED_KEY;

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use ferro_chain::BlockHash;
 use ferro_pool::Refusal;
-use ferro_relay::Moment;
 use ferro_relay::courier::Receipts;
+use ferro_wire::Moment;
 
 use crate::saved::context::Context;
 use crate::saved::disk::progress::{Cutoff, Progress};

@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ferro_chain::hashing::sha256;
-use ferro_relay::Moment;
-use ferro_relay::courier::{Ending, MAX_SEALS, Seal};
+use ferro_wire::Moment;
+use ferro_wire::courier::{Ending, MAX_SEALS, Seal};
 
 use crate::saved::catalog::RecordSlot;
 use crate::saved::disk::format::Serial;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ferro_chain::{OutPoint, ScriptKind, Tx, Txid};
 use ferro_pool::blockers::Subject;
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 
 use crate::saved::catalog::{Catalog, RecordSlot};
 use crate::saved::context::Context;

@@ -15,8 +15,8 @@ pub(super) mod vetting;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ferro_relay::Moment;
-use ferro_relay::courier::Priority;
+use ferro_wire::Moment;
+use ferro_wire::courier::Priority;
 
 use super::catalog::{Catalog, RecordSlot};
 use super::context::Context;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ferro_chain::{ChainView, OutPoint, Tx};
 use ferro_linearize::{FeeRate, compare_diagrams};
 use ferro_pool::{Limits, Refusal};
-use ferro_relay::courier::Priority;
+use ferro_wire::courier::Priority;
 
 use crate::saved::fate::Outlook;
 use crate::saved::record::{MAX_RUNGS, Record};

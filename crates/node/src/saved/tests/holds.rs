@@ -1,8 +1,8 @@
 //! What a ladder behind a gateway does about a rival that may be its own replacement.
 
 use ferro_pool::Reason;
-use ferro_relay::NodeId;
-use ferro_relay::courier::{self, Seal};
+use ferro_wire::NodeId;
+use ferro_wire::courier::Seal;
 
 use super::copies::rig;
 use super::ladders::with_ladder;
@@ -146,8 +146,10 @@ fn only_a_copy_of_the_same_submission_or_a_later_one_can_hold_a_ladder_behind_a_
     let is_held = |writer, has_gateway: bool, seals: Vec<Seal>| {
         let mut rig = given_by(writer, 100);
         has_gateway.then(|| rig.saved.release_ladders(0));
-        rig.saved
-            .handle_ending(&courier::Ending { rung: ladders::rung(0).txid(), seals: seals.into() });
+        rig.saved.handle_ending(&ferro_wire::courier::Ending {
+            rung: ladders::rung(0).txid(),
+            seals: seals.into(),
+        });
         rig.mine(&[]);
         rig.rung().0 == 0
     };

@@ -1,7 +1,7 @@
 //! What must neither raise a ladder nor hold it back: guesses, repeats, replays, queues and disks.
 
 use ferro_pool::Reason;
-use ferro_relay::NodeId;
+use ferro_wire::NodeId;
 
 use super::ladders::{rung, with_ladder};
 use super::*;

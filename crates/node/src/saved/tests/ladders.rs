@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use ferro_pool::Reason;
-use ferro_relay::NodeId;
 use ferro_relay::courier::{News, Receipts};
+use ferro_wire::NodeId;
 
 use super::*;
 use crate::saved::PackageState::{Confirmed, Conflicted, Pooled, Waiting};

@@ -21,7 +21,7 @@ use std::time::Duration;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{ChainView, MemoryView, OutPoint, StandInVerifier, Tx, Txid};
 use ferro_pool::{Accepted, FeeRate, Limits, Options, Pool, Refusal};
-use ferro_relay::{Clock, Moment};
+use ferro_wire::{Clock, Moment};
 
 use super::scanner::BlockContents;
 use super::{

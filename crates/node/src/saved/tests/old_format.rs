@@ -1,6 +1,6 @@
 //! Records of versions 4 and 5 still load.
 
-use ferro_relay::wire::Reader;
+use ferro_wire::Reader;
 
 use super::*;
 use crate::{LadderPosition, Listing, Query, RecordKind};

@@ -2,8 +2,8 @@
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_node::{Call, GivenStamp, Import, LadderSubmission, Mark, Stamp, Submission};
-use ferro_relay::Purpose;
-use ferro_relay::courier::{CourierMessage, Ending, ParcelId, Priority, Seal};
+use ferro_wire::Purpose;
+use ferro_wire::courier::{CourierMessage, Ending, ParcelId, Priority, Seal};
 
 use super::FAR_DEADLINE;
 use super::world::{BLOCK_VBYTES, World};

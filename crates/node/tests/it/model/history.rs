@@ -6,7 +6,7 @@ use std::time::Duration;
 use ferro_chain::{BuilderKey, ChainView, Tip, Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_node::{CallId, EventKind, Node, PackageId};
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{BlockHash, ChainView, Draft, Script};
 use ferro_node::{BlockCall, Call, Reply, Submission};
-use ferro_relay::blocks::{BlockRequest, BlockResponse};
+use ferro_wire::blocks::{BlockRequest, BlockResponse};
 
 use super::{chain_of, generate, layout, payment, scheduled, tip};
 use crate::rig::builder_key;

@@ -15,10 +15,9 @@ use std::time::Duration;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{Block, ChainView, Draft, Script, SignedHeader, Tip, Tx};
 use ferro_node::{BlockCall, Call, CallId, Reply, Settings};
-use ferro_relay::blocks::{BlockMessage, BlockRequest, BlockResponse};
-use ferro_relay::peers::PeerMessage;
-use ferro_relay::wire::Message;
-use ferro_relay::{LinkId, Purpose};
+use ferro_wire::blocks::{BlockMessage, BlockRequest, BlockResponse};
+use ferro_wire::peers::PeerMessage;
+use ferro_wire::{LinkId, Message, Purpose};
 
 use crate::rig::{Rig, builder_key, contact, network};
 

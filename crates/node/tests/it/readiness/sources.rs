@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use ferro_chain::{ChainView, Outline, Tip};
 use ferro_node::{Call, Settings};
-use ferro_relay::Purpose;
-use ferro_relay::blocks::BlockResponse;
+use ferro_wire::Purpose;
+use ferro_wire::blocks::BlockResponse;
 
 use super::{chain_of, layout, publish};
 use crate::rig::{Rig, contact};

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferro_chain::{Block, ChainView};
 use ferro_node::{Call, Submission, Unready};
-use ferro_relay::blocks::BlockResponse;
+use ferro_wire::blocks::BlockResponse;
 
 use super::{chain_of, layout, payment, publish};
 use crate::rig::{Rig, contact};
@@ -126,7 +126,7 @@ fn a_builder_calls_its_roll_and_hangs_up_afterwards() {
     let mut rig = Rig::new(settings, 1);
     assert_eq!(rig.first_answer(0, 5), Some(0));
     rig.run_s(10);
-    assert!(rig.node(0).peers().iter().all(|it| it.peer.purpose != ferro_relay::Purpose::Gossip));
+    assert!(rig.node(0).peers().iter().all(|it| it.peer.purpose != ferro_wire::Purpose::Gossip));
 }
 
 #[test]

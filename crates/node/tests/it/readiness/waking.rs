@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use ferro_chain::ChainView;
 use ferro_node::{Call, Input};
-use ferro_relay::{Direction, Purpose};
+use ferro_relay::Direction;
+use ferro_wire::Purpose;
 
 use super::{chain_of, generate, layout, payment, publish};
 use crate::fallback::run_ms;

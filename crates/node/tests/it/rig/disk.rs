@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_node::{Input, MemorySaved, StorageError, Write};
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 
 /// What the disk does with a write.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

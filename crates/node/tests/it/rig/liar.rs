@@ -3,9 +3,9 @@
 use ferro_linearize::FeeRate;
 use ferro_node::Input;
 use ferro_pool::Refusal;
-use ferro_relay::courier::{Answer, CourierMessage, ParcelId, Report};
-use ferro_relay::peers::PeerMessage;
-use ferro_relay::wire::Message;
+use ferro_wire::Message;
+use ferro_wire::courier::{Answer, CourierMessage, ParcelId, Report};
+use ferro_wire::peers::PeerMessage;
 
 use super::{End, Rig};
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use ferro_chain::{BuilderKey, ChainParams};
 use ferro_node::Settings;
 use ferro_relay::peers::{self, Membership, Network};
-use ferro_relay::{Contact, NodeId};
+use ferro_wire::{Contact, NodeId};
 
 const MAX_HOSTS: u8 = 8;
 const PORT: u16 = 18_644;

@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use ferro_chain::{MemoryStore, StoreError};
 use ferro_node::{Call, CallId, Disk, Event, Input, Job, Node, Output, Reply, Settings, Urgency};
-use ferro_relay::courier::CourierMessage;
-use ferro_relay::gossip::{GossipMessage, Package};
-use ferro_relay::wire::Message;
-use ferro_relay::{Clock, CloseReason, Contact, LinkAction, LinkId, Moment};
+use ferro_relay::{CloseReason, LinkAction};
+use ferro_wire::courier::CourierMessage;
+use ferro_wire::gossip::{GossipMessage, Package};
+use ferro_wire::{Clock, Contact, LinkId, Message, Moment};
 
 pub use disk::{Health, SavedDisk};
 pub use liar::Liar;

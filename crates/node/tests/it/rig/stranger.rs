@@ -2,10 +2,9 @@
 
 use ferro_chain::Tx;
 use ferro_node::Input;
-use ferro_relay::gossip::{GossipMessage, Salt};
-use ferro_relay::peers::{Hello, PeerMessage};
-use ferro_relay::wire::{Message, VERSION};
-use ferro_relay::{Contact, LinkId, NodeId, Purpose};
+use ferro_wire::gossip::{GossipMessage, Salt};
+use ferro_wire::peers::{Hello, PeerMessage};
+use ferro_wire::{Contact, LinkId, Message, NodeId, Purpose, VERSION};
 
 use super::Rig;
 

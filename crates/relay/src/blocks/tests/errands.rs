@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use ferro_chain::Block;
+use ferro_wire::blocks::BlockMessage;
 
 use super::hostile::tip;
 use super::rig::{Net, Node, seconds};
-use crate::blocks::BlockMessage;
 
 const KEEPER: usize = 0;
 const RELAY: usize = 1;

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{Block, BuilderKey, ChainParams, SignedHeader, StandInVerifier};
 use ferro_pool::{Limits, Pool};
+use ferro_wire::Fingerprint;
+use ferro_wire::blocks::BlockMessage::{self, Request, Response};
+use ferro_wire::blocks::{BlockRequest, BlockResponse, ShortId};
 
 use super::rig::{Net, Node, ONE_WAY, payments, seconds};
 use crate::CloseReason::{self, Misbehaved, Unwanted};
-use crate::blocks::BlockMessage::{self, Request, Response};
-use crate::blocks::{BlockRequest, BlockResponse, ShortId};
-use crate::fingerprint::Fingerprint;
 use crate::forks::Forks;
 use crate::intake::Intake;
 
@@ -238,7 +238,7 @@ fn a_backlog_of_requests_is_answered_over_several_turns() {
     net.drive(VICTIM, |blocks, context| {
         for _ in 0..24 {
             let request = BlockRequest::Transactions { block, positions: (0..128).collect() };
-            assert!(blocks.handle_request(crate::LinkId(0), request).is_ok());
+            assert!(blocks.handle_request(ferro_wire::LinkId(0), request).is_ok());
         }
         let mut turns = Vec::new();
         while turns.is_empty() || blocks.poll_timeout() <= context.now {

@@ -9,10 +9,11 @@ use ferro_chain::{
     Block, BuilderKey, Chain, ChainParams, ChainView, Draft, MemoryStore, Script, StandInVerifier,
     Tx,
 };
+use ferro_wire::blocks::BlockMessage;
+use ferro_wire::{LinkId, MAX_MESSAGE_BYTES, Message, Moment, NodeId, Purpose};
 
-use crate::blocks::{BlockMessage, Blocks, Context};
-use crate::wire::{MAX_MESSAGE_BYTES, Message};
-use crate::{CloseReason, Direction, LinkAction, LinkId, Moment, NodeId, Outbox, Peer, Purpose};
+use crate::blocks::{Blocks, Context};
+use crate::{CloseReason, Direction, LinkAction, Outbox, Peer};
 
 const SECRET: [u8; 32] = [7; 32];
 pub const ONE_WAY: Duration = Duration::from_millis(50);
@@ -65,7 +66,7 @@ impl Net {
                 direction,
                 purpose: Purpose::Gossip,
                 is_builder: self.nodes[from + to - node].is_builder,
-                revision: crate::wire::REVISION,
+                revision: ferro_wire::REVISION,
             };
             self.drive(node, |blocks, context| blocks.handle_peer_up(&peer, context));
         }

@@ -5,8 +5,9 @@
 
 use std::collections::VecDeque;
 
+use ferro_wire::courier::{CourierMessage, Ending};
+
 use crate::courier::repeats::FIRST_WINDOW;
-use crate::courier::{CourierMessage, Ending};
 
 /// The oldest make way. Each is told again later.
 const MAX_WAITING: usize = 16;

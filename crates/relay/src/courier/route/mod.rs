@@ -6,19 +6,19 @@ mod requests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use ferro_wire::courier::{Answer, BuilderSet, BuildersTip, Checked, ParcelId, Priority, Summary};
+use ferro_wire::{Fingerprint, Moment};
+
 use super::answers::Answers;
 use super::backlog::{Backlog, Mark};
-use super::check::Checked;
 use super::dialer::Dialer;
 use super::parcel::Parcel;
 use super::prefixes::Prefixes;
 use super::repeats::{Repeat, Repeats};
 use super::rounds::Rounds;
 use super::turns::Turns;
-use super::{Answer, BuilderSet, BuildersTip, ParcelId, Priority, Summary};
 use crate::budget::Budget;
-use crate::fingerprint::Fingerprint;
-use crate::{CloseReason, Moment, Outbox};
+use crate::{CloseReason, Outbox};
 use asides::Asides;
 
 /// Unanswered requests allowed for new parcels: 2,000 a second on the longest path fit. The bounds

@@ -1,10 +1,10 @@
 //! Making offers, probes and checks, and counting those that have no answer yet.
 
+use ferro_wire::courier::{CourierMessage, MAX_QUESTIONS, ParcelId, Question};
+use ferro_wire::{LinkId, Moment};
+
 use super::{Request, Route, RouteContext, WINDOW, WINDOW_FOR_REPEATS};
-use crate::courier::check::{MAX_QUESTIONS, Question};
 use crate::courier::parcel::{Parcel, check_cost_bytes};
-use crate::courier::{CourierMessage, ParcelId};
-use crate::{LinkId, Moment};
 
 /// A check takes no more parcels once it names this many transactions. Four such checks fit the least
 /// waste that any builder tolerates.

@@ -341,7 +341,7 @@ fn strangers_cannot_flood_a_courier_with_endings_through_a_builder() {
     let mut network = Network::new(2, &Settings::default());
     network.send(0, &rescue(10_000, 1));
     network.join(vec![7, 8]);
-    let (ours, leaked) = (network.links()[0], ending::names_at(NodeId([1; 32]), &[7, 8]));
+    let (ours, leaked) = (network.links()[0], circles::names_at(NodeId([1; 32]), &[7, 8]));
     for link in CROWD.map(LinkId) {
         let wasted_ops = |network: &Network| network.builders[0].intake.stats().wasted_ops;
         let before = wasted_ops(&network);
@@ -350,7 +350,7 @@ fn strangers_cannot_flood_a_courier_with_endings_through_a_builder() {
         // Each link is paid for, on top of the two requests. So a larger circle is no free way to make a builder write.
         assert!(wasted_ops(&network) - before >= 2 * 920 + 100 * told.len() as u64);
     }
-    let (mate, names) = (LinkId(CROWD.end), ending::names_at(NodeId([0; 32]), &[9, 8]));
+    let (mate, names) = (LinkId(CROWD.end), circles::names_at(NodeId([0; 32]), &[9, 8]));
     assert_eq!(network.told_by(mate, names.clone()), [ours]);
     network.restart(0);
     network.run_ms(3_000);
@@ -367,7 +367,7 @@ fn word_of_an_ending_reaches_the_oldest_link_of_the_largest_circle() {
     let mut network = Network::new(1, &Settings::default());
     network.send(0, &rescue(10_000, 1));
     network.join(vec![7]);
-    let (ours, names) = (network.links()[0], ending::names_at(NodeId([0; 32]), &[7]));
+    let (ours, names) = (network.links()[0], circles::names_at(NodeId([0; 32]), &[7]));
     for link in CROWD.take(31).map(LinkId) {
         assert!(network.told_by(link, names.clone()).contains(&ours), "{link:?}");
     }
@@ -380,7 +380,7 @@ fn endings_do_not_get_a_courier_paused_in_a_flood() {
         network.send_known(150);
         network.join(vec![7]);
         for link in (CROWD.end..).take(mates).map(LinkId) {
-            network.told_by(link, ending::names_at(NodeId([0; 32]), &[7]));
+            network.told_by(link, circles::names_at(NodeId([0; 32]), &[7]));
         }
         network.flood();
         network.builders[0].lag = Duration::from_millis(lag_ms);

@@ -11,11 +11,14 @@ use std::time::Duration;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{MemoryView, StandInVerifier, Tx};
 use ferro_pool::{Limits, Options, Pool, Reason};
+use ferro_wire::courier::{
+    BuilderSet, CourierMessage, Ending, ParcelId, Priority, Question, Report, Seal, Summary,
+};
+use ferro_wire::{Clock, Contact, LinkId, Message, Moment, NodeId, Purpose};
 
 use super::*;
 use crate::intake::{Context, Intake};
-use crate::wire::Message;
-use crate::{Clock, Contact, Direction, LinkAction, LinkId, Moment, NodeId, Outbox, Peer, Purpose};
+use crate::{Direction, LinkAction, Outbox, Peer};
 
 const ONE_WAY: Duration = Duration::from_millis(50);
 const FIRST: ParcelId = ParcelId { priority: Priority(0), serial: 0 };
@@ -65,7 +68,7 @@ impl Builder {
             intake,
             pool,
             link: None,
-            revision: crate::wire::REVISION,
+            revision: ferro_wire::REVISION,
             is_ready: true,
             is_frozen: false,
             is_crowded: false,

@@ -1,7 +1,8 @@
 //! When the delivery monitor gives up on gossip.
 
+use ferro_wire::Fingerprint;
+
 use super::*;
-use crate::fingerprint::Fingerprint;
 
 const ID: ParcelId = ParcelId { priority: Priority(5_000), serial: 0 };
 

@@ -265,7 +265,7 @@ fn a_courier_that_reads_summaries_keeps_its_receipts_true_without_watches() {
 
     let [lost] = payment(30_000, 1_000);
     network.plant(0, &payment(30_000, 9_000));
-    let summary = Summary::new(&[], vec![crate::fingerprint::prefix_of(lost.txid())], 1);
+    let summary = Summary::new(&[], vec![ferro_wire::prefix_of(lost.txid())], 1);
     network.deliver(Packet::ToCourier(link, CourierMessage::Summary(summary.into())));
     assert_eq!((network.holding(ids[30_000]), held(&network)), (0, ids.len() - 1));
     network.run_ms(1_000);
@@ -298,7 +298,7 @@ fn a_summary_takes_back_the_receipt_of_a_child_that_has_returned_with_a_heavier_
     network.run_ms(200);
     let link = network.builders[0].link.unwrap();
     for (parent, holding) in [(&own, 1), (&twin, 0)] {
-        let names = [parent, &child].map(crate::fingerprint::Fingerprint::of);
+        let names = [parent, &child].map(ferro_wire::Fingerprint::of);
         let summary = Summary::new(&names.map(|it| it.digest), names.map(|it| it.prefix).into(), 1);
         network.deliver(Packet::ToCourier(link, CourierMessage::Summary(summary.into())));
         assert_eq!(network.holding(id), holding);

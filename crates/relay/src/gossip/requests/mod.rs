@@ -26,6 +26,8 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
+use ferro_wire::gossip::{MAX_ITEMS, Magnitude, Offer, ShortId};
+use ferro_wire::{LinkId, Moment};
 use smallvec::SmallVec;
 
 use self::quota::Pressure;
@@ -33,12 +35,9 @@ use self::want::Queue;
 pub(super) use self::want::{Question, Source, WantedOffer};
 pub(super) use self::window::{Answered, DIGEST_BYTES, Outcome};
 use self::window::{Record, Window};
-use super::id::{Magnitude, ShortId};
-use super::message::{MAX_ITEMS, Offer};
 use super::prefix_map::PrefixMap;
 use super::settings::Settings;
 use super::slots::{PeerSlot, PeerSlotSet, PerPeer};
-use crate::{LinkId, Moment};
 
 /// The least that a request counts for, so that lying about sizes wins at most 4,096 of them.
 pub(super) const REQUEST_BYTES: u64 = 512;

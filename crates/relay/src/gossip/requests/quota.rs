@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use crate::Moment;
+use ferro_wire::Moment;
 
 /// The least quota. Those of all peers together must be judged well within the wait of an offer.
 const LEAST: usize = 16;

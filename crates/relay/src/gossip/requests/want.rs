@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use ferro_wire::Moment;
+use ferro_wire::gossip::{Magnitude, Offer, Scope};
+
 use super::{LOOKED_UP_AT_ONCE, REQUEST_BYTES};
-use crate::Moment;
-use crate::gossip::id::Magnitude;
-use crate::gossip::message::{Offer, Scope};
 use crate::gossip::ranking::claimed_wait;
 
 /// One peer's offer of something that we lack.
@@ -195,8 +195,9 @@ impl Buckets {
 
 #[cfg(test)]
 mod tests {
+    use ferro_wire::gossip::ShortId;
+
     use super::*;
-    use crate::gossip::ShortId;
 
     #[test]
     fn buckets_that_have_nearly_drained_keep_little_memory() {

@@ -10,10 +10,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use ferro_wire::Moment;
+
 use super::quota::{Pressure, Quota};
 use super::want::{Question, WantedOffer};
 use super::{MAX_WAIT, REQUEST_BYTES};
-use crate::Moment;
 
 /// The window of a new link, in bytes. It is never narrower.
 const FIRST_BYTES: u64 = 128 << 10;

@@ -1,11 +1,12 @@
 //! Ways to make a node ignore, or not make, an honest offer.
 
+use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, Package, ShortId};
 use smallvec::smallvec;
 
 use super::hostile::{SALT, announce, with_puppets};
 use super::mesh::Mesh;
 use super::*;
-use crate::gossip::{GossipMessage, MAX_ITEMS, MAX_WAIT, Package, ShortId};
+use crate::gossip::MAX_WAIT;
 
 #[test]
 fn spoiled_copies_from_peers_that_take_turns_delay_an_inbound_peer_by_no_more_than_the_bound() {

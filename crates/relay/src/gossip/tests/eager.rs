@@ -1,5 +1,6 @@
 //! A link that a node depends on skips the tick, the offer and the request, and no other link does.
 
+use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, ShortId};
 use smallvec::smallvec;
 
 use super::hostile::{SALT, announce, with_puppets};
@@ -7,7 +8,6 @@ use super::jamming::time_ms;
 use super::mesh::Mesh;
 use super::*;
 use crate::CloseReason;
-use crate::gossip::{GossipMessage, Magnitude, Offer, ShortId};
 
 /// Each of `members` is given a payment every 20 ms, for two seconds.
 fn run_traffic(mesh: &mut Mesh, members: &[usize], first_coin: u32) {

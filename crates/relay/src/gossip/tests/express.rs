@@ -5,13 +5,14 @@ use std::sync::Arc;
 use ferro_chain::StandInVerifier;
 use ferro_linearize::FeeRate;
 use ferro_pool::{Limits, Pool};
+use ferro_wire::LinkId;
+use ferro_wire::gossip::GossipMessage;
 use smallvec::smallvec;
 
 use super::hostile::SALT;
 use super::mesh::Mesh;
 use super::*;
-use crate::LinkId;
-use crate::gossip::{GossipMessage, Settings};
+use crate::gossip::Settings;
 
 const WALLET: usize = 3;
 const PUPPET: usize = 9;

@@ -6,10 +6,10 @@ use ferro_chain::{
     BuilderKey, Chain, ChainParams, ChainView, Draft, HeaderId, MemoryStore, Script,
     StandInVerifier,
 };
+use ferro_wire::LinkId;
 
 use super::mesh::Mesh;
 use super::*;
-use crate::LinkId;
 
 /// Shows a member, whose tip holds `ours`, that a neighbour's tip of the same height holds `theirs`.
 fn tie(mesh: &mut Mesh, ours: (usize, &[Tx]), theirs: (u64, &[Tx])) {

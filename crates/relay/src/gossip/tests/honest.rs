@@ -1,6 +1,7 @@
+use ferro_wire::gossip::GossipMessage;
+
 use super::mesh::Mesh;
 use super::*;
-use crate::gossip::GossipMessage;
 
 #[test]
 fn a_chain_under_the_floor_crosses_hops_and_each_body_arrives_once() {

@@ -1,9 +1,9 @@
+use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, PageEnd, Salt, ShortId};
 use smallvec::smallvec;
 
 use super::mesh::Mesh;
 use super::*;
 use crate::CloseReason;
-use crate::gossip::{GossipMessage, Magnitude, Offer, PageEnd, Salt, ShortId};
 
 pub(super) const SALT: Salt = Salt(0x1234_5678_9abc_def1);
 

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use ferro_chain::StandInVerifier;
 use ferro_linearize::FeeRate;
 use ferro_pool::{Limits, Pool};
+use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, Magnitude, Offer, Package, ShortId};
+use ferro_wire::prefix_of;
 use smallvec::smallvec;
 
 use super::hostile::{SALT, announce, with_puppets};
 use super::mesh::Mesh;
 use super::*;
-use crate::gossip::id::prefix_of;
-use crate::gossip::{GossipMessage, MAX_ITEMS, Magnitude, Offer, Package, ShortId};
 
 /// Runs until a member holds `txs`, with `attack` called every 10 ms. Fails if that takes over
 /// `most_ms`, and then says how long it did take.

@@ -7,14 +7,13 @@ use std::time::Duration;
 use ferro_chain::{MemoryView, StandInVerifier, Tx};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Limits, Options, Pool};
+use ferro_wire::gossip::{GossipMessage, ShortId};
+use ferro_wire::{Clock, LinkId, Message, Moment, NodeId, Purpose};
 
 use crate::forks::Forks;
-use crate::gossip::{Context, Gossip, GossipMessage, Settings, ShortId};
+use crate::gossip::{Context, Gossip, Settings};
 use crate::intake::{self, Intake, Origin, SignatureJob};
-use crate::wire::Message;
-use crate::{
-    Clock, CloseReason, Direction, LinkAction, LinkId, Moment, NodeId, Outbox, Peer, Purpose,
-};
+use crate::{CloseReason, Direction, LinkAction, Outbox, Peer};
 
 pub(super) struct Member {
     pub(super) pool: Pool,
@@ -122,7 +121,7 @@ impl Mesh {
                 direction,
                 purpose: Purpose::Gossip,
                 is_builder: them < self.builders,
-                revision: crate::wire::REVISION,
+                revision: ferro_wire::REVISION,
             };
             if us < self.members.len() {
                 self.members[us].intake.handle_peer_up(&peer, self.now);

@@ -1,13 +1,13 @@
 //! More than a node can check, or hold.
 
 use ferro_pool::Limits;
+use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, PageEnd};
 use smallvec::smallvec;
 
 use super::hostile::{SALT, announce};
 use super::mesh::Mesh;
 use super::*;
 use crate::CloseReason;
-use crate::gossip::{GossipMessage, Magnitude, Offer, PageEnd};
 
 /// Member 0 feeds member 1, which checks 64 signatures in `job_ms`.
 fn with_slow_checks(job_ms: u64, limits: Limits) -> Mesh {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ferro_pool::Limits;
+use ferro_wire::gossip::{GossipMessage, Magnitude, Offer};
 use smallvec::smallvec;
 
 use super::hostile::SALT;
@@ -10,7 +11,6 @@ use super::jamming::{assert_arrives, time_ms};
 use super::mesh::Mesh;
 use super::throttling::{among_greedy_strangers, junk};
 use super::*;
-use crate::gossip::{GossipMessage, Magnitude, Offer};
 
 pub(super) fn run(mesh: &mut Mesh, millis: u64, attack: &mut impl FnMut(&mut Mesh)) {
     for _ in 0..millis / 10 {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ferro_pool::Limits;
+use ferro_wire::gossip::{GossipMessage, Magnitude, Offer};
 use smallvec::smallvec;
 
 use super::hostile::SALT;
@@ -12,7 +13,6 @@ use super::mesh::Mesh;
 use super::sharing::{add_strangers, bring, run};
 use super::throttling::junk;
 use super::*;
-use crate::gossip::{GossipMessage, Magnitude, Offer};
 
 /// The puppet that brings the junk.
 const FEEDER: usize = 200;

@@ -1,8 +1,9 @@
 //! How soon a full pool sync ends, and what it may cost.
 
+use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, PageEnd, PageStart, Salt};
+
 use super::mesh::Mesh;
 use super::*;
-use crate::gossip::{GossipMessage, MAX_ITEMS, PageEnd, PageStart, Salt};
 
 /// Two members with no link, which both hold `count` payments. Returns those, cheapest first.
 fn sharing(count: u32) -> (Mesh, Vec<Tx>) {

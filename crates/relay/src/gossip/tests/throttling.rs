@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, ShortId};
+use ferro_wire::prefix_of;
 use smallvec::smallvec;
 
 use super::hostile::{SALT, with_puppets};
 use super::jamming::assert_arrives;
 use super::mesh::Mesh;
 use super::*;
-use crate::gossip::id::prefix_of;
-use crate::gossip::{GossipMessage, MAX_ITEMS, ShortId};
 
 /// Runs `attack` every 10 ms. After three seconds, a payment that all the junk outbids must cross in time.
 fn cross(mesh: &mut Mesh, most_ms: u64, mut attack: impl FnMut(&mut Mesh)) {

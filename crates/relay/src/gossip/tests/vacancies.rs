@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use ferro_chain::{FeeTally, MemoryView, StandInVerifier};
 use ferro_pool::{BlockEvidence, Limits, Options, Pool};
+use ferro_wire::gossip::GossipMessage;
 
 use super::mesh::Mesh;
 use super::*;
-use crate::gossip::GossipMessage;
 
 /// Longer than anything stays in the orphanage.
 const LONG_MS: u64 = 15_000;

@@ -1,3 +1,5 @@
+use ferro_wire::gossip::Scope;
+
 use super::*;
 
 fn child(parent: &Tx, fee_sat: u64) -> Tx {

@@ -11,9 +11,10 @@ use std::time::Duration;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{Coin, MemoryView, SpendError, StandInVerifier, Tx, Verifier};
 use ferro_pool::{Limits, Pool};
+use ferro_wire::NodeId;
 
 use super::*;
-use crate::{LinkAction, NodeId};
+use crate::LinkAction;
 
 /// Counts every signature as costly, and panics if one is verified outside a job.
 #[derive(Default)]
@@ -80,7 +81,7 @@ impl Rig {
             direction: Direction::Inbound,
             purpose,
             is_builder: false,
-            revision: crate::wire::REVISION,
+            revision: ferro_wire::REVISION,
         };
         self.intake.handle_peer_up(&peer, self.now);
         if purpose == Purpose::Gossip { Origin::Gossip(link) } else { Origin::Courier(link) }

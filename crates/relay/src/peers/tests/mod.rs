@@ -6,6 +6,8 @@ mod slots;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use ferro_wire::peers::Hello;
+
 use self::net::{Net, Plan};
 use super::*;
 
@@ -124,7 +126,7 @@ struct Endpoint {
 
 impl Endpoint {
     fn new(settings: Settings) -> Self {
-        let id = crate::NodeId([0xff; 32]);
+        let id = ferro_wire::NodeId([0xff; 32]);
         let network = Network { builders: vec![id], ..Network::default() }.into();
         let me = Membership { id, listen_port: 1, network };
         Self {
@@ -137,7 +139,7 @@ impl Endpoint {
     fn knock(&mut self, number: u16, group: u8, change: impl FnOnce(&mut Hello)) -> Option<Peer> {
         let (link, now) = (self.out.new_link(), Moment::from_micros(number.into()));
         let remote = Contact { id: net::id(number.into()), address: ([20, group, 0, 1], 9).into() };
-        let (version, purpose) = (crate::wire::VERSION, Purpose::Gossip);
+        let (version, purpose) = (ferro_wire::VERSION, Purpose::Gossip);
         let mut hello = Hello { version, network: 0, purpose, listen_port: 0, insists: true };
         change(&mut hello);
         self.peers.handle_link_up(&mut self.out, now, link, remote);

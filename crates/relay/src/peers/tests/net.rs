@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use ferro_wire::peers::PeerMessage;
+use ferro_wire::{Contact, LinkId, Message, Moment, NodeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::peers::{Membership, Network, PeerMessage, Peers, Settings};
-use crate::wire::Message;
-use crate::{Contact, Direction, LinkAction, LinkId, Moment, NodeId, Outbox};
+use crate::peers::{Membership, Network, Peers, Settings};
+use crate::{Direction, LinkAction, Outbox};
 
 #[derive(Clone, Copy)]
 pub struct Plan {

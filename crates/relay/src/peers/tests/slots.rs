@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ferro_wire::peers::{Hello, PeerMessage};
+use ferro_wire::{Contact, LinkId, Message, Moment, Purpose, VERSION};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::net::id;
-use crate::peers::{Hello, Membership, Network, PeerMessage, Peers, Settings};
-use crate::wire::{Message, VERSION};
-use crate::{Contact, LinkAction, LinkId, Moment, Outbox, Purpose};
+use crate::peers::{Membership, Network, Peers, Settings};
+use crate::{LinkAction, Outbox};
 
 const STEP: Duration = Duration::from_millis(50);
 
@@ -121,7 +122,7 @@ fn a_host_does_not_get_a_second_slot_by_being_away_when_it_is_drawn() {
             let leaver = victim.links_to(|it| !is_attacker(it))[0];
             victim.hang_up(&victim.links_to(is_attacker));
             victim.run(2, |it| Some(!is_attacker(it)));
-            let goodbye = PeerMessage::Goodbye(crate::peers::GoodbyeReason::Busy);
+            let goodbye = PeerMessage::Goodbye(ferro_wire::peers::GoodbyeReason::Busy);
             victim.peers.handle_message(&mut victim.out, victim.now, leaver, goodbye);
             victim.act();
             victim.run(60, |_| Some(true));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ferro_node::{BlockCall, Call, CallId, HOLD, Input};
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 
 use super::{Host, Note, Surroundings};
 

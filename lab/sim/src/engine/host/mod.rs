@@ -10,8 +10,7 @@ use std::time::Duration;
 use ferro_attack::Move;
 use ferro_chain::Tx;
 use ferro_node::{Call, CallId, Input, Node, Output, Reply};
-use ferro_relay::wire::{MAX_MESSAGE_BYTES, Message, WireError};
-use ferro_relay::{Clock, LinkId, Moment};
+use ferro_wire::{Clock, LinkId, MAX_MESSAGE_BYTES, Message, Moment, WireError};
 
 use self::calls::Calls;
 pub use self::siege::Siege;

@@ -1,9 +1,8 @@
 //! Links that an attacker holds, although an honest node is at each end.
 
-use ferro_relay::gossip::GossipMessage;
-use ferro_relay::peers::PeerMessage;
-use ferro_relay::wire::{Message, WireError};
-use ferro_relay::{LinkId, Purpose};
+use ferro_wire::gossip::GossipMessage;
+use ferro_wire::peers::PeerMessage;
+use ferro_wire::{LinkId, Message, Purpose, WireError};
 
 use super::Host;
 use crate::engine::event::Event;

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use ferro_node::Input;
-use ferro_relay::gossip::GossipMessage;
-use ferro_relay::wire::{Lane, MAX_MESSAGE_BYTES, Message, WireError};
-use ferro_relay::{CONNECT_AGAIN, Contact, LinkAction, LinkId, Moment};
+use ferro_relay::{CONNECT_AGAIN, LinkAction};
+use ferro_wire::gossip::GossipMessage;
+use ferro_wire::{Contact, Lane, LinkId, MAX_MESSAGE_BYTES, Message, Moment, WireError};
 
 use super::siege::Way;
 use super::{Host, Surroundings};

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use ferro_chain::{ChainView, Tx};
 use ferro_pool::{BidAccepted, Refusal};
-use ferro_relay::Moment;
+use ferro_wire::Moment;
 use rand::Rng;
 
 use super::history::{History, Snapshot, Span};

@@ -1,29 +1,11 @@
-//! Messages and their bytes. `docs/wire.md` is the reference.
-//!
 //! A message starts with one byte for its family and one for its kind. The transport frames it.
 
-mod codec;
-mod lane;
-
-pub use codec::{Reader, WireError, Writer};
-pub use lane::Lane;
-
-use self::codec::{ByteCounter, Compactor};
 use crate::blocks::BlockMessage;
+use crate::codec::{ByteCounter, Compactor};
 use crate::courier::{Answer, CourierMessage};
 use crate::gossip::GossipMessage;
 use crate::peers::PeerMessage;
-
-/// The version of the wire format, which both ends state in their greeting.
-pub const VERSION: u16 = 1;
-
-/// Which messages of that version this node knows. A node ends a link over a kind that is new to it,
-/// so one that a revision added goes only to a [`Peer`](crate::Peer) that has stated that revision.
-pub const REVISION: u8 = 2;
-
-/// No message is longer. This holds the heaviest package, and bounds what one frame can make a
-/// node buffer.
-pub const MAX_MESSAGE_BYTES: usize = 512 * 1024;
+use crate::{Lane, MAX_MESSAGE_BYTES, Reader, WireError, Writer};
 
 /// Added to the family of a message whose transactions are compact.
 const COMPACT: u8 = 0x80;

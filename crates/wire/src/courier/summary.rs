@@ -1,9 +1,9 @@
 //! A builder's summary of what entered and left its pool in one second.
 
-use crate::wire::{Reader, WireError, Writer};
+use crate::{Reader, WireError, Writer};
 
 /// The most transactions in each list. With the cap on subscribers, it bounds what a flood makes us send.
-pub(super) const MAX_TXS: usize = 16_384;
+pub const MAX_TXS: usize = 16_384;
 
 /// A list of `n` arrivals hashes them to `n` times 2 to this power values. So it seems to hold one in
 /// 262,144 of those that it does not, and each takes about three bytes.
@@ -45,37 +45,38 @@ impl Summary {
     }
 
     /// Whether it lists the transaction whose wtxid starts so.
-    pub(super) fn has_arrived(&self, digest: u64) -> bool {
+    pub fn has_arrived(&self, digest: u64) -> bool {
         let Arrivals { salt, hashes } = &self.arrivals;
         let hashes = hashes.sorted.as_deref().unwrap_or_default();
         hashes.binary_search(&hash(digest, *salt, hashes.len(), SPARSENESS_BITS)).is_ok()
     }
 
     /// Absent if there were too many to list.
-    pub(super) fn departures(&self) -> Option<&[u32]> {
+    pub fn departures(&self) -> Option<&[u32]> {
         self.departures.sorted.as_deref()
     }
 
-    pub(super) fn may_have_left(&self, prefix: u32) -> bool {
+    /// Whether a transaction whose txid starts so may have left the pool.
+    pub fn may_have_left(&self, prefix: u32) -> bool {
         self.departures().is_none_or(|prefixes| prefixes.binary_search(&prefix).is_ok())
     }
 
-    pub(super) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
+    pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         Ok(Self { arrivals: Arrivals::read(reader)?, departures: Numbers::read(reader)? })
     }
 
-    pub(super) fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
+    pub(crate) fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
         self.departures.write(self.arrivals.write(writer))
     }
 }
 
 impl Arrivals {
     /// What a builder sends in place of summaries when it has too many subscribers.
-    pub(super) const NO_ROOM: Self =
+    pub const NO_ROOM: Self =
         Self { salt: 0, hashes: Numbers { sorted: Some(Vec::new()), gaps: Vec::new() } };
 
     /// Of the transactions whose txids start so.
-    pub(super) fn new(starts: &[u64], salt: u64) -> Self {
+    pub fn new(starts: &[u64], salt: u64) -> Self {
         Self::hashing(starts, salt, OLD_SPARSENESS_BITS)
     }
 
@@ -84,11 +85,11 @@ impl Arrivals {
         Self { salt, hashes: Numbers::new(hashes.collect()) }
     }
 
-    pub(super) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
+    pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         Ok(Self { salt: reader.u64()?, hashes: Numbers::read(reader)? })
     }
 
-    pub(super) fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
+    pub(crate) fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
         self.hashes.write(writer.u64(self.salt))
     }
 }

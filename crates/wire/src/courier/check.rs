@@ -5,23 +5,25 @@ use ferro_chain::{Tx, Txid};
 use ferro_pool::Pool;
 
 use super::ParcelId;
-use crate::wire::{Reader, WireError, Writer};
+use crate::{Reader, WireError, Writer};
 
 /// The questions in one check. The answer has a bit for each.
-pub(super) const MAX_QUESTIONS: usize = u16::BITS as usize;
+pub const MAX_QUESTIONS: usize = u16::BITS as usize;
 /// The transactions in one question: a whole package.
-pub(super) const MAX_NAMES: usize = 64;
+pub const MAX_NAMES: usize = 64;
 
 /// Does the builder have all of this parcel, with witnesses that are no heavier?
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Question {
-    pub(super) id: ParcelId,
-    pub(super) names: Vec<Name>,
+    /// The parcel.
+    pub id: ParcelId,
+    /// Its transactions.
+    pub names: Vec<Name>,
 }
 
 /// The start of a txid, which is too long to forge, and the most vbytes that its transaction may have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Name {
+pub struct Name {
     start: u64,
     vsize: u32,
 }
@@ -45,11 +47,7 @@ impl Question {
     }
 
     /// The pool's own copies of the transactions, if it has all that have not confirmed.
-    pub(super) fn find_in(
-        &self,
-        pool: &Pool,
-        has_confirmed: impl Fn(u64) -> bool,
-    ) -> Option<Vec<Tx>> {
+    pub fn find_in(&self, pool: &Pool, has_confirmed: impl Fn(u64) -> bool) -> Option<Vec<Tx>> {
         let find = |name: &Name| {
             let fits = |tx: &&Tx| start_of(&tx.txid()) == name.start && tx.vsize() <= name.vsize;
             pool.with_prefix(name.start as u32).map(|(_, tx)| tx).find(fits).cloned()
@@ -58,7 +56,7 @@ impl Question {
         found.filter(|(start, tx)| tx.is_some() || !has_confirmed(*start)).map(|it| it.1).collect()
     }
 
-    pub(super) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
+    pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         let id = ParcelId::read(reader)?;
         let names = reader.list(MAX_NAMES, |reader| {
             let (start, vsize) = (reader.u64()?, reader.varint()?.try_into());
@@ -71,7 +69,7 @@ impl Question {
         }
     }
 
-    pub(super) fn write<'w, W: Writer>(writer: &'w mut W, question: &Self) -> &'w mut W {
+    pub(crate) fn write<'w, W: Writer>(writer: &'w mut W, question: &Self) -> &'w mut W {
         let write = |writer: &'w mut W, it: &Name| writer.u64(it.start).varint(it.vsize.into());
         question
             .names
@@ -81,7 +79,7 @@ impl Question {
 }
 
 /// The first eight bytes of a txid.
-pub(super) fn start_of(txid: &Txid) -> u64 {
+pub fn start_of(txid: &Txid) -> u64 {
     let [a, b, c, d, e, f, g, h, ..] = txid.to_byte_array();
     u64::from_le_bytes([a, b, c, d, e, f, g, h])
 }

@@ -9,7 +9,7 @@ use ferro_chain::{Input, Output, Tx, Txid};
 use smallvec::SmallVec;
 
 use super::{ByteCounter, Reader, WireError, Writer};
-use crate::wire::MAX_MESSAGE_BYTES;
+use crate::MAX_MESSAGE_BYTES;
 
 /// Flags in a transaction's first byte. Its version, and its two counts, take two bits each.
 const HAS_WITNESS: u8 = 1 << 6;
@@ -28,7 +28,7 @@ const TEMPLATES: [(&[u8], usize); 4] =
     [(&[0x00, 20], 20), (&[0x00, 32], 32), (&[0x51, 32], 32), (&[0x51, 2, 0x4e, 0x73], 0)];
 
 /// A writer whose transactions are compact.
-pub(in crate::wire) struct Compactor<'a, W> {
+pub(crate) struct Compactor<'a, W> {
     writer: &'a mut W,
     previous: Option<Txid>,
 }
@@ -68,7 +68,7 @@ impl<W: Writer> Writer for Compactor<'_, W> {
 }
 
 impl<'a, W: Writer> Compactor<'a, W> {
-    pub(in crate::wire) fn new(writer: &'a mut W) -> Self {
+    pub(crate) fn new(writer: &'a mut W) -> Self {
         Self { writer, previous: None }
     }
 
@@ -228,8 +228,8 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
+    use crate::Message;
     use crate::gossip::{GossipMessage, Package};
-    use crate::wire::Message;
 
     /// A transaction whose every field is at or beside some boundary of the encoding.
     fn odd_tx(previous: Txid, rng: &mut impl Rng) -> Tx {

@@ -1,4 +1,6 @@
-//! This part's messages and their bytes.
+//! The messages about blocks, and their bytes.
+
+mod short_id;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -6,21 +8,20 @@ use std::sync::Arc;
 use bitcoin::hashes::Hash;
 use ferro_chain::{BlockHash, MAX_BLOCK_TXS, Outline, Plea, SignedHeader, Tx};
 
-use super::short_id::ShortId;
-use crate::NodeId;
-use crate::wire::{Lane, Reader, WireError, Writer};
+pub use self::short_id::ShortId;
+use crate::{Lane, NodeId, Reader, WireError, Writer};
 
 /// Hashes in a locator: enough to double its steps back through any chain.
-pub(super) const MAX_LOCATOR_HASHES: usize = 48;
+pub const MAX_LOCATOR_HASHES: usize = 48;
 /// Headers in one response. Checking their signatures takes the main loop about 5 ms.
-pub(super) const MAX_HEADERS: usize = 128;
+pub const MAX_HEADERS: usize = 128;
 /// Short ids in one response: 48 KiB.
-pub(super) const IDS_PER_BATCH: u32 = 8192;
+pub const IDS_PER_BATCH: u32 = 8192;
 /// Transactions named by one request.
-pub(super) const MAX_REQUESTED_TXS: usize = 128;
+pub const MAX_REQUESTED_TXS: usize = 128;
 /// A response stops after the transaction that takes it to this length, so that an urgent message
 /// is never behind much more.
-pub(super) const FULL_RESPONSE_BYTES: usize = 48 * 1024;
+pub const FULL_RESPONSE_BYTES: usize = 48 * 1024;
 /// Builders in one roll.
 const MAX_ROLL: usize = 1_024;
 
@@ -209,7 +210,7 @@ impl BlockMessage {
 }
 
 /// The positions that a batch of short ids covers, in a block of `tx_count` transactions.
-pub(super) fn batch_range(batch: u16, tx_count: u32) -> Range<u32> {
+pub fn batch_range(batch: u16, tx_count: u32) -> Range<u32> {
     let start = u32::from(batch) * IDS_PER_BATCH;
     start.min(tx_count)..(start + IDS_PER_BATCH).min(tx_count)
 }

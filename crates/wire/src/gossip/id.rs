@@ -3,7 +3,7 @@
 use ferro_chain::Tx;
 use ferro_linearize::FeeRate;
 
-pub(super) use crate::fingerprint::{Fingerprint, prefix_of};
+use crate::Fingerprint;
 
 /// A transaction's name on one link.
 ///
@@ -29,7 +29,7 @@ impl Salt {
     }
 
     /// Multiply-shift hashing: two digests share a tag under at most one salt in 32,768.
-    pub(super) fn shorten(self, fingerprint: Fingerprint) -> ShortId {
+    pub fn shorten(self, fingerprint: Fingerprint) -> ShortId {
         let tag = (fingerprint.digest.wrapping_mul(self.0 | 1) >> 48) as u16;
         ShortId { prefix: fingerprint.prefix, tag }
     }
@@ -62,7 +62,7 @@ impl Magnitude {
 }
 
 /// Rounds down, which keeps the order of any two feerates or makes them equal.
-pub(super) fn sat_per_kvb(feerate: FeeRate) -> u64 {
+pub fn sat_per_kvb(feerate: FeeRate) -> u64 {
     u64::try_from(feerate.fee).unwrap_or(0).saturating_mul(1000) / u64::from(feerate.size.max(1))
 }
 

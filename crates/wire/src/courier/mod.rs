@@ -1,5 +1,12 @@
 //! The courier's messages and their bytes.
 
+mod builder_set;
+mod check;
+mod ending;
+mod parcel_id;
+mod report;
+mod summary;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,15 +15,16 @@ use ferro_chain::{BlockHash, Tx, Txid};
 use ferro_linearize::{Band, FeeRate};
 use ferro_pool::{Reason, Refusal};
 
-use super::check::MAX_QUESTIONS;
-use super::{
-    Arrivals, BuilderSet, BuildersTip, Checked, Ending, MAX_CIRCLE_NAMES, ParcelId, Priority,
-    Question, Report, Summary,
-};
-use crate::wire::{Reader, WireError, Writer};
+pub use self::builder_set::{BuilderSet, builder_bit};
+pub use self::check::{Checked, MAX_NAMES, MAX_QUESTIONS, Name, Question, start_of};
+pub use self::ending::{Ending, MAX_CIRCLE_NAMES, MAX_SEALS, Seal};
+pub use self::parcel_id::{ParcelId, Priority};
+pub use self::report::{BuildersTip, Report};
+pub use self::summary::{Arrivals, MAX_TXS, Summary};
+use crate::{Reader, WireError, Writer};
 
 /// The most transactions in a parcel. A package has 64, but saved ancestors come on top.
-pub(super) const MAX_PARCEL_TXS: usize = 512;
+pub const MAX_PARCEL_TXS: usize = 512;
 /// A refusal is cut to this many conflicts and this much text, so a builder that lies cannot fill
 /// the sender's memory.
 const MAX_CONFLICTS: usize = 128;
@@ -92,7 +100,7 @@ pub enum Answer {
 
 impl Answer {
     /// The part of a refusal that travels.
-    pub(super) fn refused(refusal: &Refusal) -> Self {
+    pub fn refused(refusal: &Refusal) -> Self {
         let detail = &refusal.detail[..refusal.detail.floor_char_boundary(MAX_DETAIL_BYTES)];
         let conflicts = refusal.conflicts.iter().take(MAX_CONFLICTS).copied().collect();
         Self::from_parts(refusal.reason, detail, conflicts, refusal.shortfall_sat)

@@ -1,23 +1,25 @@
 //! Gossip's messages and their bytes.
 
+mod id;
+
 use ferro_chain::{OutPoint, Tx};
 use ferro_pool::MAX_VACANCIES;
+use smallvec::SmallVec;
 
-use super::id::{Magnitude, Salt, ShortId};
-pub use crate::intake::{Package, Scope};
-use crate::wire::{Reader, WireError, Writer};
+pub use self::id::{Magnitude, Salt, ShortId, sat_per_kvb};
+use crate::{Reader, WireError, Writer};
 
 /// The most offers, ids or packages in one message. It bounds the work of one turn, so that one
 /// peer's flood cannot keep the others waiting.
 pub const MAX_ITEMS: usize = 2048;
 /// The most transactions in one package.
-pub(super) const MAX_PACKAGE_TXS: usize = 64;
+pub const MAX_PACKAGE_TXS: usize = 64;
 /// The most transactions of a rival: three full clusters. It bounds the work of judging one.
-pub(super) const MAX_RIVAL_TXS: usize = 3 * MAX_PACKAGE_TXS;
+pub const MAX_RIVAL_TXS: usize = 3 * MAX_PACKAGE_TXS;
 /// The most that revision 1 reads, since a rival then travels as a package with the loser twice at its end.
-pub(super) const MAX_SHORT_RIVAL_TXS: usize = MAX_PACKAGE_TXS - 2;
+pub const MAX_SHORT_RIVAL_TXS: usize = MAX_PACKAGE_TXS - 2;
 /// The most digests in [`GossipMessage::Complete`]: a package, and the cluster that it would join.
-pub(super) const MAX_HAVE: usize = 128;
+pub const MAX_HAVE: usize = 128;
 
 /// Starts an announcement that is a [`GossipMessage::Express`].
 const EXPRESS_MARK: Offer =
@@ -28,6 +30,18 @@ const INVITE_MARK: ShortId = ShortId { prefix: 0, tag: 1 };
 
 /// The one offer in an announcement that is a [`GossipMessage::Behind`].
 const BEHIND_MARK: Offer = Offer { id: ShortId { prefix: 0, tag: 2 }, ..EXPRESS_MARK };
+
+/// Transactions that travel and are judged together.
+pub type Package = SmallVec<[Tx; 2]>;
+
+/// Which relatives of a transaction are wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Scope {
+    /// Its unconfirmed ancestors.
+    Ancestors,
+    /// Those, and the rest of its cluster, which may pay for them.
+    Cluster,
+}
 
 /// A message of gossip.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -145,7 +159,7 @@ pub struct Offer {
 
 impl Offer {
     /// The most bytes that its size can stand for, since sizes are rounded down.
-    pub(super) fn most_bytes(&self) -> u64 {
+    pub fn most_bytes(&self) -> u64 {
         self.size.value() * 9 / 8
     }
 }
@@ -285,7 +299,7 @@ impl GossipMessage {
 }
 
 /// The serialized bytes of some transactions.
-pub(super) fn bytes_of(txs: &[Tx]) -> u64 {
+pub fn bytes_of(txs: &[Tx]) -> u64 {
     txs.iter().map(|tx| u64::from(tx.size())).sum()
 }
 
@@ -331,7 +345,7 @@ mod tests {
     use ferro_chain::wallet::{TxBuilder, Utxo};
 
     use super::*;
-    use crate::wire::Message;
+    use crate::Message;
 
     #[test]
     fn a_rival_of_any_length_survives_the_wire() {

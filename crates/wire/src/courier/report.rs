@@ -43,7 +43,8 @@ impl Report {
         Self { floor: pool.floor(), next_block: pool.next_block_price(), backlog }
     }
 
-    pub(super) fn is_near(self, other: Self) -> bool {
+    /// Whether the two prices of the next block differ little.
+    pub fn is_near(self, other: Self) -> bool {
         let (own, other) = (self.next_block, other.next_block);
         let scaled = |a: FeeRate, b: FeeRate| i128::from(a.fee) * i128::from(b.size);
         (scaled(own, other) - scaled(other, own)).abs() * SMALL_CHANGE_PARTS < scaled(other, own)

@@ -2,8 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use crate::wire::{Reader, WireError, Writer};
-use crate::{Contact, NodeId, Purpose};
+use crate::{Contact, NodeId, Purpose, Reader, WireError, Writer};
 
 /// The most contacts in one message, and so the most that one answer can put in an address book.
 pub const MAX_CONTACTS: usize = 24;
@@ -16,7 +15,7 @@ const REVISION_MARK: u32 = 0x0072_6576;
 pub enum PeerMessage {
     /// The dialler's first message, and the other end's way of accepting it.
     Hello(Hello),
-    /// The sender's [`REVISION`](crate::wire::REVISION), which a dialler states and the other end
+    /// The sender's [`REVISION`](crate::REVISION), which a dialler states and the other end
     /// answers. It is written as a `Pong` that nobody asked for, which an older node ignores.
     Revision(u8),
     /// The link is about to be closed on purpose, and should not be restored.
@@ -43,9 +42,9 @@ pub enum PeerMessage {
 /// Who is speaking, and why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hello {
-    /// The sender's [`VERSION`](crate::wire::VERSION).
+    /// The sender's [`VERSION`](crate::VERSION).
     pub version: u16,
-    /// The sender's [`Network::id`](super::Network::id).
+    /// The id of the sender's network.
     pub network: u64,
     /// What the link is for.
     pub purpose: Purpose,
@@ -136,7 +135,7 @@ fn write_contact<'w, W: Writer>(writer: &'w mut W, contact: &Contact) -> &'w mut
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::Message;
+    use crate::Message;
 
     #[test]
     fn messages_survive_the_wire_and_no_prefix_of_one_decodes() {

@@ -1,0 +1,34 @@
+//! What nodes say to each other, and its bytes. `docs/wire.md` is the reference.
+//!
+//! A [`Message`] belongs to one family, and each family has a module. They are written with one
+//! [`Reader`] and one [`Writer`]. Saved records use those too, so their encodings never change.
+//! The names of nodes and links are here as well, with the time that a state machine is told.
+
+pub mod blocks;
+mod codec;
+pub mod courier;
+mod fingerprint;
+pub mod gossip;
+mod lane;
+mod message;
+mod names;
+pub mod peers;
+mod time;
+
+pub use codec::{Reader, WireError, Writer};
+pub use fingerprint::{Fingerprint, prefix_of};
+pub use lane::Lane;
+pub use message::Message;
+pub use names::{Contact, LinkId, NodeId, ParseNameError, Purpose};
+pub use time::{Clock, Moment};
+
+/// The version of the wire format, which both ends state in their greeting.
+pub const VERSION: u16 = 1;
+
+/// Which messages of that version this node knows. A node ends a link over a kind that is new to it,
+/// so one that a revision added goes only to a [`Peer`](crate::Peer) that has stated that revision.
+pub const REVISION: u8 = 2;
+
+/// No message is longer. This holds the heaviest package, and bounds what one frame can make a
+/// node buffer.
+pub const MAX_MESSAGE_BYTES: usize = 512 * 1024;
