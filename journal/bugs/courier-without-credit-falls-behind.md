@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** the reviewers of 33d1d67
 - **Cases:** none
-- **Tests:** `a_busy_courier_that_is_read_slowly_gets_a_rescue_through`, `a_busy_courier_that_is_read_slowly_keeps_up`, `a_rescue_does_not_wait_behind_a_burst_that_is_read_slowly`, `a_besieged_intake_that_reads_promptly_does_not_hold_rescues_back`, `a_link_that_is_late_but_not_slow_holds_no_rescue_back`, `rescues_reach_a_slow_builder_that_comes_back_with_its_older_program`
+- **Tests:** `a_busy_courier_that_is_read_slowly_gets_a_rescue_through`, `a_busy_courier_that_is_read_slowly_keeps_up`, `a_rescue_does_not_wait_behind_a_burst_that_is_read_slowly`, `a_besieged_intake_that_reads_promptly_does_not_hold_rescues_back`, `a_link_that_is_late_but_not_slow_holds_no_rescue_back`, `rescues_reach_a_slow_builder_that_has_restarted`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** the fuzzer
 - **Cases:** none
-- **Tests:** `a_short_rival_has_no_long_form`
+- **Tests:** `no_content_makes_one_kind_read_as_another`
 
 ## How it showed
 

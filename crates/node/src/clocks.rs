@@ -21,8 +21,6 @@ const ASK_EVERY: Duration = Duration::from_secs(30);
 const JUMP_MS: u64 = 2_000;
 /// A block whose date is further than this from the present may show that its builder's clock has been set.
 const ODD_MS: u64 = 10_000;
-/// The revision of the wire that has these messages.
-const REVISION: u8 = 2;
 
 /// The milliseconds by which other clocks are ahead of ours.
 #[derive(Debug, Default)]
@@ -133,9 +131,6 @@ impl Node {
         let Some(peer) = self.peers.info(link).map(|info| info.peer) else { return };
         let now_ms = self.clock.unix_ms;
         match *message {
-            PeerMessage::Revision(revision) if is_asked(&Peer { revision, ..peer }) => {
-                self.outbox.send(link, PeerMessage::AskTime(now_ms));
-            }
             PeerMessage::AskTime(asked_ms) => {
                 self.outbox.send(link, PeerMessage::Time { asked_ms, unix_ms: now_ms });
             }
@@ -146,6 +141,12 @@ impl Node {
                 }
             }
             _ => {}
+        }
+    }
+
+    pub(crate) fn ask_for_time(&mut self, peer: &Peer) {
+        if is_asked(peer) {
+            self.outbox.send(peer.link, PeerMessage::AskTime(self.clock.unix_ms));
         }
     }
 
@@ -181,5 +182,5 @@ fn is_chosen(peer: &Peer) -> bool {
 }
 
 fn is_asked(peer: &Peer) -> bool {
-    peer.revision >= REVISION && (peer.is_builder || is_chosen(peer))
+    peer.is_builder || is_chosen(peer)
 }

@@ -29,7 +29,7 @@ impl Node {
     pub(crate) fn handle_courier_up(&mut self, peer: &Peer) {
         self.courier.handle_peer_up(peer.link, &mut self.outbox, self.clock.now);
         if peer.direction == Direction::Inbound {
-            self.endpoint.handle_peer_up(peer, &mut self.outbox);
+            self.endpoint.handle_peer_up(peer.link, &mut self.outbox);
         } else {
             self.outbox.send(peer.link, CourierMessage::WantPrices);
             if !self.is_builder() {
@@ -43,7 +43,7 @@ impl Node {
         match (peer.direction, &message) {
             (Direction::Inbound, CourierMessage::WantPrices) => {
                 let state = self.is_ready().then(|| (&self.pool, self.chain.tip().into()));
-                return self.reporter.subscribe(link, peer.revision, state, &mut self.outbox);
+                return self.reporter.subscribe(link, state, &mut self.outbox);
             }
             (Direction::Inbound, CourierMessage::WantArrivals(_) | CourierMessage::Listen) => {
                 let Some(arrival_feed) = &mut self.arrival_feed else { return };
@@ -55,11 +55,11 @@ impl Node {
                     let insists = message != CourierMessage::Listen;
                     // In a flood the whole history would have the link paused, and its rescues with it.
                     let max_bytes = self.intake.left_ops(Origin::Courier(link)) as usize / 4;
-                    ops = arrival_feed.subscribe(peer, insists, max_bytes, &mut self.outbox) as u64;
+                    ops = arrival_feed.subscribe(link, insists, max_bytes, &mut self.outbox) as u64;
                 }
                 let is_served = arrival_feed.serves(link);
                 self.peers.set_in_use(link, is_served);
-                self.endpoint.set_reads_summaries(link, is_served && peer.revision >= 2);
+                self.endpoint.set_reads_summaries(link, is_served);
                 return self.drive_endpoint(|_, cx| Endpoint::charge(link, ops, cx));
             }
             (Direction::Inbound, _) => {
@@ -68,10 +68,6 @@ impl Node {
             }
             (Direction::Outbound, CourierMessage::Prices(report)) if !self.is_builder() => {
                 self.going.handle_report(peer.id, link, *report);
-                // A tip comes before the first report, unless the builder is too old to name it.
-                if self.readiness.builders_tips.get(&link) == Some(&None) {
-                    self.readiness.builders_tips.remove(&link);
-                }
             }
             (Direction::Outbound, CourierMessage::Tip(tip)) => {
                 self.readiness.builders_tips.entry(link).and_modify(|it| *it = Some(*tip));
@@ -81,7 +77,7 @@ impl Node {
                 let (outbox, now) = (&mut self.outbox, self.clock.now);
                 self.monitor.handle_summary(link, summary, outbox, now);
             }
-            (Direction::Outbound, CourierMessage::Arrivals(_)) => {
+            (Direction::Outbound, CourierMessage::NoRoom) => {
                 return self.monitor.handle_end(link);
             }
             (Direction::Outbound, CourierMessage::Ended(it)) => self.saved.handle_ending(it),

@@ -38,10 +38,6 @@ impl Node {
             if matches!(message, PeerMessage::Goodbye(GoodbyeReason::Busy)) {
                 self.courier.handle_dismissal(link);
             }
-            if let PeerMessage::Revision(revision) = message {
-                self.gossip.handle_revision(link, revision);
-                self.blocks.handle_revision(link, revision);
-            }
             self.compare_clocks(link, &message);
             if let Some(peer) = self.peers.handle_message(&mut self.outbox, now, link, message) {
                 self.handle_peer_up(&peer);
@@ -97,6 +93,7 @@ impl Node {
     /// A link has been greeted, and the parts that serve its purpose may use it.
     fn handle_peer_up(&mut self, peer: &Peer) {
         self.clocks.handle_peer_up(peer);
+        self.ask_for_time(peer);
         self.intake.handle_peer_up(peer, self.clock.now);
         if peer.purpose == Purpose::Gossip {
             // Gossip first, or a builder that waits for its peers' pools would not count this one.

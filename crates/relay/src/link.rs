@@ -28,9 +28,6 @@ pub struct Peer {
     pub purpose: Purpose,
     /// Whether the network file lists them as a builder.
     pub is_builder: bool,
-    /// The [`REVISION`](ferro_wire::REVISION) that they have stated, or 0. Only a courier that
-    /// dialled us has stated it by the time the link is up.
-    pub revision: u8,
 }
 
 impl Peer {

@@ -22,12 +22,8 @@ pub use message::Message;
 pub use names::{Contact, LinkId, NodeId, ParseNameError, Purpose};
 pub use time::{Clock, Moment};
 
-/// The version of the wire format, which both ends state in their greeting.
-pub const VERSION: u16 = 1;
-
-/// Which messages of that version this node knows. A node ends a link over a kind that is new to it,
-/// so one that a revision added goes only to a [`Peer`](crate::Peer) that has stated that revision.
-pub const REVISION: u8 = 2;
+/// The version of the wire format. Both ends state it in their greeting, and refuse any other.
+pub const VERSION: u16 = 2;
 
 /// No message is longer. This holds the heaviest package, and bounds what one frame can make a
 /// node buffer.

@@ -54,7 +54,7 @@ impl Message {
         counter.0
     }
 
-    /// As [`encode`](Self::encode), in fewer bytes, for a peer that has said that it can read them.
+    /// As [`encode`](Self::encode), in fewer bytes.
     pub fn encode_compact(&self, bytes: &mut Vec<u8>) {
         let start = bytes.len();
         self.write_compact(bytes);

@@ -7,17 +7,11 @@ use crate::{Contact, NodeId, Purpose, Reader, WireError, Writer};
 /// The most contacts in one message, and so the most that one answer can put in an address book.
 pub const MAX_CONTACTS: usize = 24;
 
-/// The upper three bytes of the `Pong` that stands for `Revision`. We never ping with such a number.
-const REVISION_MARK: u32 = 0x0072_6576;
-
 /// A message about the link itself, or about whom else to link to.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PeerMessage {
     /// The dialler's first message, and the other end's way of accepting it.
     Hello(Hello),
-    /// The sender's [`REVISION`](crate::REVISION), which a dialler states and the other end
-    /// answers. It is written as a `Pong` that nobody asked for, which an older node ignores.
-    Revision(u8),
     /// The link is about to be closed on purpose, and should not be restored.
     Goodbye(GoodbyeReason),
     /// Asks for a [`Pong`](Self::Pong) with the same number.
@@ -82,10 +76,7 @@ impl PeerMessage {
                 _ => return Err(WireError::Invalid("goodbye")),
             }),
             2 => Self::Ping(reader.u32()?),
-            3 => match reader.u32()? {
-                number if number >> 8 == REVISION_MARK => Self::Revision(number as u8),
-                number => Self::Pong(number),
-            },
+            3 => Self::Pong(reader.u32()?),
             4 => Self::WantContacts,
             5 => Self::Contacts(reader.list(MAX_CONTACTS, read_contact)?),
             6 => Self::AskTime(reader.u64()?),
@@ -104,7 +95,6 @@ impl PeerMessage {
             Self::Goodbye(goodbye) => writer.u8(1).u8(*goodbye as u8),
             Self::Ping(nonce) => writer.u8(2).u32(*nonce),
             Self::Pong(nonce) => writer.u8(3).u32(*nonce),
-            Self::Revision(revision) => writer.u8(3).u32(REVISION_MARK << 8 | u32::from(*revision)),
             Self::WantContacts => writer.u8(4),
             Self::Contacts(contacts) => writer.u8(5).list(contacts, write_contact),
             Self::AskTime(unix_ms) => writer.u8(6).u64(*unix_ms),
@@ -151,7 +141,6 @@ mod tests {
                 insists: true,
             }),
             PeerMessage::Goodbye(GoodbyeReason::Duplicate),
-            PeerMessage::Revision(1),
             PeerMessage::Ping(5),
             PeerMessage::Pong(u32::MAX),
             PeerMessage::WantContacts,

@@ -300,7 +300,7 @@ impl Hands {
             return self.act(LinkAction::Close { link, reason });
         };
         let hello = Hello {
-            version: wire::VERSION,
+            version: ferro_wire::VERSION,
             network: self.brief.settings.membership.network.id,
             purpose: if *used_for == Use::Courier { Purpose::Courier } else { Purpose::Gossip },
             listen_port: self.brief.settings.membership.listen_port,

@@ -132,8 +132,7 @@ fn fetch(relay: &mut End, pool: &Pool, block: Block, stages: &mut Stages) -> usi
     for end in [&mut peer, &mut *relay] {
         let (id, address) = (NodeId([0; 32]), ([127, 0, 0, 1], 1).into());
         let (direction, purpose) = (Direction::Outbound, Purpose::Gossip);
-        let peer =
-            Peer { link: LINK, id, address, direction, purpose, is_builder: false, revision: 0 };
+        let peer = Peer { link: LINK, id, address, direction, purpose, is_builder: false };
         end.drive(now, 0, |blocks, context| blocks.handle_peer_up(&peer, context));
     }
     let (best, mut received_bytes) = (relay.chain.best_block(), 0);

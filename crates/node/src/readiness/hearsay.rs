@@ -37,7 +37,7 @@ impl Node {
         let builders = words.iter().map(|it| it.id).collect();
         let roll = Roll { builders, height: self.best_height() };
         for peer in self.peers.iter().map(|it| it.peer) {
-            if peer.is_builder && peer.revision > 1 {
+            if peer.is_builder {
                 self.blocks.send_roll(peer.link, &roll, &mut self.outbox);
             }
         }

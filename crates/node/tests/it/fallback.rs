@@ -372,8 +372,7 @@ fn subscribing_does_not_get_a_courier_paused_in_a_flood() {
     let mut rig = Rig::new(network(1, 0, 30_000_000, true), 1);
     run_ms(&mut rig, 20_000);
     let subscribe = |rig: &mut Rig| {
-        let revision = PeerMessage::Revision(ferro_wire::REVISION).into();
-        let messages = [revision, CourierMessage::WantArrivals(true).into()];
+        let messages = [CourierMessage::WantArrivals(true).into()];
         let link = rig.say_as_stranger(0, Purpose::Courier, messages);
         run_ms(rig, 0);
         link

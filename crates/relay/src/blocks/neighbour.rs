@@ -48,7 +48,6 @@ const MAX_LAG: u32 = 4;
 pub(super) struct Neighbour {
     pub(super) direction: Direction,
     pub(super) is_builder: bool,
-    pub(super) revision: u8,
     opened_at: Moment,
     /// Whether it says that it is ready.
     pub(super) is_caught_up: bool,
@@ -103,7 +102,6 @@ impl Neighbour {
         Self {
             direction: peer.direction,
             is_builder: peer.is_builder,
-            revision: peer.revision,
             opened_at: now,
             is_caught_up: false,
             claim: None,

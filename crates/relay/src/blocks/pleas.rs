@@ -16,8 +16,6 @@ use super::neighbour::Neighbour;
 use super::{Blocks, Context, Misbehaviour};
 use crate::budget::Budget;
 
-/// The revision of the wire that has pleas.
-const REVISION: u8 = 2;
 /// The least time between a builder's pleas, and after which it repeats one that has brought nothing.
 const GAP: Duration = Duration::from_secs(1);
 const REPEAT_AFTER: Duration = Duration::from_secs(20);
@@ -101,17 +99,12 @@ impl Trail {
 }
 
 impl Blocks {
-    /// A peer has stated its revision of the wire.
-    pub fn handle_revision(&mut self, link: LinkId, revision: u8) {
-        self.neighbours.entry(link).and_modify(|it| it.revision = revision);
-    }
-
     /// Has a builder plead, if a peer has pruned the next block that it lacks and no other has it. Says when to
     /// look again.
     pub fn plead(&mut self, key: &BuilderKey, unix_ms: u64, context: &mut Context<'_>) -> Moment {
         let (chain, tree, now) = (&*context.chain, context.chain.tree(), context.now);
         let gaps = self.neighbours.values().filter_map(|peer| {
-            let tip = peer.better_block(chain).filter(|_| peer.revision >= REVISION)?;
+            let tip = peer.better_block(chain)?;
             let base = tree.last_ancestor(tip, |id| tree[id].is_complete());
             let next = tree.ancestor(tip, tree[base].height() + 1);
             (tree[next].height() <= peer.pruned_height).then_some((tree[tip].height(), next))
@@ -145,10 +138,7 @@ impl Blocks {
         let is_new = |last: &Trail| plea.unix_ms > last.unix_ms && last.allowance.left(now) > 0;
         // A builder that could go back would have the same blocks fetched again and again.
         let is_onward = |last: &Trail| tree[base].height() >= tree[last.base].height();
-        if plea.unix_ms / 1_000 < oldest_s
-            || self.neighbours[&link].revision < REVISION
-            || !last.is_none_or(|it| is_new(it) && is_onward(it))
-        {
+        if plea.unix_ms / 1_000 < oldest_s || !last.is_none_or(|it| is_new(it) && is_onward(it)) {
             return Ok(());
         }
         if !plea.is_genuine(chain.params()) {
@@ -177,9 +167,8 @@ impl Blocks {
         if is_kept {
             return;
         }
-        let can_help = |link: LinkId, peer: &Neighbour| {
-            Some(link) != from && peer.revision >= REVISION && peer.is_past(next, chain)
-        };
+        let can_help =
+            |link: LinkId, peer: &Neighbour| Some(link) != from && peer.is_past(next, chain);
         let able = || self.neighbours.iter().filter(|(link, peer)| can_help(**link, peer));
         trail.tried.retain(|tried| able().any(|(link, _)| link == tried));
         let last = trail.tried.last().copied();

@@ -61,7 +61,7 @@ impl Blocks {
         self.neighbours.iter().map(|(link, peer)| (*link, &peer.their_roll))
     }
 
-    /// Says the same to a peer of revision 2 or later, unless it has been told.
+    /// Says the same to a peer, unless it has been told.
     pub fn send_roll(&mut self, link: LinkId, roll: &Roll, outbox: &mut Outbox) {
         if let Some(peer) = self.neighbours.get_mut(&link).filter(|it| it.our_roll != *roll) {
             peer.our_roll = roll.clone();

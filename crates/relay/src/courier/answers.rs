@@ -23,7 +23,7 @@ pub(super) struct Answers {
     /// For each parcel, by its place: the [`second`] in which it was last said to be held, or 0.
     held: Vec<u32>,
     refusals: BTreeMap<ParcelId, (Box<Refusal>, Moment)>,
-    /// Absent until the builder has shown that it knows checks.
+    /// Absent until the builder has said where its count of lapses starts.
     vouching: Option<Vouching>,
     floor: Priority,
 }
@@ -80,7 +80,8 @@ impl Answers {
         id.priority < self.floor && self.refusals.get(&id).map_or(is_full, is_recent)
     }
 
-    pub(super) fn knows_checks(&self) -> bool {
+    /// Whether the builder has greeted this link with its count of lapses.
+    pub(super) fn is_greeted(&self) -> bool {
         self.vouching.is_some()
     }
 

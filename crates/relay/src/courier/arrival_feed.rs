@@ -3,18 +3,18 @@
 //! That lets a node check that its payments arrive by gossip without naming them: every subscriber
 //! gets the same summary, of everyone's transactions. See [`DeliveryMonitor`](super::DeliveryMonitor).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_pool::{Change, RemoveCause};
-use ferro_wire::courier::{Arrivals, CourierMessage, MAX_TXS, Summary, start_of};
+use ferro_wire::courier::{CourierMessage, MAX_TXS, Summary, start_of};
 use ferro_wire::{Fingerprint, LinkId, Message, Moment, prefix_of};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Outbox, Peer};
+use crate::Outbox;
 
 /// The time that one summary covers.
 pub(super) const PERIOD: Duration = Duration::from_secs(1);
@@ -35,11 +35,10 @@ pub struct ArrivalFeed {
     arrived: Vec<(u64, u64)>,
     /// The prefixes of what has left, each with how many had arrived by then.
     left: BTreeMap<u32, usize>,
-    /// The latest summaries, oldest first, for revision 0 and for any later.
-    history: VecDeque<[Message; 2]>,
+    /// The latest summaries, oldest first.
+    history: VecDeque<Message>,
     next_summary: Moment,
-    /// Each with the form that it reads.
-    subscribers: BTreeMap<LinkId, usize>,
+    subscribers: BTreeSet<LinkId>,
     /// Those that have yet to get the latest summary, and when to go on with them.
     rest: Option<(Bound<LinkId>, Moment)>,
     rng: ChaCha8Rng,
@@ -53,7 +52,7 @@ impl ArrivalFeed {
             left: BTreeMap::new(),
             history: VecDeque::new(),
             next_summary: now + PERIOD,
-            subscribers: BTreeMap::new(),
+            subscribers: BTreeSet::new(),
             rest: None,
             rng: ChaCha8Rng::from_seed(seed),
         }
@@ -80,22 +79,20 @@ impl ArrivalFeed {
     /// Returns their bytes.
     pub fn subscribe(
         &mut self,
-        peer: &Peer,
+        link: LinkId,
         insists: bool,
         max_bytes: usize,
         outbox: &mut Outbox,
     ) -> usize {
-        let (link, form) = (peer.link, usize::from(peer.revision > 0));
-        if self.subscribers.contains_key(&link) {
+        if self.subscribers.contains(&link) {
             return 0;
         }
         if self.subscribers.len() >= if insists { SUBSCRIBERS } else { SPARE_SUBSCRIBERS } {
-            outbox.send(link, CourierMessage::Arrivals(Arc::new(Arrivals::NO_ROOM)));
+            outbox.send(link, CourierMessage::NoRoom);
             return 0;
         }
-        self.subscribers.insert(link, form);
-        let mut history =
-            Vec::from_iter(self.history.iter().filter(|_| insists).map(|it| &it[form]));
+        self.subscribers.insert(link);
+        let mut history = Vec::from_iter(self.history.iter().filter(|_| insists));
         let bytes = |history: &[&Message]| history.iter().map(|it| it.encoded_len()).sum();
         while bytes(&history) > max_bytes {
             history.remove(0);
@@ -106,7 +103,7 @@ impl ArrivalFeed {
 
     /// Whether a link gets summaries.
     pub fn serves(&self, link: LinkId) -> bool {
-        self.subscribers.contains_key(&link)
+        self.subscribers.contains(&link)
     }
 
     /// A link wants no more summaries, or is gone.
@@ -127,31 +124,27 @@ impl ArrivalFeed {
         let start = self.rest.take().map_or(Bound::Unbounded, |(start, _)| start);
         if start == Bound::Unbounded {
             self.next_summary = now + PERIOD;
-            let forms = self.summarize();
-            self.history.push_back(forms);
+            let summary = self.summarize();
+            self.history.push_back(summary);
             self.history.drain(..self.history.len().saturating_sub(HISTORY));
         }
         let latest = self.history.back().expect("a round starts by making a summary");
         let mut links = self.subscribers.range((start, Bound::Unbounded));
-        for (link, form) in links.by_ref().take(SENT_AT_ONCE.0) {
-            outbox.send(*link, latest[*form].clone());
+        for link in links.by_ref().take(SENT_AT_ONCE.0) {
+            outbox.send(*link, latest.clone());
         }
-        self.rest = links.next().map(|(link, _)| (Bound::Included(*link), now + SENT_AT_ONCE.1));
+        self.rest = links.next().map(|link| (Bound::Included(*link), now + SENT_AT_ONCE.1));
     }
 
-    fn summarize(&mut self) -> [Message; 2] {
+    fn summarize(&mut self) -> Message {
         let (arrived, left) = (std::mem::take(&mut self.arrived), std::mem::take(&mut self.left));
         let has_stayed = |(at, (start, _)): &(usize, &(u64, u64))| {
             left.len() <= MAX_TXS && left.get(&(*start as u32)).is_none_or(|before| before <= at)
         };
         let digests: Vec<u64> =
             arrived.iter().enumerate().filter(has_stayed).map(|it| it.1.1).collect();
-        let starts: Vec<u64> = arrived.iter().map(|it| it.0).collect();
         let salt = self.rng.random();
         let summary = Summary::new(&digests, left.into_keys().collect(), salt);
-        [
-            CourierMessage::Arrivals(Arc::new(Arrivals::new(&starts, salt))).into(),
-            CourierMessage::Summary(Arc::new(summary)).into(),
-        ]
+        CourierMessage::Summary(Arc::new(summary)).into()
     }
 }

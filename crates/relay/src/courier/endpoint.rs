@@ -13,7 +13,7 @@ use super::circles::Circles;
 use super::watches::{MAX_TXIDS, Watches};
 use crate::intake::{Arrival, Intake, Origin, Outcome, Verdict, receiving_ops};
 use crate::parts::{childless, connected_parts};
-use crate::{CloseReason, Outbox, Peer};
+use crate::{CloseReason, Outbox};
 
 /// Reading a request and writing its receipt, in the intake's operations.
 const REQUEST_OPS: u64 = 600;
@@ -84,11 +84,9 @@ impl Endpoint {
         Self { offers, tokens: 0, watches, circles, reorganizations: 0, stats }
     }
 
-    /// Tells a sender that has dialled us that it may send checks, if it knows of them.
-    pub fn handle_peer_up(&self, peer: &Peer, outbox: &mut Outbox) {
-        if peer.revision > 0 {
-            self.send_checked(peer.link, 0, outbox);
-        }
+    /// Tells a sender that has dialled us where our count of lapses starts.
+    pub fn handle_peer_up(&self, link: LinkId, outbox: &mut Outbox) {
+        self.send_checked(link, 0, outbox);
     }
 
     /// Blocks have been undone. What was held in them has no watch.
@@ -111,7 +109,6 @@ impl Endpoint {
     ) {
         match message {
             CourierMessage::Offer(id, txs) if cx.is_ready => self.submit(link, id, &txs, cx),
-            CourierMessage::Ask(id, txids) if cx.is_ready => self.answer_ask(link, id, txids, cx),
             CourierMessage::Check(questions) => self.answer_check(link, &questions, cx),
             CourierMessage::Circle(names) => {
                 self.circles.join(link, names);
@@ -121,7 +118,6 @@ impl Endpoint {
             CourierMessage::Ended(ending) => self.pass_on(link, &ending, cx),
             // A pool that is behind the chain would refuse good packages and hold spent ones.
             CourierMessage::Offer(id, txs) => self.postpone(link, id, receiving_ops(&txs), cx),
-            CourierMessage::Ask(id, txids) => self.postpone(link, id, txids.len() as u64, cx),
             _ => cx.outbox.close(link, CloseReason::Misbehaved("an answer from a sender")),
         }
     }
@@ -240,7 +236,7 @@ impl Endpoint {
     }
 
     /// No package has more childless members than can be watched. Without this bound, each of thousands
-    /// of links could have 512 txids kept, or looked up on the disk, for one request.
+    /// of links could have 512 txids kept for one request.
     fn refuse_oversized(
         &mut self,
         link: LinkId,
@@ -252,24 +248,6 @@ impl Endpoint {
         let detail = format!("over {MAX_TXIDS} of its transactions have no child");
         let refusal = Refusal::new(Reason::PackageTooManyTransactions, detail);
         cx.outbox.send(link, CourierMessage::Receipt(id, Answer::refused(&refusal)));
-        Self::charge(link, ops, cx);
-    }
-
-    fn answer_ask(
-        &mut self,
-        link: LinkId,
-        id: ParcelId,
-        txids: Vec<Txid>,
-        cx: &mut EndpointContext<'_>,
-    ) {
-        let ops = TXID_OPS * txids.len() as u64;
-        if txids.len() > MAX_TXIDS {
-            return self.refuse_oversized(link, id, ops, cx);
-        } else if is_held(&txids, cx) {
-            self.answer_holding(link, id, txids, cx);
-        } else {
-            cx.outbox.send(link, CourierMessage::Receipt(id, Answer::Lacking));
-        }
         Self::charge(link, ops, cx);
     }
 

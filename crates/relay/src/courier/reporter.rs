@@ -39,8 +39,6 @@ pub struct Reporter {
 
 #[derive(Debug)]
 struct Subscriber {
-    /// An older node would end the link over a tip, or over fellows.
-    revision: u8,
     /// What it was last told.
     tip: Option<BuildersTip>,
     fellows: Option<BuilderSet>,
@@ -54,10 +52,10 @@ impl Subscriber {
         report: Report,
         outbox: &mut Outbox,
     ) {
-        if self.revision >= 1 && self.tip.replace(tip) != Some(tip) {
+        if self.tip.replace(tip) != Some(tip) {
             outbox.send(link, CourierMessage::Tip(tip));
         }
-        if self.revision >= 2 && self.fellows.replace(fellows) != Some(fellows) {
+        if self.fellows.replace(fellows) != Some(fellows) {
             outbox.send(link, CourierMessage::Fellows(fellows));
         }
         outbox.send(link, CourierMessage::Prices(report));
@@ -69,14 +67,13 @@ impl Reporter {
     pub fn subscribe(
         &mut self,
         link: LinkId,
-        revision: u8,
         state: Option<(&Pool, BuildersTip)>,
         outbox: &mut Outbox,
     ) {
         if self.subscribers.contains_key(&link) {
             return outbox.close(link, CloseReason::Misbehaved("it asked for prices twice"));
         }
-        let mut subscriber = Subscriber { revision, tip: None, fellows: None };
+        let mut subscriber = Subscriber { tip: None, fellows: None };
         if let Some((pool, tip)) = state {
             // The newcomer is told what the others were, so that one comparison serves for all.
             let report = self.last_round.map_or_else(|| Report::of(pool), |(report, _)| report);
@@ -198,7 +195,7 @@ mod tests {
         let mut pool = Pool::new(limits, Arc::new(AcceptAllVerifier), 1);
         let (mut reporter, mut now) = (Reporter::default(), Moment::START);
         let links: Vec<_> = (0..4_100).map(LinkId).collect();
-        links.iter().for_each(|&link| reporter.subscribe(link, 0, None, &mut Outbox::default()));
+        links.iter().for_each(|&link| reporter.subscribe(link, None, &mut Outbox::default()));
         run(&mut reporter, &pool, &mut now);
 
         let tx = TxBuilder::new([Utxo::genesis(0)]).pad(3_000).fee_sat(30_000).build();

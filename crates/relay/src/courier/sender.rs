@@ -303,9 +303,8 @@ impl Courier {
                 self.routes[index].handle_summary(&summary, &self.prefixes, &at);
             }
             // The delivery monitor reads the first, and the ladders the second.
-            CourierMessage::Arrivals(_) | CourierMessage::Ended(_) => {}
+            CourierMessage::NoRoom | CourierMessage::Ended(_) => {}
             CourierMessage::Offer(..)
-            | CourierMessage::Ask(..)
             | CourierMessage::Check(_)
             | CourierMessage::Circle(_)
             | CourierMessage::Listen
@@ -382,7 +381,7 @@ impl Courier {
     /// Those of the links whose builders can send summaries.
     pub fn links_with_summaries(&self) -> Vec<BuilderLink> {
         let describe = |(route, &(_, bit)): (&Route, _)| {
-            let link = route.dialer.link().filter(|_| bit != 0 && route.answers.knows_checks())?;
+            let link = route.dialer.link().filter(|_| bit != 0 && route.answers.is_greeted())?;
             Some(BuilderLink {
                 link,
                 bit,

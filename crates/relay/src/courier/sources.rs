@@ -39,7 +39,7 @@ pub struct BuilderLink {
     pub bit: BuilderSet,
     /// Its floor, once it is ready.
     pub floor: Option<Priority>,
-    /// The builders that it has a gossip link to. One of revision 1 does not say.
+    /// The builders that it has a gossip link to. It says so once it is ready.
     pub fellows: Option<BuilderSet>,
     /// Whether the courier needs its summaries too, having more parcels than it may have room to watch.
     pub is_needed: bool,

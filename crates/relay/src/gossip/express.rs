@@ -26,8 +26,8 @@ use std::sync::Arc;
 use ferro_chain::{OutPoint, Tx, Txid};
 use ferro_pool::{PassedAtPrice, Pool};
 use ferro_wire::gossip::{
-    GossipMessage, MAX_ITEMS, MAX_PACKAGE_TXS, MAX_RIVAL_TXS, MAX_SHORT_RIVAL_TXS, Offer, Package,
-    Scope, ShortId, bytes_of, sat_per_kvb,
+    GossipMessage, MAX_ITEMS, MAX_PACKAGE_TXS, MAX_RIVAL_TXS, Offer, Package, Scope, ShortId,
+    bytes_of, sat_per_kvb,
 };
 use ferro_wire::{Fingerprint, MAX_MESSAGE_BYTES, Moment};
 
@@ -90,8 +90,6 @@ struct Link {
     allowance: Budget,
     /// Offers that wait for the allowance to cover a message, at the latest until the tick.
     offers: Vec<Offer>,
-    /// The longest rival that the neighbour can read.
-    most_rival_txs: usize,
 }
 
 struct Outgoing {
@@ -133,15 +131,7 @@ impl Express {
         let is_friend = self.is_builder || neighbour.direction == Direction::Inbound;
         let (per_second, burst) = if is_friend { AS_FRIEND_BYTES } else { AS_STRANGER_BYTES };
         let allowance = Budget::new(per_second, burst, now);
-        self.links.insert(
-            slot,
-            Link { allowance, offers: Vec::new(), most_rival_txs: MAX_SHORT_RIVAL_TXS },
-        );
-    }
-
-    pub(super) fn handle_revision(&mut self, slot: PeerSlot, revision: u8) {
-        self.links[slot].most_rival_txs =
-            if revision < 2 { MAX_SHORT_RIVAL_TXS } else { MAX_RIVAL_TXS };
+        self.links.insert(slot, Link { allowance, offers: Vec::new() });
     }
 
     pub(super) fn remove_peer(&mut self, slot: PeerSlot) {
@@ -236,7 +226,7 @@ impl Express {
             let key = cx.pool.key_of(txid).filter(|_| rival.iter().all(|tx| tx.txid() != *txid));
             let Some(key) = key else { continue };
             let cluster = packing::with_relatives(key, Scope::Cluster, 0, cx.pool);
-            if rival.len() + cluster.len() > self.links[to].most_rival_txs {
+            if rival.len() + cluster.len() > MAX_RIVAL_TXS {
                 break;
             }
             let news: Package = cluster.into_iter().filter(|tx| !rival.contains(tx)).collect();
@@ -361,7 +351,7 @@ impl Express {
         let bytes = bytes_of(&rival) + 2 * u64::from(loser.size());
         let demand = Demand { bytes, wait_bytes: Some(0) };
         let fits = self.links.get(to).is_some_and(|link| link.can_push(demand, cx.clock.now));
-        if fits && rival.len() <= self.links[to].most_rival_txs {
+        if fits && rival.len() <= MAX_RIVAL_TXS {
             self.links[to].allowance.spend(MESSAGE_COST_BYTES + bytes, cx.clock.now);
             common.send(to, GossipMessage::Rival { loser, rival }, cx.outbox);
         }

@@ -253,13 +253,6 @@ impl Gossip {
         self.rivals.pop()
     }
 
-    /// A peer has stated its revision of the wire.
-    pub fn handle_revision(&mut self, link: LinkId, revision: u8) {
-        if let Some(slot) = self.common.neighbours.slot_of(link) {
-            self.express.handle_revision(slot, revision);
-        }
-    }
-
     /// Offers local packages by express on one link, unless a stranger opened it.
     pub fn offer_first(&mut self, link: LinkId, packages: &[Arc<[Tx]>], cx: &mut Context<'_>) {
         let slot = self.common.neighbours.slot_of(link);

@@ -1,8 +1,7 @@
 //! From a finished handshake to a link that is up.
 
-use ferro_wire as wire;
 use ferro_wire::peers::{GoodbyeReason, Hello, PeerMessage};
-use ferro_wire::{Contact, LinkId, Moment, Purpose};
+use ferro_wire::{Contact, LinkId, Moment, Purpose, VERSION};
 
 use super::Peers;
 use super::book::Evidence;
@@ -33,13 +32,7 @@ impl Peers {
         link.stage = if is_courier { Stage::Up } else { Stage::Greeting };
         link.owes_contacts = !is_courier;
         link.hear();
-        let hello = self.hello(peer.purpose, self.dialer.insists(peer.id));
-        let revision = PeerMessage::Revision(wire::REVISION);
-        // A builder wants the revision by the time the link is up. But a transport knows a gossip
-        // link only by its first message.
-        for message in if is_courier { [revision, hello] } else { [hello, revision] } {
-            out.send(id, message);
-        }
+        out.send(id, self.hello(peer.purpose, self.dialer.insists(peer.id)));
         self.stats.greeted += u64::from(is_courier);
         is_courier.then_some(peer)
     }
@@ -53,7 +46,7 @@ impl Peers {
     ) -> Option<Peer> {
         let link = self.links.link(id).filter(|link| link.stage == Stage::Greeting)?;
         let (peer, role, slot) = (link.info.peer, link.role, link.slot);
-        let verdict = if hello.version != wire::VERSION
+        let verdict = if hello.version != VERSION
             || hello.network != self.me.network.id
             || peer.id == self.me.id
             || self.bans.contains(peer.id, now)
@@ -104,6 +97,6 @@ impl Peers {
 
     fn hello(&self, purpose: Purpose, insists: bool) -> PeerMessage {
         let (network, listen_port) = (self.me.network.id, self.me.listen_port);
-        PeerMessage::Hello(Hello { version: wire::VERSION, network, purpose, listen_port, insists })
+        PeerMessage::Hello(Hello { version: VERSION, network, purpose, listen_port, insists })
     }
 }

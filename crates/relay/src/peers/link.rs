@@ -147,8 +147,7 @@ impl Link {
     }
 
     pub(super) fn ping(&mut self, now: Moment, rng: &mut impl Rng) -> PeerMessage {
-        // The top bit keeps the answer from reading as a revision.
-        let nonce = rng.random::<u32>() | 1 << 31;
+        let nonce = rng.random();
         self.ping = Some((nonce, now));
         self.next_measurement = now + MEASURE_EVERY;
         PeerMessage::Ping(nonce)

@@ -30,7 +30,6 @@ mod witnesses;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ferro_wire as wire;
 use ferro_wire::peers::{GoodbyeReason, PeerMessage};
 use ferro_wire::{Contact, LinkId, Moment, Purpose};
 use rand::SeedableRng;
@@ -212,12 +211,6 @@ impl Peers {
             }
             PeerMessage::Ping(nonce) if is_up && link.may_answer() => {
                 out.send(id, PeerMessage::Pong(nonce));
-            }
-            PeerMessage::Revision(revision) => {
-                link.info.peer.revision = revision;
-                if peer.direction == Direction::Inbound && link.may_answer() {
-                    out.send(id, PeerMessage::Revision(wire::REVISION));
-                }
             }
             PeerMessage::Pong(nonce) => link.handle_pong(now, nonce),
             PeerMessage::WantContacts if is_up && link.may_answer() => {
@@ -426,14 +419,6 @@ impl Peers {
 
     fn peer(&self, link: LinkId, remote: Contact, direction: Direction, purpose: Purpose) -> Peer {
         let is_builder = self.me.network.is_builder(remote.id);
-        Peer {
-            link,
-            id: remote.id,
-            address: remote.address,
-            direction,
-            purpose,
-            is_builder,
-            revision: 0,
-        }
+        Peer { link, id: remote.id, address: remote.address, direction, purpose, is_builder }
     }
 }

@@ -20,7 +20,7 @@ pub use self::check::{Checked, MAX_NAMES, MAX_QUESTIONS, Name, Question, start_o
 pub use self::ending::{Ending, MAX_CIRCLE_NAMES, MAX_SEALS, Seal};
 pub use self::parcel_id::{ParcelId, Priority};
 pub use self::report::{BuildersTip, Report};
-pub use self::summary::{Arrivals, MAX_TXS, Summary};
+pub use self::summary::{MAX_TXS, Summary};
 use crate::{Reader, WireError, Writer};
 
 /// The most transactions in a parcel. A package has 64, but saved ancestors come on top.
@@ -30,56 +30,41 @@ pub const MAX_PARCEL_TXS: usize = 512;
 const MAX_CONFLICTS: usize = 128;
 const MAX_DETAIL_BYTES: usize = 256;
 
-/// The name in the `Ask` that stands for `WantPrices` or `WantArrivals`. No parcel has it.
-const NO_PARCEL: ParcelId = ParcelId { priority: Priority(0), serial: u64::MAX };
-
-/// The serials in the `Notice`s that stand for `SlowDown` and `Paused`. No parcel has them.
-const SLOW_DOWN: u64 = u64::MAX;
-const PAUSED: u64 = u64::MAX - 1;
-
-/// A message on a courier link. The builder answers each `Offer` and `Ask` with one `Receipt`.
+/// A message on a courier link. The builder answers each `Offer` with one `Receipt`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CourierMessage {
     /// Please take this package.
     Offer(ParcelId, Arc<[Tx]>),
-    /// Do you hold the package whose childless transactions these are? Only a sender of revision 0 asks so.
-    Ask(ParcelId, Vec<Txid>),
     /// The builder's answer.
     Receipt(ParcelId, Answer),
     /// The last answer is out of date: the package was dropped, or what stood in its way has moved.
     Notice(ParcelId),
     /// The sender has used much of the waste that the builder tolerates. It should send only new parcels
-    /// for this long, in whole milliseconds. It is written as a `Notice`, which an older sender ignores.
+    /// for this long, in whole milliseconds.
     SlowDown(Duration),
-    /// The sender has used all of it, and will not be read for this long. It too is written as a `Notice`.
+    /// The sender has used all of it, and will not be read for this long.
     Paused(Duration),
     /// Please send [`Prices`](Self::Prices) for as long as this link lasts.
-    ///
-    /// A node ends a link over a kind of message that it does not know. So this is written as an `Ask`
-    /// for the txid of all zeros, which a builder that does not report answers harmlessly.
     WantPrices,
     /// What the builder's pool and its next block cost.
     Prices(Report),
     /// The builder is ready, and this is its tip. It comes before the first `Prices` and after each block.
     Tip(BuildersTip),
-    /// Please start, or stop, sending a [`Summary`](Self::Summary) each second. This too is written as an `Ask`, for
-    /// the txid whose bytes are all 1, or all 2.
+    /// Please start, or stop, sending a [`Summary`](Self::Summary) each second.
     WantArrivals(bool),
-    /// Please start sending them if you have room to spare. Only a builder that has named its fellows is asked so.
+    /// Please start sending them if you have room to spare.
     Listen,
     /// The builders that this one has a gossip link to. It comes before the first `Prices`, and when it changes.
     Fellows(BuilderSet),
-    /// What has entered the builder's pool in the last second, for revision 0. Any later one gets this
-    /// only to say that there is no room for it.
-    Arrivals(Arc<Arrivals>),
+    /// The builder has too many subscribers, and will send no summaries.
+    NoRoom,
     /// What has entered and left the builder's pool in the last second.
     Summary(Arc<Summary>),
     /// Which of these parcels are in your pool?
     Check(Vec<Question>),
-    /// The answer to the oldest `Check`. The first on each link answers none, and says that they may come.
+    /// The answer to the oldest `Check`. The first on each link answers none: it starts the count of lapses.
     Checked(Checked),
-    /// These are the names of my circle. It counts as an empty `Check`, and only a builder that has named its
-    /// fellows is told so.
+    /// These are the names of my circle. It counts as an empty `Check`.
     Circle(Vec<u64>),
     /// From a sender, it counts as the same, and is for the rest of its circle. From a builder, it is theirs.
     Ended(Ending),
@@ -90,8 +75,6 @@ pub enum CourierMessage {
 pub enum Answer {
     /// All of it is in the builder's pool or chain.
     Holding,
-    /// Some of it is not. Only an `Ask` is answered so.
-    Lacking,
     /// The builder's pool refused it.
     Refused(Box<Refusal>),
     /// It was not judged, because the builder is catching up or its endpoint is crowded.
@@ -119,7 +102,6 @@ impl Answer {
     fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         match reader.u8()? {
             0 => Ok(Self::Holding),
-            1 => Ok(Self::Lacking),
             2 => {
                 let reason = Reason::from_code(reader.u8()?).ok_or(WireError::Invalid("reason"))?;
                 let shortfall_sat = Some(reader.varint()?).filter(|sat| *sat > 0);
@@ -128,7 +110,7 @@ impl Answer {
                 let detail = str::from_utf8(&detail).map_err(|_| WireError::Invalid("text"))?;
                 Ok(Self::from_parts(reason, detail, conflicts, shortfall_sat))
             }
-            3 => Ok(Self::Later),
+            1 => Ok(Self::Later),
             _ => Err(WireError::Invalid("answer")),
         }
     }
@@ -136,7 +118,6 @@ impl Answer {
     fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
         match self {
             Self::Holding => writer.u8(0),
-            Self::Lacking => writer.u8(1),
             Self::Refused(refusal) => writer
                 .u8(2)
                 .u8(refusal.reason.code())
@@ -144,7 +125,7 @@ impl Answer {
                 .list(&refusal.conflicts, Writer::txid)
                 .varint(refusal.detail.len() as u64)
                 .bytes(refusal.detail.as_bytes()),
-            Self::Later => writer.u8(3),
+            Self::Later => writer.u8(1),
         }
     }
 }
@@ -152,12 +133,24 @@ impl Answer {
 impl CourierMessage {
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         Ok(match reader.u8()? {
+            0 => {
+                let id = ParcelId::read(reader)?;
+                let txs = reader.list(MAX_PARCEL_TXS, Reader::tx)?;
+                if txs.is_empty() {
+                    return Err(WireError::Invalid("empty package"));
+                }
+                Self::Offer(id, txs.into())
+            }
+            1 => Self::WantPrices,
+            2 => Self::Receipt(ParcelId::read(reader)?, Answer::read(reader)?),
+            3 => Self::Notice(ParcelId::read(reader)?),
             4 => Self::Prices(read_report(reader)?),
-            5 => Self::Arrivals(Arc::new(Arrivals::read(reader)?)),
+            5 => Self::NoRoom,
             6 => {
                 let hash = BlockHash::from_byte_array(reader.array()?);
                 Self::Tip(BuildersTip { hash, height: reader.u32()? })
             }
+            7 => Self::WantArrivals(reader.flag()?),
             8 => Self::Summary(Arc::new(Summary::read(reader)?)),
             9 => Self::Check(reader.list(MAX_QUESTIONS, Question::read)?),
             10 => Self::Checked(Checked { held: reader.u16()?, lapses: reader.varint()? }),
@@ -165,49 +158,18 @@ impl CourierMessage {
             12 => Self::Listen,
             13 => Self::Ended(Ending::read(reader)?),
             14 => Self::Circle(reader.list(MAX_CIRCLE_NAMES, Reader::u64)?),
-            kind => Self::read_of_parcel(kind, reader)?,
+            15 => Self::SlowDown(Duration::from_millis(reader.u32()?.into())),
+            16 => Self::Paused(Duration::from_millis(reader.u32()?.into())),
+            kind => return Err(WireError::UnknownKind(kind)),
         })
-    }
-
-    /// Reads a kind that starts with a parcel's name.
-    fn read_of_parcel(kind: u8, reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        let id = ParcelId::read(reader)?;
-        match kind {
-            0 => Ok(Self::Offer(id, some(reader.list(MAX_PARCEL_TXS, Reader::tx)?)?.into())),
-            1 => {
-                let txids = some(reader.list(MAX_PARCEL_TXS, Reader::txid)?)?;
-                let is_all = |byte| id == NO_PARCEL && txids == [Txid::from_byte_array([byte; 32])];
-                Ok(match (0..3).find(|byte| is_all(*byte)) {
-                    Some(0) => Self::WantPrices,
-                    Some(byte) => Self::WantArrivals(byte == 1),
-                    None => Self::Ask(id, txids),
-                })
-            }
-            2 => Ok(Self::Receipt(id, Answer::read(reader)?)),
-            3 => {
-                let span = Duration::from_millis(id.priority.0.into());
-                Ok(match id.serial {
-                    SLOW_DOWN => Self::SlowDown(span),
-                    PAUSED => Self::Paused(span),
-                    _ => Self::Notice(id),
-                })
-            }
-            _ => Err(WireError::UnknownKind(kind)),
-        }
     }
 
     pub(crate) fn write(&self, writer: &mut impl Writer) {
         match self {
             Self::Offer(id, txs) => id.write(writer.u8(0)).list(txs, Writer::tx),
-            Self::Ask(id, txids) => id.write(writer.u8(1)).list(txids, Writer::txid),
-            Self::WantPrices => {
-                NO_PARCEL.write(writer.u8(1)).list(&[Txid::all_zeros()], Writer::txid)
-            }
-            Self::WantArrivals(is_wanted) => {
-                let txid = Txid::from_byte_array([if *is_wanted { 1 } else { 2 }; 32]);
-                NO_PARCEL.write(writer.u8(1)).list(&[txid], Writer::txid)
-            }
-            Self::Arrivals(arrivals) => arrivals.write(writer.u8(5)),
+            Self::WantPrices => writer.u8(1),
+            Self::WantArrivals(is_wanted) => writer.u8(7).flag(*is_wanted),
+            Self::NoRoom => writer.u8(5),
             Self::Summary(summary) => summary.write(writer.u8(8)),
             Self::Check(questions) => writer.u8(9).list(questions, Question::write),
             Self::Checked(Checked { held, lapses }) => writer.u8(10).u16(*held).varint(*lapses),
@@ -217,8 +179,8 @@ impl CourierMessage {
             Self::Circle(names) => writer.u8(14).list(names, |writer, it| writer.u64(*it)),
             Self::Receipt(id, answer) => answer.write(id.write(writer.u8(2))),
             Self::Notice(id) => id.write(writer.u8(3)),
-            Self::SlowDown(span) => write_span(writer.u8(3), *span).varint(SLOW_DOWN),
-            Self::Paused(span) => write_span(writer.u8(3), *span).varint(PAUSED),
+            Self::SlowDown(span) => write_span(writer.u8(15), *span),
+            Self::Paused(span) => write_span(writer.u8(16), *span),
             Self::Tip(tip) => writer.u8(6).bytes(tip.hash.as_ref()).u32(tip.height),
             Self::Prices(report) => write_report(writer.u8(4), report),
         };
@@ -254,8 +216,4 @@ fn read_feerate(reader: &mut Reader<'_>) -> Result<FeeRate, WireError> {
         (Ok(fee), Ok(size @ 1..)) => Ok(FeeRate::new(fee, size)),
         _ => Err(WireError::Invalid("feerate")),
     }
-}
-
-fn some<T>(items: Vec<T>) -> Result<Vec<T>, WireError> {
-    if items.is_empty() { Err(WireError::Invalid("empty package")) } else { Ok(items) }
 }

@@ -8,24 +8,16 @@ pub const MAX_TXS: usize = 16_384;
 /// A list of `n` arrivals hashes them to `n` times 2 to this power values. So it seems to hold one in
 /// 262,144 of those that it does not, and each takes about three bytes.
 const SPARSENESS_BITS: u32 = 18;
-/// The same for a subscriber of revision 0.
-const OLD_SPARSENESS_BITS: u32 = 12;
 
 /// One second of a builder's pool.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Summary {
-    /// By wtxid, so that a heavier twin does not stand in. None of them has left since.
-    arrivals: Arrivals,
-    /// The prefixes of the txids that left without confirming.
-    departures: Numbers,
-}
-
-/// Some transactions that entered a pool. A subscriber of revision 0 gets these alone, by txid.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Arrivals {
     /// It is drawn once the second is over, so nobody can make one transaction stand in for another.
     salt: u64,
-    hashes: Numbers,
+    /// Hashes of wtxids, so that a heavier twin does not stand in. None of them has left since.
+    arrivals: Numbers,
+    /// The prefixes of the txids that left without confirming.
+    departures: Numbers,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,15 +32,18 @@ impl Summary {
     /// Lists as many of the `digests` as fit.
     pub fn new(digests: &[u64], departures: Vec<u32>, salt: u64) -> Self {
         let listed = &digests[..digests.len().min(MAX_TXS)];
-        let arrivals = Arrivals::hashing(listed, salt, SPARSENESS_BITS);
-        Self { arrivals, departures: Numbers::new(departures) }
+        let hashes = listed.iter().map(|digest| hash(*digest, salt, listed.len()));
+        Self {
+            salt,
+            arrivals: Numbers::new(hashes.collect()),
+            departures: Numbers::new(departures),
+        }
     }
 
     /// Whether it lists the transaction whose wtxid starts so.
     pub fn has_arrived(&self, digest: u64) -> bool {
-        let Arrivals { salt, hashes } = &self.arrivals;
-        let hashes = hashes.sorted.as_deref().unwrap_or_default();
-        hashes.binary_search(&hash(digest, *salt, hashes.len(), SPARSENESS_BITS)).is_ok()
+        let hashes = self.arrivals.sorted.as_deref().unwrap_or_default();
+        hashes.binary_search(&hash(digest, self.salt, hashes.len())).is_ok()
     }
 
     /// Absent if there were too many to list.
@@ -62,35 +57,15 @@ impl Summary {
     }
 
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        Ok(Self { arrivals: Arrivals::read(reader)?, departures: Numbers::read(reader)? })
+        Ok(Self {
+            salt: reader.u64()?,
+            arrivals: Numbers::read(reader)?,
+            departures: Numbers::read(reader)?,
+        })
     }
 
     pub(crate) fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
-        self.departures.write(self.arrivals.write(writer))
-    }
-}
-
-impl Arrivals {
-    /// What a builder sends in place of summaries when it has too many subscribers.
-    pub const NO_ROOM: Self =
-        Self { salt: 0, hashes: Numbers { sorted: Some(Vec::new()), gaps: Vec::new() } };
-
-    /// Of the transactions whose txids start so.
-    pub fn new(starts: &[u64], salt: u64) -> Self {
-        Self::hashing(starts, salt, OLD_SPARSENESS_BITS)
-    }
-
-    fn hashing(names: &[u64], salt: u64, bits: u32) -> Self {
-        let hashes = names.iter().map(|name| hash(*name, salt, names.len(), bits));
-        Self { salt, hashes: Numbers::new(hashes.collect()) }
-    }
-
-    pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        Ok(Self { salt: reader.u64()?, hashes: Numbers::read(reader)? })
-    }
-
-    pub(crate) fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
-        self.hashes.write(writer.u64(self.salt))
+        self.departures.write(self.arrivals.write(writer.u64(self.salt)))
     }
 }
 
@@ -127,7 +102,7 @@ impl Numbers {
     }
 }
 
-fn hash(name: u64, salt: u64, count: usize, bits: u32) -> u32 {
-    let range = (count as u64) << bits;
+fn hash(name: u64, salt: u64, count: usize) -> u32 {
+    let range = (count as u64) << SPARSENESS_BITS;
     (((name.wrapping_mul(salt | 1) >> 32) * range) >> 32) as u32
 }

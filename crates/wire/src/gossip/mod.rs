@@ -16,20 +16,8 @@ pub const MAX_ITEMS: usize = 2048;
 pub const MAX_PACKAGE_TXS: usize = 64;
 /// The most transactions of a rival: three full clusters. It bounds the work of judging one.
 pub const MAX_RIVAL_TXS: usize = 3 * MAX_PACKAGE_TXS;
-/// The most that revision 1 reads, since a rival then travels as a package with the loser twice at its end.
-pub const MAX_SHORT_RIVAL_TXS: usize = MAX_PACKAGE_TXS - 2;
 /// The most digests in [`GossipMessage::Complete`]: a package, and the cluster that it would join.
 pub const MAX_HAVE: usize = 128;
-
-/// Starts an announcement that is a [`GossipMessage::Express`].
-const EXPRESS_MARK: Offer =
-    Offer { id: ShortId { prefix: 0, tag: 0 }, feerate: Magnitude(0), size: Magnitude(0) };
-
-/// The id of the one offer in an announcement that is a [`GossipMessage::Invite`].
-const INVITE_MARK: ShortId = ShortId { prefix: 0, tag: 1 };
-
-/// The one offer in an announcement that is a [`GossipMessage::Behind`].
-const BEHIND_MARK: Offer = Offer { id: ShortId { prefix: 0, tag: 2 }, ..EXPRESS_MARK };
 
 /// Transactions that travel and are judged together.
 pub type Package = SmallVec<[Tx; 2]>;
@@ -82,8 +70,6 @@ pub enum GossipMessage {
     Deliver(Vec<Package>),
     /// The receiver may send this many more bytes of [`Eager`](Self::Eager) packages. Zero withdraws
     /// all earlier invitations.
-    ///
-    /// It is written as an offer that pays nothing, which an earlier version ignores.
     Invite(Magnitude),
     /// Packages that the sender has just accepted, each with the offer that would have brought it, and
     /// whether that would have been made [again](Self::Announce).
@@ -91,9 +77,6 @@ pub enum GossipMessage {
     /// A package that was not asked for.
     Push(Package),
     /// Answers a package that came by express, and that lost to a conflict.
-    ///
-    /// For the reason given at [`Express`](Self::Express), a short one is written as a push of the rival
-    /// followed by the loser twice. An earlier version sees that it has the last member, and drops it.
     Rival {
         /// The transaction that the refused package was about.
         loser: Tx,
@@ -101,13 +84,8 @@ pub enum GossipMessage {
         rival: Package,
     },
     /// Offers on the express path, which the receiver passes on once it has them, as it would a push.
-    ///
-    /// A node ends a link over a kind of message that it does not know. So this is written as an
-    /// announcement whose first offer is all zeros, which an earlier version takes for a plain one.
     Express(Vec<Offer>),
     /// The sender, or a node on its route to the builders, cannot fetch all that it is offered.
-    ///
-    /// It is written as an offer that pays nothing, which an earlier version ignores.
     Behind,
     /// Answers a [`Behind`](Self::Behind): recent offers once more, each with a rank.
     Shortlist(Vec<Offer>),
@@ -191,20 +169,9 @@ impl GossipMessage {
         Ok(match reader.u8()? {
             0 => Self::Open(Salt(reader.u64()?)),
             1 => Self::Floor { sat_per_kvb: reader.varint()? },
-            2 => match (reader.flag()?, reader.list(MAX_ITEMS, read_offer)?) {
-                (false, offers) if offers.first() == Some(&EXPRESS_MARK) => {
-                    Self::Express(offers[1..].to_vec())
-                }
-                (false, offers)
-                    if matches!(
-                        offers[..],
-                        [Offer { id: INVITE_MARK, feerate: Magnitude(0), .. }]
-                    ) =>
-                {
-                    Self::Invite(offers[0].size)
-                }
-                (false, offers) if offers == [BEHIND_MARK] => Self::Behind,
-                (again, offers) => Self::Announce { again, offers },
+            2 => Self::Announce {
+                again: reader.flag()?,
+                offers: reader.list(MAX_ITEMS, read_offer)?,
             },
             3 => {
                 Self::Fetch { whole_chunks: reader.flag()?, ids: reader.list(MAX_ITEMS, read_id)? }
@@ -215,15 +182,7 @@ impl GossipMessage {
                 have: reader.list(MAX_HAVE, Reader::u64)?,
             },
             5 => Self::Deliver(reader.list(MAX_ITEMS, read_package)?),
-            6 => {
-                let package = read_package(reader)?;
-                match &package[..] {
-                    [rival @ .., loser, again] if loser == again => {
-                        Self::Rival { loser: loser.clone(), rival: rival.into() }
-                    }
-                    _ => Self::Push(package),
-                }
-            }
+            6 => Self::Push(read_package(reader)?),
             7 => Self::SyncPool {
                 start: one_of(reader, [PageStart::Next, PageStart::Top, PageStart::Peek])?,
                 limit: reader.u16()?,
@@ -242,12 +201,13 @@ impl GossipMessage {
                 Ok((read_offer(reader)?, read_package(reader)?, reader.flag()?))
             })?),
             13 => Self::Shortlist(reader.list(MAX_ITEMS, read_offer)?),
-            14 => match (reader.tx()?, reader.list(MAX_RIVAL_TXS, Reader::tx)?) {
-                (loser, rival) if rival.len() > MAX_SHORT_RIVAL_TXS => {
-                    Self::Rival { loser, rival: rival.into() }
-                }
-                _ => return Err(WireError::Invalid("length of a long rival")),
+            14 => Self::Rival {
+                loser: reader.tx()?,
+                rival: reader.list(MAX_RIVAL_TXS, Reader::tx)?.into(),
             },
+            15 => Self::Express(reader.list(MAX_ITEMS, read_offer)?),
+            16 => Self::Invite(Magnitude(reader.u8()?)),
+            17 => Self::Behind,
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -264,29 +224,19 @@ impl GossipMessage {
                 .flag(*scope == Scope::Cluster)
                 .list(have, |writer, digest| writer.u64(*digest)),
             Self::Deliver(packages) => writer.u8(5).list(packages, write_package),
-            &Self::Invite(size) => {
-                let offer = Offer { id: INVITE_MARK, feerate: Magnitude(0), size };
-                writer.u8(2).flag(false).list(&[offer], write_offer)
-            }
+            Self::Invite(size) => writer.u8(16).u8(size.0),
             Self::Eager(packages) => {
                 writer.u8(12).list(packages, |writer, (offer, package, again)| {
                     write_package(write_offer(writer, offer), package).flag(*again)
                 })
             }
             Self::Push(package) => write_package(writer.u8(6), package),
-            Self::Rival { loser, rival } if rival.len() > MAX_SHORT_RIVAL_TXS => {
-                writer.u8(14).tx(loser).list(rival, Writer::tx)
-            }
-            Self::Rival { loser, rival } => {
-                write_package(writer.u8(6), &rival.iter().chain([loser; 2]).cloned().collect())
-            }
+            Self::Rival { loser, rival } => writer.u8(14).tx(loser).list(rival, Writer::tx),
             Self::SyncPool { start, limit, height } => {
                 writer.u8(7).u8(*start as u8).u16(*limit).u32(*height)
             }
-            Self::Express(offers) => {
-                writer.u8(2).flag(false).list(&[&[EXPRESS_MARK], &offers[..]].concat(), write_offer)
-            }
-            Self::Behind => writer.u8(2).flag(false).list(&[BEHIND_MARK], write_offer),
+            Self::Express(offers) => writer.u8(15).list(offers, write_offer),
+            Self::Behind => writer.u8(17),
             Self::Shortlist(offers) => writer.u8(13).list(offers, write_offer),
             Self::Undone { tip } => writer.u8(10).u64(*tip),
             Self::Vacant(coins) => {
@@ -350,7 +300,7 @@ mod tests {
     #[test]
     fn a_rival_of_any_length_survives_the_wire() {
         let tx = |coin| TxBuilder::new([Utxo::genesis(coin as u32)]).build();
-        for length in [1, MAX_SHORT_RIVAL_TXS, MAX_SHORT_RIVAL_TXS + 1, MAX_RIVAL_TXS] {
+        for length in [0, 1, MAX_PACKAGE_TXS, MAX_RIVAL_TXS] {
             let rival =
                 GossipMessage::Rival { loser: tx(0), rival: (1..=length).map(tx).collect() };
             let (message, mut bytes) = (Message::from(rival), Vec::new());
@@ -360,12 +310,24 @@ mod tests {
     }
 
     #[test]
-    fn a_short_rival_has_no_long_form() {
+    fn no_content_makes_one_kind_read_as_another() {
         let tx = TxBuilder::new([Utxo::genesis(0)]).build();
-        for length in [0, MAX_SHORT_RIVAL_TXS] {
-            let mut bytes = vec![1, 14];
-            bytes.tx(&tx).list(&vec![tx.clone(); length], Writer::tx);
-            assert!(Message::decode(&bytes).is_err(), "{length}");
+        let offer = |tag| Offer {
+            id: ShortId { prefix: 0, tag },
+            feerate: Magnitude(0),
+            size: Magnitude(0),
+        };
+        let announce = |tag| GossipMessage::Announce { again: false, offers: vec![offer(tag)] };
+        let others = [
+            GossipMessage::Push(vec![tx; 3].into()),
+            GossipMessage::Express(vec![offer(0)]),
+            GossipMessage::Invite(Magnitude(9)),
+            GossipMessage::Behind,
+        ];
+        for message in (0..3).map(announce).chain(others).map(Message::from) {
+            let mut bytes = Vec::new();
+            message.encode(&mut bytes);
+            assert_eq!(Message::decode(&bytes), Ok(message));
         }
     }
 }

@@ -9,7 +9,7 @@ use cpu_time::ThreadTime;
 use ferro_chain::Tx;
 use ferro_node::{Input, Output};
 use ferro_relay::LinkAction;
-use ferro_wire::courier::{CourierMessage, ParcelId, Priority};
+use ferro_wire::courier::{CourierMessage, MAX_NAMES, MAX_QUESTIONS, ParcelId, Priority, Question};
 use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, PageEnd, Salt, Scope, ShortId};
 use ferro_wire::peers::PeerMessage;
 use ferro_wire::{LinkId, MAX_MESSAGE_BYTES, Message, Purpose};
@@ -131,7 +131,11 @@ impl Trial {
             0 | 1 => {
                 CourierMessage::Offer(PARCEL, bulk::package(pooled, 512, choices).into()).into()
             }
-            2 => CourierMessage::Ask(PARCEL, held().take(count).map(Tx::txid).collect()).into(),
+            2 => {
+                let txs = Vec::from_iter(held().take(count).cloned());
+                let questions = txs.chunks(MAX_NAMES).filter_map(|txs| Question::new(PARCEL, txs));
+                CourierMessage::Check(questions.take(MAX_QUESTIONS).collect()).into()
+            }
             3 => match choices.below(4) {
                 0 => CourierMessage::WantPrices.into(),
                 1 => CourierMessage::WantArrivals(choices.flag()).into(),

@@ -11,7 +11,7 @@ pub(crate) mod cost;
 mod host;
 mod links;
 mod puppet;
-mod revisions;
+mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -121,7 +121,7 @@ impl World {
             19..22 => self.meddle(choices),
             22 if action >= 192 => self.connect_eager_stranger(index, choices),
             22 => self.connect_stranger(index, choices),
-            24..28 if action >= 224 => self.speak_revised(choices),
+            24..28 if action >= 224 => self.speak_upkeep(choices),
             23..28 => self.speak(choices),
             28..31 => self.answer(choices),
             _ => self.forge_block(choices),

@@ -8,7 +8,7 @@ use ferro_chain::{Block, BlockHash, BuilderKey, ChainView, Draft, Script, Tip, T
 use ferro_linearize::{Band, FeeRate};
 use ferro_pool::{MAX_VACANCIES, Reason, Refusal};
 use ferro_wire::blocks::{BlockMessage, BlockRequest, BlockResponse};
-use ferro_wire::courier::{Answer, CourierMessage, ParcelId, Priority, Report};
+use ferro_wire::courier::{Answer, CourierMessage, ParcelId, Priority, Question, Report};
 use ferro_wire::gossip::{
     GossipMessage, Magnitude, Offer, Package, PageEnd, PageStart, Salt, Scope, ShortId,
 };
@@ -101,12 +101,12 @@ impl World {
                 let response = self.serve(&request).unwrap_or(BlockResponse::Unavailable);
                 BlockMessage::Response(response).into()
             }
-            Message::Courier(CourierMessage::Offer(id, _) | CourierMessage::Ask(id, _)) => {
+            Message::Courier(CourierMessage::Offer(id, _)) => {
                 CourierMessage::Receipt(id, self.receipt(choices)).into()
             }
             Message::Courier(CourierMessage::WantPrices) => prices(choices).into(),
             Message::Gossip(said) => self.answer_gossip(said, choices)?.into(),
-            said => self.answer_revised(&said, choices)?,
+            said => self.answer_upkeep(&said, choices)?,
         })
     }
 
@@ -293,7 +293,7 @@ impl World {
             0 => CourierMessage::Notice(id),
             1 => CourierMessage::Receipt(id, self.receipt(choices)),
             2 | 3 => {
-                CourierMessage::Ask(id, self.wallet.old(choices).iter().map(Tx::txid).collect())
+                CourierMessage::Check(Vec::from_iter(Question::new(id, &self.wallet.old(choices))))
             }
             _ => CourierMessage::Offer(id, self.wallet.package(choices).into()),
         }
@@ -302,8 +302,7 @@ impl World {
     fn receipt(&self, choices: &mut Choices) -> Answer {
         match (choices.below(6), Reason::from_code(choices.byte() % 64)) {
             (0, _) => Answer::Holding,
-            (1, _) => Answer::Lacking,
-            (2, _) | (_, None) => Answer::Later,
+            (1 | 2, _) | (_, None) => Answer::Later,
             (_, Some(reason)) => Answer::Refused(Box::new(Refusal {
                 conflicts: self.wallet.old(choices).iter().map(Tx::txid).collect(),
                 shortfall_sat: Some(choices.number()),

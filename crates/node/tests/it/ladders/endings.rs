@@ -3,7 +3,7 @@
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_node::{Call, GivenStamp, Import, LadderSubmission, Mark, Stamp, Submission};
 use ferro_wire::Purpose;
-use ferro_wire::courier::{CourierMessage, Ending, ParcelId, Priority, Seal};
+use ferro_wire::courier::{CourierMessage, Ending, ParcelId, Priority, Question, Seal};
 
 use super::FAR_DEADLINE;
 use super::world::{BLOCK_VBYTES, World};
@@ -147,7 +147,7 @@ fn a_stranger_who_watches_the_rung_does_not_keep_word_of_its_ending_out() {
     for builder in 0..BUILDERS {
         let ask = |serial| {
             let id = ParcelId { priority: Priority(0), serial };
-            CourierMessage::Ask(id, vec![world.rungs[0].txid()]).into()
+            CourierMessage::Check(Vec::from_iter(Question::new(id, &world.rungs[..1]))).into()
         };
         world.rig.say_as_stranger(builder, Purpose::Courier, Vec::from_iter((0..16).map(ask)));
     }

@@ -66,7 +66,6 @@ impl Net {
                 direction,
                 purpose: Purpose::Gossip,
                 is_builder: self.nodes[from + to - node].is_builder,
-                revision: ferro_wire::REVISION,
             };
             self.drive(node, |blocks, context| blocks.handle_peer_up(&peer, context));
         }

@@ -161,7 +161,7 @@ impl Route {
 
     pub(super) fn offer_payment(&mut self, id: ParcelId, parcel_count: usize) {
         let is_burst = self.in_flight() - self.repeats.unanswered() >= BURST;
-        if is_burst && self.answers.knows_checks() && self.burst.len() < MAX_QUEUED {
+        if is_burst && self.burst.len() < MAX_QUEUED {
             self.burst.insert(id);
         } else {
             self.offer_at_once(id, parcel_count);
@@ -216,18 +216,17 @@ impl Route {
         at: &RouteContext<'_>,
     ) -> bool {
         let Some(request) = self.offers.remove(&id) else { return false };
-        let (bytes, is_repeat) = (request.bytes, request.repeat.is_some());
+        let bytes = request.bytes;
         self.end_request(request, at.now);
         let Some(parcel) = at.parcels.get(&id) else { return false };
         // New parcels are sent even when the budget is spent. They must not run up so much debt
         // that repeats stop for long.
-        let is_in_vain = answer != Answer::Holding || is_repeat && !self.answers.knows_checks();
-        if is_in_vain && self.waste.solvent_at() <= at.now + REST {
+        if answer != Answer::Holding && self.waste.solvent_at() <= at.now + REST {
             self.waste.spend(bytes, at.now);
         }
         match answer {
             Answer::Holding => self.note_held(id, parcel, at.now),
-            Answer::Lacking | Answer::Later => {
+            Answer::Later => {
                 self.handle_notice(id, parcel);
                 false
             }
@@ -247,10 +246,13 @@ impl Route {
         answer: Checked,
         at: &RouteContext<'_>,
     ) -> Vec<ParcelId> {
+        let is_greeting = !self.answers.is_greeted();
         if self.answers.note_lapses(answer.lapses, at.now) {
             self.rounds.handle_lapse(at.parcels.len());
         }
-        let Some((ids, request)) = self.checks.pop_front() else { return Vec::new() };
+        let Some((ids, request)) = self.checks.pop_front_if(|_| !is_greeting) else {
+            return Vec::new();
+        };
         if request.repeat.is_none() {
             self.backlog.note_probe_answered();
         } else if ids.is_empty() {
@@ -363,7 +365,7 @@ impl Route {
         let timers = [
             (self.in_flight() > 0, self.owes_since + PATIENCE),
             (!self.is_stuck, self.stuck_at()),
-            (self.answers.knows_checks(), self.backlog.tests_at()),
+            (true, self.backlog.tests_at()),
             (self.is_stuck, self.dialer.may_replace_at()),
             (!self.resting.is_empty(), self.rest_ends_at),
             (self.may_send_aside(), self.repeats.resume_at()),
@@ -431,8 +433,7 @@ impl Route {
     }
 
     fn checks_resume_at(&self) -> Moment {
-        let budget = if self.answers.knows_checks() { &self.asking } else { &self.waste };
-        budget.solvent_at().max(self.repeats.resume_at())
+        self.asking.solvent_at().max(self.repeats.resume_at())
     }
 
     fn has_room(&self, window: Window) -> bool {

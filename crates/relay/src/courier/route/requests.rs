@@ -25,16 +25,11 @@ impl Route {
             }
         }
         while self.has_room(window) {
-            // No room is left to probes until the builder has shown that it knows them.
-            let waiting = if self.answers.knows_checks() { self.fresh.len() } else { 1 };
-            let may_offer = self.backlog.has_room(waiting);
+            let may_offer = self.backlog.has_room(self.fresh.len());
             let next =
                 self.wanted.pop_first().or_else(|| may_offer.then(|| self.fresh.pop_first())?);
             let Some(id) = next else { break };
             self.offer(link, id, false, at);
-        }
-        if !self.answers.knows_checks() {
-            return;
         }
         while self.wanted.is_empty() && self.backlog.may_probe(self.fresh.len()) {
             self.probe(link, at);
@@ -92,9 +87,6 @@ impl Route {
             let is_wanted =
                 |it: &&Parcel| !self.offers.contains_key(&id) && !self.answers.is_done(id, it);
             let Some(parcel) = at.parcels.get(&id).filter(is_wanted) else { continue };
-            if !self.answers.knows_checks() {
-                return self.offer(link, id, true, at);
-            }
             let Some(question) = Question::new(id, &parcel.contents.txs) else {
                 self.again.insert(id);
                 continue;

@@ -31,10 +31,8 @@ impl Network {
         let Builder { endpoint, intake, pool, .. } = &mut self.builders[0];
         let (now, view, outbox) = (self.now, &self.chain, &mut Outbox::default());
         for serial in 0..3_200 {
-            let ask = CourierMessage::Ask(
-                ParcelId { serial, ..FIRST },
-                others.iter().map(Tx::txid).collect(),
-            );
+            let question = Question::new(ParcelId { serial, ..FIRST }, &others);
+            let ask = CourierMessage::Check(Vec::from_iter(question));
             let mut cx = EndpointContext { now, intake, pool, view, is_ready: true, outbox };
             endpoint.handle_message(LinkId(CROWD.start), ask, &mut cx);
         }
@@ -261,14 +259,13 @@ fn a_besieged_intake_that_reads_promptly_does_not_hold_rescues_back() {
     }
 }
 
-/// The link is still taken for slow, and this builder knows no checks.
+/// The link is still taken for slow.
 #[test]
-fn rescues_reach_a_slow_builder_that_comes_back_with_its_older_program() {
+fn rescues_reach_a_slow_builder_that_has_restarted() {
     let mut network = Network::new(1, &Settings::default());
     network.builders[0].reads_every = Duration::from_millis(1_500);
     network.send_known(3);
     network.restart(0);
-    network.builders[0].revision = 0;
     network.run_ms(10_000);
     (200..300).for_each(|coin| _ = network.send(coin.into(), &payment(coin, 1_000)));
     network.assert_rescue_arrives_within(500);

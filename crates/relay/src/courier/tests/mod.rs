@@ -28,8 +28,6 @@ struct Builder {
     intake: Intake,
     pool: Pool,
     link: Option<LinkId>,
-    /// The lower of its own and its senders'.
-    revision: u8,
     is_ready: bool,
     is_frozen: bool,
     /// Whether dials go unanswered.
@@ -68,7 +66,6 @@ impl Builder {
             intake,
             pool,
             link: None,
-            revision: ferro_wire::REVISION,
             is_ready: true,
             is_frozen: false,
             is_crowded: false,
@@ -83,11 +80,10 @@ impl Builder {
     fn open(&mut self, link: LinkId, now: Moment) -> Option<LinkAction> {
         let (id, address) = (NodeId([0; 32]), ([127, 0, 0, 1], 1).into());
         let (direction, purpose) = (Direction::Inbound, Purpose::Courier);
-        let revision = self.revision;
-        let peer = Peer { link, id, address, direction, purpose, is_builder: false, revision };
+        let peer = Peer { link, id, address, direction, purpose, is_builder: false };
         let mut outbox = Outbox::default();
         self.intake.handle_peer_up(&peer, now);
-        self.endpoint.handle_peer_up(&peer, &mut outbox);
+        self.endpoint.handle_peer_up(link, &mut outbox);
         outbox.poll()
     }
 
@@ -444,7 +440,7 @@ fn notices_to_a_crowd_leave_in_slices() {
     builder.pool.submit(&held, &view, Options::default()).unwrap();
     for link in (0..1_000).map(LinkId) {
         builder.open(link, Moment::START);
-        let ask = CourierMessage::Ask(FIRST, vec![held[0].txid()]);
+        let ask = CourierMessage::Check(Vec::from_iter(Question::new(FIRST, &held)));
         builder.step(Some((link, ask)), &view, Moment::START);
     }
     builder.pool.submit(&payment(0, 9_000), &view, Options::default()).unwrap();

@@ -15,18 +15,14 @@ impl Network {
 }
 
 #[test]
-fn a_silent_loss_is_mended_whatever_the_builders_revision() {
-    for revision in [0, 1] {
-        let mut network = Network::new(1, &Settings::default());
-        network.restart(0);
-        network.builders[0].revision = revision;
-        let id = network.send(0, &rescue(10_000, 1));
-        network.run_ms(60_000);
-        assert_eq!(network.holding(id), 1);
-        network.builders[0].pool = Builder::new().pool;
-        network.run_ms(4_000);
-        assert_eq!((network.builders[0].pool.len(), network.holding(id)), (2, 1));
-    }
+fn a_silent_loss_is_mended() {
+    let mut network = Network::new(1, &Settings::default());
+    let id = network.send(0, &rescue(10_000, 1));
+    network.run_ms(60_000);
+    assert_eq!(network.holding(id), 1);
+    network.builders[0].pool = Builder::new().pool;
+    network.run_ms(4_000);
+    assert_eq!((network.builders[0].pool.len(), network.holding(id)), (2, 1));
 }
 
 #[test]

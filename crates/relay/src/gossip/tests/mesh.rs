@@ -121,7 +121,6 @@ impl Mesh {
                 direction,
                 purpose: Purpose::Gossip,
                 is_builder: them < self.builders,
-                revision: ferro_wire::REVISION,
             };
             if us < self.members.len() {
                 self.members[us].intake.handle_peer_up(&peer, self.now);

@@ -74,15 +74,8 @@ impl Rig {
         let (link, mut id, address) =
             (self.outbox.new_link(), NodeId([0; 32]), ([127, 0, 0, 1], 1).into());
         id.0[..8].copy_from_slice(&identity.to_le_bytes());
-        let peer = Peer {
-            link,
-            id,
-            address,
-            direction: Direction::Inbound,
-            purpose,
-            is_builder: false,
-            revision: ferro_wire::REVISION,
-        };
+        let peer =
+            Peer { link, id, address, direction: Direction::Inbound, purpose, is_builder: false };
         self.intake.handle_peer_up(&peer, self.now);
         if purpose == Purpose::Gossip { Origin::Gossip(link) } else { Origin::Courier(link) }
     }

@@ -1,13 +1,13 @@
-//! The messages that revisions have added to the wire, as the fuzzer says them.
+//! The messages about clocks, pleas, checks and summaries, as the fuzzer says them.
 
 use ferro_chain::{BuilderKey, GENESIS_TXID, Plea, Tx};
+use ferro_wire::Message;
 use ferro_wire::blocks::{BlockMessage, Roll};
 use ferro_wire::courier::{
     BuildersTip, Checked, CourierMessage, Ending, ParcelId, Priority, Question, Seal, Summary,
 };
 use ferro_wire::gossip::GossipMessage;
 use ferro_wire::peers::PeerMessage;
-use ferro_wire::{Message, REVISION};
 
 use super::World;
 use super::host::{PUPPET_BUILDER, contact, secret};
@@ -15,7 +15,7 @@ use crate::choices::Choices;
 
 impl World {
     /// Says a few of them unasked, on any link.
-    pub(super) fn speak_revised(&mut self, choices: &mut Choices) {
+    pub(super) fn speak_upkeep(&mut self, choices: &mut Choices) {
         let Some(end) = self.pick_link(choices, |_| true) else { return };
         let family = choices.below(4);
         for _ in 0..=choices.below(4) {
@@ -29,8 +29,8 @@ impl World {
         }
     }
 
-    /// Answers what a node says only to a peer of a later revision.
-    pub(super) fn answer_revised(&self, said: &Message, choices: &mut Choices) -> Option<Message> {
+    /// Answers one of them.
+    pub(super) fn answer_upkeep(&self, said: &Message, choices: &mut Choices) -> Option<Message> {
         Some(match said {
             Message::Peer(PeerMessage::AskTime(asked_ms)) => {
                 PeerMessage::Time { asked_ms: *asked_ms, unix_ms: self.any_time(choices) }.into()
@@ -46,10 +46,8 @@ impl World {
     }
 
     fn clock_message(&self, choices: &mut Choices) -> PeerMessage {
-        match choices.below(5) {
-            0 | 1 => PeerMessage::Revision(REVISION),
-            2 => PeerMessage::Revision(choices.byte()),
-            3 => PeerMessage::AskTime(self.any_time(choices)),
+        match choices.below(2) {
+            0 => PeerMessage::AskTime(self.any_time(choices)),
             _ => PeerMessage::Time {
                 asked_ms: self.any_time(choices),
                 unix_ms: self.any_time(choices),
@@ -69,7 +67,7 @@ impl World {
             0 => GossipMessage::Behind.into(),
             1 => GossipMessage::Shortlist(self.offers(choices)).into(),
             2 => {
-                let (txs, length) = (self.wallet.package(choices), 63 + choices.below(130));
+                let (txs, length) = (self.wallet.package(choices), choices.below(193));
                 let rival = txs.into_iter().cycle().take(length).collect();
                 match self.wallet.old(choices).pop() {
                     Some(loser) => GossipMessage::Rival { loser, rival }.into(),
@@ -106,7 +104,8 @@ impl World {
     }
 
     fn builders_message(&self, choices: &mut Choices) -> CourierMessage {
-        match choices.below(5) {
+        match choices.below(6) {
+            5 => CourierMessage::NoRoom,
             4 => self.ending(choices),
             0 => checked(choices),
             1 => CourierMessage::Fellows(choices.number().into()),
