@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use ferro_chain::hashing::sha256;
 use ferro_wire::peers::{Hello, PeerMessage};
-use ferro_wire::{self, Message, Purpose};
+use ferro_wire::{Message, Purpose};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use ring::hmac;
 use ring::signature::{Ed25519KeyPair, KeyPair};

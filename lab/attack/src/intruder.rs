@@ -12,7 +12,7 @@ use ferro_wire::blocks::BlockMessage;
 use ferro_wire::courier::{CourierMessage, ParcelId, Priority};
 use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, Package, PageEnd, Salt, ShortId};
 use ferro_wire::peers::{GoodbyeReason, Hello, PeerMessage};
-use ferro_wire::{self, Clock, Contact, LinkId, Message, Moment, Purpose};
+use ferro_wire::{Clock, Contact, LinkId, Message, Moment, Purpose};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -8,7 +8,6 @@ use ferro_relay::Direction;
 use ferro_relay::gossip::PeerStats;
 use ferro_relay::peers::PeerInfo;
 use ferro_transport::Traffic;
-use ferro_wire as wire;
 use ferro_wire::Purpose;
 use serde_json::{Value, json};
 
@@ -96,7 +95,7 @@ fn getnetworkinfo(node: &Node, _: Gauges) -> Outcome {
     let rest = json!({
         "version": CORE_VERSION,
         "subversion": SUBVERSION,
-        "protocolversion": wire::VERSION,
+        "protocolversion": ferro_wire::VERSION,
         "localservices": SERVICES,
         "localservicesnames": SERVICE_NAMES,
         "localrelay": true,
@@ -157,7 +156,7 @@ impl Link {
             "bytessent": self.traffic.sent_bytes,
             "bytesrecv": self.traffic.received_bytes,
             "conntime": unix_time().saturating_sub(self.age).as_secs(),
-            "version": wire::VERSION,
+            "version": ferro_wire::VERSION,
             "inbound": is_inbound,
             "connection_type": connection_type,
             "node_id": peer.id,
