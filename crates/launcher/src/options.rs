@@ -3,8 +3,9 @@
 use clap::ArgAction;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use ferro_daemon::config::{GROUP_SIZES, NetworkFile, Override};
-use ferro_relay::{Contact, peers};
+use ferro_relay::peers;
 use ferro_transport::Latency;
+use ferro_wire::Contact;
 
 use super::NetworkError;
 

@@ -9,6 +9,8 @@ mod codec;
 pub mod courier;
 mod fingerprint;
 pub mod gossip;
+pub mod group;
+pub mod heartbeat;
 mod lane;
 mod message;
 mod names;

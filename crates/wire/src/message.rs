@@ -4,6 +4,8 @@ use crate::blocks::BlockMessage;
 use crate::codec::{ByteCounter, Compactor};
 use crate::courier::{Answer, CourierMessage};
 use crate::gossip::GossipMessage;
+use crate::group::GroupMessage;
+use crate::heartbeat::HeartbeatMessage;
 use crate::peers::PeerMessage;
 use crate::{Lane, MAX_MESSAGE_BYTES, Reader, WireError, Writer};
 
@@ -21,6 +23,10 @@ pub enum Message {
     Block(BlockMessage),
     /// Packages for a builder, and its receipts.
     Courier(CourierMessage),
+    /// The builders' signed word of their tips and prices.
+    Heartbeat(HeartbeatMessage),
+    /// What the members of a group say to each other.
+    Group(GroupMessage),
 }
 
 impl Message {
@@ -36,6 +42,8 @@ impl Message {
             1 => Self::Gossip(GossipMessage::read(&mut reader)?),
             2 => Self::Block(BlockMessage::read(&mut reader)?),
             3 => Self::Courier(CourierMessage::read(&mut reader)?),
+            4 => Self::Heartbeat(HeartbeatMessage::read(&mut reader)?),
+            5 => Self::Group(GroupMessage::read(&mut reader)?),
             _ => return Err(WireError::UnknownKind(family)),
         };
         reader.finish()?;
@@ -76,7 +84,8 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Block(message) => message.lane(),
-            Self::Peer(_) | Self::Gossip(_) | Self::Courier(_) => Lane::Urgent,
+            Self::Group(message) => message.lane(),
+            Self::Peer(_) | Self::Gossip(_) | Self::Courier(_) | Self::Heartbeat(_) => Lane::Urgent,
         }
     }
 
@@ -103,7 +112,9 @@ impl Message {
         match self {
             Self::Gossip(message) => message.write(Compactor::new(writer).u8(COMPACT | 1)),
             Self::Courier(message) => message.write(Compactor::new(writer).u8(COMPACT | 3)),
-            Self::Peer(_) | Self::Block(_) => self.write(writer),
+            Self::Peer(_) | Self::Block(_) | Self::Heartbeat(_) | Self::Group(_) => {
+                self.write(writer)
+            }
         }
     }
 
@@ -113,6 +124,8 @@ impl Message {
             Self::Gossip(message) => message.write(writer.u8(1)),
             Self::Block(message) => message.write(writer.u8(2)),
             Self::Courier(message) => message.write(writer.u8(3)),
+            Self::Heartbeat(message) => message.write(writer.u8(4)),
+            Self::Group(message) => message.write(writer.u8(5)),
         }
     }
 }
@@ -138,5 +151,17 @@ impl From<BlockMessage> for Message {
 impl From<CourierMessage> for Message {
     fn from(message: CourierMessage) -> Self {
         Self::Courier(message)
+    }
+}
+
+impl From<HeartbeatMessage> for Message {
+    fn from(message: HeartbeatMessage) -> Self {
+        Self::Heartbeat(message)
+    }
+}
+
+impl From<GroupMessage> for Message {
+    fn from(message: GroupMessage) -> Self {
+        Self::Group(message)
     }
 }

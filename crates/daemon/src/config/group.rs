@@ -2,8 +2,8 @@
 
 use std::collections::HashSet;
 
-use ferro_relay::NodeId;
 use ferro_relay::peers::MAX_ADDED;
+use ferro_wire::NodeId;
 use serde::Deserialize;
 
 use super::{ConfigError, NodeAddress, Source};

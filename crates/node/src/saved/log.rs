@@ -1,6 +1,6 @@
 //! The log that a group's members share, as saved packages see it.
 
-use ferro_relay::NodeId;
+use ferro_wire::NodeId;
 
 /// Puts entries in one order on every member. It does not look inside them.
 ///

@@ -179,11 +179,13 @@ mod tests {
                 let LinkAction::Send { link, message } = action else { panic!("{action:?}") };
                 let mut bytes = Vec::new();
                 message.encode(&mut bytes);
-                let Ok(Message::Courier(CourierMessage::Prices(report))) = Message::decode(&bytes)
-                else {
-                    panic!("{message:?}")
-                };
-                sent.push((link, report, *now));
+                match Message::decode(&bytes) {
+                    Ok(Message::Courier(CourierMessage::Prices(report))) => {
+                        sent.push((link, report, *now))
+                    }
+                    Ok(Message::Courier(CourierMessage::Tip(_) | CourierMessage::Fellows(_))) => {}
+                    _ => panic!("{message:?}"),
+                }
             }
         }
         sent
