@@ -139,7 +139,7 @@ impl Saved {
         };
         reconciler.ladders.set_height(chain.tip().height);
         let calls = Calls::new(loader::load(&mut reconciler, chain)?, settings, seed);
-        calls::salvage::end_again(&mut reconciler, chain)?;
+        calls::stamped::salvage::end_again(&mut reconciler, chain)?;
         let schedule = Schedule::new(if settings.restore { settings.rechecks_per_s } else { 0 });
         Ok(Self { reconciler, calls, schedule, questions: HeldQuestions::default() })
     }

@@ -6,9 +6,9 @@ use ferro_chain::{Tx, Txid};
 use ferro_pool::Standing;
 use ferro_wire::courier::Priority;
 
-use super::relations::{Caller, Relations, repeat_of};
 use super::request::{AbandonError, LadderSubmission, LadderVerdict, Submission};
-use super::stamping::{Stamping, relate};
+use super::stamped::search::{Caller, Relations, repeat_of};
+use super::stamped::stamping::{Stamping, relate};
 use crate::saved::ancestors::{find_tx, missing_from, parents, pooled_tx, recently_confirmed};
 use crate::saved::catalog::RecordSlot;
 use crate::saved::context::{ClientPackage, Context, worst_chunk};

@@ -4,17 +4,14 @@
 //! nothing, and no peer hears of a package that a crash could lose. Many calls are between those steps
 //! at once, and the [`mod@line`] keeps related ones in order.
 
-mod commit;
+mod apply;
 mod draft;
-mod import;
 mod line;
 mod pairing;
 mod quota;
-mod relations;
 pub(super) mod request;
-pub(super) mod salvage;
 mod sizes;
-mod stamping;
+pub(super) mod stamped;
 
 use std::collections::VecDeque;
 
@@ -33,13 +30,13 @@ use super::record::RecordKind;
 use super::records::Records;
 use super::settings::SavedSettings;
 use crate::{CallId, Reply, StorageError, WriteId};
-use commit::{commit, revise_note};
+use apply::{commit, revise_note};
 use draft::{Draft, Stop, Then, ancestors_kept_out};
 use line::{CallQueue, Ticket};
 use pairing::{Paired, Pairing};
-use relations::{Caller, Relations};
 use request::{AbandonError, ImportOutcome, LadderVerdict, Request, Sequence};
-use stamping::{Stamper, Stamping};
+use stamped::search::{Caller, Relations};
+use stamped::stamping::{Stamper, Stamping};
 
 /// The most times that a ladder's note is rewritten before the reply, in case the price keeps
 /// moving. After that the reply goes first, and the note follows.
@@ -504,7 +501,7 @@ fn draft(
         Request::Submit(it) => Draft::package(it, is_lone, stamping, reconciler, cx),
         Request::Ladder(it) => Draft::ladder(it, ancestors, stamping, reconciler, cx),
         Request::Abandon(txid) => Draft::abandonment(txid, stamping, reconciler, cx),
-        Request::Import(it) => import::draft(*it, reconciler, cx),
+        Request::Import(it) => stamped::import::draft(*it, reconciler, cx),
     }
 }
 

@@ -1,7 +1,7 @@
 //! How much of the disk new records may take.
 
 use super::draft::{Draft, Then};
-use super::relations::Handle;
+use super::stamped::search::Handle;
 use crate::StorageError;
 use crate::saved::catalog::Entry;
 use crate::saved::record::RecordKind;

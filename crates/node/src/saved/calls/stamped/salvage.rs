@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ferro_chain::{ChainView, OutPoint, Txid};
 use ferro_pool::blockers::Subject;
 
-use super::relations::{CROWD, Relations, value_at_start};
+use super::search::{CROWD, Relations, value_at_start};
 use crate::StorageError;
 use crate::saved::catalog::RecordSlot;
 use crate::saved::census::{Census, SALVAGE_MARK};

@@ -2,12 +2,12 @@
 
 use std::cmp::Reverse;
 
-use super::draft::{Draft, Stop, Then, imported_progress};
-use super::relations::{Caller, Relations, repeat_of};
-use super::request::ImportOutcome;
+use super::search::{Caller, Relations, repeat_of};
 use super::stamping::relate;
 use crate::Reply;
 use crate::saved::ancestors::{find_tx, missing_from};
+use crate::saved::calls::draft::{Draft, Stop, Then, imported_progress};
+use crate::saved::calls::request::ImportOutcome;
 use crate::saved::catalog::{RecordSlot, State};
 use crate::saved::context::Context;
 use crate::saved::disk::format::{Body, Note};
@@ -18,7 +18,7 @@ use crate::saved::reconciler::{Reconciler, at_least_made};
 use crate::saved::record::{Record, RecordKind, Terms};
 use crate::saved::transfer::Import;
 
-pub(super) fn draft(
+pub(in crate::saved::calls) fn draft(
     Import { mut body, mut note, is_awaited }: Import,
     reconciler: &Reconciler,
     cx: &Context<'_>,

@@ -21,7 +21,7 @@ use crate::saved::records::Records;
 use crate::saved::supersede::{supersedes, telling_coins};
 
 /// A coin that this many records spend is not worth counting further.
-pub(super) const CROWD: usize = 8;
+pub(in crate::saved::calls) const CROWD: usize = 8;
 /// A call is shown more earlier spenders of its coins than this without their being read. Else every
 /// bump after a restart would read a whole loop of bumps with fresh coins.
 const MAX_UNSEEN_READS: usize = 16;
@@ -31,7 +31,7 @@ const MAX_INHERITED: usize = 192;
 
 /// Who stamped a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Caller {
+pub(in crate::saved::calls) enum Caller {
     /// Nobody, so it is later than all that this node holds, and always takes effect.
     Node,
     /// It is told of what it has not seen. The node cannot add that by itself: the call may have been
@@ -43,14 +43,14 @@ pub(super) enum Caller {
 
 /// A record that may end while a write is under way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Handle {
+pub(in crate::saved::calls) struct Handle {
     slot: RecordSlot,
     pub serial: Serial,
 }
 
 /// What saving a record would mean for the others.
 #[derive(Debug, Default, PartialEq, Eq)]
-pub(super) struct Relations {
+pub(in crate::saved::calls) struct Relations {
     /// The record with the same members, whichever is the later.
     pub repeats: Option<Handle>,
     /// The records that it abandons or supersedes. They stay on disk, idle, and go on ending others:
@@ -69,7 +69,7 @@ pub(super) struct Relations {
 
 /// The records in a call's way, taken together.
 #[derive(Debug, Default, PartialEq, Eq)]
-pub(super) struct Obstacles {
+pub(in crate::saved::calls) struct Obstacles {
     /// The highest of theirs.
     pub stamp: Stamp,
     /// For each writer, the highest tick that they have seen.
@@ -156,7 +156,7 @@ impl Relations {
 }
 
 /// The saved record that has the same members.
-pub(super) fn repeat_of(
+pub(in crate::saved::calls) fn repeat_of(
     record: &Record,
     records: &Records,
 ) -> Result<Option<(RecordSlot, Arc<Record>)>, StorageError> {
@@ -378,7 +378,7 @@ fn handle(slot: RecordSlot, records: &Records) -> Handle {
 }
 
 /// What a coin is worth, as far as a node can tell when nothing is pooled.
-pub(super) fn value_at_start(
+pub(in crate::saved::calls) fn value_at_start(
     coin: &OutPoint,
     records: &Records,
     chain: &dyn ChainView,

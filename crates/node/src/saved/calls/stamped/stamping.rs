@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferro_wire::Moment;
 use ferro_wire::courier::MAX_CIRCLE_NAMES;
 
-use super::relations::{Caller, Obstacles, Relations};
+use super::search::{Caller, Obstacles, Relations};
 use crate::saved::catalog::Entry;
 use crate::saved::context::Context;
 use crate::saved::order::{GivenStamp, Mark, Order, Stamp, mix};
@@ -26,7 +26,7 @@ const CIRCLE_PAUSE: Duration = Duration::from_secs(1);
 
 /// What a call's record starts with.
 #[derive(Debug)]
-pub(super) struct Stamping {
+pub(in crate::saved::calls) struct Stamping {
     pub caller: Caller,
     pub stamp: Stamp,
     pub order: Order,
@@ -79,7 +79,11 @@ impl Stamper {
         self.heard.iter().map(|(mark, _)| *mark).collect()
     }
 
-    pub(super) fn stamping(&mut self, given: Option<GivenStamp>, cx: &Context<'_>) -> Stamping {
+    pub(in crate::saved::calls) fn stamping(
+        &mut self,
+        given: Option<GivenStamp>,
+        cx: &Context<'_>,
+    ) -> Stamping {
         match given {
             None => {
                 self.last.tick = (self.last.tick + 1).max(cx.clock.unix_ms * 1_000);
@@ -120,7 +124,7 @@ impl Stamper {
 
 /// Finds a record's relations, once it has seen all of them. If its caller must be told first, this
 /// gives the reply.
-pub(super) fn relate(
+pub(in crate::saved::calls) fn relate(
     record: &mut Record,
     caller: Caller,
     reconciler: &Reconciler,
