@@ -140,6 +140,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 
 | Entry | What was decided |
 |---|---|
+| [Roles](roles.md) | Each method names who may call it, and a server in between lowers its role by a header. |
 | [Layout](layout.md) | The lab has its own folder and feature, defence switches keep their names, and host names stay outside the node. |
 | [Words](words.md) | The code uses the field's words. Its table translates those of earlier entries. |
 | [Release checks](release-checks.md) | Overflow checks and line tables are on, since each costs under 1% of instructions. |

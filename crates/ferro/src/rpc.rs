@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::builder::{PossibleValue, StringValueParser, TypedValueParser};
+use ferro_daemon::config::text_reader;
 use ferro_daemon::rpc::{method_names, parameters};
 use ferro_rpc::client::{CallError, Client};
 use serde_json::value::{RawValue, to_raw_value};
@@ -130,7 +131,7 @@ fn params(method: &str, words: &[String]) -> anyhow::Result<Box<RawValue>> {
 
 fn value(word: &str, parameter: Option<(&str, bool)>) -> anyhow::Result<Box<RawValue>> {
     let text = match word.strip_prefix('@') {
-        Some("-") => io::read_to_string(io::stdin())?.trim().to_owned(),
+        Some("-") => io::read_to_string(text_reader(io::stdin()))?.trim().to_owned(),
         Some(path) => read(Path::new(path))?,
         None => word.to_owned(),
     };

@@ -1,10 +1,9 @@
 //! The flags that say which node or gateway a command calls.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
-use ferro_daemon::config::{NodeFile, RpcSection};
+use ferro_daemon::config::{NodeFile, RpcSection, read_text};
 use ferro_launcher::NodeEntry;
 
 #[derive(Debug, clap::Args)]
@@ -82,6 +81,6 @@ impl Credentials {
 
 /// A text file, without the space around it.
 pub fn read(path: &Path) -> anyhow::Result<String> {
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
+    let text = read_text(path).with_context(|| format!("cannot read {}", path.display()));
     Ok(text?.trim().to_owned())
 }

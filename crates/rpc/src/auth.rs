@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use subtle::ConstantTimeEq;
 
+pub use crate::roles::{Access, ROLE_HEADER, Role};
+
 const COOKIE_PREFIX: &str = "__cookie__:";
 
 /// What a client must know.
@@ -29,15 +31,6 @@ impl fmt::Debug for Auth {
     }
 }
 
-/// What a client's password lets it do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    /// Anything.
-    Operator,
-    /// Submit and read, but not stop the node, move its tip or change its links.
-    Wallet,
-}
-
 /// Checks `Authorization` headers.
 pub struct Authenticator {
     /// The credentials as a client encodes them, so that nothing is decoded for each request.
@@ -54,10 +47,15 @@ impl Authenticator {
         Ok(Self { tokens: vec![(token, Role::Operator)] })
     }
 
-    /// Lets in wallets too, by this `user:password`.
-    pub fn with_wallets(mut self, credentials: &str) -> Self {
-        self.tokens.push((BASE64_STANDARD.encode(credentials), Role::Wallet));
+    /// Also lets in this `user:password`, in `role`.
+    pub fn with(mut self, role: Role, credentials: &str) -> Self {
+        self.tokens.push((BASE64_STANDARD.encode(credentials), role));
         self
+    }
+
+    /// Lets in wallets too, by this `user:password`.
+    pub fn with_wallets(self, credentials: &str) -> Self {
+        self.with(Role::Wallet, credentials)
     }
 
     /// Whom `authorization` lets in. Takes the same time wherever a guess first differs.
@@ -102,7 +100,7 @@ mod tests {
     #[test]
     fn admits_only_the_password() {
         let authenticator = Authenticator::new(&Auth::Password("alice:secret".into())).unwrap();
-        let authenticator = authenticator.with_wallets("bob:other");
+        let authenticator = authenticator.with(Role::Wallet, "bob:other");
         assert_eq!(authenticator.role(&header("alice:secret")), Some(Role::Operator));
         assert_eq!(authenticator.role(&header("bob:other")), Some(Role::Wallet));
         assert!(authenticator.role(b"basic YWxpY2U6c2VjcmV0").is_some());

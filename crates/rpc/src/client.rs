@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use crate::auth::{ROLE_HEADER, Role};
 use crate::stamp::{SEEN_HEADER, STAMP_HEADER, Stamp};
 use crate::text::{Budget, NO_ROOM};
 use crate::{CLOCK_HEADER, Identity, NODE_HEADER};
@@ -36,6 +37,7 @@ pub struct Client {
     http: legacy::Client<HttpConnector, Full<Bytes>>,
     url: Uri,
     authorization: HeaderValue,
+    role: Option<Role>,
     timeout: Duration,
     budget: Option<Budget>,
 }
@@ -46,7 +48,14 @@ impl Client {
         let authorization = HeaderValue::try_from(format!("Basic {}", BASE64.encode(auth)))
             .expect("base64 is a valid header value");
         let url = url.parse().map_err(|_| CallError::BadUrl(url.to_owned()))?;
-        Ok(Self { http: empty_pool(), url, authorization, timeout: DEFAULT_TIMEOUT, budget: None })
+        Ok(Self {
+            http: empty_pool(),
+            url,
+            authorization,
+            role: None,
+            timeout: DEFAULT_TIMEOUT,
+            budget: None,
+        })
     }
 
     /// Goes on with new connections. Clones that were made before keep the old ones.
@@ -57,6 +66,11 @@ impl Client {
     /// The same client, giving up on each call after `timeout` instead of 30 seconds.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// The same client, for a server that passes on the calls of somebody who has only `role`.
+    pub fn with_role(self, role: Role) -> Self {
+        Self { role: Some(role), ..self }
     }
 
     /// The same client, for a server that passes replies on: it reads none that `budget` has no room for.
@@ -135,7 +149,14 @@ impl Client {
         }
     }
 
-    async fn open(&self, request: Builder, body: Vec<u8>) -> Result<Response<Incoming>, CallError> {
+    async fn open(
+        &self,
+        mut request: Builder,
+        body: Vec<u8>,
+    ) -> Result<Response<Incoming>, CallError> {
+        if let Some(role) = self.role {
+            request = request.header(ROLE_HEADER, HeaderValue::from_static(role.into()));
+        }
         let request = request
             .header(AUTHORIZATION, self.authorization.clone())
             .header(CONTENT_TYPE, HeaderValue::from_static("application/json"))

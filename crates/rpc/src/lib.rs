@@ -15,6 +15,7 @@ pub mod events;
 pub mod files;
 mod identity;
 pub mod requests;
+mod roles;
 pub mod room;
 pub mod server;
 mod stalls;

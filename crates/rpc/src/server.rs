@@ -1,7 +1,7 @@
 //! Taking connections, and turning away those without the password.
 
 use std::convert::Infallible;
-use std::future::poll_fn;
+use std::future::{poll_fn, ready};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -25,8 +25,9 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::accept_queue::AcceptQueue;
-use crate::auth::{Authenticator, Role};
+use crate::auth::{Access, Authenticator, Role};
 use crate::files::room_for_strangers;
+use crate::roles::Denial;
 use crate::room::{GUEST, Guest, Place, Room, may_go_on};
 use crate::stalls::Impatient;
 use crate::strangers::{Caller, Dismissal, Strangers};
@@ -52,6 +53,8 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 /// and learns from this that it can safely send it again.
 const NO_REQUEST: &[u8] =
     b"HTTP/1.1 408 Request Timeout\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+const ONLY_CALLS: Denial = (StatusCode::FORBIDDEN, "The stranger role allows only POST /\n");
+const NO_SUCH_PATH: Denial = (StatusCode::NOT_FOUND, "No such path: send calls to POST /\n");
 
 /// Listens with a long queue. The usual 128 would make a burst of clients wait a second to retry.
 pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
@@ -74,18 +77,24 @@ pub async fn serve<C, F>(
     C: Clone + Default + Send + Unpin + 'static,
     F: Future<Output = Response> + Send + 'static,
 {
-    let (routes, authenticator) = (TowerToHyperService::new(routes), Arc::new(authenticator));
+    let routes = TowerToHyperService::new(routes.fallback(NO_SUCH_PATH));
+    let authenticator = Arc::new(authenticator);
     let respond = move |caller: &Caller, context: &C, request: Request<Incoming>| {
         let (method, path) = (request.method(), request.uri().path());
         let role = admit(&authenticator, caller, request.headers());
-        // `/health` is open, because the probes that ask it rarely carry credentials, and it shows
-        // nothing private.
-        match role {
-            Some(role) if method == Method::POST && path == "/" => {
+        match role.map(|role| role.lowered_by(request.headers())) {
+            // `/health` is open, because the probes that ask it rarely carry credentials, and it
+            // shows nothing private.
+            _ if path == "/health" => routes.call(request).map(|Ok(response)| response).boxed(),
+            None => turn_away().boxed(),
+            Some(Err(denial)) => ready(denial.into_response()).boxed(),
+            Some(Ok(role)) if method == Method::POST && is_rpc_path(path) => {
                 call(context.clone(), role, request.map(Body::new)).boxed()
             }
-            None if path != "/health" => turn_away().boxed(),
-            _ => routes.call(request).map(|Ok(response)| response).boxed(),
+            Some(Ok(role)) if role.may(Access::Read) => {
+                routes.call(request).map(|Ok(response)| response).boxed()
+            }
+            Some(Ok(_)) => ready(ONLY_CALLS.into_response()).boxed(),
         }
     };
 
@@ -159,6 +168,11 @@ async fn attend<S>(
     if is_silent && !stopping.is_cancelled() {
         connection.into_parts().io.inner().stream.try_write(NO_REQUEST).ok();
     }
+}
+
+/// Clients of Core name their wallet in the path, and Core answers a node's methods there too.
+fn is_rpc_path(path: &str) -> bool {
+    path == "/" || path.starts_with("/wallet/")
 }
 
 /// Decided from the head alone, so that a stranger's body is never read.

@@ -12,6 +12,7 @@ mod secret;
 mod source;
 #[cfg(test)]
 mod tests;
+mod text;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -26,6 +27,7 @@ pub use self::network::{Builder, NetworkFile};
 pub use self::node::{NodeFile, RpcSection};
 pub use self::secret::Secret;
 pub use self::source::{ConfigError, Override, Source};
+pub use self::text::{read_text, text_reader};
 
 /// Everything that a node is told.
 #[derive(Clone, Debug)]

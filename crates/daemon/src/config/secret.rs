@@ -6,7 +6,7 @@ use std::{fmt, fs, io};
 use ferro_transport::Identity;
 use ferro_wire::NodeId;
 
-use super::ConfigError;
+use super::{ConfigError, read_text};
 
 /// The secret that a node proves its identity with, and that a builder signs its blocks with.
 #[derive(Clone, PartialEq, Eq)]
@@ -27,7 +27,7 @@ impl Secret {
             Self::random().create(path).map_err(failed)?;
         }
         let mut secret = [0; 32];
-        hex::decode_to_slice(fs::read_to_string(path).map_err(failed)?.trim(), &mut secret)
+        hex::decode_to_slice(read_text(path).map_err(failed)?.trim(), &mut secret)
             .map_err(|_| ConfigError::in_file(path, "a key file holds 64 hexadecimal digits"))?;
         Ok(Self(secret))
     }

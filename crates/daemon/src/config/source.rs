@@ -1,7 +1,7 @@
 //! A TOML file that can point at its own lines, and the flags that override it.
 
+use std::collections::HashMap;
 use std::fmt::Display;
-use std::fs;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -9,6 +9,8 @@ use std::str::FromStr;
 use serde::de::DeserializeOwned;
 use toml::de::DeTable;
 use toml::{Table, Value};
+
+use super::read_text;
 
 /// What is wrong with a setting, and where.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -80,7 +82,7 @@ pub struct Source<'a> {
 impl<'a> Source<'a> {
     /// Reads the file at `path`.
     pub fn read(path: &Path, overrides: &'a [Override]) -> Result<Self, ConfigError> {
-        let text = fs::read_to_string(path).map_err(|error| ConfigError::in_file(path, error))?;
+        let text = read_text(path).map_err(|error| ConfigError::in_file(path, error))?;
         Ok(Self { path: path.to_owned(), text, overrides })
     }
 
@@ -115,6 +117,22 @@ impl<'a> Source<'a> {
     pub fn require_password(&self, key: &str, credentials: &str) -> Result<(), ConfigError> {
         let has_password = credentials.split_once(':').is_some_and(|(_, it)| !it.is_empty());
         self.require(has_password, key, "must be \"user:password\"")
+    }
+
+    /// Requires each of these keys to have a user and a password, and no two the same: they give
+    /// different roles.
+    pub fn require_passwords<'k>(
+        &self,
+        passwords: impl IntoIterator<Item = (&'k str, &'k str)>,
+    ) -> Result<(), ConfigError> {
+        let mut keys = HashMap::new();
+        for (key, credentials) in passwords {
+            self.require_password(key, credentials)?;
+            if let Some(other) = keys.insert(credentials, key) {
+                return self.require(false, key, &format!("must differ from `{other}`"));
+            }
+        }
+        Ok(())
     }
 
     /// Requires `filter`, the value of `log`, to say which events are logged.

@@ -8,6 +8,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{Address, Network};
 use ferro_chain::{BlockHash, OutPoint, Script, Tx, Txid};
 use ferro_node::{Call, GivenStamp};
+use ferro_rpc::auth::Role;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -22,11 +23,13 @@ pub(super) struct Args<'a> {
     values: Vec<Option<&'a RawValue>>,
     /// From the request's header, if it has one.
     pub stamp: Option<GivenStamp>,
+    /// Who calls.
+    pub role: Role,
 }
 
 impl<'a> Args<'a> {
     pub fn new(method: Signature, params: Option<&'a RawValue>) -> Result<Self, RpcError> {
-        let mut args = Self { method, values: Vec::new(), stamp: None };
+        let mut args = Self { method, values: Vec::new(), stamp: None, role: Role::Stranger };
         match params {
             Some(params) if params.get().starts_with('[') => args.set_positional(params)?,
             Some(params) => args.set_named(params)?,

@@ -21,7 +21,6 @@ use super::admission::Lane;
 use super::args::Args;
 use super::envelope::{Body, Replies, Request};
 use super::error::{Code, RpcError};
-use super::methods::OPERATORS_ONLY;
 use super::methods::table;
 use super::plan::{Finish, Outcome, Plan, Read, halted};
 use super::reply::{Draft, Reply, on_worker};
@@ -113,12 +112,9 @@ fn plan(request: Request, role: Role, stamp: Option<GivenStamp>) -> Result<Plan,
     let method = table::find(&request.method).ok_or_else(|| {
         Code::MethodNotFound.because(format!("Method not found: {:.80}", request.method))
     })?;
-    if role == Role::Wallet && OPERATORS_ONLY.contains(&method.name) {
-        return Err(
-            Code::Misc.because(format!("A wallet's password does not allow `{}`", method.name))
-        );
-    }
+    role.require(method.access, method.name)?;
     let mut args = Args::new(method.signature(), request.params)?;
+    args.role = role;
     args.stamp = stamp;
     (method.plan)(&args)
 }

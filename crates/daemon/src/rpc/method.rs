@@ -1,5 +1,7 @@
 //! One row of the method table.
 
+pub(super) use ferro_rpc::auth::Access;
+
 use super::args::Args;
 use super::error::RpcError;
 use super::params::Signature;
@@ -13,6 +15,8 @@ pub(super) struct Group {
 
 pub(super) struct Method {
     pub name: &'static str,
+    /// Who may call it.
+    pub access: Access,
     pub about: &'static str,
     pub params: &'static [Param],
     /// The shape of the result. A `?` marks a member that may be absent.
@@ -34,6 +38,8 @@ impl Method {
     pub fn description(&self) -> String {
         let params: String = self.params.iter().map(Param::description).collect();
         let gap = if params.is_empty() { "" } else { "\n" };
-        format!("{}\n\n{params}{gap}Result: {}", self.about, self.result)
+        let roles: Vec<&str> = self.access.roles().iter().map(<&str>::from).collect();
+        let roles = if self.access == Access::Public { "any".into() } else { roles.join(", ") };
+        format!("{} Roles: {roles}.\n\n{params}{gap}Result: {}", self.about, self.result)
     }
 }

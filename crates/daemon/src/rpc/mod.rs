@@ -39,13 +39,13 @@ use std::time::Instant;
 
 use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
 use ferro_rpc::text::Budget;
-use ferro_rpc::{auth, envelope, error, server};
+use ferro_rpc::{envelope, error, server};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 
-pub(crate) use auth::{Auth, Authenticator};
 pub(crate) use events::EventLog;
-pub use methods::table::{method_names, parameters};
+pub(crate) use ferro_rpc::auth::{Auth, Authenticator};
+pub use methods::table::{access, method_names, parameters};
 pub use methods::{BlockWait, LONG_POLL_LIMIT};
 pub(crate) use server::bind;
 

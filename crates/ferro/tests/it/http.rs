@@ -7,6 +7,8 @@ use std::time::Duration;
 use base64::prelude::*;
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_rpc::auth::Role;
+use ferro_rpc::client::Client;
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -256,15 +258,38 @@ fn no_arguments_can_bring_a_node_down() {
 }
 
 #[test]
-fn a_wallets_password_submits_and_reads_but_cannot_steer_the_node() {
+fn each_password_allows_only_the_methods_of_its_role() {
     let network = Network::start("--nodes 1 --builders 1 --set rpc.wallet_auth=wallet:secret");
-    let wallet = ferro_rpc::client::Client::new(&network[0].entry.rpc, "wallet:secret").unwrap();
-    let call = |method, params| RUNTIME.block_on(wallet.call::<serde_json::Value>(method, params));
-    assert!(call("submitpackage", json!([hexes(&rescue(0, 1, 5_000))])).is_ok());
-    assert_eq!(call("getblockcount", json!([])), Ok(json!(0)));
-    for method in ["stop", "invalidateblock", "generatetoaddress", "setnetworkactive", "setban"] {
-        assert!(call(method, json!([])).unwrap_err().to_string().contains("does not allow"));
+    let entry = &network[0].entry;
+    let client = |auth| Client::new(&entry.rpc, auth).unwrap();
+    let allowed = |client: &Client| {
+        let methods = "getblockcount getpackagestatus submitpackage submitladder abandonpackage \
+                       listpackages importpackage invalidateblock generatetoaddress setban stop";
+        let is_allowed = |method: &&str| {
+            let outcome = RUNTIME.block_on(client.call::<serde_json::Value>(method, ()));
+            !outcome.is_err_and(|error| error.to_string().contains("does not allow"))
+        };
+        let mut allowed: Vec<_> = methods.split(' ').filter(is_allowed).collect();
+        allowed.extend(RUNTIME.block_on(client.metrics()).map(|_| "/metrics"));
+        allowed.join(" ")
+    };
+    let wallets =
+        "getblockcount getpackagestatus submitpackage submitladder abandonpackage /metrics";
+    for (auth, role, wanted) in [
+        ("wallet:secret", Role::Wallet, wallets),
+        ("wallet:secret", Role::ReadOnly, "getblockcount getpackagestatus /metrics"),
+        ("wallet:secret", Role::Stranger, "getblockcount submitpackage"),
+    ] {
+        assert_eq!(allowed(&client(auth).with_role(role)), wanted);
+        assert_eq!(allowed(&client(&entry.auth).with_role(role)), wanted);
+        let raised = client(auth).with_role(Role::Operator);
+        let refusal = RUNTIME.block_on(raised.call::<u32>("getblockcount", ())).unwrap_err();
+        assert!(refusal.to_string().contains("403"), "{refusal}");
     }
+    let (wallet, package) = (client("wallet:secret"), [hexes(&rescue(0, 1, 5_000))]);
+    let verdict: serde_json::Value =
+        RUNTIME.block_on(wallet.call("submitpackage", package)).unwrap();
+    assert_eq!(verdict["package_msg"], "success");
 }
 
 #[test]

@@ -16,7 +16,7 @@ use crate::rpc::Backend;
 use crate::rpc::args::{self, Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id, template};
-use crate::rpc::method::{Kind, Method, Param};
+use crate::rpc::method::{Access, Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan, if_ready, long_read, unexpected, when_ready};
 
 /// When `getblocktemplate` gives a new template although the tip has not moved.
@@ -25,6 +25,7 @@ pub const LONG_POLL_LIMIT: Duration = Duration::from_secs(60);
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getblocktemplate",
+        access: Access::Read,
         about: "Fills the next block from the pool, best chunks first. Any node answers. The \
                 template and its `previousblockhash` are of one moment.",
         params: &[Param::required(
@@ -42,6 +43,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "submitblock",
+        access: Access::Operator,
         about: "Signs a block as this builder, checks it, and relays it. Error -1 on other nodes.",
         params: &[
             Param::required("hexdata", Kind::Text, "the block"),
@@ -52,6 +54,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "generatetoaddress",
+        access: Access::Operator,
         about: "Makes blocks from this builder's templates, at once. Error -1 on other nodes.",
         params: &[
             Param::required("nblocks", Kind::Number, "how many"),
@@ -63,6 +66,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "generateblock",
+        access: Access::Operator,
         about: "Makes a block of exactly the given transactions, and leaves their fees unclaimed. \
                 Error -25 if it would be invalid, and -1 on a node that is not a builder.",
         params: &[

@@ -21,7 +21,7 @@ use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::block::{Block, Header, Work, chainwork};
 use crate::rpc::json::transaction::Transaction;
 use crate::rpc::json::{Hex, Id, Lazy};
-use crate::rpc::method::{Kind, Method, Param};
+use crate::rpc::method::{Access, Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan, unexpected, when_ready};
 
 const BLOCKHASH: Param = Param::required("blockhash", Kind::Text, "the block's hash");
@@ -31,6 +31,7 @@ const LONG_POLL_STEP: Duration = Duration::from_millis(100);
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getblockchaininfo",
+        access: Access::Public,
         about: "Describes the tip. The chain is called `regtest`, so that wallets accept it.",
         params: &[],
         result: "`{chain, blocks, headers, bestblockhash, bits, target, difficulty, time, \
@@ -42,6 +43,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getbestblockhash",
+        access: Access::Public,
         about: "Names the tip.",
         params: &[],
         result: "its hash.",
@@ -49,6 +51,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getblockcount",
+        access: Access::Public,
         about: "Counts the blocks after genesis.",
         params: &[],
         result: "the tip's height.",
@@ -56,6 +59,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getblockhash",
+        access: Access::Public,
         about: "Names a block of the active chain. Error -8 above the tip.",
         params: &[Param::required("height", Kind::Number, "0 is genesis")],
         result: "its hash.",
@@ -63,6 +67,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getblockheader",
+        access: Access::Public,
         about: "Shows a header, also of a stale block, whose `confirmations` is -1.",
         params: &[BLOCKHASH, Param::optional("verbose", Kind::Boolean, "true", "false gives hex")],
         result: "`{hash, confirmations, height, version, versionHex, merkleroot, time, mediantime, \
@@ -72,6 +77,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getblock",
+        access: Access::Public,
         about: "Shows a block, also a stale one. Error -5 if it is unknown, and -1 if it is pruned.",
         params: &[
             BLOCKHASH,
@@ -87,6 +93,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getchaintips",
+        access: Access::Public,
         about: "Lists the ends of all known branches, the highest first.",
         params: &[],
         result: "`[{height, hash, branchlen, status}]`. `status` is `active`, `invalid`, \
@@ -95,6 +102,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "waitfornewblock",
+        access: Access::Public,
         about: "Returns once the tip has moved, or the time is up.",
         params: &[
             Param::optional("timeout", Kind::Number, "0", "milliseconds; 0 waits for ever"),
@@ -110,6 +118,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "invalidateblock",
+        access: Access::Operator,
         about: "Rules out a block and its descendants, on this node only and for good. It returns \
                 once the tip and the pool have moved. If a block that it would undo cannot be \
                 read, it fails and rules out nothing.",

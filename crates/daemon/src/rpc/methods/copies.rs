@@ -18,7 +18,7 @@ use crate::fronting::{marks_of, text_of};
 use crate::rpc::args::{Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id};
-use crate::rpc::method::{Kind, Method, Param};
+use crate::rpc::method::{Access, Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan, storage_failed, unexpected};
 
 const MAX_BUCKETS: u32 = 65_536;
@@ -30,6 +30,7 @@ const MAX_PAGE_BYTES: usize = 16 << 20;
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "listpackages",
+        access: Access::Operator,
         about: "Pages through the saved records: abandonments, then open records best first, then \
                 the rest. A record that changes between two pages may be on both or on neither.",
         params: &[Param::optional(
@@ -53,6 +54,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "exportancestor",
+        access: Access::Operator,
         about: "Gives an ancestor that moves apart from its records. Error -5 if no record needs it.",
         params: &[Param::required("txid", Kind::Text, "one of an entry's `ancestors`")],
         result: "`{record}`, which `importpackage` takes.",
@@ -60,6 +62,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "importpackage",
+        access: Access::Operator,
         about: "Saves a record that some node has listed, with its stamp, whether or not this pool \
                 takes it now. The order of imports does not matter, and neighbours in a batch share \
                 a sync. Error -22 if it is damaged, and -20 if the disk refuses it or open records \
@@ -83,6 +86,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getpackagedigests",
+        access: Access::Operator,
         about: "Summarizes the saved records, so that two nodes can be compared without listing \
                 them. A record is in the bucket `id` modulo `buckets`. Two nodes with the same \
                 records in a bucket, in the same versions, have the same digest.",
@@ -102,6 +106,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "setrefilled",
+        access: Access::Operator,
         about: "For gateways: says that the node has been given what it missed while it was down or \
                 paused. A node that has ever had this call climbs no old ladder after a start or a \
                 pause, nor over a rival that the ladder's own wallet has signed, until it has it \
@@ -124,6 +129,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "notecomplete",
+        access: Access::Operator,
         about: "For gateways: says or asks in which groups of nodes this one has been compared with so \
                 many others, since its start, that it has every change which it ever acknowledged. It \
                 remembers the last 16 until it stops, for gateways that start later.",
@@ -145,6 +151,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "sharemarks",
+        access: Access::Operator,
         about: "For gateways: tells the node how far each writer has got, and asks what it knows of \
                 that. Its own later calls have seen those.",
         params: &[Param::required(

@@ -32,18 +32,3 @@ pub(super) const GROUPS: &[Group] = &[
     Group { title: "Peers and bans", methods: peers::METHODS },
     Group { title: "Control", methods: control::METHODS },
 ];
-
-/// What a wallet's password does not allow: to stop the node, move its tip, or change its links.
-pub(super) const OPERATORS_ONLY: &[&str] = &[
-    "stop",
-    "invalidateblock",
-    "submitblock",
-    "generatetoaddress",
-    "generateblock",
-    "setnetworkactive",
-    "assumeready",
-    "addnode",
-    "disconnectnode",
-    "setban",
-    "clearbanned",
-];

@@ -12,7 +12,7 @@ use crate::rpc::args::{Args, Verbosity};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::entry::{Linked, Pooled, weight_of};
 use crate::rpc::json::{Id, Lazy, Object};
-use crate::rpc::method::{Kind, Method, Param};
+use crate::rpc::method::{Access, Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan};
 
 const TXID: Param = Param::required("txid", Kind::Text, "a pooled transaction");
@@ -20,6 +20,7 @@ const TXID: Param = Param::required("txid", Kind::Text, "a pooled transaction");
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getmempoolinfo",
+        access: Access::Public,
         about: "Describes the pool. `bytes` and `maxmempool` are in vbytes, `usage` is memory, and \
                 `mempoolminfee` is the floor. A wallet's package under the floor is still saved and sent \
                 if it pays `goingprice`, which `pricereports` builders have vouched for. `blockprice` is \
@@ -33,6 +34,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getrawmempool",
+        access: Access::Public,
         about: "Lists the pool, in no particular order.",
         params: &[
             Param::optional("verbose", Kind::Boolean, "false", "whether to give whole entries"),
@@ -48,6 +50,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getmempoolentry",
+        access: Access::Public,
         about: "Describes a pooled transaction. Error -5 if it is not pooled.",
         params: &[TXID],
         result: "`{vsize, weight, time, height, descendantcount, descendantsize, ancestorcount, \
@@ -57,6 +60,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getmempoolcluster",
+        access: Access::Public,
         about: "Shows the cluster of a pooled transaction, as chunks in the order that a builder \
                 would take them.",
         params: &[TXID],
@@ -65,6 +69,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getmempoolfeeratediagram",
+        access: Access::Public,
         about: "Gives the pool's running totals after each chunk, best first, starting from zero.",
         params: &[],
         result: "`[{weight, fee}]`.",

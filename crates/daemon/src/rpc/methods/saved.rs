@@ -10,7 +10,7 @@ use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::Id;
 use crate::rpc::json::refusal::Refusal;
-use crate::rpc::method::{Kind, Method, Param};
+use crate::rpc::method::{Access, Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan, if_ready, unexpected};
 
 const TXID: Param = Param::required("txid", Kind::Text, "any transaction of the package");
@@ -18,6 +18,7 @@ const TXID: Param = Param::required("txid", Kind::Text, "any transaction of the 
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getpackagestatus",
+        access: Access::Read,
         about: "Tells where the latest saved package that holds a transaction stands, here and at \
                 the builders. Error -5 if there is none.",
         params: &[TXID],
@@ -29,6 +30,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "abandonpackage",
+        access: Access::Wallet,
         about: "Ends every earlier record that has this transaction as a member or a rung, so that \
                 this node no longer brings it back. Pools that hold it keep it, and it may still \
                 confirm: to cancel a payment, confirm a conflict with it. Error -5 if there is no \

@@ -1,0 +1,110 @@
+//! Who may call what.
+
+use axum::http::{HeaderMap, StatusCode};
+
+use crate::error::{Code, RpcError};
+
+/// A request's header that names a lesser [`Role`] than its password's, for servers that pass on
+/// the calls of others.
+pub const ROLE_HEADER: &str = "ferro-role";
+
+/// Who a client is, by its password.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString, strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Role {
+    /// Runs the node.
+    Operator,
+    /// Saves packages and ladders, and gives them up.
+    Wallet,
+    /// Watches the node, and changes nothing.
+    ReadOnly,
+    /// Anybody at all, through a public server.
+    Stranger,
+}
+
+/// What a method does, which decides who may call it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Reads the chain or the pool, which any peer can do too.
+    Public,
+    /// Reads what is this node's own, such as its links or the status of a saved package.
+    Read,
+    /// Submits transactions.
+    Broadcast,
+    /// Saves a ladder, or ends a record.
+    Wallet,
+    /// Steers the node, or reads or writes whole records, with the rungs that are not shown yet.
+    Operator,
+}
+
+impl Access {
+    /// The allow list.
+    pub fn roles(self) -> &'static [Role] {
+        use Role::{Operator, ReadOnly, Stranger, Wallet};
+        match self {
+            Self::Public => &[Operator, Wallet, ReadOnly, Stranger],
+            Self::Read => &[Operator, Wallet, ReadOnly],
+            Self::Broadcast => &[Operator, Wallet, Stranger],
+            Self::Wallet => &[Operator, Wallet],
+            Self::Operator => &[Operator],
+        }
+    }
+}
+
+impl Role {
+    /// Whether the allow list of `access` has this role.
+    pub fn may(self, access: Access) -> bool {
+        access.roles().contains(&self)
+    }
+
+    /// Refuses a call of `method` unless this role has `access`.
+    pub fn require(self, access: Access, method: &str) -> Result<(), RpcError> {
+        if self.may(access) {
+            return Ok(());
+        }
+        let roles: Vec<&str> = access.roles().iter().map(<&str>::from).collect();
+        let roles = roles.join(" or ");
+        Err(Code::Misc
+            .because(format!("The {self} role does not allow `{method}`: it needs {roles}")))
+    }
+
+    /// The role of a request with these `headers`, whose password has this one.
+    pub(crate) fn lowered_by(self, headers: &HeaderMap) -> Result<Self, Denial> {
+        let Some(named) = headers.get(ROLE_HEADER) else { return Ok(self) };
+        let named = named.to_str().ok().and_then(|name| name.parse().ok()).ok_or((
+            StatusCode::BAD_REQUEST,
+            "Ferro-Role must be operator, wallet, read-only or stranger\n",
+        ))?;
+        let is_included = match self {
+            Self::Operator => true,
+            Self::Wallet => named != Self::Operator,
+            Self::ReadOnly | Self::Stranger => named == self,
+        };
+        let beyond = (StatusCode::FORBIDDEN, "This password does not include that Ferro-Role\n");
+        is_included.then_some(named).ok_or(beyond)
+    }
+}
+
+/// Why a request with a good password is turned away.
+pub(crate) type Denial = (StatusCode, &'static str);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_header_never_gains_any_access() {
+        let accesses =
+            [Access::Public, Access::Read, Access::Broadcast, Access::Wallet, Access::Operator];
+        for &held in Access::Public.roles() {
+            for &named in Access::Public.roles() {
+                let mut headers = HeaderMap::new();
+                headers.insert(ROLE_HEADER, named.to_string().parse().unwrap());
+                let gains = accesses.iter().any(|&access| named.may(access) && !held.may(access));
+                assert_eq!(held.lowered_by(&headers).ok(), (!gains).then_some(named));
+            }
+        }
+    }
+}
