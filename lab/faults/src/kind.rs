@@ -39,6 +39,8 @@ pub enum Kind {
     PacketLoss,
     /// The same, and so is every answer to a dial, so that a node which restarts stays alone
     NoHandshakes,
+    /// With --channels: a bare majority commits, one of it loses its disk, and the rest fall silent
+    Amnesia,
 }
 
 impl Kind {
@@ -67,7 +69,11 @@ impl Plan {
         if !self.kinds.iter().all(is_possible) {
             return Err(Error::Plan("to drop packets, run this under `unshare -rn`"));
         }
-        let is_usual = |kind: &Kind| !matches!(kind, Kind::MassKill | Kind::NoHandshakes);
+        if self.kinds.contains(&Kind::Amnesia) {
+            return Err(Error::Plan("amnesia needs --gateway and --channels"));
+        }
+        let is_usual =
+            |kind: &Kind| !matches!(kind, Kind::MassKill | Kind::NoHandshakes | Kind::Amnesia);
         let usual = Kind::value_variants().iter().copied().filter(is_usual);
         let usual = usual.filter(is_possible).collect();
         Ok(if self.kinds.is_empty() { usual } else { self.kinds.clone() })

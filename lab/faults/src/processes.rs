@@ -69,17 +69,8 @@ impl Processes {
         lock(&self.network).kill(node);
     }
 
-    /// Makes every write to a file fail, or lets it succeed again.
     pub fn set_disk_full(&self, node: usize, is_full: bool) -> io::Result<()> {
-        let network = lock(&self.network);
-        let usual = getrlimit(Resource::Fsize);
-        let limit = if is_full { Rlimit { current: Some(0), ..usual } } else { usual };
-        match Pid::from_raw(network.nodes()[node].pid as i32) {
-            Some(pid) if network.is_running(node) => {
-                Ok(prlimit(Some(pid), Resource::Fsize, limit).map(drop)?)
-            }
-            _ => Ok(()),
-        }
+        set_disk_full(&lock(&self.network), node, is_full)
     }
 
     pub fn note_damage(&self, node: usize, file: PathBuf) {
@@ -141,7 +132,19 @@ impl Processes {
     }
 }
 
-fn placement(node: usize) -> Placement {
+/// Makes every write to a file fail, or lets it succeed again.
+pub(crate) fn set_disk_full(network: &LocalNetwork, node: usize, is_full: bool) -> io::Result<()> {
+    let usual = getrlimit(Resource::Fsize);
+    let limit = if is_full { Rlimit { current: Some(0), ..usual } } else { usual };
+    match Pid::from_raw(network.nodes()[node].pid as i32) {
+        Some(pid) if network.is_running(node) => {
+            Ok(prlimit(Some(pid), Resource::Fsize, limit).map(drop)?)
+        }
+        _ => Ok(()),
+    }
+}
+
+pub(crate) fn placement(node: usize) -> Placement {
     let [listen, rpc] = PORTS.map(|port| (address(node), port).into());
     Placement { listen, rpc }
 }

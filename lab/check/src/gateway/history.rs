@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::shared::Exchange;
+
 /// One line of the history.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "is", rename_all = "snake_case")]
@@ -9,6 +11,12 @@ use serde::{Deserialize, Serialize};
 pub enum Entry {
     /// A wallet's call.
     Call(Call),
+    /// A request about a channel that wallets share.
+    Exchange(Exchange),
+    /// The wallets and the faults began, and went on until `until_us`.
+    Began { at_us: u64, until_us: u64 },
+    /// A node was found to have stopped unasked.
+    Exited { node: usize, at_us: u64 },
     /// A gateway gave the height of the tip. Each gateway is asked one call at a time.
     Tip { gateway: usize, height: u32 },
     /// A gateway was killed, and is about to be started again.

@@ -2,13 +2,17 @@
 //!
 //! The [`history`] is of many small channels. `model` says what must have become of each record,
 //! `channels` holds the replies and the nodes' disks to that, `streams` judges tips and events, and
-//! `reads` what was read of the chain and the pool.
+//! `reads` what was read of the chain and the pool. Where wallets have [`shared`] channels instead,
+//! `linearizability` holds their calls to the model in `one_disk`.
 
 mod channels;
 pub mod history;
+mod linearizability;
 mod model;
+mod one_disk;
 mod reads;
 mod report;
+pub mod shared;
 mod streams;
 mod unseen;
 
@@ -34,10 +38,15 @@ pub fn judge(history: &[Entry], copies: usize) -> Report {
                 let tell = || format!("a {command} at node {node}: {error:?}");
                 report.note(Promise::Backups, error.is_none(), tell);
             }
+            Entry::Fault { .. } => report.note(Promise::Survival, true, String::new),
+            Entry::Exited { node, .. } => {
+                report.note(Promise::Survival, false, || format!("node {node}"))
+            }
             _ => {}
         }
     }
     channels::judge(history, &channels, copies, &mut report);
+    linearizability::judge(history, &mut report);
     reads::judge(history, &mut report);
     streams::judge_tips(history, &mut report);
     streams::judge_events(history, &channels, &mut report);

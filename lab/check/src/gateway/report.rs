@@ -27,11 +27,15 @@ pub enum Promise {
     Branches,
     OwnWrites,
     Backups,
+    Survival,
+    Linearizable,
+    Searched,
 }
 
 impl Promise {
-    /// Every promise, in words. Only a wide run judges the last four.
-    pub const ALL: [(Self, &str); 17] = [
+    /// Every promise, in words. Those from `Fresh` to `Backups` need a wide run, and the last two
+    /// need shared channels.
+    pub const ALL: [(Self, &str); 20] = [
         (Self::Replies, "a reply is one of those documented"),
         (Self::Copies, "an acknowledgement has its copies on disk"),
         (Self::Doubts, "error -20 counts only disks that have the change"),
@@ -52,6 +56,9 @@ impl Promise {
         (Self::Branches, "a lost branch confirms nothing"),
         (Self::OwnWrites, "a read sees what was acknowledged before it"),
         (Self::Backups, "backups and restores succeed"),
+        (Self::Survival, "no node stops unasked"),
+        (Self::Linearizable, "one node with one disk could have given a channel's answers"),
+        (Self::Searched, "and the search for that order came to an end"),
     ];
 
     /// What a list of [expected failures](crate::Expected) calls it, such as `gateway/unseen`.

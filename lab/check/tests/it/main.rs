@@ -2,6 +2,7 @@
 
 mod delivery;
 mod endings;
+mod linearizability;
 mod quota;
 mod story;
 mod tips;

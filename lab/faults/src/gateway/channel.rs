@@ -26,7 +26,7 @@ const LARGE_WITNESS_BYTES: usize = 380_000;
 /// The children of a large parent pay this many times as much.
 const LARGE_FEE_FACTOR: u64 = 100;
 /// So far off that no ladder climbs for its deadline.
-const DEADLINE_HEIGHT: u32 = 100_000;
+pub(super) const DEADLINE_HEIGHT: u32 = 100_000;
 
 pub(super) struct Channel {
     pub number: u32,

@@ -1,6 +1,7 @@
 //! Two real gateways in front of real nodes, for `ferro_check::gateway` to judge.
 //!
 //! - `wallets` submit, repeat, bump, abandon and read, each on one small `channel` at a time.
+//! - With `--channels` they are `sharing` each `shared_channel` instead, and their calls overlap.
 //! - A `proxy` before each node makes the gateways' calls late, and loses them or their replies.
 //! - `saboteur` breaks the nodes and a gateway, unless something else is breaking them.
 //! - A wide run has more [`Part`]s: `troubles`, wrong `clocks`, `blocks` that are undone, and `readers`.
@@ -12,9 +13,12 @@ mod blocks;
 mod channel;
 mod clocks;
 mod ending;
+mod members;
 mod proxy;
 mod readers;
 mod saboteur;
+mod shared_channel;
+mod sharing;
 mod stage;
 mod summary;
 mod troubles;
@@ -23,28 +27,35 @@ mod wallets;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use clap::ValueEnum;
 use ferro_check::gateway::history::Entry;
 use ferro_launcher::{Directory, Gateway, LocalNetwork, NodeEntry};
+use futures_util::future::try_join_all;
 use tokio::task::{JoinSet, block_in_place};
 
 use self::clocks::Clocks;
 use self::proxy::Proxy;
-use self::saboteur::{KINDS, Saboteur};
+use self::saboteur::{KINDS, MORE_KINDS, Saboteur};
+use self::sharing::Book;
 use self::stage::Stage;
 pub use self::summary::summary;
+use crate::links::Links;
+use crate::processes::placement;
 use crate::witness::lock;
-use crate::{Error, Plan};
+use crate::{Error, Kind, Plan};
 
 /// The channels of each seed have coins of their own, far above those of the traffic.
 const FIRST_COIN: u32 = 1 << 30;
 const COINS_PER_SEED: u32 = 1 << 22;
 /// Each way. A gateway leaves a read to one node for 25 ms.
 const FAR: Duration = Duration::from_millis(30);
+
+/// How often a wallet calls a group's member itself, and not a gateway.
+const DIRECT_SHARE: f64 = 0.1;
 
 /// What is particular to a run with gateways.
 #[derive(Clone, Debug, clap::Args)]
@@ -57,9 +68,14 @@ pub struct Options {
     /// With --gateway: how many wallets submit, bump, abandon and read at random
     #[arg(long, value_name = "N", default_value_t = 32, requires = "gateway")]
     pub wallets: u64,
+    /// With --gateway: the wallets share so many uneven channels, and their calls must be
+    /// linearizable. A group needs this. With --fronted 1 they call that node itself
+    #[arg(long, value_name = "N", requires = "gateway")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    pub channels: Option<u32>,
     /// With --gateway: how many nodes the gateways have
     #[arg(long, value_name = "N", default_value_t = 3, requires = "gateway")]
-    #[arg(value_parser = clap::value_parser!(u8).range(2..))]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..))]
     pub fronted: u8,
     /// With --gateway: how many disks an acknowledgement takes
     #[arg(long, value_name = "N", default_value_t = 2, requires = "gateway")]
@@ -89,6 +105,15 @@ pub enum Part {
 }
 
 impl Options {
+    /// The faults that are possible. A lone node has only one disk to lose.
+    fn kinds(&self) -> Vec<Kind> {
+        match (self.fronted, self.channels) {
+            (1, _) => vec![Kind::Kill, Kind::Pause, Kind::FullDisk, Kind::Isolation],
+            (_, Some(_)) => [&KINDS[..], &MORE_KINDS].concat(),
+            (_, None) => KINDS.to_vec(),
+        }
+    }
+
     fn parts(&self) -> Vec<Part> {
         match self.wide.as_deref() {
             Some([]) => Part::value_variants().to_vec(),
@@ -116,11 +141,13 @@ pub async fn run(
     options: &Options,
 ) -> Result<Recording, Error> {
     let (parts, seed) = (options.parts(), traffic.seed);
-    check(faults.map(|it| it.1), &parts, &traffic)?;
+    check(faults.map(|it| it.1), options, &traffic)?;
+    let links =
+        if faults.is_some() && options.channels.is_some() { Links::take_over()? } else { None };
     let has_wrong_clocks = parts.contains(&Part::Clocks);
     let server = if has_wrong_clocks { clocks::wrap(program, dir)? } else { program.to_owned() };
-    let start = |(shape, _)| block_in_place(|| LocalNetwork::start(&server, dir, shape));
-    let network = faults.map(start).transpose()?;
+    let network =
+        faults.map(|(shape, _)| start_network(&server, dir, shape, links.is_some())).transpose()?;
     let entries = NodeEntry::load_all(dir)?;
     let first_node = entries.len().saturating_sub(options.fronted.into());
     let nodes = &entries[first_node..];
@@ -134,23 +161,13 @@ pub async fn run(
     let start =
         |name| block_in_place(|| Gateway::start(&server, &dir.join(name), &routes, options.copies));
     let [first, mut second] = [start("gateway-0")?, start("gateway-1")?];
-    let processes = [first.entry(), second.entry()].into_iter().chain(nodes);
-    let stage = Arc::new(Stage {
-        builder: entries[0].client()?,
-        nodes: nodes.iter().map(NodeEntry::client).collect::<Result<_, _>>()?,
-        gateways: vec![patient_client(&first)?, patient_client(&second)?],
-        parts,
-        clocks: has_wrong_clocks.then(|| Clocks::new(processes)),
-        base_coin: FIRST_COIN + seed as u32 % (FIRST_COIN / COINS_PER_SEED) * COINS_PER_SEED,
-        channel_count: 0.into(),
-        channels: Default::default(),
-        lost_payment: Default::default(),
-        history: Default::default(),
-        end: Instant::now() + traffic.profile.duration,
-    });
+    let stage =
+        set_stage(&entries[0], [first.entry(), second.entry()], nodes, options, seed).await?;
     let saboteur = network.zip(faults).map(|(network, (_, plan))| Saboteur {
         stage: &stage,
         plan,
+        kinds: if plan.kinds.is_empty() { options.kinds() } else { plan.kinds.clone() },
+        links,
         network: network.into(),
         first_node,
         proxies: &proxies,
@@ -158,7 +175,12 @@ pub async fn run(
     });
 
     let mut observers = observe(&stage).await?;
-    let wallets = start_wallets(&stage, options.wallets, seed);
+    let book = match options.channels {
+        Some(count) => Some(sharing::open(&stage, count).await),
+        None => None,
+    };
+    stage.begin(traffic.profile.duration);
+    let wallets = start_wallets(&stage, book.as_ref(), options.wallets, seed);
     let sabotage = async {
         let Some(it) = &saboteur else { return Ok(()) };
         tokio::try_join!(
@@ -172,21 +194,92 @@ pub async fn run(
         tokio::try_join!(send_traffic(&stage, dir, &entries, first.entry(), &traffic), sabotage)?;
     wallets.join_all().await;
     proxies.iter().for_each(|proxy| proxy.percent.store(0, Relaxed));
-    ending::audit(&stage).await;
-    if let Some(saboteur) = &saboteur {
-        ending::bury(saboteur).await?;
-    }
+    conclude(&stage, book.as_deref(), saboteur.as_ref()).await?;
     observers.shutdown().await;
     let history = std::mem::take(&mut *lock(&stage.history));
     write(&dir.join("gateway.jsonl"), &history)?;
     Ok(Recording { history, measurements })
 }
 
-fn check(plan: Option<&Plan>, parts: &[Part], traffic: &ferro_load::Options) -> Result<(), Error> {
-    if plan.is_some_and(|plan| plan.kinds.iter().any(|kind| !KINDS.contains(kind))) {
-        return Err(Error::Plan("with --gateway: kill, pause, partition, empty-disk or old-disk"));
+/// To drop packets, each node needs an address of its own.
+fn start_network(
+    program: &Path,
+    dir: &Path,
+    shape: &ferro_launcher::Options,
+    drops_packets: bool,
+) -> Result<LocalNetwork, Error> {
+    let placements: Vec<_> = (0..shape.nodes).map(placement).collect();
+    Ok(block_in_place(|| match drops_packets {
+        true => LocalNetwork::start_at(program, dir, shape, &placements),
+        false => LocalNetwork::start(program, dir, shape),
+    })?)
+}
+
+async fn set_stage(
+    builder: &NodeEntry,
+    gateways: [&NodeEntry; 2],
+    nodes: &[NodeEntry],
+    options: &Options,
+    seed: u64,
+) -> Result<Arc<Stage>, Error> {
+    let (parts, processes) = (options.parts(), gateways.into_iter().chain(nodes));
+    let clients: Vec<_> = nodes.iter().map(NodeEntry::client).collect::<Result<_, _>>()?;
+    let is_group = members::survey(&clients).await.iter().any(Option::is_some);
+    if is_group && options.channels.is_none() {
+        return Err(Error::Plan("a group needs --channels"));
     }
-    if !parts.is_empty() && (plan.is_none() || traffic.profile.tx_per_s > 0.0) {
+    Ok(Arc::new(Stage {
+        builder: builder.client()?,
+        nodes: clients,
+        patient_nodes: nodes.iter().map(patient_client).collect::<Result<_, _>>()?,
+        is_group,
+        gateways: gateways.into_iter().map(patient_client).collect::<Result<_, _>>()?,
+        clocks: parts.contains(&Part::Clocks).then(|| Clocks::new(processes)),
+        parts,
+        base_coin: FIRST_COIN + seed as u32 % (FIRST_COIN / COINS_PER_SEED) * COINS_PER_SEED,
+        channel_count: 0.into(),
+        channels: Default::default(),
+        lost_payment: Default::default(),
+        history: Default::default(),
+        end: Default::default(),
+    }))
+}
+
+/// Audits what is left, once the wallets and the faults have stopped.
+async fn conclude(
+    stage: &Stage,
+    book: Option<&Mutex<Book>>,
+    saboteur: Option<&Saboteur<'_>>,
+) -> Result<(), Error> {
+    if let Some(saboteur) = saboteur {
+        try_join_all((0..stage.nodes.len()).map(|node| saboteur.check_pulse(node))).await?;
+    }
+    if let Some(book) = book {
+        sharing::audit(stage, book).await;
+        return Ok(());
+    }
+    ending::audit(stage).await;
+    match saboteur {
+        Some(saboteur) => ending::bury(saboteur).await,
+        None => Ok(()),
+    }
+}
+
+fn check(
+    plan: Option<&Plan>,
+    options: &Options,
+    traffic: &ferro_load::Options,
+) -> Result<(), Error> {
+    if plan.is_some_and(|plan| plan.kinds.iter().any(|kind| !options.kinds().contains(kind))) {
+        return Err(Error::Plan(
+            "with --gateway: kill, pause, partition, empty-disk or old-disk. With --channels \
+             also full-disk, isolation, one-way-partition or amnesia",
+        ));
+    }
+    if options.fronted == 1 && options.channels.is_none() {
+        return Err(Error::Plan("--fronted 1 needs --channels"));
+    }
+    if !options.parts().is_empty() && (plan.is_none() || traffic.profile.tx_per_s > 0.0) {
         return Err(Error::Plan("--wide needs --rate 0, and a network of its own"));
     }
     Ok(())
@@ -221,9 +314,26 @@ async fn observe(stage: &Arc<Stage>) -> Result<JoinSet<()>, Error> {
 }
 
 /// Starts the clients that end by themselves, when the time is up.
-fn start_wallets(stage: &Arc<Stage>, count: u64, seed: u64) -> JoinSet<()> {
-    let wallets = (0..count).map(|wallet| wallets::act(stage.clone(), seed << 16 | wallet));
-    let mut wallets: JoinSet<_> = wallets.collect();
+fn start_wallets(
+    stage: &Arc<Stage>,
+    book: Option<&Arc<Mutex<Book>>>,
+    count: u64,
+    seed: u64,
+) -> JoinSet<()> {
+    let direct_share = match stage.nodes.len() {
+        1 => 1.0,
+        _ if stage.is_group => DIRECT_SHARE,
+        _ => 0.0,
+    };
+    let mut wallets = JoinSet::new();
+    for seed in (0..count).map(|wallet| seed << 16 | wallet) {
+        match book {
+            Some(book) => {
+                wallets.spawn(sharing::act(stage.clone(), book.clone(), direct_share, seed))
+            }
+            None => wallets.spawn(wallets::act(stage.clone(), seed)),
+        };
+    }
     if stage.has(Part::Reads) {
         wallets
             .extend((0..stage.nodes.len()).map(|node| readers::follow_node(stage.clone(), node)));
@@ -237,8 +347,8 @@ fn start_wallets(stage: &Arc<Stage>, count: u64, seed: u64) -> JoinSet<()> {
 }
 
 /// A gateway answers every call in the end, so a wallet that gave up would hide how long that took.
-fn patient_client(gateway: &Gateway) -> Result<ferro_rpc::client::Client, Error> {
-    Ok(gateway.entry().client()?.with_timeout(Duration::from_secs(120)))
+fn patient_client(server: &NodeEntry) -> Result<ferro_rpc::client::Client, Error> {
+    Ok(server.client()?.with_timeout(Duration::from_secs(120)))
 }
 
 /// Loads a network that seems to be the builders and the gateway. With no traffic it only makes blocks.

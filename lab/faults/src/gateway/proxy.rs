@@ -124,7 +124,8 @@ impl Proxy {
 
     fn draw(&self, call: &[u8]) -> Option<(Mishap, Duration)> {
         use Mishap::*;
-        let is_probe = call.ends_with(br#""id":0,"method":"getblockchaininfo"}]"#);
+        let is_probe = call.ends_with(br#""id":0,"method":"getblockchaininfo"}]"#)
+            || String::from_utf8_lossy(call).contains(r#""method":"getgroupinfo""#);
         let (mut rng, out_of) = (lock(&self.rng), if is_probe { 100 * PROBES_SPARED } else { 100 });
         rng.random_ratio(self.percent.load(Relaxed), out_of).then(|| {
             let mishap =

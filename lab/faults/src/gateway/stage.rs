@@ -1,8 +1,8 @@
 //! What the parts of a run share: the clients, the history, and the wait for the nodes to agree.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Mutex;
 use std::sync::atomic::AtomicU32;
+use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use ferro_chain::Txid;
@@ -16,6 +16,7 @@ use tokio::time::sleep;
 
 use super::Part;
 use super::clocks::Clocks;
+use super::members;
 use crate::witness::lock;
 
 /// The time that a refill of 900,000 records is allowed.
@@ -28,6 +29,10 @@ pub(super) struct Stage {
     pub builder: Client,
     /// The gateways' nodes, called directly.
     pub nodes: Vec<Client>,
+    /// The same, for wallets that wait as long as it takes.
+    pub patient_nodes: Vec<Client>,
+    /// Whether they share a log.
+    pub is_group: bool,
     pub gateways: Vec<Client>,
     pub parts: Vec<Part>,
     pub clocks: Option<Clocks>,
@@ -40,7 +45,7 @@ pub(super) struct Stage {
     pub lost_payment: Mutex<Option<Txid>>,
     pub history: Mutex<Vec<Entry>>,
     /// When the wallets and the faults stop.
-    pub end: Instant,
+    pub end: OnceLock<Instant>,
 }
 
 /// What tells two copies of a record apart. Older nodes give no `version`.
@@ -63,11 +68,32 @@ impl Stage {
     }
 
     pub fn is_on(&self) -> bool {
-        Instant::now() < self.end
+        self.end.get().is_some_and(|end| Instant::now() < *end)
+    }
+
+    pub fn begin(&self, duration: Duration) {
+        self.end.get_or_init(|| Instant::now() + duration);
+        let at_us = unix_us();
+        self.record(Entry::Began { at_us, until_us: at_us + duration.as_micros() as u64 });
+    }
+
+    /// Waits until `node` is whole again after it has lost its disk.
+    pub async fn await_recovery(&self, node: usize) {
+        const AFTER: &str = "a disk was lost";
+        if !self.is_group {
+            return self.await_refill(AFTER).await;
+        }
+        let members = members::survey(&self.nodes).await.into_iter().flatten();
+        let index = members.map(|member| member.committed).max().unwrap_or(0);
+        let has_recovered = async || {
+            let member = members::survey(&self.nodes[node..=node]).await.pop().flatten();
+            Ok(member.is_some_and(|member| member.has_reached(index)))
+        };
+        self.await_that(AFTER, has_recovered).await;
     }
 
     /// Waits until the nodes agree on every record that was saved before now.
-    pub async fn await_refill(&self, after: &str) {
+    async fn await_refill(&self, after: &str) {
         if self.clocks.is_none() {
             let now_us = unix_us();
             return self.await_that(after, async || self.agree(Some(now_us)).await).await;
@@ -107,6 +133,9 @@ impl Stage {
     /// Waits until the nodes agree on everything, and the gateways are healthy and copy nothing.
     pub async fn await_rest(&self, after: &str) {
         let is_at_rest = async || {
+            if self.is_group || self.nodes.len() == 1 {
+                return Ok(!self.is_group || self.has_one_log().await);
+            }
             if !self.agree(None).await? {
                 return Ok(false);
             }
@@ -118,6 +147,17 @@ impl Stage {
                 && self.agree(None).await?)
         };
         self.await_that(after, is_at_rest).await;
+    }
+
+    /// Whether every member has applied all that is committed, and keeps nothing beside the log.
+    async fn has_one_log(&self) -> bool {
+        let before = members::survey(&self.nodes).await.into_iter().flatten();
+        let index = before.map(|member| member.committed).max().unwrap_or(0);
+        sleep(POLL_PERIOD).await;
+        let mut members = members::survey(&self.nodes).await.into_iter();
+        members.all(|member| {
+            member.is_some_and(|member| member.has_reached(index) && !member.has_parked())
+        })
     }
 
     async fn await_that(&self, after: &str, is_met: impl AsyncFn() -> Result<bool, CallError>) {

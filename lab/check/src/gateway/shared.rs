@@ -1,0 +1,87 @@
+//! What wallets that share channels sent and got back.
+//!
+//! A channel has one parent and up to [`MOST_RECORDS`] records, each a child or a ladder. All spend
+//! the same coins, and each pays more than every record with a lower number.
+
+use serde::{Deserialize, Serialize};
+
+/// A set of one channel's records fits in a `u64`.
+pub const MOST_RECORDS: u8 = 64;
+
+/// One request: a single call, or a batch that must run in order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Exchange {
+    /// The channel that all its calls are about.
+    pub channel: u32,
+    /// Who was called.
+    pub server: Server,
+    /// When it was sent.
+    pub sent_us: u64,
+    /// When it was answered, or its connection broke.
+    pub answered_us: u64,
+    /// Its calls.
+    pub calls: Vec<(Ask, Answer)>,
+}
+
+/// A gateway, or one of the nodes behind it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "each has its number")]
+pub enum Server {
+    Gateway(usize),
+    Node(usize),
+}
+
+/// A call. Where it names no record, it names the parent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ask {
+    /// `submitpackage` or `submitladder`.
+    Submit(u8),
+    /// `abandonpackage`.
+    Abandon(Option<u8>),
+    /// `getpackagestatus`.
+    Status(Option<u8>),
+    /// `listpackages`, for the parent.
+    List,
+}
+
+/// What a reply comes to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    /// The change was acknowledged.
+    Done,
+    /// So was this submission, whose child is in the chain and so had nothing to beat.
+    Confirmed,
+    /// Error -20, which says that the change is committed and that some member is behind.
+    Committed,
+    /// Any other error -20.
+    InDoubt,
+    /// The connection broke.
+    Silence,
+    /// A refusal, with its reason.
+    Refused(String),
+    /// Error -28.
+    NotReady,
+    /// Error -5.
+    NotFound,
+    /// The records that a listing has, or the one that a status is of.
+    Found(Vec<u8>),
+    /// A status that may be stale, or that is of the parent alone.
+    Unsure,
+    /// Anything else.
+    Nonsense(String),
+}
+
+impl Answer {
+    /// Whether the change has surely taken effect.
+    pub fn is_effective(&self) -> bool {
+        matches!(self, Self::Done | Self::Confirmed | Self::Committed)
+    }
+
+    /// Whether the change may take effect, now or later, or may not.
+    pub fn is_doubtful(&self) -> bool {
+        matches!(self, Self::InDoubt | Self::Silence | Self::Nonsense(_))
+    }
+}
