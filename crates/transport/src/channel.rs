@@ -26,7 +26,7 @@ thread_local! {
 pub(crate) struct Channel {
     socket: Box<dyn Socket>,
     noise: TransportState,
-    /// Whether both ends said in the handshake that they read compact transactions.
+    /// Whether this end sends transactions in their compact form.
     pub(crate) is_compact: bool,
     /// The start of a record whose end has not arrived.
     unopened: Frames,

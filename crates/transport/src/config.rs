@@ -14,7 +14,7 @@ pub struct Config {
     pub latency: Latency,
     /// The address to dial from, on a host that has several.
     pub source: Option<IpAddr>,
-    /// Whether transactions are sent in their compact form, where the other end agrees.
+    /// Whether transactions are sent in their compact form. Both forms are read.
     ///
     /// It gains a tenth of a relay's traffic: 1.10 bytes for each byte accepted, from 1.22, in one run
     /// (`journal/compact-transactions.md`). It is off only in this default, which tools and tests use. A

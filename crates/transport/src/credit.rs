@@ -4,13 +4,14 @@
 //! always brought its packages first. So a new link starts with what the last one had. An identity is
 //! proven only when its handshake is over, and a [`Pass`] stands in for it until then.
 
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use ferro_relay::Generations;
 use ferro_wire::NodeId;
+
+use crate::pass::{Handle, Pass, PassChecker, PassKey};
 
 /// The time that each satoshi of fees earns, and the most that can be saved up. A rescue buys a
 /// hundred times what it costs to read.
@@ -20,9 +21,6 @@ const MAX_NANOS: u64 = 1_000_000_000;
 /// The couriers whose credit is sure to be kept: more than the network has nodes. To push one out
 /// takes a fee from each of that many others.
 const COURIERS: usize = 16_384;
-
-/// A secret that a node tells a builder at the end of each handshake, and opens its next ones with.
-pub(crate) type Pass = [u8; 16];
 
 /// One balance, which its clones share.
 #[derive(Clone, Debug, Default)]
@@ -47,56 +45,31 @@ impl Credit {
 #[derive(Default)]
 pub(crate) struct Payers {
     by_id: Generations<NodeId, Credit, COURIERS>,
-    by_pass: Generations<Pass, Credit, COURIERS>,
+    by_pass: Generations<Handle, (PassChecker, Credit), COURIERS>,
 }
 
 impl Payers {
     /// The credit of a courier that is bringing fees.
-    pub(crate) fn enrol(&mut self, id: NodeId, pass: Option<Pass>) -> Credit {
+    pub(crate) fn enrol(&mut self, id: NodeId, key: Option<PassKey>) -> Credit {
         let credit = self.by_id.get(&id).cloned().unwrap_or_default();
         self.by_id.insert(id, credit.clone());
-        pass.inspect(|pass| self.by_pass.insert(*pass, credit.clone()));
+        if let Some(key) = key {
+            let (handle, new) = (key.handle(), || PassChecker::new(key));
+            let checker = self.by_pass.remove(&handle).map_or_else(new, |(checker, _)| checker);
+            self.by_pass.insert(handle, (checker, credit.clone()));
+        }
         credit
     }
 
-    /// What a caller has left, now that it has proven its identity. Its pass is new if it has restarted.
-    pub(crate) fn welcome(&mut self, id: NodeId, pass: Option<Pass>) -> Option<Credit> {
+    /// What a caller has left, now that it has proven its identity. Its key is new if it has restarted.
+    pub(crate) fn welcome(&mut self, id: NodeId, key: Option<PassKey>) -> Option<Credit> {
         self.by_id.get(&id).filter(|credit| !credit.is_spent())?;
-        Some(self.enrol(id, pass))
+        Some(self.enrol(id, key))
     }
 
-    pub(crate) fn honour(&self, pass: &Pass) -> Option<Credit> {
-        self.by_pass.get(pass).cloned()
-    }
-}
-
-/// A dialler's passes, one for each builder.
-pub(crate) struct Passes {
-    passes: HashMap<NodeId, Pass>,
-    /// The builders that have said that they take one. The others would hang up.
-    takers: HashSet<NodeId>,
-}
-
-impl Passes {
-    pub(crate) fn new(builders: &[NodeId]) -> Self {
-        let draw = |builder: &NodeId| {
-            let mut pass = Pass::default();
-            getrandom::fill(&mut pass).expect("the system has randomness");
-            (*builder, pass)
-        };
-        Self { passes: builders.iter().map(draw).collect(), takers: HashSet::new() }
-    }
-
-    /// Our pass for this node if it is a builder, and whether to open with it.
-    pub(crate) fn get(&self, id: NodeId) -> Option<(Pass, bool)> {
-        Some((*self.passes.get(&id)?, self.takers.contains(&id)))
-    }
-
-    pub(crate) fn set_taker(&mut self, id: NodeId, takes_passes: bool) {
-        if takes_passes && self.passes.contains_key(&id) {
-            self.takers.insert(id);
-        } else {
-            self.takers.remove(&id);
-        }
+    /// The credit behind a pass, the first time that it is shown.
+    pub(crate) fn honour(&mut self, pass: &Pass) -> Option<Credit> {
+        let (checker, credit) = self.by_pass.get_mut(&pass.handle)?;
+        checker.redeem(pass).then(|| credit.clone())
     }
 }

@@ -4,20 +4,21 @@
 //! leaves right behind the last of Noise's three, and arrives two and a half round trips after the
 //! dial.
 
+use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_relay::CONNECT_AGAIN;
-use ferro_wire::Contact;
+use ferro_wire::{Contact, NodeId};
 use futures::future::{BoxFuture, select};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::channel::Channel;
-use crate::credit::{Pass, Passes};
 use crate::noise::{Credentials, Opening, Remote};
+use crate::pass::{Pass, PassMaker};
 use crate::socket::{self, Meter};
 use crate::{Config, Identity, LinkError};
 
@@ -35,29 +36,31 @@ pub(crate) enum Milestone {
 pub(crate) struct Handshaker {
     credentials: Arc<Credentials>,
     source: Option<IpAddr>,
-    pub(crate) passes: Passes,
+    passes: HashMap<NodeId, Arc<PassMaker>>,
 }
 
 impl Handshaker {
     pub(crate) fn new(identity: &Identity, config: &Config) -> Self {
         let credentials = Arc::new(Credentials::new(identity, config.compact));
-        Self { credentials, source: config.source, passes: Passes::new(&config.builders) }
+        Self {
+            credentials,
+            source: config.source,
+            passes: PassMaker::for_builders(&config.builders),
+        }
     }
 
     pub(crate) fn dial(&self, contact: Contact, meter: Arc<Meter>, one_way: Duration) -> Handshake {
         let (credentials, source) = (Arc::clone(&self.credentials), self.source);
-        let pass = self.passes.get(contact.id);
+        let passes = self.passes.get(&contact.id).cloned();
         Box::pin(async move {
             if !one_way.is_zero() {
                 // TCP's own round trip.
                 sleep(2 * one_way).await;
             }
             let socket = socket::prepare(connect(contact.address, source).await?, meter, one_way)?;
-            let (remote, channel) = credentials.initiate(socket, contact.id, pass).await?;
-            let is_right = remote.id == contact.id;
-            is_right
-                .then(|| Milestone::Done(remote, Box::new(channel)))
-                .ok_or(LinkError::WrongIdentity)
+            let (remote, channel) =
+                credentials.initiate(socket, contact.id, passes.as_deref()).await?;
+            Ok(Milestone::Done(remote, Box::new(channel)))
         })
     }
 

@@ -2,27 +2,26 @@
 
 use std::fmt;
 
+use ed25519_dalek::{Signer, SigningKey};
 use ferro_wire::NodeId;
-use libp2p_identity::{Keypair, ed25519};
 
 /// An ed25519 key. Its public half is the [`NodeId`].
 #[derive(Clone)]
-pub struct Identity(ed25519::Keypair);
+pub struct Identity(SigningKey);
 
 impl Identity {
     /// The identity with this secret. Any 32 bytes will do.
     pub fn from_secret(secret: [u8; 32]) -> Self {
-        let secret = ed25519::SecretKey::try_from_bytes(secret).expect("the length is right");
-        Self(secret.into())
+        Self(SigningKey::from_bytes(&secret))
     }
 
     /// The name that peers know this node by.
     pub fn id(&self) -> NodeId {
-        NodeId(self.0.public().to_bytes())
+        NodeId(self.0.verifying_key().to_bytes())
     }
 
-    pub(crate) fn keypair(&self) -> Keypair {
-        self.0.clone().into()
+    pub(crate) fn sign(&self, text: &[u8]) -> [u8; 64] {
+        self.0.sign(text).to_bytes()
     }
 }
 

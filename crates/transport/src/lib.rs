@@ -6,7 +6,7 @@
 //!
 //! 1. a TCP socket that counts its bytes (`socket`) and can pretend to be far away (`delay`,
 //!    [`Region`]);
-//! 2. libp2p's Noise handshake, which proves each end's [`Identity`] (`handshake`, `noise`), and
+//! 2. a Noise handshake, which proves each end's [`Identity`] (`handshake`, `noise`), and
 //!    then encrypted records (`channel`);
 //! 3. two lanes, so that the contents of a block never hold up a package (`lanes`);
 //! 4. length-prefixed messages in each lane (`frames`).
@@ -36,6 +36,7 @@ mod link;
 mod listener;
 mod memory;
 mod noise;
+mod pass;
 mod ready;
 mod schedule;
 mod socket;

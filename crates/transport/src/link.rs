@@ -12,12 +12,12 @@ use ferro_wire::{Message, NodeId, Purpose, WireError};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::account::Account;
-use crate::credit::Pass;
 use crate::error::LinkError;
 use crate::handshake::{Handshake, Milestone};
 use crate::lanes::Lanes;
 use crate::memory::Holding;
 use crate::noise::Remote;
+use crate::pass::{Pass, PassKey};
 use crate::ready::LinkWaker;
 use crate::schedule::{Class, Position};
 use crate::socket::Meter;
@@ -37,7 +37,7 @@ pub(crate) struct Link {
     pub(crate) address: SocketAddr,
     pub(crate) direction: Direction,
     /// Whom we dialled, or who has proven to be calling, with its pass.
-    pub(crate) peer: Option<(NodeId, Option<Pass>)>,
+    pub(crate) peer: Option<(NodeId, Option<PassKey>)>,
     /// Whether a caller's first message has been read.
     pub(crate) has_opened: bool,
     pub(crate) meter: Arc<Meter>,
@@ -254,7 +254,7 @@ impl Link {
                         return Poll::Ready(Ok(Step::Opened(pass)));
                     }
                 };
-                self.peer = Some((remote.id, remote.pass));
+                self.peer = Some((remote.id, remote.pass_key));
                 let lanes = Box::new(Lanes::new(channel));
                 self.stage = Stage::Open { lanes, phase: Phase::Talking };
                 self.timer = None;

@@ -1,12 +1,11 @@
-//! libp2p's Noise handshake: `XX`, in which each end signs its static key with its identity.
+//! The Noise handshake: `XX`, in which each end signs its static key with its identity.
 //!
 //! `snow` does the cryptography. Reading is done here, so that no message is longer than an honest
 //! one, and nothing is computed or allocated for a caller until its first message is whole.
 
-use ferro_wire::NodeId;
+use ed25519_dalek::{Signature, VerifyingKey};
+use ferro_wire::{NodeId, Reader};
 use futures::{AsyncReadExt, AsyncWriteExt};
-use libp2p_identity::PublicKey;
-use prost::Message;
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, RingResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
@@ -14,53 +13,35 @@ use snow::{Builder, HandshakeState};
 use x25519_dalek::StaticSecret;
 
 use crate::channel::Channel;
-use crate::credit::Pass;
+use crate::pass::{Pass, PassKey, PassMaker};
 use crate::socket::Socket;
 use crate::{Identity, LinkError};
 
 const PROTOCOL: &str = "Noise_XX_25519_ChaChaPoly_SHA256";
 /// Mixed into the handshake, so that it fails with anything that frames its bytes differently.
-const PROLOGUE: &[u8] = b"ferro link 1";
-const SIGNATURE_DOMAIN: &[u8] = b"noise-libp2p-static-key:";
-/// The longest honest message has 202 bytes. Stops a stranger from holding a buffer of 64 KiB.
+const PROLOGUE: &[u8] = b"ferro link 2";
+const SIGNATURE_DOMAIN: &[u8] = b"ferro static key:";
+/// The longest honest message has 200 bytes. Stops a stranger from holding a buffer of 64 KiB.
 const MAX_MESSAGE_BYTES: usize = 512;
 const KEY_BYTES: usize = 32;
 
 /// A node's static key, and the proof that it belongs to the node's identity.
 pub(crate) struct Credentials {
     key: X25519,
-    proof: Proof,
+    /// The identity, and its signature over the static key.
+    proof: Vec<u8>,
+    sends_compact: bool,
 }
 
 /// What the other end has proven and said.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Remote {
     pub(crate) id: NodeId,
-    pub(crate) pass: Option<Pass>,
-    pub(crate) takes_passes: bool,
-    speaks_compact: bool,
+    pub(crate) pass_key: Option<PassKey>,
 }
 
 /// A caller's first message, on which nothing has been computed.
 pub(crate) struct Opening(Vec<u8>);
-
-/// libp2p's `NoiseHandshakePayload`.
-#[derive(Clone, Message)]
-struct Proof {
-    #[prost(bytes = "vec", tag = "1")]
-    identity: Vec<u8>,
-    #[prost(bytes = "vec", tag = "2")]
-    signature: Vec<u8>,
-    /// The rest are our own additions, which others skip. What the dialler will open with next time.
-    #[prost(bytes = "vec", tag = "13")]
-    pass: Vec<u8>,
-    /// The sender reads a pass in a first message.
-    #[prost(bool, tag = "14")]
-    takes_passes: bool,
-    /// The sender reads compact transactions.
-    #[prost(bool, tag = "15")]
-    speaks_compact: bool,
-}
 
 impl Opening {
     pub(crate) async fn receive(socket: &mut Box<dyn Socket>) -> Result<Self, LinkError> {
@@ -69,39 +50,39 @@ impl Opening {
 
     /// There is no key yet, so the payload follows the caller's in the clear.
     pub(crate) fn pass(&self) -> Option<Pass> {
-        self.0.get(KEY_BYTES..)?.try_into().ok()
+        Pass::read(&mut Reader::new(self.0.get(KEY_BYTES..)?)).ok()
     }
 }
 
 impl Credentials {
-    pub(crate) fn new(identity: &Identity, speaks_compact: bool) -> Self {
+    pub(crate) fn new(identity: &Identity, sends_compact: bool) -> Self {
         let (mut secret, mut key) = ([0; KEY_BYTES], X25519::default());
         getrandom::fill(&mut secret).expect("the system has randomness");
         key.set(&secret);
-        let keypair = identity.keypair();
-        let signed = [SIGNATURE_DOMAIN, key.pubkey()].concat();
-        let signature = keypair.sign(&signed).expect("ed25519 always signs");
-        let (identity, pass) = (keypair.public().encode_protobuf(), Vec::new());
-        Self { key, proof: Proof { identity, signature, pass, takes_passes: true, speaks_compact } }
+        let signature = identity.sign(&[SIGNATURE_DOMAIN, key.pubkey()].concat());
+        Self { key, proof: [&identity.id().0[..], &signature].concat(), sends_compact }
     }
 
-    /// Shakes hands as the dialler, and says who answered. If that is `id`, it is told the pass in
-    /// the last message. The flag says whether to show the pass in the first too.
+    /// Shakes hands as the dialler. Anyone but `id` is hung up on before it learns who has called.
     pub(crate) async fn initiate(
         &self,
         mut socket: Box<dyn Socket>,
         id: NodeId,
-        pass: Option<(Pass, bool)>,
+        passes: Option<&PassMaker>,
     ) -> Result<(Remote, Channel), LinkError> {
-        let (pass, is_shown) = pass.map_or((Vec::new(), false), |it| (it.0.to_vec(), it.1));
+        let (mut first, mut last) = (Vec::new(), self.proof.clone());
+        if let Some(passes) = passes {
+            passes.next_pass().write(&mut first);
+            passes.key().write(&mut last);
+        }
         let mut noise = Box::new(self.builder()?.build_initiator()?);
-        send(&mut socket, &mut noise, if is_shown { &pass } else { &[] }).await?;
+        send(&mut socket, &mut noise, &first).await?;
         let remote = identify(&mut noise, &receive(&mut socket).await?)?;
-        let pass = if remote.id == id { pass } else { Vec::new() };
-        let proof = Proof { pass, ..self.proof.clone() };
-        send(&mut socket, &mut noise, &proof.encode_to_vec()).await?;
-        let is_compact = remote.speaks_compact && self.proof.speaks_compact;
-        Ok((remote, Channel::new(socket, noise.into_transport_mode()?, is_compact)))
+        if remote.id != id {
+            return Err(LinkError::WrongIdentity);
+        }
+        send(&mut socket, &mut noise, &last).await?;
+        Ok((remote, Channel::new(socket, noise.into_transport_mode()?, self.sends_compact)))
     }
 
     /// Shakes hands with a caller, and says who it is.
@@ -111,11 +92,10 @@ impl Credentials {
         opening: Opening,
     ) -> Result<(Remote, Channel), LinkError> {
         let mut noise = Box::new(self.builder()?.build_responder()?);
-        noise.read_message(&opening.0, &mut Pass::default())?;
-        send(&mut socket, &mut noise, &self.proof.encode_to_vec()).await?;
+        noise.read_message(&opening.0, &mut [0; MAX_MESSAGE_BYTES])?;
+        send(&mut socket, &mut noise, &self.proof).await?;
         let remote = identify(&mut noise, &receive(&mut socket).await?)?;
-        let is_compact = remote.speaks_compact && self.proof.speaks_compact;
-        Ok((remote, Channel::new(socket, noise.into_transport_mode()?, is_compact)))
+        Ok((remote, Channel::new(socket, noise.into_transport_mode()?, self.sends_compact)))
     }
 
     fn builder(&self) -> Result<Builder<'_>, snow::Error> {
@@ -154,15 +134,11 @@ fn identify(noise: &mut HandshakeState, message: &[u8]) -> Result<Remote, LinkEr
     let mut payload = [0; MAX_MESSAGE_BYTES];
     let len = noise.read_message(message, &mut payload)?;
     let proven = || {
-        let proof = Proof::decode(&payload[..len]).ok()?;
-        let key = PublicKey::try_decode_protobuf(&proof.identity).ok()?.try_into_ed25519().ok()?;
+        let mut reader = Reader::new(&payload[..len]);
+        let (id, signature) = (reader.array().ok()?, Signature::from_bytes(&reader.array().ok()?));
         let signed = [SIGNATURE_DOMAIN, noise.get_remote_static()?].concat();
-        key.verify(&signed, &proof.signature).then(|| Remote {
-            id: NodeId(key.to_bytes()),
-            pass: proof.pass.try_into().ok(),
-            takes_passes: proof.takes_passes,
-            speaks_compact: proof.speaks_compact,
-        })
+        VerifyingKey::from_bytes(&id).ok()?.verify_strict(&signed, &signature).ok()?;
+        Some(Remote { id: NodeId(id), pass_key: PassKey::read(&mut reader).ok() })
     };
     proven().ok_or(LinkError::WrongIdentity)
 }

@@ -366,8 +366,8 @@ impl Transport {
         let Some(link) = self.links.get_mut(&id) else { return };
         let class = link.account.class();
         let is_courier = class != Class::Preferred && !link.account.is_gossip();
-        if let Some((peer, pass)) = link.peer.filter(|_| is_courier) {
-            link.account.draw_on(self.payers.enrol(peer, pass), self.stopwatch.last_reading());
+        if let Some((peer, pass_key)) = link.peer.filter(|_| is_courier) {
+            link.account.draw_on(self.payers.enrol(peer, pass_key), self.stopwatch.last_reading());
         }
         link.account.credit(fee_sat, self.stopwatch.last_reading());
         if let Some(position) = link.position.as_mut().filter(|_| link.account.class() != class) {
@@ -420,9 +420,11 @@ impl Transport {
             }
             Poll::Pending | Poll::Ready(Ok(Step::Progress)) => None,
             Poll::Ready(Ok(Step::Opened(pass))) => {
-                // Credit is not spent on overtaking nobody.
-                let pass = pass.filter(|_| self.schedule.has_waiting(Class::Handshakes));
-                if let Some(credit) = pass.and_then(|pass| self.payers.honour(&pass)) {
+                // The pass is used up either way, but credit is not spent on overtaking nobody.
+                let credit = pass.and_then(|pass| self.payers.honour(&pass));
+                if let Some(credit) =
+                    credit.filter(|_| self.schedule.has_waiting(Class::Handshakes))
+                {
                     link.account.draw_on(credit, now);
                 }
                 None
@@ -433,9 +435,7 @@ impl Transport {
                 let class =
                     if is_dial || is_from_builder { Class::Preferred } else { Class::Newcomers };
                 link.account = Account::new(class, now);
-                if is_dial {
-                    self.handshaker.passes.set_taker(peer.id, peer.takes_passes);
-                } else if let Some(credit) = self.payers.welcome(peer.id, peer.pass) {
+                if !is_dial && let Some(credit) = self.payers.welcome(peer.id, peer.pass_key) {
                     link.account.draw_on(credit, now);
                 }
                 self.callers.remove(id);
@@ -454,13 +454,6 @@ impl Transport {
                 Some(Event::Malformed { link: id, error })
             }
             Poll::Ready(Err(error)) => {
-                // That is how a builder that has gone back to an older version answers a pass.
-                if let (LinkError::Io(error), Some((peer, _))) = (&error, link.peer)
-                    && error.kind() == io::ErrorKind::UnexpectedEof
-                    && link.is_handshaking()
-                {
-                    self.handshaker.passes.set_taker(peer, false);
-                }
                 self.fail(id, error);
                 None
             }

@@ -19,7 +19,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use x25519_dalek::{PublicKey, StaticSecret};
 
 const PROTOCOL: &[u8; 32] = b"Noise_XX_25519_ChaChaPoly_SHA256";
-const PROLOGUE: &[u8] = b"ferro link 1";
+const PROLOGUE: &[u8] = b"ferro link 2";
 const TAG_BYTES: usize = 16;
 /// What one record carries of a lane.
 const SEGMENT_BYTES: usize = 16_000;
@@ -221,12 +221,12 @@ fn derive_keys(chain: &[u8], material: &[u8]) -> [[u8; 32]; 2] {
     [first, mac(&key, &[&first[..], &[2]].concat())]
 }
 
-/// libp2p's protobuf with a new ed25519 key, and that key's signature over our Noise key.
+/// A new ed25519 key, and that key's signature over our Noise key.
 fn identity_proof(noise_key: &[u8]) -> io::Result<Vec<u8>> {
     let identity = Ed25519KeyPair::from_seed_unchecked(&random()?).map_err(|_| garbled())?;
-    let signature = identity.sign(&[b"noise-libp2p-static-key:", noise_key].concat());
+    let signature = identity.sign(&[b"ferro static key:", noise_key].concat());
     let key = identity.public_key().as_ref();
-    Ok([b"\x0a\x24\x08\x01\x12\x20", key, b"\x12\x40", signature.as_ref()].concat())
+    Ok([key, signature.as_ref()].concat())
 }
 
 async fn read_record(socket: &mut BufReader<OwnedReadHalf>) -> io::Result<Vec<u8>> {

@@ -64,19 +64,41 @@ async fn a_pass_goes_before_the_handshakes_that_wait() {
     assert!(answered < 200, "{answered} went first");
 }
 
+/// What the courier's next dial opens with, as anybody on its path can read it.
+async fn overhear_opening(builder: &End, courier: &mut End) -> Vec<u8> {
+    let spy = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    let link = courier.new_link();
+    courier.transport.dial(link, Contact { address: spy.local_addr().unwrap(), ..builder.contact });
+    let overhear = async {
+        let (mut socket, _) = spy.accept().await.unwrap();
+        let mut opening = vec![0; socket.read_u16().await.unwrap().into()];
+        socket.read_exact(&mut opening).await.unwrap();
+        [&(opening.len() as u16).to_be_bytes()[..], &opening].concat()
+    };
+    tokio::join!(courier.next(), overhear).1
+}
+
 #[tokio::test]
-async fn a_builder_that_hangs_up_on_a_pass_is_dialled_without_one() {
-    let (builder, mut courier) = after_paying(0).await;
-    let older = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
-    let contact = Contact { address: older.local_addr().unwrap(), ..builder.contact };
-    for expected_bytes in [48, 32] {
-        let link = courier.new_link();
-        courier.transport.dial(link, contact);
-        let hang_up = async {
-            let (mut socket, _) = older.accept().await.unwrap();
-            let len = socket.read_u16().await.unwrap();
-            socket.read_exact(&mut vec![0; len.into()]).await.unwrap()
+async fn replays_of_an_overheard_pass_do_not_spend_the_couriers_credit() {
+    // This buys 20 ms, which 1,000 handshakes would use several times over.
+    let (mut builder, mut courier) = after_paying(20_000).await;
+    let opening = overhear_opening(&builder, &mut courier).await;
+    for _ in 0..10 {
+        let mut replays = Vec::new();
+        for _ in 0..100 {
+            let mut socket = TcpStream::connect(builder.contact.address).await.unwrap();
+            socket.write_all(&opening).await.unwrap();
+            replays.push(socket);
+        }
+        let answered = async {
+            for socket in &mut replays {
+                socket.read_u16().await.unwrap();
+            }
         };
-        assert_eq!(tokio::join!(courier.next(), hang_up).1, expected_bytes);
+        tokio::select! {
+            () = answered => {}
+            event = builder.next() => panic!("{event:?}"),
+        }
     }
+    assert!(is_proven_again(&mut builder, &mut courier).await);
 }

@@ -57,8 +57,10 @@ async fn an_impostor_at_the_address_is_refused() {
     let (mut a, mut b) = pair(Config::default());
     let id = Identity::from_secret([3; 32]).id();
     a.transport.dial(LinkId(1), Contact { id, ..b.contact });
-    let (event, _) = tokio::join!(a.next(), b.next());
+    let event = a.next_beside(&mut b).await;
     assert!(matches!(event, Event::Down { error: LinkError::WrongIdentity, .. }), "{event:?}");
+    // Only the first message has left, and that names nobody.
+    assert_eq!(a.transport.total_traffic().sent_bytes, 2 + 32);
 }
 
 #[tokio::test]
@@ -79,7 +81,7 @@ async fn world_latency_delays_the_dial_and_both_directions() {
 }
 
 #[tokio::test]
-async fn transactions_are_compact_only_if_both_ends_offer_it() {
+async fn transactions_are_compact_if_their_sender_chooses() {
     let tx = TxBuilder::new([Utxo::genesis(1)]).build();
     let message = Message::from(GossipMessage::Deliver(vec![[tx].into_iter().collect(); 100]));
     for offers in [[true, true], [true, false], [false, true]] {
@@ -90,6 +92,6 @@ async fn transactions_are_compact_only_if_both_ends_offer_it() {
         let got = b.next_beside(&mut a).await;
         assert!(matches!(got, Event::Message { message: got, .. } if got == message));
         let is_shorter = b.transport.total_traffic().received_bytes < message.encoded_len() as u64;
-        assert_eq!(is_shorter, offers == [true, true]);
+        assert_eq!(is_shorter, offers[0]);
     }
 }
