@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Kind:** crash or hang
 - **Found by:** the reviewers of 33d1d67
-- **Cases:** `full_disk_during_an_upgrade_can_be_backed_out_of`
+- **Cases:** none
 - **Tests:** `an_upgrade_that_failed_can_be_tried_again_after_the_older_program_has_run`
 
 ## How it showed

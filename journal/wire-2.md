@@ -1,0 +1,38 @@
+# The wire as a crate, version 2, and passes that work once
+
+## The problem
+
+`relay::wire` imported the four protocols, and each of them imported it, so 36 files formed one cycle. Every message added since version 1 was also
+disguised as an older one: an invitation as an offer that pays nothing, a subscription as a question about the txid of all zeros, a revision as a
+`Pong`. The disguises had already caused [a bug](bugs/short-rival-has-two-encodings.md), and a builder computed every summary twice, once for revision 0.
+
+## What was decided
+
+- The codec, the messages, `Moment` and the names of nodes and links moved to `wire`. `Reader` and `Writer` are unchanged, since saved records use them.
+- Version 2 gives each message a kind, and refuses any other version. Kinds that were honest kept their numbers.
+- `Ask`, `Lacking`, the old `Arrivals`, `Revision` and both negotiations in the handshake are gone.
+
+**One disguise was more than it seemed.** A builder's first `Checked` was documented as "you may send checks", so it looked as if it could go. It also
+tells the sender where the builder's count of lapses starts. Without it, a lapse between the first receipt and the first check would pass unseen.
+It stays, and the sender matches it to no check.
+
+Whether to send compact transactions is now the sender's choice alone. Nodes always do. The tools that load a node still send the plain form, so
+their figures can be compared with earlier ones. The Python peers gained an expander, written from the documents.
+
+## Passes
+
+A pass was 16 bytes that stayed the same until a restart, and travelled in the clear. Anyone on the path could replay it until the courier's credit was gone.
+
+| Option | Why not |
+|---|---|
+| A new random pass in each handshake | A dial that a flood drops uses the pass up and brings no new one. That is the only case that passes are for. |
+| A hash chain, of which the builder files the next eight | Nine lost dials end it, and it takes eight entries for each of 32,768 couriers. |
+| A tag over the ephemeral key | `snow` draws that key while it writes the message, so the payload cannot depend on it. It would still need a memory of replays. |
+| **A handle, a number and a tag, with a window of 64** | Chosen. Any number of dials may be lost, and each number works once. |
+
+These were reasoned, and only the last was built. The handle is constant for a run, so an observer can still link a courier's dials, as its address
+already allows. Changing the secret with each handshake would hide that, but a dialler cannot know whether its last message was read.
+
+A builder uses a pass up even when nobody is waiting. Otherwise the passes of calm hours could be collected for a flood.
+
+The dialler now hangs up on the wrong responder before its own identity leaves. The proof is 96 plain bytes, so `libp2p-identity` and `prost` are gone.
