@@ -1,15 +1,11 @@
 # backup-chases-the-bumps
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** an author of the fixes, in the closing runs
 - **Cases:** none
 - **Tests:** `a_backup_does_not_grow_with_the_bumps_that_are_made_while_it_runs`
-
-## Known issue
-
-A backup of a very large node whose wallets bump without pause can take far too long, and grow to several times its size. With 900,000 channels and 11,000 bumps a second, one had not ended after 27 minutes. The earlier backup stays in place meanwhile. Take backups when there are few bumps, and check that they end.
 
 ## How it showed
 
@@ -21,6 +17,6 @@ The wallets were then paused. It ended six minutes later with 3.0 million record
 Since [ended records are marked](refill-shows-a-replaced-ladder.md), a backup that meets any makes a second pass, to be sure of their bumps. That takes every record which is new, and so all that the bumps ended during the first pass.
 And for each page of 4,000 ids the node walks its whole catalog, which by then had 17 million records.
 
-## Left to try
+## Fix
 
-It was found after the last change of code, so nothing was built. The second pass could leave out ended records that began after the first, unless one is the only thing that ends a marked record. The node could look ids up, in place of the walk.
+A backup reads [a snapshot of one moment](../backup-of-one-moment.md), in one pass, and leaves out the records that have ended.

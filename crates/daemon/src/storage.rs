@@ -123,6 +123,10 @@ impl SavedReader for Records {
         self.0.scan(0, visit_all).map_err(storage_error)
     }
 
+    fn frozen(&self) -> Arc<dyn SavedReader> {
+        Arc::new(Self(self.0.frozen(), Vec::new()))
+    }
+
     fn spares(&self) -> Vec<(u64, Vec<u8>)> {
         self.1.clone()
     }

@@ -1,12 +1,12 @@
 //! `ferro net`: runs a whole network on this machine, or one host's share of a larger one.
 
 use std::env::current_exe;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
+use ferro_daemon::config::read_text;
 use ferro_launcher::{Directory, Layout, LocalNetwork, Options, Plan};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -67,7 +67,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     match args {
         Args::Up { dir, options } => keep(|| up(&dir, &options))?,
         Args::Plan { hosts, plan, options, layout } => {
-            let list = fs::read_to_string(&hosts).with_context(|| hosts.display().to_string())?;
+            let list = read_text(&hosts).with_context(|| hosts.display().to_string())?;
             let planned = Plan::new(&list, &options, &layout)?;
             #[cfg(feature = "lab")]
             let planned = ferro_load::hostile::hosts::prepare(planned)?;

@@ -12,7 +12,7 @@
 //! - `reads` asks the best node, and the next if that one is slow. `polls` wait for the tip.
 //! - `status` and `events` merge what all the nodes say of saved packages.
 //! - `repair` compares the nodes' records, and gives each what it lacks. It moves them by
-//!   [`transfer`], as backups do. `release` tells it so.
+//!   [`transfer`], as restores do. `release` tells it so.
 //! - `http` routes calls to those, and `report` serves health and metrics.
 
 mod config;

@@ -5,7 +5,6 @@
 //! all the builders, host by host, then the ordinary relays, and last the wallets' nodes that a
 //! hostile run singles out.
 
-use std::fs;
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroUsize;
@@ -14,7 +13,7 @@ use std::time::Duration;
 
 use bitcoin::hex::{DisplayHex, FromHex};
 use ferro_chain::hashing::sha256;
-use ferro_daemon::config::{Builder, NetworkFile, NodeFile, Override, Secret};
+use ferro_daemon::config::{Builder, NetworkFile, NodeFile, Override, Secret, read_text};
 use ferro_transport::Region;
 use ferro_wire::Contact;
 use serde::{Deserialize, Serialize};
@@ -128,7 +127,7 @@ impl Plan {
 
     /// Reads a plan, which may have been edited.
     pub fn load(path: &Path) -> Result<Self, NetworkError> {
-        let text = fs::read_to_string(path).map_err(at(path))?;
+        let text = read_text(path).map_err(at(path))?;
         let plan: Self = toml::from_str(&text).map_err(io::Error::other).map_err(at(path))?;
         plan.check().map(|()| plan)
     }

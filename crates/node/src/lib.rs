@@ -40,7 +40,8 @@ pub use saved::{
     AbandonError, Ancestor, BadLadder, BatchId, Builders, Digests, Ending, Event, EventKind,
     Export, GivenStamp, Import, ImportOutcome, LadderPosition, LadderSubmission, LadderVerdict,
     Listed, Listing, LoadError, Mark, MemorySaved, PackageId, PackageState, PackageStatus, Query,
-    RecordKind, Routing, SALVAGE_MARK, SavedReader, SavedSettings, SavedStats, Stamp, Submission,
+    RecordKind, Routing, SALVAGE_MARK, SavedReader, SavedSettings, SavedStats, Snapshot, Stamp,
+    Submission,
 };
 pub use settings::{ChainSettings, Settings};
 pub use storage::{StorageError, Write, WriteId};

@@ -45,6 +45,11 @@ impl Node {
         self.saved.list(listing, &self.chain)
     }
 
+    /// The saved records of this moment.
+    pub fn snapshot_saved(&self) -> crate::Snapshot {
+        self.saved.snapshot()
+    }
+
     /// Does one slice of `digests`. Returns whether they are complete.
     pub fn digest_saved(&self, digests: &mut Digests) -> bool {
         self.saved.digest(digests)

@@ -30,6 +30,7 @@ mod metrics;
 mod params;
 mod plan;
 mod reply;
+mod snapshots;
 
 use std::io;
 use std::net::TcpListener;
@@ -79,6 +80,7 @@ struct Shared {
     /// Held while `/health` is read. It needs no password, so a flood of them gets one place in the
     /// main loop's queue.
     health_reads: Mutex<()>,
+    snapshots: snapshots::Snapshots,
     requests: Requests,
     budget: Budget,
     started: Instant,
@@ -110,6 +112,7 @@ impl Server {
             submissions: metrics::Submissions::new(),
             long_reads: Mutex::default(),
             health_reads: Mutex::default(),
+            snapshots: snapshots::Snapshots::default(),
             requests: Requests::new(MAX_REQUEST_BYTES.max(block_digits + (1 << 10))),
             budget: Budget::default(),
             started: Instant::now(),

@@ -18,6 +18,9 @@ use crate::gateway_reads::cut_off;
 use crate::harness::*;
 use crate::tap::{Gate, Tap, with_edit, with_guard};
 
+/// What only the request for a later page of a backup has.
+const LATER_PAGE: &str = r#""after":""#;
+
 fn packages(verb: &str, node: &NodeEntry, file: &Path) -> Output {
     let mut command = Command::new(program());
     command.args(["packages", verb, "--url", &node.rpc, "--auth", &node.auth]).arg(file);
@@ -81,8 +84,8 @@ fn a_backup_and_a_restore_wait_for_a_node_that_is_not_ready() {
 fn a_backup_fails_if_its_node_comes_back_empty_half_way() {
     let network = Network::start("--nodes 2 --builders 1");
     let (node, file, gate) = (&network[1], network.dir().join("backup"), Gate::default());
-    let entry = gate.before(node, r#""ids""#);
-    node.accept([&payment(0, 500)]);
+    let entry = gate.before(node, LATER_PAGE);
+    save_large_records(node);
     succeed("backup", &entry, &file);
     let earlier = fs::read_to_string(&file).unwrap();
     gate.shut();
@@ -93,30 +96,33 @@ fn a_backup_fails_if_its_node_comes_back_empty_half_way() {
         gate.open();
         backup.join().unwrap()
     });
-    assert_eq!(fs::read_to_string(&file).unwrap(), earlier);
+    assert!(fs::read_to_string(&file).unwrap() == earlier);
     assert!(!output.status.success());
 }
 
 #[test]
-#[should_panic(expected = "known bug backup-chases-the-bumps")]
 fn a_backup_does_not_grow_with_the_bumps_that_are_made_while_it_runs() {
     let network = Network::solo();
     let (node, file, gate) = (&network[0], network.dir().join("backup"), Gate::default());
-    let entry = gate.before(node, r#""ids""#);
-    let bump = |count: u64| _ = node.accept([&payment(0, 1_000 * count)]);
-    let lines = || fs::read_to_string(&file).unwrap().lines().count();
-    (1..=2).for_each(bump);
-    succeed("backup", &entry, &file);
-    assert_eq!(lines(), 3, "the control");
+    let entry = gate.before(node, LATER_PAGE);
+    // These pay the least, and so are on the last page.
+    let (bumped, abandoned) = (payment(500, 200), payment(501, 200));
+    let saved = save_large_records(node) + 2;
+    [&bumped, &abandoned].into_iter().for_each(|tx| _ = node.accept([tx]));
 
     gate.shut();
     thread::scope(|scope| {
         scope.spawn(|| succeed("backup", &entry, &file));
-        until("the listing", || gate.count() > 0);
-        (3..100).for_each(bump);
+        until("the first page", || gate.count() > 0);
+        // The node forgets all but the last of these.
+        (1..300).for_each(|count| _ = node.accept([&payment(500, 1_000 * count)]));
+        node.call("abandonpackage", json!([id(&abandoned)]));
         gate.open();
     });
-    assert!(lines() < 10, "known bug backup-chases-the-bumps");
+    assert_eq!(fs::read_to_string(&file).unwrap().lines().count() as u64, saved + 1);
+    empty(node);
+    succeed("restore", &node.entry, &file);
+    assert!(knows(node, &bumped) && knows(node, &abandoned));
 }
 
 #[test]
@@ -124,7 +130,7 @@ fn a_backup_does_not_put_the_draft_of_another_in_place() {
     let network = Network::solo();
     let (node, file) = (&network[0], network.dir().join("backup"));
     let gates = [Gate::default(), Gate::default()];
-    let entries = gates.each_ref().map(|gate| gate.before(node, r#""ids""#));
+    let entries = gates.each_ref().map(|gate| gate.before(node, "listpackages"));
     node.accept([&payment(0, 500)]);
     gates.iter().for_each(Gate::shut);
     let written = thread::scope(|scope| {
@@ -238,34 +244,20 @@ fn overheard(node: &Node) -> (NodeEntry, Arc<Mutex<String>>) {
 
 #[test]
 fn an_ended_ladder_is_moved_after_the_abandoned_bump_that_ended_it() {
-    for is_refill in [false, true] {
-        let network = Network::start("--nodes 2 --builders 1");
-        let (source, file) = (&network[0], network.dir().join("backup"));
-        end_a_ladder_and_its_bump(source);
-        let heads = ["package", "ladder"].map(|kind| head_of(source, kind));
-        // So many ended records take several pages, and all come between the two in a node's own order.
-        for coin in 0..200 {
-            let large =
-                TxBuilder::new([Utxo::genesis(coin)]).pad(90_000).fee_sat(4_000_000).build();
-            source.call("sendrawtransaction", json!([hex(&large), 0]));
-            source.call("abandonpackage", json!([id(&large)]));
-        }
-        let (target, requests) = overheard(&network[1]);
-        if is_refill {
-            let _gateway = network.gateway_to(&[source.entry.clone(), target], 1);
-            until("the refill", || count(&network[1]) == count(source));
-        } else {
-            succeed("backup", &source.entry, &file);
-            // Earlier versions wrote the dearest first.
-            let backup = fs::read_to_string(&file).unwrap();
-            let mut lines = Vec::from_iter(backup.lines());
-            lines.sort_by_key(|line| !line.contains(r#""kind":"ladder""#));
-            fs::write(&file, lines.join("\n")).unwrap();
-            succeed("restore", &target, &file);
-        }
-        let places = heads.map(|head| requests.lock().unwrap().find(&head).unwrap());
-        assert!(places.is_sorted(), "refill: {is_refill}");
+    let network = Network::start("--nodes 2 --builders 1");
+    let source = &network[0];
+    end_a_ladder_and_its_bump(source);
+    let heads = ["package", "ladder"].map(|kind| head_of(source, kind));
+    // So many ended records take several pages, and all come between the two in a node's own order.
+    for coin in 0..200 {
+        let large = TxBuilder::new([Utxo::genesis(coin)]).pad(90_000).fee_sat(4_000_000).build();
+        source.call("sendrawtransaction", json!([hex(&large), 0]));
+        source.call("abandonpackage", json!([id(&large)]));
     }
+    let (target, requests) = overheard(&network[1]);
+    let _gateway = network.gateway_to(&[source.entry.clone(), target], 1);
+    until("the refill", || count(&network[1]) == count(source));
+    assert!(heads.map(|head| requests.lock().unwrap().find(&head).unwrap()).is_sorted());
 }
 
 #[test]
@@ -311,8 +303,12 @@ fn a_replaced_ladder_stays_ended_if_it_is_moved_and_its_bump_is_not() {
             until("the refill", || health(&gateway).1.to_string().contains("1 records failed"));
             knows(target, &rungs[0])
         } else {
-            succeed("backup", &source.entry, &file);
-            fs::write(&file, fs::read_to_string(&file).unwrap().replace(&child, "00")).unwrap();
+            // Earlier releases wrote ended records too, and the first did not mark them.
+            let page = source.call("listpackages", json!([{"superseded": true}]));
+            let lines =
+                page["packages"].as_array().unwrap().iter().map(|entry| format!("{entry}\n"));
+            fs::write(&file, String::from_iter(lines.filter(|line| !line.contains(&child))))
+                .unwrap();
             assert!(!packages("restore", &target.entry, &file).status.success());
             assert_eq!(count(target), 1, "only the abandonment is taken");
             knows(target, &rungs[0])
@@ -353,19 +349,22 @@ fn a_backup_of_large_records_has_them_all_and_restores_them() {
 #[test]
 fn a_backup_has_a_package_for_each_channel_that_is_bumped_meanwhile() {
     let network = Network::solo();
-    let (node, file) = (&network[0], network.dir().join("backup"));
-    [0, 2].iter().for_each(|coin| _ = node.accept(&rescue(*coin, coin + 1, 5_000)));
-    // Between the listing and the reading, one is bumped once, and one until the node has forgotten it.
-    let tap = Tap::new(node, "\"ids\"", Duration::from_secs(3));
+    let (node, file, gate) = (&network[0], network.dir().join("backup"), Gate::default());
+    let entry = gate.before(node, LATER_PAGE);
+    save_large_records(node);
+    [500, 502].iter().for_each(|coin| _ = node.accept(&rescue(*coin, coin + 1, 500)));
+    // Before they are read, one is bumped once, and one until the node has forgotten it.
+    gate.shut();
     thread::scope(|scope| {
-        scope.spawn(|| succeed("backup", &tap.entry, &file));
-        until("the listing", || tap.count() > 0);
-        node.accept(&rescue(0, 1, 9_000));
-        (6..80).for_each(|fee| _ = node.accept(&rescue(2, 3, fee * 1_000)));
+        scope.spawn(|| succeed("backup", &entry, &file));
+        until("the first page", || gate.count() > 0);
+        node.accept(&rescue(500, 501, 9_000));
+        (6..80).for_each(|fee| _ = node.accept(&rescue(502, 503, fee * 1_000)));
+        gate.open();
     });
     empty(node);
     succeed("restore", &node.entry, &file);
-    assert!(knows(node, &commitment(0)) && knows(node, &commitment(2)));
+    assert!(knows(node, &commitment(500)) && knows(node, &commitment(502)));
 }
 
 #[test]

@@ -25,8 +25,6 @@ pub struct Fetch {
     parts: Vec<Vec<u64>>,
     /// The place of each idle record. Those must come in order, since one may be all that ends another.
     idle: HashMap<u64, usize>,
-    /// Whether those are marked as such, so that none comes to life if its bump does not arrive.
-    pub with_endings: bool,
     /// A page that has been read, and the txids of the ancestors that must still go ahead of it.
     page: Vec<Fetched>,
     ancestors: BTreeSet<String>,
@@ -65,7 +63,7 @@ impl Fetch {
         let parts = parts.map(|part| part.iter().map(|it| it.id).collect()).collect();
         let idle = listed.iter().filter(|it| it.is_idle()).map(|it| it.id).zip(0..).collect();
         let (page, ancestors, earlier_failures, gone, failures) = Default::default();
-        Self { parts, idle, with_endings: true, page, ancestors, earlier_failures, gone, failures }
+        Self { parts, idle, page, ancestors, earlier_failures, gone, failures }
     }
 
     /// As many as the node gives at once, or `None` when all are accounted for. Ancestors come before
@@ -103,18 +101,11 @@ impl Fetch {
             let names: Vec<String> = ids.iter().map(|id| format!("{id:016x}")).collect();
             let mut query = json!([{"ids": names, "limit": ids.len(), "superseded": true}]);
             let is_idle = self.idle.contains_key(&ids[0]);
-            if is_idle && self.with_endings {
+            // Marked as such, so that none comes to life if its bump does not arrive.
+            if is_idle {
                 query[0]["endings"] = true.into();
             }
             let page: Page = match ask(port, "listpackages", query).await {
-                // An older node does not know the option.
-                Err(CallError::Rpc(error))
-                    if self.with_endings && error.message.contains("`endings`") =>
-                {
-                    self.with_endings = false;
-                    self.parts.push(ids);
-                    continue;
-                }
                 Err(CallError::Rpc(error)) if self.may_go_on_after(&error) => {
                     self.narrow_down(ids, error);
                     continue;

@@ -95,14 +95,8 @@ pub async fn digests(port: &impl Port, buckets: u64, window: Window) -> Result<D
     ask(port, "getpackagedigests", json!([buckets, before_stamp, after_stamp])).await
 }
 
-/// Every record of a node, in the order in which to move them.
-pub async fn list(port: &impl Port) -> Result<Vec<Listed>, CallError> {
-    let total = digests(port, 1, None).await?.total();
-    let buckets = total / 1_000 + 16;
-    list_buckets(port, (buckets, &Vec::from_iter(0..buckets)), total, None).await
-}
-
-/// The same for some of this many buckets, at a node that has about `total` records in all.
+/// The records in some of this many buckets, in the order in which to move them. The node has about
+/// `total` in all.
 ///
 /// A record that changes its state moves in a listing's order, and could slip between two pages. So
 /// each page is of whole buckets, which a record never leaves.

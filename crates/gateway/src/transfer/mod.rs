@@ -1,6 +1,6 @@
-//! The one way in which records are moved: to a backup, from one, and from node to node.
+//! How records are moved: from a backup, and from node to node.
 //!
-//! [`list`] names them, a [`Fetch`] reads them, and [`import`] saves them. Every step is bounded in
+//! [`list_buckets`] names them, a [`Fetch`] reads them, and [`import`] saves them. Every step is bounded in
 //! bytes, and accounts for every record that it is given. One that fails is counted among the
 //! [`Failures`], and holds up no other. The node that imports a record checks its checksum.
 
@@ -19,7 +19,7 @@ use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
 pub use fetch::{Fetch, Fetched, RECORDS_PER_FETCH};
-pub use listing::{Digests, Listed, Window, digests, list, list_buckets};
+pub use listing::{Digests, Listed, Window, digests, list_buckets};
 
 /// Records that are imported together, and share a sync. Few enough not to hold up a rescue.
 pub const RECORDS_PER_BATCH: usize = 500;

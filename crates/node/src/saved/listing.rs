@@ -17,7 +17,7 @@ use super::disk::format::{Body, Note};
 use super::event::Ending;
 use super::order::{Stamp, mix};
 use super::reconciler::Reconciler;
-use super::record::{PackageId, RecordKind};
+use super::record::{PackageId, RecordKind, Terms};
 use super::shared::SharedView;
 use super::status::PackageState;
 use super::transfer::Export;
@@ -97,6 +97,7 @@ pub struct Listed {
 enum Source {
     Disk(Arc<dyn SavedReader>),
     Unwritten(Arc<[u8]>),
+    Read(Box<Body>),
 }
 
 /// How far a ladder has climbed.
@@ -213,17 +214,8 @@ impl Query {
             && self.states.as_ref().is_none_or(|states| states.contains(&state_of(entry)))
     }
 
-    /// Abandonments come first, so that a node which is being refilled offers nothing that has ended.
     fn cursor_of(&self, entry: &Entry) -> u128 {
-        if self.newest_first {
-            return u128::from(!entry.serial.0);
-        }
-        let class: u128 = match entry.kind {
-            RecordKind::Abandonment => 0,
-            _ if entry.is_open() => 1,
-            _ => 2,
-        };
-        class << 96 | u128::from(!entry.priority.0) << 64 | u128::from(entry.id.0)
+        if self.newest_first { u128::from(!entry.serial.0) } else { rank_of(entry) }
     }
 }
 
@@ -240,40 +232,58 @@ impl Listed {
             Some(bytes) => Source::Unwritten(bytes.clone()),
             None => Source::Disk(store.reader().clone()),
         };
-        let (Entry { id, stamp, kind, priority, .. }, version) = (*entry, entry.version());
+        let (note, shared) = (reconciler.note(slot, chain), reconciler.records.shared.view());
+        Self { cursor, ladder, ..Self::of_entry(entry, note, source, &shared) }
+    }
+
+    /// Describes a record that has been read already.
+    pub(super) fn of_body(entry: &Entry, body: Body, note: Note, shared: &SharedView) -> Self {
+        let ladder = match body.record.terms {
+            Terms::Ladder { ref rungs, deadline_height } => {
+                let rung = note.progress.shown.into();
+                Some(LadderPosition { rung, rungs: rungs.len(), deadline_height })
+            }
+            _ => None,
+        };
+        Self { ladder, ..Self::of_entry(entry, note, Source::Read(Box::new(body)), shared) }
+    }
+
+    fn of_entry(entry: &Entry, note: Note, source: Source, shared: &SharedView) -> Self {
+        let Entry { id, stamp, kind, priority, .. } = *entry;
         let ending = match (entry.is_abandoned, entry.is_superseded) {
             (true, _) => Some(Ending::Abandoned),
             (_, is_superseded) => is_superseded.then_some(Ending::Superseded),
         };
-        let (state, note) = (state_of(entry), reconciler.note(slot, chain));
-        let may_borrow = state.is_some_and(|it| it != PackageState::Confirmed);
-        let shared = may_borrow.then(|| reconciler.records.shared.view());
+        let state = state_of(entry);
+        let may_borrow = state.is_some_and(|state| state != PackageState::Confirmed);
         Self {
-            cursor,
+            cursor: rank_of(entry),
             id,
             stamp,
-            version,
+            version: entry.version(),
             ending,
             kind,
             state,
             priority,
-            ladder,
-            key,
+            ladder: None,
+            key: entry.serial.body_key(),
             note,
             source,
-            shared,
+            shared: may_borrow.then(|| shared.clone()),
         }
     }
 
     /// Reads the whole record from the disk, on any thread. `None` if it has ended since it was listed.
     pub fn export(&self) -> Result<Option<Export>, StorageError> {
-        let bytes = match &self.source {
-            Source::Disk(reader) => reader.get(self.key)?,
-            Source::Unwritten(bytes) => Some(bytes.to_vec()),
+        let decode = |bytes: &[u8]| {
+            let damaged = |why| StorageError::Failed(format!("a record is damaged: {why}"));
+            Body::decode(bytes).map_err(damaged)
         };
-        let body = bytes.map(|bytes| Body::decode(&bytes)).transpose();
-        let body =
-            body.map_err(|why| StorageError::Failed(format!("a record is damaged: {why}")))?;
+        let body = match &self.source {
+            Source::Disk(reader) => reader.get(self.key)?.as_deref().map(decode).transpose()?,
+            Source::Unwritten(bytes) => Some(decode(bytes)?),
+            Source::Read(body) => Some(Body::clone(body)),
+        };
         let Some(mut body) = body else { return Ok(None) };
         let ancestors = self.shared.as_ref().map(|shared| shared.complete(&mut body.record));
         Ok(Some(Export::new(body, self.note, ancestors.unwrap_or_default())))
@@ -300,6 +310,16 @@ impl Digests {
         self.position = end;
         end >= catalog.slot_count()
     }
+}
+
+/// Abandonments come first, so that a node which is being refilled offers nothing that has ended.
+pub(super) fn rank_of(entry: &Entry) -> u128 {
+    let class: u128 = match entry.kind {
+        RecordKind::Abandonment => 0,
+        _ if entry.is_open() => 1,
+        _ => 2,
+    };
+    class << 96 | u128::from(!entry.priority.0) << 64 | u128::from(entry.id.0)
 }
 
 fn is_left_out(entry: &Entry, stamps: &Option<RangeInclusive<Stamp>>) -> bool {

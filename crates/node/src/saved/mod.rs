@@ -19,7 +19,7 @@
 //! | [`census`] | Who can wait, after a start. |
 //! | [`checks`] | Who waits for signatures to be verified. |
 //! | [`reconciler`] | One look at one record. |
-//! | [`wakeups`], [`loader`], [`status`], [`listing`] | News from the rest of the node, a start, and reads. |
+//! | [`wakeups`], [`loader`], [`status`], [`listing`], [`snapshot`] | News from the rest of the node, a start, and reads. |
 //! | [`questions`] | The statuses that wait for a climb to be written. |
 //! | [`rivals`] | What a ladder does about a rival that only other nodes hold. |
 //! | [`schedule`] | The background work, a slice at a time. |
@@ -58,6 +58,7 @@ mod scanner;
 mod schedule;
 mod settings;
 mod shared;
+mod snapshot;
 mod status;
 mod supersede;
 #[cfg(test)]
@@ -106,6 +107,7 @@ use records::Records;
 pub(crate) use scanner::Joined;
 use schedule::Schedule;
 pub use settings::SavedSettings;
+pub use snapshot::Snapshot;
 pub(crate) use status::LocalStatus;
 pub use status::{Builders, PackageState, PackageStatus};
 pub use transfer::{Ancestor, Export, Import};
@@ -416,6 +418,10 @@ impl Saved {
         chain: &dyn ChainView,
     ) -> Result<bool, StorageError> {
         listing.advance(&self.reconciler, chain)
+    }
+
+    pub(crate) fn snapshot(&self) -> Snapshot {
+        Snapshot::of(&self.reconciler.records)
     }
 
     pub(crate) fn digest(&self, digests: &mut Digests) -> bool {

@@ -7,7 +7,7 @@ use super::segment::Segment;
 use crate::checksum::CHECKSUM_BYTES;
 
 /// The records that have been committed and not deleted, and the segments that hold them.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Index {
     records: Locations,
     /// Oldest first.

@@ -17,7 +17,7 @@ pub struct Location {
 }
 
 /// Pages by all but the last byte of a key. Each is sorted by that byte, and none is empty.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Locations(BTreeMap<u64, Vec<(u8, Location)>>);
 
 impl Locations {

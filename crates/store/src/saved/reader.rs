@@ -48,6 +48,11 @@ impl SavedReader {
         Ok(())
     }
 
+    /// A reader that no later write changes. While it lasts, cleaning frees none of the present files.
+    pub fn frozen(&self) -> Self {
+        Self { index: Arc::new(RwLock::new(self.index().clone())), ..self.clone() }
+    }
+
     /// Every record, in key order.
     pub fn records(&self) -> Result<Vec<(u64, Vec<u8>)>, SavedError> {
         let mut records = Vec::new();

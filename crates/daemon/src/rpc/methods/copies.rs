@@ -3,11 +3,12 @@
 
 use std::fmt::Display;
 use std::ops::{ControlFlow, RangeInclusive};
+use std::str::FromStr;
 
 use ferro_chain::Txid;
 use ferro_node::{
     Ancestor, Call, Digests, Ending, Import, Listed, Listing, PackageId, PackageState, Query,
-    Reply, Stamp,
+    Reply, Snapshot, Stamp, StorageError,
 };
 use ferro_rpc::Identity;
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,9 @@ use crate::rpc::args::{Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id};
 use crate::rpc::method::{Access, Kind, Method, Param};
-use crate::rpc::plan::{Answer, Plan, storage_failed, unexpected};
+use crate::rpc::plan::{Answer, Plan, long_read, storage_failed, unexpected};
+use crate::rpc::reply::on_worker;
+use crate::rpc::snapshots::Cursor;
 
 const MAX_BUCKETS: u32 = 65_536;
 const MAX_PAGE: usize = 10_000;
@@ -32,24 +35,28 @@ pub(super) const METHODS: &[Method] = &[
         name: "listpackages",
         access: Access::Operator,
         about: "Pages through the saved records: abandonments, then open records best first, then \
-                the rest. A record that changes between two pages may be on both or on neither.",
+                the rest. A record that changes between two pages may be on both or on neither, unless they \
+                are pages of a `snapshot`.",
         params: &[Param::optional(
             "options",
             Kind::Object,
             "{}",
             "`after`: the `next` of the page before; `limit`: 1,000 by default and at most 10,000, \
-             or 100,000 if `brief`; `brief`: leave out what must be read from the disk; `superseded`: \
-             list superseded packages too, which a backup needs; `endings`: mark their records, so that a node \
+             or 100,000 if `brief`; `brief`: leave out what must be read from the disk; `snapshot`, on every page and with no \
+             filter: list the open and settled records and the abandonments of one moment, as a backup does. Error -8 \
+             after a restart, a minute without a page, or four later snapshots; `superseded`: \
+             list superseded packages too; `endings`: mark their records, so that a node \
              that lacks the bump leaves the record out. The rest are filters: `state`, \
              `txid`, `ids`, and as in `getpackagedigests`, `before_stamp`, `after_stamp`, and \
              `buckets` with `in_buckets`, a list of bucket numbers",
         )],
         result: "`{packages: [{id, version, stamp, kind, state, feerate, ladder?: {rung, rungs, \
-                 deadline_height}, txids?, children?, record?, ancestors?}], next?, total}`. `id` is the same \
+                 deadline_height}, txids?, children?, record?, ancestors?}], next?, total, unreadable?}`. `id` is the same \
                  on every node, and `version` on those that have the same copy. `kind` is `payment`, `package`, `ladder` or `abandonment`. `state` \
                  is as in `getpackagestatus`, `abandoned` or `superseded`. `feerate` is in sat/vB. `total` counts \
                  this page and those after it. `ancestors` are the txids of undone ones that do not \
-                 fit in the record: import each from `exportancestor` before it.",
+                 fit in the record: import each from `exportancestor` before it. `unreadable` has an error for each \
+                 record of a snapshot that the disk does not give back.",
         plan: listpackages,
     },
     Method {
@@ -170,11 +177,48 @@ fn listpackages(args: &Args) -> Result<Plan, RpcError> {
     if !(1..=if is_brief { MAX_BRIEF_PAGE } else { MAX_PAGE }).contains(&limit) {
         return Err(Code::InvalidParameter.because(format!("limit {limit} is out of range")));
     }
+    if options.snapshot {
+        return page_of_snapshot(options, limit);
+    }
     let listing = Listing::new(options.into_query()?, limit);
     Ok(Plan::sliced(listing, move |node, mut listing| match node.list_saved(&mut listing) {
         Ok(false) => ControlFlow::Continue(listing),
         Ok(true) => ControlFlow::Break(Answer::from_disk(move || Page::new(listing, is_brief))),
         Err(error) => ControlFlow::Break(Err(storage_failed(&error))),
+    }))
+}
+
+fn page_of_snapshot(options: Options, limit: usize) -> Result<Plan, RpcError> {
+    let bad = |why: &str| Code::InvalidParameter.because(why);
+    let (after, brief) = (options.after.clone(), options.brief);
+    let cursor = after.as_deref().map(Cursor::from_str).transpose();
+    let cursor = cursor.map_err(|_| bad("`after` is not from a snapshot"))?;
+    if options
+        != (Options { snapshot: true, after, brief, limit: options.limit, ..Options::default() })
+    {
+        return Err(bad("A snapshot takes no filter"));
+    }
+    Ok(Plan::task(move |backend| async move {
+        let cursor = match cursor {
+            Some(cursor) => cursor,
+            None => {
+                let mut snapshot = long_read(&backend, |node| Ok(node.snapshot_saved())).await?;
+                let sorted = on_worker(move || {
+                    snapshot.sort();
+                    snapshot
+                });
+                backend.snapshots.open(sorted.await)
+            }
+        };
+        let snapshot = backend.snapshots.get(cursor);
+        let snapshot = snapshot.ok_or_else(|| bad("That snapshot is gone: list from the start"))?;
+        Answer::from_disk(move || {
+            let page = Page::of_snapshot(&snapshot, cursor, limit, brief);
+            if page.next.is_none() {
+                backend.snapshots.close(cursor);
+            }
+            Ok(page)
+        })
     }))
 }
 
@@ -273,12 +317,13 @@ fn sharemarks(args: &Args) -> Result<Plan, RpcError> {
     }))
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct Options {
     after: Option<String>,
     limit: Option<usize>,
     brief: bool,
+    snapshot: bool,
     superseded: bool,
     endings: bool,
     state: Option<String>,
@@ -338,11 +383,15 @@ fn bucket_count(count: u32) -> Result<usize, RpcError> {
 }
 
 #[skip_serializing_none]
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 struct Page {
     packages: Vec<Entry>,
     next: Option<String>,
     total: u64,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    unreadable: Vec<String>,
+    #[serde(skip)]
+    bytes: usize,
 }
 
 #[skip_serializing_none]
@@ -369,32 +418,54 @@ pub(in crate::rpc) struct Ladder {
 }
 
 impl Page {
-    /// Reads the disk, unless the page is brief.
     fn new(listing: Listing, is_brief: bool) -> Result<Self, RpcError> {
-        let (total, mut next) = (listing.total(), listing.next());
-        let (mut packages, mut bytes, mut last) = (Vec::new(), 0, None);
+        let (mut page, mut next) =
+            (Self { total: listing.total(), ..Self::default() }, listing.next());
+        let mut last = None;
         for listed in listing.into_page() {
-            if bytes > MAX_PAGE_BYTES {
+            if page.is_full() {
                 next = last;
                 break;
             }
             last = Some(listed.cursor);
-            let mut entry = Entry::brief(&listed);
-            if !is_brief {
-                let Some(export) = listed.export().map_err(|it| storage_failed(&it))? else {
-                    continue;
-                };
-                let ids = |txids: &[Txid]| txids.iter().copied().map(Id::from).collect();
-                bytes += export.bytes.len() + size_of_val(&*export.ancestors);
-                entry.ancestors = (!export.ancestors.is_empty()).then(|| ids(&export.ancestors));
-                entry.txids = Some(ids(&export.txids));
-                entry.children = listed.ladder.map(|_| ids(&export.rungs));
-                entry.record = Some(Hex(export.bytes));
-            }
-            packages.push(entry);
+            page.add(&listed, is_brief).map_err(|error| storage_failed(&error))?;
         }
-        let next = next.map(|cursor| format!("{cursor:x}"));
-        Ok(Self { packages, next, total })
+        Ok(Self { next: next.map(|cursor| format!("{cursor:x}")), ..page })
+    }
+
+    fn of_snapshot(snapshot: &Snapshot, start: Cursor, limit: usize, is_brief: bool) -> Self {
+        let mut places = start.place..snapshot.count();
+        let mut page = Self { total: places.len() as u64, ..Self::default() };
+        while !page.is_full()
+            && places.start < start.place + limit
+            && let Some(place) = places.next()
+        {
+            if let Err(error) = snapshot.read(place).and_then(|listed| page.add(&listed, is_brief))
+            {
+                page.unreadable.push(error.to_string());
+            }
+        }
+        Self { next: places.next().map(|place| start.at(place).to_string()), ..page }
+    }
+
+    fn is_full(&self) -> bool {
+        self.bytes > MAX_PAGE_BYTES
+    }
+
+    /// Reads the disk, unless the page is brief.
+    fn add(&mut self, listed: &Listed, is_brief: bool) -> Result<(), StorageError> {
+        let mut entry = Entry::brief(listed);
+        if !is_brief {
+            let Some(export) = listed.export()? else { return Ok(()) };
+            let ids = |txids: &[Txid]| txids.iter().copied().map(Id::from).collect();
+            self.bytes += export.bytes.len() + size_of_val(&*export.ancestors);
+            entry.ancestors = (!export.ancestors.is_empty()).then(|| ids(&export.ancestors));
+            entry.txids = Some(ids(&export.txids));
+            entry.children = listed.ladder.map(|_| ids(&export.rungs));
+            entry.record = Some(Hex(export.bytes));
+        }
+        self.packages.push(entry);
+        Ok(())
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::StorageError;
 
@@ -17,6 +17,9 @@ pub trait SavedReader: Debug + Send + Sync {
 
     /// Shows `visit` every key and value, in the order of the keys.
     fn scan(&self, visit: &mut dyn FnMut(u64, &[u8])) -> Result<(), StorageError>;
+
+    /// A reader of the same keys and values, which no later write changes.
+    fn frozen(&self) -> Arc<dyn SavedReader>;
 
     /// What failed writes left as [spares](crate::Write::spares), in earlier runs. Some may be out of date.
     fn spares(&self) -> Vec<(u64, Vec<u8>)>;
@@ -81,6 +84,10 @@ impl SavedReader for MemorySaved {
     fn scan(&self, visit: &mut dyn FnMut(u64, &[u8])) -> Result<(), StorageError> {
         lock(&self.records).iter().for_each(|(key, bytes)| visit(*key, bytes));
         Ok(())
+    }
+
+    fn frozen(&self) -> Arc<dyn SavedReader> {
+        Arc::new(Self::from_iter(self.records()))
     }
 
     fn spares(&self) -> Vec<(u64, Vec<u8>)> {

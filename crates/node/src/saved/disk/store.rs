@@ -88,6 +88,10 @@ impl Store {
         self.puts.get(&key)
     }
 
+    pub fn all_unwritten(&self) -> &BTreeMap<u64, Arc<[u8]>> {
+        &self.puts
+    }
+
     pub fn unwritten_bytes(&self) -> usize {
         self.put_bytes
     }

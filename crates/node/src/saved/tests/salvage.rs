@@ -89,6 +89,10 @@ impl SavedReader for Counted {
         self.0.scan(visit)
     }
 
+    fn frozen(&self) -> Arc<dyn SavedReader> {
+        self.0.frozen()
+    }
+
     fn spares(&self) -> Vec<(u64, Vec<u8>)> {
         self.0.spares()
     }

@@ -1,0 +1,59 @@
+//! `ferro packages`: backs up the saved packages of a running node, and restores them.
+//!
+//! A backup has one line for each entry of a snapshot, and a last line that counts them.
+
+mod backup;
+mod restore;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use ferro_gateway::transfer::Port;
+use ferro_rpc::client::{CallError, Client};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+use crate::target::Target;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Args {
+    /// Write every saved package of this moment to a file, the best first
+    Backup(Transfer),
+    /// Give a node the packages in a backup. What it has ended since stays ended
+    Restore(Transfer),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Transfer {
+    #[command(flatten)]
+    target: Target,
+    /// The backup. It holds signed transactions that were never shown, so keep it private
+    file: PathBuf,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let (Args::Backup(Transfer { target, file }) | Args::Restore(Transfer { target, file })) =
+        &args;
+    let (url, credentials) = target.resolve()?;
+    let client = Client::new(&url, &credentials.load()?)?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let summary = match args {
+        Args::Backup(_) => runtime.block_on(backup::run(&client, file)),
+        Args::Restore(_) => runtime.block_on(restore::run(&client, file)),
+    };
+    println!("{}", summary.with_context(|| format!("between {url} and {}", file.display()))?);
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Calls `listpackages`, and waits a while for a node that is not ready.
+async fn list<T: DeserializeOwned>(client: &Client, options: Value) -> Result<T, CallError> {
+    client.call_each("listpackages", &[[options]]).await?.remove(0).parse()
+}
+
+fn progress(total: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{bar:40} {percent}%, {eta} left");
+    ProgressBar::new(total).with_style(style.expect("a valid template"))
+}

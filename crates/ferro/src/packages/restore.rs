@@ -1,0 +1,88 @@
+//! Gives a node the records of a backup, as many as can be read.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+
+use anyhow::ensure;
+use ferro_daemon::config::text_reader;
+use ferro_gateway::transfer::{DIGITS_PER_BATCH, Failures, import};
+use ferro_rpc::client::Client;
+use serde::Deserialize;
+
+use super::progress;
+
+/// An entry, or the count at the end.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Line {
+    record: Option<String>,
+    kind: String,
+    state: String,
+    entries: Option<usize>,
+}
+
+/// The records that a restore has yet to send, and what became of the others.
+#[derive(Default)]
+struct Batch {
+    records: Vec<String>,
+    digits: usize,
+    outcomes: BTreeMap<String, usize>,
+    failures: Failures,
+}
+
+pub async fn run(client: &Client, path: &Path) -> anyhow::Result<String> {
+    let file = File::open(path)?;
+    let bar = progress(file.metadata()?.len());
+    let (mut batch, mut expected) = (Batch::default(), None);
+    for line in BufReader::new(text_reader(bar.wrap_read(file))).split(b'\n') {
+        // The rest is worth having without a damaged line, and the count will not add up.
+        let line: Line = serde_json::from_slice(&line?).unwrap_or_default();
+        expected = line.entries.or(expected);
+        batch.add(line, client).await?;
+    }
+    batch.send(client).await?;
+    bar.finish_and_clear();
+    let Batch { outcomes, failures, .. } = batch;
+    let count: usize = outcomes.values().sum();
+    ensure!(failures.count == 0, "{failures}. The other {count} were restored");
+    ensure!(
+        expected == Some(count),
+        "the backup is cut short or damaged; only {count} of its records were restored"
+    );
+    let details: String =
+        outcomes.iter().map(|(outcome, count)| format!(", {count} {outcome}")).collect();
+    Ok(format!("Restored {count} records{details}"))
+}
+
+impl Line {
+    /// Earlier releases also wrote the records that later calls had ended.
+    fn has_ended(&self) -> bool {
+        self.kind != "abandonment" && ["abandoned", "superseded"].contains(&self.state.as_str())
+    }
+}
+
+impl Batch {
+    async fn add(&mut self, line: Line, client: &Client) -> anyhow::Result<()> {
+        if line.has_ended() {
+            self.count("ended".to_owned());
+        } else if let Some(record) = line.record {
+            self.digits += record.len();
+            self.records.push(record);
+        }
+        if self.digits < DIGITS_PER_BATCH { Ok(()) } else { self.send(client).await }
+    }
+
+    async fn send(&mut self, client: &Client) -> anyhow::Result<()> {
+        let records: Vec<&str> = self.records.iter().map(String::as_str).collect();
+        let outcomes = import(client, &records, &mut self.failures).await?;
+        outcomes.into_iter().flatten().for_each(|outcome| self.count(outcome));
+        (self.records, self.digits) = Default::default();
+        Ok(())
+    }
+
+    fn count(&mut self, outcome: String) {
+        *self.outcomes.entry(outcome).or_default() += 1;
+    }
+}

@@ -1,0 +1,69 @@
+//! The records of one moment, for a backup.
+//!
+//! Taking a snapshot copies the catalog's entries and the store's index, and no record. The store never
+//! overwrites a record in place, so any thread can then read them all while the node goes on.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::catalog::Entry;
+use super::disk::SavedReader;
+use super::disk::format::{Body, Note};
+use super::listing::{Listed, rank_of};
+use super::records::Records;
+use super::shared::SharedView;
+use crate::StorageError;
+
+/// Every record that had not ended at one moment, and the abandonments.
+#[derive(Debug)]
+pub struct Snapshot {
+    entries: Vec<Entry>,
+    /// What background writes had yet to put on the disk.
+    unwritten: BTreeMap<u64, Arc<[u8]>>,
+    disk: Arc<dyn SavedReader>,
+    shared: SharedView,
+}
+
+impl Snapshot {
+    pub(super) fn of(records: &Records) -> Self {
+        let entries = records.catalog.range(0..usize::MAX).map(|(_, entry)| *entry);
+        Self {
+            entries: entries.filter(|entry| !entry.is_idle()).collect(),
+            unwritten: records.store.all_unwritten().clone(),
+            disk: records.store.reader().frozen(),
+            shared: records.shared.view(),
+        }
+    }
+
+    /// Puts the records in a listing's order, so that a restore saves the best first. It takes too long
+    /// for the main loop.
+    pub fn sort(&mut self) {
+        self.entries.sort_by_cached_key(rank_of);
+    }
+
+    /// How many records there are.
+    pub fn count(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Reads the record in this place, as a restart at that moment would have found it.
+    pub fn read(&self, place: usize) -> Result<Listed, StorageError> {
+        let entry = &self.entries[place];
+        let damaged = |why| StorageError::Failed(format!("a record is damaged: {why}"));
+        let body = Body::decode(&self.get(entry.serial.body_key())?).map_err(damaged)?;
+        let note = match entry.has_note {
+            true => Note::decode(&self.get(entry.serial.note_key())?, body.record.rung_count())
+                .map_err(damaged)?,
+            false => Note::default(),
+        };
+        Ok(Listed::of_body(entry, body, note, &self.shared))
+    }
+
+    fn get(&self, key: u64) -> Result<Vec<u8>, StorageError> {
+        match self.unwritten.get(&key) {
+            Some(bytes) => Ok(bytes.to_vec()),
+            None => (self.disk.get(key)?)
+                .ok_or_else(|| StorageError::Failed(format!("the saved record {key} is missing"))),
+        }
+    }
+}

@@ -1,0 +1,23 @@
+# A backup of one moment
+
+## The problem
+
+A backup listed the records' ids, fetched them 4,000 at a time, and listed again for what had been bumped meanwhile. With 900,000 channels
+and 11,000 bumps a second it [had not ended after 27 minutes](bugs/backup-chases-the-bumps.md). Each fetch walked the whole catalog, and each
+pass had the bumps of the pass before.
+
+## Options
+
+| Way | Verdict |
+|---|---|
+| Scan, then add the changes made meanwhile | Not built. The file would need deletions, or a second pass over a gigabyte to drop the lines that had ended. |
+| Hold back deletions while a backup runs | Not built. A member of a group says that an abandonment is applied once it is on disk, so a slow backup would turn abandonments into errors. |
+| Copy each record when it is deleted | Not built. Its memory grows with the rate of bumps, and it needs a hook wherever a record ends. |
+| **Copy the two indexes** | Chosen. The store is a log that overwrites nothing, and an open file outlives its deletion. A copy of its index and of the catalog's entries, taken in one turn of the main loop, is therefore a whole snapshot. Nothing on the path of a submission changes. |
+
+Notes are read from the frozen disk, and not from memory. A backup is thus what a restart at that moment would have found.
+
+Records that have ended are left out. They were there so that a restore could end stale copies, and they were the cause of the second pass, of the marks,
+and of sorting in the restore. Abandonments stay. A restore skips the ended records of an older backup.
+
+The snapshot is an option of `listpackages`, and not a method of its own, because a gateway already keeps a listing at the node that began it.
