@@ -8,7 +8,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 
 <!-- Written by tests/outside/bugs/list. -->
 
-267 of 310 are fixed.
+268 of 310 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -150,7 +150,7 @@ Each page says who found the bug, and names its **Cases**, which are [black-box]
 | [self-restart-goes-wrong](self-restart-goes-wrong.md) | 2 | crash or hang | fixed |
 | [template-is-invalid-at-extremes](template-is-invalid-at-extremes.md) | 2 | crash or hang, broken promise | fixed |
 | [unservable-branch-stops-builders](unservable-branch-stops-builders.md) | 2 | crash or hang, broken promise | fixed |
-| [backup-chases-the-bumps](backup-chases-the-bumps.md) | 2 | broken promise | **open** |
+| [backup-chases-the-bumps](backup-chases-the-bumps.md) | 2 | broken promise | fixed |
 | [courier-without-credit-falls-behind](courier-without-credit-falls-behind.md) | 2 | broken promise | fixed |
 | [documents-say-what-is-untrue](documents-say-what-is-untrue.md) | 2 | broken promise | fixed |
 | [evicted-courier-stays-away](evicted-courier-stays-away.md) | 2 | broken promise | fixed |
