@@ -1,0 +1,85 @@
+//! The log's stored form: a header under key 0, and each entry under its index.
+
+use std::ops::Range;
+
+use ferro_wire::{Reader, WireError, Writer};
+use raft::eraftpb::Entry;
+
+use crate::log::{Header, Log};
+use crate::message::{
+    read_entry, read_group, read_position, write_entry, write_group, write_position,
+};
+
+pub(crate) const HEADER_KEY: u64 = 0;
+const VERSION: u8 = 1;
+
+/// What a member finds in the log's store when it starts.
+#[derive(Debug, Default)]
+pub struct StoredLog {
+    pub(crate) log: Log,
+    /// Keys of dropped entries that have yet to be deleted.
+    pub(crate) dropped: Vec<Range<u64>>,
+}
+
+/// The log's store holds something that no member wrote.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the group's log is damaged under key {key}, or was written by another version: {cause}")]
+pub struct DamagedLog {
+    /// Where.
+    pub key: u64,
+    /// What is wrong there.
+    pub cause: WireError,
+}
+
+impl StoredLog {
+    /// Takes the next key of the store, in order.
+    pub fn take(&mut self, key: u64, bytes: &[u8]) -> Result<(), DamagedLog> {
+        self.read(key, Reader::new(bytes)).map_err(|cause| DamagedLog { key, cause })
+    }
+
+    fn read(&mut self, key: u64, mut reader: Reader<'_>) -> Result<(), WireError> {
+        if key == HEADER_KEY {
+            self.log.header = read_header(&mut reader)?;
+        } else if key <= self.log.header.base.index {
+            match self.dropped.last_mut() {
+                Some(range) if range.end == key => range.end += 1,
+                _ => self.dropped.push(key..key + 1),
+            }
+            return Ok(());
+        } else if key == self.log.last().index + 1 {
+            self.log.put(read_entry(&mut reader, key)?);
+        } else {
+            return Err(WireError::Invalid("gap between entries"));
+        }
+        reader.finish()
+    }
+}
+
+pub(crate) fn encode_header(header: &Header) -> Vec<u8> {
+    let mut bytes = vec![VERSION];
+    write_group(&mut bytes, header.group)
+        .varint(header.term)
+        .u64(header.vote)
+        .varint(header.commit);
+    write_position(&mut bytes, header.base);
+    bytes
+}
+
+fn read_header(reader: &mut Reader<'_>) -> Result<Header, WireError> {
+    if reader.u8()? != VERSION {
+        return Err(WireError::Invalid("version"));
+    }
+    Ok(Header {
+        group: read_group(reader)?,
+        term: reader.varint()?,
+        vote: reader.u64()?,
+        commit: reader.varint()?,
+        base: read_position(reader)?,
+    })
+}
+
+pub(crate) fn encode_entry(entry: &Entry) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(entry.data.len() + 16);
+    write_entry(&mut bytes, entry);
+    bytes
+}

@@ -1,0 +1,148 @@
+//! Messages from other members, and the checks that they pass before Raft sees them.
+
+use ferro_wire::{NodeId, WireError};
+use raft::eraftpb::{Message as RaftMessage, MessageType};
+use raft::{ProgressState, StateRole};
+
+use super::Member;
+use crate::ResumeError;
+use crate::log::Position;
+use crate::message::{Hello, Message};
+use crate::sessions::raft_id;
+
+impl Member {
+    /// Takes what member `from` has sent.
+    pub fn handle_message(&mut self, from: NodeId, bytes: &[u8]) -> Result<(), WireError> {
+        let is_greeted = self.sessions.get(from).is_some_and(|other| other.hello.is_some());
+        match Message::decode(bytes)? {
+            Message::Hello(hello) => self.handle_hello(from, hello),
+            _ if !is_greeted => {}
+            Message::Raft { epoch, echo, message } => {
+                let is_current = self.sessions.is_current(from, epoch, echo);
+                if is_current && self.recovery.has_recovered() {
+                    self.handle_raft(RaftMessage {
+                        from: raft_id(from),
+                        to: raft_id(self.me),
+                        ..*message
+                    });
+                }
+            }
+            Message::Piece(piece) => self.handle_piece(from, piece),
+            Message::PieceAck(ack) => self.handle_piece_ack(from, ack),
+            Message::Note(note) => self.take_note(from, note),
+        }
+        Ok(())
+    }
+
+    /// Messages can now reach member `id`.
+    pub fn handle_link_up(&mut self, id: NodeId) {
+        self.sessions.greet(id);
+    }
+
+    /// Messages to and from member `id` have been lost.
+    pub fn handle_link_down(&mut self, id: NodeId) {
+        self.sessions.handle_link_down(id);
+        self.has_progress = true;
+        self.end_refills_with(id);
+        self.raft.report_unreachable(raft_id(id));
+        if self.leader() == Some(id) {
+            self.stand_soon();
+        }
+    }
+
+    /// Takes the operator's word that this member's disk is not old, and goes on without those that are silent.
+    pub fn resume(&mut self) -> Result<(), ResumeError> {
+        let term = self.recovery.resume(&self.sessions, self.writer.last, self.now)?;
+        tracing::warn!("going on without the silent members, on the operator's word");
+        self.take_term(term);
+        Ok(())
+    }
+
+    fn handle_hello(&mut self, from: NodeId, hello: Hello) {
+        let group = self.log().header.group;
+        let changes = self.sessions.handle_hello((from, hello), group, &mut self.random, self.now);
+        self.has_progress |= changes.has_progressed;
+        if changes.has_restarted {
+            self.end_refills_with(from);
+        }
+        if changes.is_new_challenge {
+            self.discard_counts();
+        } else if changes.has_new_challenge && self.leads() {
+            self.probe(from);
+        }
+        if let Some(term) = self.recovery.review(&self.sessions) {
+            tracing::info!(term, "the other members have answered");
+            self.take_term(term);
+        }
+    }
+
+    /// An earlier run may have voted in `term`, so this one votes for nobody else in it.
+    fn take_term(&mut self, term: u64) {
+        let (term, raft) = (term.max(1), &mut self.raft.raft);
+        if term > raft.term {
+            raft.become_follower(term, raft::INVALID_ID);
+        }
+        if term == raft.term {
+            raft.vote = raft.id;
+        }
+        self.sessions.greet_all();
+    }
+
+    /// Forgets every vote and acknowledgement, since one may be from a run that has ended.
+    fn discard_counts(&mut self) {
+        #[cfg(test)]
+        if crate::tests::Plant::KeepsOldAcks.is_planted() {
+            return;
+        }
+        let raft = &mut self.raft.raft;
+        // A heartbeat commits whatever the receiver has at an index that it has acknowledged.
+        raft.msgs.retain(|message| message.msg_type != MessageType::MsgHeartbeat);
+        match raft.state {
+            StateRole::Leader => {
+                for id in Vec::from_iter(self.sessions.others.iter().map(|other| other.id)) {
+                    self.probe(id);
+                }
+            }
+            StateRole::Candidate | StateRole::PreCandidate => {
+                let term = raft.term;
+                raft.become_follower(term, raft::INVALID_ID);
+                self.stand_soon();
+            }
+            StateRole::Follower => {}
+        }
+    }
+
+    /// Asks a follower anew where its log ends.
+    fn probe(&mut self, id: NodeId) {
+        let next_index = self.last().index + 1;
+        let progress = self.raft.raft.mut_prs().get_mut(raft_id(id)).expect("it is a voter");
+        progress.matched = 0;
+        if progress.state != ProgressState::Snapshot {
+            progress.become_probe();
+            progress.next_idx = next_index;
+            self.raft.raft.send_append(raft_id(id));
+        }
+    }
+
+    fn handle_raft(&mut self, mut message: RaftMessage) {
+        let is_welcome = match message.msg_type {
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
+                let last = Position { term: message.log_term, index: message.index };
+                self.recovery.is_enough(last) && last.index >= self.state.applied
+            }
+            MessageType::MsgTimeoutNow => self.may_stand(),
+            MessageType::MsgAppend => !self.writer.is_failing(self.now),
+            // A follower would pass it on as its own.
+            MessageType::MsgReadIndex => self.leads(),
+            MessageType::MsgHeartbeat => {
+                message.commit = message.commit.min(self.last().index);
+                true
+            }
+            _ => true,
+        };
+        if is_welcome {
+            // It fails only for a message that Raft has no use for.
+            _ = self.raft.step(message);
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! What a member must learn before it takes part, because its disk may be old or empty.
+//!
+//! It waits until a majority of the group, not counting itself, has said what it has on disk. That is both of
+//! the others in a group of three, and three of the four in a group of five. One of those was in every majority
+//! that this member was ever in. So it takes their highest term, as if it had voted in it. Their best last
+//! entry is its *floor*: it votes for no log below that, and stands only once it has reached it.
+//!
+//! Members that are recovering answer too, so any number can restart together. One disk at a time may be bad.
+
+use ferro_wire::{Moment, NodeId};
+
+use crate::log::Position;
+use crate::message::Report;
+use crate::sessions::Sessions;
+
+/// Why a member will not go on without those that are silent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ResumeError {
+    /// It is not in a group.
+    #[error("this node is in no group")]
+    NoGroup,
+    /// It lacks no answer.
+    #[error("this member waits for nobody: run this on the member that was restarted")]
+    NotWaiting,
+    /// It would have no majority even so.
+    #[error("too few members can be reached to make a majority: start another one")]
+    NoMajority,
+    /// Its disk has no log.
+    #[error(
+        "this member's disk is empty, so it cannot vouch for what the silent member has: start that member, or an empty node with its key"
+    )]
+    EmptyDisk,
+    /// Its disk has less than it once reported.
+    #[error(
+        "member {0} knows that this member's disk is old, so it cannot vouch for what the silent member has: start that member, or an empty node with its key"
+    )]
+    OldDisk(NodeId),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Recovery {
+    /// Known once enough have answered.
+    floor: Option<Position>,
+}
+
+impl Recovery {
+    pub fn has_recovered(&self) -> bool {
+        self.floor.is_some()
+    }
+
+    /// Whether a log that ends at `last` has all that this member may ever have acknowledged.
+    pub fn is_enough(&self, last: Position) -> bool {
+        self.floor.is_some_and(|floor| last >= floor)
+    }
+
+    /// Goes by the latest answers. If that ends the recovery, it returns the term to take.
+    pub fn review(&mut self, sessions: &Sessions) -> Option<u64> {
+        let answers = || sessions.others.iter().filter_map(|other| other.answer);
+        let (count, (term, last)) = (answers().count(), best_of(answers()));
+        #[cfg(test)]
+        let (count, term, last) = crate::tests::Plant::spoil_answers(count, term, last);
+        match &mut self.floor {
+            // The floor may have been an entry that was never committed, and that nobody has any more.
+            Some(floor) if count == sessions.others.len() => *floor = last.min(*floor),
+            None if count >= sessions.majority() => {
+                self.floor = Some(last);
+                return Some(term);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Takes the operator's word that this disk, whose log ends at `last`, is not old. The answers of those
+    /// who are there then suffice. Returns the term to take.
+    pub fn resume(
+        &mut self,
+        sessions: &Sessions,
+        last: Position,
+        now: Moment,
+    ) -> Result<u64, ResumeError> {
+        let present = || sessions.others.iter().filter(|other| other.report_at(now).is_some());
+        let answers = || present().filter_map(|other| other.answer);
+        let knows_better =
+            present().find(|other| other.hello.is_some_and(|hello| hello.your_last > last));
+        if self.is_enough(last) || answers().count() == sessions.others.len() {
+            return Err(ResumeError::NotWaiting);
+        } else if answers().count() + 1 < sessions.majority() {
+            return Err(ResumeError::NoMajority);
+        } else if last.index == 0 {
+            return Err(ResumeError::EmptyDisk);
+        } else if let Some(other) = knows_better {
+            return Err(ResumeError::OldDisk(other.id));
+        }
+        let (term, floor) = best_of(answers());
+        self.floor = Some(floor);
+        Ok(term)
+    }
+}
+
+fn best_of(answers: impl Iterator<Item = Report>) -> (u64, Position) {
+    answers.fold(Default::default(), |(term, last), answer| {
+        (answer.term.max(term), answer.last.max(last))
+    })
+}

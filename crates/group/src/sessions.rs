@@ -1,0 +1,203 @@
+//! What a member knows of the others, and which of their words still count.
+//!
+//! A run that has ended may have voted or acknowledged, and its successor may have forgotten that. Recovery
+//! teaches the successor what the others had *when they answered*. So a vote or acknowledgement of the old run
+//! must never be added to one that an answering member gives later. Three random numbers see to that.
+//!
+//! | Number | Drawn again when | Use |
+//! |---|---|---|
+//! | run | the member starts | An answer counts for recovery only if it names this run. |
+//! | epoch | it starts, or hears of a new run | It is on every message of Raft, and so spreads the news. |
+//! | challenge | it hears of a new epoch | It then discards the votes and acknowledgements that it has, and takes only those that echo the new challenge. No run that had ended can. |
+
+use std::time::Duration;
+
+use ferro_wire::{Moment, NodeId};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::GroupId;
+use crate::log::Position;
+use crate::message::{Hello, Report};
+
+/// How often a member says where it stands, if nothing has changed.
+const HELLO_EVERY: Duration = Duration::from_millis(100);
+/// A member that has said nothing for this long is taken to be gone.
+const SILENT_AFTER: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+pub(crate) struct Sessions {
+    pub others: Vec<Other>,
+    pub run: u64,
+    pub epoch: u64,
+    challenge: u64,
+    roster: u64,
+}
+
+/// Another member.
+#[derive(Debug)]
+pub(crate) struct Other {
+    pub id: NodeId,
+    /// The last that it said.
+    pub hello: Option<Hello>,
+    /// Its last answer to this run.
+    pub answer: Option<Report>,
+    /// It lists other members, or has another group's disk.
+    pub is_stranger: bool,
+    best_last: Position,
+    heard_until: Moment,
+    greet_at: Moment,
+}
+
+/// What a [`Hello`] has changed.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Changes {
+    pub has_restarted: bool,
+    /// Votes and acknowledgements that were counted must be discarded.
+    pub is_new_challenge: bool,
+    /// What was on its way to that member may have been dropped.
+    pub has_new_challenge: bool,
+    pub has_progressed: bool,
+}
+
+/// Raft's name for a member. It does not depend on the order of the list.
+pub(crate) fn raft_id(id: NodeId) -> u64 {
+    id.0.chunks(8)
+        .fold(0u64, |sum, word| {
+            sum.rotate_left(7) ^ u64::from_le_bytes(word.try_into().expect("a key is four words"))
+        })
+        .max(1)
+}
+
+impl Sessions {
+    pub fn new(me: NodeId, members: &[NodeId], random: &mut ChaCha8Rng) -> Self {
+        let other = |id| Other {
+            id,
+            hello: None,
+            answer: None,
+            is_stranger: false,
+            best_last: Position::default(),
+            heard_until: Moment::START,
+            greet_at: Moment::START,
+        };
+        Self {
+            others: members.iter().copied().filter(|id| *id != me).map(other).collect(),
+            run: random.random(),
+            epoch: random.random(),
+            challenge: random.random(),
+            roster: members.iter().fold(0, |sum, id| raft_id(*id).wrapping_add(sum)),
+        }
+    }
+
+    pub fn get(&self, id: NodeId) -> Option<&Other> {
+        self.others.iter().find(|other| other.id == id)
+    }
+
+    pub fn by_raft_id(&self, id: u64) -> Option<&Other> {
+        self.others.iter().find(|other| raft_id(other.id) == id)
+    }
+
+    /// The members that are there now, with what each last said.
+    pub fn heard(&self, now: Moment) -> impl Iterator<Item = (NodeId, Report)> {
+        self.others.iter().filter_map(move |other| Some((other.id, other.report_at(now)?)))
+    }
+
+    pub fn majority(&self) -> usize {
+        self.others.len().div_ceil(2) + 1
+    }
+
+    pub fn handle_hello(
+        &mut self,
+        (from, hello): (NodeId, Hello),
+        group: Option<GroupId>,
+        random: &mut ChaCha8Rng,
+        now: Moment,
+    ) -> Changes {
+        let Some(other) = self.others.iter_mut().find(|other| other.id == from) else {
+            return Changes::default();
+        };
+        let is_other_group = group.zip(hello.group).is_some_and(|(ours, theirs)| ours != theirs);
+        other.is_stranger = hello.roster != self.roster || is_other_group;
+        if other.is_stranger {
+            (other.hello, other.answer) = (None, None);
+            return Changes::default();
+        }
+        let old = other.hello.replace(hello);
+        let changes = Changes {
+            has_restarted: old.is_none_or(|old| old.run != hello.run),
+            is_new_challenge: old.is_none_or(|old| old.epoch != hello.epoch),
+            has_new_challenge: old.is_none_or(|old| old.challenge != hello.challenge),
+            has_progressed: now >= other.heard_until
+                || old.is_none_or(|old| old.report.applied != hello.report.applied),
+        };
+        other.heard_until = now + SILENT_AFTER;
+        other.best_last = other.best_last.max(hello.report.last);
+        if hello.your_run == self.run {
+            other.answer = Some(hello.report);
+        }
+        if changes.has_restarted {
+            self.epoch = random.random();
+        }
+        if changes.is_new_challenge {
+            self.challenge = random.random();
+            self.greet_all();
+        }
+        changes
+    }
+
+    /// Whether a message of Raft with these numbers counts.
+    pub fn is_current(&self, from: NodeId, epoch: u64, echo: u64) -> bool {
+        let hello = self.get(from).and_then(|other| other.hello);
+        echo == self.challenge && hello.is_some_and(|hello| hello.epoch == epoch)
+    }
+
+    pub fn handle_link_down(&mut self, id: NodeId) {
+        self.others
+            .iter_mut()
+            .filter(|other| other.id == id)
+            .for_each(|other| other.heard_until = Moment::START);
+    }
+
+    pub fn greet(&mut self, id: NodeId) {
+        self.others
+            .iter_mut()
+            .filter(|other| other.id == id)
+            .for_each(|other| other.greet_at = Moment::START);
+    }
+
+    pub fn greet_all(&mut self) {
+        self.others.iter_mut().for_each(|other| other.greet_at = Moment::START);
+    }
+
+    pub fn poll_hello(
+        &mut self,
+        group: Option<GroupId>,
+        report: Report,
+        now: Moment,
+    ) -> Option<(NodeId, Hello)> {
+        let other = self.others.iter_mut().find(|other| other.greet_at <= now)?;
+        other.greet_at = now + HELLO_EVERY;
+        let Self { roster, run, epoch, challenge, .. } = *self;
+        let your_run = other.hello.map_or(0, |hello| hello.run);
+        Some((
+            other.id,
+            Hello {
+                roster,
+                group,
+                run,
+                epoch,
+                challenge,
+                your_run,
+                your_last: other.best_last,
+                report,
+            },
+        ))
+    }
+}
+
+impl Other {
+    /// What it last said, unless it has gone silent.
+    pub fn report_at(&self, now: Moment) -> Option<Report> {
+        self.hello.filter(|_| now < self.heard_until).map(|hello| hello.report)
+    }
+}

@@ -1,0 +1,200 @@
+//! Single stories, each with the outcome that operators are promised.
+
+use std::time::Duration;
+
+use ferro_wire::NodeId;
+
+use super::machine::{Disk, FIT};
+use super::world::World;
+use crate::{Fitness, GroupRole, GroupTrouble, ResumeError};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A group that has committed for a while, with its leader first and then its followers.
+fn working(size: usize, seed: u64) -> (World, Vec<usize>) {
+    let mut world = World::new(size, seed);
+    (0..40).for_each(|_| assert!(world.commits_within(3 * SECOND)));
+    world.run_for(SECOND);
+    let leader = world.judge().unwrap();
+    (world, (0..size).map(|offset| (leader + offset) % size).collect())
+}
+
+fn restart(world: &mut World, at: usize, disk: Option<Disk>) {
+    world.kill(at);
+    disk.into_iter().for_each(|disk| world.machines[at].disk = disk);
+    world.start(at);
+}
+
+#[test]
+fn three_stall_with_one_dead_and_one_restarted_until_the_operator_resumes() {
+    let (mut world, at) = working(3, 1);
+    assert_eq!(world.member(at[1]).resume(), Err(ResumeError::NotWaiting));
+    world.kill(at[2]);
+    restart(&mut world, at[1], None);
+    assert!(!world.commits_within(3 * SECOND));
+    let (restarted, silent) = (vec![world.machines[at[1]].id], vec![world.machines[at[2]].id]);
+    let stalled = Some(GroupTrouble::Stalled { restarted, silent: silent.clone() });
+    assert_eq!(world.member(at[0]).status().trouble, stalled);
+    let status = world.member(at[1]).status();
+    assert_eq!(
+        (status.role, status.awaited, status.trouble),
+        (GroupRole::Recovering, silent, stalled)
+    );
+
+    assert_eq!(world.member(at[1]).resume(), Ok(()));
+    assert!(world.commits_within(SECOND));
+    assert_eq!(world.member(at[0]).status().trouble, None);
+    world.heal_and_check();
+}
+
+#[test]
+fn a_member_whose_disk_is_empty_or_known_to_be_old_will_not_resume() {
+    let (mut world, at) = working(3, 2);
+    let old = world.machines[at[1]].disk.clone();
+    assert!(world.commits_within(SECOND));
+    world.run_for(SECOND);
+    world.kill(at[2]);
+    let witness = world.machines[at[0]].id;
+    for (disk, refusal) in
+        [(old, ResumeError::OldDisk(witness)), (Disk::default(), ResumeError::EmptyDisk)]
+    {
+        restart(&mut world, at[1], Some(disk));
+        world.run_for(SECOND);
+        assert_eq!(world.member(at[1]).resume(), Err(refusal));
+    }
+    world.kill(at[0]);
+    world.run_for(SECOND);
+    assert_eq!(world.member(at[1]).resume(), Err(ResumeError::NoMajority));
+    assert_eq!(world.member(at[1]).status().trouble, Some(GroupTrouble::NoMajority));
+    world.heal_and_check();
+}
+
+#[test]
+fn an_empty_node_with_the_dead_members_key_ends_the_stall() {
+    let (mut world, at) = working(3, 3);
+    world.kill(at[0]);
+    restart(&mut world, at[1], None);
+    assert!(!world.commits_within(2 * SECOND));
+    restart(&mut world, at[0], Some(Disk::default()));
+    assert!(world.commits_within(SECOND));
+    world.heal_and_check();
+    assert!(world.pieces > 0);
+}
+
+#[test]
+fn five_go_on_with_one_dead_while_each_of_the_others_is_emptied() {
+    let (mut world, at) = working(5, 4);
+    world.kill(at[4]);
+    for emptied in &at[..4] {
+        restart(&mut world, *emptied, Some(Disk::default()));
+        assert!(world.commits_within(SECOND));
+        world.run_for(SECOND);
+        assert!(world.member(*emptied).is_caught_up());
+    }
+    world.heal_and_check();
+}
+
+/// The three who answer lack the entry, and get it afterwards, from a leader that still has the old run's word.
+#[test]
+fn five_do_not_add_a_forgotten_acknowledgement_to_a_later_one() {
+    let (mut world, at) = working(5, 5);
+    world.cuts.extend(at[2..].iter().map(|follower| (at[0], *follower)));
+    world.call();
+    world.run_for(SECOND / 25);
+    let committed = world.truth.applied;
+    world.cuts.extend([(at[0], at[1]), (at[1], at[0])]);
+    restart(&mut world, at[1], Some(Disk::default()));
+    world.run_for(SECOND / 25);
+    assert_eq!(world.member(at[1]).status().role, GroupRole::CatchingUp);
+    world.cuts.remove(&(at[0], at[2]));
+    world.run_for(SECOND / 10);
+    assert_eq!(world.truth.applied, committed, "only two disks have the entry");
+    world.heal_and_check();
+}
+
+#[test]
+fn a_leader_that_is_unfit_or_cannot_write_hands_over() {
+    let unfit = [
+        Fitness { is_ready: false, ..FIT },
+        Fitness { hears_outside: false, ..FIT },
+        Fitness { work: 0, ..FIT },
+    ];
+    for (seed, fitness) in unfit.into_iter().map(Some).chain([None]).enumerate() {
+        let (mut world, at) = working(3, seed as u64);
+        match fitness {
+            Some(fitness) => world.member(at[0]).set_fitness(fitness),
+            None => world.machines[at[0]].is_disk_full = true,
+        }
+        world.call();
+        world.run_for(3 * SECOND);
+        assert!(world.judge().is_some_and(|judge| judge != at[0]), "{fitness:?}");
+        assert!(!world.member(at[0]).status().is_fit);
+        assert!(world.commits_within(SECOND));
+    }
+}
+
+#[test]
+fn a_leader_stays_if_none_is_better() {
+    let (mut world, at) = working(3, 6);
+    let term = world.member(at[0]).status().term;
+    at.iter().for_each(|at| world.member(*at).set_fitness(Fitness { hears_outside: false, ..FIT }));
+    world.run_for(5 * SECOND);
+    assert_eq!((world.judge(), world.member(at[0]).status().term), (Some(at[0]), term));
+}
+
+#[test]
+fn a_member_that_was_cut_off_does_not_depose_the_leader() {
+    let (mut world, at) = working(3, 7);
+    let term = world.member(at[0]).status().term;
+    world.isolate(at[1]);
+    world.run_for(5 * SECOND);
+    assert_eq!(world.member(at[1]).leader(), None);
+    let (next, cut_off) = (world.member(at[0]).next_index(), world.machines[at[1]].id);
+    assert!(world.commits_within(SECOND));
+    world.run_for(SECOND);
+    assert_eq!(world.member(at[0]).behind(next), [cut_off]);
+    world.heal_and_check();
+    assert_eq!(world.member(at[0]).status().term, term);
+}
+
+#[test]
+fn the_log_on_disk_stays_short() {
+    let (world, _) = working(3, 8);
+    assert!(world.machines.iter().all(|machine| machine.disk.log.len() < 8));
+}
+
+#[test]
+fn a_disk_from_another_group_with_the_same_keys_takes_no_part() {
+    let (mut world, at) = working(3, 9);
+    let foreign = world.machines[at[0]].disk.clone();
+    let mut world = World { machines: std::mem::take(&mut world.machines), ..World::new(3, 10) };
+    at.iter().for_each(|at| world.kill(*at));
+    at.iter().for_each(|at| restart(&mut world, *at, Some(Disk::default())));
+    assert!(world.commits_within(3 * SECOND));
+    world.run_for(SECOND);
+    restart(&mut world, at[0], Some(foreign));
+    world.run_for(SECOND);
+    assert!(world.commits_within(SECOND));
+    let stranger: NodeId = world.machines[at[0]].id;
+    assert_eq!(world.member(at[1]).status().trouble, Some(GroupTrouble::Stranger(stranger)));
+    assert_eq!(world.member(at[0]).status().role, GroupRole::Recovering);
+}
+
+#[test]
+fn no_new_log_begins_beside_records_whose_log_is_lost() {
+    let (mut world, at) = working(3, 11);
+    at.iter().for_each(|at| world.kill(*at));
+    world.machines.iter_mut().for_each(|machine| machine.disk.log.clear());
+    at.iter().for_each(|at| world.start(*at));
+    world.run_for(3 * SECOND);
+    assert!(at.iter().all(|at| world.member(*at).leader().is_none()));
+}
+
+#[test]
+fn garbled_messages_are_refused() {
+    let (mut world, at) = working(3, 12);
+    let from = world.machines[at[0]].id;
+    for bytes in [&[][..], &[9], &[0, 1, 2], &[1; 18], &[2; 14], &[4, 200, 1]] {
+        assert!(world.member(at[1]).handle_message(from, bytes).is_err());
+    }
+}
