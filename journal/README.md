@@ -125,7 +125,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Judging the promises](judging-from-outside.md) | Record what clients saw first, and judge the record afterwards. |
 | [One excuse](one-excuse.md) | A package's clock stops while a fault cuts it off, and nothing else excuses lateness or a missed deadline. |
 | [Reviewing the checks](reviewing-the-checks.md) | Every changed test was compared with the one before it. Five were made strict again, and new checks found a wrong event. A second review found a weakened attacker and a bug in the pool. |
-| [Suspicions](suspicions.md) | The verdict on each that a reviewer left open, and why one test fails on starved cores. |
+| [Suspicions](suspicions.md) | The verdict on each that a model review left open, and why one test fails on starved cores. |
 | [Traced last](traced-last.md) | Lost transactions were on islands, and an odd refusal was right. Orphans still cross twice, and one ended ladder can still return. |
 | [Pins](pins.md) | Each attack runs against full blocks, and again with its defence off, where the rescue must fail. |
 | [Simulator](simulator.md) | The real node code runs in windows of time, with the same result on any number of threads. |

@@ -4,7 +4,7 @@ Wrong answers that were found after the code had passed its own tests.
 
 ## From reading the specification against the running program
 
-Someone who had written none of the code probed the release binary over RPC, rule by rule.
+A black-box check probed the release binary over RPC, rule by rule.
 Quotes, limits, states, receipts and a disk that refuses writes all held. These did not:
 
 | What a user saw | Cause | Test |

@@ -1,6 +1,6 @@
 # Judging the promises from outside
 
-The node's own tests were written by those who wrote the node, so they share its reading of the
+The node's own tests were written with the node, so they share its reading of the
 specification. We wanted a judge that does not. `lab/check` and `lab/faults` were written from
 the documents, and the judge depends on none of our crates. The counts are in
 [docs/reliability.md](../docs/reliability.md); all runs were of real processes.
@@ -51,7 +51,7 @@ process. It gives `EFBIG`, not `ENOSPC`, so real full disks were tried on separa
   was not: four reviews in turn made 4, 2, 2 and 1 records that it passed and its forerunner failed, such
   as two overlapping polls of equal height, which are wrong in either order. All are tests now. The
   lesson is to ask which processes *could* have given an answer, and excuse it only if one fits.
-  The third reviewer also wrote a generator of random records, which we did not keep, with a search for
+  The third model review also wrote a generator of random records, which we did not keep, with a search for
   any order that explains them. Of 86,143 honest ones, 830a450 failed 8,097 and fda93d0 none. Of
   64,240 that no order explains, 830a450 passed 1,136 and fda93d0 one of those.
 - **A record was "lost"** (seed 8200). Its wallet had called `abandonpackage` 16 ms before the node was

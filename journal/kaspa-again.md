@@ -1,8 +1,8 @@
 # The comparison with Kaspa, again
 
-We had [published](runs/pool.md) 0.24 to 0.32 of Kaspa's time for admission to a full pool, and 0.03 to 0.04 for a template of 180,000. A reviewer got 0.32 to 0.49, and 0.08.
+We had [published](runs/pool.md) 0.24 to 0.32 of Kaspa's time for admission to a full pool, and 0.03 to 0.04 for a template of 180,000. A model review got 0.32 to 0.49, and 0.08.
 
-**The reviewer was right.** On this machine our pool, before the ordered tables, gave 0.41 and 0.45, and 0.069 and 0.079. Our own times were close to the published ones. Kaspa's were not: 14 to 15 µs
+**The model review was right.** On this machine our pool, before the ordered tables, gave 0.41 and 0.45, and 0.069 and 0.079. Our own times were close to the published ones. Kaspa's were not: 14 to 15 µs
 where we had published 23 to 33, and 420 to 490 ms where we had published 920 to 1,340. So the published ratios came from a machine on which Kaspa's pool was twice as slow. The older column
 of that page had said as much, and we headlined the better one.
 

@@ -47,7 +47,7 @@ Heavy packages get no such favour, since junk could use it to fill their lane. W
 
 ## What another reader found
 
-Someone who had not written this attacked it within the hour. These faults were in the new code, or came to light with it, and each is cured:
+A separate check attacked it within the hour. These faults were in the new code, or came to light with it, and each is cured:
 
 - A stranger's line moved at 192 KiB/s, so 200 orphans a second were enough. Its rate now follows what we have offered.
 - A counterparty's heavy sibling made a rescue count as heavy (10.8 s). An offer now counts only what it descends from.

@@ -1,7 +1,7 @@
 # Reviewing the checks
 
 Much of the node was rewritten after e160449, and its tests changed with it. Each changed test was then compared with the one that it
-replaced, by someone who wrote neither. The rule: where a test is looser and the specification is not, make it strict again, and if it
+replaced, in a separate model review. The rule: where a test is looser and the specification is not, make it strict again, and if it
 then fails, fix the node or name the failure.
 
 ## Made strict again
@@ -126,13 +126,13 @@ Only the fault runs show that a node knows when it is.
 
 ### The fuzzer's unheard bump
 
-The fuzzer called a record lost. A bump that superseded it had reached the disk, and the node was killed before it could say so. Someone who had not written the change (9adb4af) read it.
+The fuzzer called a record lost. A bump that superseded it had reached the disk, and the node was killed before it could say so. A separate model review of the change (9adb4af) read it.
 
 **The node is right.** §4 ends a record when a later package is *saved*, not when that is acknowledged. **The new check is as strict.** It lets the dying node finish that write, and takes
 its word only for what it then calls superseded, as it always did for a write that was heard. It does not demand that the bump itself is there after the restart, since nobody was promised that.
 
 ### The index's ids, and the fuzzer's longest request
 
-Someone who had written neither change read both. **Random ids (30d5c34) are right for the index, but the ledger has the same hole:** nothing needs ids to be small or ordered, and old directories open, yet if the disk gives back
+A separate model review read both. **Random ids (30d5c34) are right for the index, but the ledger has the same hole:** nothing needs ids to be small or ordered, and old directories open, yet if the disk gives back
 a dropped commit's ledger page in place of its rival's of the same length, a confirmed transaction is not found and no damage is reported (`cargo test -p ferro-store dropped_commit -- --ignored` fails).
 **The fuzzer's limit of 32 MiB (9bfe2af) was looser than the documents**, because its node is a builder and reads 240,001,024 bytes, so 3a860f7 skips only what is longer, as both findings were.

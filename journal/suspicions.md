@@ -1,6 +1,6 @@
 # Suspicions
 
-The reviewers of 33d1d67 ended each report with what they suspected and had not shown. Later readers added more. This page has the verdict on each.
+The model reviews of 33d1d67 ended each report with what they suspected and had not shown. Later reviews added more. This page has the verdict on each.
 
 ## Those that were bugs
 
@@ -70,4 +70,4 @@ The reader found one bug, [in large circles](bugs/large-circle-misses-an-ending.
 
 Its demand for a floor above 50 sat/vB is the very condition that the benchmark waits for, for up to 25 s. The floor was 61 in all seven runs.
 
-So the test still needs CPU. Alone on two cores of a busy machine, its commands passed three times in four. Once no `one-peer` row had a median within 15 s. [That has been traced](runs/testers.md#the-hostile-benchmarks-test-on-busy-cores).
+So the test still needs CPU. Alone on two cores of a busy machine, its commands passed three times in four. Once no `one-peer` row had a median within 15 s. [That has been traced](runs/black-box.md#the-hostile-benchmarks-test-on-busy-cores).

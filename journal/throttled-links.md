@@ -1,6 +1,6 @@
 # Throttled links: starving gossip with less junk than a flood
 
-Someone who had not written the newer defences of gossip attacked them, with the source in hand. No arithmetic crash was found, by reading or
+A separate check attacked the newer defences of gossip, with the source in hand. No arithmetic crash was found, by reading or
 by [fuzzing](runs/fuzzing.md#results). One way to exhaust memory was, and six ways to keep a payment from crossing an honest link.
 The output is in [`results/throttled-links.txt`](../results/throttled-links.txt).
 

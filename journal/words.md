@@ -24,4 +24,4 @@ A script made the change, so that it could be rehearsed and then applied in minu
 same type. So in a rehearsal we compared the digests of two simulated runs before and after, and they were equal
 (`ferro sim everything` and `ferro sim faults`, each with `--nodes 12 --seed 5 --seconds 8 --tx-per-s 300 --json`).
 
-About 165 comments were rewritten by hand. Most had been shortened until only their author could read them.
+About 165 comments were rewritten one by one. Most had been shortened until they could not be read alone.

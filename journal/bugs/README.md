@@ -1,10 +1,10 @@
 # Known bugs, open and fixed
 
-Reviewers who had not written the code listed 108 at 33d1d67, and more have been found since. [Earlier ones](../bugs.md) share a page.
+Model reviews, made apart from the code's writing, listed 108 at 33d1d67, and more have been found since. [Earlier ones](../bugs.md) share a page.
 Rank 1 loses data or a wallet's money, gives a wrong answer after an ordinary fault, or lets a stranger in. Rank 2 breaks a promise in a way
 that a user can meet. Rank 3 is rare, small, or perhaps beyond any fix.
 
-Each page says who found the bug, and names its **Cases**, which are [black-box](../../tests/outside/README.md), and its **Tests**, which CI runs.
+Each page says which check found the bug, and names its **Cases**, which are [black-box](../../tests/outside/README.md), and its **Tests**, which CI runs.
 
 <!-- Written by tests/outside/bugs/list. -->
 

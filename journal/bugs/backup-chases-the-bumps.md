@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** an author of the fixes, in the closing runs
+- **Found by:** the closing runs
 - **Cases:** none
 - **Tests:** `a_backup_does_not_grow_with_the_bumps_that_are_made_while_it_runs`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `restore_notices_a_damaged_backup`
 - **Tests:** `an_export_with_any_bit_changed_is_refused`, `a_restore_names_a_damaged_record_and_saves_the_others`, `version_5_is_read_from_a_backup_and_from_a_disk`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `backup_has_every_channel_while_wallets_bump`, `backup_has_every_package_while_wallets_repeat_them`
 - **Tests:** `a_backup_has_a_package_for_each_channel_that_is_bumped_meanwhile`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `backup_has_every_record_when_they_are_large`, `restore_takes_what_backup_wrote_when_records_are_large`, `a_backup_has_every_record`, `a_backup_of_large_records_can_be_restored`
 - **Tests:** `a_backup_of_large_records_has_them_all_and_restores_them`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a tester of the fixes, by reading
+- **Found by:** a model review of the fixes
 - **Cases:** none
 - **Tests:** `a_bad_sector_in_the_reserve_costs_only_the_spares_on_its_page`
 

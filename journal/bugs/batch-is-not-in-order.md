@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `a_batch_does_not_pair_a_parent_that_waits_for_its_own_parent`, `a_batch_refuses_a_coin_that_its_earlier_call_has_freed`
 - **Tests:** `a_batch_gets_the_answers_that_its_calls_would_get_one_by_one`
 

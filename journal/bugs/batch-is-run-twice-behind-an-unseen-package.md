@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** wrong answer
-- **Found by:** a tester of the fix for gateway-batch-runs-out-of-order
+- **Found by:** a black-box check of the fix for gateway-batch-runs-out-of-order
 - **Cases:** none
 - **Tests:** `calls_that_share_no_coin_keep_their_order_behind_one_that_only_one_node_overrules`
 
@@ -40,4 +40,4 @@ and `the_rest_of_a_batch_goes_at_once_when_a_node_has_held_up_its_first_part` wi
 
 ## Cost
 
-Related calls share no sync. With nodes 50 ms away, 32 bumps of one payment take 1.1 s in place of 0.15 s. A call behind a cut waits for the part before it, which is 3 s while a needed node hangs. A refused part waits 0.2 s for any node that has just hung, so a tester's rescue behind six refused bumps took 1.0 s in place of 0.01 s. A batch of unrelated calls takes as long as before.
+Related calls share no sync. With nodes 50 ms away, 32 bumps of one payment take 1.1 s in place of 0.15 s. A call behind a cut waits for the part before it, which is 3 s while a needed node hangs. A refused part waits 0.2 s for any node that has just hung, so a black-box check's rescue behind six refused bumps took 1.0 s in place of 0.01 s. A batch of unrelated calls takes as long as before.

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** crash or hang
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `log_that_nobody_reads_does_not_stop_the_node`, `sighup_does_not_leave_a_node_down`
 - **Tests:** `a_node_whose_log_is_not_read_answers_and_stops`, `a_hangup_does_not_end_a_node`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** security
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `listed_builder_starves_another_builders_links`
 - **Tests:** `only_a_builders_newest_links_are_preferred`
 

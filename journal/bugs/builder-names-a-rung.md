@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** security
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `one_builder_of_21_names_a_rung_that_it_has_guessed`
 - **Tests:** `a_rung_that_a_builder_names_is_only_a_request`
 

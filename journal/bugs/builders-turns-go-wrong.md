@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** crash or hang, broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `refused_call_stops_a_builders_turns`, `lost_headers_do_not_speed_up_the_chain`
 - **Tests:** `a_call_that_is_refused_as_a_turn_comes_does_not_end_the_turns`, `lost_headers_do_not_speed_up_the_chain`
 

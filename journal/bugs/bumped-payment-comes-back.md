@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** a tester who checked clients' records against the promises
+- **Found by:** a check of clients' records against the promises
 - **Cases:** none
 - **Tests:** `a_bumped_payment_stays_ended_in_a_copy_that_lacks_its_confirmed_bump`
 
@@ -17,7 +17,7 @@ As in [replaced-ladder-outlives-its-bump](replaced-ladder-outlives-its-bump.md),
 
 ## Fix
 
-A superseded record is marked as abandoned once the payment that ended it has confirmed. A tester of that fix showed that a backup from before the block lacks the mark. It now has [another](refill-shows-a-replaced-ladder.md).
+A superseded record is marked as abandoned once the payment that ended it has confirmed. A black-box check of that fix showed that a backup from before the block lacks the mark. It now has [another](refill-shows-a-replaced-ladder.md).
 
 ## Cost
 

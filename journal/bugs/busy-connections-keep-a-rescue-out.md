@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_newcomer_is_served_while_every_connection_waits_for_an_answer`, `a_request_that_makes_way_is_answered_and_work_is_never_broken_off`, `a_loop_of_calls_is_told_with_an_answer_to_make_way`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a tester of the fix for many-climbs-drain-the-reserve
+- **Found by:** a black-box check of the fix for many-climbs-drain-the-reserve
 - **Cases:** none
 - **Tests:** `ladders_keep_their_rungs_while_something_races_for_the_room_that_is_lent`, `spares_without_a_name_outlast_restarts_and_lending_until_the_log_takes_their_keys`, `a_reserve_that_is_cut_gives_back_only_its_end`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `cheap_payments_that_a_slow_builder_lacks_do_not_hold_up_dear_ones`, `dear_payments_that_a_slow_builder_lacks_leave_turns_for_the_oldest`
 

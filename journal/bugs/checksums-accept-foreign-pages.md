@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `ledger_from_another_copy_of_the_chain_is_noticed`, `block_file_from_another_copy_of_the_chain_is_noticed`
 - **Tests:** `the_ledger_pages_of_a_dropped_commit_do_not_pass_for_its_rivals`, `the_ledger_of_another_store_does_not_pass`, `a_block_that_points_into_another_stores_ledger_does_not_pass`
 

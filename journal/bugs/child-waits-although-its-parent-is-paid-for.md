@@ -21,7 +21,7 @@ The refusal was right when it was made. The neighbour offered only what entered 
 When a transaction enters whose ancestor is paid for by a child, that ancestor's other descendants are offered to whoever has not lately been told of them. One that has been told keeps
 the package as an orphan, which now wakes when one of its ancestors enters. Offering only to neighbours whose floors had kept it out was tried first, and missed a full pool whose floor had not risen.
 
-At first there was no bound. A reviewer's 60 small children then had 23 MB of siblings offered again, which counts as a flood at every node that they reach.
+At first there was no bound. A model review's 60 small children then had 23 MB of siblings offered again, which counts as a flood at every node that they reach.
 
 ## Cost
 

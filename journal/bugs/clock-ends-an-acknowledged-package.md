@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `an_acknowledged_package_outlives_an_earlier_abandonment`, `an_acknowledged_package_outlives_an_earlier_abandonment_with_a_later_stamp`, `a_restored_record_with_a_stamp_from_the_future_is_copied`, `one_stamp_does_not_stop_all_submissions`, `an_import_with_the_highest_stamp_cannot_be_abandoned`
 - **Tests:** `an_abandonment_with_a_fast_clock_does_not_end_a_package_that_it_never_saw`, `a_call_with_a_slow_clock_ends_what_it_is_shown_and_a_late_one_is_shown_nothing`, `a_record_with_the_highest_stamp_can_be_abandoned_even_if_it_claims_to_be_ours`, `a_stamp_from_the_future_is_copied_and_holds_up_no_other_call`, `a_copy_for_a_node_whose_pool_refuses_ends_what_only_that_node_had`, `a_bump_is_shown_to_a_slower_node_that_may_alone_have_its_package`, `whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_back`
 
@@ -24,7 +24,7 @@ Repeats that have not seen each other are merged into one record, which ends onl
 At first a gateway stopped listening once it had its copies. If those are no majority, or one node has lost its disk, they may all lack an acknowledged package, which then
 stayed open beside its bump although another node that was up had it. So it now waits, for `patience_ms`, until enough refilled nodes have the call that one must know every such package.
 
-A reviewer's model showed that three simpler cures still lose packages: refusing stamps from the future, an id that outlives a restart, and letting the node fill in what a late call has seen.
+A model review's model showed that three simpler cures still lose packages: refusing stamps from the future, an id that outlives a restart, and letting the node fill in what a late call has seen.
 
 ## Cost
 

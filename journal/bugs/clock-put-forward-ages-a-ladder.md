@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `old_blocks_cost_nothing_although_the_nodes_clock_is_put_forward_before_they_come`, `a_new_block_counts_although_the_nodes_clock_is_put_forward`, `a_block_that_was_made_while_the_node_was_suspended_counts`
 

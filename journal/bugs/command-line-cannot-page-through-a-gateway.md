@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a tester of the clients and connectors
+- **Found by:** a black-box check of the clients and connectors
 - **Cases:** none
 - **Tests:** `a_listing_stays_with_one_node_although_another_would_answer_sooner`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_ladder_that_has_confirmed_is_taken_by_a_node_that_never_had_it`
 

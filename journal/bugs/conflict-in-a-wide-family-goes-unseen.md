@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** a tester of the core
+- **Found by:** a black-box check of the core
 - **Cases:** none
 - **Tests:** `the_conflict_of_an_ancestor_that_a_record_has_no_room_for_comes_and_goes`, `such_a_conflict_is_found_in_a_later_block_after_a_restart`
 

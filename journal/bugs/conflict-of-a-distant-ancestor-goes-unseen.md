@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** wrong answer
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_record_with_a_deep_parent_is_conflicted_although_the_chain_was_lost`, `a_kill_while_the_disk_is_far_behind_does_not_hide_it_either`
 

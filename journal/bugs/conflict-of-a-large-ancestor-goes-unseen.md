@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `the_conflict_of_a_large_ancestor_comes_and_goes_although_the_chain_was_lost`, `sketches_leave_a_record_small_enough_to_be_imported`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `a_record_is_conflicted_although_its_chain_was_lost`
 - **Tests:** `a_record_with_many_parents_is_conflicted_although_the_chain_was_lost`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** lost data
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** none
 - **Tests:** `a_store_that_was_just_copied_into_place_outlasts_a_power_cut_once_it_is_open`, `power_cuts_at_any_point_lose_nothing`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** none
 - **Tests:** `a_busy_courier_that_is_read_slowly_gets_a_rescue_through`, `a_busy_courier_that_is_read_slowly_keeps_up`, `a_rescue_does_not_wait_behind_a_burst_that_is_read_slowly`, `a_besieged_intake_that_reads_promptly_does_not_hold_rescues_back`, `a_link_that_is_late_but_not_slow_holds_no_rescue_back`, `rescues_reach_a_slow_builder_that_has_restarted`
 
@@ -23,7 +23,7 @@ Only those that the builder lacks are offered, and those earn credit. A burst th
 
 A besieged intake or a full line also makes receipts late, and holding rescues back only harms there. So a link counts as slow only once two requests that left together are answered apart, and a late link is sent two checks to find that out.
 
-At first any request that lay unread for a second closed the window, and a prompt answer or a burst of answers opened it. A reviewer found that where all messages are late alike, it closed again at once, and each rescue waited for a check's round trip first.
+At first any request that lay unread for a second closed the window, and a prompt answer or a burst of answers opened it. A model review found that where all messages are late alike, it closed again at once, and each rescue waited for a check's round trip first.
 [Three times as many packages were late](../runs/checking.md#builders-that-are-seconds-late) as without the fix. Keeping it open for 15 s after a burst helped only busy nodes: with 5 s of lag a quiet one's rescue took 14 s.
 
 A narrow window also outlasted a builder's return to revision 0, which knows no checks. New parcels then waited for the rounds. They are now offered until the builder shows that it knows checks.

@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_ladder_does_not_climb_once_it_has_ended_at_a_node_that_can_tell_nobody`, `a_running_node_that_its_gateway_cannot_reach_climbs_no_ladder_that_has_ended`, `a_gateway_beside_a_node_brings_it_the_news_that_neither_the_wallets_nor_a_builder_can`, `a_node_that_may_lack_an_ending_is_not_released_for_having_waited`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `blocks_acknowledged_after_damage_are_lost`
 - **Tests:** `a_builder_gives_up_a_branch_that_nobody_can_follow_for_want_of_its_lost_block`, `a_lost_block_that_the_peers_have_built_on_costs_no_chain_although_none_can_send_it`, `a_damaged_or_missing_block_costs_only_that_block`, `no_commit_succeeds_once_the_coins_are_known_to_be_damaged`, `a_block_that_the_disk_has_lost_is_fetched_again`, `a_lost_block_that_the_peers_have_pruned_comes_from_a_builder`
 

@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 2
 - **Kind:** crash or hang, broken promise
-- **Found by:** a tester who checked clients' records against the promises
+- **Found by:** a check of clients' records against the promises
 - **Cases:** none
 - **Tests:** `damaged_coins_do_not_end_a_node`
 
@@ -17,7 +17,7 @@ Only a start can make the coins again, and that start is left to the supervisor.
 
 ## Tried
 
-The node ran its own command again, in the same process: from a panic hook after a failed read, and after a start or a run that ended in damage or an I/O error. It paused 2 s if the fault might last. That passed the test above, but was undone, since a tester of the fix found four bugs in it:
+The node ran its own command again, in the same process: from a panic hook after a failed read, and after a start or a run that ended in damage or an I/O error. It paused 2 s if the fault might last. That passed the test above, but was undone, since a black-box check of the fix found four bugs in it:
 
 - SIGHUP or SIGXFSZ killed a node that was starting again, before it had set its handlers: 2 of 2 runs each. systemd counts death by SIGHUP as clean, and would not start it again.
 - With `node.key` on the failing disk, as in the shipped layout, the node still exited: 2 of 2.

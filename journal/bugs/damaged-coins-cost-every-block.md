@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** lost data, wrong answer
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** `lone_builder_with_damaged_coins_keeps_its_chain`, `lone_builder_that_lost_coins_and_a_block_waits_for_its_operator`, `power_cuts_while_the_coins_are_made_again_lose_no_block`
 - **Tests:** `a_damaged_index_costs_no_block`, `damage_to_any_file_costs_only_the_blocks_that_it_touches`, `a_salvage_that_is_cut_short_anywhere_loses_nothing`, `a_builders_last_block_outlasts_the_end_of_the_log`, `blocks_whose_place_is_lost_stay_and_say_that_there_was_more`, `a_store_that_is_emptied_remembers_its_height`, `a_lone_builder_makes_its_coins_again_before_it_answers`, `a_lone_builder_that_is_short_of_its_old_tip_waits_for_its_operator`, `a_node_that_lost_its_coins_fetches_the_blocks_that_went_with_them`
 

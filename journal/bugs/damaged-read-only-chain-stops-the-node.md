@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** crash or hang
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** `damaged_coins_on_a_read_only_disk_stop_no_rebroadcast`
 - **Tests:** `damaged_coins_are_set_aside_although_the_disk_cannot_be_written`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `store_that_is_known_to_be_damaged_acknowledges_nothing_in_vain`
 - **Tests:** `nothing_is_acknowledged_in_vain_once_cleaning_has_met_damage`, `nothing_is_acknowledged_while_a_record_cannot_be_read`, `damage_while_the_store_is_open_is_neither_read_nor_copied`, `a_node_that_meets_a_damaged_record_says_so_and_the_others_are_salvaged`
 

@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a tester who checked clients' records against the promises
+- **Found by:** a check of clients' records against the promises
 - **Cases:** none
 - **Tests:** `a_damaged_record_does_not_end_a_start`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `chain_of_another_network_is_not_served`, `emptied_node_catches_up_after_a_builder_was_replaced`
 - **Tests:** `the_chain_of_other_builders_is_refused`, `the_packages_of_another_network_are_refused`
 

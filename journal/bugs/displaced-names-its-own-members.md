@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `displaced_event_names_only_rivals`
 - **Tests:** `a_record_is_not_displaced_by_its_own_members_or_ancestors`
 

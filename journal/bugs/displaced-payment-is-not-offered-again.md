@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise, security
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `payment_that_a_package_displaced_at_the_builders_is_not_offered_again`
 - **Tests:** `a_payment_that_a_package_displaces_at_some_builders_returns`
 

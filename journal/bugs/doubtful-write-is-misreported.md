@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer, crash or hang
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `call_is_answered_while_its_record_cannot_be_deleted`
 - **Tests:** `a_package_that_is_still_on_the_disk_is_not_said_to_be_refused`, `a_write_that_fails_although_it_reached_the_disk_is_in_doubt`
 

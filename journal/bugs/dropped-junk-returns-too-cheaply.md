@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** none
 - **Tests:** `a_spender_of_several_dropped_transactions_pays_for_them_all`, `what_was_dropped_returns_by_paying_more_or_into_spare_room_and_never_by_waiting`
 

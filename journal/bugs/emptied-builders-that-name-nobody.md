@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** wrong answer
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** `limit_emptied_lone_builder_that_names_nobody`
 - **Tests:** none
 

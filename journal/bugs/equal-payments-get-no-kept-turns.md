@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a tester of the fixes for rush-under-attack-makes-payments-late
+- **Found by:** a black-box check of the fixes for rush-under-attack-makes-payments-late
 - **Cases:** none
 - **Tests:** `payments_of_one_feerate_that_a_slow_builder_lacks_share_the_whole_burst`, `a_payment_goes_at_once_only_to_those_that_have_not_shown_it_and_the_rest_are_asked`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `error_27_saves_a_record_that_hides_the_package`, `a_refusal_as_already_confirmed_saves_nothing`
 - **Tests:** `a_payment_that_fails_as_confirmed_saves_nothing`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `event_stream_follows_a_ladder_up_its_rungs`
 - **Tests:** `a_stream_follows_a_ladder_by_a_rung_that_it_has_left`
 

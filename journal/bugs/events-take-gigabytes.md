@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** crash or hang, security
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `listeners_do_not_multiply_a_strangers_transaction`, `a_strangers_transactions_do_not_fill_a_gateways_memory`
 - **Tests:** `the_log_is_bounded_in_bytes_and_a_listener_holds_one_piece`
 

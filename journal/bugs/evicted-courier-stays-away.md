@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `evicted_courier_stays_away_for_a_minute`
 - **Tests:** `an_evicted_courier_with_a_parcel_is_back_within_seconds`
 

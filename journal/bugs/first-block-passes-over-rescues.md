@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `restarted_builder_passes_over_a_cheap_rescue`, `restarted_builder_passes_over_a_slow_peers_rescue`, `woken_builder_spends_its_wait_on_catching_up`, `restarted_builder_has_its_peers_pools_before_it_makes_a_block`
 - **Tests:** `a_builder_reads_its_peers_pools_down_to_what_its_block_holds`, `a_woken_builder_waits_for_pools_only_once_it_has_the_chain`
 

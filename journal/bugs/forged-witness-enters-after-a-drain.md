@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** security, broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `a_forged_witness_never_enters_after_a_drain`, `a_refusal_after_a_drain_changes_nothing`
 - **Tests:** `a_drain_lets_in_no_witness_that_the_verdict_left_out`, `a_package_that_has_drained_the_pool_is_not_refused_after_all`
 

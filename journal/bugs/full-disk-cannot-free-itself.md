@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `full_disk_is_freed_by_keep_bytes`, `full_disk_of_ended_records_comes_back`, `keep_bytes_is_ignored_while_catching_up_from_a_stale_tip`
 - **Tests:** `pruned_blocks_can_go_before_a_commit_says_so`, `a_full_disk_takes_deletions_and_then_records_again`, `a_limit_in_bytes_counts_stale_blocks_and_spares_only_what_is_needed`, `blocks_are_not_fetched_far_ahead_of_a_tip_that_must_prune_them`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise, wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `ladder_meets_its_deadline_while_the_disk_is_full`
 - **Tests:** `a_ladder_meets_its_deadline_while_the_disk_holds_the_tip_back`
 

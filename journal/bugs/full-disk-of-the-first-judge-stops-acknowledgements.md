@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** a tester of the fix for peerless-node-overrules-two-refusals
+- **Found by:** a black-box check of the fix for peerless-node-overrules-two-refusals
 - **Cases:** none
 - **Tests:** `nodes_without_peers_acknowledge_what_the_one_with_peers_cannot_save`
 
@@ -21,4 +21,4 @@ A node waits only until the requests to the better ones have ended, with a verdi
 
 ## Cost
 
-Once the two have acknowledged something, the third lacks it and no longer judges first. If they have no peers, they then [overrule its refusals](node-that-lacks-a-rival-overrules-a-refusal.md) again: a tester of this fix saw 59 of 60 pinned rescues get `success`.
+Once the two have acknowledged something, the third lacks it and no longer judges first. If they have no peers, they then [overrule its refusals](node-that-lacks-a-rival-overrules-a-refusal.md) again: a black-box check of this fix saw 59 of 60 pinned rescues get `success`.

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** a tester who checked clients' records against the promises
+- **Found by:** a check of clients' records against the promises
 - **Cases:** none
 - **Tests:** `a_node_that_cannot_save_what_it_lacks_is_not_heard`, `a_node_whose_repair_hangs_on_its_disk_is_stuck`
 
@@ -17,7 +17,7 @@ A node was heard for as long as it stayed up, whatever it lacked.
 
 ## Fix
 
-A node is not heard while it reports trouble with saving and lacks records, unless all are so. At first its repair had to fail, and a tester of the fix showed that on a hung disk it never does. The gateway tells `missed` when that begins and ends, which covers what the node told just before.
+A node is not heard while it reports trouble with saving and lacks records, unless all are so. At first its repair had to fail, and a black-box check of the fix showed that on a hung disk it never does. The gateway tells `missed` when that begins and ends, which covers what the node told just before.
 
 A healthy node that is only late [is another bug](waiting-stays-the-last-word.md).
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a tester of the clients and connectors
+- **Found by:** a black-box check of the clients and connectors
 - **Cases:** none
 - **Tests:** `a_gateway_warns_when_none_of_its_nodes_has_a_peer`
 

@@ -19,7 +19,7 @@ A node's events are ignored while it is being refilled, and for ten seconds that
 
 The gateway repeats `missed` every two seconds while enough nodes are up and too few are heard. If too few are up, it does not: that can last for days, and the wallets' questions would all go to the last node.
 
-A reviewer found another silent gap. Two nodes that were cut off from their peers counted as enough, although only the third had the blocks. What was confirmed while that one was away or being refilled was never told. Now there is a gap too while no node on the gateway's tip is heard.
+A model review found another silent gap. Two nodes that were cut off from their peers counted as enough, although only the third had the blocks. What was confirmed while that one was away or being refilled was never told. Now there is a gap too while no node on the gateway's tip is heard.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `a_batch_at_a_gateway_reads_its_own_writes`, `a_batch_at_a_gateway_reads_after_its_long_poll`
 - **Tests:** `a_read_waits_for_a_node_that_has_what_was_acknowledged`, `long_polls_reach_no_node_and_later_calls_of_a_batch_wait_for_them`, `a_node_owes_until_it_answers_or_a_later_repair_ends`, `a_node_that_objects_to_a_change_after_its_acknowledgement_has_missed_it`, `a_listing_has_an_acknowledged_package_that_the_quickest_nodes_pool_refused`
 
@@ -25,7 +25,7 @@ poll ends before the next call starts.
 A refusal by a node's pool is not a debt: a repair would not put the package in that pool, and in a fee spike every node would owe. Such a
 node is only read last. A gateway knows only its own acknowledgements, and not another gateway's.
 
-A reviewer found three ways round that. A node that answered -40 after the acknowledgement was not charged. A comparison that left out the stamps
+A model review found three ways round that. A node that answered -40 after the acknowledgement was not charged. A comparison that left out the stamps
 around the present paid a debt whose stamp a fast clock had raised to there, so only a repair that leaves out nothing pays now. And a listing could come
 from a node whose pool had refused, which now waits until that node has been compared.
 

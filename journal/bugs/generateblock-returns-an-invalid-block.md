@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `generateblock_refuses_an_invalid_block_that_it_does_not_submit`
 - **Tests:** `a_block_that_is_only_to_be_returned_is_validated_too`
 

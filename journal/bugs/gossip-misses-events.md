@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `gossip_does_not_notice_that_a_full_cluster_has_room`, `relay_believes_that_it_holds_what_a_reorganization_took`, `relay_believes_that_its_neighbour_still_has_what_came_back`
 - **Tests:** `a_refused_package_gets_in_when_any_member_leaves_its_full_cluster`, `what_confirmed_and_was_undone_without_returning_spreads_again`, `what_lost_to_a_rival_in_a_block_that_was_undone_spreads_again`, `a_package_too_cheap_to_restore_comes_back_at_once_if_it_outbids_its_own_rival`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `healthy_with_no_link_that_brings_blocks`, `alert_fires_when_no_builder_can_be_reached`, `health_is_not_ok_while_every_package_is_refused_for_the_quota`, `stale_tip_is_noticed_after_a_block_from_the_future`
 - **Tests:** `a_full_quota_is_not_healthy_until_a_block_frees_it`, `an_alert_fires_when_no_builder_at_all_can_be_reached`, `a_couriers_link_is_no_peer_since_it_brings_no_blocks`, `a_tip_from_the_future_grows_stale_like_any_other`, `alerts_fire_for_a_node_that_is_dead_or_cannot_catch_up`, `alerts_fire_for_packages_that_are_in_danger`, `alerts_fire_for_a_disk_that_takes_nothing`, `a_gateways_alerts_fire_as_its_nodes_go_wrong`
 

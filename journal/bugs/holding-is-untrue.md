@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `holding_that_was_said_of_a_confirmed_package_is_never_withdrawn`, `receipt_is_withdrawn_when_a_reorganization_drops_the_package`, `receipt_says_holding_for_a_heavier_twin`
 - **Tests:** `a_receipt_that_rested_on_an_undone_block_is_withdrawn`, `a_receipt_is_never_for_a_heavier_twin`, `a_builder_does_not_count_itself_for_a_heavier_twin`, `a_confirmed_package_is_not_held_by_a_builder_on_another_branch`, `the_receipt_of_a_builder_that_has_vanished_expires`, `after_a_lapse_only_the_receipts_that_are_renewed_stand`, `a_stranger_with_too_many_watches_does_not_void_the_receipts_of_others`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** lost data
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `ancestors_that_fit_in_no_record_move_ahead_of_it`, `a_backup_has_the_undone_ancestors_that_fit_in_no_record`, `a_backup_through_a_gateway_has_the_ancestors_too`, `a_record_stays_behind_if_one_of_its_ancestors_did_not_move`, `a_second_restore_brings_the_ancestors_that_the_first_could_not`
 
@@ -21,7 +21,7 @@ An entry names the ancestors that do not fit. The [one way of moving records](..
 `importpackage` takes it like a record. They go first, so a transfer that breaks off leaves no record without them. A node answers once the ancestor is on its disk, and keeps
 it for ten minutes although nothing borrows it yet.
 
-A reviewer found three holes in that. A gateway did not serve `exportancestor`, so a backup through it failed. A record was copied although one of its ancestors had failed, and then
+A model review found three holes in that. A gateway did not serve `exportancestor`, so a backup through it failed. A record was copied although one of its ancestors had failed, and then
 the nodes looked alike for good: it now stays behind, and the next repair tries again. And an ancestor that came after its record, as in a second restore, did not wake it.
 
 Sending the nearest 8 MiB was rejected: those cannot confirm without the furthest.

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
-- **Found by:** a tester of the operator's tools
+- **Found by:** a black-box check of the operator's tools
 - **Cases:** none
 - **Tests:** `a_node_whose_chain_hangs_is_not_healthy`, `nor_is_a_builder_that_hangs_over_its_own_block`
 
@@ -17,7 +17,7 @@ Only an error counted as a failure of the chain's store. [The cure for saved pac
 
 ## Fix
 
-A commit that has run for 30 s shows in `/health` and in `ferro_chain_store_failing`. A tester of the fix found that no timer ran for a builder's own block. One now runs during any commit.
+A commit that has run for 30 s shows in `/health` and in `ferro_chain_store_failing`. A black-box check of the fix found that no timer ran for a builder's own block. One now runs during any commit.
 
 ## Cost
 

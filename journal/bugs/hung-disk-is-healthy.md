@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** a tester of the operator's tools
+- **Found by:** a black-box check of the operator's tools
 - **Cases:** none
 - **Tests:** `a_write_that_hangs_counts_as_failing_until_it_ends`
 

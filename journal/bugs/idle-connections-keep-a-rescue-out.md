@@ -3,13 +3,13 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** a reviewer of the fixes
+- **Found by:** a model review of the fixes
 - **Cases:** none
 - **Tests:** `an_idle_connection_makes_way_and_no_reply_is_cut_short`
 
 ## How it showed
 
-A reviewer saw that a client with the password can take every connection of a node or a gateway, as a pool that leaks them would. A wallet that then connected with a rescue was not heard.
+A model review saw that a client with the password can take every connection of a node or a gateway, as a pool that leaks them would. A wallet that then connected with a rescue was not heard.
 
 ## Cause
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `payment_after_an_idle_day_does_not_show_its_source`
 - **Tests:** `a_payment_after_an_idle_day_opens_no_link`
 

@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** none
 - **Tests:** `strangers_at_two_relays_in_a_row_cannot_hold_it_for_ten_seconds`, `strangers_just_before_a_busy_node_cannot_hold_a_rescue_for_ten_seconds`
 

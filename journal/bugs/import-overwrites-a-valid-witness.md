@@ -3,13 +3,13 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** lost data
-- **Found by:** a reviewer of the fixes
+- **Found by:** a model review of the fixes
 - **Cases:** none
 - **Tests:** `a_newer_import_does_not_put_a_forged_witness_in_the_place_of_a_valid_one`
 
 ## How it showed
 
-A node was given a later copy of a package that it had saved, with a bad signature. After its next start the package stayed out of the pool for good. A reviewer suspected it from the code.
+A node was given a later copy of a package that it had saved, with a bad signature. After its next start the package stayed out of the pool for good. A model review suspected it from the code.
 
 ## Cause
 

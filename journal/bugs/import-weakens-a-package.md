@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `a_payment_does_not_take_the_courier_from_an_acknowledged_package`, `imported_payment_does_not_weaken_a_package`
 - **Tests:** `a_package_stays_one_when_a_later_payment_of_it_is_imported`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `imported_records_do_not_keep_a_ladder_from_its_deadline`
 - **Tests:** `imports_that_wait_for_their_checks_do_not_keep_a_ladder_from_its_deadline`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** lost data
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `invalidation_acknowledged_on_a_full_disk_is_lost`, `invalidateblock_that_succeeded_outlasts_a_restart`, `invalidateblock_outlasts_damage_to_the_chain`
 - **Tests:** `an_invalidation_is_refused_unless_it_is_on_the_disk`, `an_invalidation_outlasts_the_chain`, `a_ruling_outlasts_a_start_over`, `a_ruling_that_failed_is_not_found_by_the_next_start`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** the author of the fix for peerless-node-overrules-a-status, by reading
+- **Found by:** a model review of the fix for peerless-node-overrules-a-status
 - **Cases:** none
 - **Tests:** `a_node_on_an_island_does_not_overrule_one_that_has_seen_a_rival`
 

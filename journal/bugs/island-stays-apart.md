@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** crash or hang
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `island_stays_apart_after_a_heal`
 - **Tests:** `an_island_rejoins_when_the_builders_move_on_or_its_tip_is_overdue`
 

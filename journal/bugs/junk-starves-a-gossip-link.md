@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** none
 - **Tests:** `strangers_whose_checks_are_long_do_not_throttle_an_inbound_link`, `second_copies_among_slow_verdicts_do_not_throttle_the_link`, `second_copies_of_offers_that_have_waited_do_not_hold_a_rescue`, `junk_that_joins_a_rescue_three_links_before_the_busy_node_does_not_hold_it`, `junk_that_claims_the_best_rank_does_not_hold_a_rescue_before_a_busy_node`, `junk_that_comes_by_express_does_not_hold_a_rescue_before_a_busy_node`, `a_burst_of_junk_just_before_a_rescue_does_not_hold_it_before_a_busy_node`, `only_a_peer_that_we_chose_is_told_which_payments_are_our_own`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
-- **Found by:** a tester of the fix for conflict-in-a-wide-family-goes-unseen
+- **Found by:** a black-box check of the fix for conflict-in-a-wide-family-goes-unseen
 - **Cases:** none
 - **Tests:** `a_kill_just_after_a_block_does_not_hide_the_conflict_of_an_ancestor_in_it`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `blocks_from_before_a_ladder_existed_count_against_it`, `block_on_its_way_costs_a_new_ladder_nothing`, `ladder_pays_its_top_rung_after_a_false_start`
 - **Tests:** `a_block_in_the_place_of_a_lost_one_costs_a_rung_only_if_it_comes_after_the_start`, `old_blocks_cost_a_ladder_nothing_however_late_they_come`, `only_the_blocks_that_were_made_after_a_ladder_count_against_it`, `blocks_that_are_fetched_again_after_a_false_start_cost_no_rung`, `a_block_on_its_way_costs_a_new_ladder_nothing_even_after_a_restart`, `a_tip_that_dips_on_its_way_up_costs_only_the_height_that_it_gains`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** none
 - **Tests:** `a_rung_that_a_full_disk_refused_is_written_when_it_works_or_at_a_stop`
 

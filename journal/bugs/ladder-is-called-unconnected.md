@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `a_remembered_parent_of_a_higher_rung_spoils_a_ladder`
 - **Tests:** `a_remembered_parent_joins_only_the_rungs_that_spend_it`
 

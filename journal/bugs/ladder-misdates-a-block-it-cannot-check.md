@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_wrong_clock_at_a_builder_that_cannot_be_asked_changes_no_climb`, `old_blocks_cost_nothing_although_the_nodes_clock_is_put_forward_while_it_is_down`, `no_setting_of_the_nodes_clock_changes_a_climb`, `setting_the_nodes_clock_changes_no_climb_although_a_builders_is_wrong_too`, `a_relays_wrong_clock_changes_no_climb_although_it_brings_the_blocks_before_the_builder_answers`
 
@@ -29,7 +29,7 @@ Both ways were run on 216 histories, with two old blocks and a new one behind a 
 | Every builder's clock is right | 54 | 21 | 54 |
 | One builder's is wrong | 162 | 60 | 102 |
 
-But twelve of the 162 had been right before and were no longer. And a tester of that fix found that the common time moves when the peers change, which they did in none of the 216.
+But twelve of the 162 had been right before and were no longer. And a black-box check of that fix found that the common time moves when the peers change, which they did in none of the 216.
 These are real processes. The node is cut off from the builder with one relay, takes a ladder, and the cut heals. No clock is ever set, and the builder's is right.
 
 | Error of the node's clock, and the relay's | Blocks before the ladder, and after | Right rung | The last jump | The common time |

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** none
 - **Tests:** `a_block_that_is_made_soon_after_a_copys_rung_passes_it_over`, `a_ladder_climbs_over_two_pins_together`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** none
 - **Tests:** `a_rung_that_the_floor_refuses_is_shown_when_only_a_held_price_falls_to_it`, `seeds_that_once_failed_pass`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_ladder_that_is_saved_out_of_touch_climbs_for_a_block_of_the_same_second`, `a_block_of_the_same_second_costs_nothing_if_it_is_older_than_the_ladder`, `a_block_that_comes_at_once_after_a_copys_rung_passes_it_over`, `a_rush_of_blocks_counts_at_a_node_that_was_out_of_touch`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a reviewer of the fixes
+- **Found by:** a model review of the fixes
 - **Cases:** none
 - **Tests:** `a_block_that_takes_forty_seconds_on_each_link_crosses_a_row`, `a_large_block_crosses_although_the_builder_turns_from_one_row_to_the_next`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a reader of the fix for word-of-an-ending-goes-astray
+- **Found by:** a model review of the fix for word-of-an-ending-goes-astray
 - **Cases:** none
 - **Tests:** `word_of_an_ending_reaches_the_oldest_link_of_the_largest_circle`, `endings_do_not_get_a_courier_paused_in_a_flood`
 

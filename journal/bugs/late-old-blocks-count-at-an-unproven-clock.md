@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `old_blocks_cost_nothing_at_a_node_that_has_seen_no_fresh_one`, `a_wrong_clock_at_the_relay_or_at_a_builder_changes_no_climb`, `one_builders_clock_does_not_date_anothers_blocks`, `a_ladder_climbs_again_after_its_nodes_clock_is_set_back`, `what_a_builders_clock_once_said_is_forgotten_when_it_cannot_be_asked_again`, `a_peer_that_does_not_tell_the_time_does_not_keep_up_an_earlier_peers_lie`
 
@@ -21,7 +21,7 @@ It [asks](../../crates/node/src/clocks.rs). An answer bounds the other clock bet
 A builder's answer dates only that builder's blocks, so its lie gains no more than making the block later would. For a builder that has not answered, the node goes by its own clock,
 unless every peer that it dialled says otherwise. The proving of clocks and the lapse after 30 s are gone.
 
-A reviewer found two ways in which an answer outlived its truth, so that no block raised a ladder for an hour. A builder's was kept for good after its link had gone, although its clock had been put right.
+A model review found two ways in which an answer outlived its truth, so that no block raised a ladder for an hour. A builder's was kept for good after its link had gone, although its clock had been put right.
 And a peer that never answers took over the estimate of those before it, so one lie at a start stayed. Each round of questions now forgets the builders that cannot be asked, and takes silence for agreement with the node's own clock.
 
 Counting only blocks above the heights at which builders acknowledged the rung was considered. It needs no clock, but a node that is down, cut off or without a courier has no

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** a tester of the clients and connectors, by reading
+- **Found by:** a model review of the clients and connectors
 - **Cases:** none
 - **Tests:** `a_sweep_that_is_refused_is_made_again`
 

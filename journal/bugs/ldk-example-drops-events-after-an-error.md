@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
-- **Found by:** a tester of the clients and connectors
+- **Found by:** a black-box check of the clients and connectors
 - **Cases:** none
 - **Tests:** `an_event_that_fails_keeps_no_close_from_being_submitted`
 

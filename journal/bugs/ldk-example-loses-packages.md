@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** none
 - **Tests:** `a_package_in_doubt_does_not_hold_back_the_next`, `the_fee_cap_is_off`, `a_wallet_is_not_told_to_outbid_its_own_bump`, `a_child_is_kept_while_its_parent_is_in_doubt`, `the_glue_sends_everything_through_a_gateway_that_has_too_few_nodes`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** a tester of the fix for ldk-example-skips-blocks
+- **Found by:** a black-box check of the fix for ldk-example-skips-blocks
 - **Cases:** none
 - **Tests:** `the_chain_is_followed_although_no_node_has_the_block_of_the_start`
 

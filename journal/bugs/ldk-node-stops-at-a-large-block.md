@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `ldks_own_client_reads_a_block_of_over_four_megabytes`
 

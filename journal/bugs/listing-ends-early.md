@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `a_listing_does_not_end_early`
 - **Tests:** `a_listing_goes_on_although_its_whole_page_has_changed`
 

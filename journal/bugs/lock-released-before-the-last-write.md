@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `lock_is_held_until_the_last_write_to_the_chain`, `stopping_node_writes_after_it_has_given_up_its_lock`
 - **Tests:** `the_lock_outlasts_the_storage_since_a_job_may_still_write`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_package_waits_for_no_long_upload_and_only_briefly_for_others_of_its_size`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data, security
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_chosen_peer_cannot_make_a_builder_give_up_the_only_chain`, `a_named_peer_that_was_away_cannot_make_a_builder_give_up_the_only_chain`, `one_builder_of_several_cannot_make_another_give_up_its_chain`, `a_reorganization_that_needs_a_lost_block_does_not_cost_the_only_chain`, `a_disk_that_is_away_during_a_reorganization_costs_no_chain`, `a_block_that_stays_unreadable_does_not_hold_the_tip_for_ever`, `a_lost_body_that_nobody_sends_does_not_hold_the_tip_for_ever`, `a_lone_node_refuses_to_undo_a_damaged_block_and_keeps_its_chain`, `a_ruling_that_is_refused_for_a_lost_block_is_not_kept`
 

@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 2
 - **Kind:** crash or hang, broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `builders_that_lose_the_only_whole_chains_come_back_unaided`, `a_builder_that_goes_on_without_lost_blocks_is_offered_the_rescues_that_they_held`, `a_rescue_that_lost_blocks_had_conflicted_is_offered`, `a_rescue_is_offered_with_the_parent_that_lost_blocks_held`, `a_payment_that_lost_blocks_held_is_offered`, `an_abandoned_rescue_that_lost_blocks_held_is_not_offered`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a reviewer of the fixes
+- **Found by:** a model review of the fixes
 - **Cases:** `pruned_relay_with_damage_needs_no_second_ledger`
 - **Tests:** `a_pruned_store_keeps_no_ledger_although_its_log_does_not_say_that_it_pruned`
 

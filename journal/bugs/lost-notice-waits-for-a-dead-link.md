@@ -3,13 +3,13 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a reviewer of the fixes
+- **Found by:** a model review of the fixes
 - **Cases:** none
 - **Tests:** `a_loss_is_mended_in_time_although_its_notice_is_lost_with_the_link`
 
 ## How it showed
 
-A reviewer suspected it. If a courier's link died without a word, and the builder then lost a package, a node on an island sent it again only after 18 s.
+A model review suspected it. If a courier's link died without a word, and the builder then lost a package, a node on an island sent it again only after 18 s.
 
 ## Cause
 

@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** wrong answer
-- **Found by:** its author, by reading
+- **Found by:** a model review of the code
 - **Cases:** none
 - **Tests:** `a_record_whose_parent_was_pruned_without_a_trace_is_conflicted_after_starting_over`, `spends_that_the_disk_refuses_are_known_meanwhile_and_written_when_it_has_room`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `thousands_of_ladders_keep_their_rungs_on_a_full_disk`, `ladders_keep_their_rungs_on_a_full_disk_that_has_no_inode_either`, `a_ladders_own_write_asks_for_room_for_its_spare_and_so_does_each_later_one`, `many_climbs_on_a_full_disk_leave_room_for_the_names_of_later_ones`, `a_climb_that_did_not_fit_in_a_write_does_not_wait_for_the_next_try`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a reviewer of the fixes
+- **Found by:** a model review of the fixes
 - **Cases:** none
 - **Tests:** `records_are_copied_from_a_node_that_misses_a_probe_during_every_page`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** a tester of the gateway's clients
+- **Found by:** a black-box check of the gateway's clients
 - **Cases:** none
 - **Tests:** `a_far_pool_that_has_a_payment_is_waited_for_though_a_near_one_that_refused_it_answers`, `a_block_that_one_node_has_pruned_is_read_from_another`, `a_node_is_not_read_first_for_having_heard_of_no_rival`, `a_record_that_a_full_pool_has_evicted_counts_as_refused`
 
@@ -22,11 +22,11 @@ A node whose pool has refused a change is [read last](gateway-misses-its-own-wri
 An answer about the pool is held back while a fit node whose pool lacks fewer changes has yet to give its own. It is used if that one fails or goes down.
 Error -1 is treated like "not found", so further nodes are asked.
 
-At first that went by when each node had last failed to pool a change. A tester of the fix found that a new gateway knew of none, and that a rolling restart made the refuser the best.
-Then it went by each node's waiting records, and another tester found that a node with no peers looked best, since no rival reached it.
+At first that went by when each node had last failed to pool a change. A black-box check of the fix found that a new gateway knew of none, and that a rolling restart made the refuser the best.
+Then it went by each node's waiting records, and another black-box check found that a node with no peers looked best, since no rival reached it.
 Now `getblockchaininfo` counts as `refused` only the records that the pool has never held. The gateway adds one for a change that no repair has brought yet, and ranks a node with no peers last.
 
-A later tester had a node with a smaller pool evict a payment, and be read all the same. A record that a pool has no room for now counts as refused too.
+A later black-box check had a node with a smaller pool evict a payment, and be read all the same. A record that a pool has no room for now counts as refused too.
 
 ## Cost
 

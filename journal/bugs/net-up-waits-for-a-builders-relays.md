@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a tester of the core
+- **Found by:** a black-box check of the core
 - **Cases:** none
 - **Tests:** `a_network_of_many_builders_and_few_relays_comes_up`
 

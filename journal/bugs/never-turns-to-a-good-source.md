@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** crash or hang
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `stranger_keeps_an_emptied_node_from_the_builders`, `one_builders_damaged_block_strands_an_emptied_node`, `unannounced_pruning_strands_a_neighbour`, `relay_with_no_outbound_slots_does_not_dial_builders_in_vain`
 - **Tests:** `a_stranger_that_claims_every_block_keeps_no_node_from_the_builders`, `a_neighbour_that_prunes_what_it_announced_strands_nobody`, `a_relay_with_no_outbound_slots_dials_no_builder`
 

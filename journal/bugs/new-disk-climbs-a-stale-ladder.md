@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** a tester of the operator's tools
+- **Found by:** a black-box check of the operator's tools
 - **Cases:** none
 - **Tests:** `a_new_disk_climbs_no_ladder_that_a_stale_source_gives_it_first`, `a_ladder_that_a_refill_brings_climbs_only_after_the_next_comparison`, `a_ladder_that_is_restored_to_the_only_node_that_is_up_climbs`, `two_restarted_nodes_do_not_release_each_other_while_the_one_with_the_ending_is_late`, `a_node_that_its_comparison_finds_unsound_is_not_released_by_it`
 
@@ -17,11 +17,11 @@ A node held back only the ladders that it had at its start, and only if its disk
 
 ## Fix
 
-A gateway announces a refill, by `setrefilled` with `done` false. That raises a doubt about every ladder that is imported until a later comparison answers it. A gateway releases a node once that is [sound](pool-is-read-from-restarted-nodes.md), or has waited two minutes to be. At first it waited only a second, at its own start, and a tester of the fix started the third node four seconds late.
+A gateway announces a refill, by `setrefilled` with `done` false. That raises a doubt about every ladder that is imported until a later comparison answers it. A gateway releases a node once that is [sound](pool-is-read-from-restarted-nodes.md), or has waited two minutes to be. At first it waited only a second, at its own start, and a black-box check of the fix started the third node four seconds late.
 
-At first every import behind a gateway was a doubt. An older test showed that a ladder which was restored while the gateway was off then never climbed. And a tester of the fix found the same at the only node that was up, so a refill is announced only once a source has something to give.
+At first every import behind a gateway was a doubt. An older test showed that a ladder which was restored while the gateway was off then never climbed. And a black-box check of the fix found the same at the only node that was up, so a refill is announced only once a source has something to give.
 
-A later tester found that a node which had only been paused or cut off was released by the very comparison that showed it to be unsound. Soundness is now tested after that too.
+A later black-box check found that a node which had only been paused or cut off was released by the very comparison that showed it to be unsound. Soundness is now tested after that too.
 
 The test at first held back only the sound node's records. If the gateway heard that node first, the refill waited for it and the test never reached its case, so now all its calls are held. It still fails at bce0f29.
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a tester, by reading
+- **Found by:** a model review of the code
 - **Cases:** none
 - **Tests:** `an_alert_fires_for_a_damaged_block`
 

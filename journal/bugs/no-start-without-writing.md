@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** crash or hang, broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `full_disk_at_a_restart_does_not_stop_rebroadcasts`, `a_node_that_cannot_write_still_offers_what_it_saved`
 - **Tests:** `a_store_that_cannot_be_written_opens_and_goes_on_once_it_can`, `a_damaged_store_that_cannot_be_written_opens_empty`, `a_read_only_disk_gives_its_records_and_takes_none`, `the_last_cookie_serves_if_no_new_one_can_be_written`
 

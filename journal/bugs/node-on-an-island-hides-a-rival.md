@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** the author of the fix for peerless-node-overrules-a-status, by reading
+- **Found by:** a model review of the fix for peerless-node-overrules-a-status
 - **Cases:** none
 - **Tests:** `the_pool_of_a_node_on_an_island_is_not_read_while_another_has_seen_a_rival`, `an_island_is_not_preferred_to_a_node_that_has_restarted_since_it_saw_a_rival`
 

@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** the author of the fix for peerless-node-overrules-two-refusals, by reading
+- **Found by:** a model review of the fix for peerless-node-overrules-two-refusals
 - **Cases:** none
 - **Tests:** `a_node_on_an_island_does_not_accept_what_another_refuses_for_a_rival`
 

@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `builders_that_cannot_judge_even_the_best_packages_hold_them_in_time`
 

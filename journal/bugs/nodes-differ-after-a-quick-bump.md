@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** the promise check, run by a tester of the core
+- **Found by:** the promise check
 - **Cases:** none
 - **Tests:** `the_nodes_agree_on_packages_that_were_soon_bumped_at_one_of_them`
 

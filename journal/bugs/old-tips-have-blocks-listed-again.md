@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** security
-- **Found by:** a reader of the fix for long-ruled-out-branch-hides-its-payments
+- **Found by:** a model review of the fix for long-ruled-out-branch-hides-its-payments
 - **Cases:** none
 - **Tests:** `a_peer_that_shows_one_older_tip_after_another_has_no_block_listed_twice`
 

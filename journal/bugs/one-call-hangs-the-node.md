@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** crash or hang
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `an_import_with_200000_ancestors_stops_the_node_for_good`, `a_list_of_40000_signed_transactions_is_verified_for_ever`
 - **Tests:** `a_list_that_is_too_long_is_refused_before_any_signature`, `an_import_is_no_larger_than_a_node_makes_a_record`, `a_start_cuts_down_a_record_that_an_older_program_imported`
 

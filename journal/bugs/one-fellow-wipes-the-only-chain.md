@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** lost data
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** `one_fellows_word_costs_a_builder_no_intact_block`
 - **Tests:** `a_chain_that_is_given_up_for_a_lost_block_keeps_the_others`
 

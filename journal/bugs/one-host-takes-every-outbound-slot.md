@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** security
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `one_outbound_peer_takes_all_eight_slots`, `one_address_does_not_fill_a_contacts_message`
 - **Tests:** `peers_that_hang_up_and_come_back_never_take_another_s_slot`, `a_host_does_not_get_a_second_slot_by_being_away_when_it_is_drawn`, `callers_from_one_group_do_not_crowd_the_reached_out_of_a_sample`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise, security
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `pinned_package_starves_the_repeats_of_all_others`
 - **Tests:** `a_pin_that_keeps_changing_does_not_starve_another_parcel`, `large_parcels_that_stay_pinned_do_not_hold_up_the_checks_of_the_others`
 

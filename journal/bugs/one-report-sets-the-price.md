@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer, security
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `one_builders_price_stands_alone_after_two_blocks_at_once`, `reports_are_forgotten_after_two_blocks_at_once`, `a_restart_sends_a_ladder_up_before_the_builders_have_reported`, `one_builder_of_five_sets_the_going_price`
 - **Tests:** `two_blocks_at_once_do_not_leave_the_price_to_one_builder`, `a_restarted_ladder_waits_for_the_builders_price`, `a_missing_report_is_no_vote`, `one_builders_blocks_do_not_set_the_price_of_a_ladder_without_a_courier`, `a_ladder_pays_what_it_must_among_liars_and_faults`
 
@@ -21,7 +21,7 @@ A report holds while its link is up, and lapses at the second block after that. 
 
 Ageing by one for each move of the tip was not enough, since a node catches up in several moves. A wait of a few seconds after a start would only have moved the fault to slower builders.
 
-A reviewer found that without a courier, one builder could still send a ladder to its top, by filling two of three blocks with payments to itself. A ladder now needs a second builder's block to reach that price too.
+A model review found that without a courier, one builder could still send a ladder to its top, by filling two of three blocks with payments to itself. A ladder now needs a second builder's block to reach that price too.
 
 ## Cost
 

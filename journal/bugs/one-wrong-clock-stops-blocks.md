@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** crash or hang, broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `one_builders_wrong_clock_stops_submitblock_everywhere`
 - **Tests:** `another_builders_wrong_clock_stops_no_blocks`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** a tester of an earlier fix, by reading
+- **Found by:** a model review of an earlier fix
 - **Cases:** none
 - **Tests:** `a_doubt_that_a_node_brings_back_from_an_outage_is_not_answered_by_an_older_wait`, `a_node_that_restarts_during_its_wait_begins_the_next_once_it_has_caught_up`
 

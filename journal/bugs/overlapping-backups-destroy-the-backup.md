@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
-- **Found by:** a tester of the operator's tools
+- **Found by:** a black-box check of the operator's tools
 - **Cases:** none
 - **Tests:** `a_backup_does_not_put_the_draft_of_another_in_place`, `a_backup_opens_up_no_file_that_its_lock_leads_to`
 
@@ -17,7 +17,7 @@ Each backup removed any draft that it found, made its own under that name, and i
 
 ## Fix
 
-A backup locks `FILE.lock` before it touches the draft, and fails if another holds that lock. Any user may read it: a tester of the fix found that a private one, left by root, stopped the backups of the node's user. The next found that setting its mode followed a link, so only a new one gets that.
+A backup locks `FILE.lock` before it touches the draft, and fails if another holds that lock. Any user may read it: a black-box check of the fix found that a private one, left by root, stopped the backups of the node's user. The next found that setting its mode followed a link, so only a new one gets that.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** a tester of the clients and connectors
+- **Found by:** a black-box check of the clients and connectors
 - **Cases:** none
 - **Tests:** `a_short_bump_that_overtakes_its_package_on_the_way_to_one_node_is_refused`, `a_short_bump_is_refused_though_one_node_has_missed_its_package`, `a_short_bump_is_refused_by_a_gateway_that_has_yet_to_compare_its_nodes`
 
@@ -23,7 +23,7 @@ In a batch, another call takes the place of the refused one, so that the node ge
 
 Asking it at once and discounting its answer would not do: its record would still spread by repair.
 
-A tester of the fix found that nobody waited while all the nodes were under comparison or filling their pools, as after a gateway's start or during an import. A node that may lack a change now waits then too, for the same second at most.
+A black-box check of the fix found that nobody waited while all the nodes were under comparison or filling their pools, as after a gateway's start or during an import. A node that may lack a change now waits then too, for the same second at most.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `status_is_of_the_newest_package_after_the_clock_was_set_back`
 - **Tests:** `a_status_is_of_the_newest_package_after_the_clock_was_set_back`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** a tester of the gateway's clients
+- **Found by:** a black-box check of the gateway's clients
 - **Cases:** none
 - **Tests:** `a_listing_stays_with_one_node_although_another_would_answer_sooner`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `parcel_keeps_an_ancestor_that_has_confirmed_again`, `island_package_is_offered_again_once_its_ancestors_reconfirm`, `package_with_a_confirmed_parent_is_split_and_refused`
 - **Tests:** `a_parcel_sheds_an_ancestor_that_has_confirmed_again`, `children_of_a_confirmed_member_pay_for_each_other_but_do_not_wait_for_each_other`
 

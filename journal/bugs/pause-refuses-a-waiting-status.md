@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a reviewer of the fixes
+- **Found by:** a model review of the fixes
 - **Cases:** none
 - **Tests:** `a_status_that_waits_for_the_disk_is_not_refused_for_a_short_pause`
 

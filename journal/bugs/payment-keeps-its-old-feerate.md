@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a tester of the core
+- **Found by:** a black-box check of the core
 - **Cases:** none
 - **Tests:** `a_payment_under_the_floors_goes_once_it_pays_more`, `a_payment_leaves_an_island_once_its_cheap_parent_has_confirmed`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_payment_that_gossip_brings_to_three_builders_of_four_reaches_the_fourth`, `every_payment_reaches_a_builder_that_has_no_link_to_the_others_even_if_it_restarts`, `builders_that_gossip_misses_are_noticed_even_if_they_have_no_room_for_us`, `a_payment_goes_once_a_floor_has_fallen_and_gossip_has_not_brought_it`, `one_builder_of_forty_cannot_draw_a_payment_out`, `a_builders_evidence_is_taken_back_in_slices`, `one_builder_of_forty_cannot_draw_a_payment_out_of_a_node_that_keeps_no_links_warm`, `gossip_between_builders_brings_every_payment_back_to_one_that_restarts_unheard`
 

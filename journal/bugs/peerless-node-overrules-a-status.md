@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** a tester of the gateway's clients
+- **Found by:** a black-box check of the gateway's clients
 - **Cases:** none
 - **Tests:** `a_node_without_peers_does_not_overrule_those_that_have_seen_a_rival`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** a tester of the clients and connectors
+- **Found by:** a black-box check of the clients and connectors
 - **Cases:** none
 - **Tests:** `a_node_without_peers_does_not_accept_what_another_refuses_for_a_rival`, `a_node_that_has_just_restarted_does_not_accept_what_another_refuses_for_a_rival`, `nor_does_one_that_starts_just_after_its_gateway`
 
@@ -19,9 +19,9 @@ That node's pool lacked the rival. It had every record, so it was asked at once.
 ## Fix
 
 A node that has no peers, or has come back or found peers in the last 30 s, [lets another rule first](../../crates/gateway/src/writes/rulings.rs), if one on the tip has had peers for longer. It is not given what that one refuses, unless for missing inputs.
-The tester's cases now get the same quotes as without the fault, and none of 688 pinned rescues got `success` in three restarts.
+The black-box check's cases now get the same quotes as without the fault, and none of 688 pinned rescues got `success` in three restarts.
 
-A tester of the fix found [one new bug](full-disk-of-the-first-judge-stops-acknowledgements.md), and that it missed a node which starts just after its gateway, as when their machine boots. A node that has failed any probe now counts as having come back.
+A black-box check of the fix found [one new bug](full-disk-of-the-first-judge-stops-acknowledgements.md), and that it missed a node which starts just after its gateway, as when their machine boots. A node that has failed any probe now counts as having come back.
 
 ## Cost
 

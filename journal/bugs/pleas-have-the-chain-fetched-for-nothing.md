@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** security
-- **Found by:** a reviewer of the fixes
+- **Found by:** a model review of the fixes
 - **Cases:** none
 - **Tests:** `a_builder_that_pleads_onward_and_takes_nothing_does_not_have_the_chain_fetched`, `a_builder_that_lets_its_plea_lapse_does_not_have_blocks_fetched_again_and_again`, `a_builder_that_takes_nothing_gets_one_window_in_ten_minutes`
 

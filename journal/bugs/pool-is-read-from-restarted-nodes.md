@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
-- **Found by:** a reviewer of the fixes
+- **Found by:** a model review of the fixes
 - **Cases:** none
 - **Tests:** `no_pool_is_read_while_no_node_that_is_up_has_what_was_acknowledged`, `a_gateway_that_starts_later_reads_no_pool_from_those_nodes_either`, `a_gateway_that_starts_while_one_node_is_down_reads_the_pool_of_those_that_kept_running`, `a_node_that_is_complete_for_a_gateway_with_fewer_nodes_is_not_so_for_ours`
 
@@ -11,7 +11,7 @@
 
 Two of three nodes acknowledged a payment. One of them lost its disk, the other was down, and gossip did not bring the payment back. The gateway's `getrawmempool` then left it out, `gettxout` called its coin unspent,
 and its child was refused for a missing input. A gateway that started later left it out of `listpackages` too.
-A tester found that a new gateway listed from an old disk for its first 0.2 s, even while both other nodes were up.
+A black-box check found that a new gateway listed from an old disk for its first 0.2 s, even while both other nodes were up.
 
 ## Cause
 
@@ -24,7 +24,7 @@ Only a sound node answers a read that shows the pool, or has its "missing inputs
 
 A gateway now starts with every node unsound. That alone would close the pool whenever one is started while a node is down. So a node remembers, until it stops, that some gateway has found it *complete*: given back all that its disk
 may have lost. A quorum of such nodes has each acknowledged change, so one that is compared with them is sound.
-A tester of this fix found that a gateway with fewer nodes could call an emptied one complete. So the word now holds only for gateways with the same addresses and `copies`.
+A black-box check of this fix found that a gateway with fewer nodes could call an emptied one complete. So the word now holds only for gateways with the same addresses and `copies`.
 
 The first try refused `estimatesmartfee` too, and was left out because a wallet could not price its rescue. That call, templates, blocks, `gettxout` without the pool and `getrawtransaction` in a named block now go on. So do submissions.
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** a tester of the gateway's clients
+- **Found by:** a black-box check of the gateway's clients
 - **Cases:** none
 - **Tests:** `a_pool_is_not_read_while_its_node_is_offering_its_records_again`
 

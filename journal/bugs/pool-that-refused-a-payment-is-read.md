@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** the author of the fix for near-node-that-refused-answers-first, by reading
+- **Found by:** a model review of the fix for near-node-that-refused-answers-first
 - **Cases:** none
 - **Tests:** `no_payment_is_left_out_when_each_node_has_refused_another`, `a_coin_is_not_called_unspent_by_a_node_that_refused_its_spender`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** crash or hang, security
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `stranger_makes_a_pruned_relay_start_over_again_and_again`
 - **Tests:** `a_lost_branch_does_not_make_a_pruned_relay_start_over_again`, `one_builders_branch_does_not_make_a_pruned_relay_start_over`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** crash or hang
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `bad_sector_in_the_chain_costs_only_time`, `one_failed_read_of_the_chain_does_not_kill_the_node`, `one_failed_open_during_a_reorganization_does_not_kill_the_node`, `block_file_that_goes_missing_does_not_freeze_the_tip`
 - **Tests:** `a_read_that_fails_once_is_tried_again`, `coins_that_cannot_be_read_are_given_up_only_if_that_outlasts_a_restart`, `an_undone_block_can_be_read_without_its_file`, `a_reorganization_gets_a_lost_block_from_a_peer_that_has_left_it`, `a_lost_body_that_nobody_sends_does_not_hold_the_tip_for_ever`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer, security
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `ready_on_a_strangers_word`
 - **Tests:** `a_stranger_cannot_vouch_for_a_tip`
 

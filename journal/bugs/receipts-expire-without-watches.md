@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_courier_that_reads_summaries_keeps_its_receipts_true_without_watches`, `receipts_that_a_lapse_has_voided_are_renewed_without_waiting_for_rounds`, `subscribing_does_not_get_a_courier_paused_in_a_flood`, `a_summary_takes_back_the_receipt_of_a_child_that_has_returned_with_a_heavier_parent`
 
@@ -23,7 +23,7 @@ After a lapse that does count, the node checks everything at once, as it does on
 
 A subscriber is charged for the last five summaries, which it gets at once. At a flooded builder that would have paused each new link of such a node, so it now gets only as many as its share pays for.
 
-At first a receipt stood if its child left and came back within one summary. A reviewer brought it back with a heavier twin of its parent, and the receipt was then false until its turn in the rounds. Every member that has left must now be back as it was.
+At first a receipt stood if its child left and came back within one summary. A model review brought it back with a heavier twin of its parent, and the receipt was then false until its turn in the rounds. Every member that has left must now be back as it was.
 
 More watches would have let a stranger take hundreds of megabytes from a builder.
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data, crash or hang, security
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `small_records_do_not_take_gigabytes_in_a_reorganization`, `record_that_grew_in_a_reorganization_can_be_imported`
 - **Tests:** `large_undone_ancestors_are_kept_once_and_for_as_long_as_a_record_needs_them`, `a_conflict_of_a_shared_ancestor_is_one_of_every_record_that_borrows_it`, `a_reorganization_leaves_room_in_the_quota_for_a_new_package`, `shared_ancestors_move_with_their_records_and_are_kept_once_there_too`, `a_borrowed_ancestor_is_not_taken_for_verified`
 

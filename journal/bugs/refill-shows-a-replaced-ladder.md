@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** a tester of the operator's tools
+- **Found by:** a black-box check of the operator's tools
 - **Cases:** none
 - **Tests:** `an_ended_ladder_is_moved_after_the_abandoned_bump_that_ended_it`, `a_replaced_ladder_stays_ended_if_it_is_moved_and_its_bump_is_not`, `another_nodes_word_keeps_a_record_out_and_ends_no_copy_that_is_live`
 
@@ -19,8 +19,8 @@ No export says that a record is superseded, so a bump must arrive before what it
 
 Ended records are read in just the listed order, and a gateway copies them one part at a time. A restore sorts them itself, so older backups are safe too.
 
-Order alone was not enough. A tester of that fix had top rungs confirm when the bump's import failed, and when a gateway listed a ladder without its bump during a restore.
-So a record that was listed as ended is now fetched with a mark, and a node where nothing ends it does not take it. At first the node saved it as superseded. Another tester lost an acknowledged package that way: its bump was on one disk, which died, and the live copy could not undo the mark.
+Order alone was not enough. A black-box check of that fix had top rungs confirm when the bump's import failed, and when a gateway listed a ladder without its bump during a restore.
+So a record that was listed as ended is now fetched with a mark, and a node where nothing ends it does not take it. At first the node saved it as superseded. Another black-box check lost an acknowledged package that way: its bump was on one disk, which died, and the live copy could not undo the mark.
 A record that was open in the listing gets none, and a backup lists once more, so that it has the bump of each marked record.
 
 ## Cost

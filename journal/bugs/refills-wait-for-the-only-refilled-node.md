@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `nodes_are_refilled_while_the_disk_of_the_only_refilled_one_hangs`, `the_only_refilled_node_is_waited_for_if_it_is_merely_slow`
 

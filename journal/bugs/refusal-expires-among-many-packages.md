@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a tester who checked clients' records against the promises
+- **Found by:** a check of clients' records against the promises
 - **Cases:** none
 - **Tests:** `a_refusal_stays_shown_among_thousands_of_better_parcels`
 

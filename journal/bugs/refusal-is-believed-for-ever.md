@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise, wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `refusal_by_a_builder_that_was_behind_is_never_withdrawn`, `package_refused_as_non_final_is_not_offered_again`, `package_whose_parent_comes_in_a_block_is_not_offered_again`, `package_is_not_offered_again_when_its_cluster_has_room`, `a_builder_that_was_a_block_behind_is_shown_as_refusing_what_it_holds`, `refusal_is_withdrawn_when_a_reorganization_undoes_its_cause`, `refusal_is_withdrawn_when_a_child_pays_for_the_package`
 - **Tests:** `a_package_that_a_builder_refused_while_it_was_behind_is_offered_again`, `a_package_is_offered_again_when_its_cluster_has_room`, `a_silent_loss_is_mended`, `confirmed_parcels_that_are_kept_for_a_dead_builder_take_no_turns_at_the_others`
 

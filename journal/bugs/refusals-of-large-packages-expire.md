@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a tester of the fix for refusal-expires-among-many-packages
+- **Found by:** a black-box check of the fix for refusal-expires-among-many-packages
 - **Cases:** none
 - **Tests:** `the_refusals_of_a_hundred_large_parcels_stay_shown`, `the_refusals_of_a_hundred_small_parcels_stay_shown`
 

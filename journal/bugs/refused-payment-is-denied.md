@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** the author of the fix for near-node-that-refused-answers-first, by reading
+- **Found by:** a model review of the fix for near-node-that-refused-answers-first
 - **Cases:** none
 - **Tests:** `a_payment_is_not_denied_while_only_a_node_that_refused_it_is_up`, `only_the_reads_of_a_refused_payment_are_closed_and_only_while_another_pool_may_hold_it`
 
@@ -25,7 +25,7 @@ At first the question to another node made that the next to be read, so two refu
 
 ## Cost
 
-A tester saw batches of such denials run at 15,000 a second, against 56,000 before, on a busy machine. `gettxout`, `getrawtransaction` and `getmempoolentry` and its like can be -28 for a waiting transaction, while a node is down or the pools differ on it. That includes one that was only displaced,
+A black-box check saw batches of such denials run at 15,000 a second, against 56,000 before, on a busy machine. `gettxout`, `getrawtransaction` and `getmempoolentry` and its like can be -28 for a waiting transaction, while a node is down or the pools differ on it. That includes one that was only displaced,
 if the node has refused some other record. Reads of other transactions stay open, and so does the search for a coin's spender.
 
 Each denial by such a node takes one more call, and a few more if the record waits. In a development build, 1,000 of them took 1.0 s, against 0.4 to 0.6 s from a node that had refused nothing.

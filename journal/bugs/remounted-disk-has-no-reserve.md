@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a tester of the fix for many-climbs-drain-the-reserve
+- **Found by:** a black-box check of the fix for many-climbs-drain-the-reserve
 - **Cases:** none
 - **Tests:** `a_disk_that_was_read_only_gets_its_reserve_with_the_first_write_that_it_takes`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a tester of the operator's tools
+- **Found by:** a black-box check of the operator's tools
 - **Cases:** `disk_that_is_writable_again_takes_packages`
 - **Tests:** `a_file_that_was_opened_read_only_takes_writes_once_it_can_and_no_other_file_does`
 

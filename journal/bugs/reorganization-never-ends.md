@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** crash or hang, broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `a_reorganization_ends_while_replacements_arrive`, `reorganization_of_ordinary_payments_ends_while_others_arrive`, `replacements_do_not_hold_back_the_block_after_a_reorganization`
 - **Tests:** `a_reorganization_ends_whatever_is_admitted_between_its_slices`, `replacements_in_hard_clusters_do_not_keep_a_surplus_in_the_pool`, `a_block_does_not_wait_for_a_reorganization_s_surplus_to_be_evicted`
 

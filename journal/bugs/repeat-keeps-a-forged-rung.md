@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data, wrong answer
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_wallets_repeat_mends_the_witnesses_of_an_imported_ladder`, `a_rung_that_nobody_could_verify_is_verified_after_a_reorganization`
 

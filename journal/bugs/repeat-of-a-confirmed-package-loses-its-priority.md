@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a tester, by reading
+- **Found by:** a model review of the code
 - **Cases:** none
 - **Tests:** `a_repeat_of_a_confirmed_package_keeps_its_priority`
 

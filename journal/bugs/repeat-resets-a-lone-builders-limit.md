@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** security
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `repeating_a_ladder_gives_a_lone_builder_nothing`
 - **Tests:** `only_a_new_block_renews_a_lone_builders_allowance`, `a_lone_builder_does_not_get_halfway_again_at_a_second_copy`
 

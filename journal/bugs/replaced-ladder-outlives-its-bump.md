@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** a tester of the operator's tools
+- **Found by:** a black-box check of the operator's tools
 - **Cases:** none
 - **Tests:** `a_ladder_stays_ended_in_a_copy_that_lacks_its_conflicted_bump`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** crash or hang
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `a_batch_of_reads_stops_at_512_mib`, `a_batch_at_a_gateway_stops_at_512_mib`, `one_call_does_not_take_gigabytes`
 - **Tests:** `a_batch_stops_at_512_mib_at_a_node_and_at_a_gateway`, `an_answer_a_reply_and_all_replies_together_each_have_a_bound`, `a_slow_reader_is_served_and_one_that_stops_is_dropped`, `a_client_that_stops_half_way_loses_its_room`
 

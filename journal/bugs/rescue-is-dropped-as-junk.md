@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `relay_drops_a_pinned_rescue_as_junk_and_bars_its_way_back`
 - **Tests:** `a_rescue_that_relays_dropped_as_junk_crosses_them_when_its_pin_goes`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a reviewer of the fixes
+- **Found by:** a model review of the fixes
 - **Cases:** none
 - **Tests:** `a_rescue_does_not_wait_behind_what_a_reorganization_has_revived`, `a_rescue_does_not_wait_behind_payments_that_gossip_has_delivered_after_all`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** a reviewer of the fixes
+- **Found by:** a model review of the fixes
 - **Cases:** none
 - **Tests:** `nodes_that_were_refilled_without_a_hung_one_do_not_answer_in_its_place`, `nothing_is_listed_while_no_node_that_is_up_has_what_was_acknowledged`, `a_node_that_missed_a_change_is_not_taken_to_have_it_from_an_emptied_one`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** none
 - **Tests:** `a_restarted_node_climbs_no_ladder_that_has_ended_meanwhile`, `a_paused_node_climbs_no_ladder_that_has_ended_meanwhile`, `a_node_climbs_again_once_its_gateway_has_refilled_it`, `a_node_that_was_away_climbs_only_once_it_is_refilled_or_the_deadline_is_near`
 

@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_ladder_that_climbed_on_a_read_only_disk_stays_up_after_a_restart`, `a_ladder_stays_up_although_its_node_dies_while_the_climb_is_being_written`
 

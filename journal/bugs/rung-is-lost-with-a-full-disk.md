@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_ladder_that_climbed_on_a_full_disk_stays_up_after_a_restart`, `a_climb_does_not_wait_for_a_full_disks_next_try_and_later_blocks_count_from_it`, `a_full_disk_takes_a_climb_into_its_reserve_or_else_as_a_spare`, `a_ladder_keeps_its_rung_although_its_node_dies_on_a_full_disk`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** security
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `a_ladders_unshown_rungs_are_not_readable_by_other_users`, `higher_rungs_are_not_readable_by_other_users`
 - **Tests:** `other_users_are_shut_out_of_saved_packages_even_in_an_old_directory`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_node_that_was_never_away_serves_its_wallets_through_a_rush_of_blocks`, `a_rush_is_no_excuse_on_a_new_link`, `a_rush_is_no_excuse_for_blocks_that_were_made_behind_a_cut`, `a_rush_is_no_excuse_for_many_blocks_or_for_over_a_minute`
 

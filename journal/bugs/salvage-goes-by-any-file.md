@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a tester of the fix for salvage-locks-the-node-out
+- **Found by:** a black-box check of the fix for salvage-locks-the-node-out
 - **Cases:** none
 - **Tests:** `a_stray_file_is_not_taken_for_the_store`, `a_salvage_mends_a_store_that_has_lost_its_only_segment`
 
@@ -19,7 +19,7 @@ It took the first file in the directory for the store.
 
 It goes by a file whose name ends in `.segment`.
 
-A tester of that found that a store which had lost its only segment could then neither start nor be salvaged. The store's other files count too.
+A black-box check of that found that a store which had lost its only segment could then neither start nor be salvaged. The store's other files count too.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** a tester of the operator's tools
+- **Found by:** a black-box check of the operator's tools
 - **Cases:** none
 - **Tests:** `a_ladder_stays_replaced_although_a_salvage_has_lost_its_note`, `a_ladder_stays_abandoned_although_a_salvage_has_brought_back_its_first_copy`, `a_salvage_ends_no_more_and_no_less_than_the_calls_did`, `no_salvaged_store_opens_without_its_mark`
 

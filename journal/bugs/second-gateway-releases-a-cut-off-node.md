@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** a tester of the fix for new-disk-climbs-a-stale-ladder
+- **Found by:** a black-box check of the fix for new-disk-climbs-a-stale-ladder
 - **Cases:** none
 - **Tests:** `a_gateway_that_did_not_carry_an_ending_does_not_release_a_node_by_an_emptied_one`, `nodes_that_were_only_paused_together_climb_and_are_read_while_the_third_is_down`
 
@@ -19,7 +19,7 @@ A node that kept running became [unsound](restarted-nodes-list-too-little.md) on
 ## Fix
 
 A node that a gateway has seen down is taken to have missed a change. It makes no other node sound until that is made up for, and it becomes unsound if only unsound nodes make up for it.
-The tester's case failed in both of two runs before, and passed six of six after.
+The black-box check's case failed in both of two runs before, and passed six of six after.
 
 It is not unsound merely for having been down. Then the last node that is up would answer no reads after one missed probe. Nodes that were only cut off together still vouch for each other, as the second test shows.
 

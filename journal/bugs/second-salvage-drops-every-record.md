@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
-- **Found by:** a tester of the operator's tools
+- **Found by:** a black-box check of the operator's tools
 - **Cases:** none
 - **Tests:** `a_salvage_that_is_cut_short_keeps_the_secret_that_a_bad_header_has_lost`, `the_file_of_an_earlier_try_does_not_lend_its_secret_to_a_bad_header`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** crash or hang
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `a_pruned_relay_starts_over_after_its_program_was_replaced`, `sigterm_stops_a_node_that_is_starting_over`
 - **Tests:** `a_relay_starts_over_although_its_program_is_gone`, `a_signal_stops_a_relay_that_is_starting_over`
 

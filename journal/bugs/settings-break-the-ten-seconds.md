@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `slowest_gossip_tick_keeps_the_ten_seconds`
 - **Tests:** `a_gossip_tick_that_would_use_up_the_ten_seconds_is_refused`
 

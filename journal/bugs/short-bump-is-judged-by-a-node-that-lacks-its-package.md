@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** its author, by reading
+- **Found by:** a model review of the code
 - **Cases:** none
 - **Tests:** `a_short_bump_is_not_acknowledged_while_the_only_node_that_has_its_package_is_down`
 

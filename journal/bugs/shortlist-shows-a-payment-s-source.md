@@ -3,13 +3,13 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a reviewer of the fixes
+- **Found by:** a model review of the fixes
 - **Cases:** none
 - **Tests:** `a_payment_stands_out_in_a_shortlist_neither_by_its_rank_nor_by_its_absence`, `a_payment_gets_its_true_rank_once_the_builders_are_slow_to_show_it`
 
 ## How it showed
 
-A reviewer found it in the [shortlist](junk-starves-a-gossip-link.md), before that was released. Any builder could dial a node, say that it was behind, and see which payments were the node's own.
+A model review found it in the [shortlist](junk-starves-a-gossip-link.md), before that was released. Any builder could dial a node, say that it was behind, and see which payments were the node's own.
 In a quiet network a stranger could too.
 
 ## Cause

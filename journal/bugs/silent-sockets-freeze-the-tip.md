@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** security, wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `silent_sockets_do_not_freeze_a_relay_with_1024_files`
 - **Tests:** `silent_sockets_leave_a_node_the_files_for_its_disk`
 

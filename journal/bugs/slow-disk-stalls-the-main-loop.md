@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `neither_old_records_nor_gossip_keep_the_main_loop_waiting_for_a_slow_disk`, `reading_a_record_counts_as_waiting_for_the_disk`
 

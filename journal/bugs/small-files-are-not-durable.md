@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** lost data, crash or hang
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `key_file_survives_a_kill_or_enospc_at_the_first_start`, `key_file_whose_id_was_printed_survives_a_power_cut`, `ban_survives_a_power_cut`, `data_directory_survives_a_kill_and_then_a_power_cut`
 - **Tests:** `a_file_is_created_only_once_and_leaves_no_draft`, `key_file_survives_a_kill_or_enospc_at_the_first_start`, `key_file_whose_id_was_printed_survives_a_power_cut`, `ban_survives_a_power_cut`, `data_directory_survives_a_kill_and_then_a_power_cut`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a tester of the fix for salvage-revives-a-ladder-for-good
+- **Found by:** a black-box check of the fix for salvage-revives-a-ladder-for-good
 - **Cases:** none
 - **Tests:** `a_start_after_a_salvage_reads_each_record_only_a_few_times_however_many_share_a_coin`, `endings_count_together_after_a_salvage_that_has_lost_every_note`
 

@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** wrong answer
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** `limit_stranger_that_is_dialled_back_while_nobody_else_answers`
 - **Tests:** `a_start_does_not_end_on_the_word_of_a_peer_that_is_cut_off`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
-- **Found by:** a tester of the operator's tools
+- **Found by:** a black-box check of the operator's tools
 - **Cases:** none
 - **Tests:** `promtool_passes_the_metrics_and_the_alerts`
 
@@ -17,7 +17,7 @@ A ladder counts as open until it has been looked at, and a node looks at none un
 
 ## Fix
 
-The alert is silent while any record is `unjudged`. Going by `ferro_ready` was tried first, but a tester of that fix found it 1 for 0.3 s before the records had been looked at.
+The alert is silent while any record is `unjudged`. Going by `ferro_ready` was tried first, but a black-box check of that fix found it 1 for 0.3 s before the records had been looked at.
 
 ## Cost
 

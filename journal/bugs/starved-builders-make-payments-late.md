@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `payments_reach_starved_builders_in_time_from_relays_that_are_not_starved`
 

@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a reader of the checks, who traced a failing test
+- **Found by:** the trace of a failing test
 - **Cases:** none
 - **Tests:** `a_starved_node_reads_a_quiet_inbound_peer_before_it_takes_it_for_silent`
 
@@ -13,7 +13,7 @@ A relay that is under attack and has only a few hundredths of a core can leave a
 
 ## How it showed
 
-`hosts_play_the_hostile_benchmark_between_them` failed now and then on two busy cores, with no `one-peer` rescue at the builders in 15 s. [The runs](../runs/testers.md#the-hostile-benchmarks-test-on-busy-cores) were traced.
+`hosts_play_the_hostile_benchmark_between_them` failed now and then on two busy cores, with no `one-peer` rescue at the builders in 15 s. [The runs](../runs/black-box.md#the-hostile-benchmarks-test-on-busy-cores) were traced.
 
 ## Cause
 

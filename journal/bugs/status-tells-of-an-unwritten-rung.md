@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_rung_that_a_status_has_told_of_outlasts_a_kill_on_a_slow_disk`, `a_climb_during_the_write_of_a_repeat_outlasts_a_kill`, `a_climb_during_the_last_write_of_a_repeat_outlasts_a_kill`, `a_hung_disk_holds_up_no_climb_and_only_the_first_statuses`, `the_status_of_a_ladder_near_its_deadline_does_not_wait_for_the_disk`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** crash or hang, security
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `stale_header_keeps_a_node_starting`, `stale_header_from_a_stranger_keeps_a_node_starting`, `trickled_junk_stops_a_builder`, `strangers_do_not_keep_a_builder_from_a_fellow_builders_block`
 - **Tests:** `a_stale_header_does_not_keep_a_node_starting`, `trickled_junk_does_not_stop_a_builder`, `silent_strangers_do_not_keep_a_builder_from_a_fellow_builders_block`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** security
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `stranger_rewrites_who_signed_a_block`
 - **Tests:** `a_block_keeps_the_signature_that_was_checked`
 

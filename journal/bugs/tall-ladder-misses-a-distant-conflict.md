@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
-- **Found by:** a tester of the fix for conflict-in-a-wide-family-goes-unseen
+- **Found by:** a black-box check of the fix for conflict-in-a-wide-family-goes-unseen
 - **Cases:** none
 - **Tests:** `a_tall_ladder_sees_the_conflict_of_as_distant_an_ancestor_as_a_package_does`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** crash or hang, broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `a_template_is_valid_whatever_its_fees_add_up_to`
 - **Tests:** `a_block_is_valid_whatever_its_fees_add_up_to`, `a_template_has_no_more_transactions_than_a_block_may`
 

@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** the closing check of the promises, run by a tester
+- **Found by:** the closing check of the promises
 - **Cases:** `a_template_does_not_wait_behind_searches_of_blocks`
 - **Tests:** none
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `tip_goes_down_in_a_deep_reorganization`, `a_long_reorganization_shows_no_tip_with_less_work`, `a_long_reorganization_returns_what_is_final_on_the_new_chain`, `six_block_reorganization_of_heavy_blocks_is_one_move`
 - **Tests:** `a_reorganization_in_stages_ends_as_one_in_a_single_move_does`, `a_call_whose_write_ends_at_a_stage_is_judged_on_the_new_tip`, `a_reorganization_too_deep_for_memory_goes_in_stages`
 

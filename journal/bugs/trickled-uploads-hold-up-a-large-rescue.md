@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_large_package_is_read_behind_a_long_line_of_trickles`, `a_large_package_is_read_while_others_of_its_size_trickle_in`, `a_long_poll_gives_up_its_room_and_work_does_not`, `a_crowd_of_slow_uploads_that_keep_coming_back_all_get_through`
 
@@ -36,7 +36,7 @@ Two more cures were built, and measured in virtual time with a rescue of 0.8 MiB
 
 Neither was kept. The first passes this bug's test, but 70 uploads undo it, and it takes more memory. The second turns a late rescue into one that never gets through.
 
-The first was later put in with 32 MiB, since it cures mere trickles, and then undone. A tester of that fix found that it took memory outside every budget.
+The first was later put in with 32 MiB, since it cures mere trickles, and then undone. A black-box check of that fix found that it took memory outside every budget.
 900 connections each announced 2 MiB and sent 0.3 or 1.5 MB of it. A node grew by 559 to 815 MiB in a second, against 96 to 105 MiB without the change. The 4,096 connections allowed would take about 3 GiB, which was not run.
 Each waiter read its first 128 KiB free, and one more chunk of up to about 400 KiB before it was charged. The HTTP server's read buffer grew as much. That is worse than a late rescue.
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_row_of_pruned_relays_carries_blocks_between_builders`, `a_pruned_relay_turns_to_a_builder_for_one_that_is_stuck`, `only_the_relays_on_one_path_fetch_for_a_plea`, `a_forged_or_old_plea_fetches_nothing`, `a_plea_that_is_replayed_or_goes_back_fetches_nothing_more`, `blocks_that_nobody_takes_are_fetched_ever_less_often`, `a_plea_does_not_go_round_a_circle`, `strangers_that_swallow_pleas_cost_one_turn`
 

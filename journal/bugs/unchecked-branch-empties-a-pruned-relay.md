@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** crash or hang, security
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `an_invalid_branch_does_not_make_a_relay_that_hears_only_two_builders_start_over`, `one_builders_branch_does_not_make_a_relay_without_a_courier_start_over`
 

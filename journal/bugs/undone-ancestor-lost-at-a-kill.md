@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `ancestor_from_an_undone_block_outlasts_a_kill`, `ancestor_from_an_undone_block_outlasts_a_kill_on_a_sound_disk`
 - **Tests:** `an_ancestor_from_an_undone_block_outlasts_a_kill`, `a_newer_copy_of_a_record_does_not_take_away_its_undone_ancestors`
 

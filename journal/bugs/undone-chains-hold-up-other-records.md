@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** a tester of the core
+- **Found by:** a black-box check of the core
 - **Cases:** none
 - **Tests:** `a_cheap_payment_does_not_wait_for_the_looks_at_an_undone_chain_of_change`
 

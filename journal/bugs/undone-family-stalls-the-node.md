@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** crash or hang, security
-- **Found by:** a tester of the core
+- **Found by:** a black-box check of the core
 - **Cases:** none
 - **Tests:** `a_turn_has_one_look_at_a_large_undone_family_and_those_leave_time_for_other_work`
 

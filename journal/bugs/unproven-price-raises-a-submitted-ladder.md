@@ -3,13 +3,13 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** a reviewer of the fixes
+- **Found by:** a model review of the fixes
 - **Cases:** none
 - **Tests:** `a_price_without_a_quorum_raises_no_ladder_that_is_submitted_or_repeated`
 
 ## How it showed
 
-A reviewer suspected it. At a relay with a full pool and no quorum of reports, after dear blocks, a repeat took a ladder from 2,000 to 128,000 sat. A new one started there.
+A model review suspected it. At a relay with a full pool and no quorum of reports, after dear blocks, a repeat took a ladder from 2,000 to 128,000 sat. A new one started there.
 
 ## Cause
 

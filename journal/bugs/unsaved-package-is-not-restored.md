@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** none
 - **Tests:** `a_package_that_is_woken_in_vain_again_and_again_is_not_forgotten`, `a_bump_s_victim_returns_if_a_reorganization_locks_out_the_bump`
 

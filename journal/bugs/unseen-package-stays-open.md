@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 2
 - **Kind:** wrong answer
-- **Found by:** a developer or a reviewer of the fixes; which was not recorded
+- **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_bump_ends_a_package_that_nobody_could_tell_it_of`
 

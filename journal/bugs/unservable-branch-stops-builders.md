@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** crash or hang, broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `pruned_relay_cannot_carry_blocks_between_builders`
 - **Tests:** `a_pruned_relay_carries_blocks_between_builders`, `headers_of_withheld_blocks_do_not_stop_a_builder`, `a_builder_that_creeps_along_does_not_keep_a_relay_from_helping_another`, `a_builder_that_goes_back_and_forth_does_not_keep_a_relay_fetching`, `an_errand_does_not_hold_up_a_new_block`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
-- **Found by:** a tester of the fix for lost-spends-hide-a-conflict
+- **Found by:** a black-box check of the fix for lost-spends-hide-a-conflict
 - **Cases:** none
 - **Tests:** `spends_that_an_earlier_run_left_are_synced_or_else_written_again`
 

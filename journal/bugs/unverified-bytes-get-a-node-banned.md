@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** security, broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `forged_twin_gets_an_honest_relay_banned`, `forged_twin_does_not_end_links_between_builders`, `imported_forgery_gets_the_courier_banned`, `an_import_with_one_wrong_bit_gets_the_node_banned_by_every_builder`, `a_ladder_with_an_undone_dusty_ancestor_gets_the_node_banned_by_its_peers`
 - **Tests:** `a_relay_carries_on_no_witness_that_it_has_not_verified`, `only_what_no_peer_could_blame_is_sendable`, `an_imported_forgery_is_sent_to_nobody`, `a_ladder_climbs_without_an_undone_ancestor_that_has_dust`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `block_acknowledged_on_a_full_disk_is_lost`, `a_builder_that_cannot_write_loses_no_block`
 - **Tests:** `a_builder_that_cannot_write_shows_no_block`
 

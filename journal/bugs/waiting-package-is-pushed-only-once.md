@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a tester of the core
+- **Found by:** a black-box check of the core
 - **Cases:** none
 - **Tests:** `without_a_courier_a_waiting_payment_returns_before_the_next_block`
 

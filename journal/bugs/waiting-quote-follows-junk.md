@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `the_quote_of_a_waiting_package_goes_by_the_junk_in_the_relay`
 - **Tests:** `a_package_that_beats_the_going_price_is_quoted_nothing_while_it_waits`
 

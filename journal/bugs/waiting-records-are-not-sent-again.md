@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `a_waiting_payment_behind_64_others_is_never_sent_again`, `waiting_payments_push_a_package_out_of_the_courier`, `waiting_payment_is_sent_only_after_blocks`
 - **Tests:** `every_waiting_payment_returns_to_a_builder_that_restarts`, `a_waiting_package_that_memory_has_no_room_for_returns_to_a_builder_that_restarts`
 

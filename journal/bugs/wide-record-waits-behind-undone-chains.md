@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** the author of the fix for young-undone-chain-waits, by reading
+- **Found by:** a model review of the fix for young-undone-chain-waits
 - **Cases:** none
 - **Tests:** `a_young_sweep_does_not_wait_for_the_looks_at_undone_chains`
 

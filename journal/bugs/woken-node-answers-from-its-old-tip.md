@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `woken_builder_answers_and_builds_from_its_old_tip`, `healthy_while_it_knows_that_it_is_behind`, `suspended_builder_asks_its_peers_before_its_next_block`
 - **Tests:** `a_woken_node_neither_answers_nor_builds_before_it_has_caught_up`, `a_suspension_that_only_the_wall_clock_shows_is_a_pause`, `a_woken_node_that_reaches_nobody_counts_as_cut_off`, `a_node_does_not_answer_while_it_fetches_a_long_chain`, `a_long_chain_from_a_named_peer_counts_whichever_end_dialled`, `a_woken_node_is_not_cut_off_while_the_blocks_that_it_lacks_are_coming`, `a_node_is_behind_however_long_each_block_of_a_far_chain_takes`
 
@@ -22,7 +22,7 @@ pause too. It is also unready once whole blocks of a chain three or more ahead h
 
 Waiting without limit failed: a cut-off relay that stalled for 3 s then refused its wallets for good. So after 10 s, or 2 s if nobody is left to answer, it counts as cut off.
 
-A reviewer broke both limits with a slow link. A woken node counted as cut off after 10 s although a peer was sending it the blocks, and answered height 2 of 6. And a node whose blocks came over 6 s apart
+A model review broke both limits with a slow link. A woken node counted as cut off after 10 s although a peer was sending it the blocks, and answered height 2 of 6. And a node whose blocks came over 6 s apart
 was never behind, however many it lacked. Now both last for as long as checked pieces of those blocks keep coming.
 
 ## Cost

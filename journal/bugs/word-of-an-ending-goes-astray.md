@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** a reviewer of the fixes
+- **Found by:** a model review of the fixes
 - **Cases:** none
 - **Tests:** `word_of_an_ending_reaches_a_ladder_that_no_builder_holds`, `a_stranger_who_watches_the_rung_does_not_keep_word_of_its_ending_out`, `a_ladder_that_was_restored_behind_another_gateway_outlives_its_abandonment_at_the_first`, `strangers_cannot_flood_a_courier_with_endings_through_a_builder`
 

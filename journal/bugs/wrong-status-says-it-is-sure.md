@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** `a_status_is_not_that_of_a_replaced_package`, `two_emptied_nodes_do_not_vouch_for_each_other`
 - **Tests:** `a_record_that_only_a_full_disk_holds_is_not_called_sure`, `two_emptied_nodes_do_not_make_each_other_sure`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** a tester of the fix for undone-chains-hold-up-other-records
+- **Found by:** a black-box check of the fix for undone-chains-hold-up-other-records
 - **Cases:** none
 - **Tests:** `a_young_cheap_chain_does_not_wait_for_the_looks_at_older_undone_chains`, `an_old_sweep_does_not_wait_for_the_looks_at_undone_chains`, `a_ladder_climbs_before_the_looks_at_the_better_records_that_a_block_confirms`, `a_ladder_near_its_deadline_climbs_before_dearer_ones_that_are_far_from_theirs`
 
@@ -19,8 +19,8 @@ The [line of bulky records](undone-chains-hold-up-other-records.md) served its b
 
 The line also serves the record that had the fewest unconfirmed transactions at its last look. That is the head of a chain, whatever its age. When a head can move again, the far end of its chain is next, since one look at that offers all that the pool has room for. Ladders stand first in that order. Pooled kin are no longer taken for bulky.
 
-After a block, up to 256 climbing ladders have their looks before other records. At first they ranked with those near their deadlines, and left the bulky line. A tester of the fix had 256 bulky ones hold a top rung back for 20 s, and past its deadline. Now they come second, and bulky ones stay in their line.
-That tester's case was run again on a release build of 96c7375, with 256 ladders of 64 rungs on an undone chain of 600. The top rung came 1.1 and 0.8 s after its block, where it had taken 21.7 and 19.8 s.
+After a block, up to 256 climbing ladders have their looks before other records. At first they ranked with those near their deadlines, and left the bulky line. A black-box check of the fix had 256 bulky ones hold a top rung back for 20 s, and past its deadline. Now they come second, and bulky ones stay in their line.
+That black-box check's case was run again on a release build of 96c7375, with 256 ladders of 64 rungs on an undone chain of 600. The top rung came 1.1 and 0.8 s after its block, where it had taken 21.7 and 19.8 s.
 
 Going by depth in the place of age was tried. It made an old, wide record wait, so both orders stay.
 

@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** lost data
-- **Found by:** the reviewers of 33d1d67
+- **Found by:** the model review of 33d1d67
 - **Cases:** none
 - **Tests:** `the_last_write_is_missed_if_the_disk_zeroes_it_and_the_power_fails`
 

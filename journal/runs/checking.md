@@ -45,7 +45,7 @@ A builder that restarts needs two minutes to get that many back, with gossip's h
 
 ## Every payment by courier
 
-Two builders that are cut off, or that lie, make every node send every payment by courier. A reviewer's build gave up on gossip for each payment, and ran `ferro sim peak --block-interval 60`, seed 1.
+Two builders that are cut off, or that lie, make every node send every payment by courier. A model review's build gave up on gossip for each payment, and ran `ferro sim peak --block-interval 60`, seed 1.
 
 | | Late | Rescue p99, s | A builder's CPU, µs a transaction | Bytes that it received for each byte |
 |---|--:|--:|--:|--:|

@@ -199,7 +199,7 @@ The others had first call on 32, and kept their data in memory. *Mended* has [th
 | 32 | Mended, at 754b3be | 0.52, 1.82 | 18 | 0, 0 |
 | 32 | The same without shedding, refills or the fallback of revived payments | 0.44, 1.25 | 19 | 0, 0 |
 
-## The hostile benchmark after the testers' finds
+## The hostile benchmark after the black-box checks' finds
 
 33d1d67 and 4703fcf in turn, three times, on 32 cores that had no other work of ours. The build's profile was not renewed. The host made both wait at times, most in the first run of the one and the last of the other.
 

@@ -1,6 +1,6 @@
 # The disk
 
-A reviewer who wrote none of the store made these runs, with release builds without link-time optimization, on busy cores.
+A model review, made apart from the store, made these runs, with release builds without link-time optimization, on busy cores.
 
 ## Power cuts
 
@@ -41,7 +41,7 @@ Every read of a sole builder's chain of eight blocks failed, through two starts.
 
 ## After damaged coins ceased to cost the blocks
 
-The author of [that fix](../bugs/damaged-coins-cost-every-block.md) made these runs, with a development build of 7cdaac2b on four busy cores.
+These runs were made with [that fix](../bugs/damaged-coins-cost-every-block.md), with a development build of 7cdaac2b on four busy cores.
 
 | What was run | Result |
 |---|---|

@@ -4,13 +4,13 @@
 
 ## At d3cee21
 
-After the courier began to offer a parcel again when a floor falls, someone who had not written that made [25 real runs](../../results/faults/d3cee21) with `tools/campaign`, new seeds and scarce blocks, five at a time on 20 busy cores, 7 of them at 3,000 tx/s.
+After the courier began to offer a parcel again when a floor falls, a separate check made [25 real runs](../../results/faults/d3cee21) with `tools/campaign`, new seeds and scarce blocks, five at a time on 20 busy cores, 7 of them at 3,000 tx/s.
 They had 590 faults and 1,664,041 acknowledged submissions: **no acknowledged record was lost**, 24 passed, seed 3545 had one `rescues/outrun`, and none was dropped or repeated.
 [The black-box cases pass, and four attacks on the courier and the floor are withstood](../../results/faults/d3cee21/outside-scripts.txt).
 
 ## At 9bfe2af
 
-After the fix of the index (30d5c34), someone who had not written it made [40 real runs](../../results/faults/9bfe2af) with `tools/campaign` and new seeds, up to five at a time on 20 busy cores. Four in five had little but faults of disks and restarts.
+After the fix of the index (30d5c34), a separate check made [40 real runs](../../results/faults/9bfe2af) with `tools/campaign` and new seeds, up to five at a time on 20 busy cores. Four in five had little but faults of disks and restarts.
 They had 1,590 faults and 3,782,884 acknowledged submissions. **No acknowledged record was lost.** 33 passed, 2 had only `rescues/outrun`, and **5 failed in other ways**. None was dropped or repeated.
 We traced the cases that the reports quote. None points to the index, and each is of a kind that is described below. [The black-box cases pass, and old directories open](../../results/faults/9bfe2af/outside-scripts.txt).
 
@@ -23,7 +23,7 @@ We traced the cases that the reports quote. None points to the index, and each i
 
 ## At 8b735b2
 
-Someone who wrote none of the node made 95 runs of a release build, four at a time on 16 cores of a busy machine. They had 2,659 faults and 7,039,439 acknowledged
+A check apart from the node's code made 95 runs of a release build, four at a time on 16 cores of a busy machine. They had 2,659 faults and 7,039,439 acknowledged
 submissions. **No acknowledged record was lost.** 70 runs passed, 19 had only `rescues/outrun`, and **6 failed in other ways**. The check began on two earlier commits, and found a bug for each to fix.
 No run was dropped, and the machine never stood still for 0.3 s. Up to four runs were under way each time that the program was replaced, so their restarted nodes may have been of the next commit.
 A report quotes three cases of a failure, and those are what we traced.

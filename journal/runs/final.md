@@ -9,7 +9,7 @@ These had 1,300 faults, and none lost anything that was acknowledged.
 
 | What was run | Seeds | Faults | Result |
 |---|---|--:|---|
-| [The promise check](promises.md): all 17 profiles, by a tester | 9501 to 9517 | 224 | 13 held. **`lost-chain`, `stacked` and `reorg` broke promises**, by three open bugs. **`mixed` reported E3**, probably by the check's mistake. |
+| [The promise check](promises.md): all 17 profiles, run apart from the fixes | 9501 to 9517 | 224 | 13 held. **`lost-chain`, `stacked` and `reorg` broke promises**, by three open bugs. **`mixed` reported E3**, probably by the check's mistake. |
 | `cold`, `pruned` and `builders`, five more of each | 9521 to 9545 | 117 | All held. |
 | `tools/campaign` | 9518, 9519, 9701 to 9710 | 259 | 11 passed. One **failed as expected**, on `rescues/outrun`. |
 | [The wide test of the gateway](gateway.md), with no failure expected | 9601 to 9620 | 691 | All passed, with 75,763 replies. |

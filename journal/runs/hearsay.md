@@ -21,5 +21,5 @@ Every failure was a package that a call through the other gateway had not seen.
 At 93a0d19, seeds 1 to 6 passed with `--wide` too, and so did seed 1 of the promise check's profile `gateway`. Twenty packages were each given directly to two nodes behind a gateway, and at once
 [abandoned at the second](../bugs/abandonment-at-one-node-is-undone.md). All came back at 999a5e3, and none at 93a0d19.
 
-A reviewer put one node of 999a5e3 beside two of 6c6210d, behind a gateway of each version, and made twenty bumps that crossed between the gateways. Every bump ended its package, and the digests agreed.
+A model review put one node of 999a5e3 beside two of 6c6210d, behind a gateway of each version, and made twenty bumps that crossed between the gateways. Every bump ended its package, and the digests agreed.
 Both models in `saved/tests/writers.rs` passed 20,000 seeds there. With ticks that were passed on three too high, the one with hearsay first failed at seed 519.

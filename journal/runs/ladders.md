@@ -63,7 +63,7 @@ Seeds 1 to 4 had `--kinds full-disk`, 5 and 6 the usual kinds, and 7 and 8 `--ki
 
     ferro faults --dir DIR --expect tools/expected-failures --nodes 4 --rate 100 --seconds 30 --gap-ms 200 --at-once 3 --untimed --seed SEED
 
-A reviewer then repeated the two runs that CI makes, in turn, three at a time on two cores and a very busy disk. The second has `--seed 2 --block-vbytes 100000 --pool-vbytes 200000 --builder-pool-vbytes 400000`.
+A model review then repeated the two runs that CI makes, in turn, three at a time on two cores and a very busy disk. The second has `--seed 2 --block-vbytes 100000 --pool-vbytes 200000 --builder-pool-vbytes 400000`.
 
 | Commit | Runs | Failed |
 |---|--:|---|

@@ -2,7 +2,7 @@
 
     tools/mixed-network OLDEST NEWER NEWEST --builders 012 --relays 012
 
-The programs were `33d1d67` (0), `999a5e3` (1) and `a926e15` with a reviewer's first cures (2). Each digit is a node. The network starts on the oldest, and is upgraded node by node.
+The programs were `33d1d67` (0), `999a5e3` (1) and `a926e15` with a model review's first cures (2). Each digit is a node. The network starts on the oldest, and is upgraded node by node.
 Then come payments, packages, ladders that are outbid, a block from each builder, packages while each builder is paused, 2,200 packages from each relay, and 9,200 transactions a second for ten seconds.
 All ran on three shared cores.
 

@@ -1,6 +1,6 @@
 # Power cuts and destroyed machines
 
-Someone who wrote none of the node made five runs of a release build of `42f53de`, on real virtual machines. There were 109 power cuts and 20 destroyed machines,
+A check apart from the node's code made five runs of a release build of `42f53de`, on real virtual machines. There were 109 power cuts and 20 destroyed machines,
 while 1,595,670 submissions were acknowledged. **No record was lost from a disk that still existed, and no answer was wrong.** Two runs broke a promise about time.
 Neither cause is fixed, and no run was repeated.
 

@@ -1,16 +1,16 @@
 # The promise check, on the fixes
 
-[The check](../../tests/outside/promises/README.md) was repeated, unchanged and with new seeds, by a reviewer who wrote none of the fixes. Every run is here, and none was
+[The check](../../tests/outside/promises/README.md) was repeated, unchanged and with new seeds, in a check made apart from the fixes. Every run is here, and none was
 repeated for a pass. Each had a release build and 60 s of faults. The light profiles had two or three cores each, now and then shared, and the heavy ones five or six, on a busy machine.
 [Other tests](../../tests/outside/promises/ELSEWHERE.md) cover the promises that it does not judge.
 
     python3 tests/outside/promises/promise_check.py --profile PROFILE --seed SEED
 
-These 248 runs had 3322 faults. Seeds 7401 to 7417 are one pass over every profile, at 999a5e3. Seeds 8101 to 8129 are a second, by another reviewer, with five seeds each of `cold`, `pruned` and `builders`.
-Seeds 8501 to 8517 are a third, at c3c7329, by yet another. Seeds 8601 to 8617 are a fourth, at 1038d5b, by a new reviewer and each on cores of its own.
-Seeds 8621 to 8635 add five each of `cold`, `pruned` and `builders`. Seeds 8801 to 8817 repeat that reviewer's pass at 7efbf7d.
-Seeds 8901 to 8917 are a [tester's](testers.md) pass at bce0f29, 9301 to 9317 another's at 1149dad, and 9401 to 9417 a third's at 96c7375.
-**Seeds 9501 to 9517 are a fourth's, on the final code.** Seeds 9521 to 9545, five each of `cold`, `pruned` and `builders`, were started by an author of the fixes.
+These 248 runs had 3322 faults. Seeds 7401 to 7417 are one pass over every profile, at 999a5e3. Seeds 8101 to 8129 are a second, in another check, with five seeds each of `cold`, `pruned` and `builders`.
+Seeds 8501 to 8517 are a third, at c3c7329, by yet another. Seeds 8601 to 8617 are a fourth, at 1038d5b, in a new check, each on cores of its own.
+Seeds 8621 to 8635 add five each of `cold`, `pruned` and `builders`. Seeds 8801 to 8817 repeat that pass at 7efbf7d.
+Seeds 8901 to 8917 are a [black-box check's](black-box.md) pass at bce0f29, 9301 to 9317 another's at 1149dad, and 9401 to 9417 a third's at 96c7375.
+**Seeds 9501 to 9517 are a fourth's, on the final code.** Seeds 9521 to 9545, five each of `cold`, `pruned` and `builders`, were not run apart from the fixes.
 
 | Commit | Profile | Seed | Faults | Acknowledged | Verdict | Why |
 |---|---|--:|--:|--:|---|---|

@@ -49,6 +49,6 @@ The profile `lost-chain` of the [promise check](promises.md), seed 8311, at 999a
 
 ## After the review
 
-At 06c423db, with a development build. Of the 14 bugs about catching up, none showed in the reviewers' own cases, and three proved nothing. Two of those [found a network with a builder absent](../bugs/ready-without-evidence.md#cost).
+At 06c423db, with a development build. Of the 14 bugs about catching up, none showed in the model reviews' own cases, and three proved nothing. Two of those [found a network with a builder absent](../bugs/ready-without-evidence.md#cost).
 In the third, `six_block_reorganization_of_heavy_blocks_is_one_move`, the control expects a ladder to climb for a block that is older than itself, which [it no longer did](../bugs/ladder-skips-a-block-of-its-own-second.md).
 The 13 cases of `readiness_cases.py` passed, and so did `ferro sim faults --seed 9100 --seeds 10` and `ferro faults --seconds 45 --rate 100` with seeds 9201 and 9202.

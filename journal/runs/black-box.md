@@ -1,6 +1,6 @@
-# Testers
+# Black-box checks
 
-Testers who had written none of the code were each given one part, the promises and the known bugs. A find had to show on unchanged programs, repeat, and pass with its trigger left out.
+Black-box checks, made apart from the code, were each given one part, the promises and the known bugs. A find had to show on unchanged programs, repeat, and pass with its trigger left out.
 Each find has its page in [bugs](../bugs/README.md). Their scripts and checkers were their own, and are not in this repository.
 
 ## At bce0f29, a release build
@@ -38,22 +38,22 @@ Four changes were undone for what these found: [the dating of rungs by a common 
 
 | Part | What was run | Finds |
 |---|---|--:|
-| The core, and clients' records against the promises | [A pass of the saved check](promises.md), with 278 faults. 16 runs with a checker of the tester's own, with 555 faults and 73,373 acknowledgements. Five runs of racing clients, with 520,000 calls. | 4 |
+| The core, and clients' records against the promises | [A pass of the saved check](promises.md), with 278 faults. 16 runs with a second checker, with 555 faults and 73,373 acknowledgements. Five runs of racing clients, with 520,000 calls. | 4 |
 | Clients and connectors | Six runs through two gateways, with 244 faults and 248,000 calls. Three of forks, with 77,000 statuses. 12,000 fuzzed calls. | 6 |
 | The operator's tools | 98 histories with 1,409 wipes, rollbacks, restores, salvages and upgrades. 79 cold starts, 150 of `net up`, and an upgrade of 60,000 records with 14 kills. | 6 |
 
 The random runs lost nothing that was acknowledged, but for one that met the documented limit of a backup by 33d1d67. Two finds lose data, and both are fixed: [files deleted under a node](../bugs/emptied-saved-goes-on-acknowledging.md),
 and [events that the Lightning example dropped](../bugs/ldk-example-drops-events-after-an-error.md).
 
-Six more testers and readers then took the fixes, for 5 to 25 minutes each. They found two new bugs that fixes had made, both mended: [a full disk stopped acknowledgements](../bugs/full-disk-of-the-first-judge-stops-acknowledgements.md),
+Six more checks and model reviews then took the fixes, for 5 to 25 minutes each. They found two new bugs that fixes had made, both mended: [a full disk stopped acknowledgements](../bugs/full-disk-of-the-first-judge-stops-acknowledgements.md),
 and [a read of a block waited without end](../bugs/gateway-denies-a-block-that-one-node-has.md). They also found gaps in five fixes, and costs that the pages had understated. Those pages say so.
-The last of them ran the closing pass, which found [one more](../bugs/template-waits-behind-block-searches.md). **So no round of testers has yet come back with nothing.**
+The last of them ran the closing pass, which found [one more](../bugs/template-waits-behind-block-searches.md). **So no round of black-box checks has yet come back with nothing.**
 
 The loaded run through a gateway **failed** in two of three tries with those fixes, and in two of two at 96c7375, on four busy cores. Each time five to seven ordinary calls got -20 or -28, and every promise of the gateway held. That was not traced.
 
 ## Tests that were eased
 
-A reader who had written none of them went through the changes to the judges since 3af3606. None of `lab/check` changed between bce0f29 and 96c7375.
+A model review, made apart from them, went through the changes to the judges since 3af3606. None of `lab/check` changed between bce0f29 and 96c7375.
 
 | What had changed | As strict? | What was done |
 |---|---|---|
