@@ -23,6 +23,7 @@ pub struct NodeHandle {
     turn_gap_us: Arc<AtomicU64>,
     is_told_to_stop: Arc<AtomicBool>,
     doubts: Arc<AtomicU64>,
+    committed: Arc<AtomicU64>,
 }
 
 /// The main loop's ends of the queues.
@@ -61,6 +62,7 @@ impl NodeHandle {
                 main_thread,
                 turn_gap_us,
                 doubts: Arc::default(),
+                committed: Arc::default(),
             },
             Requests { prompt, patient: later },
         )
@@ -138,6 +140,15 @@ impl NodeHandle {
 
     pub(crate) fn set_doubts(&self, doubts: u64) {
         self.doubts.store(doubts, Relaxed);
+    }
+
+    /// [`Node::committed`], as of the last input. It covers every reply that has been sent.
+    pub fn committed(&self) -> u64 {
+        self.committed.load(Relaxed)
+    }
+
+    pub(crate) fn set_committed(&self, index: u64) {
+        self.committed.store(index, Relaxed);
     }
 
     /// If the main loop is gone the request is dropped, which is how its caller learns so.

@@ -15,6 +15,7 @@ pub mod config;
 mod error;
 mod fronting;
 mod gauges;
+mod group_log;
 mod handle;
 mod holding;
 mod hosts;

@@ -35,6 +35,7 @@ use tracing::debug;
 
 use crate::NodeHandle;
 use crate::gauges::{Gauges, TurnTimes};
+use crate::group_log::GroupLog;
 use crate::handle::{Request, Requests};
 use crate::holding::Holding;
 use crate::hosts::Hosts;
@@ -68,6 +69,8 @@ pub(crate) struct MainLoop {
     /// Where each dial that is under way really went.
     dials: HashMap<LinkId, Contact>,
     storage: Storage,
+    /// Only a member has one.
+    group_log: Option<GroupLog>,
     events: EventLog,
     handle: NodeHandle,
     requests: Requests,
@@ -101,7 +104,7 @@ impl MainLoop {
     pub(crate) fn new(
         node: Node,
         (transport, hosts): (Transport, Arc<Hosts>),
-        storage: Storage,
+        (storage, group_log): (Storage, Option<GroupLog>),
         events: EventLog,
         (handle, requests): (NodeHandle, Requests),
         pace: Pace,
@@ -113,6 +116,7 @@ impl MainLoop {
             hosts,
             dials: HashMap::new(),
             storage,
+            group_log,
             events,
             handle,
             requests,
@@ -153,7 +157,7 @@ impl MainLoop {
         self.carry_out();
         self.start_writes();
         drop((self.transport, self.requests, self.held, self.callers));
-        drop(self.storage);
+        drop((self.storage, self.group_log));
         // Freeing a million transactions one by one would only delay the exit.
         std::mem::forget(self.node);
         self.exit
@@ -177,7 +181,8 @@ impl MainLoop {
             self.start_rest(started);
         }
         let had_napped = std::mem::take(&mut self.has_napped);
-        if is_done && self.resting_since.is_some() {
+        // A member is never deaf, since commits wait for its links.
+        if is_done && self.resting_since.is_some() && self.group_log.is_none() {
             let flow = if self.pace.is_builder { self.nap(has_worked) } else { self.park() };
             if flow.is_break() {
                 return Poll::Ready(());
@@ -431,6 +436,7 @@ impl MainLoop {
     fn feed(&mut self, input: Input) {
         self.node.handle(read_clock(&self.transport), input);
         self.handle.set_doubts(self.node.doubts());
+        self.handle.set_committed(self.node.committed());
         self.carry_out();
     }
 
@@ -463,6 +469,10 @@ impl MainLoop {
                     self.workers.spawn(urgency, run);
                 }
                 Output::Write(write) => self.writes.push(write),
+                Output::WriteLog(write) => {
+                    let log = self.group_log.as_ref().expect("only a member has a log");
+                    log.write(write, self.handle.clone());
+                }
                 Output::Event(event) => self.events.push(event.into()),
                 Output::RememberContacts(contacts) => self.storage.remember(contacts),
                 Output::Stop(damage) => {

@@ -1,6 +1,7 @@
 //! Puts a node together, runs it, and takes it apart.
 
 use std::io;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -19,6 +20,7 @@ use tracing::{info, warn};
 use crate::config::{Config, DefenceOff};
 use crate::error::StartError;
 use crate::fronting::{Fronting, Writers};
+use crate::group_log::GroupLog;
 use crate::handle::Requests;
 use crate::hosts::{Bans, Hosts, Names, Origin};
 use crate::main_loop::{Exit, MainLoop, read_clock};
@@ -61,33 +63,21 @@ async fn serve(
     handle_signals(&handle)?;
     let has_limit =
         config.node.chain.keep_blocks.is_some() || config.node.chain.keep_bytes.is_some();
-    let (storage, disk) = Storage::open(&config.node.datadir, has_limit && !config.is_builder())?;
+    let (storage, mut disk) =
+        Storage::open(&config.node.datadir, has_limit && !config.is_builder())?;
+    let mut group_log = None;
+    if !config.node.group.members.is_empty() {
+        let (store, log) = GroupLog::open(&config.node.datadir)?;
+        (group_log, disk.log) = (Some(store), log);
+    }
     let hosts = Arc::new(Hosts { names: Names::default(), bans: Bans::load(storage.dir()) });
     config.addresses().try_for_each(|node| hosts.names.insert(&node, Origin::File))?;
     let own = config.node.peers.bootstrap.iter().chain(&config.node.peers.addnode);
     own.for_each(|node| hosts.names.keep_literal(node.contact()));
 
     let identity = Identity::from_secret(config.secret.0);
-    let latency = config.network.latency;
-    let address = config.node.listen;
-    let source = Some(address.ip()).filter(|ip| !ip.is_unspecified());
-    let builders = config.network.builders.iter().map(|builder| builder.id).collect();
     let files = raise_file_limit();
-    let max_handshakes = room_for_strangers();
-    let mut transport = Transport::new(
-        &identity,
-        ferro_transport::Config {
-            latency,
-            source,
-            builders,
-            max_handshakes,
-            compact: true,
-            ..Default::default()
-        },
-    );
-    let listening = transport.listen(address);
-    let address =
-        listening.map_err(|error| StartError::Listen { setting: "listen", address, error })?;
+    let (transport, address) = listen(&config, &identity)?;
 
     let mut settings = config.settings(address.port());
     let couriers = &mut settings.peers.max_couriers;
@@ -120,8 +110,15 @@ async fn serve(
     info!(id = %identity.id(), %address, is_builder = config.is_builder(), "started");
     let gather = Duration::from_millis(config.node.gather_ms.into());
     let pace = Pace::new(gather, config.is_builder(), config.node.courier.enabled);
-    let mut main_loop =
-        MainLoop::new(node, (transport, hosts), storage, events, (handle, requests), pace, workers);
+    let mut main_loop = MainLoop::new(
+        node,
+        (transport, hosts),
+        (storage, group_log),
+        events,
+        (handle, requests),
+        pace,
+        workers,
+    );
     main_loop.run().await;
     let heard = main_loop.heard();
     let outcome = main_loop.finish();
@@ -129,6 +126,32 @@ async fn serve(
     writers.remember(heard, true);
     info!("stopped");
     Ok(outcome?)
+}
+
+fn listen(config: &Config, identity: &Identity) -> Result<(Transport, SocketAddr), StartError> {
+    let latency = config.network.latency;
+    let address = config.node.listen;
+    let source = Some(address.ip()).filter(|ip| !ip.is_unspecified());
+    // Commits wait for members' links, so those are read as a builder's are.
+    let builders = config.network.builders.iter().map(|builder| builder.id);
+    let builders =
+        builders.chain(config.node.group.members.iter().map(|member| member.id)).collect();
+    let max_handshakes = room_for_strangers();
+    let mut transport = Transport::new(
+        identity,
+        ferro_transport::Config {
+            latency,
+            source,
+            builders,
+            max_handshakes,
+            compact: true,
+            ..Default::default()
+        },
+    );
+    let listening = transport.listen(address);
+    let address =
+        listening.map_err(|error| StartError::Listen { setting: "listen", address, error })?;
+    Ok((transport, address))
 }
 
 fn start_rpc(

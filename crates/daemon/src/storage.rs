@@ -46,7 +46,7 @@ impl Storage {
         let contacts = dir.recall(CONTACTS_FILE).unwrap_or_default();
         let contacts = String::from_utf8_lossy(&contacts);
         let contacts = contacts.lines().filter_map(|line| line.parse().ok()).collect();
-        Ok((Self { saved, dir }, Disk { chain, saved: records, contacts }))
+        Ok((Self { saved, dir }, Disk { chain, saved: records, log: Default::default(), contacts }))
     }
 
     /// Refuses a directory that was used on another network, unless `node` found nothing in it.

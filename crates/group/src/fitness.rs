@@ -15,7 +15,7 @@ pub struct Fitness {
     /// It hears from the network outside the group.
     pub hears_outside: bool,
     /// Its tip's work.
-    pub work: u128,
+    pub work: u64,
 }
 
 /// How good a leader a member would make. Each has all that those before it have.
@@ -41,11 +41,11 @@ impl Merit {
 pub(crate) struct Appraisal {
     pub fitness: Fitness,
     /// Work that it lacks, and since when.
-    lag: Option<(u128, Moment)>,
+    lag: Option<(u64, Moment)>,
 }
 
 impl Appraisal {
-    pub fn compare(&mut self, most_work: u128, now: Moment) {
+    pub fn compare(&mut self, most_work: u64, now: Moment) {
         let own = self.fitness.work;
         self.lag.take_if(|(work, _)| own >= most_work.min(*work));
         if own < most_work {

@@ -68,7 +68,7 @@ pub(crate) struct Report {
     pub is_whole: bool,
     pub can_write: bool,
     pub merit: Merit,
-    pub work: u128,
+    pub work: u64,
 }
 
 /// A part of a snapshot.
@@ -149,7 +149,7 @@ impl Hello {
         bytes.u64(self.run).u64(self.epoch).u64(self.challenge).u64(self.your_run);
         write_position(bytes, self.your_last);
         write_position(bytes.varint(term), last).varint(applied).flag(is_whole).flag(can_write);
-        bytes.u8(merit as u8).bytes(&work.to_le_bytes())
+        bytes.u8(merit as u8).varint(work)
     }
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
@@ -170,7 +170,7 @@ impl Hello {
                 merit: *Merit::ALL
                     .get(usize::from(reader.u8()?))
                     .ok_or(WireError::Invalid("merit"))?,
-                work: u128::from_le_bytes(reader.array()?),
+                work: reader.varint()?,
             },
         })
     }

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use ferro_chain::{Block, ChainJob, ChainOutcome, InvalidateError, StoreError, Tx, Txid};
+use ferro_group::{LogWrite, ResumeError};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Refusal, Returning};
 use ferro_relay::LinkAction;
@@ -48,6 +49,8 @@ pub enum Input {
     JobDone(JobOutcome),
     /// A [`Write`] is synced to disk, or failed. Writes finish in order.
     Written(WriteId, Result<(), StorageError>),
+    /// The [`LogWrite`] is synced to disk, or failed.
+    LogWritten(Result<(), StorageError>),
 }
 
 /// Something for the driver to do.
@@ -61,6 +64,8 @@ pub enum Output {
     Job(Job),
     /// Change the saved packages on disk, and report [`Input::Written`].
     Write(Write),
+    /// Change a member's copy of its group's log, and report [`Input::LogWritten`].
+    WriteLog(LogWrite),
     /// Tell whoever listens what happened to a saved package.
     Event(Event),
     /// Keep these contacts for the next start. Losing them only costs time.
@@ -124,6 +129,11 @@ pub enum Call {
     ShareMarks(Vec<Mark>),
     /// Become ready without evidence, as when a builder or a named node is gone for good.
     AssumeReady,
+    /// Wait until this member shows all that its group had committed. If it cannot learn what that is, the
+    /// reply is [`Reply::NotLeader`].
+    ReadBarrier,
+    /// This member's disk is not old, so it need not wait to hear from a member that is silent.
+    ResumeGroup,
     /// Add or remove a peer, or close links.
     Peers(PeerCommand),
 }
@@ -156,6 +166,8 @@ pub enum Reply {
     Undecided,
     /// The abandonment is committed, but these members are not known to have applied it.
     Behind(Vec<NodeId>),
+    /// Whether the member goes on without those that are silent.
+    Resumed(Result<(), ResumeError>),
     /// The last call of each writer that the node has heard of, the latest first.
     Marks(Vec<Mark>),
     /// A record could not be read, or an import could not be saved. The call had no effect.

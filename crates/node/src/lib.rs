@@ -17,6 +17,7 @@ mod couriers;
 mod fallback;
 mod following;
 mod fronting;
+mod group;
 mod links;
 mod moving;
 mod node;
@@ -32,6 +33,11 @@ mod wallets;
 
 pub use api::{Call, CallId, Input, Job, JobOutcome, Output, Reply, Urgency};
 pub use building::{Assembly, BlockCall, BlockRefusal};
+pub use ferro_group::{
+    DamagedLog, GroupId, GroupRole, GroupStatus, GroupTrouble, LogLimits, LogWrite, MemberStatus,
+    ResumeError, StoredLog,
+};
+pub use group::GroupSettings;
 pub use node::{Disk, DiskError, Node};
 pub use prices::{Confidence, estimate_feerate};
 pub use readiness::{HOLD, Unready};

@@ -17,6 +17,9 @@ impl Node {
     }
 
     pub(crate) fn handle_link_up(&mut self, link: LinkId, id: NodeId, address: SocketAddr) {
+        if self.handle_group_link_up(link, id) {
+            return;
+        }
         let remote = Contact { id, address };
         if let Some(peer) =
             self.peers.handle_link_up(&mut self.outbox, self.clock.now, link, remote)
@@ -27,6 +30,7 @@ impl Node {
 
     /// Tells every part that a link is gone. `reason` is present if we ended it.
     pub(crate) fn handle_link_down(&mut self, link: LinkId, reason: Option<CloseReason>) {
+        self.handle_group_link_down(link);
         if let Some(peer) = self.peers.handle_link_down(self.clock.now, link, reason) {
             self.handle_peer_down(&peer);
         }
@@ -34,6 +38,9 @@ impl Node {
 
     pub(crate) fn handle_message(&mut self, link: LinkId, message: Message) {
         let now = self.clock.now;
+        if matches!(message, Message::Group(_)) || self.is_group_link(link) {
+            return self.handle_group_message(link, message);
+        }
         if let Message::Peer(message) = message {
             if matches!(message, PeerMessage::Goodbye(GoodbyeReason::Busy)) {
                 self.courier.handle_dismissal(link);
@@ -79,6 +86,7 @@ impl Node {
     /// Passes an action on to the driver, once the parts that it concerns have seen it.
     pub(crate) fn handle_link_action(&mut self, action: LinkAction) {
         match action {
+            LinkAction::Dial { link, .. } if self.is_group_link(link) => {}
             LinkAction::Dial { link, contact } => {
                 self.peers.handle_dial(&mut self.outbox, self.clock.now, link, contact);
             }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use ferro_chain::{Chain, ChainStore, ChainView, NextTip, Retention, StandInVerifier, StoreError};
+use ferro_group::StoredLog;
 use ferro_pool::{Limits, Pool};
 use ferro_relay::blocks::Blocks;
 use ferro_relay::courier::{ArrivalFeed, Courier, DeliveryMonitor, Endpoint, News, Reporter};
@@ -21,6 +22,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::building::Orders;
 use crate::clocks::Clocks;
 use crate::following::Following;
+use crate::group::Group;
 use crate::prices::{GoingPrice, priced_blocks};
 use crate::readiness::Readiness;
 use crate::saved::{Question, Request, Saved, Sequence};
@@ -54,6 +56,8 @@ pub struct Node {
     pub(crate) readiness: Readiness,
     pub(crate) orders: Orders,
     pub(crate) saved: Saved,
+    /// Only a member has one.
+    pub(crate) group: Option<Group>,
     pub(crate) courier: Courier,
     /// The builders' answers, until the node is ready to act on them. There is one for each parcel at most.
     pub(crate) held_news: BTreeMap<ParcelId, News>,
@@ -83,6 +87,8 @@ pub struct Disk {
     pub chain: Arc<dyn ChainStore>,
     /// The records of saved packages. The node goes on reading them while it runs.
     pub saved: Arc<dyn SavedReader>,
+    /// A member's copy of its group's log.
+    pub log: StoredLog,
     /// The contacts that it last asked to have remembered.
     pub contacts: Vec<Contact>,
 }
@@ -132,6 +138,7 @@ impl Node {
             clock.now,
         );
         let arrival_feed = orders.can_sign().then(|| ArrivalFeed::new(seeds.random(), clock.now));
+        let group = Group::new(settings.group, me, (disk.log, 0), &mut seeds, clock.now);
         let mut node = Self {
             clock,
             in_touch_from: Moment::START,
@@ -149,6 +156,7 @@ impl Node {
             following: Following::NEW,
             orders,
             saved,
+            group,
             courier: Courier::new(&settings.courier, builders, seeds.random(), clock.now),
             endpoint: Endpoint::new(seeds.random()),
             forks: Forks::default(),
@@ -172,6 +180,7 @@ impl Node {
         if was_paused {
             self.handle_pause();
         }
+        self.tick_group();
         let needs_chain =
             matches!(input, Input::Written(..) | Input::JobDone(JobOutcome::Verified(_)));
         if needs_chain && self.chain.is_between_tips() {
@@ -208,6 +217,7 @@ impl Node {
             Input::Written(id, result) => {
                 self.drive_saved(|saved, cx| saved.handle_written(id, result, cx))
             }
+            Input::LogWritten(result) => self.handle_log_written(result),
         }
         self.settle();
         for question in self.saved.release_questions(self.is_ready(), self.clock.now) {
@@ -236,6 +246,7 @@ impl Node {
             .min(if self.chain.is_between_tips() { Moment::NEVER } else { judging_at })
             .min(self.poll_pool_timeout())
             .min(self.poll_courier_timeout())
+            .min(self.poll_group_timeout())
             .min(self.poll_pulse_timeout())
     }
 
@@ -314,6 +325,11 @@ impl Node {
                 self.assume_ready();
                 self.reply(id, Reply::Done);
             }
+            Call::ReadBarrier => self.handle_read_barrier(id),
+            Call::ResumeGroup => {
+                let outcome = self.resume_group();
+                self.reply(id, Reply::Resumed(outcome));
+            }
             Call::Peers(command) => {
                 let outcome = self.peers.handle_command(&mut self.outbox, command);
                 self.reply(id, Reply::Peers(outcome));
@@ -342,8 +358,10 @@ impl Node {
     fn settle(&mut self) {
         self.pass_on_verdicts();
         self.publish_pool_changes();
+        self.feed_saved_from_log();
         self.pass_on_news();
         self.apply_saved_effects();
+        self.drain_group();
         while let Some(action) = self.outbox.poll() {
             self.handle_link_action(action);
         }

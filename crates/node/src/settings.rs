@@ -6,7 +6,7 @@ use ferro_relay::peers::{self, Membership};
 use ferro_relay::{courier, gossip};
 use serde::Deserialize;
 
-use crate::SavedSettings;
+use crate::{GroupSettings, SavedSettings};
 
 /// A node's settings: one section for each part.
 #[derive(Clone)]
@@ -29,6 +29,8 @@ pub struct Settings {
     pub saved: SavedSettings,
     /// How it takes them to the builders, and as a builder takes them in.
     pub courier: courier::Settings,
+    /// The nodes with which it shares its saved packages.
+    pub group: GroupSettings,
 }
 
 /// What each node chooses for itself about the chain.

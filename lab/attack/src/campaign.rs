@@ -312,6 +312,7 @@ impl Campaign {
             membership: Membership { id, listen_port, network: Arc::new(self.network.network()) },
             peers: Default::default(),
             params: self.network.chain_params(),
+            group: Default::default(),
             builder_secret: None,
             chain: Default::default(),
             pool: Default::default(),

@@ -46,6 +46,7 @@ impl Traitor {
         settings.courier.enabled = false;
         settings.gossip.tick_ms = TICK_MS;
         let disk = Disk {
+            log: Default::default(),
             chain: brief.store,
             saved: Arc::new(MemorySaved::default()),
             contacts: Vec::new(),

@@ -132,6 +132,7 @@ impl Network {
         let disk = Disk {
             chain: self.stores[index].clone(),
             saved: host.storage.saved.clone(),
+            log: host.storage.stored_log(),
             contacts: host.storage.contacts.clone(),
         };
         let node = Node::new(settings, disk, seed, host.clock()).expect("the disk is undamaged");
@@ -242,6 +243,7 @@ impl Network {
             gossip: plan.gossip.clone(),
             saved: Default::default(),
             courier: Default::default(),
+            group: Default::default(),
         };
         let (first, stride) = self.wallet_spacing();
         settings.pool.max_vbytes =

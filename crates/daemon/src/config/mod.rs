@@ -89,6 +89,10 @@ impl Config {
             gossip: self.node.gossip.clone(),
             saved: self.node.saved.clone(),
             courier: self.node.courier.clone(),
+            group: ferro_node::GroupSettings {
+                members: self.node.group.members.iter().map(NodeAddress::contact).collect(),
+                ..Default::default()
+            },
         }
     }
 }

@@ -34,6 +34,7 @@ pub(super) struct Leadership {
     pub led_at: Moment,
     /// It leads, and all of its log was applied when it began to judge.
     is_judging: bool,
+    has_judged: bool,
     has_named_group: bool,
     /// When it stops judging, if a better member is there.
     hands_over_at: Option<Moment>,
@@ -48,6 +49,7 @@ impl Leadership {
             is_untold: false,
             led_at: now,
             is_judging: false,
+            has_judged: false,
             has_named_group: false,
             hands_over_at: None,
             spread_ticks: 0,
@@ -62,10 +64,15 @@ impl Member {
         other.or(self.leads().then_some(self.me))
     }
 
+    /// Whether it leads, and has begun to judge in this term. Until that ends, its proposals stand.
+    pub fn is_leading(&self) -> bool {
+        self.leadership.has_judged && self.leads() && self.leadership.known.0 == self.term()
+    }
+
     /// Whether it leads, and its log has nothing but what the state has applied or has since proposed.
     pub fn may_judge(&self) -> bool {
-        let Leadership { is_judging, is_untold, known, .. } = self.leadership;
-        is_judging && !is_untold && self.leads() && known.0 == self.term() && self.can_write()
+        let Leadership { is_judging, is_untold, .. } = self.leadership;
+        is_judging && !is_untold && self.is_leading() && self.can_write()
     }
 
     /// The index that the next proposal gets.
@@ -185,7 +192,7 @@ impl Member {
         }
         if self.log().header.group.is_some() {
             (self.leadership.is_judging, self.leadership.is_untold) = (true, true);
-            self.state.catches_up_at = None;
+            (self.leadership.has_judged, self.state.catches_up_at) = (true, None);
         } else if !self.leadership.has_named_group {
             let id: GroupId = self.random.random();
             self.leadership.has_named_group = self.raft.propose(id.to_vec(), Vec::new()).is_ok();

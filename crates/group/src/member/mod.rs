@@ -172,6 +172,11 @@ impl Member {
         }
     }
 
+    /// Whether a note waits for the state.
+    pub fn has_note(&self) -> bool {
+        !self.notes.is_empty()
+    }
+
     /// Takes the next thing that the driver must do.
     pub fn poll_output(&mut self) -> Option<Output> {
         self.flush();

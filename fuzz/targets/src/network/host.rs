@@ -37,7 +37,12 @@ impl Host {
     pub fn new(index: usize, variant: u8, clock: Clock) -> Self {
         let (settings, store) = (settings(index, variant), Arc::new(MemoryStore::default()));
         let records = Arc::new(MemorySaved::default());
-        let disk = Disk { chain: store.clone(), saved: records.clone(), contacts: Vec::new() };
+        let disk = Disk {
+            log: Default::default(),
+            chain: store.clone(),
+            saved: records.clone(),
+            contacts: Vec::new(),
+        };
         Self {
             node: Node::new(settings.clone(), disk, [index as u8; 32], clock).unwrap(),
             store,
@@ -62,7 +67,7 @@ impl Host {
             self.store = Arc::default();
         }
         let (saved, contacts) = (self.records.clone(), self.contacts.clone());
-        let disk = Disk { chain: self.store.clone(), saved, contacts };
+        let disk = Disk { log: Default::default(), chain: self.store.clone(), saved, contacts };
         let seed = [clock.now.as_micros() as u8; 32];
         self.node = Node::new(self.settings.clone(), disk, seed, clock).unwrap();
     }
@@ -143,6 +148,7 @@ fn settings(index: usize, variant: u8) -> Settings {
         membership: Membership { id: contact(index).id, listen_port: 1, network },
         peers,
         params,
+        group: Default::default(),
         builder_secret: BUILDERS.contains(&index).then(|| secret(index)),
         chain: ChainSettings {
             keep_blocks: has(6).then_some(24),

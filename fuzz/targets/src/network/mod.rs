@@ -156,6 +156,7 @@ impl World {
                 Output::Job(job) => self.hosts[index].jobs.push(job),
                 Output::Write(write) => self.hosts[index].writes.push_back(write),
                 Output::Event(event) => self.hosts[index].take_event(&event),
+                Output::WriteLog(_) => unreachable!("no node here is in a group"),
                 Output::RememberContacts(contacts) => self.hosts[index].contacts = contacts,
                 // Only a mishap restarts a node.
                 Output::Restart => {

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use ferro_node::{Input, Write};
+use ferro_node::{Input, LogWrite, Write};
 use ferro_wire::{Contact, LinkId, Message, Moment, NodeId, WireError};
 
 /// One end of a connection. A restarted process names its links afresh, hence the `life`.
@@ -38,6 +38,8 @@ pub(crate) enum Event {
     Resume { to: End },
     /// A write has reached the disk, if the process that made it still lives.
     Synced { life: u32, write: Write },
+    /// The same for a write of the group's log.
+    LogSynced { life: u32, write: LogWrite },
     /// An input for the process of that life: a call, or a finished job.
     Local { life: u32, input: Box<Input> },
 }

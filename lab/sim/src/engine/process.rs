@@ -1,10 +1,11 @@
 //! What runs on a host, and what outlives it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_attack::{Attacker, Move};
-use ferro_node::{Input, MemorySaved, Node, StorageError, Write};
+use ferro_node::{Input, LogWrite, MemorySaved, Node, StorageError, StoredLog, Write};
 use ferro_wire::{Clock, Contact, LinkId, Moment};
 
 use super::Costs;
@@ -77,6 +78,8 @@ fn work_done(node: &Node, costs: &Costs) -> Duration {
 pub struct Storage {
     /// The records of saved packages.
     pub saved: Arc<MemorySaved>,
+    /// A member's copy of its group's log.
+    pub log: BTreeMap<u64, Vec<u8>>,
     /// The contacts that the node asked to have remembered.
     pub contacts: Vec<Contact>,
     /// Whether writes fail.
@@ -88,6 +91,25 @@ pub struct Storage {
 }
 
 impl Storage {
+    pub(crate) fn stored_log(&self) -> StoredLog {
+        let mut log = StoredLog::default();
+        self.log.iter().for_each(|(key, bytes)| log.take(*key, bytes).expect("it is undamaged"));
+        log
+    }
+
+    pub(super) fn apply_to_log(&mut self, write: LogWrite) -> Input {
+        if self.is_full {
+            return Input::LogWritten(Err(StorageError::Failed("the disk is full".into())));
+        }
+        for (key, bytes) in write.changes {
+            match bytes {
+                Some(bytes) => self.log.insert(key, bytes),
+                None => self.log.remove(&key),
+            };
+        }
+        Input::LogWritten(Ok(()))
+    }
+
     pub(super) fn apply(&mut self, write: Write) -> Input {
         if self.is_full {
             return Input::Written(write.id, Err(StorageError::Failed("the disk is full".into())));

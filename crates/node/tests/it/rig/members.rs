@@ -44,6 +44,7 @@ pub fn network(builders: usize, relays: usize, block_vbytes: u64, courier: bool)
             ..Default::default()
         },
         params: params.clone(),
+        group: Default::default(),
         builder_secret: (host < builders).then(|| secret(host)),
         chain: Default::default(),
         pool: Default::default(),

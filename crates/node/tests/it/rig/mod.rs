@@ -151,7 +151,12 @@ impl Rig {
         seed[..8].copy_from_slice(&self.next_serial().to_le_bytes());
         let (clock, host) = (self.clock_of(index), &mut self.hosts[index]);
         let contacts = if host.remembers { host.contacts.clone() } else { Vec::new() };
-        let disk = Disk { chain: host.chain.clone(), saved: host.saved.reader(), contacts };
+        let disk = Disk {
+            log: Default::default(),
+            chain: host.chain.clone(),
+            saved: host.saved.reader(),
+            contacts,
+        };
         let node = Node::new(host.settings.clone(), disk, seed, clock).expect("a sound disk");
         (host.node, host.wants_restart) = (Some(Box::new(node)), false);
         self.carry_out(index);
@@ -287,6 +292,7 @@ impl Rig {
                 Output::Job(job) => self.run_job(host, job),
                 Output::Write(write) => self.hosts[host].saved.push(write, self.now),
                 Output::Event(event) => self.hosts[host].events.push(event),
+                Output::WriteLog(_) => unreachable!("no node here is in a group"),
                 Output::RememberContacts(contacts) => self.hosts[host].contacts = contacts,
                 Output::Restart => {
                     let pruned_height = self.node(host).chain().pruned_height();

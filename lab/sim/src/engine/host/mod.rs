@@ -263,6 +263,10 @@ impl Host {
                 let written = self.storage.apply(write);
                 self.feed(written, costs.turn, world);
             }
+            Event::LogSynced { life, write } if life == self.life => {
+                let written = self.storage.apply_to_log(write);
+                self.feed(written, costs.turn, world);
+            }
             Event::Local { life, input } if life == self.life => {
                 if let Input::Call(id, _) = *input {
                     self.usage.cpu += costs.call;
@@ -273,6 +277,7 @@ impl Host {
             Event::Redial { .. }
             | Event::Reset { .. }
             | Event::Synced { .. }
+            | Event::LogSynced { .. }
             | Event::Local { .. } => {}
         }
     }
@@ -309,6 +314,10 @@ impl Host {
             Move::Output(Output::Write(write)) => {
                 self.last_sync = self.last_sync.max(self.now + costs.sync + self.storage.slowness);
                 self.schedule(self.last_sync, Event::Synced { life: self.life, write });
+            }
+            Move::Output(Output::WriteLog(write)) => {
+                let at = self.now + costs.sync + self.storage.slowness;
+                self.schedule(at, Event::LogSynced { life: self.life, write });
             }
             Move::Output(Output::RememberContacts(contacts)) => self.storage.contacts = contacts,
             Move::Output(Output::Stop(damage)) => unreachable!("a store in memory: {damage}"),

@@ -1,0 +1,41 @@
+//! Reads that wait until this member shows all that was committed before they came.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ferro_wire::Moment;
+
+use crate::{CallId, Reply};
+
+/// About as long as an election. The caller can then ask another member.
+const PATIENCE: Duration = Duration::from_millis(400);
+
+/// The RPC server bounds these.
+#[derive(Debug, Default)]
+pub(super) struct Barriers {
+    /// Each call, with its token and its time limit.
+    waiting: VecDeque<(CallId, u64, Moment)>,
+    confirmed: u64,
+}
+
+impl Barriers {
+    pub(super) fn push(&mut self, id: CallId, token: u64, now: Moment) {
+        self.waiting.push_back((id, token, now + PATIENCE));
+    }
+
+    pub(super) fn handle_confirmed(&mut self, token: u64) {
+        self.confirmed = token;
+    }
+
+    /// `has_offered` says whether the pool has been offered all that is applied.
+    pub(super) fn poll_reply(
+        &mut self,
+        has_offered: impl Fn() -> bool,
+        now: Moment,
+    ) -> Option<(CallId, Reply)> {
+        let (id, token, limit) = *self.waiting.front()?;
+        let is_passed = token <= self.confirmed && has_offered();
+        self.waiting.pop_front_if(|_| is_passed || limit <= now)?;
+        Some((id, if is_passed { Reply::Done } else { Reply::NotLeader }))
+    }
+}
