@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-268 of 310 are fixed.
+268 of 310 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -184,7 +184,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [huge-undone-family-is-not-exported](huge-undone-family-is-not-exported.md) | 3 | lost data | fixed |
 | [import-overwrites-a-valid-witness](import-overwrites-a-valid-witness.md) | 3 | lost data | fixed |
 | [salvage-believes-a-forged-record](salvage-believes-a-forged-record.md) | 3 | lost data, security | fixed |
-| [zeroed-sectors-go-unseen](zeroed-sectors-go-unseen.md) | 3 | lost data | **open** |
+| [zeroed-sectors-go-unseen](zeroed-sectors-go-unseen.md) | 3 | lost data | limit |
 | [ended-records-have-no-quota](ended-records-have-no-quota.md) | 3 | crash or hang, security | fixed |
 | [far-branches-pile-up](far-branches-pile-up.md) | 3 | security | fixed |
 | [old-tips-have-blocks-listed-again](old-tips-have-blocks-listed-again.md) | 3 | security | fixed |
@@ -235,7 +235,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [addnode-is-overruled-by-a-name](addnode-is-overruled-by-a-name.md) | 3 | broken promise | fixed |
 | [bad-sector-costs-every-slot](bad-sector-costs-every-slot.md) | 3 | broken promise | fixed |
 | [barred-package-waits-for-a-block](barred-package-waits-for-a-block.md) | 3 | broken promise | **open** |
-| [blocks-outrun-a-rescue](blocks-outrun-a-rescue.md) | 3 | broken promise | **open** |
+| [blocks-outrun-a-rescue](blocks-outrun-a-rescue.md) | 3 | broken promise | limit |
 | [builders-refuse-what-a-wallets-node-takes](builders-refuse-what-a-wallets-node-takes.md) | 3 | broken promise | fixed |
 | [busy-connections-keep-a-rescue-out](busy-connections-keep-a-rescue-out.md) | 3 | broken promise | fixed |
 | [busy-filler-takes-the-room-for-rungs](busy-filler-takes-the-room-for-rungs.md) | 3 | broken promise | fixed |
@@ -250,7 +250,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [endings-get-a-courier-paused](endings-get-a-courier-paused.md) | 3 | broken promise | fixed |
 | [equal-payments-get-no-kept-turns](equal-payments-get-no-kept-turns.md) | 3 | broken promise | fixed |
 | [fast-clock-keeps-junk](fast-clock-keeps-junk.md) | 3 | broken promise | fixed |
-| [flood-fills-a-builder-s-downlink](flood-fills-a-builder-s-downlink.md) | 3 | broken promise | **open** |
+| [flood-fills-a-builder-s-downlink](flood-fills-a-builder-s-downlink.md) | 3 | broken promise | limit |
 | [full-relay-fetches-what-it-cannot-hold](full-relay-fetches-what-it-cannot-hold.md) | 3 | broken promise | fixed |
 | [gateway-gives-up-just-before-a-repair](gateway-gives-up-just-before-a-repair.md) | 3 | broken promise | fixed |
 | [gateway-is-healthy-without-peers](gateway-is-healthy-without-peers.md) | 3 | broken promise | fixed |
@@ -269,7 +269,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [large-child-keeps-its-parent-out](large-child-keeps-its-parent-out.md) | 3 | broken promise | fixed |
 | [large-circle-misses-an-ending](large-circle-misses-an-ending.md) | 3 | broken promise | fixed |
 | [large-pin-does-not-come-back](large-pin-does-not-come-back.md) | 3 | broken promise | **open** |
-| [last-builder-needs-a-named-peer](last-builder-needs-a-named-peer.md) | 3 | broken promise | **open** |
+| [last-builder-needs-a-named-peer](last-builder-needs-a-named-peer.md) | 3 | broken promise | limit |
 | [lent-reserve-is-taken](lent-reserve-is-taken.md) | 3 | broken promise | fixed |
 | [long-pin-does-not-come-back](long-pin-does-not-come-back.md) | 3 | broken promise | fixed |
 | [long-ruled-out-branch-hides-its-payments](long-ruled-out-branch-hides-its-payments.md) | 3 | broken promise | **open** |
@@ -281,7 +281,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [missed-probes-undo-a-refill](missed-probes-undo-a-refill.md) | 3 | broken promise | fixed |
 | [net-up-waits-for-a-builders-relays](net-up-waits-for-a-builders-relays.md) | 3 | broken promise | fixed |
 | [no-alert-for-a-damaged-chain](no-alert-for-a-damaged-chain.md) | 3 | broken promise | fixed |
-| [node-too-slow-for-its-own-work](node-too-slow-for-its-own-work.md) | 3 | broken promise | **open** |
+| [node-too-slow-for-its-own-work](node-too-slow-for-its-own-work.md) | 3 | broken promise | limit |
 | [nodes-differ-after-a-quick-bump](nodes-differ-after-a-quick-bump.md) | 3 | broken promise | fixed |
 | [one-honest-link-is-too-slow-at-full-size](one-honest-link-is-too-slow-at-full-size.md) | 3 | broken promise | **open** |
 | [only-the-best-records-are-repeated](only-the-best-records-are-repeated.md) | 3 | broken promise | fixed |
@@ -299,7 +299,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [restart-forgets-rescues-for-a-rival-branch](restart-forgets-rescues-for-a-rival-branch.md) | 3 | broken promise | fixed |
 | [room-for-names-blocks-deletions](room-for-names-blocks-deletions.md) | 3 | broken promise | fixed |
 | [ruled-out-branch-hides-its-payments](ruled-out-branch-hides-its-payments.md) | 3 | broken promise | fixed |
-| [rung-is-lost-on-a-disk-that-takes-nothing](rung-is-lost-on-a-disk-that-takes-nothing.md) | 3 | broken promise | **open** |
+| [rung-is-lost-on-a-disk-that-takes-nothing](rung-is-lost-on-a-disk-that-takes-nothing.md) | 3 | broken promise | limit |
 | [rung-is-lost-with-a-full-disk](rung-is-lost-with-a-full-disk.md) | 3 | broken promise | fixed |
 | [salvage-goes-by-any-file](salvage-goes-by-any-file.md) | 3 | broken promise | fixed |
 | [salvage-locks-the-node-out](salvage-locks-the-node-out.md) | 3 | broken promise | fixed |
@@ -307,13 +307,13 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [settings-break-the-ten-seconds](settings-break-the-ten-seconds.md) | 3 | broken promise | fixed |
 | [short-rival-has-two-encodings](short-rival-has-two-encodings.md) | 3 | broken promise | fixed |
 | [shortlist-shows-a-payment-s-source](shortlist-shows-a-payment-s-source.md) | 3 | broken promise | fixed |
-| [slow-disk-is-late](slow-disk-is-late.md) | 3 | broken promise | **open** |
+| [slow-disk-is-late](slow-disk-is-late.md) | 3 | broken promise | limit |
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 3 | broken promise | **open** |
 | [slow-disk-stalls-the-main-loop](slow-disk-stalls-the-main-loop.md) | 3 | broken promise | fixed |
 | [slow-neighbour-is-taken-for-a-fork](slow-neighbour-is-taken-for-a-fork.md) | 3 | broken promise | fixed |
 | [start-after-salvage-takes-minutes](start-after-salvage-takes-minutes.md) | 3 | broken promise | fixed |
 | [start-offers-a-rival-branch-nothing](start-offers-a-rival-branch-nothing.md) | 3 | broken promise | fixed |
-| [starved-builders-make-payments-late](starved-builders-make-payments-late.md) | 3 | broken promise | **open** |
+| [starved-builders-make-payments-late](starved-builders-make-payments-late.md) | 3 | broken promise | limit |
 | [starved-relay-drops-an-unread-peer](starved-relay-drops-an-unread-peer.md) | 3 | broken promise | **open** |
 | [template-waits-behind-block-searches](template-waits-behind-block-searches.md) | 3 | broken promise | **open** |
 | [trickled-uploads-hold-up-a-large-rescue](trickled-uploads-hold-up-a-large-rescue.md) | 3 | broken promise | **open** |

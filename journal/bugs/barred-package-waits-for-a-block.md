@@ -9,6 +9,10 @@
 
 ## Known issue
 
+With the courier off, a package that a crowded relay has dropped as junk can miss a block before it is sent again, even at a high feerate. Leave the courier on.
+
+## Conditions
+
 A crowded relay that has dropped a package or its rival as junk keeps that package out, even at a high feerate. With the courier off, it then waits for a block before it is sent again: if its own node keeps it out and its pin goes or the builders restart, or if the relays on the way do and the builders restart. So it misses at least one block. Leave the courier on.
 
 ## How it showed

@@ -9,6 +9,10 @@
 
 ## Known issue
 
+Through a gateway whose nodes are no group, a call can be judged after a later one of its batch, and succeed where it should be refused. Make the nodes a group, or send such calls one at a time.
+
+## Conditions
+
 **Through a gateway, a node can judge a call after a later one of its batch.** That takes a node which gets the batch later than gossip from another, or a call that bumps or repeats a package which is not yet on every node. A call that should be refused can then succeed, and a package that the same batch bumps can get error -20. In a batch's first second, that is prevented for a double spend and for a child that comes before its parent. It is not for calls that bear on each other only through the pool. Send calls whose order matters one at a time.
 
 ## Cause

@@ -1,13 +1,15 @@
 # blocks-outrun-a-rescue
 
-- **State:** open
+- **State:** limit
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** the model review of 33d1d67
 - **Cases:** none
 - **Tests:** `a_rescue_is_in_one_of_three_blocks_that_follow_a_heal_at_once`
 
-## Known issue
+## Conditions
+
+This is a [physical limit](../../docs/limits.md). Its test still shows it.
 
 If three blocks are made before a rescue has had the time to cross the network to their builder, they use up a deadline of three blocks, and it confirms in the next. That is a second or two after it is sent, or after its node's links come back. It takes blocks that are ordered by hand, so leave more than three blocks before a timelock ends.
 

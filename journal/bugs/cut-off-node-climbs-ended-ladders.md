@@ -9,6 +9,10 @@
 
 ## Known issue
 
+A node that is in no group and is cut off from every gateway can keep raising the fee of a ladder that you have abandoned or replaced. Make the nodes a group, or run a gateway beside each.
+
+## Conditions
+
 A running node that no gateway can reach can climb a ladder that you abandon meanwhile, for which you get error -20, or that you replace without showing it a rival that spends one of your keys' coins from a rung. Run a gateway beside each node too: the ending then reaches it with the next comparisons, in about a second and a second more for each 200,000 records, if it can reach any node that has it. Without those it stops only once another node's word comes through a builder. A flood at the builders can delay that word. None comes if no builder has courier links to both nodes, if they have none of their last 16 runs of gateways or nodes in common, or if the node has never been refilled or got its copy by a call that the others have not heard of. Either news can come after a block or the replacement. If every node that saved the ending is down or has lost its disk, the others climb after waiting two minutes for it, or at once if a second gateway compares them that has neither carried the ending nor seen them down since. Such a node, or one that returns, also shows the top rung of any ended ladder that is still unconfirmed two blocks before its deadline. If that would cost you money, stop a node that the gateway's `/health` names as down, and empty its `saved` directory before you start it.
 
 ## Cause

@@ -9,6 +9,10 @@
 
 ## Known issue
 
+A node exits if its chain's files are damaged or unreadable, and offers none of its packages until it is started again. Run it under a supervisor, such as the unit in `deploy`, and restart a builder once its disk is back.
+
+## Conditions
+
 A node exits if its coins are damaged, if its chain is unreadable, or when it gives up a lost block, although no fault should make a node exit. Nothing looks after its packages until it is started again, which the unit in `deploy` does after 2 s. Use that unit or another supervisor. A builder that is started during a lasting outage of `chain/` goes on without its chain until it is restarted, so restart it once the disk is back.
 
 ## Cause

@@ -1,13 +1,15 @@
 # flood-fills-a-builder-s-downlink
 
-- **State:** open
+- **State:** limit
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `packages_reach_a_builder_in_time_while_couriers_flood_its_downlink`
 
-## Known issue
+## Conditions
+
+This is a [physical limit](../../docs/limits.md). Its test still shows it.
 
 Strangers who send a builder large packages as fast as its connection carries them can make honest packages take over ten seconds to reach it: 21 s was simulated at 100 Mbit/s. With fewer than 20 builders, one flooded builder is enough to break the promise, though in these runs everything arrived in the end. Give builders far more inbound bandwidth than their traffic needs, or filter floods upstream.
 

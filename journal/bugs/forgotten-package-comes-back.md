@@ -9,6 +9,10 @@
 
 ## Known issue
 
+An old backup, or a node that was long away, can bring back a package or ladder that has since been replaced over 256 times. Abandon a ladder before you replace it, which holds for good.
+
+## Conditions
+
 An old backup, or a node that was long away, can bring back a package or ladder whose replacement the nodes have since forgotten. It takes over 256 later replacements, or about 1 MiB of large ones, with nothing confirmed, and none of those that are kept may supersede it; for a ladder, 256 KiB of its own rungs submitted one by one will do. Abandon a ladder before you replace it, which holds for good.
 
 ## Cause

@@ -9,6 +9,10 @@
 
 ## Known issue
 
+An attacker with many links to two relays in a row can hold a payment in gossip for 20 s or more. Leave the courier on, or use `submitpackage`.
+
+## Conditions
+
 An attacker with many links to two nodes in a row, on every path to the builders, can hold a rescue in gossip for 20 s or more with junk that imitates it. It must fill the second node's link, or keep its signature checks busy. Leave the courier on, which takes a payment after 8 s, or use `submitpackage`.
 
 ## Cause

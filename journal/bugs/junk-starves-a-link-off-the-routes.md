@@ -9,6 +9,10 @@
 
 ## Known issue
 
+If none of your node's outbound links leads to a builder, an attacker can hold a payment in gossip for over 30 s. Leave the courier on, or add a peer that is near a builder to `peers.addnode`.
+
+## Conditions
+
 If no chain of honest outbound links leads from your node to a builder, a payment must cross links that the builder's side has dialled. An attacker who throttles such a link, and sends a few hundred payments a second that outbid yours, can hold yours there for over 30 s. Leave the courier on, or give your node an `addnode` that is near a builder.
 
 ## Cause

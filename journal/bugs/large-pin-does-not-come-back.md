@@ -9,6 +9,10 @@
 
 ## Known issue
 
+Without a courier, a ladder does not learn of a distant pin of over 100 kB or 192 transactions, so it climbs only one rung a block and the pin can confirm. Leave the courier on at nodes that hold ladders.
+
+## Conditions
+
 A ladder at a node without a courier does not learn of a pin that only distant nodes hold, if the pin is heavier than a link on the way may push (100 to 500 kB, or less on a busy link) or has over 192 transactions. It then climbs only a rung for each block, and the next block can confirm the pin. Leave the courier on at nodes that hold ladders, and the builders' refusals will raise them.
 
 ## Cause

@@ -1,13 +1,15 @@
 # last-builder-needs-a-named-peer
 
-- **State:** open
+- **State:** limit
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** `limit_builder_that_was_long_down_needs_a_named_peer`
 - **Tests:** none
 
-## Known issue
+## Conditions
+
+This is a [physical limit](../../docs/limits.md). Its test still shows it.
 
 If all the builders have been down for ten block intervals and only some come back, those answer -28 unless a relay that they name is ready. Name a few relays in `peers.addnode`, or call `assumeready`.
 

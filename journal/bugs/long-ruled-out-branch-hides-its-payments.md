@@ -9,6 +9,10 @@
 
 ## Known issue
 
+While `invalidateblock` keeps nodes on different branches for long, a payment that confirms on one side may never reach the other. Leave the courier on, and rule a block out at every builder together.
+
+## Conditions
+
 While `invalidateblock` keeps nodes on different branches, a payment that confirms on one side while they are cut off from each other may never reach the other. That takes a long cut. Either the peers on the confirming side have pruned the block meanwhile, or they are all relays that dialled the other side, and their own has made no block during the other's last 144. It also takes a wallet's node whose courier is off, so leave the courier on, and rule a block out at every builder together.
 
 ## Cause

@@ -9,6 +9,10 @@
 
 ## Known issue
 
+If every builder loses its chain and every relay prunes, the builders answer -28 for ever and nothing confirms. Keep every block on some relays, or restore a builder's `chain/` from a copy.
+
+## Conditions
+
 If every builder loses its chain and every relay prunes, no node has the early blocks, so the builders answer -28 for ever and nothing confirms. Keep every block on some relays. Otherwise restore a builder's `chain/` from a copy, or call `assumeready` on one, which gives up the old chain.
 
 ## Cause

@@ -9,6 +9,10 @@
 
 ## Known issue
 
+A gateway whose nodes are no group can show a package as pooled after a rival has displaced it, if one node hears nothing from the builders. Make the nodes a group, and go by `builders` in the status.
+
+## Conditions
+
 If one of a gateway's nodes has peers but hears nothing from the builders' side, the gateway's reads of the pool can miss a rival, and show the package that it displaced. That node is on an island, or its links are silent and have yet to time out. It lasts until that node hears the rival, or falls a block behind the others. A status then says `may_be_stale`, unless most nodes are on the island, and the others are down or over 25 ms slower. Go by `builders` in the status, and not by `pooled` alone.
 
 ## Cause

@@ -9,6 +9,10 @@
 
 ## Known issue
 
+A gateway whose nodes are no group can answer `success` in place of a quote, if one node lacks a rival that the others have. Make the nodes a group, and go by `builders` in the status.
+
+## Conditions
+
 A gateway can answer `success` in place of a quote, if one of its nodes has peers but lacks a rival that the others have. A cheap bump can then end a ladder that has climbed on the others. That node is on an island, or has yet to hear of the rival, or is still fetching its pool after a restart that the gateway did not see or that was over 30 s ago. A node that has no peers or has just restarted can do the same, if the others take over half a second to judge, or lack an acknowledged package, as when their disks are full. After a success, go by `builders` in the status.
 
 ## Cause

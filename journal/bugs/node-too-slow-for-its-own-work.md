@@ -1,13 +1,15 @@
 # node-too-slow-for-its-own-work
 
-- **State:** open
+- **State:** limit
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `builders_that_cannot_judge_even_the_best_packages_hold_them_in_time`
 
-## Known issue
+## Conditions
+
+This is a [physical limit](../../docs/limits.md). Its test still shows it.
 
 A node with too little CPU to validate the blocks and judge its own wallets' packages falls ever further behind, so that those packages are late or are answered with -28. They are also late if a builder cannot judge even the packages that promise 3 covers. Give each node a core of its own, and have the wallet turn to another node when one is slow to answer.
 

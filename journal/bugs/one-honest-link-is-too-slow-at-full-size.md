@@ -9,6 +9,10 @@
 
 ## Known issue
 
+If an attacker cuts every courier and holds all but one of every node's outbound links, a rescue among 12,000 nodes is expected to take over ten seconds. Keep the courier on, or add a peer that is near a builder to `peers.addnode`.
+
+## Conditions
+
 If an attacker holds all but one of every node's outbound links, and also cuts every courier, a rescue in a network of 12,000 nodes is expected to take over ten seconds. That figure is scaled up from 3 to 4 s at 1,000 simulated nodes. Keep the courier on, or give the node an `addnode` that is near a builder.
 
 ## Cause

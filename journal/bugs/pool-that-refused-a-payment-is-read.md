@@ -9,6 +9,10 @@
 
 ## Known issue
 
+A gateway whose nodes are no group can leave an acknowledged payment out of `getrawmempool`, or call its coin unspent. Make the nodes a group, or ask `getpackagestatus` before you take a payment to be gone.
+
+## Conditions
+
 A gateway's listing of the pool, such as `getrawmempool`, can leave out a payment that it has acknowledged, and `gettxspendingprevout` or `gettxout` can miss that the payment spends a coin. It takes a node whose pool refused that payment, as when it held a rival, and either that all the nodes which pooled it are down, or that each of them has refused another. The payment itself is denied only by a node that has yet to be given its copy, or by one of an earlier version, which reports no refusals and so can be read at any time. The payment is still saved. Ask `getpackagestatus` before you take one to be gone.
 
 ## Cause

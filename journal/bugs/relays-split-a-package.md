@@ -9,6 +9,10 @@
 
 ## Known issue
 
+If a child outbids its conflict only with a relative's fee, gossip can bring that relative first, and the builders then refuse the child. Let each child pay for its own conflicts.
+
+## Conditions
+
 If one child of a package outbids its conflict only with the fee of a sibling or parent, gossip can bring the paying one first, and the builders then refuse the other. It takes a courier that is off, or gossip that overtakes it. Let each child pay for its own conflicts.
 
 ## Cause

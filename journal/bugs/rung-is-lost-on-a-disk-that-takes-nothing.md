@@ -1,13 +1,15 @@
 # rung-is-lost-on-a-disk-that-takes-nothing
 
-- **State:** open
+- **State:** limit
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_ladder_that_climbed_on_a_read_only_disk_stays_up_after_a_restart`, `a_ladder_stays_up_although_its_node_dies_while_the_climb_is_being_written`
 
-## Known issue
+## Conditions
+
+This is a [physical limit](../../docs/limits.md). Its test still shows it.
 
 If a ladder climbs past a rival while its node's disk takes no change at all, as when it is read-only or hung, and the node ends before the disk is mended, it comes back on the lower rung. So does a node with a sound disk that dies in the moment between a climb and its write. By then the network, the event stream and `listpackages` may have seen the higher rung, but a status names it only if the write has failed or has taken over 5 s. It climbs again as soon as it meets the rival or its own higher rung, and it still goes to the top for its deadline. Mend the disk before you restart the node.
 

@@ -9,6 +9,10 @@
 
 ## Known issue
 
+While builders are flooded and short of CPU, a rush of full blocks makes 1% to 4% of payments by `sendrawtransaction` take over ten seconds. Use `submitpackage` for anything with a deadline.
+
+## Conditions
+
 While builders are flooded and short of CPU, a rush of full blocks or a reorganization can make a well-paying `sendrawtransaction` from a busy node take over ten seconds: 1% to 4% of those timed in `ferro bench --hostile`, which then fails its gates. It did in two of the last three runs, and in none of three at 33d1d67. Use `submitpackage` for anything with a deadline, though a builder that is very short of CPU can make that late too.
 
 ## How it showed

@@ -9,6 +9,10 @@
 
 ## Known issue
 
+A gateway whose nodes are no group can acknowledge a bump that pays too little, and end the record of the package before it. Make the nodes a group, or bump again if the status shows that builders refuse it.
+
+## Conditions
+
 A gateway can take a bump that pays too little from a node that has yet to get the package before it, and the bump then ends that package's record. That takes a second in which no node answers that is known to have all which this gateway has acknowledged, as while it first compares distant nodes, or a bump through another gateway just after the package. Use one gateway for a channel, and send a bump again with a higher fee if its status shows that builders refuse it.
 
 ## Cause

@@ -1,13 +1,15 @@
 # slow-disk-is-late
 
-- **State:** open
+- **State:** limit
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `more_packages_than_the_disk_can_read_coins_for_are_pooled_in_time`
 
-## Known issue
+## Conditions
+
+This is a [physical limit](../../docs/limits.md). Its test still shows it.
 
 Packages can take over ten seconds while a node's disk is too slow to read their own coins and to save them as fast as they come. At 40 operations a second, with a cold cache, that takes about 400 packages at once. Nothing is lost, so leave a margin before a deadline, and keep the data on an SSD.
 

@@ -9,6 +9,10 @@
 
 ## Known issue
 
+After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 19 s to reach the other side's builders. Leave a margin before a deadline.
+
+## Conditions
+
 When a partition of a minute or more heals in a tie at peak, or faults follow each other, what was sent meanwhile can take over ten seconds to reach the other side's builders: 13.2 s was seen, and 19 s was simulated. What the other side has confirmed crosses in the order of its blocks unless a courier brings it, so a high fee may not help a payment. Nothing is lost, so leave a margin before a deadline.
 
 ## Cause

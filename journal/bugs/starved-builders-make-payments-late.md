@@ -1,13 +1,15 @@
 # starved-builders-make-payments-late
 
-- **State:** open
+- **State:** limit
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `payments_reach_starved_builders_in_time_from_relays_that_are_not_starved`
 
-## Known issue
+## Conditions
+
+This is a [physical limit](../../docs/limits.md). Its test still shows it.
 
 If the builders have CPU for only half of the traffic while a wallet's node has plenty, a `sendrawtransaction` can take over ten seconds to reach them: 19 s was simulated. Nothing is lost. Use `submitpackage` for anything with a deadline, and give builders cores of their own.
 

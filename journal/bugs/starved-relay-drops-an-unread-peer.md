@@ -9,6 +9,10 @@
 
 ## Known issue
 
+A relay that is under attack with a few hundredths of a core can drop an honest peer, whose packages are then late. Give each node a core of its own, and leave the courier on.
+
+## Conditions
+
 A relay that is under attack and has only a few hundredths of a core can leave an inbound peer unread for seconds, and then close its link as silent. If that peer has no other honest link and no courier, its packages are late: over 15 s was seen. Nothing is lost. Give each node a core of its own, and leave the courier on.
 
 ## How it showed

@@ -9,6 +9,10 @@
 
 ## Known issue
 
+`getblocktemplate` can take many seconds while more than four calls search whole blocks, as `gettxspendingprevout` can. Send those searches to a node that gives no templates.
+
+## Conditions
+
 `getblocktemplate` can take many seconds while more than four calls that read whole blocks are running at that node, such as `gettxspendingprevout` with `mempool_only` false. On two cores it took 4 s behind 12 clients that repeated such a search, and 12 s behind 32. Nothing is lost or wrong. Send those searches to a node that gives no templates.
 
 ## How it showed

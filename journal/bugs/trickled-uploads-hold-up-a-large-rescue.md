@@ -9,6 +9,10 @@
 
 ## Known issue
 
+A client with the password can delay a request of over 128 KiB by putting many slow uploads in front of it. Send a rescue outside a batch, and give the password only to clients that you trust.
+
+## Conditions
+
 **A client with the password can delay a rescue whose request is over 128 KiB, at a node or a gateway, by putting a long line of slow uploads in front of it.** The rescue waits five seconds for each 16 requests of 2 MiB in that line, and a ladder of over 2 MiB waits as long for each of 32 MiB. Smaller requests never wait for those, so send a rescue outside a batch, and give the password only to clients that you trust.
 
 ## How it showed

@@ -9,6 +9,10 @@
 
 ## Known issue
 
+A dishonest builder can make a pruning relay without a courier fetch the whole chain again, during which it answers -28 and climbs no ladder. Keep the courier on, or keep every block.
+
+## Conditions
+
 A dishonest builder can make a pruning relay fetch the whole chain again for an invalid branch, if that relay has no courier or hears from no more than one other builder. The relay answers -28 and climbs no ladder meanwhile. Keep the courier on, or keep every block.
 
 ## Cause

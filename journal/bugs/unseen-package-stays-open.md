@@ -9,6 +9,10 @@
 
 ## Known issue
 
+Among nodes that are no group, a package or ladder can stay open beside its bump or abandonment, and be offered again or climb. Make the nodes a group, or repeat the bump or abandonment after an outage or a restore.
+
+## Conditions
+
 A package or ladder can stay open beside its bump or abandonment, and so be offered again or climb, if no word of its submission reached the node or gateway that took the later call in time. That takes a copy brought from a node or backup that no gateway had linked to it, two direct calls to different nodes within 0.2 s, or a submission whose gateway and nodes all died or were cut off before they had told one that kept running. Word is also lost if all who had it are killed within a second or lose their disks, or once 128 other runs of gateways or nodes have made calls while its node is down. One bump through a gateway ends the open packages of at most 255 other runs, however often it is sent: for more, send it to each node itself. Run a gateway beside each node, and restore a backup before you bump; afterwards, repeat the bump or the abandonment.
 
 ## Cause

@@ -9,6 +9,10 @@
 
 ## Known issue
 
+With the courier off, a package that is too cheap for its own node's full pool is sent again only after each block, so it can miss one. Leave the courier on.
+
+## Conditions
+
 With the courier off, a package that is too cheap for its own node's full pool is sent once, and then only after each block. If the node has no link at that moment, sends a burst of large ones, or the builder restarts, it misses at least one block. Leave the courier on.
 
 ## How it showed

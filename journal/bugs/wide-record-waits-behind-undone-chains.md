@@ -9,6 +9,10 @@
 
 ## Known issue
 
+After a reorganization that undoes thousands of a node's own payments, a cheap package with over 64 undone ancestors can take over ten seconds to come back. Use a ladder for anything with a deadline.
+
+## Conditions
+
 After a reorganization that undoes thousands of a node's own payments in long chains of change, a cheap, recent package with more than 64 undone ancestors can take over ten seconds to come back once a block has confirmed them. So might the next payments of those chains, if there are many hundreds of them. Nothing is lost. Use a ladder for anything with a deadline.
 
 ## Cause

@@ -1,13 +1,15 @@
 # zeroed-sectors-go-unseen
 
-- **State:** open
+- **State:** limit
 - **Rank:** 3
 - **Kind:** lost data
 - **Found by:** the model review of 33d1d67
 - **Cases:** none
 - **Tests:** `the_last_write_is_missed_if_the_disk_zeroes_it_and_the_power_fails`
 
-## Known issue
+## Conditions
+
+This is a [physical limit](../../docs/limits.md). Its test still shows it.
 
 A node can lose its last acknowledged packages without a word. It takes a power cut, and a disk that loses writes which it had reported as synced. Use disks that honour a sync, and a gateway with two copies.
 

@@ -30,6 +30,7 @@ mod peers;
 mod pool;
 mod prices;
 mod process;
+mod readme;
 mod rescue;
 mod restarts;
 mod samples;
