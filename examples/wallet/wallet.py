@@ -100,6 +100,8 @@ def advice(status):
         return "count confirmations"
     if state == "conflicted":
         return "look at what spent the coins"
+    if state == "unknown":
+        return "submit the missing transaction, or look at what replaced it"
     if state == "waiting" or builders["refusing"]:
         return "pay the quote if the deadline is near"
     if builders["asked"] and 2 * builders["holding"] < builders["total"]:

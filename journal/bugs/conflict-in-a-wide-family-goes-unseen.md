@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a black-box check of the core
 - **Cases:** none
-- **Tests:** `the_conflict_of_an_ancestor_that_a_record_has_no_room_for_comes_and_goes`, `such_a_conflict_is_found_in_a_later_block_after_a_restart`
+- **Tests:** `a_record_with_no_room_for_a_conflicted_ancestor_is_unknown_until_that_confirms`, `such_a_record_names_the_last_ancestor_that_it_lacks_and_can_be_abandoned`
 
 ## How it showed
 
@@ -24,3 +24,7 @@ Keeping only a sketch of the ancestor that lost would miss a conflict that confi
 ## Cost
 
 A look at such a record asks the chain about up to five times as many transactions. The watched ones take up to half of the room for shared ancestors. They are neither offered nor exported. Beyond these bounds, and at a node that never saw the undone blocks, [the conflict still goes unseen](conflict-of-a-distant-ancestor-goes-unseen.md).
+
+## Replaced
+
+That mechanism is gone. Such a record is now [`unknown`](../unknown-state.md).

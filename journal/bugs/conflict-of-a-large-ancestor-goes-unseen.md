@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `the_conflict_of_a_large_ancestor_comes_and_goes_although_the_chain_was_lost`, `sketches_leave_a_record_small_enough_to_be_imported`
+- **Tests:** `a_record_that_lacks_a_large_ancestor_is_unknown_until_that_confirms`, `large_confirmed_ancestors_leave_a_record_small_enough_to_be_imported`
 
 ## How it showed
 
@@ -24,3 +24,7 @@ A first try also filed the record under them. Its test passed without that, sinc
 ## Cost
 
 The sketches share the 32 KiB and the 16 lookups, and get only what whole ancestors leave. An older program imports a record with sketches and passes it on, but makes no use of its confirmed ancestors.
+
+## Replaced
+
+That mechanism is gone. Such a record is now [`unknown`](../unknown-state.md).

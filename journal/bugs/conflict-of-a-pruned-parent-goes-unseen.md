@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** the independent promise check
 - **Cases:** `conflict_of_a_pruned_parent_is_seen`
-- **Tests:** `a_record_whose_parent_was_already_pruned_is_conflicted_after_starting_over`, `a_record_whose_parent_was_pruned_later_is_conflicted_after_starting_over`, `what_young_blocks_spent_is_known_before_during_and_after_their_pruning`, `spends_read_as_they_were_kept_or_not_at_all`
+- **Tests:** `a_record_whose_parent_was_already_pruned_is_not_said_to_wait_after_starting_over`, `a_record_whose_parent_was_pruned_later_is_conflicted_after_starting_over`
 
 ## How it showed
 
@@ -19,7 +19,7 @@ the relay cannot undo a block that it has deleted, so it never sees them again. 
 
 ## Fix
 
-Before a block of up to six confirmations is deleted, the store keeps [the coins that each of its transactions spent](../../crates/store/src/chain/spends.rs). Four files take turns at that.
+Before a block of up to six confirmations is deleted, the store keeps the coins that each of its transactions spent. Four files take turns at that.
 A record holds those coins for such an ancestor, as it does for [one that is too large](conflict-of-a-large-ancestor-goes-unseen.md). The format of records is the same, and so is what a relay serves.
 
 To keep six whole blocks would be simpler, but would exceed `chain.keep_bytes` by up to 170 MB. `full_disk_is_freed_by_keep_bytes` forbids that.
@@ -29,3 +29,7 @@ To keep six whole blocks would be simpler, but would exceed `chain.keep_bytes` b
 - Only a relay whose limit holds fewer than six blocks pays. For a block of 180,000 transactions and 54 MB, the file took 12 MB, and 0.27 s off the main loop in a debug build. Four such files stay for good, beyond the limit.
 - The record cannot broadcast that ancestor again.
 - A full disk prunes first and writes the file afterwards. If the node ends between the two, or the file is damaged, or an older program pruned the block, [nothing is known of the ancestor](lost-spends-hide-a-conflict.md).
+
+## Replaced
+
+That mechanism is gone. Such a record is now [`unknown`](../unknown-state.md).

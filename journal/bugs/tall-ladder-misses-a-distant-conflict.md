@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a black-box check of the fix for conflict-in-a-wide-family-goes-unseen
 - **Cases:** none
-- **Tests:** `a_tall_ladder_sees_the_conflict_of_as_distant_an_ancestor_as_a_package_does`
+- **Tests:** `a_tall_ladder_is_not_said_to_wait_for_a_distant_ancestor_that_has_lost`
 
 ## How it showed
 
@@ -22,3 +22,7 @@ It is asked once for all rungs, and the inputs count once.
 ## Cost
 
 A look at a tall ladder can ask as many questions as before. It also walks through the answers once for each rung, in memory.
+
+## Replaced
+
+That mechanism is gone. Such a record is now [`unknown`](../unknown-state.md).

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a black-box check of the fix for lost-spends-hide-a-conflict
 - **Cases:** none
-- **Tests:** `spends_that_an_earlier_run_left_are_synced_or_else_written_again`
+- **Tests:** `a_record_whose_parent_was_already_pruned_is_not_said_to_wait_after_starting_over`
 
 ## How it showed
 
@@ -23,3 +23,7 @@ Such a file is synced. If that fails, the spends stay in memory and are written 
 ## Cost
 
 One sync when a commit that prunes a young block is tried again.
+
+## Replaced
+
+That mechanism is gone. Such a record is now [`unknown`](../unknown-state.md).

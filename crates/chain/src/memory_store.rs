@@ -7,8 +7,8 @@ use std::time::Duration;
 use bitcoin::{BlockHash, OutPoint, Txid};
 
 use crate::{
-    Block, ChainStore, Coin, Commit, GENESIS_TXID, HeaderRecord, SPENDS_KEPT, Step, StoreError,
-    StoredBody, StoredChain, StoredOutput, TxLocation,
+    Block, ChainStore, Coin, Commit, GENESIS_TXID, HeaderRecord, Step, StoreError, StoredBody,
+    StoredChain, StoredOutput, TxLocation,
 };
 
 /// Keeps no coins of its own: it asks each block of the active chain in turn. That suits short
@@ -28,7 +28,6 @@ struct State {
     tip: Option<BlockHash>,
     ruled_out: Vec<BlockHash>,
     former_height: u32,
-    spends: BTreeMap<u32, (BlockHash, Vec<Vec<OutPoint>>)>,
     is_full: bool,
     is_unreadable: bool,
     read_time: Duration,
@@ -64,11 +63,6 @@ impl MemoryStore {
     /// Has each lookup count as a wait of this long, as on a slow disk with a cold cache.
     pub fn set_read_time(&self, read_time: Duration) {
         lock(&self.state).read_time = read_time;
-    }
-
-    /// Loses what pruned blocks spent, as if an older program had pruned them.
-    pub fn lose_spends(&self) {
-        lock(&self.state).spends.clear();
     }
 
     /// Loses a block's body, as a bad disk might.
@@ -174,17 +168,6 @@ impl ChainStore for MemoryStore {
             state.former_height = 0;
         }
         Ok(())
-    }
-
-    fn keep_spends(&self, height: u32, hash: &BlockHash, txs: Vec<Vec<OutPoint>>) {
-        lock(&self.state).spends.insert(height % SPENDS_KEPT, (*hash, txs));
-    }
-
-    fn spends(&self, hash: &BlockHash, place: TxLocation) -> Option<Vec<OutPoint>> {
-        let state = lock(&self.state);
-        let (_, txs) =
-            state.spends.get(&(place.height % SPENDS_KEPT)).filter(|it| it.0 == *hash)?;
-        txs.get(place.index as usize).cloned()
     }
 
     fn rule_out(&self, hash: &BlockHash) -> Result<(), StoreError> {

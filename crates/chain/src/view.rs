@@ -48,11 +48,6 @@ pub trait ChainView {
         None
     }
 
-    /// The coins that such a transaction spent, if its block was pruned while it was [young](crate::YOUNG_BLOCKS).
-    fn pruned_spends(&self, _txid: &Txid, _min_height: u32) -> Option<Vec<OutPoint>> {
-        None
-    }
-
     /// See [`ChainStore::time_waited`](crate::ChainStore::time_waited).
     fn time_waited(&self) -> Duration {
         Duration::ZERO

@@ -5,7 +5,7 @@ import { bar, choices, empty, html, plural, rate, show, span, table, txLink, who
 
 const TONES = { pooled: "good", waiting: "warn", confirmed: "quiet", conflicted: "bad" };
 const MAX_CONFLICTS = 2;
-const isOpen = ({ state }) => state === "pooled" || state === "waiting";
+const isOpen = ({ state }) => ["pooled", "waiting", "unknown"].includes(state);
 
 export class Packages {
   #state = "all";
@@ -39,7 +39,7 @@ export class Packages {
     this.#drawChoices();
     show(this.root.querySelector(".body"), packages.length === 0 ? empty(this.#nothing()) : table([
       ["Package", "", ({ txid, status }) => [txLink(txid), span("quiet", ` ${status.txids.length} tx`)]],
-      ["State", "", ({ status }) => span(`badge ${TONES[status.state]}`, status.state)],
+      ["State", "", ({ status }) => span(`badge ${TONES[status.state] ?? TONES.waiting}`, status.state)],
       ["sat/vB", "number", ({ feerate }) => rate(feerate)],
       ["Builders holding", "", receipts],
       ["Ladder", "", (it) => ladder(it, this.#metrics?.ferro_chain_height)],

@@ -121,6 +121,7 @@ impl Node {
         match status["state"].as_str() {
             Some("confirmed") => "count confirmations",
             Some("conflicted") => "look at what spent the coins",
+            Some("unknown") => "submit the missing transaction, or look at what replaced it",
             state if state == Some("waiting") || is_refused => {
                 "pay the quote if the deadline is near"
             }

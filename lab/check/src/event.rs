@@ -192,6 +192,8 @@ pub enum State {
     Pooled,
     /// It is displaced, evicted, or not valid at present.
     Waiting,
+    /// It is waiting or conflicted, and the node lacks the ancestor that would tell which.
+    Unknown,
     /// All of it is in the chain.
     Confirmed,
     /// A conflict of it, or of an ancestor, is in the chain.
@@ -201,7 +203,7 @@ pub enum State {
 impl State {
     /// Whether the chain has yet to decide.
     pub fn is_open(self) -> bool {
-        matches!(self, Self::Pooled | Self::Waiting)
+        matches!(self, Self::Pooled | Self::Waiting | Self::Unknown)
     }
 }
 
@@ -282,6 +284,7 @@ pub enum Notice {
     Saved,
     Displaced,
     Waiting,
+    Unknown,
     Restored,
     Confirmed,
     Conflicted,

@@ -17,7 +17,7 @@ pub struct ChainJob(pub(super) Work);
 pub(super) enum Work {
     Move(Box<Move>),
     /// With the young blocks that it prunes.
-    Save(Arc<dyn ChainStore>, Commit, Vec<(u32, BlockReader)>),
+    Save(Arc<dyn ChainStore>, Commit),
     /// With the blocks that the ruling will undo.
     RuleOut(Arc<dyn ChainStore>, BlockHash, Vec<BlockReader>),
     /// Freeing 180,000 transactions takes long enough to be noticed.
@@ -43,9 +43,7 @@ impl ChainJob {
     pub fn run(self) -> ChainOutcome {
         ChainOutcome(match self.0 {
             Work::Move(plan) => plan.run().unwrap_or_else(Done::CouldNotRead),
-            Work::Save(store, commit, leaving) => {
-                Done::Saved(super::pruning::save(&*store, &commit, &leaving))
-            }
+            Work::Save(store, commit) => Done::Saved(super::pruning::save(&*store, &commit)),
             Work::RuleOut(store, hash, undone) => {
                 // A ruling is for good, so the tip must be able to obey it.
                 let read = undone.iter().try_for_each(|it| it.block().map(drop));
@@ -62,7 +60,7 @@ impl ChainJob {
     pub fn can_wait(&self) -> bool {
         match &self.0 {
             Work::Move(_) | Work::RuleOut(..) => false,
-            Work::Save(_, commit, _) => {
+            Work::Save(_, commit) => {
                 matches!((&commit.steps[..], &commit.blocks[..]), ([Step::Connect(..)], [_]))
             }
             Work::Free(_) => true,
@@ -80,7 +78,7 @@ impl ChainJob {
                 };
                 leaving.iter().chain(arriving).map(|body| u64::from(body.tx_count)).sum()
             }
-            Work::Save(_, commit, _) => {
+            Work::Save(_, commit) => {
                 commit.steps.iter().map(|step| u64::from(step.tx_count())).sum()
             }
             Work::RuleOut(..) | Work::Free(_) => 0,

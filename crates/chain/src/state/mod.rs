@@ -28,7 +28,7 @@ pub use job::{ChainJob, ChainOutcome};
 use mending::Mending;
 pub use next_tip::NextTip;
 use pruning::Pruning;
-pub use pruning::{MIN_KEEP_BLOCKS, Retention, SPENDS_KEPT, YOUNG_BLOCKS};
+pub use pruning::{MIN_KEEP_BLOCKS, Retention};
 use saving::Saving;
 pub use tree::{HeaderEntry, HeaderId, HeaderTree};
 pub use trial::Trial;
@@ -490,19 +490,5 @@ impl ChainView for Chain {
         let TxLocation { height, index } =
             self.locate(txid).filter(|it| it.height >= min_height)?;
         self.reader(self.active[height as usize])?.transactions(index..index + 1).ok()?.pop()
-    }
-
-    fn pruned_spends(&self, txid: &Txid, min_height: u32) -> Option<Vec<OutPoint>> {
-        let heights = Some(min_height.max(1)..=self.pruned_height()).filter(|it| !it.is_empty())?;
-        // A coinbase spends nothing.
-        let place = self.locate(txid).filter(|it| heights.contains(&it.height) && it.index > 0)?;
-        let leaving = self.saving.leaving.iter().find(|(height, _)| *height == place.height);
-        let read = |(_, body): &(_, BlockReader)| {
-            body.transactions(place.index..place.index + 1).ok()?.pop()
-        };
-        match leaving.and_then(read) {
-            Some(tx) => Some(tx.outpoints().collect()),
-            None => self.coins.store.spends(&self.hash_at(place.height)?, place),
-        }
     }
 }

@@ -4,19 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use super::{Chain, HeaderId, HeaderTree};
-use crate::store::{BlockReader, Lease};
-use crate::{ChainStore, Commit, HeaderRecord, OutPoint, StoreError};
+use crate::store::Lease;
+use crate::{ChainStore, Commit, HeaderRecord, StoreError};
 
 /// The least that [`Retention::blocks`] counts as.
 pub const MIN_KEEP_BLOCKS: u32 = 24;
 /// These stay whatever their size. Peers are still fetching them, and a late rival may undo them.
 const ALWAYS_KEPT_BLOCKS: u32 = 2;
-/// What the transactions of this many blocks spent is known, even if their bodies are gone.
-pub const YOUNG_BLOCKS: u32 = 6;
-/// So many of those can be gone.
-pub const SPENDS_KEPT: u32 = YOUNG_BLOCKS - ALWAYS_KEPT_BLOCKS;
-/// A body's spends are read about this much at a time.
-const PAGE_BYTES: usize = 1 << 20;
 
 /// Blocks are fetched this far ahead of the tip, however few bytes are to be kept.
 const MIN_AHEAD_BYTES: u64 = 4 << 20;
@@ -118,8 +112,6 @@ impl Chain {
         let first_of_last = |blocks: u32| (self.height_of(tip) + 1).saturating_sub(blocks);
         let first_young = retention.blocks.map_or(0, |it| first_of_last(it.max(MIN_KEEP_BLOCKS)));
         let first_needed = first_of_last(ALWAYS_KEPT_BLOCKS);
-        let first_known = first_of_last(YOUNG_BLOCKS);
-        self.saving.leaving.retain(|(height, _)| *height >= first_known);
         let mut excess_bytes = retention.bytes.map_or(0, |it| self.body_bytes().saturating_sub(it));
         for height in self.pruned_height() + 1..first_needed {
             if excess_bytes == 0 && height >= first_young.min(wanted_height) {
@@ -133,8 +125,6 @@ impl Chain {
                 excess_bytes = excess_bytes.saturating_sub(self.tree[id].size().into());
                 if id == oldest { pruned.push(id) } else { self.pruning.doomed.push(id) }
             }
-            let young = self.reader(oldest).filter(|_| height >= first_known);
-            self.saving.leaving.extend(young.map(|body| (height, body)));
             self.pruning.pruned_height.store(height, Ordering::Release);
         }
         let is_spare = |id: &mut HeaderId| self.tree[*id].height() < needed_height;
@@ -163,26 +153,9 @@ impl Chain {
     }
 }
 
-/// Commits, and first keeps what the young bodies that are `leaving` spent. A full disk must prune all the same.
-pub(super) fn save(
-    store: &dyn ChainStore,
-    commit: &Commit,
-    leaving: &[(u32, BlockReader)],
-) -> Result<(), StoreError> {
-    for (height, body) in leaving {
-        // After a failed commit the body may be gone, and then the store has these already.
-        spends(body).into_iter().for_each(|txs| store.keep_spends(*height, &body.hash(), txs));
-    }
+/// Commits. A full disk must prune even if that fails.
+pub(super) fn save(store: &dyn ChainStore, commit: &Commit) -> Result<(), StoreError> {
     store.commit(commit).inspect_err(|_| store.make_room(&commit.pruned))
-}
-
-fn spends(body: &BlockReader) -> Option<Vec<Vec<OutPoint>>> {
-    let (mut spends, page) = (Vec::new(), body.txs_in(PAGE_BYTES));
-    for first in (0..body.tx_count()).step_by(page) {
-        let txs = body.transactions(first..first.saturating_add(page as u32)).ok()?;
-        spends.extend(txs.iter().map(|tx| tx.outpoints().collect()));
-    }
-    Some(spends)
 }
 
 /// Empties `store` of all but the headers, which remember what is invalid.

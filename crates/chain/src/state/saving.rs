@@ -7,7 +7,7 @@ use bitcoin::BlockHash;
 
 use super::job::Work;
 use super::{Chain, HeaderId, Worker};
-use crate::{Block, BlockReader, Commit, Step, StoreError};
+use crate::{Block, Commit, Step, StoreError};
 
 /// Bounds the bodies, and likewise the steps, that wait for the store. It stops a slow or full disk
 /// from taking the memory too.
@@ -37,8 +37,6 @@ pub(super) struct Saving {
     pub(super) has_own_block: bool,
     /// Bodies that are pruned in the tree and not yet in the store.
     to_delete: Vec<BlockHash>,
-    /// The young ones among those, with their heights.
-    pub(super) leaving: Vec<(u32, BlockReader)>,
     has_failed: bool,
     /// The steps of all the commits of this run.
     saved_steps: u64,
@@ -132,7 +130,7 @@ impl Chain {
         self.saving.headers = headers;
         self.saving.steps = commit.steps.len();
         (self.saving.worker, self.saving.ticks) = (Worker::Busy, 0);
-        Some(Work::Save(self.coins.store.clone(), commit, self.saving.leaving.clone()))
+        Some(Work::Save(self.coins.store.clone(), commit))
     }
 
     pub(super) fn finish_save(&mut self, result: Result<(), StoreError>) -> Result<(), StoreError> {
@@ -146,7 +144,6 @@ impl Chain {
         self.saving.worker = Worker::Idle;
         self.saving.saved_steps += self.saving.steps as u64;
         self.saving.to_delete.clear();
-        self.saving.leaving.clear();
         for id in std::mem::take(&mut self.saving.bodies) {
             self.held.entry(id).and_modify(|body| body.is_saved = true);
         }

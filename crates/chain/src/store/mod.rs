@@ -53,13 +53,6 @@ pub trait ChainStore: Send + Sync {
     /// one, and may add more.
     fn commit(&self, commit: &Commit) -> Result<(), StoreError>;
 
-    /// Keeps what each transaction of a block spent, in place of the block that is [`SPENDS_KEPT`](crate::SPENDS_KEPT)
-    /// lower. That is durable with the next commit, or if the disk refuses it, with the first that has room.
-    fn keep_spends(&self, height: u32, hash: &BlockHash, txs: Vec<Vec<OutPoint>>);
-
-    /// What a transaction of such a block spent.
-    fn spends(&self, hash: &BlockHash, place: TxLocation) -> Option<Vec<OutPoint>>;
-
     /// Deletes the pruned bodies of a commit that has failed, which may be what lets the next one succeed.
     /// If none does, the next start finds them [lost](StoredChain::lost).
     fn make_room(&self, _pruned: &[BlockHash]) {}

@@ -123,37 +123,6 @@ fn a_limit_in_bytes_counts_stale_blocks_and_spares_only_what_is_needed() {
 }
 
 #[test]
-fn what_young_blocks_spent_is_known_before_during_and_after_their_pruning() {
-    let mut rig = Rig::keeping(Retention { blocks: None, bytes: Some(1) });
-    let txs = Vec::from_iter((0..20).map(|coin| spend(coin).build()));
-    let check = |rig: &Rig| {
-        let (chain, tip) = (&rig.chain, rig.chain.tip().height);
-        for (height, tx) in (1..=tip).zip(&txs).filter(|(height, _)| height + 6 > tip) {
-            let whole = chain.confirmed_tx(&tx.txid(), height).map(|it| it.outpoints().collect());
-            let spends = whole.or_else(|| chain.pruned_spends(&tx.txid(), height));
-            assert_eq!(spends, Some(vec![genesis_outpoint(height - 1)]), "{height} of {tip}");
-        }
-    };
-    for (at, tx) in txs.iter().enumerate() {
-        let block = rig.build(rig.tip(), vec![tx.clone()]);
-        rig.chain.add_block(block, Vec::new()).unwrap();
-        rig.store.set_full((10..13).contains(&at));
-        (0..5).for_each(|_| rig.chain.tick());
-        while let Some(job) = rig.chain.poll_job() {
-            check(&rig);
-            let outcome = job.run();
-            check(&rig);
-            rig.chain.finish_and_move(outcome);
-        }
-        if at % 2 == 0 && rig.chain.is_saved() {
-            rig.restart();
-        }
-        check(&rig);
-    }
-    assert_eq!(rig.chain.pruned_height(), 18);
-}
-
-#[test]
 fn blocks_are_not_fetched_far_ahead_of_a_tip_that_must_prune_them() {
     let mut rig = Rig::keeping(Retention { blocks: None, bytes: Some(1) });
     let mut parent = rig.tip();

@@ -106,6 +106,7 @@ fn all_but_rivals(event: &Event) -> Value {
         EventKind::Displaced { txid, .. } => json!({"txid": txid}),
         EventKind::Waiting(None) => json!({}),
         EventKind::Waiting(Some(refusal)) => json!({"refusal": Refusal::from(&**refusal)}),
+        EventKind::Unknown { missing } => json!({"missing": missing}),
         EventKind::Confirmed { height } | EventKind::Conflicted { height, .. } => {
             json!({"height": height})
         }

@@ -98,6 +98,8 @@ pub(super) enum Told {
     Nothing,
     Displaced,
     Waiting,
+    /// It lacks an ancestor. Listings go by this too.
+    Unknown,
 }
 
 /// How many records are in each state. A ladder counts once.

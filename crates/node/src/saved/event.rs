@@ -42,6 +42,11 @@ pub enum EventKind {
     },
     /// It was offered to the pool again, and refused. With no refusal, it only waits for its turn.
     Waiting(Option<Box<Refusal>>),
+    /// It is out of the pool, and the node cannot tell whether it can still confirm.
+    Unknown {
+        /// An ancestor that is in neither the chain, the pool nor the record.
+        missing: Txid,
+    },
     /// It is in the pool again.
     Restored,
     /// All of it is in the chain.
@@ -89,6 +94,7 @@ impl EventKind {
             Self::Saved { .. } => "saved",
             Self::Displaced { .. } => "displaced",
             Self::Waiting(_) => "waiting",
+            Self::Unknown { .. } => "unknown",
             Self::Restored => "restored",
             Self::Confirmed { .. } => "confirmed",
             Self::Conflicted { .. } => "conflicted",

@@ -1,13 +1,9 @@
 //! What the chain has made of a record. It is always worked out afresh, from the record alone.
 
-use std::collections::BTreeMap;
-
 use ferro_chain::{ChainView, GENESIS_TXID, OutPoint, Tx, Txid};
 use ferro_pool::Pool;
 use smallvec::SmallVec;
 
-use super::ancestors::Sketch;
-use super::limits::MAX_QUESTIONS;
 use super::record::Record;
 
 /// What the chain has made of a whole record.
@@ -36,6 +32,8 @@ pub(super) struct RungOutlook {
     pub(super) lost_coins: Vec<OutPoint>,
     /// The parents of those that are neither confirmed nor in the record.
     pub(super) unknown_parents: Vec<Txid>,
+    /// The first of those that is not in the pool either. The chain may conflict with it unseen.
+    missing_parent: Option<Txid>,
     /// The height of its last member, if all are confirmed.
     confirmed_height: Option<u32>,
 }
@@ -94,36 +92,11 @@ impl Outlook {
         self.rungs.iter().flat_map(|rung| &rung.unknown_parents).copied()
     }
 
-    /// Adds the lost coins of sketched ancestors that are neither confirmed nor pooled. The chain is
-    /// asked about each of those once, however many rungs descend from it.
-    pub(super) fn check_sketches(
-        &mut self,
-        sketches: &[Sketch],
-        pool: &Pool,
-        chain: &dyn ChainView,
-    ) {
-        let positions: BTreeMap<Txid, usize> = sketches.iter().map(|it| it.txid).zip(0..).collect();
-        let position = |txid: &Txid| positions.get(txid).copied();
-        let ask = |Sketch { txid, coins }: &Sketch| {
-            let coins = coins.iter().filter(|it| !pool.contains(txid) && chain.coin(it).is_none());
-            let (lost, unknown): (Vec<OutPoint>, _) =
-                coins.partition(|coin| is_in_chain(&coin.txid, chain));
-            (lost, Vec::from_iter(unknown.iter().filter_map(|coin| position(&coin.txid))))
-        };
-        let mut answers = vec![None; sketches.len()];
-        let max_lost = MAX_QUESTIONS / self.rungs.len().max(1);
-        for rung in &mut self.rungs {
-            let (mut is_seen, mut room) = (vec![false; sketches.len()], max_lost);
-            let mut unconfirmed = Vec::from_iter(rung.unknown_parents.iter().filter_map(position));
-            while let Some(at) = unconfirmed.pop() {
-                if !std::mem::replace(&mut is_seen[at], true) {
-                    let (lost, parents) = answers[at].get_or_insert_with(|| ask(&sketches[at]));
-                    rung.lost_coins.extend(lost.iter().take(room));
-                    room = room.saturating_sub(lost.len());
-                    unconfirmed.extend(parents.iter().filter(|it| !is_seen[**it]));
-                }
-            }
-        }
+    /// An ancestor without which nothing tells whether the record can still confirm. There is none if some
+    /// rung is known to be open.
+    pub(super) fn missing_ancestor(&self) -> Option<Txid> {
+        let mut open = self.rungs.iter().filter(|rung| rung.is_open());
+        open.next()?.missing_parent.filter(|_| open.all(|rung| rung.missing_parent.is_some()))
     }
 }
 
@@ -196,6 +169,7 @@ impl RungOutlook {
                 } else {
                     // A coin that the chain never had is no conflict: the chain may be behind.
                     self.unknown_parents.push(coin.txid);
+                    self.missing_parent.get_or_insert(coin.txid);
                 }
             }
         }

@@ -9,17 +9,13 @@ use super::record::Record;
 
 /// Without a limit, a reorganization could hang whole blocks on one payment.
 pub(super) const MAX_TXS: usize = 512;
-/// Beyond those, this many undone ancestors are watched for conflicts. No transaction has more parents than both.
-pub(super) const MAX_DISTANT_TXS: usize = 2_048;
 /// The ancestors that were confirmed when it was saved.
 pub(super) const MAX_CONFIRMED_BYTES: usize = 32 << 10;
-/// Of those, the ones that are only sketched. Each has cost a read of the disk.
-pub(super) const MAX_SKETCHES: usize = 16;
 /// Its other transactions. With those and the rest of its encoding, a record stays under 8 MiB.
 const MAX_TX_BYTES: usize = (8 << 20) - (256 << 10);
 /// A look asks the chain about each input of each rung. A ladder can have 64 rungs over a cluster
 /// that is all inputs, which makes 160,000 questions.
-pub(super) const MAX_QUESTIONS: usize = 160_000;
+const MAX_QUESTIONS: usize = 160_000;
 
 /// The limit that a record is over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -327,7 +327,7 @@ fn is_left_out(entry: &Entry, stamps: &Option<RangeInclusive<Stamp>>) -> bool {
 }
 
 fn state_of(entry: &Entry) -> Option<PackageState> {
-    entry.is_wanted().then(|| PackageState::of(entry.state))
+    entry.is_wanted().then(|| PackageState::of(entry))
 }
 
 fn bucket_of(id: PackageId, bucket_count: usize) -> usize {

@@ -13,7 +13,7 @@ use ferro_pool::{Reason, Refusal};
 use ferro_wire::Moment;
 use ferro_wire::gossip::Package;
 
-use super::ancestors::{Sketch, distant, find_tx, missing_from, pooled_tx};
+use super::ancestors::{find_tx, missing_from, pooled_tx};
 use super::bulky::is_bulky;
 use super::cache::{Effect, Shown};
 use super::catalog::{Entry, RecordSlot, State, Told};
@@ -72,6 +72,8 @@ struct Placement {
     shown: Shown,
     is_pooled: bool,
     refusal: Option<Refusal>,
+    /// See [`Outlook::missing_ancestor`].
+    missing: Option<Txid>,
     /// Whether the builders have yet to be sent this rung.
     is_news: bool,
     /// Whether this look put it back in the pool, where it had been before.
@@ -197,6 +199,7 @@ impl Reconciler {
         let mut blockers = self.review_ladder(slot, &record, &outlook, is_new, cx);
         let rung = self.ladders.shown(slot);
         let has_climbed = rung != old_rung;
+        let missing = outlook.missing_ancestor();
         let txs = outlook.rungs.swap_remove(rung).unconfirmed;
         let was_pooled = cx.is_pooled(&txs);
         let refusal = match was_pooled {
@@ -210,8 +213,6 @@ impl Reconciler {
             // What its relatives pay is part of its feerate.
             blockers.add_clusters_around(&txs, cx.pool);
         }
-        // The catalog does not know what its distant ancestors spend.
-        blockers.next_block |= self.records.shared.is_watching(slot);
         match blockers.is_incomplete {
             true => self.defer(slot, cx.clock.now),
             false => self.work_queue.wait(slot, &blockers),
@@ -226,7 +227,10 @@ impl Reconciler {
         let (is_pooled, is_news) = (was_pooled || cx.is_pooled(&txs), is_new || has_climbed);
         let was_readmitted = is_pooled && !was_pooled && !is_news;
         let shown = Shown::new(record, rung, &txs, cx);
-        self.publish(slot, Placement { shown, is_pooled, refusal, is_news, was_readmitted });
+        self.publish(
+            slot,
+            Placement { shown, is_pooled, refusal, missing, is_news, was_readmitted },
+        );
     }
 
     /// A transaction that this record may be showing has left the pool.
@@ -257,7 +261,7 @@ impl Reconciler {
         let ahead_of = self.ladders.get(slot).and_then(|climb| climb.ahead_of(cx));
         self.emit(slot, record, EventKind::Saved { ahead_of });
         let Entry { state, told, .. } = self.records.catalog[slot];
-        if told == Told::Waiting {
+        if matches!(told, Told::Waiting | Told::Unknown) {
             self.records.catalog.update(slot, |entry| entry.told = Told::Displaced);
         }
         if state.settled_height().is_some()
@@ -284,9 +288,17 @@ impl Reconciler {
         }
     }
 
+    /// Tells clients that a record lacks an ancestor, unless they know.
+    pub(super) fn tell_of_missing(&mut self, slot: RecordSlot, record: &Record, missing: Txid) {
+        if self.records.catalog[slot].told != Told::Unknown {
+            self.records.catalog.update(slot, |entry| entry.told = Told::Unknown);
+            self.emit(slot, record, EventKind::Unknown { missing });
+        }
+    }
+
     /// Tells clients that a record which the pool would take is out of it, unless they know.
     pub(super) fn tell_of_delay(&mut self, slot: RecordSlot, record: &Record) {
-        if self.records.catalog[slot].told == Told::Nothing {
+        if matches!(self.records.catalog[slot].told, Told::Nothing | Told::Unknown) {
             self.records.catalog.update(slot, |entry| entry.told = Told::Displaced);
             self.emit(slot, record, EventKind::Waiting(None));
         }
@@ -431,11 +443,11 @@ impl Reconciler {
 
     /// Notes whether a record is bulky. If it has become so, its kin are taken to be so until their looks.
     fn weigh(&mut self, Judged { slot, record, outlook }: &Judged, cx: &Context<'_>) {
-        let Self { records: Records { catalog, shared, .. }, work_queue, ladders, .. } = self;
+        let Self { records: Records { catalog, .. }, work_queue, ladders, .. } = self;
         let holders = |tx: &Tx| catalog.find(Subject::Tx(tx.txid())).map(|it| (it.1.serial, it.0));
         let was_bulky = work_queue.is_bulky(*slot);
         let fits = |it: &RungOutlook| !is_bulky(&it.unconfirmed, cx.pool);
-        if outlook.rungs.iter().all(fits) && !shared.is_watching(*slot) {
+        if outlook.rungs.iter().all(fits) {
             if was_bulky {
                 work_queue.unmark_bulky(*slot, catalog);
                 // Its chain can move again. One look at the far end offers all that the pool has room for.
@@ -495,22 +507,15 @@ impl Reconciler {
         let height_of = |txid: &Txid| self.scanner.height_in_tip(txid);
         let mut outlook = Outlook::knowing(&record, height_of, cx.pool, cx.chain);
         if outlook.unknown_parents().next().is_none() {
-            self.records.shared.end_watch(slot);
             return Ok(Judged { slot, record, outlook });
         }
-        let saved = self.records.read(slot)?.confirmed_ancestors;
-        let (once_confirmed, mut sketches) = (saved.decode(), saved.sketches());
+        let once_confirmed = self.records.read(slot)?.confirmed_ancestors.decode();
         let undone_height = self.scanner.lowest_undone_height();
         let found = missing_from(&record, |txid| self.unconfirmed_tx(txid, &once_confirmed, cx));
         if !found.is_empty() {
             record = self.records.add_ancestors(slot, found, undone_height)?;
             outlook = Outlook::of(&record, cx.pool, cx.chain);
         }
-        let source = |txid: &Txid| self.unconfirmed_tx(txid, &once_confirmed, cx);
-        let distant = distant(&record, outlook.unknown_parents(), source);
-        self.records.watch(slot, &distant, undone_height);
-        sketches.extend(distant.iter().map(Sketch::of));
-        outlook.check_sketches(&sketches, cx.pool, cx.chain);
         Ok(Judged { slot, record, outlook })
     }
 
@@ -643,7 +648,7 @@ impl Reconciler {
 
     /// Tells the catalog, the courier, gossip and clients where a look has left a record.
     fn publish(&mut self, slot: RecordSlot, placement: Placement) {
-        let Placement { shown, is_pooled, refusal, is_news, was_readmitted } = placement;
+        let Placement { shown, is_pooled, refusal, missing, is_news, was_readmitted } = placement;
         let Records { catalog, cache, .. } = &mut self.records;
         let (old, state) = (catalog[slot], if is_pooled { State::Pooled } else { State::Waiting });
         let is_under_floor = refusal.as_ref().is_some_and(|it| it.reason == Reason::MempoolMinFee);
@@ -663,7 +668,9 @@ impl Reconciler {
         if is_back || was_readmitted {
             self.emit(slot, &shown.record, EventKind::Restored);
         }
-        if let Some(refusal) = refusal.filter(|_| !is_pooled) {
+        if let Some(missing) = missing {
+            self.tell_of_missing(slot, &shown.record, missing);
+        } else if let Some(refusal) = refusal.filter(|_| !is_pooled) {
             self.tell_of_refusal(slot, &shown.record, refusal);
         }
     }

@@ -150,12 +150,6 @@ impl Records {
         Ok(record)
     }
 
-    /// Keeps the ancestors that a record has no room for, so that a conflict of one is found.
-    pub(super) fn watch(&mut self, slot: RecordSlot, distant: &[Tx], undone_height: Option<u32>) {
-        self.note_taken_from(undone_height.filter(|_| !distant.is_empty()));
-        self.shared.watch(slot, distant, &mut self.store);
-    }
-
     /// Makes an imported record borrow its ancestors if they are large, as it did where it came from.
     pub(super) fn share_ancestors(&mut self, slot: RecordSlot, record: &Record) {
         let bytes: usize = record.ancestors.iter().map(|tx| tx.bytes().len()).sum();

@@ -21,17 +21,12 @@ use super::record::Record;
 
 /// How long an imported ancestor waits for the records that follow it.
 const WAIT_FOR_RECORDS: Duration = Duration::from_secs(600);
-/// Each watch of a record on a distant ancestor takes a word of memory, and a stranger can pay many wallets.
-const MAX_WATCHES: usize = 4 << 20;
 
 /// The shared ancestors. All are on the disk and in memory.
 #[derive(Debug)]
 pub(super) struct SharedAncestors {
     kept: Arc<BTreeMap<Txid, Kept>>,
     loans: BTreeMap<RecordSlot, Vec<Tx>>,
-    /// The [distant](super::ancestors::distant) ancestors of records. They are kept like loans, but not offered.
-    watched: BTreeMap<RecordSlot, Vec<Tx>>,
-    watches: usize,
     unborrowed: BTreeSet<Txid>,
     /// Until then records that will borrow those may be on their way.
     no_sweep_before: Moment,
@@ -57,8 +52,6 @@ impl SharedAncestors {
         Self {
             kept,
             loans,
-            watched: BTreeMap::new(),
-            watches: 0,
             unborrowed,
             no_sweep_before: Moment::START,
             next_key: FIRST_SHARED_KEY,
@@ -125,36 +118,14 @@ impl SharedAncestors {
         true
     }
 
-    /// Keeps `txs` in the place of those that a record watched. They leave half of the room to loans.
-    pub(super) fn watch(&mut self, slot: RecordSlot, txs: &[Tx], store: &mut Store) {
-        if self.watched.get(&slot).map_or(&[][..], Vec::as_slice) == txs {
-            return;
-        }
-        self.end_watch(slot);
-        for tx in txs.iter().take(MAX_WATCHES - self.watches) {
-            if self.bytes + u64::from(tx.size()) <= self.max_bytes / 2 {
-                self.keep(tx, store);
-            }
-            let Some(tx) = self.borrow(&tx.txid()) else { continue };
-            self.watched.entry(slot).or_default().push(tx);
-            self.watches += 1;
-        }
-    }
-
-    pub(super) fn is_watching(&self, slot: RecordSlot) -> bool {
-        self.watched.contains_key(&slot)
-    }
-
     pub(super) fn end_loans(&mut self, slot: RecordSlot) {
-        let loans = self.loans.remove(&slot).unwrap_or_default();
-        self.give_back(&loans);
-        self.end_watch(slot);
-    }
-
-    pub(super) fn end_watch(&mut self, slot: RecordSlot) {
-        let watched = self.watched.remove(&slot).unwrap_or_default();
-        self.watches -= watched.len();
-        self.give_back(&watched);
+        for txid in self.loans.remove(&slot).iter().flatten().map(Tx::txid) {
+            let kept = Arc::make_mut(&mut self.kept).get_mut(&txid).expect("what is lent is kept");
+            kept.borrowers -= 1;
+            if kept.borrowers == 0 {
+                self.unborrowed.insert(txid);
+            }
+        }
     }
 
     fn borrow(&mut self, txid: &Txid) -> Option<Tx> {
@@ -162,16 +133,6 @@ impl SharedAncestors {
         kept.borrowers += 1;
         self.unborrowed.remove(txid);
         Some(kept.tx.clone())
-    }
-
-    fn give_back(&mut self, txs: &[Tx]) {
-        for txid in txs.iter().map(Tx::txid) {
-            let kept = Arc::make_mut(&mut self.kept).get_mut(&txid).expect("what is lent is kept");
-            kept.borrowers -= 1;
-            if kept.borrowers == 0 {
-                self.unborrowed.insert(txid);
-            }
-        }
     }
 
     /// Deletes what nobody borrows. Every record must have had a look since it was loaded or repeated.

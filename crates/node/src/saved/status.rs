@@ -9,7 +9,7 @@ use ferro_relay::courier::{connected_parts, heavier_twin};
 use ferro_wire::NodeId;
 use ferro_wire::courier::ParcelId;
 
-use super::catalog::{Entry, State};
+use super::catalog::{Entry, State, Told};
 use super::context::Context;
 use super::fate::RungOutlook;
 use super::order::Stamp;
@@ -29,8 +29,10 @@ pub struct PackageStatus {
     pub stamp: Stamp,
     /// Those of its last member to confirm, or 0 unless all have.
     pub confirmations: u32,
-    /// While it is waiting: what this node's pool says to it now, with the quote.
+    /// While it is waiting or unknown: what this node's pool says to it now, with the quote.
     pub refusal: Option<Refusal>,
+    /// While it is unknown: an ancestor that is in neither the chain, the pool nor the record.
+    pub missing: Option<Txid>,
     /// What the builders say.
     pub builders: Builders,
 }
@@ -49,13 +51,15 @@ pub struct Builders {
     pub refusing: Vec<(NodeId, Refusal)>,
 }
 
-/// The four states of the specification.
+/// The states of the specification.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PackageState {
     /// What is unconfirmed of it is in this node's pool.
     Pooled,
     /// It was displaced or evicted, or is not yet valid again.
     Waiting,
+    /// It is waiting or conflicted. The node lacks the ancestor that would tell which.
+    Unknown,
     /// All of it is in the chain.
     Confirmed,
     /// A conflict of it, or of an ancestor, is in the chain.
@@ -64,20 +68,28 @@ pub enum PackageState {
 
 impl PackageState {
     /// Every state.
-    pub const ALL: [Self; 4] = [Self::Pooled, Self::Waiting, Self::Confirmed, Self::Conflicted];
+    pub const ALL: [Self; 5] =
+        [Self::Pooled, Self::Waiting, Self::Unknown, Self::Confirmed, Self::Conflicted];
 
     /// Its name in the specification.
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Pooled => "pooled",
             Self::Waiting => "waiting",
+            Self::Unknown => "unknown",
             Self::Confirmed => "confirmed",
             Self::Conflicted => "conflicted",
         }
     }
 
-    pub(super) fn of(state: State) -> Self {
+    /// What the last look made of a record.
+    pub(super) fn of(entry: &Entry) -> Self {
+        Self::from_parts(entry.state, entry.told == Told::Unknown)
+    }
+
+    fn from_parts(state: State, lacks_ancestor: bool) -> Self {
         match state {
+            State::Unjudged | State::Waiting if lacks_ancestor => Self::Unknown,
             State::Unjudged | State::Waiting => Self::Waiting,
             State::Pooled => Self::Pooled,
             State::Confirmed { .. } => Self::Confirmed,
@@ -106,9 +118,10 @@ pub(super) fn status(
 ) -> Result<Option<LocalStatus>, StorageError> {
     let Some(judged) = latest(reconciler, txid, cx)? else { return Ok(None) };
     let (slot, record) = (judged.slot, judged.record.clone());
-    let (mut refusal, mut own_refusal) = (None, None);
+    let (mut refusal, mut own_refusal, mut missing) = (None, None, None);
     let mut state = reconciler.records.catalog[slot].state;
     if state.settled_height().is_none() {
+        missing = judged.outlook.missing_ancestor();
         let rungs: Vec<_> = judged.outlook.rungs.iter().map(|it| it.unconfirmed.clone()).collect();
         // A ladder must not be found on a rung that the tip rules out. Any other record that is out
         // keeps its turn, or asking would put it ahead of better ones.
@@ -121,14 +134,15 @@ pub(super) fn status(
         refusal = (state == State::Waiting).then(|| why_out(txs, record.is_verified, cx)).flatten();
         own_refusal = refusal.clone().or_else(|| Some(heavier_twin(txs, cx.pool)?.1));
         // A block may overtake the record's turn, so listeners hear now what this client is shown.
-        match &refusal {
-            Some(refusal) => reconciler.tell_of_refusal(slot, &record, refusal.clone()),
-            None if state == State::Waiting => reconciler.tell_of_delay(slot, &record),
-            None => {}
+        match (missing, &refusal) {
+            (Some(missing), _) => reconciler.tell_of_missing(slot, &record, missing),
+            (_, Some(refusal)) => reconciler.tell_of_refusal(slot, &record, refusal.clone()),
+            _ if state == State::Waiting => reconciler.tell_of_delay(slot, &record),
+            _ => {}
         }
     }
     let status = PackageStatus {
-        state: PackageState::of(state),
+        state: PackageState::from_parts(state, missing.is_some()),
         txids: record.txids(reconciler.ladders.shown(slot)).collect(),
         stamp: record.stamp,
         confirmations: match state {
@@ -136,6 +150,7 @@ pub(super) fn status(
             _ => 0,
         },
         refusal,
+        missing,
         builders: Builders { asked: record.kind().is_by_courier(), ..Builders::default() },
     };
     let parcel = reconciler.records.cache.parcel(slot).filter(|_| status.builders.asked);

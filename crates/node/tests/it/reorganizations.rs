@@ -263,11 +263,6 @@ fn a_kill_just_after_a_block_does_not_hide_the_conflict_of_an_ancestor_in_it() {
 }
 
 #[test]
-#[should_panic(expected = "known bug conflict-of-a-distant-ancestor-goes-unseen")]
-fn a_kill_while_the_disk_is_far_behind_does_not_hide_it_either() {
-    assert_eq!(
-        state_after_a_kill(Duration::from_secs(60)),
-        PackageState::Conflicted,
-        "known bug conflict-of-a-distant-ancestor-goes-unseen"
-    );
+fn a_kill_while_the_disk_is_far_behind_leaves_its_state_unknown() {
+    assert_eq!(state_after_a_kill(Duration::from_secs(60)), PackageState::Unknown);
 }

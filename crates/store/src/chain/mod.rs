@@ -10,7 +10,7 @@
 //!   It is a few immutable [`run`]s of 16-byte entries, each searched with one read. A commit adds
 //!   a run, and [`merge`] joins them in the background.
 //! - [`body`] keeps the rest of each block in a file of its own, so every byte is written once, and
-//!   pruning deletes a file. If that was young, its [`spends`] stay for a while.
+//!   pruning deletes a file.
 //! - [`log`] has one record for each commit: its headers, and which of the above count. It is
 //!   written last, so it makes the commit atomic.
 //!
@@ -35,7 +35,6 @@ mod run;
 mod salt;
 mod salvage;
 mod secret;
-mod spends;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -81,7 +80,6 @@ pub struct DiskChainStore {
     index: RwLock<Arc<Index>>,
     /// The blocks opened since the last commit, which may prune them. Oldest first.
     bodies: Mutex<VecDeque<Arc<OpenBody>>>,
-    spends: spends::Spends,
     writer: Mutex<Writer>,
     size_bytes: AtomicU64,
     /// Whether the files are those of a chain that is only being kept.
@@ -127,7 +125,6 @@ impl DiskChainStore {
             path: path.to_owned(),
             index: RwLock::new(writer.index()),
             bodies: Mutex::default(),
-            spends: Default::default(),
             size_bytes: AtomicU64::new(writer.size_bytes()),
             hides_files: AtomicBool::new(writer.may_be_only_copy),
             writer: Mutex::new(writer),
@@ -296,22 +293,12 @@ impl ChainStore for DiskChainStore {
         self.damage().map_or(Ok(()), Err)?;
         writer.commit(commit).map_err(|fault| self.report(fault))?;
         self.publish(&writer);
-        self.spends.write_again(&self.path);
         self.damage().map_or(Ok(()), Err)
-    }
-
-    fn keep_spends(&self, height: u32, hash: &BlockHash, txs: Vec<Vec<OutPoint>>) {
-        self.spends.keep(&self.path, height, hash, txs);
-    }
-
-    fn spends(&self, hash: &BlockHash, place: TxLocation) -> Option<Vec<OutPoint>> {
-        self.spends.read(&self.path, hash, place)
     }
 
     fn make_room(&self, pruned: &[BlockHash]) {
         writer::remove_files(&self.path, pruned.iter().map(Body::name));
         self.close_bodies();
-        self.spends.write_again(&self.path);
     }
 
     fn damage(&self) -> Option<StoreError> {

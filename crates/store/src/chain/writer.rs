@@ -339,7 +339,8 @@ fn survey(dir: &Path) -> Result<BTreeMap<String, u64>, Fault> {
     for entry in fs::read_dir(dir)? {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();
-        if name.ends_with(".block") || name.ends_with(".run") {
+        // No commit names the `.spends` files of 070efa2, so they are cleared away.
+        if [".block", ".run", ".spends"].iter().any(|ending| name.ends_with(ending)) {
             found.insert(name, entry.metadata()?.len());
         }
     }

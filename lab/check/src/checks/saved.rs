@@ -65,6 +65,7 @@ fn untrue_status(history: &History, at: &Branch, txid: &Txid, status: &Status) -
             State::Confirmed => confirmed > 0 && status.confirmations == i64::from(confirmed),
             State::Conflicted => conflicted > 0,
             State::Pooled | State::Waiting => confirmed == 0 && conflicted == 0,
+            State::Unknown => confirmed == 0,
         };
     (!is_true).then(|| {
         format!("{txid} is confirmed {confirmed} and conflicted {conflicted} deep, not {status:?}")

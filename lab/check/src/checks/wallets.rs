@@ -139,6 +139,7 @@ fn implies(notice: Notice, state: Option<State>) -> bool {
     match notice {
         Notice::Saved | Notice::Restored => state == Some(State::Pooled),
         Notice::Displaced | Notice::Waiting => state == Some(State::Waiting),
+        Notice::Unknown => state == Some(State::Unknown),
         Notice::Revived | Notice::Climbed => state.is_some_and(State::is_open),
         Notice::Confirmed => state == Some(State::Confirmed),
         Notice::Conflicted => state == Some(State::Conflicted),

@@ -57,6 +57,8 @@ pub(super) async fn show(
 /// Finds one more than a page, which tells whether there is another.
 async fn list(backend: &Backend, wanted: &Wanted) -> Result<Vec<Listed>, RpcError> {
     let states = match wanted.state.as_deref().filter(|_| wanted.txid.is_none()) {
+        // The page counts these together, as the metrics do.
+        Some("waiting") => vec![Some(PackageState::Waiting), Some(PackageState::Unknown)],
         Some(name) => vec![Some(package_state(name)?)],
         None => PackageState::ALL.map(Some).into(),
     };

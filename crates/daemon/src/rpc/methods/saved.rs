@@ -22,10 +22,12 @@ pub(super) const METHODS: &[Method] = &[
         about: "Tells where the latest saved package that holds a transaction stands, here and at \
                 the builders. Error -5 if there is none.",
         params: &[TXID],
-        result: "`{state, txids, stamp, confirmations, refusal?, builders: {asked, total, holding, \
-                 refusing: [{builder, refusal}]}}`. `state` is `pooled`, `waiting`, `confirmed` or \
-                 `conflicted`. A waiting package has this node's `refusal`, with a fresh quote. \
-                 `asked` is false if it went by gossip alone, and `holding` then says nothing.",
+        result: "`{state, txids, stamp, confirmations, refusal?, missing?, builders: {asked, total, \
+                 holding, refusing: [{builder, refusal}]}}`. `state` is `pooled`, `waiting`, \
+                 `unknown`, `confirmed` or `conflicted`. A waiting package has this node's \
+                 `refusal`, with a fresh quote. An unknown one is waiting or conflicted: `missing` is \
+                 the txid of an ancestor that the node would need to tell which. `asked` is false if \
+                 it went by gossip alone, and `holding` then says nothing.",
         plan: getpackagestatus,
     },
     Method {
@@ -79,6 +81,7 @@ pub(in crate::rpc) struct Status {
     stamp: u64,
     confirmations: u32,
     refusal: Option<Refusal>,
+    missing: Option<Id>,
     builders: Builders,
 }
 
@@ -108,6 +111,7 @@ impl From<&PackageStatus> for Status {
             stamp: status.stamp.0,
             confirmations: status.confirmations,
             refusal: status.refusal.as_ref().map(Refusal::from),
+            missing: status.missing.map(Id::from),
             builders: Builders {
                 asked: status.builders.asked,
                 total: status.builders.total,

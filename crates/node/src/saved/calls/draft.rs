@@ -357,6 +357,6 @@ fn has_verified(record: &Record, txs: &[Tx]) -> bool {
 }
 
 fn body_of(record: Record, cx: &Context<'_>) -> (Body, bool) {
-    let (whole, sketches, is_partial) = recently_confirmed(&record, cx.chain);
-    (Body::new(record, EncodedTxs::new(&whole, &sketches)), is_partial)
+    let (whole, is_partial) = recently_confirmed(&record, cx.chain);
+    (Body::new(record, EncodedTxs::new(&whole)), is_partial)
 }

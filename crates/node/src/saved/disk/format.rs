@@ -4,13 +4,11 @@
 //! `2 × serial`. That is rewritten only to add ancestors. What changes more often, and cannot be
 //! learned again from the chain, is in a small [`Note`] under the next key.
 
-use ferro_chain::{BlockHash, ChainView, OutPoint, Tx};
+use ferro_chain::{BlockHash, ChainView, Tx};
 use ferro_wire::courier::Priority;
 use ferro_wire::{Reader, WireError, Writer};
 
 use super::progress::{Progress, read_block, write_block};
-use crate::saved::ancestors::Sketch;
-use crate::saved::limits::MAX_SKETCHES;
 use crate::saved::order::{Order, Stamp};
 use crate::saved::record::{MAX_RUNGS, Record, Rung, Terms};
 
@@ -24,7 +22,7 @@ pub(in crate::saved) const FIRST_SHARED_KEY: u64 = 1 << 63;
 pub(in crate::saved) const CENSUS_KEY: u64 = u64::MAX;
 /// More members than a package may have, and few enough to count in a byte.
 const MAX_MEMBERS: usize = 255;
-/// Comes before sketches. No transaction starts with it, since none has such a version.
+/// Comes before the list of spent coins that version 6 may have. No transaction starts with it, since none has such a version.
 const SKETCHES_FOLLOW: u8 = 0;
 
 /// Numbers the records of one node, in the order of their writes.
@@ -44,7 +42,7 @@ pub(in crate::saved) struct Body {
     pub ends: Vec<Serial>,
 }
 
-/// Any [`Sketch`]es, and then transactions, one after another.
+/// Transactions, one after another.
 #[derive(Clone, Debug, Default)]
 pub(in crate::saved) struct EncodedTxs(pub Vec<u8>);
 
@@ -128,13 +126,8 @@ impl Body {
 }
 
 impl EncodedTxs {
-    pub fn new(txs: &[Tx], sketches: &[Sketch]) -> Self {
+    pub fn new(txs: &[Tx]) -> Self {
         let mut bytes = Vec::new();
-        if !sketches.is_empty() {
-            bytes.u8(SKETCHES_FOLLOW).list(sketches, |bytes, Sketch { txid, coins }| {
-                bytes.txid(txid).list(coins, |bytes, coin| bytes.txid(&coin.txid).u32(coin.vout))
-            });
-        }
         txs.iter().for_each(|tx| bytes.extend_from_slice(tx.bytes()));
         Self(bytes)
     }
@@ -147,25 +140,20 @@ impl EncodedTxs {
 
     /// As many transactions as can be decoded.
     pub fn decode(&self) -> Vec<Tx> {
-        let (_, mut reader) = self.split();
+        let mut reader = self.after_sketches();
         std::iter::from_fn(|| reader.tx().ok()).collect()
     }
 
-    pub fn sketches(&self) -> Vec<Sketch> {
-        self.split().0
-    }
-
-    /// The sketches, and what follows them.
-    fn split(&self) -> (Vec<Sketch>, Reader<'_>) {
+    /// Each sketch is a txid, and the coins that its transaction spends.
+    fn after_sketches(&self) -> Reader<'_> {
         let Some(rest) = self.0.strip_prefix(&[SKETCHES_FOLLOW]) else {
-            return (Vec::new(), Reader::new(&self.0));
+            return Reader::new(&self.0);
         };
-        let coin = |it: &mut Reader<'_>| Ok(OutPoint::new(it.txid()?, it.u32()?));
-        let sketch = |it: &mut Reader<'_>| {
-            Ok(Sketch { txid: it.txid()?, coins: it.list(usize::MAX, coin)? })
-        };
+        let coin = |reader: &mut Reader<'_>| reader.txid().and_then(|_| reader.u32());
         let mut reader = Reader::new(rest);
-        (reader.list(MAX_SKETCHES, sketch).unwrap_or_default(), reader)
+        _ = reader
+            .list(usize::MAX, |reader| reader.txid().and_then(|_| reader.list(usize::MAX, coin)));
+        reader
     }
 }
 

@@ -122,5 +122,5 @@ pub(in crate::saved) fn convert(old: &[OldRecord]) -> (Body, Note) {
     let (rung, conflict) = (shown as u8, old[shown].conflict);
     let progress = Progress { shown: rung, least: rung, counted_height, ..Progress::default() };
     let note = Note { conflict, progress, ..Note::default() };
-    (Body::new(record, EncodedTxs::new(&confirmed, &[])), note)
+    (Body::new(record, EncodedTxs::new(&confirmed)), note)
 }

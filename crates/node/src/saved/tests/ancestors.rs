@@ -1,7 +1,7 @@
 //! Ancestors that a reorganization takes out of the chain.
 
 use super::*;
-use crate::saved::PackageState::{Confirmed, Conflicted, Waiting};
+use crate::saved::PackageState::{Confirmed, Conflicted, Unknown, Waiting};
 use crate::{Ancestor, ImportOutcome, LadderSubmission, Query};
 
 /// Large transactions, and after them one that spends them all and pays this many wallets.
@@ -93,7 +93,7 @@ fn a_record_with_many_parents_is_conflicted_although_the_chain_was_lost() {
 }
 
 #[test]
-fn the_conflict_of_a_large_ancestor_comes_and_goes_although_the_chain_was_lost() {
+fn a_record_that_lacks_a_large_ancestor_is_unknown_until_that_confirms() {
     let funding = spend(&[coin(0)], 500).build();
     let commitment = spend(&[Utxo::of(&funding, 0), coin(1)], 50_000).pad(42_000).build();
     let claim = spend(&[Utxo::of(&commitment, 0)], 1_000).build();
@@ -104,15 +104,18 @@ fn the_conflict_of_a_large_ancestor_comes_and_goes_although_the_chain_was_lost()
         let mut rig = restored_from(&first);
         assert_eq!(rig.saved.stats().waiting, 1);
         rig.mine(&[&spend(&[contested], 900).build()]);
-        assert_eq!((rig.saved.stats().conflicted, rig.state(&claim)), (1, Some(Conflicted)));
+        assert_eq!(rig.list(Query::default(), 1)[0].state, Some(Unknown));
+        let status = rig.with(|saved, cx| saved.status(claim.txid(), cx)).unwrap().unwrap().status;
+        assert_eq!((status.state, status.missing), (Unknown, Some(commitment.txid())));
         rig.reorganize(1, &[vec![funding.clone()], vec![commitment.clone()]]);
         rig.settle();
         assert!(rig.pool.contains(&claim.txid()));
+        assert!(rig.story().ends_with(&["unknown", "restored"]));
     }
 }
 
 #[test]
-fn sketches_leave_a_record_small_enough_to_be_imported() {
+fn large_confirmed_ancestors_leave_a_record_small_enough_to_be_imported() {
     let inputs = |at: u32| Vec::from_iter((0..454).map(|it| coin(1_000 * at + it)));
     let mut parents = Vec::from_iter((1..4).map(|at| spend(&inputs(at), 90_000).build()));
     parents.push(spend(&[coin(0)], 500).build());
@@ -126,10 +129,48 @@ fn sketches_leave_a_record_small_enough_to_be_imported() {
 }
 
 #[test]
-#[should_panic(expected = "known bug conflict-of-a-distant-ancestor-goes-unseen")]
-fn a_record_with_a_deep_parent_is_conflicted_although_the_chain_was_lost() {
-    let state = state_after_losing_the_chain(vec![spend(&[coin(0)], 500).build()], 7);
-    assert_eq!(state, Some(Conflicted), "known bug conflict-of-a-distant-ancestor-goes-unseen");
+fn a_record_with_a_deep_parent_is_unknown_once_the_chain_was_lost() {
+    let state = |depth| state_after_losing_the_chain(vec![spend(&[coin(0)], 500).build()], depth);
+    assert_eq!([6, 7].map(state), [Some(Conflicted), Some(Unknown)]);
+}
+
+#[test]
+fn a_record_is_offered_as_soon_as_its_missing_ancestor_is_pooled() {
+    let parent = spend(&[coin(0)], 500).build();
+    let child = spend(&[Utxo::of(&parent, 0)], 1_000).build();
+    let mut first = Rig::new(Limits::default());
+    first.mine(&[&parent]);
+    (0..6).for_each(|_| first.mine(&[]));
+    first.submit(&[&child]).unwrap();
+    let mut rig = restored_from(&first);
+    assert_eq!(rig.state(&child), Some(Unknown));
+    assert!(rig.relay(&[&parent]));
+    rig.settle();
+    assert!(rig.pool.contains(&child.txid()));
+
+    // It has kept the parent, and so it can tell from now on.
+    assert!(rig.relay(&[&spend(&[coin(0), coin(1)], 90_000).build()]));
+    rig.settle();
+    assert_eq!(rig.state(&child), Some(Waiting));
+}
+
+#[test]
+fn a_ladder_is_unknown_only_if_every_open_rung_lacks_an_ancestor() {
+    let funding = spend(&[coin(1)], 500).build();
+    let parent = spend(&[coin(0)], 200).build();
+    let cheap = spend(&[Utxo::of(&parent, 0), coin(2)], 2_000).build();
+    let dear = spend(&[Utxo::of(&parent, 0), Utxo::of(&funding, 0)], 9_000).build();
+    let mut first = Rig::new(Limits::default());
+    first.mine(&[&funding]);
+    (0..6).for_each(|_| first.mine(&[]));
+    let (parents, children) = (vec![parent.clone()], vec![cheap, dear]);
+    first.call(Request::Ladder(LadderSubmission { parents, children, deadline_height: 1_000 }));
+    first.settle();
+    let mut rig = restored_from(&first);
+    assert!(rig.relay(&[&spend(&[coin(2), coin(3)], 90_000).build()]));
+    assert_eq!(rig.state(&parent), Some(Waiting));
+    rig.mine(&[&spend(&[coin(2)], 900).build()]);
+    assert_eq!(rig.state(&parent), Some(Unknown));
 }
 
 #[test]
@@ -229,13 +270,13 @@ fn undo_wide_family(rig: &mut Rig, branch: Vec<Tx>) -> (Vec<Tx>, Tx) {
 }
 
 #[test]
-fn the_conflict_of_an_ancestor_that_a_record_has_no_room_for_comes_and_goes() {
+fn a_record_with_no_room_for_a_conflicted_ancestor_is_unknown_until_that_confirms() {
     let mut rig = Rig::new(Limits::default());
     let (deposits, sweep) = undo_wide_family(&mut rig, vec![spend(&[coin(599)], 900).build()]);
-    assert_eq!(rig.saved.stats().conflicted, 1);
+    assert_eq!(rig.state(&sweep), Some(Unknown));
     rig.restart();
     rig.settle();
-    assert_eq!(rig.state(&sweep), Some(Conflicted));
+    assert_eq!(rig.state(&sweep), Some(Unknown));
     rig.reorganize(2, &[deposits, vec![], vec![]]);
     rig.settle();
     assert!(rig.pool.contains(&sweep.txid()));
@@ -243,20 +284,20 @@ fn the_conflict_of_an_ancestor_that_a_record_has_no_room_for_comes_and_goes() {
 }
 
 #[test]
-fn such_a_conflict_is_found_in_a_later_block_after_a_restart() {
+fn such_a_record_names_the_last_ancestor_that_it_lacks_and_can_be_abandoned() {
     let mut rig = Rig::new(Limits::default());
     let (deposits, sweep) = undo_wide_family(&mut rig, vec![]);
     rig.restart();
     rig.mine(&Vec::from_iter(&deposits[..599]));
-    assert_eq!(rig.state(&sweep), Some(Waiting));
     rig.mine(&[&spend(&[coin(599)], 900).build()]);
-    assert_eq!(rig.saved.stats().conflicted, 1);
-    (0..144).for_each(|_| rig.mine(&[]));
-    assert!(rig.is_disk_empty());
+    let status = rig.with(|saved, cx| saved.status(sweep.txid(), cx)).unwrap().unwrap().status;
+    assert_eq!((status.state, status.missing), (Unknown, Some(deposits[599].txid())));
+    rig.answer(Request::Abandon(sweep.txid()), None);
+    assert_eq!((rig.state(&sweep), rig.saved.stats().open_bytes), (None, 0));
 }
 
 #[test]
-fn a_tall_ladder_sees_the_conflict_of_as_distant_an_ancestor_as_a_package_does() {
+fn a_tall_ladder_is_not_said_to_wait_for_a_distant_ancestor_that_has_lost() {
     let (mut rig, mut chain) = (Rig::new(Limits::default()), Vec::<Tx>::new());
     for at in 0..600 {
         let change = chain.last().map_or(coin(1), |tx| Utxo::of(tx, 0));
@@ -271,7 +312,7 @@ fn a_tall_ladder_sees_the_conflict_of_as_distant_an_ancestor_as_a_package_does()
     rig.settle();
     rig.reorganize(1, &[vec![spend(&[coin(1)], 900).build()], vec![]]);
     rig.settle();
-    assert_eq!(rig.state(&parent), Some(Conflicted));
+    assert_eq!(rig.state(&parent), Some(Unknown));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::io::{self, ErrorKind};
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{Block, MemoryStore, Script, genesis_outpoint};
+use ferro_chain::{MemoryStore, Script};
 use tempfile::TempDir;
 
 use super::*;
@@ -223,78 +223,6 @@ fn runs_stay_few_and_pruned_blocks_go() {
     assert!(runs.len() <= 10, "{runs:?}");
     assert_eq!(others.len(), 2 + fixture.history.unpruned_blocks());
     fixture.check();
-}
-
-#[test]
-fn spends_read_as_they_were_kept_or_not_at_all() {
-    let (fixture, hash) = (Fixture::new(1, 1), Block::genesis().hash());
-    let coins = |count| Vec::from_iter((0..count).map(|at| genesis_outpoint(at * 40_000)));
-    let txs = [1, 3, 2].map(coins);
-    let read = |store: &DiskChainStore, hash: &BlockHash, height| {
-        [0, 1, 2, 3].map(|index| store.spends(hash, TxLocation { height, index }))
-    };
-    fixture.store.keep_spends(5, &hash, txs.to_vec());
-    let (fixture, kept) = (fixture.reopen(), [0, 1, 2, 3].map(|at| txs.get(at).cloned()));
-    assert_eq!(read(&fixture.store, &hash, 5), kept);
-    assert_eq!(
-        read(&fixture.store, &fixture.history.commits()[0].tip, 5),
-        [None, None, None, None]
-    );
-
-    let path = fixture.dir.path().join("1.spends");
-    let bytes = fs::read(&path).unwrap();
-    for (at, is_cut) in (0..bytes.len()).flat_map(|at| [(at, false), (at, true)]) {
-        let mut spoiled = bytes.clone();
-        if is_cut {
-            spoiled.truncate(at)
-        } else {
-            spoiled[at] ^= 0x84
-        }
-        fs::write(&path, spoiled).unwrap();
-        let got = read(&fixture.store, &hash, 5);
-        assert!(got != kept && got.iter().zip(&kept).all(|(got, it)| got.is_none() || got == it));
-    }
-    assert_eq!(fixture.store.damage(), None);
-}
-
-#[test]
-fn spends_that_the_disk_refuses_are_known_meanwhile_and_written_when_it_has_room() {
-    let (hash, place) = (Block::genesis().hash(), TxLocation { height: 5, index: 1 });
-    let txs = vec![Vec::new(), vec![genesis_outpoint(7)]];
-    for (step, is_committed) in (0..4).flat_map(|step| [(step, false), (step, true)]) {
-        let mut fixture = Fixture::new(1, 1);
-        FAULT_PLAN.set((step, u32::MAX));
-        fixture.store.keep_spends(5, &hash, txs.clone());
-        fixture.store.make_room(&[]);
-        assert_eq!(fixture.store.spends(&hash, place).as_ref(), txs.last());
-        FAULT_PLAN.set((0, 0));
-        if is_committed {
-            fixture.advance()
-        } else {
-            fixture.store.make_room(&[])
-        }
-
-        // A commit that is tried again keeps them again.
-        FAULT_PLAN.set((step, u32::MAX));
-        fixture.store.keep_spends(5, &hash, txs.clone());
-        FAULT_PLAN.set((0, 0));
-        assert_eq!(fixture.reopen().store.spends(&hash, place).as_ref(), txs.last());
-    }
-}
-
-#[test]
-fn spends_that_an_earlier_run_left_are_synced_or_else_written_again() {
-    let (hash, place) = (Block::genesis().hash(), TxLocation { height: 5, index: 0 });
-    let (fixture, txs) = (Fixture::new(1, 1), vec![vec![genesis_outpoint(7)]]);
-    fixture.store.keep_spends(5, &hash, txs.clone());
-    let mut fixture = fixture.reopen();
-    FAULT_PLAN.set((0, 1));
-    fixture.store.keep_spends(5, &hash, txs.clone());
-    assert_eq!(FAULT_PLAN.get(), (0, 0), "no sync was tried");
-    // What the sync did not get to the disk is lost.
-    fs::write(fixture.dir.path().join("1.spends"), []).unwrap();
-    fixture.advance();
-    assert_eq!(fixture.reopen().store.spends(&hash, place).as_ref(), txs.last());
 }
 
 /// The files are two commits of this history, from when each record and each body stood alone.

@@ -1,7 +1,7 @@
 //! Every change of a record's state is told to those who listen.
 
 use ferro_chain::Tx;
-use ferro_node::PackageState::{Confirmed, Conflicted, Pooled, Waiting};
+use ferro_node::PackageState::{Confirmed, Conflicted, Pooled, Unknown, Waiting};
 
 use super::Violation;
 use crate::model::catalog::conflict;
@@ -53,6 +53,7 @@ impl History {
             (Confirmed | Conflicted, Waiting) => [&["revived"], &["waiting", "displaced"]],
             (_, Waiting) if self.has_met_rival(record) => [&["displaced by"], &[]],
             (_, Waiting) => [&["displaced", "waiting"], &[]],
+            (_, Unknown) => [&["unknown"], &[]],
             (_, Pooled) => [&["restored", "climbed", "revived"], &[]],
         }
     }

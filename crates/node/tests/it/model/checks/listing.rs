@@ -172,7 +172,7 @@ impl History {
     ) -> Result<(), Violation> {
         let state = record.state(self.node().pool());
         match said {
-            Some(PackageState::Waiting) if record.has_lost_ancestor() => Ok(()),
+            Some(PackageState::Unknown) if record.has_lost_ancestor() => Ok(()),
             Some(said) if said != state => {
                 let kind = format!("a {} record is said to be {}", state.as_str(), said.as_str());
                 Err(self.violation(kind, record, ""))

@@ -76,7 +76,9 @@ impl History {
         };
         if status.confirmations == confirmations
             && !(status.builders.asked && record.is_payment)
-            && status.refusal.is_some() == (status.state == PackageState::Waiting)
+            && status.refusal.is_some()
+                == matches!(status.state, PackageState::Waiting | PackageState::Unknown)
+            && status.missing.is_some() == (status.state == PackageState::Unknown)
         {
             return Ok(());
         }
