@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use cpu_time::ProcessTime;
 use ferro_transport::Latency;
+use ferro_wire::NodeId;
 use futures::StreamExt;
 use libp2p::core::ConnectedPoint;
 use libp2p::core::upgrade::Version;
@@ -20,7 +21,6 @@ use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::time::{Instant, sleep_until};
-use ferro_wire::{NodeId};
 
 use crate::socket::{self, Meter};
 use crate::{Args, WARM_UP};
