@@ -9,7 +9,7 @@ use bitcoin::address::NetworkUnchecked;
 use bitcoin::hex::DisplayHex;
 use bitcoin::{Address, Amount, Denomination, Network, OutPoint};
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{COIN_SAT, Script, Tx};
+use ferro_chain::{COIN_SAT, Script, ScriptKind, Tx};
 use ferro_rpc::client::Client;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -41,6 +41,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let node = Client::new(&url, &credentials.load()?)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let script = Script::new(address.script_pubkey().as_bytes());
+    if script.kind() == ScriptKind::Other {
+        eprintln!("warning: this chain cannot spend from that kind of address");
+    }
     let payment = runtime.block_on(pay(&node, script, args.amount.to_sat())).context(url)?;
     // The change comes first.
     println!("{}", OutPoint::new(payment.txid(), 1));
@@ -53,12 +56,19 @@ async fn pay(node: &Client, script: Script, amount_sat: u64) -> anyhow::Result<T
     for _ in 0..(amount_sat + COIN_SAT / 2).div_ceil(COIN_SAT) {
         coins.push(unspent_coin(node, &coins).await?);
     }
-    let payment = TxBuilder::new(coins).pay(amount_sat, script).ecdsa();
-    let fee_sat = next_block_sat_per_kvb(node).await? * u64::from(payment.vsize()) / 1_000 + 1;
-    ensure!(fee_sat < COIN_SAT / 4, "the fee would be {fee_sat} sat");
-    let payment = payment.fee_sat(fee_sat).build();
-    let hex = payment.bytes().to_lower_hex_string();
-    node.call::<IgnoredAny>("sendrawtransaction", (hex, NO_FEE_CAP)).await?;
+    let sat_per_kvb = next_block_sat_per_kvb(node).await?;
+    let priced = |tx: TxBuilder| {
+        let fee_sat = sat_per_kvb * u64::from(tx.vsize()) / 1_000 + 1;
+        ensure!(fee_sat < COIN_SAT / 8, "the fee would be {fee_sat} sat");
+        Ok(tx.fee_sat(fee_sat).build())
+    };
+    // BDK fetches the parents of whatever pays it, and no transaction made a genesis coin.
+    let parent = priced(TxBuilder::new(coins).ecdsa())?;
+    let payment = priced(TxBuilder::new([Utxo::of(&parent, 0)]).pay(amount_sat, script).ecdsa())?;
+    for tx in [&parent, &payment] {
+        let hex = tx.bytes().to_lower_hex_string();
+        node.call::<IgnoredAny>("sendrawtransaction", (hex, NO_FEE_CAP)).await?;
+    }
     Ok(payment)
 }
 

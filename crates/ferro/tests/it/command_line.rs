@@ -73,6 +73,8 @@ fn the_faucet_pays_an_address_and_names_the_coin() {
         let printed = String::from_utf8(faucet(words).stdout).unwrap();
         let OutPoint { txid, vout } = printed.trim().parse().unwrap();
         network.mine(1);
+        let payment = network[0].call("getrawtransaction", json!([txid, 1]));
+        network[0].call("getrawtransaction", json!([payment["vin"][0]["txid"]]));
         let coin = network[0].call("gettxout", json!([txid, vout, false]));
         assert!(coin["value"] == coins && coin["scriptPubKey"]["address"] == ADDRESS, "{coin}");
     }
