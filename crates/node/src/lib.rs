@@ -21,6 +21,7 @@ mod group;
 mod links;
 mod moving;
 mod node;
+mod pool_log;
 mod pooling;
 mod prices;
 mod readiness;
@@ -39,6 +40,7 @@ pub use ferro_group::{
 };
 pub use group::GroupSettings;
 pub use node::{Disk, DiskError, Node};
+pub use pool_log::{PoolChange, PoolLog};
 pub use prices::{Confidence, estimate_feerate};
 pub use readiness::{HOLD, Unready};
 pub use return_job::ReturnJob;

@@ -23,6 +23,7 @@ use crate::building::Orders;
 use crate::clocks::Clocks;
 use crate::following::Following;
 use crate::group::Group;
+use crate::pool_log::PoolLog;
 use crate::prices::{GoingPrice, priced_blocks};
 use crate::readiness::Readiness;
 use crate::saved::{Question, Request, Saved, Sequence};
@@ -40,6 +41,7 @@ pub struct Node {
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) peers: Peers,
     pub(crate) pool: Pool,
+    pub(crate) pool_log: PoolLog,
     /// The tip that the chain and the pool are about to move to.
     pub(crate) next_tip: Option<Arc<NextTip>>,
     /// When the tip last moved, or else when the node started.
@@ -168,6 +170,7 @@ impl Node {
             going,
             readiness: Readiness::new(seeds.random(), clock.now),
             held_news: BTreeMap::new(),
+            pool_log: PoolLog::new(seeds.random()),
         };
         node.follow();
         Ok(node)

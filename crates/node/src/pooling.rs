@@ -5,7 +5,7 @@ use ferro_pool::{Bid, BidAccepted, Change, Options, Pool, Refusal};
 use ferro_relay::gossip::{Context, Gossip};
 use ferro_wire::Moment;
 
-use crate::Node;
+use crate::{Node, PoolLog};
 
 /// The linearization done in one idle turn: about half a millisecond.
 const IMPROVE_OPS: u64 = 30_000;
@@ -14,6 +14,11 @@ impl Node {
     /// The pool.
     pub fn pool(&self) -> &Pool {
         &self.pool
+    }
+
+    /// Its latest changes.
+    pub fn pool_log(&self) -> &PoolLog {
+        &self.pool_log
     }
 
     /// What the pool and the going price alone say to a package, signatures apart. Unlike
@@ -72,6 +77,7 @@ impl Node {
                 batch.iter().map(|(Change::Added { tx, .. } | Change::Removed { tx, .. })| tx);
             prefetch::touch_ids(txs);
             for change in batch {
+                self.pool_log.record(change);
                 self.gossip.handle_pool_change(change, self.clock.now);
                 self.intake.handle_pool_change(change);
                 if let Some(arrival_feed) = &mut self.arrival_feed {

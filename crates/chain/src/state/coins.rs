@@ -90,7 +90,8 @@ impl History {
         tx.outpoints().map(|outpoint| self.output(&outpoint)).collect()
     }
 
-    fn output(&self, outpoint: &OutPoint) -> Option<Coin> {
+    /// One such coin.
+    pub fn output(&self, outpoint: &OutPoint) -> Option<Coin> {
         for (height, block) in self.0.connected() {
             if let Some(position) = block.position(&outpoint.txid) {
                 return block.coin(position, outpoint.vout, height);

@@ -21,6 +21,7 @@ mod batch;
 mod coalescer;
 mod dashboard;
 mod events;
+pub mod feed;
 mod health;
 mod http;
 mod json;

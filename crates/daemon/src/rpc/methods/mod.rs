@@ -5,6 +5,7 @@ mod chain;
 mod control;
 pub(super) mod copies;
 mod fees;
+mod indexing;
 mod lookup;
 mod network;
 mod peers;
@@ -27,6 +28,7 @@ pub(super) const GROUPS: &[Group] = &[
     Group { title: "Fees", methods: fees::METHODS },
     Group { title: "Transactions and coins", methods: lookup::METHODS },
     Group { title: "The chain", methods: chain::METHODS },
+    Group { title: "Feeding an index", methods: indexing::METHODS },
     Group { title: "Building blocks", methods: building::METHODS },
     Group { title: "The network", methods: network::METHODS },
     Group { title: "Peers and bans", methods: peers::METHODS },
