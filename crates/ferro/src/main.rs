@@ -1,6 +1,7 @@
 //! The `ferro` program. Each subcommand has a file of its own, with its `Args` and its `run`.
 
 mod completions;
+mod electrum;
 mod faucet;
 mod gateway;
 #[cfg(feature = "lab")]
@@ -28,6 +29,8 @@ enum Command {
     Node(node::Args),
     /// Serve wallets from several nodes, at one address
     Gateway(gateway::Args),
+    /// Serve Electrum and Lightning wallets from a node or a gateway
+    Electrum(electrum::Args),
     /// Call a node
     Rpc(rpc::Args),
     /// Pay an address from the genesis coins, and print the new coin as TXID:VOUT
@@ -49,6 +52,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Node(args) => node::run(args),
         Command::Gateway(args) => gateway::run(args),
+        Command::Electrum(args) => electrum::run(args),
         Command::Packages(args) => packages::run(args),
         Command::Rpc(args) => rpc::run(args),
         Command::Faucet(args) => faucet::run(args),

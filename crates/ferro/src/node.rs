@@ -80,7 +80,7 @@ fn keep_freed_memory() {
 }
 
 /// A launcher stops its nodes itself. This covers its being killed outright, where Linux can.
-fn die_with(launcher_pid: i32) -> anyhow::Result<()> {
+pub fn die_with(launcher_pid: i32) -> anyhow::Result<()> {
     #[cfg(target_os = "linux")]
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     let parent = rustix::process::getppid().map(|pid| pid.as_raw_pid());

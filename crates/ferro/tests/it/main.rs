@@ -6,6 +6,7 @@ mod building;
 mod clients;
 mod command_line;
 mod dashboard;
+mod electrum;
 mod estimates;
 mod faults;
 mod free_relay;

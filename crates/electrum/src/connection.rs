@@ -1,0 +1,227 @@
+//! One client's connection: a line of JSON-RPC in, a line out.
+//!
+//! Three loops share it. One reads lines, and sends broadcasts on at once. One answers all other requests
+//! in order, and sends notifications between them. One writes. So a broadcast never waits for an earlier
+//! read, which other clients can slow down, and a client that sends a long batch before it reads is not stuck.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use ferro_rpc::envelope::{Body, Replies};
+use ferro_rpc::error::{Code, RpcError};
+use ferro_rpc::text::Budget;
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+use crate::clients::{Charge, Client};
+use crate::lanes::Lane;
+use crate::methods::{self, Call, Outcome};
+use crate::notifications::SCRIPTS_AT_ONCE;
+use crate::session::{Caller, Session};
+
+/// The largest package is 808,000 hex digits.
+const MAX_LINE_BYTES: usize = 1 << 20;
+const MAX_BATCH_CALLS: usize = 10_000;
+/// A connection's requests are not read while this much of them waits, and not answered while this much of
+/// its replies does. The rest of a batch is refused once its reply is this long.
+const QUEUE_BYTES: usize = 16 << 20;
+/// A longer line takes a turn to be decoded.
+const SHORT_LINE_BYTES: usize = 8 << 10;
+const READ_BYTES: usize = 4 << 10;
+/// About what a queued call or reply takes besides its text.
+const OVERHEAD_BYTES: usize = 256;
+
+/// The calls of one line, and the reply that they have so far.
+struct Request {
+    calls: Vec<Result<Call, RpcError>>,
+    replies: Replies,
+}
+
+/// A queue that is bounded in bytes, which count against its client.
+struct Queue<T> {
+    sender: mpsc::UnboundedSender<Queued<T>>,
+    room: Arc<Semaphore>,
+    client: Arc<Client>,
+}
+
+struct Queued<T> {
+    item: T,
+    _room: (OwnedSemaphorePermit, Charge),
+}
+
+impl<T> Queue<T> {
+    fn new(client: &Arc<Client>) -> (Self, mpsc::UnboundedReceiver<Queued<T>>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (
+            Self { sender, room: Arc::new(Semaphore::new(QUEUE_BYTES)), client: client.clone() },
+            receiver,
+        )
+    }
+
+    async fn push(&self, item: T, bytes: usize) {
+        let (charge, room) = (self.client.charge(bytes), self.room.clone());
+        let room = room.acquire_many_owned(bytes.min(QUEUE_BYTES) as u32).await;
+        _ = self.sender.send(Queued { item, _room: (room.expect("it never closes"), charge) });
+    }
+}
+
+impl Queue<Vec<u8>> {
+    async fn send(&self, text: Vec<u8>) {
+        if !text.is_empty() {
+            let bytes = text.capacity() + OVERHEAD_BYTES;
+            self.push(text, bytes).await;
+        }
+    }
+}
+
+/// Returns once the client has stopped sending and has had all its replies, or the connection has failed.
+pub async fn serve(caller: &Caller, stream: impl AsyncRead + AsyncWrite) -> io::Result<()> {
+    let (input, output) = tokio::io::split(stream);
+    let ((requests, waiting), (out, unsent)) =
+        (Queue::new(&caller.client), Queue::new(&caller.client));
+    let work = async move {
+        let read = async {
+            read_requests(caller, input, requests, &out).await?;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            () = answer_requests(caller, waiting, &out) => Ok(()),
+            failure = read => failure,
+        }
+    };
+    tokio::try_join!(work, write_replies(output, unsent)).map(drop)
+}
+
+async fn read_requests(
+    caller: &Caller,
+    input: impl AsyncRead + Unpin,
+    requests: Queue<Request>,
+    out: &Queue<Vec<u8>>,
+) -> io::Result<()> {
+    let mut input = BufReader::with_capacity(READ_BYTES, input);
+    loop {
+        let (mut line, mut charge) = (Vec::new(), caller.client.charge(0));
+        while !line.ends_with(b"\n") {
+            if (&mut input).take(READ_BYTES as u64).read_until(b'\n', &mut line).await? == 0 {
+                return Ok(());
+            }
+            charge.set(line.capacity());
+            if line.len() > MAX_LINE_BYTES {
+                let refusal = refused(format!("A line holds at most {MAX_LINE_BYTES} bytes"));
+                requests.push(refusal, OVERHEAD_BYTES).await;
+                return Ok(());
+            }
+        }
+        if line.trim_ascii().is_empty() {
+            continue;
+        }
+        caller.client.note_request();
+        let (bytes, mut request) = match line.len() {
+            ..=SHORT_LINE_BYTES => (line.len(), decode(&line)),
+            bytes => (bytes, caller.in_lane(Lane::Decode, move |_| decode(&line)).await),
+        };
+        let bytes = bytes + (4 + request.calls.len()) * OVERHEAD_BYTES;
+        if request.calls.iter().all(|call| call.as_ref().is_ok_and(Call::is_broadcast)) {
+            charge.set(bytes);
+            for call in std::mem::take(&mut request.calls).into_iter().flatten() {
+                request.answer(methods::broadcast(caller, &call).await);
+            }
+            out.send(request.finish()).await;
+        } else {
+            drop(charge);
+            requests.push(request, bytes).await;
+        }
+        tokio::task::yield_now().await;
+    }
+}
+
+fn decode(line: &[u8]) -> Request {
+    let Body { is_batch, calls } = Body::parse(line);
+    if calls.len() > MAX_BATCH_CALLS {
+        return refused(format!("A batch holds at most {MAX_BATCH_CALLS} calls"));
+    }
+    let owned = calls.into_iter().map(|(envelope, call)| (envelope, call.map(Call::from)));
+    let (envelopes, calls) = owned.unzip();
+    Request { calls, replies: Replies::new(is_batch, envelopes, &Budget::default()) }
+}
+
+/// A request that has no id, and fails for this reason.
+fn refused(why: String) -> Request {
+    Request { calls: vec![Err(Code::InvalidRequest.because(why))], ..decode(b"") }
+}
+
+impl Request {
+    fn answer(&mut self, outcome: Outcome) {
+        self.replies.push(|json| {
+            json.write_all(outcome?.get().as_bytes())
+                .map_err(|why| Code::Misc.because(why.to_string()))
+        });
+    }
+
+    fn finish(self) -> Vec<u8> {
+        self.replies.finish().1.as_ref().to_vec()
+    }
+}
+
+async fn answer_requests(
+    caller: &Caller,
+    mut waiting: mpsc::UnboundedReceiver<Queued<Request>>,
+    out: &Queue<Vec<u8>>,
+) {
+    let mut session = Session::new(caller);
+    let (inbox, mut last_script) = (session.inbox.clone(), None);
+    while !session.is_ending {
+        let text = tokio::select! {
+            request = waiting.recv() => match request {
+                Some(Queued { item, _room }) => Box::pin(answer(&mut session, item)).await,
+                None => return,
+            },
+            () = inbox.bell.notified() => {
+                send_tip(&mut session, out).await;
+                let scripts = inbox.take(last_script, SCRIPTS_AT_ONCE);
+                last_script = scripts.last().copied();
+                let Ok(news) = Box::pin(session.news_of(scripts)).await else { return };
+                news
+            }
+        };
+        // A wallet must know of a block before it hears of anything that is in it.
+        send_tip(&mut session, out).await;
+        out.send(text).await;
+    }
+}
+
+async fn send_tip(session: &mut Session<'_>, out: &Queue<Vec<u8>>) {
+    let mut text = Vec::new();
+    session.notify_of_tip(&mut text);
+    out.send(text).await;
+}
+
+async fn answer(session: &mut Session<'_>, mut request: Request) -> Vec<u8> {
+    let (mut bytes, mut charge) = (0, session.caller.client.charge(0));
+    for call in std::mem::take(&mut request.calls) {
+        let outcome = match call {
+            _ if bytes > QUEUE_BYTES => {
+                Err(Code::Misc.because("Not run: the batch's reply is already too large"))
+            }
+            Ok(call) => methods::answer(session, &call).await,
+            Err(error) => Err(error),
+        };
+        bytes += outcome.as_ref().map_or(OVERHEAD_BYTES, |json| json.get().len());
+        charge.set(bytes);
+        request.answer(outcome);
+        tokio::task::consume_budget().await;
+    }
+    request.finish()
+}
+
+async fn write_replies(
+    mut output: impl AsyncWrite + Unpin,
+    mut unsent: mpsc::UnboundedReceiver<Queued<Vec<u8>>>,
+) -> io::Result<()> {
+    while let Some(text) = unsent.recv().await {
+        output.write_all(&text.item).await?;
+        output.flush().await?;
+    }
+    output.shutdown().await
+}

@@ -1,0 +1,73 @@
+//! A call's arguments, positional or named, and its result.
+
+use std::collections::HashMap;
+
+use ferro_rpc::envelope::Request;
+use ferro_rpc::error::{Code, RpcError};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::value::{RawValue, to_raw_value};
+
+pub type Outcome = Result<Box<RawValue>, RpcError>;
+
+pub fn json(result: impl Serialize) -> Outcome {
+    Ok(to_raw_value(&result).expect("results are plain data"))
+}
+
+/// No method takes more. Later versions of the protocol may add some, so extra ones are ignored.
+const MAX_PARAMS: usize = 8;
+
+pub struct Call {
+    pub method: String,
+    params: Params,
+}
+
+enum Params {
+    Positional(Vec<Box<RawValue>>),
+    Named(HashMap<String, Box<RawValue>>),
+}
+
+impl From<Request<'_>> for Call {
+    fn from(request: Request<'_>) -> Self {
+        let text = request.params.map_or("[]", RawValue::get);
+        let params = if text.starts_with('[') {
+            let all: Vec<&RawValue> = serde_json::from_str(text).unwrap_or_default();
+            Params::Positional(all.into_iter().take(MAX_PARAMS).map(ToOwned::to_owned).collect())
+        } else {
+            let all: HashMap<String, _> = serde_json::from_str(text).unwrap_or_default();
+            Params::Named(all.into_iter().take(MAX_PARAMS).collect())
+        };
+        Self { method: request.method.into_owned(), params }
+    }
+}
+
+impl Call {
+    pub fn is_broadcast(&self) -> bool {
+        matches!(
+            self.method.strip_prefix("blockchain.transaction.broadcast"),
+            Some("" | "_package")
+        )
+    }
+
+    pub fn required<T: DeserializeOwned>(
+        &self,
+        position: usize,
+        name: &str,
+    ) -> Result<T, RpcError> {
+        let missing = || Code::InvalidParams.because(format!("Missing argument `{name}`"));
+        self.optional(position, name)?.ok_or_else(missing)
+    }
+
+    pub fn optional<T: DeserializeOwned>(
+        &self,
+        position: usize,
+        name: &str,
+    ) -> Result<Option<T>, RpcError> {
+        let value = match &self.params {
+            Params::Positional(values) => values.get(position),
+            Params::Named(values) => values.get(name),
+        };
+        serde_json::from_str(value.map_or("null", |value| value.get()))
+            .map_err(|why| Code::InvalidParams.because(format!("{name}: {:.200}", why.to_string())))
+    }
+}

@@ -1,0 +1,132 @@
+//! A script's unspent outputs and balance, worked out from the transactions of its history.
+//!
+//! The index holds no amounts, which keeps it a third smaller, and the node has every transaction.
+
+use std::collections::HashMap;
+
+use bitcoin::hex::FromHex;
+use bitcoin::{OutPoint, Txid};
+use ferro_chain::Tx;
+use ferro_rpc::client::Reply;
+use ferro_rpc::error::{Code, RpcError};
+use serde::Serialize;
+use tokio::time::Instant;
+
+use super::call::{Call, Outcome, json};
+use super::scripts::script_of;
+use crate::index::{Item, ScriptHash};
+use crate::lanes::Lane;
+use crate::session::{Caller, node_error};
+
+/// So many are fetched in one request, of at most 13 MB. A history of more takes the lane of long fetches.
+const TXS_AT_ONCE: usize = 16;
+/// Stops a history of huge transactions from keeping the node busy. Ordinary ones at the limit take 40 MB.
+const MAX_HISTORY_BYTES: usize = 128 << 20;
+/// Keeps the reply to about 20 MB.
+const MAX_OUTPUTS: usize = 200_000;
+/// How often to start again, if a transaction leaves the pool before it is fetched.
+const TRIES: usize = 3;
+
+#[derive(Serialize)]
+struct Coin {
+    tx_hash: Txid,
+    tx_pos: u32,
+    /// 0 in the pool.
+    height: i64,
+    value: u64,
+}
+
+/// What a history has paid to a script, in order, and what it has spent.
+#[derive(Default)]
+struct Ledger {
+    coins: Vec<Coin>,
+    /// Whether each spend is confirmed.
+    spends: HashMap<OutPoint, bool>,
+    bytes: usize,
+}
+
+pub async fn unspent(caller: &Caller, call: &Call) -> Outcome {
+    let ledger = ledger(caller, call).await?;
+    let unspent = move |_: &_| {
+        json(Vec::from_iter(ledger.coins.iter().filter(|coin| ledger.spend_of(coin).is_none())))
+    };
+    caller.in_lane(Lane::ShortRead, unspent).await
+}
+
+pub async fn balance(caller: &Caller, call: &Call) -> Outcome {
+    #[derive(Default, Serialize)]
+    struct Balance {
+        confirmed: i128,
+        /// What the pool adds, or takes away.
+        unconfirmed: i128,
+    }
+    let (ledger, mut balance) = (ledger(caller, call).await?, Balance::default());
+    for coin in &ledger.coins {
+        let spend = ledger.spend_of(coin);
+        let (in_chain, after_pool) = (coin.height > 0 && spend != Some(true), spend.is_none());
+        balance.confirmed += i128::from(coin.value) * i128::from(in_chain);
+        balance.unconfirmed +=
+            i128::from(coin.value) * (i128::from(after_pool) - i128::from(in_chain));
+    }
+    json(balance)
+}
+
+async fn ledger(caller: &Caller, call: &Call) -> Result<Ledger, RpcError> {
+    let ((script, key), limit) = (script_of(caller, call)?, caller.server.limits.history);
+    for _ in 0..TRIES {
+        let history = caller.read(limit, move |index, limit| index.history(key, limit)).await?;
+        match fetch(caller, script, &history).await {
+            Err(error) if error.code == Code::NotFound => {
+                caller.server.freshness.require(Some(Instant::now())).await?;
+            }
+            outcome => return outcome,
+        }
+    }
+    Err(Code::NotReady.because("The script's history keeps changing; try again"))
+}
+
+async fn fetch(caller: &Caller, script: ScriptHash, history: &[Item]) -> Result<Ledger, RpcError> {
+    let mut charge = caller.client.charge(size_of_val(history));
+    let lane = if history.len() > TXS_AT_ONCE { Lane::LongFetch } else { Lane::ShortFetch };
+    let (_turn, mut ledger) = (caller.client.enter(lane).await, Ledger::default());
+    // The pool's come first, since only they can be gone by the time that they are asked for.
+    for items in history.rchunks(TXS_AT_ONCE).map(<[Item]>::to_vec) {
+        let calls = Vec::from_iter(items.iter().map(|item| ("getrawtransaction", [item.tx_hash])));
+        let replies = caller.server.node.batch(calls).await.map_err(node_error)?;
+        let add = move || {
+            let mut txs = items.iter().zip(replies).rev();
+            txs.try_for_each(|(item, reply)| ledger.add(script, item, reply)).map(|()| ledger)
+        };
+        ledger = tokio::task::spawn_blocking(add).await.expect("decoding does not panic")?;
+        charge.set(size_of_val(history) + 64 * (ledger.coins.len() + ledger.spends.len()));
+    }
+    ledger.coins.reverse();
+    Ok(ledger)
+}
+
+impl Ledger {
+    /// Adds a transaction, with its outputs backwards.
+    fn add(&mut self, script: ScriptHash, item: &Item, reply: Reply) -> Result<(), RpcError> {
+        let hex: String = reply.parse().map_err(node_error)?;
+        let tx = Vec::from_hex(&hex).ok().and_then(|bytes| Tx::decode(&bytes).ok());
+        let tx = tx.ok_or_else(|| Code::Internal.because("The node sent no transaction"))?;
+        let (tx_hash, height, first) = (item.tx_hash, item.height.max(0), self.coins.len());
+        for (tx_pos, output) in (0..).zip(tx.outputs()) {
+            if !output.is_unspendable() && ScriptHash::of(output.script) == script {
+                self.coins.push(Coin { tx_hash, tx_pos, height, value: output.value_sat });
+            }
+        }
+        self.coins[first..].reverse();
+        self.spends.extend(tx.outpoints().map(|spent| (spent, height > 0)));
+        self.bytes += tx.bytes().len();
+        if self.bytes > MAX_HISTORY_BYTES || self.coins.len() > MAX_OUTPUTS {
+            let limits = serde_json::json!({"bytes": MAX_HISTORY_BYTES, "outputs": MAX_OUTPUTS});
+            return Err(Code::Misc.because("history too large").with_data(&limits));
+        }
+        Ok(())
+    }
+
+    fn spend_of(&self, coin: &Coin) -> Option<bool> {
+        self.spends.get(&OutPoint::new(coin.tx_hash, coin.tx_pos)).copied()
+    }
+}

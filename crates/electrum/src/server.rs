@@ -1,0 +1,33 @@
+//! What the connections and the follower share.
+
+use std::sync::Arc;
+
+use tokio_util::sync::CancellationToken;
+
+use crate::clients::Clients;
+use crate::config::Limits;
+use crate::freshness::Freshness;
+use crate::index::{Index, StoreError};
+use crate::subscriptions::Subscriptions;
+
+pub struct Server {
+    pub index: Index,
+    pub freshness: Freshness,
+    pub subscriptions: Subscriptions,
+    pub clients: Arc<Clients>,
+    pub node: ferro_rpc::client::Client,
+    pub limits: Limits,
+    /// Cancelled when the index turns out to be damaged.
+    pub damaged: CancellationToken,
+}
+
+impl Server {
+    /// Damage has the index built again. Any other failure may pass.
+    pub fn note_failure(&self, error: &StoreError) {
+        if matches!(error, StoreError::Damaged(_)) && !self.damaged.is_cancelled() {
+            tracing::error!(%error, "giving up the index");
+            self.freshness.expire(error.to_string());
+            self.damaged.cancel();
+        }
+    }
+}

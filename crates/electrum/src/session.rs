@@ -1,0 +1,133 @@
+//! One client's state, and its ways to the index and the node.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use ferro_rpc::client::CallError;
+use ferro_rpc::error::{Code, RpcError};
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use tokio::time::Instant;
+
+use crate::clients::{Charge, Client};
+use crate::freshness::Tip;
+use crate::index::{Index, ReadError, ScriptHash, ScriptKey, Status};
+use crate::lanes::Lane;
+use crate::server::Server;
+use crate::subscriptions::Inbox;
+
+/// A read of more transactions or headers than this is a long one. These take under a millisecond.
+pub const SHORT_READ_ITEMS: usize = 128;
+
+/// What all parts of a connection share.
+pub struct Caller {
+    pub server: Arc<Server>,
+    pub client: Arc<Client>,
+    /// When the node last took a broadcast of its own, which its reads must show.
+    pub last_broadcast: Mutex<Option<Instant>>,
+}
+
+/// What only its requests and notifications, which take turns, can change.
+pub struct Session<'a> {
+    pub caller: &'a Caller,
+    /// The minor version of the protocol, once it has been agreed.
+    pub version: Option<u32>,
+    /// Whether to close the connection after the reply.
+    pub is_ending: bool,
+    /// The last tip that it was told of, if it follows the tip.
+    pub tip: Option<Tip>,
+    pub scripts: HashMap<ScriptKey, Followed>,
+    pub inbox: Arc<Inbox>,
+}
+
+/// A subscription to a script.
+pub struct Followed {
+    pub script: ScriptHash,
+    pub status: Status,
+    pub _charge: Charge,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(caller: &'a Caller) -> Self {
+        let (scripts, inbox) = (HashMap::new(), Inbox::new(caller.client.id));
+        Self { caller, version: None, is_ending: false, tip: None, scripts, inbox }
+    }
+}
+
+impl Drop for Session<'_> {
+    fn drop(&mut self) {
+        let subscriptions = &self.caller.server.subscriptions;
+        self.scripts.keys().for_each(|script| subscriptions.remove(*script, &self.inbox));
+        subscriptions.remove_tip(&self.inbox);
+    }
+}
+
+impl Caller {
+    /// The tip, once the index is fit to answer.
+    pub async fn fresh_tip(&self) -> Result<Tip, RpcError> {
+        let seen = *self.last_broadcast.lock();
+        self.server.freshness.require(seen).await
+    }
+
+    /// Reads a fresh index. `read` is told how many items it may take: at first a few, and if that is
+    /// too few, `limit`, in the lane of long reads.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        limit: usize,
+        read: impl Fn(&Index, usize) -> Result<T, ReadError> + Clone + Send + 'static,
+    ) -> Result<T, RpcError> {
+        self.fresh_tip().await?;
+        let (first, short) = (read.clone(), SHORT_READ_ITEMS.min(limit));
+        let mut outcome = self.in_lane(Lane::ShortRead, move |index| first(index, short)).await;
+        if matches!(outcome, Err(ReadError::TooLong)) && limit > short {
+            outcome = self.in_lane(Lane::LongRead, move |index| read(index, limit)).await;
+        }
+        outcome.map_err(|error| self.explain(error))
+    }
+
+    /// Runs `work` away from the sockets' threads, when its turn comes.
+    pub async fn in_lane<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        work: impl FnOnce(&Index) -> T + Send + 'static,
+    ) -> T {
+        let (turn, server) = (self.client.enter(lane).await, self.server.clone());
+        // The work keeps the turn, or hanging up would be a way to start more.
+        let work = tokio::task::spawn_blocking(move || (work(&server.index), turn).0);
+        work.await.expect("reads do not panic")
+    }
+
+    pub fn explain(&self, error: ReadError) -> RpcError {
+        match &error {
+            // Electrum looks for these very words.
+            ReadError::TooLong => Code::Misc
+                .because(error.to_string())
+                .with_data(&json!({"limit": self.server.limits.history})),
+            ReadError::NoBlock(_) => Code::InvalidParameter.because(error.to_string()),
+            ReadError::NotInBlock(_) => Code::NotFound.because(error.to_string()),
+            ReadError::Store(failure) => {
+                self.server.note_failure(failure);
+                Code::Database.because(error.to_string())
+            }
+        }
+    }
+
+    /// Asks the node one thing.
+    pub async fn fetch<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        params: impl Serialize,
+    ) -> Result<T, RpcError> {
+        let _turn = self.client.enter(Lane::ShortFetch).await;
+        self.server.node.call(method, params).await.map_err(node_error)
+    }
+}
+
+/// The node's own error, or else why it gave none.
+pub fn node_error(error: CallError) -> RpcError {
+    let CallError::Rpc(error) = error else { return Code::NotReady.because(error.to_string()) };
+    let passed_on = Code::from_repr(error.code).unwrap_or(Code::Misc).because(error.message);
+    error.data.iter().fold(passed_on, RpcError::with_data)
+}

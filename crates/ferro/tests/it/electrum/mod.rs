@@ -1,0 +1,157 @@
+//! `ferro electrum`, in front of real nodes.
+
+mod limits;
+mod protocol;
+
+use std::collections::VecDeque;
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::process::{Child, Command, Stdio};
+
+use bitcoin::hex::DisplayHex;
+use ferro_chain::Script;
+use ferro_chain::hashing::sha256;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::harness::*;
+
+const HISTORY: &str = "blockchain.scripthash.get_history";
+const SUBSCRIBE: &str = "blockchain.scripthash.subscribe";
+const BROADCAST: &str = "blockchain.transaction.broadcast";
+const CATCHING_UP: i32 = -28;
+
+/// A script that nobody else pays.
+fn script(number: u8) -> Script {
+    Script::p2wpkh(&[number; 33])
+}
+
+fn scripthash(script: &[u8]) -> String {
+    let mut hash = sha256(&[script]);
+    hash.reverse();
+    hash.to_lower_hex_string()
+}
+
+fn free_address() -> SocketAddr {
+    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap()
+}
+
+/// A server, which ends with the test.
+struct Server {
+    address: SocketAddr,
+    dir: TempDir,
+    process: Option<Child>,
+}
+
+impl Server {
+    /// Its settings are in a file, which ends with `more`.
+    fn start(node: &Node, more: &str) -> Self {
+        let (address, dir) = (free_address(), TempDir::new().unwrap());
+        let (url, auth) = (&node.entry.rpc, &node.entry.auth);
+        let settings =
+            format!("url = '{url}'\nauth = '{auth}'\nlisten = '{address}'\ndir = 'index'\n{more}");
+        fs::write(dir.path().join("electrum.toml"), settings).unwrap();
+        let mut server = Self { address, dir, process: None };
+        server.restart();
+        server
+    }
+
+    fn kill(&mut self) {
+        self.process.take().map(|mut process| process.kill().and_then(|()| process.wait()));
+    }
+
+    fn restart(&mut self) {
+        self.kill();
+        let mut command = Command::new(program());
+        command.args(["electrum", "--config"]).arg(self.dir.path().join("electrum.toml"));
+        self.process = Some(command.stderr(Stdio::null()).spawn().unwrap());
+    }
+
+    fn connect(&self) -> Wallet {
+        let mut stream = None;
+        until("the server", || {
+            stream = TcpStream::connect(self.address).ok();
+            stream.is_some()
+        });
+        let stream = stream.unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.set_nodelay(true).unwrap();
+        Wallet { stream: BufReader::new(stream), notifications: VecDeque::new() }
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+/// One connection.
+struct Wallet {
+    stream: BufReader<TcpStream>,
+    notifications: VecDeque<Value>,
+}
+
+impl Wallet {
+    fn send(&mut self, line: impl std::fmt::Display) {
+        _ = self.stream.get_mut().write_all(format!("{line}\n").as_bytes());
+    }
+
+    /// The next message, or `None` if the server has closed the connection.
+    fn read(&mut self) -> Option<Value> {
+        let mut line = String::new();
+        match self.stream.read_line(&mut line) {
+            Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => {
+                panic!("no message came")
+            }
+            _ => line.ends_with('\n').then(|| serde_json::from_str(&line).unwrap()),
+        }
+    }
+
+    /// The result, or the error.
+    #[track_caller]
+    fn try_call(&mut self, method: &str, params: Value) -> Result<Value, Value> {
+        self.send(request(7, method, params));
+        loop {
+            let mut message = self.read().expect("the connection is open");
+            match message.get("error") {
+                _ if message["id"] != 7 => self.notifications.push_back(message),
+                Some(error) => return Err(error.clone()),
+                None => return Ok(message["result"].take()),
+            }
+        }
+    }
+
+    /// The same, once the server has caught up.
+    #[track_caller]
+    fn outcome(&mut self, method: &str, params: Value) -> Result<Value, Value> {
+        let mut outcome = Ok(Value::Null);
+        until("the index", || {
+            outcome = self.try_call(method, params.clone());
+            !outcome.as_ref().is_err_and(|error| error["code"] == CATCHING_UP)
+        });
+        outcome
+    }
+
+    #[track_caller]
+    fn call(&mut self, method: &str, params: Value) -> Value {
+        self.outcome(method, params).unwrap()
+    }
+
+    #[track_caller]
+    fn history(&mut self, script: &[u8]) -> Value {
+        self.call(HISTORY, json!([scripthash(script)]))
+    }
+
+    /// Waits until the server has the node's tip.
+    #[track_caller]
+    fn follow(&mut self, node: &Node) {
+        let header = node.call("getblockheader", json!([node.tip(), false]));
+        until("the tip", || self.call("blockchain.headers.subscribe", json!([]))["hex"] == header);
+    }
+}
+
+fn request(id: usize, method: &str, params: Value) -> Value {
+    json!({"jsonrpc": "2.0", "id": id, "method": method, "params": params})
+}
