@@ -25,9 +25,9 @@ pub enum ResumeError {
     /// It would have no majority even so.
     #[error("too few members can be reached to make a majority: start another one")]
     NoMajority,
-    /// Its disk has no log.
+    /// Its disk had no log when it started.
     #[error(
-        "this member's disk is empty, so it cannot vouch for what the silent member has: start that member, or an empty node with its key"
+        "this member's disk was empty, so it cannot vouch for what the silent member has: start that member, or an empty node with its key"
     )]
     EmptyDisk,
     /// Its disk has less than it once reported.
@@ -37,13 +37,19 @@ pub enum ResumeError {
     OldDisk(NodeId),
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Recovery {
+    /// What it has been sent since does not make up for that.
+    began_empty: bool,
     /// Known once enough have answered.
     floor: Option<Position>,
 }
 
 impl Recovery {
+    pub fn new(last: Position) -> Self {
+        Self { began_empty: last.index == 0, floor: None }
+    }
+
     pub fn has_recovered(&self) -> bool {
         self.floor.is_some()
     }
@@ -87,7 +93,7 @@ impl Recovery {
             return Err(ResumeError::NotWaiting);
         } else if answers().count() + 1 < sessions.majority() {
             return Err(ResumeError::NoMajority);
-        } else if last.index == 0 {
+        } else if self.began_empty {
             return Err(ResumeError::EmptyDisk);
         } else if let Some(other) = knows_better {
             return Err(ResumeError::OldDisk(other.id));

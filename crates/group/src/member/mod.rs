@@ -116,10 +116,10 @@ impl Member {
             now,
             next_tick: now,
             raft: RawNode::new(&config, log, &logger).expect("the configuration is valid"),
+            recovery: Recovery::new(writer.last),
             writer,
             sessions: Sessions::new(me, &members, &mut random),
             random,
-            recovery: Recovery::default(),
             state: State {
                 applied,
                 applied_on_disk: applied,
