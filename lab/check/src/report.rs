@@ -24,6 +24,7 @@ pub enum Check {
     Rescues,
     Records,
     Fates,
+    Offers,
     Reorganizations,
     Comebacks,
     Promptness,
@@ -52,7 +53,7 @@ pub enum Check {
 
 impl Check {
     /// Every check, with the promise that it belongs to and what it counts.
-    pub const ALL: [(Self, &str, &str); 33] = [
+    pub const ALL: [(Self, &str, &str); 34] = [
         (Self::Pools, "1: a pool has no conflicts and no orphans", "pools"),
         (Self::Templates, "1: a template is valid on its tip", "templates"),
         (Self::Replacements, "2: a replacement pays for its bytes", "figures"),
@@ -62,6 +63,7 @@ impl Check {
         (Self::Rescues, "3: and a rescue confirms by its deadline", "rescues"),
         (Self::Records, "4: an acknowledged package is still saved", "lookups"),
         (Self::Fates, "4: it confirms, or a conflict does", "packages"),
+        (Self::Offers, "4: so does each member that no bump has beaten", "transactions"),
         (Self::Reorganizations, "5: a pool never conflicts with its chain", "pools"),
         (Self::Comebacks, "6: what was displaced or evicted comes back", "packages"),
         (Self::Promptness, "6: and does so as soon as it can", "cycles"),

@@ -9,6 +9,7 @@
 //! - `rivals` fights over coins: fee bumps, ladders, double spends and replacement cycles.
 //! - `errands` tries deadlines, abandonment, quotes, comebacks and receipts.
 //! - `copies` tries stamps, imports and pairing.
+//! - `families` bumps a part of a package: one sibling, or one of two channels.
 //! - `listener` follows every node's events.
 //! - `auditor` asks nodes for what they acknowledged, and drains the network at the end.
 //! - `saboteur` draws the [`Kind`]s of fault, and acts on `processes`, `disks` and `links`.
@@ -19,6 +20,7 @@ mod auditor;
 mod copies;
 mod disks;
 mod errands;
+mod families;
 pub mod gateway;
 mod kind;
 mod links;
@@ -165,7 +167,8 @@ async fn record(
             tokio::join!(
                 rivals::fight(&witness, duration, seed),
                 errands::run(&witness, duration, seed),
-                copies::run(&witness, duration, seed)
+                copies::run(&witness, duration, seed),
+                families::run(&witness, duration, seed)
             );
             Ok(())
         },

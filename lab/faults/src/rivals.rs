@@ -24,7 +24,7 @@ const COINS_PER_FIGHT: u32 = 3;
 
 /// A channel, its owner's node, and the node of someone who wants it otherwise.
 pub(crate) struct Fight {
-    coins: [Utxo; COINS_PER_FIGHT as usize],
+    pub coins: [Utxo; COINS_PER_FIGHT as usize],
     pub home: usize,
     pub away: usize,
 }
@@ -55,6 +55,8 @@ impl Fight {
     pub const FIRST_ERRAND_NUMBER: u32 = COINS_PER_SEED / 8;
     /// Nor, from here on, those of an errand.
     pub const FIRST_COPY_NUMBER: u32 = COINS_PER_SEED / 16 * 3;
+    /// Nor, from here on, those of a copy.
+    pub const FIRST_FAMILY_NUMBER: u32 = COINS_PER_SEED / 32 * 7;
     /// Nor, from here on, those of any other wallet.
     pub const FIRST_SPARE_NUMBER: u32 = COINS_PER_SEED / 4;
 
@@ -79,7 +81,7 @@ impl Fight {
         let [parent, _] = self.close(0, 1, 0);
         let rungs = fees_sat.into_iter().map(|fee_sat| self.close(0, 1, fee_sat)[1].clone());
         let rungs: Vec<_> = rungs.collect();
-        witness.submit_ladder(self.home, &parent, &rungs, blocks_left).await
+        witness.submit_ladder(self.home, (&parent, false), &rungs, blocks_left).await
     }
 
     /// The two commitments, each with a child, at once. Neither pays enough to replace the other,

@@ -127,10 +127,11 @@ impl Witness {
     }
 
     /// Submits a ladder. It is recorded as a package for each rung, of which the reply answers one.
+    /// Audits ask for it by its parent, unless that `is_shared` with another record.
     pub async fn submit_ladder(
         &self,
         node: usize,
-        parent: &Tx,
+        (parent, is_shared): (&Tx, bool),
         rungs: &[Tx],
         blocks_left: u32,
     ) -> Option<()> {
@@ -146,7 +147,11 @@ impl Witness {
         }
         for (rung, id) in rungs.iter().zip(ids) {
             let is_named = |it: &Value| it["tx-results"].get(rung.wtxid().to_string()).is_some();
-            self.note_answer(id, node, parent.txid(), reply.clone().filter(is_named));
+            let reply = reply.clone().filter(is_named);
+            match is_shared {
+                true => self.record(Event::Answered { at_us: self.now_us(), id, node, reply }),
+                false => self.note_answer(id, node, parent.txid(), reply),
+            }
         }
         Some(())
     }
@@ -209,8 +214,13 @@ impl Witness {
     pub fn note_answer(&self, id: u64, node: usize, name: Txid, reply: Option<Value>) {
         let name = reply.as_ref().is_some_and(is_acknowledgement).then_some(name);
         self.record(Event::Answered { at_us: self.now_us(), id, node, reply });
-        self.nodes[node].owed().extend(name);
-        lock(&self.nodes[node].followed).extend(name);
+        name.into_iter().for_each(|txid| self.follow(node, txid));
+    }
+
+    /// Has audits ask for a transaction that `node` has acknowledged.
+    pub fn follow(&self, node: usize, txid: Txid) {
+        self.nodes[node].owed().push(txid);
+        lock(&self.nodes[node].followed).push(txid);
     }
 
     fn write(&self, line: &impl Serialize) {

@@ -61,9 +61,6 @@ impl<'a> Endings<'a> {
 
     /// Whether an acknowledgement still binds its node at `at_us`, blocks aside.
     pub fn is_owed(&self, package: &Package, answer: &Answer, at_us: u64) -> bool {
-        let mut calls = package.txids.iter().filter_map(|txid| self.abandoned.get(txid)).flatten();
-        let is_abandoned = calls
-            .any(|it| it.node == answer.node && it.at_us > package.sent_us && it.sent_us < at_us);
         let rivals = package.txids.iter().flat_map(|txid| self.history.ledger.rivals(*txid));
         let is_superseded = rivals.flat_map(|rival| self.holding(&rival)).any(|later| {
             // The node's stamps are not recorded, so of two calls that overlap either may be later.
@@ -74,9 +71,44 @@ impl<'a> Endings<'a> {
                 && later.answers.iter().any(may_be_saved)
                 && self.supersedes(later, package) != Some(false)
         });
-        !is_abandoned
+        !self.was_abandoned(package, answer.node, at_us)
             && !is_superseded
             && !self.history.lost_disk(answer.node, package.sent_us, answer.at_us)
+    }
+
+    /// Whether `node` may have abandoned it before `at_us`.
+    pub fn was_abandoned(&self, package: &Package, node: usize, at_us: u64) -> bool {
+        let mut calls = package.txids.iter().filter_map(|txid| self.abandoned.get(txid)).flatten();
+        calls.any(|call| call.node == node && call.at_us > package.sent_us && call.sent_us < at_us)
+    }
+
+    pub fn is_rung(&self, txid: &Txid) -> bool {
+        self.ladders.contains_key(txid)
+    }
+
+    /// Whether `later` double-spends `txid` on every rung.
+    pub fn beats(&self, later: &Package, txid: &Txid) -> bool {
+        let rivals = || self.history.ledger.rivals(*txid);
+        self.versions(later).iter().all(|version| rivals().any(|rival| version.contains(&rival)))
+    }
+
+    /// Whether one transaction was decided as deeply as a record may be, at some tip that its node
+    /// had shown by `until_us`.
+    pub fn was_buried_alone(&self, txid: &Txid, answer: &Answer, until_us: u64) -> bool {
+        let mut tips = self
+            .tips
+            .get(&answer.node)
+            .into_iter()
+            .flatten()
+            .filter(|(tip, _)| tip.at_us < until_us);
+        tips.any(|(_, branch)| {
+            self.buries(branch, slice::from_ref(txid), answer, self.record_blocks)
+        })
+    }
+
+    fn buries(&self, branch: &Branch<'_>, txids: &[Txid], answer: &Answer, blocks: u32) -> bool {
+        (answer.is_bare_txid && branch.confirmed_depth(txids) >= RAW_RECORD_BLOCKS)
+            || branch.settled_depth(&self.history.ledger, txids) >= blocks
     }
 
     /// A package that had surely ended, by `at_us`, every record of this txid that a node may have.
@@ -113,10 +145,7 @@ impl<'a> Endings<'a> {
         now: &Branch<'_>,
         until_us: u64,
     ) -> bool {
-        let buries = |branch: &Branch<'_>| {
-            (answer.is_bare_txid && branch.confirmed_depth(&package.txids) >= RAW_RECORD_BLOCKS)
-                || branch.settled_depth(&self.history.ledger, &package.txids) >= blocks
-        };
+        let buries = |branch: &Branch<'_>| self.buries(branch, &package.txids, answer, blocks);
         let mut earlier = self.tips.get(&answer.node).into_iter().flatten().filter(|(it, _)| {
             it.at_us.saturating_sub(it.took_us) >= answer.at_us && it.at_us < until_us
         });

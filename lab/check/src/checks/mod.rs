@@ -8,6 +8,7 @@ mod endings;
 mod ladders;
 mod lookup;
 mod nodes;
+mod offers;
 mod origins;
 mod quota;
 mod saved;

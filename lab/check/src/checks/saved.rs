@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use bitcoin::Txid;
 
 use super::endings::{Endings, RAW_RECORD_BLOCKS};
+use super::offers::Offers;
 use crate::chain::Branch;
 use crate::event::{Event, State, Status};
 use crate::history::{Answer, Package};
@@ -24,6 +25,7 @@ struct Lookup<'a> {
 
 pub(super) fn judge(history: &History, record_blocks: u32, report: &mut Report) {
     let endings = Endings::new(history, record_blocks);
+    let offers = Offers { history, endings: &endings };
     let mut displaced: HashSet<Txid> = HashSet::new();
     for (event, line) in &history.observations {
         let Event::Statuses { asked_us, took_us, node, tip, statuses } = event else { continue };
@@ -46,6 +48,7 @@ pub(super) fn judge(history: &History, record_blocks: u32, report: &mut Report) 
                 let answered_us = asked_us.saturating_add(*took_us);
                 let lookup = Lookup { node, txid, branch, asked_us, answered_us, line };
                 judge_missing(&endings, &lookup, report);
+                judge_dropped(&offers, &lookup, report);
             }
         }
     }
@@ -55,6 +58,11 @@ pub(super) fn judge(history: &History, record_blocks: u32, report: &mut Report) 
         }
     }
     judge_fates(history, &endings, &displaced, report);
+    let drain =
+        history.observations.iter().find(|(event, _)| matches!(event, Event::Drained { .. }));
+    if let Some(((_, line), end)) = drain.zip(history.last_branch()) {
+        offers.judge_fates(&end, line, report);
+    }
 }
 
 fn untrue_status(history: &History, at: &Branch, txid: &Txid, status: &Status) -> Option<String> {
@@ -132,6 +140,18 @@ fn judge_missing(endings: &Endings<'_>, lookup: &Lookup<'_>, report: &mut Report
         report.fail(Check::Records, "ended-early", problem, evidence);
     } else {
         report.fail(Check::Records, "lost", format!("node {node} has lost {txid}"), evidence);
+    }
+}
+
+/// The same for one transaction of a record that a bump may have ended.
+fn judge_dropped(offers: &Offers<'_>, lookup: &Lookup<'_>, report: &mut Report) {
+    let Lookup { node, txid, branch, asked_us, answered_us, line } = *lookup;
+    if let Some((package, answer)) = offers.owed(node, txid, branch, [asked_us, answered_us])
+        && !offers.endings.is_owed(package, answer, answered_us)
+        && !offers.is_carried(node, txid, package, answered_us)
+    {
+        let problem = format!("node {node} has dropped {txid}, which nothing has replaced");
+        report.fail(Check::Offers, "dropped", problem, [&package.line, &answer.line, line]);
     }
 }
 

@@ -3,6 +3,7 @@
 mod delivery;
 mod endings;
 mod linearizability;
+mod offers;
 mod quota;
 mod story;
 mod tips;
