@@ -32,7 +32,7 @@ Seeds 8901 to 8917 are a [black-box check's](black-box.md) pass at bce0f29, 9301
 | 33c185c | `reorg` | 7116 | 8 | 166,506 | held |  |
 | 33c185c | `stacked` | 7117 | 9 | 204,414 | held |  |
 | ca84001 | `pruned` | 7118 | 11 | 26,334 | held |  |
-| 33d1d67 and 33c185c | `mixed` | 7119 | 29 | 22,313 | **B2, E2 broken** | [Two programs](../../tests/outside/promises/ELSEWHERE.md#two-programs-in-one-network). Only the older nodes failed: they refuse to import format 6, and name a package's own member as its rival |
+| 33d1d67 and 33c185c | `mixed` | 7119 | 29 | 22,313 | **B2, E2 broken** | Two programs. Only the older nodes failed: they refuse to import format 6, and name a package's own member as its rival |
 | 5bcf3a1 | `gateway` | 7120 | 26 | 27,481 | held |  |
 | 5bcf3a1 | `cold` | 7121 | 7 | 21,311 | held |  |
 | 5bcf3a1 | `mixed` | 7122 | 26 | 22,163 | held |  |

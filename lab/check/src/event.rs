@@ -182,6 +182,9 @@ pub struct Status {
     pub txids: Vec<Txid>,
     /// How deep it is.
     pub confirmations: i64,
+    /// The ancestor for want of which it is `unknown`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missing: Option<Txid>,
 }
 
 /// The states of a saved package.

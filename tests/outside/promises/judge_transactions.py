@@ -3,6 +3,7 @@
 Every acknowledged transaction that is still valid, and was neither abandoned nor double-spent by a later saved one, is offered until it
 confirms. So its node must have some record of it, and it must confirm in the end if a builder would take it.
 """
+
 from functools import cache
 
 from history import NEVER, Call, History, Report
@@ -29,8 +30,15 @@ class Transactions:
             # A status does not know a record by its ancestors.
             is_carried = any(txid not in heir.held and heir.t < line["u"] for heir in self.heirs(call, txid))
             if self.is_owed(call, txid, line["u"]) and not is_carried:
-                self.report.judge("transaction-kept", row["state"], "lost", f"{call}: at {line['t']:.2f} s there is no record of its member {txid}, which nothing has replaced",
-                                  call.line, line, once=txid)
+                self.report.judge(
+                    "transaction-kept",
+                    row["state"],
+                    "lost",
+                    f"{call}: at {line['t']:.2f} s there is no record of its member {txid}, which nothing has replaced",
+                    call.line,
+                    line,
+                    once=txid,
+                )
 
     def fates(self) -> None:
         view = self.replay.views[0]
@@ -40,8 +48,15 @@ class Transactions:
             for txid in call.members:
                 family = self.world.lineage([txid], view.chain.home)
                 if call.u < view.line["t"] - TEN_SECONDS and all(self.is_owed(call, member, self.history.end) for member in family):
-                    self.report.judge("transaction-fate", self.replay.takes(view, [[txid]]) is not True, "unconfirmed",
-                                      f"{call}: the last block is empty, and its member {txid} is valid and unconfirmed", call.line, view.line, once=txid)
+                    self.report.judge(
+                        "transaction-fate",
+                        self.replay.takes(view, [[txid]]) is not True,
+                        "unconfirmed",
+                        f"{call}: the last block is empty, and its member {txid} is valid and unconfirmed",
+                        call.line,
+                        view.line,
+                        once=txid,
+                    )
 
     def is_contested(self, call: Call) -> bool:
         """A call of which nothing has a rival is judged whole."""
@@ -59,15 +74,21 @@ class Transactions:
         """The later calls to which a bump can have moved it, as a member or an ancestor."""
         family = [txid]
         for parent in family:
-            family += [child for vout in range(len(self.world.txs[parent].outs)) for child in self.world.spenders.get((parent, vout), ()) if child not in family]
+            outputs = range(len(self.world.txs[parent].outs))
+            family += [child for vout in outputs for child in self.world.spenders.get((parent, vout), ()) if child not in family]
         return self.later(call, family)
 
     def first_excuse(self, call: Call, txid: str) -> float:
         """The first moment at which it may have been beaten by every rung of a later call, abandoned or buried."""
         history, world, rivals = self.history, self.world, self.world.rivals(txid)
         times = [other.t for other in self.later(call, rivals) if all(set(choice) & set(rivals) for choice in other.choices())]
-        times += [line["t"] for holder in [call, *self.heirs(call, txid)] for name in holder.held for line in history.abandons.get(name, ())
-                  if line["n"] in history.group(call.n) and (not line["ok"] or line["u"] > call.t or line["stamp"])]
+        times += [
+            line["t"]
+            for holder in [call, *self.heirs(call, txid)]
+            for name in holder.held
+            for line in history.abandons.get(name, ())
+            if line["n"] in history.group(call.n) and (not line["ok"] or line["u"] > call.t or line["stamp"])
+        ]
         ends = [txid, *(rival for member in world.lineage([txid]) for rival in world.rivals(member))]
         times += [history.buried(block, history.keep(call)) for end in ends for block in world.homes.get(end, ())]
         return min(times, default=NEVER)

@@ -73,7 +73,10 @@ fn untrue_status(history: &History, at: &Branch, txid: &Txid, status: &Status) -
             State::Confirmed => confirmed > 0 && status.confirmations == i64::from(confirmed),
             State::Conflicted => conflicted > 0,
             State::Pooled | State::Waiting => confirmed == 0 && conflicted == 0,
-            State::Unknown => confirmed == 0,
+            State::Unknown => status.missing.is_some_and(|missing| {
+                let mut family = at.unconfirmed_family(&history.ledger, &status.txids);
+                !status.txids.contains(&missing) && family.any(|ancestor| ancestor == missing)
+            }),
         };
     (!is_true).then(|| {
         format!("{txid} is confirmed {confirmed} and conflicted {conflicted} deep, not {status:?}")

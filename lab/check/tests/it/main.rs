@@ -223,3 +223,17 @@ fn a_file_that_is_not_a_history_is_an_error_that_names_the_line() {
         assert!(error.to_string().starts_with("notes:2: "), "{error}");
     }
 }
+
+#[test]
+fn unknown_must_name_an_ancestor_that_is_neither_confirmed_nor_a_member() {
+    let say_unknown = |story: &mut Story, txids: Value, missing: Value| {
+        let status =
+            json!({"state": "unknown", "txids": txids, "confirmations": 0, "missing": missing});
+        story.set("audit", "/statuses/statuses/0/1", status);
+    };
+    expect(&[], |story| say_unknown(story, json!([story.child]), json!(story.parent)));
+    expect(&[Check::Statuses], |story| say_unknown(story, json!([story.child]), Value::Null));
+    expect(&[Check::Statuses], |story| {
+        say_unknown(story, json!([story.parent, story.child]), json!(story.parent))
+    });
+}
