@@ -25,7 +25,7 @@ use crate::handle::Requests;
 use crate::hosts::{Bans, Hosts, Names, Origin};
 use crate::main_loop::{Exit, MainLoop, read_clock};
 use crate::pace::Pace;
-use crate::rpc::{self, Auth, Authenticator, EventLog, Server};
+use crate::rpc::{self, EventLog, Server};
 use crate::storage::Storage;
 use crate::workers::Workers;
 use crate::{NodeHandle, logs};
@@ -167,16 +167,7 @@ fn start_rpc(
         address,
         error,
     })?;
-    let auth = match &config.node.rpc.auth {
-        Some(credentials) => Auth::Password(credentials.clone()),
-        None => Auth::Cookie(config.node.cookie_file()),
-    };
-    let authenticator = config
-        .node
-        .rpc
-        .wallet_auth
-        .iter()
-        .fold(Authenticator::new(&auth)?, |authenticator, it| authenticator.with_wallets(it));
+    let authenticator = config.node.authenticator()?;
     let block_vbytes = config.is_builder().then_some(config.network.block_vbytes);
     Ok(Server::start(
         listener,

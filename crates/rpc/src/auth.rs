@@ -53,11 +53,6 @@ impl Authenticator {
         self
     }
 
-    /// Lets in wallets too, by this `user:password`.
-    pub fn with_wallets(self, credentials: &str) -> Self {
-        self.with(Role::Wallet, credentials)
-    }
-
     /// Whom `authorization` lets in. Takes the same time wherever a guess first differs.
     pub fn role(&self, authorization: &[u8]) -> Option<Role> {
         let (scheme, given) = authorization.split_at_checked("Basic ".len())?;

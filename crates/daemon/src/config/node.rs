@@ -1,5 +1,6 @@
 //! The node file. `docs/node.toml` is its reference.
 
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{self, Path, PathBuf};
 
@@ -8,6 +9,7 @@ use ferro_node::{ChainSettings, SavedSettings};
 use ferro_pool::Limits;
 use ferro_relay::peers::{self, MAX_ADDED, MAX_OUTBOUND};
 use ferro_relay::{courier, gossip};
+use ferro_rpc::auth::{Auth, Authenticator, Role};
 use serde::Deserialize;
 
 use super::defences::{self, DefenceOff};
@@ -62,13 +64,29 @@ pub struct RpcSection {
     pub listen: SocketAddr,
     /// `user:password`. Without it, a fresh password goes into `.cookie` in the data directory.
     pub auth: Option<String>,
-    /// A second `user:password`, which cannot stop the node, move its tip or change its links.
+    /// A `user:password` that submits, abandons and reads, but neither steers the node nor lists its
+    /// records.
     ///
-    /// It gains that a wallet's leaked password gives no control of the node, which is not a thing to
-    /// measure. It is off because the operator must choose it. Set it whenever a wallet or a gateway calls
-    /// the node. No journal entry weighs it, but `journal/bugs/documents-say-what-is-untrue.md` put it into
-    /// the threat model.
+    /// This and the next two keep a leaked password from giving control of the node, which is not a
+    /// thing to measure. They are off because the operator must choose them. Set one for each kind of
+    /// client that calls the node. See `journal/roles.md`.
     pub wallet_auth: Option<String>,
+    /// A `user:password` that changes nothing, for monitoring.
+    pub read_only_auth: Option<String>,
+    /// A `user:password` for a public server, which broadcasts and reads the chain and the pool.
+    pub stranger_auth: Option<String>,
+}
+
+impl RpcSection {
+    /// The passwords that are set besides the operator's, each with its setting and its role.
+    fn lesser_passwords(&self) -> impl Iterator<Item = (&'static str, Role, &str)> {
+        let all = [
+            ("rpc.wallet_auth", Role::Wallet, &self.wallet_auth),
+            ("rpc.read_only_auth", Role::ReadOnly, &self.read_only_auth),
+            ("rpc.stranger_auth", Role::Stranger, &self.stranger_auth),
+        ];
+        all.into_iter().filter_map(|(key, role, password)| Some((key, role, password.as_deref()?)))
+    }
 }
 
 impl NodeFile {
@@ -89,6 +107,14 @@ impl NodeFile {
         self.datadir.join(".cookie")
     }
 
+    /// Checks the passwords of all roles. It writes the cookie, if there is to be one.
+    pub(crate) fn authenticator(&self) -> io::Result<Authenticator> {
+        let auth =
+            self.rpc.auth.clone().map_or_else(|| Auth::Cookie(self.cookie_file()), Auth::Password);
+        let add = |known: Authenticator, (_, role, password)| known.with(role, password);
+        Ok(self.rpc.lesser_passwords().fold(Authenticator::new(&auth)?, add))
+    }
+
     /// The defences that these settings switch off.
     pub fn defences_off(&self) -> Vec<DefenceOff> {
         defences::switched_off(&self.pool, &self.gossip, &self.peers, &self.saved)
@@ -99,12 +125,9 @@ impl NodeFile {
             let problem = format!("switches off a defence, so that {risk}: leave it out");
             source.require(cfg!(feature = "lab"), setting, &problem)?;
         }
-        source.require_password("rpc.auth", self.rpc.auth.as_deref().unwrap_or("user:password"))?;
-        if let Some(wallet_auth) = &self.rpc.wallet_auth {
-            source.require_password("rpc.wallet_auth", wallet_auth)?;
-            let differs = self.rpc.auth.as_ref() != Some(wallet_auth);
-            source.require(differs, "rpc.wallet_auth", "must differ from `rpc.auth`")?;
-        }
+        let operators = self.rpc.auth.as_deref().map(|password| ("rpc.auth", password));
+        let lesser = self.rpc.lesser_passwords().map(|(key, _, password)| (key, password));
+        source.require_passwords(operators.into_iter().chain(lesser))?;
         let (peers, clients) = (self.listen, self.rpc.listen);
         let overlap = peers.ip() == clients.ip() || peers.ip().is_unspecified();
         let is_apart = !overlap || peers.port() != clients.port() || peers.port() == 0;
@@ -149,6 +172,12 @@ impl Default for NodeFile {
 
 impl Default for RpcSection {
     fn default() -> Self {
-        Self { listen: (Ipv4Addr::LOCALHOST, 18_643).into(), auth: None, wallet_auth: None }
+        Self {
+            listen: (Ipv4Addr::LOCALHOST, 18_643).into(),
+            auth: None,
+            wallet_auth: None,
+            read_only_auth: None,
+            stranger_auth: None,
+        }
     }
 }

@@ -39,6 +39,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
+use ferro_rpc::auth::Authenticator;
 use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
 use ferro_rpc::text::Budget;
 use ferro_rpc::{envelope, error, server};
@@ -46,7 +47,6 @@ use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use events::EventLog;
-pub(crate) use ferro_rpc::auth::{Auth, Authenticator};
 pub use methods::table::{access, method_names, parameters};
 pub use methods::{BlockWait, LONG_POLL_LIMIT};
 pub(crate) use server::bind;

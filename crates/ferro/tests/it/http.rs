@@ -259,7 +259,10 @@ fn no_arguments_can_bring_a_node_down() {
 
 #[test]
 fn each_password_allows_only_the_methods_of_its_role() {
-    let network = Network::start("--nodes 1 --builders 1 --set rpc.wallet_auth=wallet:secret");
+    let network = Network::start(
+        "--nodes 1 --builders 1 --set rpc.wallet_auth=wallet:secret \
+         --set rpc.read_only_auth=reader:secret --set rpc.stranger_auth=public:secret",
+    );
     let entry = &network[0].entry;
     let client = |auth| Client::new(&entry.rpc, auth).unwrap();
     let allowed = |client: &Client| {
@@ -277,10 +280,10 @@ fn each_password_allows_only_the_methods_of_its_role() {
         "getblockcount getpackagestatus submitpackage submitladder abandonpackage /metrics";
     for (auth, role, wanted) in [
         ("wallet:secret", Role::Wallet, wallets),
-        ("wallet:secret", Role::ReadOnly, "getblockcount getpackagestatus /metrics"),
-        ("wallet:secret", Role::Stranger, "getblockcount submitpackage"),
+        ("reader:secret", Role::ReadOnly, "getblockcount getpackagestatus /metrics"),
+        ("public:secret", Role::Stranger, "getblockcount submitpackage"),
     ] {
-        assert_eq!(allowed(&client(auth).with_role(role)), wanted);
+        assert_eq!(allowed(&client(auth)), wanted);
         assert_eq!(allowed(&client(&entry.auth).with_role(role)), wanted);
         let raised = client(auth).with_role(Role::Operator);
         let refusal = RUNTIME.block_on(raised.call::<u32>("getblockcount", ())).unwrap_err();
