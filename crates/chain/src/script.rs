@@ -41,6 +41,11 @@ impl Script {
         Self::new(&FAUCET_SCRIPT)
     }
 
+    /// Taproot whose output key is [`FAUCET_KEY`] itself.
+    pub fn faucet_taproot() -> Self {
+        Self::new(&[&[0x51, 0x20], &FAUCET_KEY[1..]].concat())
+    }
+
     /// P2A, the anchor that anyone can spend.
     pub fn anchor() -> Self {
         Self::new(&ANCHOR_SCRIPT)
@@ -84,6 +89,12 @@ pub enum ScriptKind {
     P2wpkh,
     /// Pays to a script's hash.
     P2wsh,
+    /// Pays to a key, which may commit to a tree of scripts.
+    Taproot,
+    /// Pays to a key's hash, with no witness.
+    P2pkh,
+    /// Pays to a script's hash, which may be that of a nested P2WPKH or P2WSH.
+    P2sh,
     /// P2A, which anyone can spend with an empty witness.
     Anchor,
     /// Carries data, and is never a coin.
@@ -99,10 +110,18 @@ impl ScriptKind {
         match script {
             [0x00, 0x14, program @ ..] if program.len() == 20 => Self::P2wpkh,
             [0x00, 0x20, program @ ..] if program.len() == 32 => Self::P2wsh,
+            [0x51, 0x20, program @ ..] if program.len() == 32 => Self::Taproot,
+            [0x76, 0xa9, 0x14, hash @ .., 0x88, 0xac] if hash.len() == 20 => Self::P2pkh,
+            [0xa9, 0x14, hash @ .., 0x87] if hash.len() == 20 => Self::P2sh,
             [OP_RETURN, ..] => Self::OpReturn,
             _ if script == ANCHOR_SCRIPT => Self::Anchor,
             _ => Self::Other,
         }
+    }
+
+    /// Whether what is paid to it is lost.
+    pub fn burns(self) -> bool {
+        matches!(self, Self::OpReturn | Self::Other)
     }
 }
 

@@ -10,14 +10,14 @@
 //! ```
 
 use bitcoin::hashes::Hash;
-use bitcoin::secp256k1::{Message, Secp256k1, SecretKey, constants};
-use bitcoin::sighash::{EcdsaSighashType, SighashCache};
-use bitcoin::{Amount, OutPoint, Txid};
+use bitcoin::secp256k1::{Keypair, Message, Secp256k1, SecretKey, constants};
+use bitcoin::sighash::{EcdsaSighashType, Prevouts, SighashCache, TapSighashType};
+use bitcoin::{Amount, OutPoint, TxOut, Txid};
 use smallvec::SmallVec;
 
 use crate::hashing::sha256d;
 use crate::script::OP_RETURN;
-use crate::spend::simulated_proof;
+use crate::spend::{SIMULATED_SCHNORR_PREFIX, simulated_proof};
 use crate::{COIN_SAT, FAUCET_KEY, Script, ScriptKind, Tx, genesis_outpoint};
 
 /// The address of the faucet's key.
@@ -28,8 +28,9 @@ pub const WITNESS_SCRIPT: &[u8] = &[0x51];
 
 /// A simulated signature is filled to the length of a real one.
 const SIGNATURE_BYTES: usize = 72;
+const SCHNORR_BYTES: usize = 64;
 
-/// An output that the wallet can spend.
+/// An output that the wallet can spend: the faucet's P2WPKH or Taproot, P2WSH, or an anchor.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Utxo {
     /// Where it is.
@@ -165,7 +166,8 @@ impl TxBuilder {
         Self { signing: Signing::Wrong, ..self }
     }
 
-    /// Signs with real ECDSA. The size then varies by a byte or so with each signature.
+    /// Signs with real ECDSA, or for Taproot real Schnorr. The size varies by a byte or so with each
+    /// ECDSA signature.
     pub fn ecdsa(self) -> Self {
         Self { signing: Signing::Ecdsa, ..self }
     }
@@ -177,7 +179,7 @@ impl TxBuilder {
         self.write_body(&mut bytes, 0);
         let stripped = bytes.len() + 8;
         bytes.clear();
-        self.write_witnesses(&mut bytes, |_, signature| signature.resize(SIGNATURE_BYTES, 0));
+        self.write_witnesses(&mut bytes, |_, _| {});
         let witness = if self.has_witness() { bytes.len() + 2 } else { 0 };
         (4 * stripped + witness).div_ceil(4) as u32
     }
@@ -203,15 +205,20 @@ impl TxBuilder {
         if self.signing == Signing::Ecdsa {
             let mut sighashes = SighashCache::new(decode(&unsigned).to_bitcoin());
             self.write_witnesses(&mut witnesses, |index, signature| {
-                signature.extend(sign_ecdsa(&mut sighashes, index, &self.inputs[index].0));
+                *signature = self.sign(&mut sighashes, index);
             });
         } else {
             let txid = Txid::from_byte_array(sha256d(&unsigned));
             self.write_witnesses(&mut witnesses, |index, signature| {
-                signature.resize(SIGNATURE_BYTES, 0);
+                let (zeros, key) = match &self.inputs[index].0.script {
+                    script if script.kind() == ScriptKind::Taproot => {
+                        (SIMULATED_SCHNORR_PREFIX.len(), &script[2..])
+                    }
+                    _ => (1, &FAUCET_KEY[..]),
+                };
                 if self.signing == Signing::Simulated {
-                    signature[1..33].copy_from_slice(&simulated_proof(
-                        &FAUCET_KEY,
+                    signature[zeros..][..32].copy_from_slice(&simulated_proof(
+                        key,
                         txid,
                         index as u32,
                     ));
@@ -246,46 +253,58 @@ impl TxBuilder {
         }
     }
 
-    /// `sign` puts the signature of the input with a given index into an empty buffer.
+    /// `sign` puts the signature of the input with a given index into a buffer of zeros, which has the
+    /// usual length.
     fn write_witnesses(&self, bytes: &mut Vec<u8>, mut sign: impl FnMut(usize, &mut Vec<u8>)) {
         let mut pad_bytes = self.witness_pad_bytes;
         let mut first = Vec::new();
         for (index, (utxo, _)) in self.inputs.iter().enumerate() {
-            first.clear();
-            let last = match utxo.script.kind() {
+            let (signature_bytes, last): (_, Option<&[u8]>) = match utxo.script.kind() {
                 ScriptKind::Anchor => {
                     write_count(bytes, 0);
                     continue;
                 }
-                ScriptKind::P2wsh if self.signing == Signing::Wrong => &[0],
-                ScriptKind::P2wsh => WITNESS_SCRIPT,
-                _ => {
-                    sign(index, &mut first);
-                    &FAUCET_KEY
-                }
+                ScriptKind::P2wsh if self.signing == Signing::Wrong => (0, Some(&[0])),
+                ScriptKind::P2wsh => (0, Some(WITNESS_SCRIPT)),
+                ScriptKind::Taproot => (SCHNORR_BYTES, None),
+                _ => (SIGNATURE_BYTES, Some(&FAUCET_KEY)),
             };
-            if first.first().is_none_or(|&byte| byte == 0) {
+            first.clear();
+            first.resize(signature_bytes, 0);
+            if signature_bytes > 0 {
+                sign(index, &mut first);
+            }
+            if signature_bytes == 0 || self.signing != Signing::Ecdsa {
                 first.resize(first.len() + std::mem::take(&mut pad_bytes), 0);
             }
-            write_count(bytes, 2);
+            write_count(bytes, 1 + usize::from(last.is_some()));
             write_sized(bytes, &first);
-            write_sized(bytes, last);
+            last.inspect(|last| write_sized(bytes, last));
         }
     }
-}
 
-fn sign_ecdsa(
-    sighashes: &mut SighashCache<bitcoin::Transaction>,
-    index: usize,
-    utxo: &Utxo,
-) -> Vec<u8> {
-    let script = bitcoin::Script::from_bytes(&utxo.script);
-    let value = Amount::from_sat(utxo.value_sat);
-    let sighash = sighashes.p2wpkh_signature_hash(index, script, value, EcdsaSighashType::All);
-    let message = Message::from(sighash.expect("only P2WPKH takes a signature"));
-    let key = SecretKey::from_slice(&constants::ONE).expect("1 is a private key");
-    let signature = Secp256k1::signing_only().sign_ecdsa(&message, &key);
-    bitcoin::ecdsa::Signature::sighash_all(signature).to_vec()
+    /// A real signature of input `index`, by the faucet's key.
+    fn sign(&self, sighashes: &mut SighashCache<bitcoin::Transaction>, index: usize) -> Vec<u8> {
+        let context = Secp256k1::signing_only();
+        let key = SecretKey::from_slice(&constants::ONE).expect("1 is a private key");
+        let output = |(utxo, _): &(Utxo, u32)| TxOut {
+            value: Amount::from_sat(utxo.value_sat),
+            script_pubkey: utxo.script.to_vec().into(),
+        };
+        let TxOut { value, script_pubkey } = output(&self.inputs[index]);
+        if script_pubkey.is_p2tr() {
+            let prevouts: Vec<TxOut> = self.inputs.iter().map(output).collect();
+            let (prevouts, all) = (Prevouts::All(&prevouts), TapSighashType::Default);
+            let sighash = sighashes.taproot_key_spend_signature_hash(index, &prevouts, all);
+            let message = Message::from(sighash.expect("each input has its coin"));
+            let keys = Keypair::from_secret_key(&context, &key);
+            return context.sign_schnorr_no_aux_rand(&message, &keys).serialize().into();
+        }
+        let sighash =
+            sighashes.p2wpkh_signature_hash(index, &script_pubkey, value, EcdsaSighashType::All);
+        let message = Message::from(sighash.expect("only P2WPKH and Taproot take a signature"));
+        bitcoin::ecdsa::Signature::sighash_all(context.sign_ecdsa(&message, &key)).to_vec()
+    }
 }
 
 fn write_sized(bytes: &mut Vec<u8>, item: &[u8]) {

@@ -86,6 +86,11 @@ impl HeaderEntry {
         self.completed.is_some()
     }
 
+    /// Whether it has been validated, as part of a branch that was the active one.
+    pub fn is_validated(&self) -> bool {
+        self.record.prices.is_some()
+    }
+
     /// The block before. The genesis block is its own parent.
     pub fn parent(&self) -> HeaderId {
         self.parent

@@ -116,6 +116,12 @@ impl Tx {
         self.layout().size
     }
 
+    /// The length without witnesses, which is what the txid hashes.
+    #[inline]
+    pub fn stripped_size(&self) -> u32 {
+        self.layout().stripped_size()
+    }
+
     /// The weight of BIP 141.
     #[inline]
     pub fn weight(&self) -> u32 {
@@ -306,7 +312,7 @@ impl fmt::Debug for Tx {
 pub struct Input<'a> {
     /// What it spends.
     pub outpoint: OutPoint,
-    /// Empty in every valid input but a coinbase's.
+    /// Empty if it spends a witness program.
     pub script_sig: &'a [u8],
     /// The sequence field of BIP 68.
     pub sequence: u32,
