@@ -11,6 +11,7 @@ use anyhow::Context;
 use clap::builder::{PossibleValue, StringValueParser, TypedValueParser};
 use ferro_daemon::config::text_reader;
 use ferro_daemon::rpc::{method_names, parameters};
+use ferro_launcher::NetworkError;
 use ferro_rpc::client::{CallError, Client};
 use serde_json::value::{RawValue, to_raw_value};
 
@@ -31,7 +32,7 @@ Examples:
 pub struct Args {
     #[command(flatten)]
     target: Target,
-    /// Keep trying while the node is down or catching up
+    /// Keep trying while the node or its network is down, or catching up
     // It spares a script a loop of its own, which was not measured. It is off because a node that stays
     // down would hang the caller. Turn it on straight after starting a node. `journal/bugs.md` has its one
     // bug.
@@ -54,27 +55,33 @@ pub struct Args {
 struct MethodName;
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (url, credentials) = args.target.resolve()?;
     let params = params(&args.method, &args.arguments)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mut last_reason = String::new();
     let mut wait = |reason: String| {
         if reason != last_reason {
-            eprintln!("waiting for {url}: {reason}");
+            eprintln!("waiting for {reason}");
             last_reason = reason;
         }
         std::thread::sleep(RETRY);
     };
     let result = loop {
+        let (url, credentials) = match args.target.resolve() {
+            Err(error) if args.wait && is_not_running(&error) => {
+                wait(format!("the network: {error}"));
+                continue;
+            }
+            resolved => resolved?,
+        };
         if args.wait && matches!(&credentials, Credentials::Cookie(path) if !path.exists()) {
-            wait("the node has not written its cookie yet".to_owned());
+            wait(format!("{url}: the node has not written its cookie yet"));
             continue;
         }
         let auth = credentials.load()?;
         let client = Client::new(&url, &auth)?.with_timeout(Duration::from_secs(args.timeout));
         match runtime.block_on(client.call::<Box<RawValue>>(&args.method, &params)) {
-            Err(error) if args.wait && error.node_is_down() => wait(error.to_string()),
-            Err(CallError::Http(_)) if credentials.differ_from(&auth) => {}
+            Err(error) if args.wait && error.node_is_down() => wait(format!("{url}: {error}")),
+            Err(CallError::Http(..)) if credentials.differ_from(&auth) => {}
             Err(CallError::Rpc(error)) => {
                 eprintln!("{error}");
                 error.data.inspect(|data| eprintln!("{data:#}"));
@@ -93,6 +100,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(ExitCode::SUCCESS),
     }
+}
+
+fn is_not_running(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(NetworkError::NotRunning(_)))
 }
 
 impl TypedValueParser for MethodName {
@@ -136,10 +147,19 @@ fn value(word: &str, parameter: Option<(&str, bool)>) -> anyhow::Result<Box<RawV
         None => word.to_owned(),
     };
     let is_text = parameter.is_some_and(|(_, is_text)| is_text) && text != "null";
+    let text = if is_text && word.starts_with('@') { unwrapped(text) } else { text };
     Ok(match serde_json::from_str(&text) {
         Ok(json) if !is_text => json,
         _ => to_raw_value(&text)?,
     })
+}
+
+/// Hex without the line breaks that `xxd -p` or a mail program puts into it. Other text stays as it is.
+fn unwrapped(mut text: String) -> String {
+    if text.bytes().all(|byte| byte.is_ascii_hexdigit() || byte.is_ascii_whitespace()) {
+        text.retain(|c| !c.is_ascii_whitespace());
+    }
+    text
 }
 
 /// Lays out compact JSON. Parsing it instead would turn the amount 0.00001000 into 1e-5.

@@ -145,7 +145,7 @@ impl Client {
             StatusCode::OK => {
                 Ok(Events { body: response.into_body(), unread: VecDeque::new(), searched: 0 })
             }
-            status => Err(CallError::Http(status)),
+            status => Err(CallError::Http(status, String::new())),
         }
     }
 
@@ -192,7 +192,10 @@ impl Client {
             if head.status.is_success() || body.starts_with(b"{") {
                 Ok(Response::from_parts(head, body))
             } else {
-                Err(CallError::Http(head.status))
+                Err(CallError::Http(
+                    head.status,
+                    format!("{:.200}", body.trim_ascii().escape_ascii().to_string()),
+                ))
             }
         };
         tokio::time::timeout(self.timeout, exchange).await.map_err(|_| CallError::TimedOut)?
@@ -346,9 +349,9 @@ pub enum CallError {
     /// No answer came in time. The call may or may not have taken effect.
     #[error("the node did not answer in time")]
     TimedOut,
-    /// The request was turned away before it was read, for example for wrong credentials.
-    #[error("the node answered HTTP {0}")]
-    Http(StatusCode),
+    /// The request was turned away before it was read, for example for wrong credentials, in these words.
+    #[error("the node answered HTTP {0}{colon}{1}", colon = if .1.is_empty() { "" } else { ": " })]
+    Http(StatusCode, String),
     /// The reply was not the JSON that the caller expected.
     #[error("unexpected JSON: {0}")]
     Malformed(String),

@@ -36,14 +36,16 @@ impl<'a> Body<'a> {
 
     fn try_parse(bytes: &'a [u8]) -> Result<Self, RpcError> {
         let text = str::from_utf8(bytes).map_err(not_json)?;
+        // RFC 8259 lets a parser skip the mark, which comes with a body that `curl` takes from a file.
+        let text = text.trim_start_matches('\u{feff}');
         if !text.trim_start().starts_with('[') {
             return Ok(Self { is_batch: false, calls: vec![Members::parse(text)?.into_call()] });
         }
         let items: Vec<&RawValue> = serde_json::from_str(text).map_err(not_json)?;
-        if !(1..=MAX_BATCH_CALLS).contains(&items.len()) {
+        if items.len() > MAX_BATCH_CALLS {
             let count = items.len();
             return Err(invalid(format!(
-                "A batch holds 1 to {MAX_BATCH_CALLS} calls, not {count}"
+                "A batch is limited to {MAX_BATCH_CALLS} calls, not {count}"
             )));
         }
         let calls = items.into_iter().map(|item| match Members::parse(item.get()) {
@@ -139,7 +141,11 @@ pub struct Replies {
 impl Replies {
     /// Starts the reply to the calls that have these `envelopes`.
     pub fn new(is_batch: bool, envelopes: Vec<Envelope>, budget: &Budget) -> Self {
-        let json = Text::new(budget);
+        let mut json = Text::new(budget);
+        // As in Core, an empty batch gets an empty list. One of notifications gets nothing.
+        if is_batch && envelopes.is_empty() {
+            json.unbounded().push(b'[');
+        }
         Self { is_batch, envelopes: envelopes.into_iter(), json, status: StatusCode::OK }
     }
 
@@ -220,6 +226,15 @@ impl<'a> Members<'a> {
     }
 
     fn request(&self) -> Result<Request<'a>, RpcError> {
+        let is_known = |version: &RawValue| match string(version) {
+            Some(version) => ["1", "1.0", "1.1", "2.0"].contains(&&*version),
+            None => ["1", "1.0", "1.1"].contains(&version.get()),
+        };
+        if !self.jsonrpc.is_none_or(is_known) {
+            return Err(invalid(
+                r#"JSON-RPC version not supported: `jsonrpc` must be "1.0" or "2.0""#,
+            ));
+        }
         let method = self.method.ok_or_else(|| invalid("Missing method"))?;
         let method = string(method).ok_or_else(|| invalid("Method must be a string"))?;
         if self.params.is_some_and(|params| !params.get().starts_with(['[', '{'])) {
@@ -297,9 +312,24 @@ mod tests {
         for body in [&b""[..], b"{", b"[{}", b"\xff", b"{} {}"] {
             assert_eq!(code(body), Some(Code::Parse));
         }
-        for body in ["7", "[]", "[[]]", "{}", r#"{"method":7}"#, r#"{"method":"ok","params":7}"#] {
+        for body in [
+            "7",
+            r#"{"jsonrpc":"3.0","method":"ok"}"#,
+            "[[]]",
+            "{}",
+            r#"{"method":7}"#,
+            r#"{"method":"ok","params":7}"#,
+        ] {
             assert_eq!(code(body.as_bytes()), Some(Code::InvalidRequest), "{body}");
         }
+    }
+
+    #[test]
+    fn an_empty_batch_gets_an_empty_list() {
+        let Body { is_batch, calls } = Body::parse("\u{feff}[]".as_bytes());
+        assert!(calls.is_empty());
+        let (status, reply) = Replies::new(is_batch, Vec::new(), &Budget::default()).finish();
+        assert_eq!((status, reply.as_ref()), (StatusCode::OK, &b"[]\n"[..]));
     }
 
     #[test]

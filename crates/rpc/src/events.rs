@@ -112,7 +112,7 @@ impl<E: Logged> EventLog<E> {
         stopping: CancellationToken,
     ) -> Response {
         let log = self.0.subscribe();
-        let position = match headers.get("last-event-id") {
+        let position = match headers.get("last-event-id").filter(|id| !id.is_empty()) {
             Some(id) => id.to_str().ok().and_then(|id| id.parse().ok()).unwrap_or(u64::MAX),
             None => log.borrow().last_id,
         };

@@ -19,6 +19,7 @@ use hyper::server::conn::http1;
 use hyper::service::{HttpService, Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
@@ -47,6 +48,9 @@ const ACCEPTS_PER_TURN: u64 = 16;
 const WRONG_PASSWORD_DELAY: Duration = Duration::from_millis(250);
 /// How long replies that are under way get to leave, once the node stops.
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
+/// How long the rest of a refused request may take to arrive, and how long it may pause.
+const LINGER_LIMIT: Duration = Duration::from_secs(30);
+const LINGER_SILENCE: Duration = Duration::from_secs(2);
 /// `accept` fails when the process is out of descriptors, and then fails again at once.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 /// The last words to a connection that has sent no request. Its client may be sending one just now,
@@ -125,14 +129,15 @@ pub async fn serve<C, F>(
             let caller = Arc::new(strangers.enter(address));
             let (respond, context, asker) = (respond.clone(), C::default(), caller.clone());
             let (slot, served) = (Arc::new(slot), guest.clone());
+            let held = slot.clone();
             let service = service_fn(move |request| {
                 served.begin_turn();
                 let response = respond(&asker, &context, request);
-                finish(response, !asker.is_admitted(), slot.clone(), served.clone()).boxed()
+                finish(response, asker.clone(), held.clone(), served.clone()).boxed()
             });
             let stream = Impatient::new(stream, IDLE_TIMEOUT, budget.clone());
             let connection = http.serve_connection(TokioIo::new(stream), service);
-            let attend = attend(connection, caller, guest.clone(), stopping.child_token());
+            let attend = attend(connection, caller, slot, guest.clone(), stopping.child_token());
             tokio::spawn(GUEST.scope(guest, attend));
         }
     };
@@ -144,6 +149,7 @@ pub async fn serve<C, F>(
 async fn attend<S>(
     mut connection: http1::Connection<TokioIo<Impatient<TcpStream>>, S>,
     caller: Arc<Caller>,
+    _slot: Arc<Place>,
     guest: Guest,
     stopping: CancellationToken,
 ) where
@@ -152,7 +158,17 @@ async fn attend<S>(
     // The connection is polled first, so a request that has arrived always counts.
     let is_silent = tokio::select! {
         biased;
-        _ = &mut connection => false,
+        end = &mut connection => {
+            if caller.was_refused() || end.is_err_and(|error| error.is_parse()) {
+                let stream = connection.into_parts().io.into_inner().stream;
+                tokio::select! {
+                    () = linger(stream) => {}
+                    _ = caller.overstayed() => {}
+                    _ = stopping.run_until_cancelled(guest.until_asked_to_leave()) => {}
+                }
+            }
+            return;
+        }
         dismissal = caller.overstayed() => dismissal == Dismissal::Silent,
         _ = stopping.run_until_cancelled(guest.until_asked_to_leave()) => {
             std::pin::Pin::new(&mut connection).graceful_shutdown();
@@ -170,12 +186,21 @@ async fn attend<S>(
     }
 }
 
+/// Throws away the rest of a refused request. A socket that is closed with bytes unread is reset, and
+/// its client would see a broken connection in place of the reason.
+async fn linger(mut stream: TcpStream) {
+    let mut scrap = vec![0; 16 << 10];
+    let discard =
+        async { while let Ok(Ok(1..)) = timeout(LINGER_SILENCE, stream.read(&mut scrap)).await {} };
+    timeout(LINGER_LIMIT, discard).await.ok();
+}
+
 /// Clients of Core name their wallet in the path, and Core answers a node's methods there too.
 fn is_rpc_path(path: &str) -> bool {
     path == "/" || path.starts_with("/wallet/")
 }
 
-/// Decided from the head alone, so that a stranger's body is never read.
+/// Decided from the head alone, so that a stranger's body is never kept.
 fn admit(authenticator: &Authenticator, caller: &Caller, headers: &HeaderMap) -> Option<Role> {
     caller.note_request();
     authenticator.role(headers.get(AUTHORIZATION)?.as_bytes()).inspect(|_| caller.admit())
@@ -184,13 +209,16 @@ fn admit(authenticator: &Authenticator, caller: &Caller, headers: &HeaderMap) ->
 /// A stranger gets one answer on each connection, and so does a client that is in a newcomer's way.
 async fn finish(
     response: impl Future<Output = Response>,
-    is_stranger: bool,
+    caller: Arc<Caller>,
     slot: Arc<Place>,
     guest: Guest,
 ) -> Result<Response, Infallible> {
     let mut response = response.await;
     guest.begin_turn();
-    if is_stranger || slot.is_in_the_way() || may_go_on().is_err() {
+    // 408 makes way for another client, who must not wait for the rest of this request.
+    let status = response.status();
+    caller.note_answer(status.is_client_error() && status != StatusCode::REQUEST_TIMEOUT);
+    if !caller.is_admitted() || slot.is_in_the_way() || may_go_on().is_err() {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
     Ok(response)
@@ -208,7 +236,7 @@ mod tests {
     use std::io::Write;
 
     use futures_util::future::join_all;
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::io::AsyncWriteExt;
 
     use super::*;
     use crate::auth::Auth;
@@ -280,6 +308,23 @@ mod tests {
         let (mut stream, mut status) = (ask(address, "now"), [0; 12]);
         timeout(Duration::from_secs(seconds), stream.read_exact(&mut status)).await.ok();
         status == *b"HTTP/1.1 200"
+    }
+
+    #[tokio::test]
+    async fn a_client_that_sends_all_before_it_reads_learns_why_it_is_refused() {
+        let address = start();
+        let long = "x".repeat(LONG_REPLY_BYTES);
+        let post = |password| {
+            format!(
+                "POST /?upload HTTP/1.1\r\nAuthorization: Basic {password}\r\n\
+                 Content-Length: {LONG_REPLY_BYTES}\r\n\r\n{long}"
+            )
+        };
+        for (request, status) in [(post("YTpi"), 413), (post("wrong"), 401), (post(&long), 431)] {
+            let mut stream = TcpStream::connect(address).await.unwrap();
+            stream.write_all(request.as_bytes()).await.unwrap();
+            assert!(answer(&mut stream).await.starts_with(&format!("HTTP/1.1 {status}")));
+        }
     }
 
     #[tokio::test]

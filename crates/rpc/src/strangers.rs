@@ -39,6 +39,7 @@ pub(crate) struct Caller {
     number: u64,
     eviction: CancellationToken,
     has_asked: AtomicBool,
+    was_refused: AtomicBool,
     is_admitted: AtomicBool,
 }
 
@@ -66,8 +67,8 @@ impl Strangers {
         if connections.crowds.count() > connections.room {
             connections.evict();
         }
-        let (has_asked, is_admitted) = Default::default();
-        Caller { strangers: self.clone(), number, eviction, has_asked, is_admitted }
+        let (has_asked, was_refused, is_admitted) = Default::default();
+        Caller { strangers: self.clone(), number, eviction, has_asked, was_refused, is_admitted }
     }
 
     /// Whether a newcomer would displace another.
@@ -113,6 +114,15 @@ impl Caller {
     /// It has sent a request's head.
     pub(crate) fn note_request(&self) {
         self.has_asked.store(true, Relaxed);
+    }
+
+    /// It has been answered, and if `is_refusal` perhaps before all of its request had come.
+    pub(crate) fn note_answer(&self, is_refusal: bool) {
+        self.was_refused.store(is_refusal, Relaxed);
+    }
+
+    pub(crate) fn was_refused(&self) -> bool {
+        self.was_refused.load(Relaxed)
     }
 
     /// Ends when the connection should be dropped, which is never once it is admitted.

@@ -42,7 +42,6 @@ fn the_rescue_in_the_readme_is_saved_delivered_and_confirmed() {
 
     let _launcher =
         Launcher(command(up.strip_suffix(" &").unwrap()).stdout(Stdio::null()).spawn().unwrap());
-    until("nodes.json", || dir.path().join("net/nodes.json").exists());
     let submitted = reply(submit);
     assert_eq!(submitted["package_msg"], "success");
     let member = submitted["tx-results"].as_object().unwrap().values().next().unwrap();
