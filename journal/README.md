@@ -11,6 +11,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Linearizer](linearizer.md) | A spanning forest, which has a valid order after every step, under a work budget and a secret seed. |
 | [Replacement rule](replacement-rule.md) | A replacement pays for its bytes on the wire, and a refusal for fee quotes the exact price. |
 | [Witness swap](witness-swap.md) | A lighter witness is a replacement, and each way of judging it is staged whole. |
+| [Standard outputs](standard-outputs.md) | Every kind of address can be spent, a guess at a signature's cost is never too low, and dust and rates follow Core. |
 | [Floor](floor.md) | It is an exact fraction, and falls to each block's price. Halving made every byte cross the network twice. |
 | [Going price](going-price.md) | A wallet's package is judged by the builders' word, relays drop what blocks pass over, and free relay is held to a rate. |
 | [Estimates](estimates.md) | The margin is a depth in recent blocks, calibrated on their history, and never a relay's own pool. |

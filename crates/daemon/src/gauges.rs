@@ -18,10 +18,8 @@ pub struct Gauges<'a> {
 pub struct TurnTimes {
     /// How many there were.
     pub count: u64,
-    /// How many took more than 10 ms.
-    pub over_10_ms: u64,
-    /// How many took more than 100 ms.
-    pub over_100_ms: u64,
+    /// How many took at most each of [`BOUNDS_S`](Self::BOUNDS_S).
+    pub at_most: [u64; Self::BOUNDS_S.len()],
     /// All of them together.
     pub total: Duration,
     /// The longest.
@@ -33,12 +31,16 @@ pub struct TurnTimes {
 }
 
 impl TurnTimes {
+    /// The buckets of their histogram.
+    pub const BOUNDS_S: [f64; 4] = [0.001, 0.01, 0.1, 1.];
+
     pub(crate) fn record(&mut self, turn: Duration, cpu: Duration) {
         self.count += 1;
         self.most_cpu = self.most_cpu.max(cpu);
         self.over_10_ms_of_cpu += u64::from(cpu > Duration::from_millis(10));
-        self.over_10_ms += u64::from(turn > Duration::from_millis(10));
-        self.over_100_ms += u64::from(turn > Duration::from_millis(100));
+        for (count, bound_s) in self.at_most.iter_mut().zip(Self::BOUNDS_S) {
+            *count += u64::from(turn.as_secs_f64() <= bound_s);
+        }
         self.total += turn;
         self.longest = self.longest.max(turn);
     }

@@ -5,7 +5,7 @@ use ferro_linearize::FeeRate;
 use smallvec::SmallVec;
 
 use crate::graph::{ChunkKey, TxSlot};
-use crate::{Limits, Pool, RemoveCause};
+use crate::{Limits, Pool, RemoveCause, SatRate};
 
 /// The size of package for which the next block's price is quoted: a commitment and its child, with
 /// some to spare.
@@ -16,7 +16,7 @@ const SMALL_PACKAGE_VBYTES: u64 = 500;
 pub(crate) struct Floor {
     feerate: FeeRate,
     minimum: FeeRate,
-    increment_sat_per_vbyte: i64,
+    increment: SatRate,
 }
 
 /// What the pool would be after [`Pool::drain`], without doing it.
@@ -157,8 +157,7 @@ impl Pool {
 impl Floor {
     pub fn new(limits: &Limits) -> Self {
         let minimum = limits.min_relay_feerate();
-        let increment_sat_per_vbyte = limits.incremental_sat_per_byte.into();
-        Self { feerate: minimum, minimum, increment_sat_per_vbyte }
+        Self { feerate: minimum, minimum, increment: limits.incremental_sat_per_byte }
     }
 
     pub fn feerate(self) -> FeeRate {
@@ -167,8 +166,7 @@ impl Floor {
 
     /// The floor once a chunk of this feerate has been evicted.
     pub fn above(self, evicted: FeeRate) -> Self {
-        let increment = self.increment_sat_per_vbyte * i64::from(evicted.size);
-        Self { feerate: self.feerate.higher(evicted + FeeRate::new(increment, 0)), ..self }
+        Self { feerate: self.feerate.higher(self.increment.added_to(evicted)), ..self }
     }
 
     /// The floor after a block of this price.

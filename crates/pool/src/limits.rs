@@ -3,6 +3,7 @@
 use ferro_linearize::{FeeRate, MAX_TXS};
 use serde::Deserialize;
 
+use crate::SatRate;
 use crate::graph::ClusterLimit;
 
 /// A pool's settings. The defaults are those of the specification, for a relay.
@@ -19,10 +20,10 @@ pub struct Limits {
     #[serde(skip)]
     pub block_vbytes: u64,
     /// The lowest that the floor goes.
-    pub min_relay_sat_per_vbyte: u32,
+    pub min_relay_sat_per_vbyte: SatRate,
     /// What a replacement pays for each serialized byte, and how far eviction lifts the floor above
     /// what it evicted.
-    pub incremental_sat_per_byte: u32,
+    pub incremental_sat_per_byte: SatRate,
     /// The most transactions in a package. More than 64 counts as 64.
     #[serde(skip)]
     pub package_txs: usize,
@@ -83,7 +84,7 @@ pub struct Defences {
 impl Limits {
     /// The minimum relay feerate.
     pub fn min_relay_feerate(&self) -> FeeRate {
-        FeeRate::new(self.min_relay_sat_per_vbyte.into(), 1)
+        self.min_relay_sat_per_vbyte.feerate()
     }
 
     /// The most that the pool ever holds: its cap and its headroom.
@@ -112,8 +113,8 @@ impl Default for Limits {
             max_vbytes: 75_000_000,
             headroom_percent: 10,
             block_vbytes: 30_000_000,
-            min_relay_sat_per_vbyte: 1,
-            incremental_sat_per_byte: 1,
+            min_relay_sat_per_vbyte: SatRate::whole(1),
+            incremental_sat_per_byte: SatRate::whole(1),
             package_txs: 64,
             package_vbytes: 101_000,
             cluster_txs: 64,

@@ -133,7 +133,7 @@ impl Pool {
         }
         let fee_sat: u64 = bars.iter().map(|bar| bar.fee_sat).sum();
         let total = |size: fn(&Tx) -> u32| txs.clone().map(size).map(u64::from).sum::<u64>();
-        let relay_sat = total(Tx::size) * u64::from(self.limits.incremental_sat_per_byte);
+        let relay_sat = self.limits.incremental_sat_per_byte.times(total(Tx::size));
         if self.is_crowded(total(Tx::vsize)) { fee_sat + relay_sat } else { 0 }
     }
 

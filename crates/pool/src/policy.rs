@@ -1,6 +1,9 @@
 //! What one transaction must be, whatever else is pooled (rule 1).
 
-use ferro_chain::{ChainView, Coin, ScriptKind, Tip, Tx, dust_threshold_sat, rules};
+use bitcoin::secp256k1::PublicKey;
+use ferro_chain::{
+    ChainView, Coin, Input, OutPoint, Output, ScriptKind, Tip, Tx, dust_threshold_sat, rules,
+};
 
 use crate::{Limits, Reason, Refusal};
 
@@ -20,7 +23,15 @@ pub(crate) fn check_timeless(tx: &Tx, limits: &Limits) -> Result<(), Refusal> {
         let detail = format!("it has {} vbytes, over {}", tx.vsize(), limits.tx_vbytes);
         return Err(Refusal::of(tx, Reason::TxSize, detail));
     }
-    check_dust(tx)
+    // Its txid could pass for an inner node of a block's merkle tree, and so prove anything.
+    if tx.stripped_size() == 64 {
+        return Err(Refusal::of(tx, Reason::TxSizeSmall, "it has 64 bytes without witnesses"));
+    }
+    check_keys(tx)?;
+    match dust(tx).nth(1) {
+        Some(second) => Err(dust_refusal(tx, second, "and only one output may be dust")),
+        None => Ok(()),
+    }
 }
 
 /// The checks that need the coins, apart from signatures. Returns the fee.
@@ -30,25 +41,59 @@ pub(crate) fn check_spends(
     chain: &dyn ChainView,
     tip: &Tip,
 ) -> Result<u64, Refusal> {
-    rules::check_maturity(spent, tip)
+    let fee_sat = rules::check_maturity(spent, tip)
         .and_then(|()| rules::check_sequences(tx, spent, tip, |at| chain.median_time_at(at)))
         .and_then(|()| rules::fee_sat(tx, spent))
-        .map_err(|error| Refusal::invalid(tx, error))
+        .map_err(|error| Refusal::invalid(tx, error))?;
+    match (fee_sat > 0).then(|| ephemeral_dust(tx)).flatten() {
+        Some(vout) => Err(dust_refusal(tx, vout, "which only P2A may be if there is a fee")),
+        None => Ok(fee_sat),
+    }
 }
 
-fn check_dust(tx: &Tx) -> Result<(), Refusal> {
-    let mut has_dust_anchor = false;
-    for (vout, output) in tx.outputs().enumerate() {
-        let threshold_sat = dust_threshold_sat(output.script);
-        if output.value_sat >= threshold_sat {
-            continue;
-        }
-        if ScriptKind::of(output.script) == ScriptKind::Anchor && !has_dust_anchor {
-            has_dust_anchor = true;
-            continue;
-        }
-        let detail = format!("output {vout} has {} sat, under {threshold_sat}", output.value_sat);
-        return Err(Refusal::of(tx, Reason::Dust, detail));
+/// The output of `tx` that is dust and no P2A anchor. Such a transaction must pay no fee, and its
+/// children must spend that output, so that the dust never stays in the chain.
+pub(crate) fn ephemeral_dust(tx: &Tx) -> Option<u32> {
+    let is_anchor = |output: Output| ScriptKind::of(output.script) == ScriptKind::Anchor;
+    dust(tx).find(|&vout| !tx.output(vout).is_some_and(is_anchor))
+}
+
+/// Refuses `tx` if it leaves the ephemeral dust of an unconfirmed `parent` unspent.
+pub(crate) fn check_dust_is_spent(tx: &Tx, parent: &Tx) -> Result<(), Refusal> {
+    let Some(dust) = ephemeral_dust(parent).map(|vout| OutPoint::new(parent.txid(), vout)) else {
+        return Ok(());
+    };
+    if tx.outpoints().any(|outpoint| outpoint == dust) {
+        return Ok(());
     }
-    Ok(())
+    Err(Refusal::of(tx, Reason::MissingEphemeralSpends, format!("it must spend the dust {dust}")))
+}
+
+fn dust(tx: &Tx) -> impl Iterator<Item = u32> {
+    let is_dust = |output: &Output| output.value_sat < dust_threshold_sat(output.script);
+    (0..).zip(tx.outputs()).filter(move |(_, output)| is_dust(output)).map(|(vout, _)| vout)
+}
+
+fn dust_refusal(tx: &Tx, vout: u32, rule: &str) -> Refusal {
+    let Output { value_sat, script } = tx.output(vout).expect("dust is an output");
+    let threshold_sat = dust_threshold_sat(script);
+    let detail =
+        format!("output {vout} has {value_sat} sat, so it is dust (under {threshold_sat}), {rule}");
+    Refusal::of(tx, Reason::Dust, detail)
+}
+
+/// BIP 143's policy: a P2WPKH key is compressed. It goes by the witness alone, so that a sender can
+/// know the answer without the coins. No witness script is a point of the curve by chance.
+fn check_keys(tx: &Tx) -> Result<(), Refusal> {
+    let is_long_key = |item: &[u8]| item.len() == 65 && PublicKey::from_slice(item).is_ok();
+    let has_long_key = |input: Input| {
+        input.witness.len() == 2 && input.witness.iter().last().is_some_and(is_long_key)
+    };
+    match tx.inputs().position(has_long_key) {
+        Some(input) => {
+            let detail = format!("input {input}: a witness's key must be compressed");
+            Err(Refusal::of(tx, Reason::ScriptFailed, detail))
+        }
+        None => Ok(()),
+    }
 }

@@ -139,6 +139,10 @@ reasons! {
     NullInput = 35, "bad-txns-prevout-null";
     /// The inputs together hold more than there can be.
     InputTotalTooLarge = 36, "bad-txns-inputvalues-outofrange";
+    /// A transaction has 64 bytes without its witnesses.
+    TxSizeSmall = 37, "tx-size-small";
+    /// A child leaves its parent's ephemeral dust unspent.
+    MissingEphemeralSpends = 38, "missing-ephemeral-spends";
 
     /// A rule of BIP 431 is broken.
     TrucViolation = 50, "TRUC-violation";
@@ -203,6 +207,7 @@ impl Reason {
             | Self::ScriptFailed
             | Self::Dust
             | Self::TxSize
+            | Self::TxSizeSmall
             | Self::Version
             | Self::Coinbase
             | Self::NoOutputs
@@ -219,6 +224,7 @@ impl Reason {
             | Self::NonFinal
             | Self::NonBip68Final
             // These depend on what is pooled and what is confirmed.
+            | Self::MissingEphemeralSpends
             | Self::TrucViolation
             | Self::TooLargeCluster
             | Self::SpendsConflict

@@ -36,7 +36,9 @@ impl Planted {
 
     pub(crate) fn spoil(self, settings: &mut Settings) {
         match self {
-            Self::FreeReplacement => settings.pool.incremental_sat_per_byte = 0,
+            Self::FreeReplacement => {
+                settings.pool.incremental_sat_per_byte = ferro_pool::SatRate::whole(0)
+            }
             Self::Patience => {
                 (settings.gossip.move_on, settings.gossip.express) = (false, false);
                 settings.courier.enabled = false;

@@ -33,7 +33,7 @@ pub(super) fn switched_off<C>(
         falling_floor,
         drop_passed_over,
     } = pool.defences;
-    let charges_for_bytes = pool.incremental_sat_per_byte > 0;
+    let charges_for_bytes = pool.incremental_sat_per_byte.times(1) > 0;
     #[rustfmt::skip]
     let switches = [
         (sibling_eviction, "pool.defences.sibling_eviction", "a sibling can pin a version 3 parent"),

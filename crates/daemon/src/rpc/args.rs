@@ -173,8 +173,13 @@ impl FromArg for Tx {
         let failed = |why: &dyn ToString| {
             Code::Undecodable.because(format!("TX decode failed: {}", why.to_string()))
         };
-        let bytes = faster_hex::hex_decode_vec(text(json)?.as_bytes());
-        Self::decode(&bytes.map_err(|_| failed(&"not hexadecimal"))?).map_err(|why| failed(&why))
+        let text = text(json)?;
+        let not_hex = |_| match text.chars().enumerate().find(|(_, c)| !c.is_ascii_hexdigit()) {
+            Some((at, c)) => failed(&format!("not hexadecimal: character {} is {c:?}", at + 1)),
+            None => failed(&"not hexadecimal: the number of digits is odd"),
+        };
+        let bytes = faster_hex::hex_decode_vec(text.as_bytes()).map_err(not_hex)?;
+        Self::decode(&bytes).map_err(|why| failed(&why))
     }
 }
 

@@ -17,7 +17,7 @@ use ferro_wire::Purpose;
 use prometheus::core::Collector;
 use prometheus::{
     CounterVec, GaugeVec, Histogram, HistogramOpts, IntCounterVec, Opts, Registry, TEXT_FORMAT,
-    TextEncoder,
+    TextEncoder, proto,
 };
 use rustix::time::{ClockId, clock_gettime};
 
@@ -25,6 +25,7 @@ use super::Backend;
 use super::amount::sat_per_vbyte;
 use super::health::saving_troubles;
 use crate::Gauges;
+use crate::gauges::TurnTimes;
 
 const LATENCY_BUCKETS_S: [f64; 11] = [0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1., 5.];
 /// Keeps a scrape short at a watchtower, whose cheapest packages no builder is expected to hold.
@@ -89,16 +90,16 @@ fn pool(page: &mut Page, node: &Node) {
     let (pool, totals) = (node.pool(), node.pool().totals());
     let stats = totals.stats;
     page.add("ferro_pool_transactions", "Pooled transactions.", totals.txs as f64);
-    page.add("ferro_pool_vbytes", "Their size.", totals.vbytes as f64);
-    page.add("ferro_pool_limit_vbytes", "The cap on their size.", pool.limits().max_vbytes as f64);
-    page.add("ferro_pool_fees_sat", "Their fees.", totals.fee_sat as f64);
+    page.add("ferro_pool_vbytes", "The size of the pooled transactions.", totals.vbytes as f64);
+    page.add("ferro_pool_limit_vbytes", "The cap on the pool's size.", pool.limits().max_vbytes as f64);
+    page.add("ferro_pool_fees_sat", "The fees of the pooled transactions.", totals.fee_sat as f64);
     page.add("ferro_pool_memory_bytes", "The pool's memory.", pool.allocated_bytes() as f64);
-    page.add("ferro_pool_floor_sat_per_vbyte", "The floor.", sat_per_vbyte(pool.floor()));
+    page.add("ferro_pool_floor_sat_per_vbyte", "The least feerate that the pool takes.", sat_per_vbyte(pool.floor()));
     page.add("ferro_next_block_sat_per_vbyte", "The feerate to beat for the next block.",
         sat_per_vbyte(pool.next_block_feerate()));
     page.add("ferro_going_price_sat_per_vbyte", "What the builders take for their next block.",
         sat_per_vbyte(node.going_price()));
-    page.add("ferro_builders_floor_sat_per_vbyte", "The median of their floors; NaN with no reports.",
+    page.add("ferro_builders_floor_sat_per_vbyte", "The median of the builders' floors; NaN with no reports.",
         node.builders_report().map_or(f64::NAN, |report| sat_per_vbyte(report.floor)));
     page.add("ferro_price_reports", "Builders whose price reports are current.",
         node.report_count() as f64);
@@ -106,14 +107,14 @@ fn pool(page: &mut Page, node: &Node) {
         sat_per_vbyte(node.recent_block_price()));
     page.add("ferro_accepted_transactions_total", "Transactions admitted, from clients and peers.",
         stats.admitted_txs as f64);
-    page.add("ferro_accepted_bytes_total", "Their serialized size.", stats.admitted_bytes as f64);
+    page.add("ferro_accepted_bytes_total", "The serialized size of the admitted transactions.", stats.admitted_bytes as f64);
     page.add("ferro_replacements_total", "Accepted replacements, from clients and peers.",
         stats.replacements as f64);
-    page.add("ferro_replacement_fee_gain_sat_total", "By how much they raised the pool's fees.",
+    page.add("ferro_replacement_fee_gain_sat_total", "By how much replacements raised the pool's fees.",
         stats.replacement_gain_sat as f64);
-    page.add("ferro_replacement_bytes_total", "The serialized size of what they added.",
+    page.add("ferro_replacement_bytes_total", "The serialized size of what replacements added.",
         stats.replacement_bytes as f64);
-    page.add("ferro_passed_over_transactions_total", "Dropped as junk that builders leave out.",
+    page.add("ferro_passed_over_transactions_total", "Transactions dropped as junk that builders leave out.",
         stats.passed_over_txs as f64);
     page.add("ferro_displaced_bytes", "Memory kept for displaced packages that may return.",
         totals.displaced_bytes as f64);
@@ -128,7 +129,7 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
     page.add("ferro_ready", "Whether the node has caught up, and answers.", node.is_ready());
     page.add("ferro_chain_height", "The tip's height.", tip.height());
     page.add("ferro_chain_tip_timestamp_seconds", "The tip's time.", tip.header().header().time);
-    page.add("ferro_chain_tip_age_seconds", "Its age, or the time since it moved if that is more.",
+    page.add("ferro_chain_tip_age_seconds", "The tip's age, or the time since it moved if that is more.",
         node.tip_age().as_secs() as f64);
     page.add("ferro_chain_disk_bytes", "The chain's size on disk.", chain.size_on_disk() as f64);
     page.add("ferro_chain_store_failing", "Whether the last write of blocks failed, or hangs.",
@@ -176,10 +177,10 @@ fn courier(page: &mut Page, node: &Node) {
     ]);
     page.add("ferro_courier_builders", "Builders that the courier may dial.",
         node.courier().builder_count() as f64);
-    page.add("ferro_courier_wanted_links", "Of those, the ones that it wants a link to now.",
+    page.add("ferro_courier_wanted_links", "Builders that the courier wants a link to now.",
         node.courier().wanted_links() as f64);
     page.add("ferro_courier_poorly_held_packages",
-        "Of the 1,024 best open packages, those that under half of those builders hold.",
+        "Of the 1,024 best open packages, those that under half of the builders hold.",
         node.poorly_held(WATCHED_PACKAGES) as f64);
     page.add("ferro_courier_island_payments_total",
         "Payments sent by courier because gossip did not deliver them.", node.fallback_payments() as f64);
@@ -190,7 +191,7 @@ fn courier(page: &mut Page, node: &Node) {
         ("duplicate", endpoint.duplicates),
         ("refused", endpoint.refused),
     ]);
-    page.add("ferro_door_postponed_total", "Requests told to come back later.",
+    page.add("ferro_door_postponed_total", "Couriers' requests that were told to come back later.",
         endpoint.postponed as f64);
     page.add("ferro_door_pauses_total", "Times a wasteful sender was not read.",
         intake.pauses as f64);
@@ -226,13 +227,13 @@ fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
         traffic.received_bytes as f64);
     page.add("ferro_peer_sent_bytes_total", "Bytes written to peer sockets.",
         traffic.sent_bytes as f64);
-    page.add("ferro_gossip_offers_total", "Offers received.", gossip.offers as f64);
-    page.add("ferro_gossip_transactions_total", "Transactions received.", gossip.bodies as f64);
-    page.add("ferro_gossip_duplicates_total", "Of those, the ones already pooled.",
+    page.add("ferro_gossip_offers_total", "Offers received by gossip.", gossip.offers as f64);
+    page.add("ferro_gossip_transactions_total", "Transactions received by gossip.", gossip.bodies as f64);
+    page.add("ferro_gossip_duplicates_total", "Transactions received by gossip that were already pooled.",
         gossip.duplicate_bodies as f64);
     page.add("ferro_gossip_adopted_total", "Transactions taken from a rival branch of equal work.",
         node.forks().adopted() as f64);
-    page.add("ferro_gossip_timeouts_total", "Requests not answered in time.",
+    page.add("ferro_gossip_timeouts_total", "Gossip's requests that were not answered in time.",
         gossip.timeouts as f64);
     page.add("ferro_gossip_pauses_total", "Times that a peer in debt was made to wait.",
         gossip.pauses as f64);
@@ -244,16 +245,15 @@ fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
 #[rustfmt::skip]
 fn main_loop(page: &mut Page, Gauges { turns, transport, .. }: Gauges) {
     page.add("ferro_main_loop_turns_total", "Turns of the main loop.", turns.count as f64);
-    page.add("ferro_main_loop_busy_seconds_total", "Their length.", turns.total.as_secs_f64());
-    page.add("ferro_main_loop_longest_turn_seconds", "The longest.", turns.longest.as_secs_f64());
-    page.add("ferro_main_loop_longest_turn_cpu_seconds", "The most CPU time that one took.",
+    page.add("ferro_main_loop_busy_seconds_total", "The length of all the main loop's turns.", turns.total.as_secs_f64());
+    page.add("ferro_main_loop_longest_turn_seconds", "The main loop's longest turn.", turns.longest.as_secs_f64());
+    page.add("ferro_main_loop_longest_turn_cpu_seconds", "The most CPU time that a turn of the main loop took.",
         turns.most_cpu.as_secs_f64());
-    page.add("ferro_main_loop_costly_turns_total", "Turns that took over 10 ms of CPU time.",
+    page.add("ferro_main_loop_costly_turns_total", "Turns of the main loop that took over 10 ms of CPU time.",
         turns.over_10_ms_of_cpu as f64);
     page.add("ferro_link_buffer_bytes", "Memory behind all links' buffers.",
         transport.allocated_bytes() as f64);
-    page.add_by("ferro_main_loop_stalls_total", "Turns that kept others waiting.", "over_seconds",
-        [("0.01", turns.over_10_ms), ("0.1", turns.over_100_ms)]);
+    page.turns = turns;
 }
 
 fn process(page: &mut Page, uptime: Duration) {
@@ -270,13 +270,16 @@ fn process(page: &mut Page, uptime: Duration) {
     };
     if let (Some(resident), Some(peak)) = (bytes("VmRSS:"), bytes("VmHWM:")) {
         page.add("process_resident_memory_bytes", "Resident memory.", resident);
-        page.add("process_resident_memory_peak_bytes", "The most that it has been.", peak);
+        page.add("process_resident_memory_peak_bytes", "The most resident memory so far.", peak);
     }
 }
 
 /// The values of one scrape. A name that ends in `_total` is a counter, and any other a gauge.
 #[derive(Default)]
-struct Page(Vec<Family>);
+struct Page {
+    families: Vec<Family>,
+    turns: TurnTimes,
+}
 
 struct Family {
     name: &'static str,
@@ -287,7 +290,7 @@ struct Family {
 
 impl Page {
     fn add(&mut self, name: &'static str, help: &'static str, value: impl Into<f64>) {
-        self.0.push(Family { name, help, label: None, values: vec![(None, value.into())] });
+        self.families.push(Family { name, help, label: None, values: vec![(None, value.into())] });
     }
 
     fn add_by(
@@ -298,16 +301,42 @@ impl Page {
         values: impl IntoIterator<Item = (&'static str, u64)>,
     ) {
         let values = values.into_iter().map(|(key, value)| (Some(key), value as f64)).collect();
-        self.0.push(Family { name, help, label: Some(label), values });
+        self.families.push(Family { name, help, label: Some(label), values });
     }
 
     fn encode(self, submissions: &Submissions) -> prometheus::Result<String> {
         let registry = Registry::new();
         registry.register(Box::new(submissions.results.clone()))?;
         registry.register(Box::new(submissions.latency.clone()))?;
-        self.0.into_iter().try_for_each(|family| registry.register(family.into_collector()?))?;
-        TextEncoder::new().encode_to_string(&registry.gather())
+        self.families
+            .into_iter()
+            .try_for_each(|family| registry.register(family.into_collector()?))?;
+        let mut families = registry.gather();
+        families.push(turn_histogram(&self.turns));
+        TextEncoder::new().encode_to_string(&families)
     }
+}
+
+/// The main loop counts its own turns, so this is not one of the library's live histograms.
+fn turn_histogram(turns: &TurnTimes) -> proto::MetricFamily {
+    let bucket = |(bound_s, count)| {
+        let mut bucket = proto::Bucket::default();
+        bucket.set_upper_bound(bound_s);
+        bucket.set_cumulative_count(count);
+        bucket
+    };
+    let mut histogram = proto::Histogram::default();
+    histogram.set_bucket(TurnTimes::BOUNDS_S.into_iter().zip(turns.at_most).map(bucket).collect());
+    histogram.set_sample_count(turns.count);
+    histogram.set_sample_sum(turns.total.as_secs_f64());
+    let mut metric = proto::Metric::default();
+    metric.set_histogram(histogram);
+    let mut family = proto::MetricFamily::default();
+    family.set_name("ferro_main_loop_turn_seconds".into());
+    family.set_help("The length of a turn of the main loop, for which all others wait.".into());
+    family.set_field_type(proto::MetricType::HISTOGRAM);
+    family.set_metric(vec![metric]);
+    family
 }
 
 impl Family {

@@ -1,5 +1,7 @@
 //! The pool's rules, as a wallet sees them through one node.
 
+use bitcoin::MerkleBlock;
+use bitcoin::consensus::encode::deserialize_hex;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{Script, Tx};
 use serde_json::{Value, json};
@@ -70,6 +72,7 @@ fn every_refusal_has_its_reason_and_changes_nothing() {
         ("package-too-many-transactions", too_many.take(65).collect()),
     ] {
         let refusal = node.refuse(reason, &package);
+        let reason = reason.replace("bad-txns-inputs-missingorspent", "missing-inputs");
         for entry in node.call("testmempoolaccept", json!([hexes(&package)])).as_array().unwrap() {
             assert_eq!(
                 (&entry["allowed"], &entry["reject-reason"]),
@@ -209,4 +212,68 @@ fn an_entry_counts_its_relatives() {
 
     let unspent = |tx, with_pool| !node.call("gettxout", json!([id(tx), 0, with_pool])).is_null();
     assert!(unspent(&bottom, true) && !unspent(&bottom, false) && !unspent(&left, true));
+}
+
+#[test]
+fn relatives_are_listed_and_then_proved_to_be_in_a_block() {
+    let network = Network::solo();
+    let node = &network[0];
+    let parent = payment(0, 1_000);
+    let child = child_of(&parent, 0, 1_000);
+    let grandchild = child_of(&child, 0, 1_000);
+    node.accept([&parent, &child, &grandchild]);
+    assert_eq!(
+        node.call("getmempooldescendants", json!([id(&parent)])),
+        ids([&child, &grandchild])
+    );
+    let entry = node.call("getmempoolentry", json!([id(&parent)]));
+    assert_eq!(
+        node.call("getmempoolancestors", json!([id(&child), true])),
+        json!({id(&parent): entry})
+    );
+    assert_eq!(node.error("gettxoutproof", json!([ids([&child])])).code, -5);
+
+    let block = node.mine(1).remove(0);
+    let proof = node.call("gettxoutproof", json!([ids([&child])]));
+    let proof: MerkleBlock = deserialize_hex(proof.as_str().unwrap()).unwrap();
+    let (mut txids, mut positions) = (Vec::new(), Vec::new());
+    proof.extract_matches(&mut txids, &mut positions).unwrap();
+    assert_eq!((txids, positions), (vec![child.txid()], vec![2]));
+    assert_eq!(proof.header.block_hash().to_string(), block);
+    assert_eq!(node.error("gettxoutproof", json!([ids([&child, &payment(1, 0)])])).code, -5);
+}
+
+#[test]
+fn a_taproot_payment_at_a_tenth_of_a_sat_is_relayed_replaced_and_confirmed() {
+    let network = Network::start(
+        "--nodes 3 --builders 1 --set pool.min_relay_sat_per_vbyte=0.1 \
+         --set pool.incremental_sat_per_byte=0.1",
+    );
+    let funding = TxBuilder::new([Utxo::genesis(0)]).script(Script::faucet_taproot()).build();
+    network[0].mine_only([&funding]);
+    network.mine(1);
+    let spend = |fee_sat| TxBuilder::new([Utxo::of(&funding, 0)]).fee_sat(fee_sat).ecdsa().build();
+    let wallet = &network[2];
+    assert_eq!(wallet.refuse("min relay fee not met", [&spend(9)])["shortfall_sat"], 1);
+    for fee_sat in [10, 25] {
+        wallet.call("sendrawtransaction", json!([hex(&spend(fee_sat))]));
+        network.until_all("the payment", |node| node.holds([&spend(fee_sat)]));
+    }
+    assert_eq!(wallet.refuse("insufficient fee", [&spend(39)])["shortfall_sat"], 1);
+    network.mine(1);
+    assert_eq!(wallet.status(&spend(25))["state"], "confirmed");
+    assert_eq!(sat(&wallet.call("getmempoolinfo", json!([]))["mempoolminfee"]), 100);
+}
+
+#[test]
+fn paying_what_cannot_be_spent_needs_a_maxburnamount() {
+    let network = Network::solo();
+    let future = Script::new(&[&[0x52, 0x20][..], &[7; 32]].concat());
+    let tx = TxBuilder::new([Utxo::genesis(0)]).pay(1_000, future).fee_sat(500).build();
+    let node = &network[0];
+    let refusal = node.error("sendrawtransaction", json!([hex(&tx), null, 0.000_009_99]));
+    assert!(refusal.code == -25 && refusal.message.ends_with(&format!("{}:1", id(&tx))));
+    assert_eq!(node.error("submitladder", json!([[], hexes([&tx]), 10])).code, -25);
+    let verdict = node.call("submitladder", json!([[], hexes([&tx]), 10, 0.000_01]));
+    assert_eq!(verdict["package_msg"], "success");
 }

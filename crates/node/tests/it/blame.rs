@@ -67,7 +67,7 @@ fn an_imported_forgery_is_sent_to_nobody() {
 fn a_ladder_climbs_without_an_undone_ancestor_that_has_dust() {
     let mut rig = Rig::new(network(1, 1, 1_000_000, false), 1);
     run(&mut rig);
-    let dusty = TxBuilder::new([Utxo::genesis(0)]).pay(293, Script::faucet()).build();
+    let dusty = TxBuilder::new([Utxo::genesis(0)]).fee_sat(1).pay(293, Script::faucet()).build();
     make_block(&mut rig, vec![dusty.clone()]);
     let rung = |step: u32| TxBuilder::new([Utxo::of(&dusty, 0)]).fee_sat(1_000 << step).build();
     let children = (0..8).map(rung).collect();

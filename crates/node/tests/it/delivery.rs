@@ -81,7 +81,9 @@ fn a_payment_leaves_an_island_after_its_node_restarts() {
 #[test]
 fn a_payment_leaves_an_island_once_its_cheap_parent_has_confirmed() {
     let mut rig = distant_island();
-    (0..BUILDERS).for_each(|at| rig.hosts[at].settings.pool.min_relay_sat_per_vbyte = 20);
+    (0..BUILDERS).for_each(|at| {
+        rig.hosts[at].settings.pool.min_relay_sat_per_vbyte = ferro_pool::SatRate::whole(20)
+    });
     restart(&mut rig, 0..BUILDERS);
     let mut rig = settled(rig);
     let parent = TxBuilder::new([Utxo::genesis(0)]).fee_sat(5_000).pad(3_000).build();

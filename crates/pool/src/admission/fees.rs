@@ -76,7 +76,7 @@ impl FeeJudge<'_> {
         if !proposal.is_replacement() {
             return 0;
         }
-        let relay_sat = proposal.bytes * u64::from(self.limits.incremental_sat_per_byte);
+        let relay_sat = self.limits.incremental_sat_per_byte.times(proposal.bytes);
         (proposal.conflict_fee_sat + relay_sat).saturating_sub(new_fee_sat(proposal))
     }
 

@@ -99,7 +99,29 @@ impl Resolver<'_> {
         self.pool.meter(OUTPUT_OPS * tx.output_count() as u64);
         policy::check_alone(tx, &self.pool.limits, &self.tip)?;
         let sources = self.sources(tx, earlier)?;
-        Ok((policy::check_spends(tx, &sources.coins, self.chain, &self.tip)?, sources))
+        let fee_sat = policy::check_spends(tx, &sources.coins, self.chain, &self.tip)?;
+        self.check_parents_dust(tx, &sources, earlier)?;
+        Ok((fee_sat, sources))
+    }
+
+    /// Only a parent that pays no fee can have ephemeral dust.
+    fn check_parents_dust(
+        &self,
+        tx: &Tx,
+        sources: &Sources,
+        earlier: &[Newcomer],
+    ) -> Result<(), Refusal> {
+        let new = sources.new_parents.iter().map(|at| (earlier[at].tx, earlier[at].fee_sat));
+        let pooled = (sources.pooled_parents.iter())
+            .map(|&slot| (self.pool.tx_at(slot), self.pool.fee_at(slot)));
+        let free = new.chain(pooled).filter(|(_, fee_sat)| *fee_sat == 0);
+        let mut parents: SmallVec<[&Tx; 2]> = free.map(|(parent, _)| parent).collect();
+        parents.sort_unstable_by_key(|parent| parent.txid());
+        parents.dedup();
+        parents.into_iter().try_for_each(|parent| {
+            self.pool.meter(OUTPUT_OPS * parent.output_count() as u64);
+            policy::check_dust_is_spent(tx, parent)
+        })
     }
 
     /// Whether its witness is lighter than the pool's and valid. There is no answer if that needs

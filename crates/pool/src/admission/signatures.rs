@@ -83,7 +83,8 @@ impl SignatureCheck {
             let answer = self.verifier.verify_from(tx, spent, first);
             let reached = |error: SpendError| (error.input as usize + inputs - first) % inputs + 1;
             verified.answers.push((tx.wtxid(), answer));
-            verified.signatures += costly.min(answer.map_or_else(reached, |()| inputs));
+            verified.signatures +=
+                costly.min(answer.map_or_else(reached, |()| inputs) * costly.div_ceil(inputs));
             if answer.is_err() {
                 break;
             }
@@ -138,15 +139,17 @@ impl Pool {
     /// Unless this node `has_verified` these very bytes before, each must be known to be valid now, or
     /// else gives way to its pooled twin. What only a block may hold, such as dust, is left out too.
     pub fn sendable(&self, txs: &[Tx], has_verified: bool, chain: &dyn ChainView) -> Vec<Tx> {
-        let relatives = if has_verified { BTreeMap::new() } else { by_txid(txs) };
+        let needs_coins = |tx: &Tx| !has_verified || policy::ephemeral_dust(tx).is_some();
+        let relatives = if txs.iter().any(needs_coins) { by_txid(txs) } else { BTreeMap::new() };
         let is_proven = |tx: &Tx| {
             self.coins_of(tx, &relatives, chain).is_some_and(|coins| {
-                rules::fee_sat(tx, &coins).is_ok()
-                    && self.witness_answer(tx, &coins) == Some(Ok(()))
+                let may_pay = |fee_sat| fee_sat == 0 || policy::ephemeral_dust(tx).is_none();
+                rules::fee_sat(tx, &coins).is_ok_and(may_pay)
+                    && (has_verified || self.witness_answer(tx, &coins) == Some(Ok(())))
             })
         };
         let is_blameless = |tx: &Tx| {
-            policy::check_timeless(tx, &self.limits).is_ok() && (has_verified || is_proven(tx))
+            policy::check_timeless(tx, &self.limits).is_ok() && (!needs_coins(tx) || is_proven(tx))
         };
         let version = |tx| match self.twin_of(tx) {
             twin if twin != Some(tx) && is_blameless(tx) => Some(tx),

@@ -200,7 +200,7 @@ impl Pool {
         package: DisplacedPackage,
         obstacle: Obstacle,
     ) -> Option<DisplacedPackage> {
-        let waking_sat = INPUT_BYTES * u64::from(self.limits.incremental_sat_per_byte);
+        let waking_sat = self.limits.incremental_sat_per_byte.times(INPUT_BYTES);
         let owed_sat = package.vain_wakings.saturating_sub(FREE_WAKINGS) * waking_sat;
         if obstacle == Obstacle::Tip || owed_sat <= package.credit_sat {
             return Some(package);

@@ -246,7 +246,7 @@ fn compare(stage: &mut Stage, index: usize, other: usize, links: &BTreeSet<(usiz
     }
     let has_path = |(package, feerate): &(Vec<Tx>, FeeRate)| {
         let shuts_out = |node: &Node| {
-            let minimum = FeeRate::new(node.pool().limits().min_relay_sat_per_vbyte.into(), 1);
+            let minimum = node.pool().limits().min_relay_feerate();
             [minimum, *feerate].iter().all(|it| node.pool().floor().cmp_rate(*it).is_gt())
                 && !package.iter().all(|tx| holds(node, &tx.txid()))
         };

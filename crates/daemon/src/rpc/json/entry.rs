@@ -78,6 +78,13 @@ struct Fees {
     chunk: Coins,
 }
 
+/// Which way to follow the edges.
+#[derive(Clone, Copy)]
+pub enum Kin {
+    Ancestors,
+    Descendants,
+}
+
 /// A transaction with all of its ancestors, or all of its descendants.
 struct Family {
     count: usize,
@@ -101,8 +108,8 @@ impl Linked {
 
     pub fn entry(&self, position: usize) -> Entry {
         let Pooled { tx, fee_sat, unix_s, height, chunk } = &self.members[position];
-        let ancestors = self.family(position, &self.parents);
-        let descendants = self.family(position, &self.children);
+        let ancestors = self.family(position, Kin::Ancestors);
+        let descendants = self.family(position, Kin::Descendants);
         let ids = |positions: &[usize]| {
             let mut txids: Vec<Txid> = positions.iter().map(|&at| self.txid(at)).collect();
             txids.sort_unstable();
@@ -133,8 +140,13 @@ impl Linked {
         }
     }
 
-    /// A cluster is small, so a list serves as both the queue and the set of those seen.
-    fn family(&self, position: usize, edges: &[Vec<usize>]) -> Family {
+    /// `position` and then the positions of all its `kin`.
+    pub fn with_kin(&self, position: usize, kin: Kin) -> Vec<usize> {
+        let edges = match kin {
+            Kin::Ancestors => &self.parents,
+            Kin::Descendants => &self.children,
+        };
+        // A cluster is small, so a list serves as both the queue and the set of those seen.
         let (mut found, mut visited) = (vec![position], 0);
         while let Some(&next) = found.get(visited) {
             for relative in &edges[next] {
@@ -144,6 +156,11 @@ impl Linked {
             }
             visited += 1;
         }
+        found
+    }
+
+    fn family(&self, position: usize, kin: Kin) -> Family {
+        let found = self.with_kin(position, kin);
         Family {
             count: found.len(),
             vbytes: found.iter().map(|&at| self.members[at].tx.vsize()).sum(),

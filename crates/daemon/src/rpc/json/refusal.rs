@@ -1,5 +1,6 @@
 //! Why a package was refused, and what it would cost to be let in.
 
+use ferro_pool::Reason;
 use serde::Serialize;
 use serde_with::skip_serializing_none;
 
@@ -17,9 +18,23 @@ pub struct Refusal {
 }
 
 impl Refusal {
-    /// The reason and the detail, in the form of Core's messages.
+    /// The reason and the detail, in the form of Core's messages. Eclair and LDK know a rival in the
+    /// pool by the words `rejecting replacement`.
     pub fn message(&self) -> String {
-        format!("{}, {}", self.reason, self.detail)
+        let Self { reason, detail, .. } = self;
+        if self.is(Reason::InsufficientFee) || self.is(Reason::ReplacementFailed) {
+            return format!("{reason}, rejecting replacement: {detail}");
+        }
+        format!("{reason}, {detail}")
+    }
+
+    /// The reason as Core's dry run spells it. LND sets a spent input aside only on this spelling.
+    pub fn dry_run_reason(&self) -> &'static str {
+        if self.is(Reason::MissingInputs) { "missing-inputs" } else { self.reason }
+    }
+
+    fn is(&self, reason: Reason) -> bool {
+        self.reason == reason.as_str()
     }
 }
 

@@ -95,7 +95,7 @@ impl DryRun {
             wtxid: tx.wtxid().into(),
             allowed: verdict.is_ok(),
             admitted: verdict.as_ref().ok().map(|it| Admitted::new(txs, &it.members[position])),
-            reject_reason: refusal.as_ref().map(|refusal| refusal.reason),
+            reject_reason: refusal.as_ref().map(Refusal::dry_run_reason),
             reject_details: refusal.as_ref().map(Refusal::message),
             refusal: refusal.clone(),
         };

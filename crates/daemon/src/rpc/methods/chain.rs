@@ -42,6 +42,15 @@ pub(super) const METHODS: &[Method] = &[
         plan: |_| Ok(Plan::Read(Box::new(getblockchaininfo))),
     },
     Method {
+        name: "getdeploymentinfo",
+        access: Access::Public,
+        about: "Names the soft forks whose transactions this chain takes, as LND asks at its start. \
+                All have been active since genesis.",
+        params: &[Param::optional("blockhash", Kind::Text, "the tip", "the block to answer for")],
+        result: "`{hash, height, deployments: {name: {type, active, height}}}`.",
+        plan: getdeploymentinfo,
+    },
+    Method {
         name: "getbestblockhash",
         access: Access::Public,
         about: "Names the tip.",
@@ -97,7 +106,8 @@ pub(super) const METHODS: &[Method] = &[
         about: "Lists the ends of all known branches, the highest first.",
         params: &[],
         result: "`[{height, hash, branchlen, status}]`. `status` is `active`, `invalid`, \
-                 `headers-only`, or `valid-headers` for a branch whose blocks have all come.",
+                 `headers-only`, `valid-headers` for a branch whose blocks have all come, or \
+                 `valid-fork` if they have been validated too.",
         plan: |_| Ok(Plan::read(getchaintips)),
     },
     Method {
@@ -159,16 +169,18 @@ fn getblockchaininfo(node: &Node) -> Outcome {
     }
     let (tip, pruned_height) = (&chain.tree()[chain.tip_id()], chain.pruned_height());
     let first_kept = if pruned_height == 0 { 0 } else { pruned_height + 1 };
+    let headers = chain.tree()[chain.best_header()].height();
     let pruned = chain.is_pruning() || pruned_height > 0;
     Answer::of(Info {
         chain: "regtest",
         blocks: tip.height(),
-        headers: chain.tree()[chain.best_header()].height(),
+        headers,
         bestblockhash: tip.hash().into(),
         work: Work::regtest(),
         time: tip.header().header().time,
         mediantime: tip.median_time(),
-        verificationprogress: 1.0,
+        verificationprogress: f64::from(tip.height() + 1)
+            / f64::from(headers.max(tip.height()) + 1),
         initialblockdownload: !node.is_ready(),
         chainwork: chainwork(tip.chainwork()),
         size_on_disk: chain.size_on_disk(),
@@ -178,6 +190,21 @@ fn getblockchaininfo(node: &Node) -> Outcome {
         refused: Some(node.saved_stats().refused).filter(|it| *it > 0),
         warnings: crate::rpc::health::warnings(node),
     })
+}
+
+fn getdeploymentinfo(args: &Args) -> Result<Plan, RpcError> {
+    let hash: Option<BlockHash> = args.optional("blockhash")?;
+    Ok(Plan::read(move |node| {
+        let chain = node.chain();
+        let block =
+            &chain.tree()[hash.map_or(Ok(chain.tip_id()), |hash| find_block(chain, &hash))?];
+        let active = json!({"type": "buried", "active": true, "height": 0});
+        let names = ["bip34", "bip66", "bip65", "csv", "segwit", "taproot"];
+        let deployments = serde_json::Value::from_iter(names.map(|name| (name, active.clone())));
+        Answer::of(
+            json!({"hash": block.hash(), "height": block.height(), "deployments": deployments}),
+        )
+    }))
 }
 
 fn getblockhash(args: &Args) -> Result<Plan, RpcError> {
@@ -271,6 +298,7 @@ fn getchaintips(node: &Node) -> Outcome {
         let status = match id {
             _ if id == chain.tip_id() => "active",
             _ if entry.is_invalid() => "invalid",
+            _ if entry.is_validated() => "valid-fork",
             _ if entry.is_complete() => "valid-headers",
             _ => "headers-only",
         };

@@ -53,6 +53,7 @@ pub(super) const METHODS: &[Method] = &[
         plan: gettxout,
     },
     super::spends::GETTXSPENDINGPREVOUT,
+    super::proofs::GETTXOUTPROOF,
     Method {
         name: "decoderawtransaction",
         access: Access::Public,

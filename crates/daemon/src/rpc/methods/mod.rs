@@ -10,6 +10,7 @@ mod lookup;
 mod network;
 mod peers;
 mod pool;
+mod proofs;
 pub(super) mod saved;
 mod spends;
 mod submit;

@@ -22,9 +22,9 @@ use crate::rpc::plan::{Answer, Outcome, Plan};
 
 /// The release of Core whose interface this is. Clients choose their calls by it.
 const CORE_VERSION: u32 = 310_000;
-const SUBVERSION: &str = concat!("/ferro:", env!("CARGO_PKG_VERSION"), "/");
-const SERVICES: &str = "0000000000000009";
-const SERVICE_NAMES: [&str; 2] = ["NETWORK", "WITNESS"];
+/// In the form of BIP 14, with the interface first. LND reads Core's release from here, and without
+/// it makes no dry run and looks up no spender.
+const SUBVERSION: &str = concat!("/Satoshi:31.0.0/ferro:", env!("CARGO_PKG_VERSION"), "/");
 
 pub(super) const METHODS: &[Method] = &[
     Method {
@@ -97,12 +97,17 @@ fn getnetworkinfo(node: &Node, _: Gauges) -> Outcome {
         us.network.published.iter().filter(|it| it.id == us.id && it.address.port() != 0);
     let addresses = published
         .map(|it| json!({"address": it.address.ip(), "port": it.address.port(), "score": 1}));
+    let (services, service_names) =
+        match node.chain().is_pruning() || node.chain().pruned_height() > 0 {
+            true => ("0000000000000408", ["WITNESS", "NETWORK_LIMITED"]),
+            false => ("0000000000000009", ["NETWORK", "WITNESS"]),
+        };
     let rest = json!({
         "version": CORE_VERSION,
         "subversion": SUBVERSION,
         "protocolversion": ferro_wire::VERSION,
-        "localservices": SERVICES,
-        "localservicesnames": SERVICE_NAMES,
+        "localservices": services,
+        "localservicesnames": service_names,
         "localrelay": true,
         "timeoffset": 0,
         "connections": inbound + outbound,
@@ -155,8 +160,9 @@ impl Link {
             "id": peer.link.0,
             "addr": peer.address,
             "network": if peer.address.is_ipv4() { "ipv4" } else { "ipv6" },
-            "services": SERVICES,
-            "servicesnames": SERVICE_NAMES,
+            // Whether the peer prunes is not known.
+            "services": "0000000000000008",
+            "servicesnames": ["WITNESS"],
             "relaytxes": is_gossip,
             "bytessent": self.traffic.sent_bytes,
             "bytesrecv": self.traffic.received_bytes,

@@ -1,5 +1,6 @@
 //! Reading the pool.
 
+use std::collections::BTreeMap;
 use std::iter;
 
 use ferro_chain::Txid;
@@ -10,12 +11,14 @@ use serde::Serialize;
 use crate::rpc::amount::Coins;
 use crate::rpc::args::{Args, Verbosity};
 use crate::rpc::error::{Code, RpcError};
-use crate::rpc::json::entry::{Linked, Pooled, weight_of};
+use crate::rpc::json::entry::{Kin, Linked, Pooled, weight_of};
 use crate::rpc::json::{Id, Lazy, Object};
 use crate::rpc::method::{Access, Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan};
 
 const TXID: Param = Param::required("txid", Kind::Text, "a pooled transaction");
+const VERBOSE: Param =
+    Param::optional("verbose", Kind::Boolean, "false", "whether to give whole entries");
 
 pub(super) const METHODS: &[Method] = &[
     Method {
@@ -37,7 +40,7 @@ pub(super) const METHODS: &[Method] = &[
         access: Access::Public,
         about: "Lists the pool, in no particular order.",
         params: &[
-            Param::optional("verbose", Kind::Boolean, "false", "whether to give whole entries"),
+            VERBOSE,
             Param::optional(
                 "mempool_sequence",
                 Kind::Boolean,
@@ -57,6 +60,22 @@ pub(super) const METHODS: &[Method] = &[
                  ancestorsize, chunkweight, wtxid, fees: {base, modified, ancestor, descendant, \
                  chunk}, depends, spentby, bip125-replaceable, unbroadcast}`.",
         plan: getmempoolentry,
+    },
+    Method {
+        name: "getmempoolancestors",
+        access: Access::Public,
+        about: "Lists the pooled ancestors of a pooled transaction. Error -5 if it is not pooled.",
+        params: &[TXID, VERBOSE],
+        result: "`[txid…]`, or `{txid: entry}` if verbose.",
+        plan: |args| list_kin(args, Kin::Ancestors),
+    },
+    Method {
+        name: "getmempooldescendants",
+        access: Access::Public,
+        about: "Lists the pooled descendants of a pooled transaction. Error -5 if it is not pooled.",
+        params: &[TXID, VERBOSE],
+        result: "`[txid…]`, or `{txid: entry}` if verbose.",
+        plan: |args| list_kin(args, Kin::Descendants),
     },
     Method {
         name: "getmempoolcluster",
@@ -128,7 +147,7 @@ fn getmempoolinfo(node: &Node) -> Outcome {
 
 /// The minimum relay feerate, and the incremental one.
 pub(super) fn relay_feerates(pool: &Pool) -> (Coins, Coins) {
-    let incremental = FeeRate::new(pool.limits().incremental_sat_per_byte.into(), 1);
+    let incremental = pool.limits().incremental_sat_per_byte.feerate();
     (Coins::per_kvb(pool.limits().min_relay_feerate()), Coins::per_kvb(incremental))
 }
 
@@ -164,6 +183,29 @@ fn getrawmempool(args: &Args) -> Result<Plan, RpcError> {
 }
 
 fn getmempoolentry(args: &Args) -> Result<Plan, RpcError> {
+    in_cluster(args, |cluster, position| cluster.entry(position))
+}
+
+fn list_kin(args: &Args, kin: Kin) -> Result<Plan, RpcError> {
+    let relatives = move |cluster: &Linked, position| cluster.with_kin(position, kin).split_off(1);
+    if args.optional("verbose")?.is_some_and(|Verbosity(level)| level > 0) {
+        return in_cluster(args, move |cluster, position| {
+            let entry = |at| (cluster.txid(at), cluster.entry(at));
+            relatives(cluster, position).into_iter().map(entry).collect::<BTreeMap<_, _>>()
+        });
+    }
+    in_cluster(args, move |cluster, position| {
+        Vec::from_iter(
+            relatives(cluster, position).into_iter().map(|at| Id::from(cluster.txid(at))),
+        )
+    })
+}
+
+/// Answers with what `show` makes of the cluster of the argument `txid`, and of its position there.
+fn in_cluster<T: Serialize + Send + 'static>(
+    args: &Args,
+    show: impl FnOnce(&Linked, usize) -> T + Send + 'static,
+) -> Result<Plan, RpcError> {
     let txid = args.required("txid")?;
     Ok(Plan::read(move |node| {
         let pool = node.pool();
@@ -171,7 +213,7 @@ fn getmempoolentry(args: &Args) -> Result<Plan, RpcError> {
         let members: Vec<Pooled> = entries.map(|entry| Pooled::copy(pool, entry)).collect();
         Answer::later(members.len(), move || {
             let (mut positions, cluster) = (0..members.len(), Linked::new(members));
-            Ok(positions.find(|&at| cluster.txid(at) == txid).map(|at| cluster.entry(at)))
+            Ok(positions.find(|&at| cluster.txid(at) == txid).map(|at| show(&cluster, at)))
         })
     }))
 }

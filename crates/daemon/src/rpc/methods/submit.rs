@@ -1,6 +1,6 @@
 //! Handing packages to the node.
 
-use ferro_chain::{Output, Tx};
+use ferro_chain::{Output, ScriptKind, Tx};
 use ferro_node::{Call, LadderSubmission, LadderVerdict, Reply, Submission};
 use ferro_pool::{Accepted, FeeRate, Reason, Refusal, Standing};
 use serde_json::value::RawValue;
@@ -24,7 +24,7 @@ const MAXBURNAMOUNT: Param = Param::optional(
     "maxburnamount",
     Kind::Amount,
     "0",
-    "fail with -25 if an output that can never be spent holds more",
+    "fail with -25 if an output that this chain can never spend holds more",
 );
 
 pub(super) const METHODS: &[Method] = &[
@@ -63,6 +63,7 @@ pub(super) const METHODS: &[Method] = &[
             Param::required("parents", Kind::Array, "in hex; those already known may be left out"),
             Param::required("children", Kind::Array, "1 to 64, in hex, cheapest first"),
             Param::required("deadline_height", Kind::Number, "the height to be confirmed by"),
+            MAXBURNAMOUNT,
         ],
         result: "that of `submitpackage`, for the rung that it starts on, or for the dearest if all \
                  are refused. Any txid of the ladder names it in `getpackagestatus`, whose `txids` \
@@ -122,6 +123,7 @@ fn submitpackage(args: &Args) -> Result<Plan, RpcError> {
 
 fn submitladder(args: &Args) -> Result<Plan, RpcError> {
     let (mut txs, children): (Vec<Tx>, _) = (args.required("parents")?, package(args, "children")?);
+    check_burns(args, txs.iter().chain(&children))?;
     let ladder = LadderSubmission {
         parents: txs.clone(),
         children: children.clone(),
@@ -176,13 +178,20 @@ fn package(args: &Args, name: &str) -> Result<Vec<Tx>, RpcError> {
 
 fn submission(args: &Args, txs: Vec<Tx>, by_courier: bool) -> Result<Call, RpcError> {
     let max_feerate = fee_cap(args)?;
-    let Coins(max_burn_sat) = args.optional("maxburnamount")?.unwrap_or(Coins(0));
-    let burns = |output: Output| output.is_unspendable() && output.value_sat > max_burn_sat;
-    if txs.iter().flat_map(Tx::outputs).any(burns) {
-        let message = "Unspendable output exceeds maximum configured by user (maxburnamount)";
-        return Err(Code::Verify.because(message));
-    }
+    check_burns(args, &txs)?;
     Ok(args.stamped(Call::Submit(Submission { txs, max_feerate, by_courier })))
+}
+
+/// Refuses a call that would lose more than its `maxburnamount` in one output.
+fn check_burns<'a>(args: &Args, txs: impl IntoIterator<Item = &'a Tx>) -> Result<(), RpcError> {
+    let Coins(max_burn_sat) = args.optional("maxburnamount")?.unwrap_or(Coins(0));
+    let burns =
+        |output: Output| output.value_sat > max_burn_sat && ScriptKind::of(output.script).burns();
+    let burnt = |tx: &Tx| Some((tx.txid(), tx.outputs().position(burns)?));
+    let Some((txid, vout)) = txs.into_iter().find_map(burnt) else { return Ok(()) };
+    Err(Code::Verify.because(format!(
+        "Unspendable output exceeds maximum configured by user (maxburnamount): {txid}:{vout}"
+    )))
 }
 
 fn fee_cap(args: &Args) -> Result<Option<FeeRate>, RpcError> {

@@ -91,7 +91,7 @@ impl Step<'_> {
     /// Applies rule 5 as a pool would that holds `lower` and nothing else.
     fn check_replaces(&self, lower: &Self, limits: &Limits) -> Result<(), &'static str> {
         check_double_spends(self.tx, lower.tx)?;
-        let relay_sat = i64::from(self.tx.size()) * i64::from(limits.incremental_sat_per_byte);
+        let relay_sat = limits.incremental_sat_per_byte.times(self.tx.size().into()).cast_signed();
         if self.child.fee - lower.child.fee < relay_sat {
             return Err("it does not add enough fee to pay for its own bytes");
         }

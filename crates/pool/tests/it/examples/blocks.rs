@@ -62,7 +62,7 @@ fn a_reorganization_returns_what_is_still_valid_whatever_it_pays() {
     let free = commitment(0);
     let mixed = pay([Utxo::of(&free, 0)], 0);
     let (lost, again) = (pay([coin(1)], 500), pay([coin(2)], 500));
-    let dusty = spend([coin(3)]).pay(1, Script::faucet()).build();
+    let dusty = spend([coin(3)]).fee_sat(500).pay(1, Script::faucet()).build();
     rig.mine(&[&free, &lost, &again, &dusty]);
     rig.mine(&[&mixed]);
     let children = [&mixed, &lost, &again, &dusty].map(|tx| pay([Utxo::of(tx, 0)], 5_000));

@@ -58,6 +58,59 @@ fn each_transaction_must_be_valid() {
 }
 
 #[test]
+fn keyed_dust_needs_a_parent_without_a_fee_and_a_child_that_spends_it() {
+    let mut rig = Rig::new();
+    let dusty = spend([coin(0)]).pay(0, Script::faucet_taproot());
+    let parent = dusty.clone().build();
+    let child = |vout, fee_sat| pay([Utxo::of(&parent, vout), coin(1)], fee_sat);
+    rig.refuse(Reason::Dust, &[&dusty.clone().fee_sat(1).build()]);
+    rig.refuse(Reason::Dust, &[&dusty.anchor().build()]);
+    rig.refuse(Reason::MinRelayFee, &[&parent]);
+    rig.refuse(Reason::MissingEphemeralSpends, &[&parent, &child(0, 5_000)]);
+    rig.accept(&[&parent, &child(1, 5_000)]);
+    rig.refuse(Reason::MissingEphemeralSpends, &[&child(0, 9_000)]);
+    rig.mine(&[&parent]);
+    rig.accept(&[&child(0, 9_000)]);
+}
+
+#[test]
+fn only_a_transaction_of_just_64_bytes_is_too_small() {
+    let mut rig = Rig::new();
+    let with_data =
+        |index, data: &[u8]| spend([coin(index)]).outputs(0).pay(0, Script::new(data)).build();
+    rig.refuse(Reason::TxSizeSmall, &[&with_data(0, b"\x6a\x02ok")]);
+    rig.accept(&[&with_data(0, b"\x6a\x01k")]);
+    rig.accept(&[&with_data(1, b"\x6a\x03yes")]);
+}
+
+#[test]
+fn a_long_key_in_a_witness_is_refused_and_a_script_of_its_length_is_not() {
+    let key = bitcoin::secp256k1::PublicKey::from_slice(&ferro_chain::FAUCET_KEY).unwrap();
+    let long = key.serialize_uncompressed();
+    let hybrid = [&[6], &long[1..]].concat();
+    let script = [4; 65];
+    for (last, output, is_key) in [
+        (&long[..], Script::p2wpkh(&long), true),
+        (&hybrid, Script::p2wpkh(&hybrid), true),
+        (&script, Script::p2wsh(&script), false),
+    ] {
+        let mut rig = Rig::new();
+        let funding = spend([coin(0)]).script(output).build();
+        rig.mine(&[&funding]);
+        let mut tx = pay([Utxo::of(&funding, 0)], 1_000).to_bitcoin();
+        let txid = tx.compute_txid();
+        let proof = ferro_chain::hashing::sha256(&[last, txid.as_ref(), &[0; 4]]);
+        tx.input[0].witness = [&[&[0][..], &proof].concat()[..], last][..].into();
+        let tx = ferro_chain::Tx::try_from(&tx).unwrap();
+        if is_key {
+            rig.refuse(Reason::ScriptFailed, &[&tx]);
+        } else {
+            rig.accept(&[&tx]);
+        }
+    }
+}
+
+#[test]
 fn dust_is_refused_but_for_data_and_one_anchor() {
     let mut rig = Rig::new();
     let tx = |index| spend([coin(index)]).fee_sat(5_000);

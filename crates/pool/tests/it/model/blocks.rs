@@ -209,7 +209,8 @@ impl Run {
         for tx in candidates {
             let was_pooled = self.model.ledger.0.contains_key(&tx.txid());
             match self.chain.validate(tx, valid.txs()) {
-                Ok(_) if has_dust(tx) || tx.vsize() > self.model.limits.tx_vbytes => {}
+                Ok(fee_sat)
+                    if has_dust(tx, fee_sat) || tx.vsize() > self.model.limits.tx_vbytes => {}
                 Ok(fee_sat) => {
                     assert!(!valid.txs().any(|other| collide(tx, other)));
                     if !was_pooled && fee_sat == 0 {

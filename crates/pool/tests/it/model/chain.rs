@@ -130,14 +130,25 @@ impl ChainView for Chain {
     }
 }
 
-/// Whether `tx` has more dust than one anchor. Every output here is of one of these three kinds.
-pub fn has_dust(tx: &Tx) -> bool {
-    let count = |kind, threshold_sat| {
-        let outputs = tx.outputs().filter(|output| ScriptKind::of(output.script) == kind);
-        outputs.filter(|output| output.value_sat < threshold_sat).count()
-    };
-    count(ScriptKind::P2wpkh, 294) + count(ScriptKind::P2wsh, 330) > 0
-        || count(ScriptKind::Anchor, 240) > 1
+/// The outputs of `tx` that are dust, of a kind that `is_wanted`. Every output here is of one of
+/// these kinds, or carries data.
+fn dust(tx: &Tx, is_wanted: fn(ScriptKind) -> bool) -> Vec<OutPoint> {
+    let thresholds =
+        [(ScriptKind::P2wpkh, 294), (ScriptKind::P2wsh, 330), (ScriptKind::Anchor, 240)];
+    let dust = (0..).zip(tx.outputs()).filter(|(_, output)| {
+        let kind = ScriptKind::of(output.script);
+        is_wanted(kind) && thresholds.iter().any(|&(of, sat)| of == kind && output.value_sat < sat)
+    });
+    dust.map(|(vout, _)| OutPoint::new(tx.txid(), vout)).collect()
+}
+
+/// Whether `tx` has more dust than one output, which must be an anchor if it pays a fee.
+pub fn has_dust(tx: &Tx, fee_sat: u64) -> bool {
+    dust(tx, |_| true).len() > 1 || (fee_sat > 0 && !keyed_dust(tx).is_empty())
+}
+
+pub fn keyed_dust(tx: &Tx) -> Vec<OutPoint> {
+    dust(tx, |kind| kind != ScriptKind::Anchor)
 }
 
 pub fn spends(child: &Tx, parent: &Tx) -> bool {

@@ -54,6 +54,7 @@ const MUST_REACH: &[&str] = &[
     "non-final",
     "non-BIP68-final",
     "dust",
+    "missing-ephemeral-spends",
     "tx-size",
     "version",
     "TRUC-violation",
@@ -178,7 +179,7 @@ impl Run {
         for _ in 0..105 {
             chain.connect(vec![traffic.coinbase(&chain)], 60);
         }
-        let floor = Rate { fee: limits.min_relay_sat_per_vbyte.into(), size: 1 };
+        let floor = Rate { fee: limits.min_relay_sat_per_vbyte.times(1_000).into(), size: 1_000 };
         Self {
             seed,
             role,
@@ -234,14 +235,15 @@ impl Drop for Run {
 }
 
 fn small_limits(rng: &mut SmallRng) -> Limits {
+    let rate = |sat: f64| sat.try_into().unwrap();
     let cluster_txs = rng.random_range(3..=8);
     let cluster_vbytes = rng.random_range(900..2_500);
     Limits {
         max_vbytes: *[2_500, 3_000, 6_000].choose(rng).unwrap(),
         headroom_percent: *[10, 10, 60].choose(rng).unwrap(),
         block_vbytes: *[800, 2_000, 10_000].choose(rng).unwrap(),
-        min_relay_sat_per_vbyte: *[1, 1, 1, 2].choose(rng).unwrap(),
-        incremental_sat_per_byte: *[1, 1, 1, 3].choose(rng).unwrap(),
+        min_relay_sat_per_vbyte: rate(*[1., 1., 0.1, 2.].choose(rng).unwrap()),
+        incremental_sat_per_byte: rate(*[1., 1., 0.125, 3.].choose(rng).unwrap()),
         package_txs: cluster_txs,
         package_vbytes: cluster_vbytes,
         cluster_txs,

@@ -77,7 +77,7 @@ impl Model {
             verdict.added.iter().map(|new| i128::from(size(&new.tx))).sum()
         };
         let fee_sat: i128 = verdict.added.iter().map(|new| i128::from(new.fee_sat)).sum();
-        let relay_sat = total(Tx::size) * i128::from(self.limits.incremental_sat_per_byte);
+        let relay_sat = self.relay_sat(total(Tx::size));
         let bar = |coin| self.evidence.bars.iter().rfind(|bar| bar.coins.contains(&coin));
         let bars = verdict.added.iter().flat_map(|new| new.tx.outpoints()).filter_map(bar);
         let mut bars: Vec<_> = bars.collect();

@@ -3,7 +3,7 @@
 use ferro_chain::{Tx, Txid};
 use ferro_pool::{Limits, Reason};
 
-use super::chain::{Chain, collide, faults_among, has_dust, spends};
+use super::chain::{Chain, collide, faults_among, has_dust, keyed_dust, spends};
 use super::ledger::{Chunk, Entry, Ledger, Rate, Txids, strictly_improves};
 use super::passed_over::Evidence;
 
@@ -168,13 +168,20 @@ impl Model {
                 verdict.marks.push("skipped a pooled member");
             } else {
                 let list = if is_pooled { &mut verdict.swapped } else { &mut verdict.added };
-                match chain.validate(tx, unconfirmed.clone()) {
+                let validated = chain.validate(tx, unconfirmed.clone());
+                // An invalid transaction may be refused for any of its faults.
+                let fee_sat = *validated.as_ref().unwrap_or(&1);
+                let parents = unconfirmed.clone().filter(|parent| spends(tx, parent));
+                let leaves_dust = (parents.flat_map(keyed_dust))
+                    .any(|dust| tx.outpoints().all(|outpoint| outpoint != dust));
+                match validated {
                     Ok(fee_sat) => list.push(Entry { tx: tx.clone(), fee_sat }),
                     Err(faults) => verdict.faults.extend(faults),
                 }
                 verdict.faults.extend(faults_among([
                     (!is_pooled && tx.vsize() > self.limits.tx_vbytes, Reason::TxSize),
-                    (!is_pooled && has_dust(tx), Reason::Dust),
+                    (!is_pooled && has_dust(tx, fee_sat), Reason::Dust),
+                    (!is_pooled && leaves_dust, Reason::MissingEphemeralSpends),
                 ]));
             }
         }
@@ -285,7 +292,7 @@ impl Model {
             return None;
         }
         let gain = after.total().fee - self.ledger.total().fee;
-        if gain < i128::from(verdict.bytes() * u64::from(self.limits.incremental_sat_per_byte)) {
+        if gain < self.relay_sat(verdict.bytes().into()) {
             return Some(Reason::InsufficientFee);
         }
         // Clusters that it does not touch are the same on both sides, and so decide nothing.
@@ -310,7 +317,7 @@ impl Model {
     pub fn evict(&mut self, chunk: &Chunk) {
         self.ledger.remove(&chunk.txids);
         let Rate { fee, size } = chunk.rate;
-        let fee = fee + size * i128::from(self.limits.incremental_sat_per_byte);
+        let (fee, size) = (1_000 * fee + self.relay_sat(1_000 * size), 1_000 * size);
         self.floor = self.floor.max(Rate { fee, size });
     }
 
@@ -332,7 +339,11 @@ impl Model {
     }
 
     pub fn min_relay(&self) -> Rate {
-        Rate { fee: self.limits.min_relay_sat_per_vbyte.into(), size: 1 }
+        Rate { fee: self.limits.min_relay_sat_per_vbyte.times(1_000).into(), size: 1_000 }
+    }
+
+    pub fn relay_sat(&self, bytes: i128) -> i128 {
+        (bytes * i128::from(self.limits.incremental_sat_per_byte.times(1_000)) + 999) / 1_000
     }
 
     pub fn ceiling_vbytes(&self) -> u64 {

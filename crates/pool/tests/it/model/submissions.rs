@@ -146,7 +146,7 @@ impl Run {
         let ledger = &self.model.ledger;
         let before_sat = ledger.total().fee - ledger.rate(&verdict.drained).fee;
         let gain_sat = i128::from(self.pool.totals().fee_sat) - before_sat;
-        let price_sat = verdict.bytes() * u64::from(self.model.limits.incremental_sat_per_byte);
+        let price_sat = self.model.limits.incremental_sat_per_byte.times(verdict.bytes());
         assert!(gain_sat >= price_sat.into(), "promise 2");
         assert_eq!(
             (replacement.fee_gain_sat.into(), replacement.bytes),
