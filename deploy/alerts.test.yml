@@ -110,6 +110,19 @@ tests:
               summary: The disk fails, so wallets' packages are being refused.
       - { alertname: FerroCannotSave, eval_time: 9m }
 
+  - name: saved packages may be lost
+    interval: 1m
+    input_series:
+      - { series: 'ferro_saved_incomplete', values: 0 1 0 }
+    alert_rule_test:
+      - alertname: FerroSavedIncomplete
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: Saved packages may have been lost. Restore a backup.
+      - { alertname: FerroSavedIncomplete, eval_time: 2m }
+
   - name: blocks cannot be written
     interval: 1m
     input_series:

@@ -50,6 +50,12 @@ groups:
         annotations:
           summary: The disk fails, so wallets' packages are being refused.
 
+      - alert: FerroSavedIncomplete
+        expr: ferro_saved_incomplete == 1
+        labels: { severity: page }
+        annotations:
+          summary: Saved packages may have been lost. Restore a backup.
+
       - alert: FerroCannotWriteBlocks
         expr: ferro_chain_store_failing == 1
         for: 1m

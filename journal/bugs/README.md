@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-270 of 310 are fixed, and 8 are physical limits.
+271 of 310 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -245,7 +245,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [command-line-cannot-page-through-a-gateway](command-line-cannot-page-through-a-gateway.md) | 3 | broken promise | fixed |
 | [confirmed-parcels-are-offered-again](confirmed-parcels-are-offered-again.md) | 3 | broken promise | fixed |
 | [courier-costs-a-builder-its-gossip-link](courier-costs-a-builder-its-gossip-link.md) | 3 | broken promise | fixed |
-| [damaged-saved-store-ends-a-start](damaged-saved-store-ends-a-start.md) | 3 | broken promise | **open** |
+| [damaged-saved-store-ends-a-start](damaged-saved-store-ends-a-start.md) | 3 | broken promise | fixed |
 | [dropped-junk-returns-too-cheaply](dropped-junk-returns-too-cheaply.md) | 3 | broken promise | fixed |
 | [endings-get-a-courier-paused](endings-get-a-courier-paused.md) | 3 | broken promise | fixed |
 | [equal-payments-get-no-kept-turns](equal-payments-get-no-kept-turns.md) | 3 | broken promise | fixed |

@@ -19,6 +19,12 @@ pub enum StartError {
          upgrade that had the wrong one, delete the file `network` in that directory"
     )]
     OtherNetwork(PathBuf),
+    /// A later release has used the data directory.
+    #[error(
+        "{0} has the format {1:?}, which this release cannot read. Run the release that wrote it, \
+         or choose another `datadir`"
+    )]
+    LaterFormat(PathBuf, String),
     /// There is nothing to salvage, as on a disk that is not mounted.
     #[error("{0} holds no saved packages. Check `datadir`, and that its disk is mounted")]
     NothingSaved(PathBuf),

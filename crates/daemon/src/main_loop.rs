@@ -473,6 +473,7 @@ impl MainLoop {
                     let log = self.group_log.as_ref().expect("only a member has a log");
                     log.write(write, self.handle.clone());
                 }
+                Output::MarkComplete => self.storage.mark_complete(),
                 Output::Event(event) => self.events.push(event.into()),
                 Output::RememberContacts(contacts) => self.storage.remember(contacts),
                 Output::Stop(damage) => {

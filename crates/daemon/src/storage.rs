@@ -1,27 +1,33 @@
 //! The data directory, as the main loop uses it.
 
-use std::fs;
-use std::io::ErrorKind;
+mod format;
+mod identity;
+
 use std::ops::ControlFlow;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use ferro_chain::{HeaderId, StoreError};
-use ferro_node::{Disk, Input, Node, SALVAGE_MARK, SavedReader, StorageError, Write};
+use ferro_node::{
+    Disk, Incomplete, Input, Loss, Node, SALVAGE_MARK, SavedReader, StorageError, StoreId, Write,
+};
 use ferro_store::{DataDir, DiskChainStore, Salvaged, SavedError, SavedStore};
 use ferro_wire::Contact;
 use rustix::process::geteuid;
 
+use self::identity::Identity;
 use crate::handle::Request;
 use crate::{NodeHandle, StartError, restart};
 
 const SAVED_DIR: &str = "saved";
+const CHAIN_DIR: &str = "chain";
 const CONTACTS_FILE: &str = "contacts";
 const NETWORK_FILE: &str = "network";
 
 pub(crate) struct Storage {
     saved: SavedStore,
+    identity: Arc<Identity>,
     dir: Arc<DataDir>,
 }
 
@@ -34,19 +40,46 @@ fn open_chain(path: &Path, may_prune: bool) -> Result<DiskChainStore, StoreError
         .on_unrecorded_damage(restart::restart_after_damage))
 }
 
+/// Opens the saved store whatever has become of it, and marks it if it may have lost records.
+fn open_saved(path: &Path, identity: &Identity) -> Result<SavedStore, StartError> {
+    let saved = path.join(SAVED_DIR);
+    // Earlier releases kept no such file, but each made the chain's log after the store.
+    let had_store = identity.has_seen_log() || path.join(CHAIN_DIR).join("log").exists();
+    if had_store && SavedStore::some_file(&saved)?.is_none() {
+        identity.mark(Loss::Missing);
+    }
+    let store =
+        SavedStore::open_or_salvage(&saved, &[SALVAGE_MARK], || identity.mark(Loss::Damaged))?;
+    identity.bind(&store.reader());
+    if let Some(mark) = identity.incomplete() {
+        tracing::error!("{mark}");
+    }
+    Ok(store)
+}
+
 impl Storage {
     /// Locks the directory until the process ends, and reads what a node starts from.
     pub(crate) fn open(path: &Path, may_prune: bool) -> Result<(Self, Disk), StartError> {
         let dir = Arc::new(DataDir::lock(path)?);
         // Jobs and merges write to the chain until the very end, and only that is sure to come after them all.
         std::mem::forget(dir.clone());
-        let saved = SavedStore::open(&path.join(SAVED_DIR))?;
-        let records = Arc::new(Records(saved.reader(), saved.spares().to_vec()));
-        let chain = Arc::new(open_chain(&path.join("chain"), may_prune)?);
+        format::check(&dir)?;
+        let identity = Arc::new(Identity::load(dir.clone())?);
+        let saved = open_saved(path, &identity)?;
+        let records = Arc::new(Records {
+            reader: saved.reader(),
+            spares: saved.spares().to_vec(),
+            id: identity.id(),
+            incomplete: identity.incomplete(),
+        });
+        let chain = Arc::new(open_chain(&path.join(CHAIN_DIR), may_prune)?);
         let contacts = dir.recall(CONTACTS_FILE).unwrap_or_default();
         let contacts = String::from_utf8_lossy(&contacts);
         let contacts = contacts.lines().filter_map(|line| line.parse().ok()).collect();
-        Ok((Self { saved, dir }, Disk { chain, saved: records, log: Default::default(), contacts }))
+        Ok((
+            Self { saved, identity, dir },
+            Disk { chain, saved: records, log: Default::default(), contacts },
+        ))
     }
 
     /// Refuses a directory that was used on another network, unless `node` found nothing in it.
@@ -70,9 +103,17 @@ impl Storage {
 
     /// Starts a write, and tells the node when it is synced or has failed.
     pub(crate) fn write(&self, write: Write, node: NodeHandle) {
+        let (identity, reader) = (self.identity.clone(), self.saved.reader());
         self.saved.write_or_spare(write.changes, write.spares, write.ladders, move |result| {
+            identity.advance(reader.position());
             node.request(Request::Input(Input::Written(write.id, result.map_err(storage_error))));
         });
+    }
+
+    /// Clears the mark after every write so far. If a crash comes first, the next start still has it.
+    pub(crate) fn mark_complete(&self) {
+        let identity = self.identity.clone();
+        self.saved.write(Vec::new(), move |_| identity.mark_complete());
     }
 
     pub(crate) fn remember(&self, contacts: Vec<Contact>) {
@@ -89,30 +130,30 @@ impl Storage {
 /// Keeps what is intact of the saved packages in a data directory that no node is using.
 pub fn salvage(path: &Path) -> Result<Salvaged, StartError> {
     let saved = path.join(SAVED_DIR);
-    let is_of_store = |it: &fs::DirEntry| {
-        it.path().extension().is_some_and(|it| it == "segment" || it == "redb")
-            || it.file_name() == "logged"
-    };
-    let file = match fs::read_dir(&saved) {
-        Err(error) if error.kind() == ErrorKind::NotFound => None,
-        files => files?.find(|it| it.as_ref().map_or(true, is_of_store)).transpose()?,
-    };
-    let file = file.ok_or_else(|| StartError::NothingSaved(path.into()))?;
-    let owner = file.path().metadata()?.uid();
+    let file =
+        SavedStore::some_file(&saved)?.ok_or_else(|| StartError::NothingSaved(path.into()))?;
+    let owner = file.metadata()?.uid();
     if owner != geteuid().as_raw() {
-        return Err(StartError::OtherUser(file.path(), owner));
+        return Err(StartError::OtherUser(file, owner));
     }
-    let _dir = DataDir::lock(path)?;
-    Ok(SavedStore::salvage(&saved, &[SALVAGE_MARK])?)
+    let dir = Arc::new(DataDir::lock(path)?);
+    format::check(&dir)?;
+    let identity = Identity::load(dir)?;
+    Ok(SavedStore::salvage(&saved, &[SALVAGE_MARK], || identity.mark(Loss::Damaged))?)
 }
 
-/// The saved store, as the node reads it, and its spares.
+/// The saved store as the node reads it, with what was found at the start.
 #[derive(Debug)]
-struct Records(ferro_store::SavedReader, Vec<(u64, Vec<u8>)>);
+struct Records {
+    reader: ferro_store::SavedReader,
+    spares: Vec<(u64, Vec<u8>)>,
+    id: StoreId,
+    incomplete: Option<Incomplete>,
+}
 
 impl SavedReader for Records {
     fn get(&self, key: u64) -> Result<Option<Vec<u8>>, StorageError> {
-        self.0.get(key).map_err(storage_error)
+        self.reader.get(key).map_err(storage_error)
     }
 
     fn scan(&self, visit: &mut dyn FnMut(u64, &[u8])) -> Result<(), StorageError> {
@@ -120,23 +161,31 @@ impl SavedReader for Records {
             visit(key, bytes);
             ControlFlow::Continue(())
         };
-        self.0.scan(0, visit_all).map_err(storage_error)
+        self.reader.scan(0, visit_all).map_err(storage_error)
     }
 
     fn frozen(&self) -> Arc<dyn SavedReader> {
-        Arc::new(Self(self.0.frozen(), Vec::new()))
+        Arc::new(Self { reader: self.reader.frozen(), spares: Vec::new(), ..*self })
     }
 
     fn spares(&self) -> Vec<(u64, Vec<u8>)> {
-        self.1.clone()
+        self.spares.clone()
     }
 
     fn position(&self) -> u64 {
-        self.0.position()
+        self.reader.position()
+    }
+
+    fn id(&self) -> StoreId {
+        self.id
+    }
+
+    fn incomplete(&self) -> Option<Incomplete> {
+        self.incomplete
     }
 
     fn is_damaged(&self) -> bool {
-        self.0.is_damaged()
+        self.reader.is_damaged()
     }
 }
 
@@ -149,7 +198,7 @@ fn storage_error(error: SavedError) -> StorageError {
 
 #[cfg(test)]
 mod tests {
-    use std::fs::Permissions;
+    use std::fs::{self, Permissions};
     use std::os::unix::fs::{PermissionsExt, chown, symlink};
 
     use ferro_store::LockError;

@@ -31,11 +31,10 @@ pub struct Args {
     /// Check the settings, print the node's id, and exit
     #[arg(long)]
     check: bool,
-    /// If the saved packages are damaged, keep all that are intact, say what is lost, and exit
-    // It gains every intact package of a store that no start accepts. How many depends on the damage, and
-    // was not measured. It is off because a node that did this unasked would deny packages that it had
-    // acknowledged, and nobody would know to restore them. Use it when a refusal names it. See
-    // `journal/bugs/one-damaged-record-costs-all.md`.
+    /// Keep what is intact of damaged saved packages, say what is lost, and exit. A start does that too,
+    /// unless a whole file cannot be read
+    // That case is left to the operator because the disk may only be away, and the next start would
+    // then find every package. See `journal/incomplete-store.md`.
     #[arg(long, conflicts_with = "check")]
     salvage: bool,
     /// The launcher that started this node. The node dies with it
@@ -97,7 +96,7 @@ fn salvage(config: &Config) -> anyhow::Result<()> {
     salvaged.damage.iter().for_each(|line| println!("- {line}"));
     println!(
         "Kept {} intact records and notes. The old files now end in .damaged, and can be deleted.\n\
-         Start the node. Then restore a backup, or have the wallets submit again what it lacks.",
+         Start the node. Then restore a backup, or have the wallets submit again and call `markcomplete`.",
         salvaged.kept
     );
     Ok(())

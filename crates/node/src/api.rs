@@ -66,6 +66,8 @@ pub enum Output {
     Write(Write),
     /// Change a member's copy of its group's log, and report [`Input::LogWritten`].
     WriteLog(LogWrite),
+    /// Clear the saved packages' mark of being [incomplete](crate::Incomplete), for the next start too.
+    MarkComplete,
     /// Tell whoever listens what happened to a saved package.
     Event(Event),
     /// Keep these contacts for the next start. Losing them only costs time.
@@ -127,6 +129,8 @@ pub enum Call {
     },
     /// A gateway has heard of these calls, the latest first. Later unstamped ones have seen them.
     ShareMarks(Vec<Mark>),
+    /// The saved packages have been restored, or their loss is accepted.
+    MarkComplete,
     /// Become ready without evidence, as when a builder or a named node is gone for good.
     AssumeReady,
     /// Wait until this member shows all that its group had committed. If it cannot learn what that is, the
@@ -145,6 +149,8 @@ pub enum Reply {
     Done,
     /// The node has not caught up with the chain yet, so it did nothing.
     NotReady(crate::Unready),
+    /// The node has no record of that txid, but may have lost one.
+    Incomplete(crate::Incomplete),
     /// The call has had no effect, but the disk holds a write of it that it will not give back. If
     /// the node is restarted before the disk recovers, the call may turn out to have succeeded.
     InDoubt(StorageError),

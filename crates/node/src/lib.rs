@@ -13,6 +13,7 @@
 mod api;
 mod building;
 mod clocks;
+mod completeness;
 mod couriers;
 mod fallback;
 mod following;
@@ -46,10 +47,10 @@ pub use readiness::{HOLD, Unready};
 pub use return_job::ReturnJob;
 pub use saved::{
     AbandonError, Ancestor, BadLadder, BatchId, Builders, Digests, Ending, Event, EventKind,
-    Export, GivenStamp, Import, ImportOutcome, LadderPosition, LadderSubmission, LadderVerdict,
-    Listed, Listing, LoadError, Mark, MemorySaved, PackageId, PackageState, PackageStatus, Query,
-    RecordKind, Routing, SALVAGE_MARK, SavedReader, SavedSettings, SavedStats, Snapshot, Stamp,
-    Submission,
+    Export, GivenStamp, Import, ImportOutcome, Incomplete, LadderPosition, LadderSubmission,
+    LadderVerdict, Listed, Listing, LoadError, Loss, Mark, MemorySaved, PackageId, PackageState,
+    PackageStatus, Query, RecordKind, Routing, SALVAGE_MARK, SavedReader, SavedSettings,
+    SavedStats, Snapshot, Stamp, StoreId, Submission,
 };
 pub use settings::{ChainSettings, Settings};
 pub use storage::{StorageError, Write, WriteId};

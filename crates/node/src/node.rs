@@ -234,7 +234,7 @@ impl Node {
 
     /// Takes the oldest output.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front()
+        self.outputs.pop_front().map(|output| self.without_denial(output))
     }
 
     /// When the node next wants an [`Input::Timer`]. A moment that has passed means that it has
@@ -323,6 +323,10 @@ impl Node {
             Call::ShareMarks(marks) => {
                 let heard = self.saved.share_marks(&marks);
                 self.reply(id, Reply::Marks(heard));
+            }
+            Call::MarkComplete => {
+                self.mark_complete();
+                self.reply(id, Reply::Done);
             }
             Call::AssumeReady => {
                 self.assume_ready();

@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::checksum::{append_checksum, strip_checksum};
@@ -17,6 +17,10 @@ pub struct DataDir {
     path: PathBuf,
     _lock: File,
 }
+
+/// A small file that is changed in place, which takes neither a sync nor free room.
+#[derive(Debug)]
+pub struct Note(File);
 
 /// Why a data directory cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -55,10 +59,29 @@ impl DataDir {
         put_in_place(&draft, &self.path.join(name), &checksummed, |from, to| fs::rename(from, to))
     }
 
+    /// Opens what was [remembered](Self::remember) as `name`, to be changed in place.
+    pub fn open_note(&self, name: &str) -> io::Result<Note> {
+        File::options().write(true).open(self.path.join(name)).map(Note)
+    }
+
     /// What was last [remembered](Self::remember) as `name`, unless it is missing or damaged.
     pub fn recall(&self, name: &str) -> Option<Vec<u8>> {
         let checksummed = fs::read(self.path.join(name)).ok()?;
         strip_checksum(&checksummed, 0).map(|(bytes, _)| bytes.to_vec())
+    }
+}
+
+impl Note {
+    /// Replaces its bytes with as many. They must fit in one sector, which a disk writes whole or not at all.
+    pub fn write(&self, bytes: &[u8]) -> io::Result<()> {
+        let mut checksummed = bytes.to_vec();
+        append_checksum(&mut checksummed, 0, 0);
+        self.0.write_all_at(&checksummed, 0)
+    }
+
+    /// Makes the last write outlast a power cut.
+    pub fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
     }
 }
 

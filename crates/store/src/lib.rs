@@ -1,7 +1,7 @@
 //! The chain and the saved packages, on disk.
 //!
 //! The two have opposite needs. A saved package is a promise that nobody else can keep, so
-//! [`SavedStore`] syncs before it answers and refuses to open if anything is missing. The chain can
+//! [`SavedStore`] syncs before it answers and never loses anything unnoticed. The chain can
 //! be fetched again, so [`DiskChainStore`] is built for speed, and starts over if it is damaged.
 //! [`DataDir`] keeps a second node away from both.
 
@@ -12,5 +12,5 @@ mod saved;
 mod waiting;
 
 pub use chain::DiskChainStore;
-pub use dir::{DataDir, LockError, create_file};
+pub use dir::{DataDir, LockError, Note, create_file};
 pub use saved::{Change, Record, Salvaged, SavedError, SavedReader, SavedStore};

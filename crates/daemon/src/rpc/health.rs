@@ -49,6 +49,7 @@ pub(super) fn warnings(node: &Node) -> Vec<&'static str> {
     let has_peers = peers.iter().any(|info| info.peer.purpose == Purpose::Gossip);
     let checks = [
         (chain.is_store_failing() || chain.is_store_hung(), "blocks cannot be written to the disk"),
+        (node.incomplete().is_some(), "the saved records are incomplete"),
         (chain.is_damaged(), "the chain on the disk is damaged"),
         (peers.has_configured_peers() && !has_peers, "there are no peers"),
         (tip.height() > 0 && stale_s > 0 && node.tip_age().as_secs() > stale_s, "the tip is stale"),

@@ -155,6 +155,8 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
     ]);
     page.add("ferro_saved_failing", "Whether the disk, damage or the quota keeps packages from being saved.",
         saving_troubles(node).next().is_some());
+    page.add("ferro_saved_incomplete", "Whether saved packages may have been lost.",
+        node.incomplete().is_some());
     page.add("ferro_saved_bytes", "The size of all records, which the disk must keep.",
         saved.bytes as f64);
     page.add("ferro_saved_open_bytes", "The disk that open records take, of saved.quota_bytes.",

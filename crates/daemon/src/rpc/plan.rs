@@ -114,6 +114,7 @@ pub(super) fn when_ready<T>(
 pub(super) fn if_ready(reply: Reply) -> Result<Reply, RpcError> {
     match reply {
         Reply::NotReady(why) => Err(RpcError::not_ready(why)),
+        Reply::Incomplete(mark) => Err(Code::NotReady.because(mark.to_string())),
         Reply::InDoubt(error) => Err(Code::Database.because(format!(
             "The call may or may not have taken effect, which a restart will show: {error}"
         ))),

@@ -129,11 +129,10 @@ fn a_node_that_meets_a_damaged_record_says_so_and_the_others_are_salvaged() {
 
     node.kill();
     let (program, args) = node.entry.command.split_first().unwrap();
-    let refused = Command::new(program).args(args).output().unwrap();
-    assert!(String::from_utf8(refused.stderr).unwrap().contains("--salvage"));
     let salvaged = Command::new(program).args(args).arg("--salvage").output().unwrap();
     assert!(String::from_utf8(salvaged.stdout).unwrap().contains("Kept 2 "));
     node.start();
     until("the intact packages", || node.holds([&txs[0], &txs[2]]));
+    assert_eq!(node.call("getstoreinfo", json!([]))["incomplete"], "damaged");
     node.accept([&txs[1]]);
 }

@@ -385,6 +385,14 @@ impl Node {
         self.spawn_as(self.command().args(flags.split_whitespace()));
     }
 
+    /// The same, from a shell that has run `prelude`.
+    pub fn spawn_after(&self, prelude: &str) {
+        let mut shell = Command::new("sh");
+        self.spawn_as(
+            shell.args(["-c", &format!(r#"{prelude}; exec "$@""#), "-"]).args(&self.entry.command),
+        );
+    }
+
     /// The same under a wall clock that is fast. `faketime` would run it as a child, out of reach.
     pub fn spawn_ahead_by(&self, seconds: u32) {
         let mut faketime = crate::tools::command("faketime");

@@ -22,6 +22,7 @@ mod harness;
 mod health;
 mod hosts;
 mod http;
+mod incomplete;
 mod lab;
 mod launcher;
 mod lightning;

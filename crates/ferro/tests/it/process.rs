@@ -85,30 +85,6 @@ fn damaged_coins_do_not_end_a_node() {
 }
 
 #[test]
-#[should_panic(expected = "known bug damaged-saved-store-ends-a-start")]
-fn a_damaged_record_does_not_end_a_start() {
-    let network = Network::solo();
-    let (node, txs) = (&network[0], [0, 1, 2].map(|coin| payment(coin, 1_000)));
-    txs.iter().for_each(|tx| _ = node.accept([tx]));
-    node.call("stop", json!([]));
-    node.until_gone();
-    let path = node.entry.datadir.join("saved/0000000000000000.segment");
-    let (mut bytes, lost) = (fs::read(&path).unwrap(), txs[1].bytes());
-    let at = bytes.windows(lost.len()).position(|it| it == lost).unwrap();
-    bytes[at] ^= 1;
-    fs::write(&path, bytes).unwrap();
-
-    let mut command = Command::new(&node.entry.command[0]);
-    command.args(&node.entry.command[1..]).stderr(Stdio::null());
-    let mut running = Running(command.spawn().unwrap());
-    until("the start", || {
-        let exit = running.0.try_wait().unwrap();
-        assert_eq!(exit, None, "known bug damaged-saved-store-ends-a-start");
-        TcpStream::connect(node.address()).is_ok()
-    });
-}
-
-#[test]
 fn silent_sockets_leave_a_node_the_files_for_its_disk() {
     ferro_daemon::raise_file_limit();
     let network = Network::solo();

@@ -40,9 +40,10 @@ impl Census {
         bytes.and_then(|bytes| Self::decode(&bytes).ok()).unwrap_or_default()
     }
 
-    /// Whether the disk has been salvaged, and has yet to be told what follows from that.
+    /// Whether the disk has been salvaged, and has yet to be told what follows from that. One that could not be
+    /// rewritten has no mark, and stays damaged.
     pub(super) fn is_salvage_mark(store: &Store) -> Result<bool, StorageError> {
-        Ok(store.get(SALVAGE_MARK.0)? == Some(SALVAGE_MARK.1))
+        Ok(store.reader().is_damaged() || store.get(SALVAGE_MARK.0)? == Some(SALVAGE_MARK.1))
     }
 
     /// The census goes with the last record.

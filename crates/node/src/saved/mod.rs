@@ -9,7 +9,7 @@
 //!
 //! | Part | What it owns or does |
 //! |---|---|
-//! | [`order`], [`record`], [`limits`], [`fate`], [`supersede`], [`ancestors`], [`offer`] | What a record is, and the rules. No state. |
+//! | [`order`], [`record`], [`limits`], [`fate`], [`supersede`], [`ancestors`], [`offer`], [`completeness`] | What a record is, and the rules. No state. |
 //! | [`disk`] | The format, and the writes that nobody waits for. |
 //! | [`index`], [`catalog`], [`visits`], [`cache`] | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | [`shared`] | The large undone ancestors, once for all records. |
@@ -34,6 +34,7 @@ mod calls;
 mod catalog;
 mod census;
 mod checks;
+mod completeness;
 mod context;
 mod disk;
 mod event;
@@ -89,6 +90,7 @@ pub(crate) use calls::request::{Request, Sequence};
 pub use catalog::SavedStats;
 pub use census::SALVAGE_MARK;
 use checks::{Checks, Owner};
+pub use completeness::{Incomplete, Loss, StoreId};
 pub(crate) use context::{Coming, Context};
 pub use disk::{MemorySaved, SavedReader};
 pub use event::{Ending, Event, EventKind};
@@ -130,6 +132,7 @@ impl Saved {
         seed: u64,
     ) -> Result<Self, LoadError> {
         let mut reconciler = Reconciler {
+            incomplete: reader.incomplete(),
             records: Records::new(reader, settings, seed),
             ladders: Default::default(),
             work_queue: WorkQueue::new(seed),
@@ -433,6 +436,20 @@ impl Saved {
             missed_wakeups: self.schedule.missed_wakeups(),
             ..self.reconciler.records.stats()
         }
+    }
+
+    pub(crate) fn store_id(&self) -> StoreId {
+        self.reconciler.records.store.reader().id()
+    }
+
+    pub(crate) fn incomplete(&self) -> Option<Incomplete> {
+        self.reconciler.incomplete
+    }
+
+    /// Clears the mark, and returns whether there was one.
+    pub(crate) fn mark_complete(&mut self) -> bool {
+        let Reconciler { incomplete, ladders, work_queue, .. } = &mut self.reconciler;
+        incomplete.take().inspect(|_| work_queue.make_all_due(ladders.climbing())).is_some()
     }
 
     pub(crate) fn is_damaged(&self) -> bool {

@@ -18,6 +18,7 @@ use super::bulky::is_bulky;
 use super::cache::{Effect, Shown};
 use super::catalog::{Entry, RecordSlot, State, Told};
 use super::checks::Checks;
+use super::completeness::Incomplete;
 use super::context::Context;
 use super::disk::format::Note;
 use super::event::{Ending, Event, EventKind, Events};
@@ -49,6 +50,7 @@ pub(super) struct Reconciler {
     pub(super) pushes: Pushes,
     pub(super) events: Events,
     pub(super) checks: Checks<Checked>,
+    pub(super) incomplete: Option<Incomplete>,
     /// See [`SavedSettings::restore`](crate::SavedSettings::restore).
     pub(super) restores: bool,
 }
@@ -632,7 +634,8 @@ impl Reconciler {
         let rivals = record.package(climb.shown()).flat_map(|tx| pooled_spenders(tx, cx));
         self.ladders.hold.note_rivals((slot, record), rivals, catalog, cx);
         if self.ladders.urgency(slot) != Urgency::Pressing
-            && self.ladders.hold.keeps(slot, catalog[slot].serial, cx)
+            && (self.incomplete.is_some_and(|mark| mark.doubts(catalog[slot].serial))
+                || self.ladders.hold.keeps(slot, catalog[slot].serial, cx))
         {
             // It costs nothing to show a rung that another node has sent.
             let rung = climb::pooled_rung(record, cx).unwrap_or(0).max(climb.shown());

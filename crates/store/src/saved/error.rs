@@ -25,8 +25,8 @@ pub enum SavedError {
     },
     /// Something that was saved is no longer there as it was written.
     #[error(
-        "the saved packages in {path} are damaged: {detail}. To keep all that are intact, run \
-         `ferro node` once with --salvage while the node is stopped"
+        "the saved packages in {path} are damaged: {detail}. A restart keeps all that are \
+         intact, given room for a second copy"
     )]
     Damaged {
         /// The store's directory.

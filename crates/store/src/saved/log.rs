@@ -20,6 +20,7 @@ use crate::checksum::{CHECKSUM_BYTES, append_checksum, strip_checksum};
 /// The format before this one had a file of this name too, so an older program refuses a newer
 /// store, and does not take it for an empty one.
 pub const NOTE_FILE: &str = "logged";
+const NOTE_BYTES: usize = 8 + CHECKSUM_BYTES;
 /// A segment is closed at this fraction of the live bytes, which keeps the open files few.
 const SEGMENTS_PER_STORE: u64 = 32;
 /// The dead bytes that are put up with, as a fraction of the live ones.
@@ -31,6 +32,8 @@ const MAX_SEGMENT_BYTES: u64 = 64 << 20;
 
 /// Records that are copied by the index go in entries of about this size.
 const COPIED_PER_ENTRY: usize = 1 << 20;
+/// This much of the log's end is read again before each commit. Padding alone never fills it.
+const TAIL_BYTES: usize = 2 * HEAD_BYTES;
 
 /// The open log.
 #[derive(Debug)]
@@ -43,6 +46,10 @@ pub struct Log {
     is_newest_recorded: bool,
     /// Where the next entry goes.
     end: u64,
+    /// What the newest segment holds just before `end`.
+    tail: Vec<u8>,
+    /// The position that the note was last given.
+    noted_end: u64,
     /// From `end` to here the newest segment holds synced zeros, apart from `torn_bytes`.
     limit: u64,
     /// How much of a failed or torn entry may still lie at `end`.
@@ -74,12 +81,15 @@ impl Log {
             synced => synced?,
         }
         let note = dir.open(NOTE_FILE)?;
-        // A note that is missing or spoiled proves nothing.
-        let acknowledged = noted_end(&read_note(&*note)?, newest.secret).unwrap_or(0);
+        // A note that is missing, spoiled or unreadable proves nothing.
+        let noted = read_note(&*note).unwrap_or_default();
+        let acknowledged = noted_end(&noted, newest.secret).unwrap_or(0);
         let replayed = replay(segments, acknowledged)?;
-        let log = Self {
+        let mut log = Self {
             dir,
             note,
+            tail: read_tail(&newest, replayed.end)?,
+            noted_end: 0,
             limit: newest.limit()?,
             newest,
             is_newest_recorded: false,
@@ -106,6 +116,8 @@ impl Log {
         index.segments.push(newest.clone());
         let mut log = Self {
             note: dir.open(NOTE_FILE)?,
+            tail: Vec::new(),
+            noted_end: 0,
             dir,
             reader: SavedReader::new(path, index),
             limit: newest.limit()?,
@@ -140,7 +152,27 @@ impl Log {
         self.note.sync()
     }
 
+    /// Fails for good if a copy has been written over the files. They keep their names then, and take writes
+    /// as before. But an earlier copy lacks the last entry, and its note is behind.
+    pub fn check_not_overwritten(&self) -> Result<(), Failure> {
+        let lacks_tail = match self.newest.read(self.end - self.tail.len() as u64, self.tail.len())
+        {
+            Ok(bytes) => bytes != self.tail,
+            Err(error) => error.kind() == io::ErrorKind::UnexpectedEof,
+        };
+        let noted = self.note.read(0, NOTE_BYTES).unwrap_or_default();
+        let is_note_old =
+            noted_end(&noted, self.newest.secret).is_some_and(|end| end < self.noted_end);
+        if !lacks_tail && !is_note_old {
+            return Ok(());
+        }
+        let detail = "something has written over the files while the node ran".to_owned();
+        self.reader.note_damage(detail.clone());
+        Err(Failure::Damaged(detail))
+    }
+
     fn append(&mut self, draft: Draft) -> Result<(), Failure> {
+        self.check_not_overwritten()?;
         self.make_room(draft.size() as u64).map_err(Failure::Io)?;
         let entry = draft.finish(self.newest.address(self.end), self.cleaned_to);
         let written = self.newest.write(self.end, &entry);
@@ -155,6 +187,7 @@ impl Log {
         }
         self.reader.index_mut().apply(self.end, &entry);
         self.end += entry.len() as u64;
+        self.tail = entry[entry.len().saturating_sub(TAIL_BYTES)..].to_vec();
         self.note_end();
         Ok(())
     }
@@ -293,6 +326,7 @@ impl Log {
         self.newest = Segment::create(&*self.dir, self.end, self.newest.secret)?;
         self.reader.index_mut().segments.push(self.newest.clone());
         self.end = self.newest.first_entry();
+        self.tail.clear();
         self.limit = self.end + HEAD_BYTES as u64;
         self.is_newest_recorded = false;
         Ok(())
@@ -307,16 +341,16 @@ impl Log {
         Ok(())
     }
 
-    fn note_end(&self) {
+    fn note_end(&mut self) {
         if let Err(error) = self.write_note() {
             tracing::warn!(%error, "cannot note the last write, so damage to it could go unseen");
         }
     }
 
-    fn write_note(&self) -> io::Result<()> {
+    fn write_note(&mut self) -> io::Result<()> {
         let mut bytes = self.end.to_le_bytes().to_vec();
         append_checksum(&mut bytes, 0, self.newest.secret);
-        self.note.write(0, &bytes)
+        self.note.write(0, &bytes).map(|()| self.noted_end = self.end)
     }
 }
 
@@ -328,8 +362,13 @@ impl Drop for Log {
     }
 }
 
+fn read_tail(segment: &Segment, end: u64) -> io::Result<Vec<u8>> {
+    let len = TAIL_BYTES.min((end - segment.start) as usize);
+    segment.read(end - len as u64, len)
+}
+
 pub fn read_note(note: &dyn DiskFile) -> io::Result<Vec<u8>> {
-    note.read(0, note.size()?.min(8 + CHECKSUM_BYTES as u64) as usize)
+    note.read(0, note.size()?.min(NOTE_BYTES as u64) as usize)
 }
 
 /// The position in a note, if that is intact and of the store with this secret.

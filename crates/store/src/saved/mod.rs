@@ -11,6 +11,7 @@ mod error;
 mod index;
 mod locations;
 mod log;
+mod opening;
 mod reader;
 mod replay;
 mod reserve;
@@ -22,21 +23,21 @@ mod spares;
 mod tests;
 mod upgrade;
 
-use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
-use disk::{Directory, OsDirectory};
+use disk::Directory;
 use entry::Draft;
 use error::Failure;
 pub use error::SavedError;
 use log::Log;
+use opening::{Opened, open_log, open_or_salvage_log, os_directory, salvage_log};
 pub use reader::SavedReader;
 use reserve::Reserve;
 pub use salvage::Salvaged;
-use segment::Segment;
 use spares::Spares;
 
 /// A group stops taking writes at this size, so that a backlog is answered as it is worked off.
@@ -50,6 +51,8 @@ const CLEANING_PAUSE: Duration = Duration::from_secs(10);
 
 /// How soon after a commit the note of the log's end is synced. Nobody waits for that.
 const NOTE_DELAY: Duration = Duration::from_secs(1);
+/// How often a store that takes no writes makes sure that its files are still its own.
+const IDLE_CHECK_PERIOD: Duration = Duration::from_secs(5);
 
 /// A record's key and bytes.
 pub type Record = (u64, Vec<u8>);
@@ -79,24 +82,61 @@ impl SavedStore {
     /// Every record is checked. A write that a crash cut short is dropped: nobody was told that it
     /// was saved. Any other loss is [`SavedError::Damaged`].
     pub fn open(path: &Path) -> Result<Self, SavedError> {
-        let open = || {
-            let log = open_log(Box::new(OsDirectory::create(path)?), path)?;
-            let reader = log.reader().clone();
-            let kept = Spares::read(log.directory())?;
-            let spares = kept.records();
-            let (queue, writes) = mpsc::channel();
-            let thread = thread::Builder::new().name("saved".into());
-            let writer = thread.spawn(move || run_writer(log, kept, &writes))?;
-            Ok(Self { reader, spares, queue: Some(queue), writer: Some(writer) })
+        let open = || Self::start(Opened::Sound(open_log(os_directory(path)?, path)?));
+        open().map_err(|failure| failure.at(path))
+    }
+
+    /// The same, but a damaged store is [salvaged](Self::salvage). If the disk has no room for that or takes
+    /// no write, the intact records are read where they lie, and every write fails.
+    ///
+    /// `on_damage` runs before any file is changed.
+    pub fn open_or_salvage(
+        path: &Path,
+        marks: &[Record],
+        on_damage: impl FnOnce(),
+    ) -> Result<Self, SavedError> {
+        let opened = open_or_salvage_log(|| os_directory(path), path, marks, on_damage);
+        opened.and_then(Self::start).map_err(|failure| failure.at(path))
+    }
+
+    /// One of the files of the store in `path`, if there is one.
+    pub fn some_file(path: &Path) -> io::Result<Option<PathBuf>> {
+        let is_of_store = |file: &PathBuf| {
+            file.extension().is_some_and(|extension| extension == "segment")
+                || [log::NOTE_FILE, upgrade::TABLE_FILE].iter().any(|name| file.ends_with(name))
         };
-        open().map_err(|failure: Failure| failure.at(path))
+        let mut files = match fs::read_dir(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            entries => entries?.map(|entry| entry.map(|entry| entry.path())),
+        };
+        files.find(|file| file.as_ref().map_or(true, is_of_store)).transpose()
+    }
+
+    fn start(opened: Opened) -> Result<Self, Failure> {
+        let (reader, kept) = match &opened {
+            Opened::Sound(log) => (log.reader().clone(), Spares::read(log.directory())?),
+            Opened::InPlace(reader, dir) => (reader.clone(), Spares::read(&**dir)?),
+        };
+        let spares = kept.records();
+        let (queue, writes) = mpsc::channel();
+        let writer = thread::Builder::new().name("saved".into()).spawn(move || match opened {
+            Opened::Sound(log) => run_writer(log, kept, &writes),
+            Opened::InPlace(reader, dir) => refuse_writes(&reader, &*dir, kept, &writes),
+        })?;
+        Ok(Self { reader, spares, queue: Some(queue), writer: Some(writer) })
     }
 
     /// If the store in `path` is damaged, rewrites it with every record that is intact. That needs
     /// room for a second copy. Nothing else may be using it. It then has `marks` too.
-    pub fn salvage(path: &Path, marks: &[Record]) -> Result<Salvaged, SavedError> {
-        let dir = || Ok(Box::new(OsDirectory::create(path)?) as _);
-        salvage_log(dir, path, marks).map_err(|failure| failure.at(path))
+    ///
+    /// What was deleted after the first damage comes back. `on_damage` runs before any file is changed.
+    pub fn salvage(
+        path: &Path,
+        marks: &[Record],
+        on_damage: impl FnOnce(),
+    ) -> Result<Salvaged, SavedError> {
+        salvage_log(|| os_directory(path), path, marks, on_damage)
+            .map_err(|failure| failure.at(path))
     }
 
     /// A handle for reading the records.
@@ -149,36 +189,6 @@ impl Drop for SavedStore {
     }
 }
 
-fn open_log(dir: Box<dyn Directory>, path: &Path) -> Result<Log, Failure> {
-    let names = dir.names()?;
-    let has = |file| names.iter().any(|name| name == file);
-    if has(upgrade::TABLE_FILE) {
-        upgrade::upgrade(&*dir, path)?;
-    } else if has(upgrade::UNFINISHED_FILE) {
-        upgrade::finish(&*dir)?;
-    } else if !has(log::NOTE_FILE) && Segment::open_all(&*dir)?.is_empty() {
-        Log::create(&*dir)?;
-    }
-    Log::open(dir, path)
-}
-
-fn salvage_log(
-    dir: impl Fn() -> io::Result<Box<dyn Directory>>,
-    path: &Path,
-    marks: &[Record],
-) -> Result<Salvaged, Failure> {
-    match open_log(dir()?, path) {
-        Ok(log) => Ok(Salvaged { kept: log.reader().locate_from(0).count(), damage: Vec::new() }),
-        Err(failure) if dir()?.names()?.iter().any(|name| name == upgrade::TABLE_FILE) => {
-            let detail =
-                format!("a store of the older format cannot be salvaged: {}", failure.detail());
-            Err(io::Error::other(detail).into())
-        }
-        // A bad sector is an error of the system.
-        Err(failure) => salvage::salvage(dir()?, path, failure.detail(), marks),
-    }
-}
-
 /// Takes turns between a group of writes and a step of cleaning, so that neither starves.
 fn run_writer(mut log: Log, mut spares: Spares, writes: &Receiver<Write>) {
     let mut clean_from = Instant::now();
@@ -200,16 +210,33 @@ fn run_writer(mut log: Log, mut spares: Spares, writes: &Receiver<Write>) {
         let first = match sync_note_at {
             _ if is_cleaning => writes.recv_timeout(Duration::ZERO),
             Some(at) => writes.recv_timeout(at.saturating_duration_since(Instant::now())),
-            None => writes.recv().map_err(RecvTimeoutError::from),
+            None => writes.recv_timeout(IDLE_CHECK_PERIOD),
         };
         written_bytes = match first {
             Ok(first) => {
                 sync_note_at.get_or_insert_with(|| Instant::now() + NOTE_DELAY);
                 commit_group(&mut log, &mut reserve, &mut spares, first, writes)
             }
-            Err(RecvTimeoutError::Timeout) => 0,
+            Err(RecvTimeoutError::Timeout) => {
+                // The reader tells of a failure.
+                _ = log.check_not_overwritten();
+                0
+            }
             Err(RecvTimeoutError::Disconnected) => return,
         };
+    }
+}
+
+/// Stands in for the writer of a log that could not be salvaged. Climbs are still kept as spares.
+fn refuse_writes(
+    reader: &SavedReader,
+    dir: &dyn Directory,
+    mut spares: Spares,
+    writes: &Receiver<Write>,
+) {
+    for write in writes {
+        spares.keep(write.spares, dir);
+        (write.done)(reader.check_sound().map_err(|failure| failure.at(reader.path())));
     }
 }
 

@@ -4,6 +4,8 @@ use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
+use ferro_chain::hashing::sha256;
+
 use super::SavedError;
 use super::error::Failure;
 use super::index::{Index, Located};
@@ -68,7 +70,14 @@ impl SavedReader {
         self.index().end
     }
 
-    /// Whether a record has been found damaged, or cannot be read. The next start would refuse the
+    /// Tells this log from every other, and from what a salvage makes of it. It gives no secret away.
+    pub fn fingerprint(&self) -> u64 {
+        let secret = self.index().segments.last().map_or(0, |segment| segment.secret);
+        let hash = sha256(&[&secret.to_le_bytes()]);
+        u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// Whether a record has been found damaged, or cannot be read. The next start must salvage the
     /// store, so every write fails meanwhile. The other records can still be read.
     pub fn is_damaged(&self) -> bool {
         self.damage.get().is_some() || self.unreadable().is_some()
@@ -97,15 +106,18 @@ impl SavedReader {
         let result = crate::waiting::timed(|| located.read());
         match &result {
             Ok(_) => _ = self.unreadable().take_if(|it| it.position() == located.position()),
-            Err(Failure::Damaged(detail)) => {
-                if self.damage.set(detail.clone()).is_ok() {
-                    let error = Failure::Damaged(detail.clone()).at(&self.path);
-                    tracing::error!(%error, "no more packages can be saved");
-                }
-            }
+            Err(Failure::Damaged(detail)) => self.note_damage(detail.clone()),
             Err(_) => _ = self.unreadable().get_or_insert_with(|| located.clone()),
         }
         result
+    }
+
+    /// Makes every write fail from now on.
+    pub(super) fn note_damage(&self, detail: String) {
+        if self.damage.set(detail.clone()).is_ok() {
+            let error = Failure::Damaged(detail).at(&self.path);
+            tracing::error!(%error, "no more packages can be saved");
+        }
     }
 
     fn unreadable(&self) -> MutexGuard<'_, Option<Located>> {

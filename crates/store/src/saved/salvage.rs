@@ -8,11 +8,12 @@ use std::path::Path;
 
 use super::Record;
 use super::disk::Directory;
-use super::entry::{self, Draft, Found, HEAD_BYTES, Head, SECTOR_BYTES};
+use super::entry::{self, Draft, Found, HEAD_BYTES, Head, SECTOR_BYTES, Stored};
 use super::error::Failure;
 use super::index::Index;
 use super::log::{Log, NOTE_FILE, noted_end, read_note};
-use super::segment::Segment;
+use super::reader::SavedReader;
+use super::segment::{GROWTH_BYTES, Segment};
 
 /// What a salvage has found.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -23,37 +24,116 @@ pub struct Salvaged {
     pub damage: Vec<String>,
 }
 
-/// Salvages the log in `dir`, which was refused for `cause`. The new log has `marks` too.
-pub fn salvage(
-    dir: Box<dyn Directory>,
-    path: &Path,
-    cause: String,
-    marks: &[Record],
-) -> Result<Salvaged, Failure> {
-    let (segments, secret) = open_segments(&*dir)?;
-    let (mut index, mut damage, mut end) = (Index::default(), vec![cause], 0);
-    for (at, segment) in segments.iter().enumerate() {
-        let next_start = segments.get(at + 1).map(|next| next.start);
-        let limit = segment.limit()?.min(next_start.unwrap_or(u64::MAX));
-        let reached = read_segment(segment, &read_sectors(segment, limit), &mut index, &mut damage);
-        if next_start.is_some_and(|start| reached < start) {
-            damage.push(format!("the writes after those in {} are missing", segment.name()));
+/// All that can be trusted in a log. Finding it changes nothing on the disk.
+pub struct Remains {
+    index: Index,
+    /// What was wrong with the segments.
+    damage: Vec<String>,
+    /// See [`open_segments`].
+    unstated_secret: Option<u64>,
+    /// Whether some file gave back no sector at all, as when the disk is only away.
+    pub is_away: bool,
+}
+
+impl Remains {
+    pub fn find(dir: &dyn Directory) -> Result<Self, Failure> {
+        let (segments, unstated_secret) = open_segments(dir)?;
+        let mut remains =
+            Self { index: Index::default(), damage: Vec::new(), unstated_secret, is_away: false };
+        for (at, segment) in segments.iter().enumerate() {
+            let next_start = segments.get(at + 1).map(|next| next.start);
+            let limit = segment.limit()?.min(next_start.unwrap_or(u64::MAX));
+            let (bytes, bad_sectors) = read_sectors(segment, limit);
+            let reached = remains.read_segment(segment, &bytes);
+            if bad_sectors > 0 {
+                remains.is_away |= bad_sectors == bytes.len().div_ceil(SECTOR_BYTES);
+                let name = segment.name();
+                remains.damage.push(format!("{bad_sectors} sectors of {name} cannot be read"));
+            }
+            if next_start.is_some_and(|start| reached < start) {
+                let name = segment.name();
+                remains.damage.push(format!("the writes after those in {name} are missing"));
+            }
+            remains.index.end = limit.max(segment.first_entry());
         }
-        end = limit.max(segment.first_entry());
+        remains.index.segments = segments;
+        Ok(remains)
     }
-    index.segments.clone_from(&segments);
-    let start = end.next_multiple_of(HEAD_BYTES as u64);
-    let mut log = Log::rewrite(dir, path, index, start, secret)?;
-    let (kept, mut draft) = (log.reader().locate_from(0).count(), Draft::new());
-    marks.iter().for_each(|(key, bytes)| draft.push(*key, Some(bytes)));
-    log.commit(draft)?;
-    // Oldest first, so that no record outlasts its deletion.
-    for name in segments.iter().map(Segment::name) {
-        log.directory().rename(&name, &format!("{name}.damaged"))?;
-        log.directory().sync()?;
+
+    /// Whether the segments themselves show that something is lost.
+    pub fn shows_damage(&self) -> bool {
+        !self.damage.is_empty()
     }
-    damage.dedup();
-    Ok(Salvaged { kept, damage })
+
+    /// Whether the disk has room for a copy of the records.
+    pub fn fits(&self, dir: &dyn Directory) -> bool {
+        let needed_bytes = self.index.live_bytes() / 8 * 9 + 2 * GROWTH_BYTES;
+        dir.free_bytes().is_ok_and(|free_bytes| free_bytes >= needed_bytes)
+    }
+
+    /// Reads the records where they lie. Every write fails for `cause`.
+    pub fn into_reader(self, path: &Path, cause: String) -> SavedReader {
+        let reader = SavedReader::new(path, self.index);
+        reader.note_damage(cause);
+        reader
+    }
+
+    /// Replaces the log, which was refused for `cause`. The new one has `marks` too.
+    pub fn rewrite(
+        self,
+        dir: Box<dyn Directory>,
+        path: &Path,
+        cause: String,
+        marks: &[Record],
+    ) -> Result<Salvaged, Failure> {
+        let Self { index, mut damage, unstated_secret, .. } = self;
+        let old_names = Vec::from_iter(index.segments.iter().map(Segment::name));
+        let start = index.end.next_multiple_of(HEAD_BYTES as u64);
+        let mut log = Log::rewrite(dir, path, index, start, unstated_secret)?;
+        let (kept, mut draft) = (log.reader().locate_from(0).count(), Draft::new());
+        marks.iter().for_each(|(key, bytes)| draft.push(*key, Some(bytes)));
+        log.commit(draft)?;
+        // Oldest first, so that no record outlasts its deletion.
+        for name in old_names {
+            log.directory().rename(&name, &format!("{name}.damaged"))?;
+            log.directory().sync()?;
+        }
+        damage.insert(0, cause);
+        damage.dedup();
+        Ok(Salvaged { kept, damage })
+    }
+
+    /// Makes the changes that can be trusted. Returns the position up to which the file is accounted for.
+    fn read_segment(&mut self, segment: &Segment, bytes: &[u8]) -> u64 {
+        let position = |at: usize| segment.start + at as u64;
+        let mut at = HEAD_BYTES;
+        while let Some(rest) = bytes.get(at..).filter(|rest| !entry::is_blank(rest)) {
+            if let Found::Entry(_, entry) = entry::find(rest, segment.address(position(at))) {
+                // A record is deleted once a later copy has taken its place, and that copy may be what is lost.
+                let is_believed =
+                    |change: &Stored<'_>| change.checksummed.is_some() || self.damage.is_empty();
+                for change in entry::changes(entry).filter(is_believed) {
+                    self.index.apply_one(position(at), change);
+                }
+                at += entry.len();
+                continue;
+            }
+            let is_head =
+                |at: &usize| Head::read(&bytes[*at..], segment.address(position(*at))).is_some();
+            let next_head = || (at..bytes.len()).step_by(HEAD_BYTES).skip(1).find(is_head);
+            let entry = entry::with_right_lengths(rest, segment.address(position(at)));
+            let next = entry.map(|it| at + it.len()).or_else(next_head).unwrap_or(bytes.len());
+            let (damaged, seal) = (&bytes[at..next], segment.seal());
+            let (kept, lost) =
+                pick_records(damaged, entry.is_some(), seal, position(at), &mut self.index);
+            let what = segment.damage(position(at)).detail();
+            self.damage.push(format!(
+                "{what}: kept {kept} of its records, and lost the keys {lost:?} at least"
+            ));
+            at = next;
+        }
+        position(at)
+    }
 }
 
 /// Opens them all. What a bad header would have said is taken from the other files, or the records.
@@ -69,7 +149,7 @@ fn open_segments(dir: &dyn Directory) -> Result<(Vec<Segment>, Option<u64>), Fai
     let (mut segments, mut unstated) = (Vec::<Segment>::new(), None);
     for (mut segment, header) in opened {
         if !is_sound(&header) {
-            let bytes = read_sectors(&segment, segment.limit()?);
+            let (bytes, _) = read_sectors(&segment, segment.limit()?);
             let is_secret = |seal| known.contains(&seal) || noted_end(&note, seal).is_some();
             let before = segments.last().filter(|it| it.is_sealed).map(|it| it.secret);
             let secret =
@@ -120,46 +200,18 @@ fn last_seal(segment: &Segment, bytes: &[u8]) -> Option<u64> {
     (0..bytes.len()).step_by(HEAD_BYTES).filter_map(entry_at).max().map(|(_, seal)| seal)
 }
 
-/// The file up to `limit`, with zeros for each sector that cannot be read.
-fn read_sectors(segment: &Segment, limit: u64) -> Vec<u8> {
-    let sector = |position: u64| {
-        let len = SECTOR_BYTES.min((limit - position) as usize);
-        segment.read(position, len).unwrap_or_else(|_| vec![0; len])
-    };
-    segment
-        .read(segment.start, (limit - segment.start) as usize)
-        .unwrap_or_else(|_| (segment.start..limit).step_by(SECTOR_BYTES).flat_map(sector).collect())
-}
-
-/// Makes the changes that can be trusted. Returns the position up to which the file is accounted for.
-fn read_segment(
-    segment: &Segment,
-    bytes: &[u8],
-    index: &mut Index,
-    damage: &mut Vec<String>,
-) -> u64 {
-    let position = |at: usize| segment.start + at as u64;
-    let mut at = HEAD_BYTES;
-    while let Some(rest) = bytes.get(at..).filter(|rest| !entry::is_blank(rest)) {
-        if let Found::Entry(_, entry) = entry::find(rest, segment.address(position(at))) {
-            index.apply(position(at), entry);
-            at += entry.len();
-            continue;
-        }
-        let is_head =
-            |at: &usize| Head::read(&bytes[*at..], segment.address(position(*at))).is_some();
-        let next_head = || (at..bytes.len()).step_by(HEAD_BYTES).skip(1).find(is_head);
-        let entry = entry::with_right_lengths(rest, segment.address(position(at)));
-        let next = entry.map(|it| at + it.len()).or_else(next_head).unwrap_or(bytes.len());
-        let (kept, lost) =
-            pick_records(&bytes[at..next], entry.is_some(), segment.seal(), position(at), index);
-        let what = segment.damage(position(at)).detail();
-        damage.push(format!(
-            "{what}: kept {kept} of its records, and lost the keys {lost:?} at least"
-        ));
-        at = next;
+/// The file up to `limit`, with zeros for each sector that cannot be read, and how many those are.
+fn read_sectors(segment: &Segment, limit: u64) -> (Vec<u8>, usize) {
+    if let Ok(bytes) = segment.read(segment.start, (limit - segment.start) as usize) {
+        return (bytes, 0);
     }
-    position(at)
+    let (mut bytes, mut bad_sectors) = (Vec::new(), 0);
+    for position in (segment.start..limit).step_by(SECTOR_BYTES) {
+        let len = SECTOR_BYTES.min((limit - position) as usize);
+        let sector = segment.read(position, len).inspect_err(|_| bad_sectors += 1);
+        bytes.extend(sector.unwrap_or_else(|_| vec![0; len]));
+    }
+    (bytes, bad_sectors)
 }
 
 /// Takes the intact records out of damaged entries. Returns their number, and the keys that are seen

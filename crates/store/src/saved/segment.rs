@@ -62,10 +62,13 @@ impl Segment {
             let secret = header.as_ref().ok().and_then(|it| it[FORMAT.len()..].first_chunk());
             let secret = secret.copied().map_or(0, u64::from_le_bytes);
             let is_sealed = header.as_ref().is_ok_and(|it| it.starts_with(FORMAT));
-            let is_sound = header.map(|it| {
-                (is_sealed || it.starts_with(UNSEALED_FORMAT))
-                    && strip_checksum(&it, start).is_some()
-            });
+            let is_known =
+                is_sealed || header.as_ref().is_ok_and(|it| it.starts_with(UNSEALED_FORMAT));
+            let is_sound = header.map(|header| strip_checksum(&header, start).is_some());
+            if !is_known && matches!(is_sound, Ok(true)) {
+                let name = name_of(start);
+                return Err(io::Error::other(format!("{name} has the format of a later release")));
+            }
             Ok((Self { start, secret, is_sealed, file }, is_sound))
         };
         Self::starts(dir)?.into_iter().map(open).collect()

@@ -29,7 +29,7 @@ pub(super) struct Host {
     pub payments: BTreeSet<CallId>,
     /// What was acknowledged, and has not been said to have ended.
     pub promised: Vec<Txid>,
-    records: Arc<MemorySaved>,
+    pub records: Arc<MemorySaved>,
     settings: Settings,
 }
 

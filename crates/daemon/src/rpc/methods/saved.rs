@@ -3,6 +3,7 @@
 use ferro_node::{AbandonError, Call, PackageStatus, Reply};
 use ferro_rpc::stamp::SPREAD;
 use serde::Serialize;
+use serde_json::json;
 use serde_with::skip_serializing_none;
 use tokio::time::{Instant, sleep_until};
 
@@ -20,7 +21,7 @@ pub(super) const METHODS: &[Method] = &[
         name: "getpackagestatus",
         access: Access::Read,
         about: "Tells where the latest saved package that holds a transaction stands, here and at \
-                the builders. Error -5 if there is none.",
+                the builders. Error -5 if there is none, and -28 if the node may have lost it.",
         params: &[TXID],
         result: "`{state, txids, stamp, confirmations, refusal?, missing?, builders: {asked, total, \
                  holding, refusing: [{builder, refusal}]}}`. `state` is `pooled`, `waiting`, \
@@ -40,6 +41,37 @@ pub(super) const METHODS: &[Method] = &[
         params: &[TXID],
         result: "null.",
         plan: abandonpackage,
+    },
+    Method {
+        name: "getstoreinfo",
+        access: Access::Public,
+        about: "Tells whose saved packages these are, and whether some may have been lost. It answers \
+                before the node is ready.",
+        params: &[],
+        result: "`{id, incomplete}`. `id` is random, and stays with the data directory. `incomplete` \
+                 is null, or says how a start found the store: `damaged`, `missing`, or `replaced` by \
+                 an older or foreign copy. While it is set, `/health` is 503, a txid without a record \
+                 is error -28, and earlier ladders climb only for their deadlines.",
+        plan: |_| {
+            Ok(Plan::inspect(|node, _| {
+                let incomplete = node.incomplete().map(|mark| mark.loss.as_str());
+                Answer::of(json!({"id": node.store_id().to_string(), "incomplete": incomplete}))
+            }))
+        },
+    },
+    Method {
+        name: "markcomplete",
+        access: Access::Operator,
+        about: "Clears `getstoreinfo`'s `incomplete`. Call it once the wallets have submitted again \
+                what the node lacks, or to accept the loss.",
+        params: &[],
+        result: "null.",
+        plan: |_| {
+            Ok(Plan::call(Call::MarkComplete, |reply| match reply {
+                Reply::Done => Answer::of(()),
+                other => Err(unexpected(&other)),
+            }))
+        },
     },
 ];
 

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::StorageError;
+use crate::saved::completeness::{Incomplete, Loss, StoreId};
 
 /// Reads what the node's [`Write`](crate::Write)s have stored.
 ///
@@ -27,6 +28,14 @@ pub trait SavedReader: Debug + Send + Sync {
     /// A number that every change has raised, in this run or an earlier one.
     fn position(&self) -> u64;
 
+    /// Whose store it is.
+    fn id(&self) -> StoreId {
+        StoreId::default()
+    }
+
+    /// The mark that it was opened with. [`Output::MarkComplete`](crate::Output::MarkComplete) clears that.
+    fn incomplete(&self) -> Option<Incomplete>;
+
     /// Whether a record has been found damaged, so that nothing more can be saved.
     fn is_damaged(&self) -> bool {
         false
@@ -39,6 +48,7 @@ pub struct MemorySaved {
     records: Mutex<BTreeMap<u64, Vec<u8>>>,
     spares: Mutex<BTreeMap<u64, Vec<u8>>>,
     changes: AtomicU64,
+    incomplete: Mutex<Option<Incomplete>>,
 }
 
 impl MemorySaved {
@@ -58,6 +68,11 @@ impl MemorySaved {
     /// Keeps the spares of a [`Write`](crate::Write) that has failed.
     pub fn keep_spares(&self, spares: Vec<(u64, Vec<u8>)>) {
         lock(&self.spares).extend(spares);
+    }
+
+    /// Sets the mark that the next start finds, or clears it.
+    pub fn set_loss(&self, loss: Option<Loss>) {
+        *lock(&self.incomplete) = loss.map(|loss| Incomplete { loss, position: self.position() });
     }
 
     /// A copy of every key and value.
@@ -96,5 +111,9 @@ impl SavedReader for MemorySaved {
 
     fn position(&self) -> u64 {
         self.changes.load(Ordering::Relaxed)
+    }
+
+    fn incomplete(&self) -> Option<Incomplete> {
+        *lock(&self.incomplete)
     }
 }

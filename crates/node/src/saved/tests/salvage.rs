@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use super::copies::{package, rig};
 use super::*;
 use crate::saved::disk::format::Body;
-use crate::{LadderSubmission, SALVAGE_MARK, SavedReader};
+use crate::{Incomplete, LadderSubmission, Loss, SALVAGE_MARK, SavedReader};
 
 fn ladder() -> Request {
     let children = [1_000, 20_000, 900_000].map(|fee_sat| rescue(fee_sat, 1).1).into();
@@ -80,6 +80,10 @@ fn a_salvage_ends_no_more_and_no_less_than_the_calls_did() {
 struct Counted(Arc<MemorySaved>, AtomicUsize);
 
 impl SavedReader for Counted {
+    fn incomplete(&self) -> Option<Incomplete> {
+        None
+    }
+
     fn get(&self, key: u64) -> Result<Option<Vec<u8>>, StorageError> {
         self.1.fetch_add(1, Ordering::Relaxed);
         self.0.get(key)
@@ -124,4 +128,40 @@ fn a_start_after_a_salvage_reads_each_record_only_a_few_times_however_many_share
         assert!(reads < 10 * RECORDS as usize, "{reads} reads, is_payout: {is_payout}");
         assert_eq!(rig.digests(), before);
     }
+}
+
+#[test]
+fn an_incomplete_store_s_old_ladder_climbs_only_for_its_deadline_until_the_mark_is_cleared() {
+    use super::ladders::with_ladder;
+    use crate::PackageState::{Pooled, Waiting};
+    let [mut cleared, mut pressed] =
+        [50, 4].map(|deadline| with_ladder(Limits::default(), deadline));
+    for rig in [&mut cleared, &mut pressed] {
+        rig.disk.set_loss(Some(Loss::Damaged));
+        rig.restart();
+        rig.settle();
+        assert_eq!(rig.rung(), (0, Pooled));
+        // The record of this bump may be what was lost.
+        assert!(rig.relay(&[&rescue(10_000, 1).1]));
+        rig.mine(&[]);
+        assert_eq!(rig.rung(), (0, Waiting));
+    }
+    assert!(cleared.saved.mark_complete());
+    cleared.settle();
+    assert_eq!(cleared.rung(), (2, Pooled));
+    pressed.mine(&[]);
+    assert_eq!(pressed.rung().1, Pooled);
+}
+
+#[test]
+fn a_ladder_that_was_saved_after_the_loss_climbs_as_usual_also_after_a_restart() {
+    let mut rig = rig();
+    rig.disk.set_loss(Some(Loss::Missing));
+    rig.restart();
+    rig.answer(ladder(), None);
+    rig.restart();
+    assert!(rig.saved.incomplete().is_some());
+    assert!(rig.relay(&[&rescue(0, 1).0, &rescue(10_000, 2).1]));
+    rig.run_for(Duration::from_secs(1));
+    assert!(rig.pool.contains(&rescue(20_000, 1).1.txid()));
 }

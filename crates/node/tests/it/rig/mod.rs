@@ -293,6 +293,7 @@ impl Rig {
                 Output::Write(write) => self.hosts[host].saved.push(write, self.now),
                 Output::Event(event) => self.hosts[host].events.push(event),
                 Output::WriteLog(_) => unreachable!("no node here is in a group"),
+                Output::MarkComplete => self.hosts[host].saved.reader().set_loss(None),
                 Output::RememberContacts(contacts) => self.hosts[host].contacts = contacts,
                 Output::Restart => {
                     let pruned_height = self.node(host).chain().pruned_height();

@@ -106,6 +106,20 @@ fn damage_while_the_store_is_open_is_neither_read_nor_copied() {
 }
 
 #[test]
+fn nothing_is_acknowledged_once_a_copy_has_been_written_over_the_files() {
+    for (later_bytes, is_foreign) in [(100, false), (400_000, false), (100, true)] {
+        let mut fixture = Fixture::new();
+        let copy = if is_foreign { Fixture::new().disk } else { fixture.disk.clone() }.after_kill();
+        (20..22).for_each(|key| fixture.commit(&[put(key, later_bytes)]).unwrap());
+        for (name, bytes) in copy {
+            fixture.disk.open(&name).unwrap().write(0, &bytes).unwrap();
+        }
+        assert!(matches!(fixture.commit(&[put(30, 100)]), Err(Failure::Damaged(_))));
+        assert!(fixture.log.reader().is_damaged());
+    }
+}
+
+#[test]
 fn nothing_is_acknowledged_in_vain_once_cleaning_has_met_damage() {
     for failing_step in 0.. {
         let mut fixture = Fixture::new();

@@ -3,9 +3,10 @@
 use super::*;
 use crate::checksum::append_checksum;
 use crate::saved::log::NOTE_FILE;
+use crate::saved::segment::Segment;
 
 fn salvage(disk: &Disk) -> Result<Salvaged, Failure> {
-    salvage_log(|| Ok(Box::new(disk.clone())), Path::new("test"), &[])
+    salvage_log(|| Ok(Box::new(disk.clone())), Path::new("test"), &[], || {})
 }
 
 /// Salvages `files`, and returns the keys of the fixture's records that they then lack.
@@ -24,6 +25,89 @@ fn one_large_entry() -> Fixture {
     fixture.commit(&Vec::from_iter(changes)).unwrap();
     fixture.commit(&[(5, None), put(41, 300)]).unwrap();
     fixture
+}
+
+/// What is left of [`one_large_entry`] if record 1 is damaged. The records that were deleted after it are back.
+fn without_record_1(fixture: &Fixture) -> Vec<Record> {
+    fixture.with(&[(1, None), put(3, 700), put(5, 700)])
+}
+
+/// Opens the store as a start does, and says whether it was found damaged.
+fn start(disk: &Disk) -> (Result<Opened, Failure>, bool) {
+    let mut is_damaged = false;
+    let dir = || Ok(Box::new(disk.clone()) as _);
+    (open_or_salvage_log(dir, Path::new("test"), &[], || is_damaged = true), is_damaged)
+}
+
+#[test]
+fn a_deleted_record_is_kept_if_the_write_before_its_deletion_is_lost() {
+    let mut fixture = Fixture::new();
+    for change in [(2, None), (20, Some(b"the repeat of 7".to_vec())), (7, None)] {
+        fixture.commit(&[change]).unwrap();
+    }
+    let mut files = fixture.disk.after_kill();
+    let file = files.values_mut().next().unwrap();
+    let repeat = file.windows(6).position(|bytes| bytes == b"repeat").unwrap();
+    file[repeat] ^= 1;
+    let disk = Disk::holding(files);
+    salvage(&disk).unwrap();
+    assert!(restart(disk.after_kill()).unwrap() == fixture.with(&[(20, None), put(7, 700)]));
+}
+
+#[test]
+fn a_start_gives_every_intact_record_wherever_its_salvage_fails() {
+    let fixture = one_large_entry();
+    let mut files = fixture.disk.after_kill();
+    files.values_mut().next().unwrap()[1_000] ^= 1;
+    let mut starts_in_place = 0;
+    for step in 0.. {
+        let disk = Disk::holding(files.clone());
+        disk.fail(step, 1);
+        let reader = match start(&disk) {
+            (Ok(Opened::Sound(log)), true) => log.reader().clone(),
+            (Ok(Opened::InPlace(reader, _)), true) => reader,
+            // It could not open its files, and has not touched them.
+            (Err(Failure::Io(_)), _) if disk.after_kill() == files => continue,
+            _ => panic!("step {step}"),
+        };
+        assert!(reader.records().unwrap() == without_record_1(&fixture), "step {step}");
+        starts_in_place += u32::from(reader.is_damaged());
+        if disk.failures_left() > 0 {
+            return assert!(starts_in_place > 0 && !reader.is_damaged());
+        }
+    }
+}
+
+#[test]
+fn a_start_without_room_for_a_salvage_changes_nothing() {
+    let fixture = one_large_entry();
+    let mut files = fixture.disk.after_kill();
+    files.values_mut().next().unwrap()[1_000] ^= 1;
+    let disk = Disk::holding(files.clone());
+    disk.leave_free(100_000);
+    let (Ok(Opened::InPlace(reader, _)), true) = start(&disk) else { panic!() };
+    assert!(reader.records().unwrap() == without_record_1(&fixture));
+    assert!(disk.after_kill() == files);
+}
+
+#[test]
+fn a_start_does_not_take_a_disk_that_is_away_for_a_damaged_one() {
+    let files = Fixture::new().disk.after_kill();
+    let disk = Disk::holding(files.clone());
+    disk.set_unreadable(true);
+    assert!(matches!(start(&disk), (Err(Failure::Io(_)), false)));
+    assert!(disk.after_kill() == files);
+}
+
+#[test]
+fn a_segment_of_a_later_release_is_refused_and_left_alone() {
+    let mut file = [b"ferro saved 9\n\0\0".as_slice(), &7u64.to_le_bytes()].concat();
+    append_checksum(&mut file, 0, 0);
+    let files = Files::from_iter([("0000000000000000.segment".into(), file)]);
+    let disk = Disk::holding(files.clone());
+    let (Err(failure), false) = start(&disk) else { panic!() };
+    assert!(failure.detail().contains("later release"), "{failure:?}");
+    assert!(salvage(&disk).is_err() && disk.after_kill() == files);
 }
 
 #[test]
@@ -52,8 +136,11 @@ fn a_salvage_names_what_is_lost_and_leaves_a_sound_store_alone() {
     files.values_mut().next().unwrap()[1_000] ^= 1;
     let disk = Disk::holding(files);
     let Salvaged { kept, damage } = salvage(&disk).unwrap();
-    assert!(kept == fixture.saved.len() - 1 && damage[1].contains("keys [1]"), "{damage:?}");
-    assert!(restart(disk.after_kill()).unwrap() == fixture.with(&[(1, None)]));
+    assert!(
+        kept == without_record_1(&fixture).len() && damage[1].contains("keys [1]"),
+        "{damage:?}"
+    );
+    assert!(restart(disk.after_kill()).unwrap() == without_record_1(&fixture));
 }
 
 #[test]
@@ -89,7 +176,7 @@ fn a_salvage_that_is_cut_short_can_be_done_again() {
         disk.fail(step, u32::MAX);
         let is_done = salvage(&disk).is_ok();
         let left = disk.after_power_cut(step.into());
-        assert!(restart(left.clone()).ok().is_none_or(|it| it == fixture.with(&[(1, None)])));
+        assert!(restart(left.clone()).ok().is_none_or(|it| it == without_record_1(&fixture)));
         assert_eq!(lost_by(&fixture, left), [1], "step {step}");
         if is_done {
             break;
@@ -138,7 +225,8 @@ fn no_salvaged_store_opens_without_its_mark() {
         let disk = Disk::holding(files.clone());
         disk.fail(step, u32::MAX);
         let dir = || Ok(Box::new(disk.clone()) as _);
-        let is_done = salvage_log(dir, Path::new("test"), std::slice::from_ref(&mark)).is_ok();
+        let is_done =
+            salvage_log(dir, Path::new("test"), std::slice::from_ref(&mark), || {}).is_ok();
         let left = restart(disk.after_power_cut(step.into()));
         assert!(left.map_or(!is_done, |it| it.contains(&mark)), "step {step}");
         is_done

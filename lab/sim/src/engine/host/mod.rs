@@ -319,6 +319,7 @@ impl Host {
                 let at = self.now + costs.sync + self.storage.slowness;
                 self.schedule(at, Event::LogSynced { life: self.life, write });
             }
+            Move::Output(Output::MarkComplete) => self.storage.saved.set_loss(None),
             Move::Output(Output::RememberContacts(contacts)) => self.storage.contacts = contacts,
             Move::Output(Output::Stop(damage)) => unreachable!("a store in memory: {damage}"),
             Move::Output(Output::Restart) => unreachable!("no simulated node prunes"),

@@ -1,0 +1,174 @@
+//! A node whose saved packages have been damaged, deleted or swapped.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use ferro_chain::Tx;
+use ferro_store::DataDir;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+const SEGMENT: &str = "saved/0000000000000000.segment";
+
+fn saved(node: &Node) -> PathBuf {
+    node.entry.datadir.join("saved")
+}
+
+/// Writes into the files that are there, as `cp` does.
+fn copy_files(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+}
+
+fn flip_a_bit_of(tx: &Tx, node: &Node) {
+    let path = node.entry.datadir.join(SEGMENT);
+    let mut bytes = fs::read(&path).unwrap();
+    let at = bytes.windows(tx.bytes().len()).position(|bytes| bytes == tx.bytes()).unwrap();
+    bytes[at] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+fn with_three_payments() -> (Network, [Tx; 3]) {
+    let (network, txs) = (Network::solo(), [0, 1, 2].map(|coin| payment(coin, 1_000)));
+    txs.iter().for_each(|tx| _ = network[0].accept([tx]));
+    (network, txs)
+}
+
+fn store(node: &Node) -> Value {
+    node.call("getstoreinfo", json!([]))
+}
+
+/// Checks all that a client sees of the mark. `unknown` has no record.
+#[track_caller]
+fn assert_mark(node: &Node, loss: Option<&str>, unknown: &Tx) {
+    let (status, code) = if loss.is_some() { (503, -28) } else { (200, -5) };
+    assert_eq!(store(node)["incomplete"], json!(loss));
+    assert_eq!(node.http_as_stranger("GET /health", "", "").status, status);
+    for method in ["getpackagestatus", "abandonpackage"] {
+        assert_eq!(node.error(method, json!([id(unknown)])).code, code, "{method}");
+    }
+}
+
+#[test]
+fn a_damaged_record_does_not_end_a_start() {
+    let (network, txs) = with_three_payments();
+    let (node, before) = (&network[0], store(&network[0]));
+    assert_mark(node, None, &payment(9, 1_000));
+    node.kill();
+    flip_a_bit_of(&txs[1], node);
+    for _ in 0..2 {
+        node.start();
+        until("the intact packages", || node.holds([&txs[0], &txs[2]]));
+        assert_mark(node, Some("damaged"), &txs[1]);
+        assert_eq!(node.status(&txs[0])["state"], "pooled");
+        node.kill();
+    }
+
+    node.start();
+    node.call("markcomplete", json!([]));
+    assert_mark(node, None, &txs[1]);
+    node.accept([&txs[1]]);
+    node.kill();
+    node.start();
+    until("every package", || node.holds(&txs));
+    assert_eq!(store(node), before);
+}
+
+#[test]
+fn a_damaged_store_on_a_full_disk_is_offered_as_it_lies() {
+    let (network, txs) = with_three_payments();
+    let node = &network[0];
+    node.kill();
+    flip_a_bit_of(&txs[1], node);
+    node.spawn_after("ulimit -f 0");
+    until("the intact packages", || node.answers() && node.holds([&txs[0], &txs[2]]));
+    assert_mark(node, Some("damaged"), &txs[1]);
+    node.refuse("storage-failed", [&txs[1]]);
+
+    node.kill();
+    node.start();
+    assert_mark(node, Some("damaged"), &txs[1]);
+    node.accept([&txs[1]]);
+    until("every package", || node.holds(&txs));
+}
+
+#[test]
+fn a_node_that_has_lost_its_store_denies_nothing_and_goes_on_saving() {
+    // Earlier releases did not write the file `store`.
+    for is_upgrade in [false, true] {
+        let (network, txs) = with_three_payments();
+        let (node, before) = (&network[0], store(&network[0]));
+        node.kill();
+        fs::remove_dir_all(saved(node)).unwrap();
+        is_upgrade.then(|| fs::remove_file(node.entry.datadir.join("store")).unwrap());
+        node.start();
+        node.accept([&txs[1]]);
+        assert_mark(node, Some("missing"), &txs[0]);
+        assert_eq!(store(node)["id"] == before["id"], !is_upgrade);
+    }
+}
+
+#[test]
+fn a_new_directory_has_a_new_id_and_no_mark() {
+    let (network, txs) = with_three_payments();
+    let (node, before) = (&network[0], store(&network[0]));
+    node.kill();
+    node.wipe();
+    node.spawn();
+    until("the start", || node.try_call("getstoreinfo", json!([])).is_ok());
+    assert!(store(node)["id"] != before["id"] && store(node)["incomplete"].is_null());
+    assert!(node.try_call("getpackagestatus", json!([id(&txs[0])])).is_err());
+}
+
+#[test]
+fn an_older_copy_or_another_node_s_store_is_not_taken_for_the_whole() {
+    let ((network, _), (other, _)) = (with_three_payments(), with_three_payments());
+    let (node, older, last) = (&network[0], network.dir().join("older"), payment(5, 1_000));
+    copy_files(&saved(node), &older);
+    (10..20).for_each(|coin| _ = other[0].accept([&payment(coin, 1_000)]));
+    for copy in [older, saved(&other[0])] {
+        node.call("markcomplete", json!([]));
+        node.accept([&last]);
+        node.kill();
+        fs::remove_dir_all(saved(node)).unwrap();
+        copy_files(&copy, &saved(node));
+        node.start();
+        assert_mark(node, Some("replaced"), &last);
+    }
+}
+
+#[test]
+fn a_node_acknowledges_nothing_once_a_copy_is_written_over_its_store() {
+    let (network, txs) = with_three_payments();
+    let (node, older, last) = (&network[0], network.dir().join("older"), payment(5, 1_000));
+    copy_files(&saved(node), &older);
+    node.accept([&last]);
+    copy_files(&older, &saved(node));
+    until("it to notice unasked", || node.http_as_stranger("GET /health", "", "").status == 503);
+    node.refuse("storage-failed", [&payment(6, 1_000)]);
+    node.kill();
+    node.start();
+    assert_mark(node, Some("replaced"), &last);
+    until("what the copy had", || node.holds(&txs));
+}
+
+#[test]
+fn a_directory_of_a_later_release_is_refused_and_left_alone() {
+    let (network, txs) = with_three_payments();
+    let node = &network[0];
+    node.kill();
+    DataDir::lock(&node.entry.datadir).unwrap().remember("format", b"ferro data 2\n").unwrap();
+    flip_a_bit_of(&txs[0], node);
+    let before = fs::read(node.entry.datadir.join(SEGMENT)).unwrap();
+    let (program, args) = node.entry.command.split_first().unwrap();
+    for flags in [&[][..], &["--salvage"]] {
+        let refused = Command::new(program).args(args).args(flags).output().unwrap();
+        let error = String::from_utf8(refused.stderr).unwrap();
+        assert!(!refused.status.success() && error.contains("\"ferro data 2\""), "{error}");
+    }
+    assert!(fs::read(node.entry.datadir.join(SEGMENT)).unwrap() == before);
+}

@@ -1,0 +1,33 @@
+//! What a node does differently while its saved packages are [incomplete](Incomplete).
+
+use crate::{AbandonError, Incomplete, Node, Output, Reply, StoreId};
+
+impl Node {
+    /// Tells this data directory's saved packages from every other's.
+    pub fn store_id(&self) -> StoreId {
+        self.saved.store_id()
+    }
+
+    /// The mark of a store that may have lost saved packages.
+    pub fn incomplete(&self) -> Option<Incomplete> {
+        self.saved.incomplete()
+    }
+
+    pub(crate) fn mark_complete(&mut self) {
+        if self.saved.mark_complete() {
+            tracing::info!("the saved packages are taken to be complete again");
+            self.outputs.push_back(Output::MarkComplete);
+        }
+    }
+
+    /// Turns a reply that denies a record into one that does not, if that record may have been lost.
+    pub(crate) fn without_denial(&self, output: Output) -> Output {
+        match output {
+            Output::Reply(
+                id,
+                Reply::PackageStatus(None) | Reply::Abandoned(Err(AbandonError::Unknown)),
+            ) if let Some(mark) = self.incomplete() => Output::Reply(id, Reply::Incomplete(mark)),
+            other => other,
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! Whose store this is, and whether it is known to have lost records.
+
+use std::fmt;
+
+use super::disk::format::Serial;
+
+/// Tells one data directory's saved packages from every other's. It outlasts their loss.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoreId(pub [u8; 16]);
+
+/// The mark of a store that may lack what it has acknowledged. While it lasts, the node denies no txid, and
+/// its old ladders climb only for their deadlines: the lost records may have ended them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Incomplete {
+    /// What has happened.
+    pub loss: Loss,
+    /// The store's [position](crate::SavedReader::position) when that was found. Older records have lower serials.
+    pub position: u64,
+}
+
+/// How a store has come to be incomplete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// Some of its bytes have changed, or cannot be read.
+    Damaged,
+    /// All of its files have gone.
+    Missing,
+    /// An older copy, or another store, has been put in its place.
+    Replaced,
+}
+
+impl Incomplete {
+    /// Whether this record was saved before the loss.
+    pub(super) fn doubts(self, Serial(serial): Serial) -> bool {
+        serial < self.position
+    }
+}
+
+impl Loss {
+    /// A stable name.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Damaged => "damaged",
+            Self::Missing => "missing",
+            Self::Replaced => "replaced",
+        }
+    }
+}
+
+impl fmt::Display for StoreId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+impl fmt::Display for Incomplete {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "This node may have lost saved packages, since its store was found {}. Restore a backup, or \
+             submit them again and call `markcomplete`",
+            self.loss.as_str()
+        )
+    }
+}

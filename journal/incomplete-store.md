@@ -1,0 +1,47 @@
+# A store knows that it is incomplete
+
+## The problem
+
+Four cases against real nodes showed it. One flipped bit made the node exit, and strand 19 intact packages. A deleted `saved` went unremarked: `/health` was 200, and
+acknowledged txids were -5. A salvage dropped an intact copy whose repeat was damaged. And a node went on acknowledging after a copy had been written over its files.
+
+The [argument against starting](bugs/damaged-saved-store-ends-a-start.md) was that a node which went on would give wrong answers. That holds only if it does not know that it has lost something.
+
+## Where the knowledge is kept
+
+| Option | Result |
+|---|---|
+| A record in the store | It goes with the store, and cannot be written on a full disk. |
+| An id in the store and another beside it | It finds a foreign store, but not an older copy of the same one. |
+| That, and the log's position at each start and stop | It misses every write since the start, if the node was killed. |
+| **A file beside the store, with the position after each commit** | It finds all of these. It is written in place and not synced, so it costs one `pwrite` for each commit. After a power cut it can be behind, but never ahead. |
+
+The id stays when the store is lost. A restore can therefore tell this directory's backup from another's, and only the first clears the mark.
+If the file itself is damaged, the node sets the mark, since the file may have held one. A wholly new directory cannot know that it had a past, and has only a new id to show for it.
+
+## What a start does with damage
+
+| It finds | It does |
+|---|---|
+| Bad bytes, a missing file or a bad sector | It sets the mark, copies what is intact, and renames the old files. |
+| The same, with no room or on a read-only disk | It reads the intact records where they lie, and refuses to save. |
+| A file that gives back no sector at all | It exits. The disk may only be away, and a salvage would set every record aside. `--salvage` overrules that. |
+| A sound header of an unknown format | It exits, and changes nothing. |
+
+## Which deletions a salvage believes
+
+A repeat saves a new copy and deletes the old one, and the store cannot see what replaced what. So a salvage believes no deletion after the first damage. The node then works out
+again which records have ended, as it already did for lost notes.
+
+A narrower rule was considered: bring back only what was written before the damage. It would bring back an abandoned record without the later note that says so.
+
+## A copy written over a running node
+
+`cp` keeps each file's inode, so the check for moved files saw nothing. Before each commit the log now reads its last 64 bytes and its note back from the kernel's cache.
+An idle store does so every five seconds, so `/health` tells of it unasked.
+
+## What is left
+
+- A running node that meets damage stops saving until it is restarted. It could salvage without a restart.
+- A store of e160449 that is damaged before its upgrade is still refused.
+- Nothing deletes the `.damaged` files.
