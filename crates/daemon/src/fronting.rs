@@ -26,6 +26,7 @@ const MAX_GROUPS: usize = 16;
 pub(crate) struct Fronting {
     /// As it was at the start.
     pub identity: Identity,
+    pub is_member: bool,
     pub dir: Arc<DataDir>,
     pub writers: Arc<Writers>,
     /// The groups of nodes that have given it back, in this run, all that its disk may have lost.
@@ -42,8 +43,9 @@ pub(crate) struct Writers {
 }
 
 impl Fronting {
+    /// A member's ladders wait for its group, whatever gateway it had before.
     pub fn has_gateway(&self) -> bool {
-        self.dir.recall(GATEWAY_FILE).is_some()
+        !self.is_member && self.dir.recall(GATEWAY_FILE).is_some()
     }
 
     /// From the first time on, what `node` has heard is kept on the disk.

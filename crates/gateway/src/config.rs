@@ -1,10 +1,12 @@
 //! The gateway's file. `docs/gateway.toml` explains it.
 
 use std::collections::HashSet;
+use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
 
 use ferro_daemon::config::{ConfigError, Source};
+use ferro_rpc::auth::{Auth, Authenticator, Role};
 use ferro_rpc::client::Client;
 use serde::Deserialize;
 
@@ -17,9 +19,16 @@ const MAX_NODES: usize = 32;
 pub struct Config {
     /// Where clients connect.
     pub listen: SocketAddr,
-    /// The `user:password` that clients must give.
+    /// The `user:password` that allows every call.
     pub auth: String,
-    /// How many nodes must have a submission on disk before it is acknowledged.
+    /// A `user:password` for the wallet role.
+    pub wallet_auth: Option<String>,
+    /// One for the read-only role.
+    pub read_only_auth: Option<String>,
+    /// One for the stranger role.
+    pub stranger_auth: Option<String>,
+    /// How many nodes must have a submission on disk before it is acknowledged. In a group, a majority
+    /// always has.
     pub copies: usize,
     /// How much longer than the quickest node another is waited for, when it may not be needed.
     #[serde(default = "default_patience_ms")]
@@ -52,7 +61,7 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let source = Source::read(path, &[])?;
         let config: Self = source.parse()?;
-        source.require_password("auth", &config.auth)?;
+        source.require_passwords(config.passwords().map(|(key, _, password)| (key, password)))?;
         source.require_log_filter(&config.log)?;
         let urls: HashSet<&str> =
             config.nodes.iter().map(|it| it.rpc.trim_end_matches('/')).collect();
@@ -75,6 +84,23 @@ impl Config {
         source.require_in(1..=count, "copies", config.copies)?;
         source.require_in(10..=10_000, "patience_ms", config.patience_ms)?;
         Ok(config)
+    }
+
+    pub(crate) fn authenticator(&self) -> io::Result<Authenticator> {
+        let operators = Authenticator::new(&Auth::Password(self.auth.clone()))?;
+        let others = self.passwords().skip(1);
+        Ok(others.fold(operators, |all, (_, role, password)| all.with(role, password)))
+    }
+
+    /// Each password that is set, with its setting and its role. The operator's is first.
+    fn passwords(&self) -> impl Iterator<Item = (&'static str, Role, &str)> {
+        let all = [
+            ("auth", Role::Operator, Some(self.auth.as_str())),
+            ("wallet_auth", Role::Wallet, self.wallet_auth.as_deref()),
+            ("read_only_auth", Role::ReadOnly, self.read_only_auth.as_deref()),
+            ("stranger_auth", Role::Stranger, self.stranger_auth.as_deref()),
+        ];
+        all.into_iter().filter_map(|(key, role, password)| Some((key, role, password?)))
     }
 }
 

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::nodes::{Call, Node, Outcome};
-use crate::reads::{Reader, Reading, ask, is_not_found, no_node, param, shows_pool};
+use crate::reads::{Reader, Reading, ask, is_not_found, no_node};
 
 /// The answers of one node, without the denials that another might contradict.
 pub async fn read(reader: &Reader, calls: &[Call]) -> Vec<Outcome> {
@@ -28,7 +28,7 @@ async fn check_blocks(reader: &Reader, calls: &[Call], outcomes: &mut [Outcome])
     let is_block = |it: &Call| ["getblock", "getblockheader"].contains(&&*it.method);
     let denials =
         calls.iter().zip(outcomes).filter(|(call, it)| is_block(call) && is_not_found(it));
-    let header = |call| Call::new("getblockheader", json!([param(call, 0, "blockhash")]));
+    let header = |call: &Call| Call::new("getblockheader", json!([call.param(0, "blockhash")]));
     let (headers, denials): (Vec<_>, Vec<_>) = denials.map(|(call, it)| (header(call), it)).unzip();
     if headers.is_empty() {
         return;
@@ -74,7 +74,7 @@ async fn check(reader: &Reader, calls: &[Call], mut reading: Reading) -> Reading
 /// The transaction that `outcome` may wrongly deny.
 fn denied(call: &Call, outcome: &Outcome) -> Option<Value> {
     let is_denial = is_not_found(outcome) || outcome.as_ref().is_ok_and(|it| it.get() == "null");
-    (is_denial && shows_pool(call)).then(|| param(call, 0, "txid"))?
+    (is_denial && call.shows_pool()).then(|| call.param(0, "txid"))?
 }
 
 /// Whether `txid` is in a record that waits at `node`, and in neither its pool nor its chain.

@@ -1,32 +1,23 @@
 //! The gateway's routes, and which part carries out each call.
 
-use std::io::Write;
-use std::iter;
 use std::sync::Arc;
 
-use axum::body::Bytes;
-use axum::extract::{Query, Request, State};
+use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use ferro_rpc::envelope::{self, Body, Replies};
-use ferro_rpc::error::{Code, RpcError};
 use ferro_rpc::events::Filter;
-use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
-use ferro_rpc::room::may_go_on;
 use serde_json::Value;
-use serde_json::value::to_raw_value;
-use tokio_util::sync::CancellationToken;
 
 use crate::events::Events;
+use crate::front::{Carrier, Front};
 use crate::nodes::{Call, Nodes, Outcome};
 use crate::reads::Reader;
-use crate::report::{self, Changes};
 use crate::stamps::Stamps;
 use crate::writes::Writer;
-use crate::{denials, paging, polls, status};
+use crate::{denials, paging, polls, report, status};
 
 /// Neighbouring changes in a client's batch go to the nodes together, and share a sync there.
 const CHANGES_AT_ONCE: usize = 256;
@@ -35,62 +26,31 @@ const READS_AT_ONCE: usize = 16;
 
 /// Which part carries out a call. Neighbours of one kind are carried out together.
 #[derive(Clone, Copy, PartialEq)]
-enum Kind {
+pub enum Kind {
     /// A change that a node judges by its tip, or one that it only saves.
     Change {
         is_judged: bool,
     },
     Status,
     Read,
-    /// One whose answer can take many megabytes.
-    LargeRead,
     Other,
-}
-
-impl Kind {
-    fn of(call: &Call) -> Self {
-        match call.method.as_str() {
-            method if Writer::takes(method) => Self::Change { is_judged: call.is_judged() },
-            "getpackagestatus" => Self::Status,
-            "getblocktemplate" | "listpackages" => Self::Other,
-            "getblock" | "getrawmempool" | "gettxspendingprevout" => Self::LargeRead,
-            method if Reader::takes(method) => Self::Read,
-            _ => Self::Other,
-        }
-    }
-
-    fn most_at_once(self) -> usize {
-        match self {
-            Self::Change { .. } => CHANGES_AT_ONCE,
-            Self::Status | Self::Read => READS_AT_ONCE,
-            Self::LargeRead | Self::Other => 1,
-        }
-    }
 }
 
 pub struct Gateway {
     writer: Writer,
     reader: Reader,
     events: Arc<Events>,
-    changes: Changes,
-    requests: Requests,
-    stopping: CancellationToken,
+    pub front: Arc<Front>,
 }
 
 pub fn gateway(
     nodes: Nodes,
     stamps: Arc<Stamps>,
     events: Arc<Events>,
-    stopping: CancellationToken,
+    front: Arc<Front>,
 ) -> Arc<Gateway> {
-    Arc::new(Gateway {
-        writer: Writer { nodes: nodes.clone(), stamps },
-        reader: Reader::new(nodes),
-        events,
-        changes: Changes::new(),
-        requests: Requests::new(MAX_REQUEST_BYTES),
-        stopping,
-    })
+    let writer = Writer { nodes: nodes.clone(), stamps };
+    Arc::new(Gateway { writer, reader: Reader::new(nodes), events, front })
 }
 
 pub fn routes(gateway: Arc<Gateway>) -> Router {
@@ -101,81 +61,47 @@ pub fn routes(gateway: Arc<Gateway>) -> Router {
         .with_state(gateway)
 }
 
-pub async fn call(gateway: Arc<Gateway>, request: Request) -> Response {
-    let (bytes, _room) = match gateway.requests.read(request).await {
-        Ok(read) => read,
-        Err(rejection) => return rejection.into_response(),
-    };
-    let Body { is_batch, calls: parsed } = Body::parse(&bytes);
-    let (envelopes, requests): (_, Vec<_>) = parsed.into_iter().unzip();
-    let mut replies = Replies::new(is_batch, envelopes, gateway.reader.nodes.budget());
-    let into_call = |it: envelope::Request| Call {
-        method: it.method.into_owned(),
-        params: it.params.map(ToOwned::to_owned),
-    };
-    let mut calls =
-        requests.into_iter().map(|it| it.map(into_call)).collect::<Vec<_>>().into_iter().peekable();
-    let mut leave_to_run = Ok(());
-    // Each call sees the effects of those before it.
-    while let Some(first) = calls.next() {
-        let outcomes = match leave_to_run.and(replies.check_room(0)).and(first) {
-            Ok(first) => {
-                let kind = Kind::of(&first);
-                let is_alike =
-                    |it: &Result<Call, _>| it.as_ref().is_ok_and(|it| Kind::of(it) == kind);
-                let rest = iter::from_fn(|| calls.next_if(is_alike)?.ok());
-                let run: Vec<_> = iter::once(first).chain(rest).take(kind.most_at_once()).collect();
-                gateway.carry_out(kind, &run).await
-            }
-            Err(error) => vec![Err(error)],
-        };
-        for outcome in outcomes {
-            replies.push(|json| {
-                let written = json.write_all(outcome?.get().as_bytes());
-                written.map_err(|why| Code::Misc.because(why.to_string()))
-            });
-        }
-        leave_to_run = may_go_on();
-    }
-    let (status, json) = replies.finish();
-    (status, [(CONTENT_TYPE, "application/json")], Bytes::from_owner(json)).into_response()
-}
+impl Carrier for Gateway {
+    type Kind = Kind;
+    type Memory = ();
 
-impl Gateway {
-    async fn carry_out(&self, kind: Kind, calls: &[Call]) -> Vec<Outcome> {
+    fn kind_of(call: &Call) -> Option<(Kind, usize)> {
+        Some(match call.method.as_str() {
+            _ if call.is_change() => {
+                (Kind::Change { is_judged: call.is_judged() }, CHANGES_AT_ONCE)
+            }
+            "getpackagestatus" => (Kind::Status, READS_AT_ONCE),
+            "getblocktemplate" | "listpackages" | "waitfornewblock" => (Kind::Other, 1),
+            "submitblock" | "generatetoaddress" | "generateblock" => (Kind::Other, 1),
+            _ if call.may_be_large() => (Kind::Read, 1),
+            method if Reader::takes(method) => (Kind::Read, READS_AT_ONCE),
+            _ => return None,
+        })
+    }
+
+    async fn carry_out(&self, kind: Kind, calls: &[Call], (): &mut ()) -> Vec<Outcome> {
         match kind {
             Kind::Change { .. } => {
                 let outcomes = self.writer.write(calls).await;
-                outcomes.iter().for_each(|it| self.changes.record(it));
+                outcomes.iter().for_each(|it| self.front.count_change(it));
                 outcomes
             }
             Kind::Status => status::read(&self.reader.nodes, calls).await,
-            Kind::Read | Kind::LargeRead => denials::read(&self.reader, calls).await,
+            Kind::Read => denials::read(&self.reader, calls).await,
             Kind::Other => vec![self.answer(&calls[0]).await],
         }
     }
+}
 
+impl Gateway {
     async fn answer(&self, call: &Call) -> Outcome {
         match call.method.as_str() {
             "waitfornewblock" => polls::wait_for_block(&self.reader.nodes, call).await,
             "getblocktemplate" => polls::template(&self.reader, call).await,
             "listpackages" => paging::list(&self.reader, call).await,
-            "submitblock" | "generatetoaddress" | "generateblock" => self.reader.build(call).await,
-            "stop" => {
-                self.stopping.cancel();
-                Ok(to_raw_value("ferro gateway stopping").expect("text is JSON"))
-            }
-            method => Err(not_served(method)),
+            _ => self.reader.build(call).await,
         }
     }
-}
-
-fn not_served(method: &str) -> RpcError {
-    if ferro_daemon::rpc::method_names().any(|known| known == method) {
-        return Code::Misc
-            .because(format!("`{method}` concerns one node; call that node, not a gateway"));
-    }
-    Code::MethodNotFound.because("Method not found")
 }
 
 async fn stream(
@@ -183,7 +109,7 @@ async fn stream(
     Query(filter): Query<Filter>,
     headers: HeaderMap,
 ) -> Response {
-    gateway.events.log.stream(&headers, filter, gateway.stopping.clone())
+    gateway.events.log.stream(&headers, filter, gateway.front.stopping.clone())
 }
 
 async fn health(State(gateway): State<Arc<Gateway>>) -> (StatusCode, Json<Value>) {
@@ -192,7 +118,7 @@ async fn health(State(gateway): State<Arc<Gateway>>) -> (StatusCode, Json<Value>
 }
 
 async fn metrics(State(gateway): State<Arc<Gateway>>) -> Response {
-    match report::metrics(&gateway.reader.nodes, &gateway.changes) {
+    match report::metrics(&gateway.reader.nodes, &gateway.front.changes) {
         Ok(text) => ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response(),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
     }

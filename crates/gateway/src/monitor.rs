@@ -1,11 +1,15 @@
 //! Keeps asking a node for its tip, to know who it is and whether it is up.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use ferro_daemon::rpc::NodeInfo;
 use ferro_rpc::client::CallError;
 use ferro_rpc::unix_us;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
+use crate::front::Front;
 use crate::nodes::{Call, Info, Node};
 
 /// How late the gateway can be to hear of a block.
@@ -13,11 +17,12 @@ const PERIOD: Duration = Duration::from_millis(50);
 /// Clocks that differ by more than this are reported.
 pub const CLOCK_TOLERANCE_S: f64 = 1.0;
 
-pub async fn run(node: Node) {
+/// Cancels `is_group` if the node turns out to be a member of one.
+pub async fn run(node: Node, front: Arc<Front>, is_group: CancellationToken) {
     let mut has_complained = false;
     loop {
         let known_tip = node.standing().tip;
-        let answer = timeout(node.nodes.silence(), probe(&node)).await;
+        let answer = timeout(node.nodes.silence(), probe(&node, &front, &is_group)).await;
         match answer.unwrap_or(Err(CallError::TimedOut)) {
             Ok((Info { tip, unjudged, refused, mut warnings }, clock_offset_s)) => {
                 node.update_debts(|it| it.refused = refused);
@@ -69,7 +74,11 @@ pub async fn run(node: Node) {
 }
 
 /// The node's answer, and by how much its clock is outside the time that the call took.
-async fn probe(node: &Node) -> Result<(Info, f64), CallError> {
+async fn probe(
+    node: &Node,
+    front: &Front,
+    is_group: &CancellationToken,
+) -> Result<(Info, f64), CallError> {
     let sent_us = unix_us();
     let mut answer = node.client().stamped_batch(None, [(Call::tip().method.as_str(), ())]).await?;
     // An older node may ignore stamps, and cannot be told from its twin.
@@ -82,9 +91,17 @@ async fn probe(node: &Node) -> Result<(Info, f64), CallError> {
         }
         is_news
     });
+    if answer.committed.is_some() {
+        is_group.cancel();
+        return Err(CallError::Malformed("the node is in a group".to_owned()));
+    }
     let info = answer.replies.remove(0).parse()?;
     let clock_us = answer.clock_us.ok_or_else(too_old)?;
     let offset_us = clock_us as f64 - clock_us.clamp(sent_us, unix_us().max(sent_us)) as f64;
+    if !node.standing().is_up {
+        let own = node.client().call::<NodeInfo>("getgroupinfo", ()).await?;
+        front.allow_requests_of(own.max_request_bytes);
+    }
     // Rounded, so that the standing changes seldom.
     Ok((info, (offset_us / 1e5).round() / 10.0))
 }

@@ -49,7 +49,7 @@ fn split(call: &Call) -> (Call, Option<String>) {
         let (run, cursor) = after.as_str()?.split_once('.')?;
         let (run, cursor) = (run.to_owned(), cursor.into());
         *after = cursor;
-        Some((Call::new(&call.method, params), Some(run)))
+        Some((Call { role: call.role, ..Call::new(&call.method, params) }, Some(run)))
     };
     parts().unwrap_or_else(|| (call.clone(), None))
 }

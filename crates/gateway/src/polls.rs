@@ -3,9 +3,8 @@
 use ferro_chain::BlockHash;
 use ferro_daemon::rpc::{BlockWait, LONG_POLL_LIMIT};
 use ferro_rpc::room::long_poll;
-use serde::Deserialize;
+use serde_json::json;
 use serde_json::value::to_raw_value;
-use serde_json::{Value, json};
 
 use crate::nodes::{Call, Nodes, Outcome};
 use crate::reads::{Reader, no_node};
@@ -22,16 +21,11 @@ pub async fn wait_for_block(nodes: &Nodes, call: &Call) -> Outcome {
 
 /// `getblocktemplate`. A `longpollid` is the hash of the tip that its template was built on.
 pub async fn template(reader: &Reader, call: &Call) -> Outcome {
-    let params = call.params.as_ref().and_then(|it| serde_json::from_str(it.get()).ok());
-    let mut params: Value = params.unwrap_or_default();
-    let known = ["/0", "/template_request", "/args/0"].into_iter().find_map(|place| {
-        let id = params.pointer_mut(place)?.get_mut("longpollid").filter(|it| it.is_string())?;
-        BlockHash::deserialize(id.take()).ok()
-    });
+    let (call, known) = call.without_long_poll();
     if let Some(known) = known {
         long_poll(LONG_POLL_LIMIT, until_tip_leaves(&reader.nodes, known)).await;
     }
-    reader.read(&[Call::new(&call.method, params)]).await.remove(0)
+    reader.read(&[call]).await.remove(0)
 }
 
 /// Also ends when no node is on the tip, since the client would otherwise take silence for calm.

@@ -8,7 +8,6 @@ use ferro_rpc::client::CallError;
 use ferro_rpc::error::{Code, RpcError};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::nodes::{Call, Debts, Info, Node, Nodes, Outcome, Tip, View, outcome_of};
@@ -155,7 +154,7 @@ impl Reader {
             at: Instant::now(),
             tip: self.nodes.view(|it| it.tip),
             reads_pool: !methods().all(reads_only_the_chain),
-            shows_pool: calls.iter().any(shows_pool),
+            shows_pool: calls.iter().any(Call::shows_pool),
             reads_records: methods().any(|it| ["listpackages", "getpackagedigests"].contains(&it)),
         }
     }
@@ -244,19 +243,6 @@ fn gaps(node: &Node) -> (bool, u64) {
 fn reads_only_the_chain(method: &str) -> bool {
     method.starts_with("getblock") && method != "getblocktemplate"
         || ["getbestblockhash", "getchaintips"].contains(&method)
-}
-
-pub fn param(call: &Call, index: usize, name: &str) -> Option<Value> {
-    let params: Value = serde_json::from_str(call.params.as_ref()?.get()).ok()?;
-    params.get(index).or(params.get(name)).or(params["args"].get(index)).cloned()
-}
-
-pub fn shows_pool(call: &Call) -> bool {
-    match call.method.as_str() {
-        "gettxout" => param(call, 2, "include_mempool").is_none_or(|it| it != false),
-        "getrawtransaction" => param(call, 2, "blockhash").is_none_or(|it| !it.is_string()),
-        method => method.contains("mempool") || method == "gettxspendingprevout",
-    }
 }
 
 /// Waits until `node` may answer a read, and returns whether it came to that. The wait outlasts the

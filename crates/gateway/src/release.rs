@@ -108,7 +108,9 @@ mod tests {
         let node = json!({"rpc": "http://127.0.0.1:1", "auth": ""});
         let config =
             json!({"listen": "127.0.0.1:0", "auth": "", "copies": 2, "nodes": [node, node, node]});
-        let node = Nodes::new(&serde_json::from_value(config).unwrap()).unwrap().get(0);
+        let node = Nodes::new(&serde_json::from_value(config).unwrap(), &Default::default())
+            .unwrap()
+            .get(0);
         start(&node, 1);
         node
     }

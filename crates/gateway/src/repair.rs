@@ -88,7 +88,8 @@ impl Port for Node {
         method: &str,
         params: &[impl Serialize + Sync],
     ) -> Result<Vec<Reply>, CallError> {
-        let call = |it| Call { method: method.to_owned(), params: to_raw_value(it).ok() };
+        let call =
+            |it| Call { params: to_raw_value(it).ok(), ..Call::new(method, Default::default()) };
         let calls: Vec<_> = params.iter().map(call).collect();
         let send = || when_ready(self.grace, |from| self.send(None, &calls[from..]));
         for _ in 1..TRIES {

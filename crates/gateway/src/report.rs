@@ -1,12 +1,11 @@
 //! `GET /health` and `GET /metrics`: whether a wallet's packages have their copies.
 
 use axum::http::StatusCode;
-use ferro_rpc::error::Code;
 use prometheus::{Gauge, GaugeVec, IntCounterVec, Opts, Registry, TextEncoder};
 use serde_json::{Value, json};
 
 use crate::monitor::CLOCK_TOLERANCE_S;
-use crate::nodes::{Nodes, Outcome, Standing, View};
+use crate::nodes::{Nodes, Standing, View};
 
 /// A node that lacks a block for this many times the allowed silence is not merely slow to get it.
 const SILENCES_BEHIND: u32 = 5;
@@ -69,33 +68,6 @@ pub fn health(nodes: &Nodes) -> (StatusCode, Value) {
     (code, json!({"status": status, "warnings": warnings, "nodes": reports}))
 }
 
-/// Counts what clients were told of their changes.
-pub struct Changes(IntCounterVec);
-
-impl Changes {
-    pub fn new() -> Self {
-        let help =
-            "Submissions, abandonments and imports, by whether the client got a clear answer.";
-        let counters =
-            IntCounterVec::new(Opts::new("ferro_gateway_changes_total", help), &["result"]);
-        let counters = counters.expect("valid names");
-        // A series that starts at zero lets an alert see its first increase.
-        ["answered", "in_doubt", "unsent"]
-            .iter()
-            .for_each(|it| _ = counters.with_label_values(&[it]));
-        Self(counters)
-    }
-
-    pub fn record(&self, outcome: &Outcome) {
-        let result = match outcome.as_ref().err().map(|error| error.code) {
-            Some(Code::Database) => "in_doubt",
-            Some(Code::NotReady) => "unsent",
-            _ => "answered",
-        };
-        self.0.with_label_values(&[result]).inc();
-    }
-}
-
 /// Reads one figure of a node's standing.
 type Figure = fn(&Standing) -> f64;
 
@@ -108,9 +80,9 @@ const GAUGES: [(&str, &str, Figure); 4] = [
     ("ferro_gateway_clock_offset_seconds", "How far its clock is ahead of the gateway's.", |it| it.clock_offset_s),
 ];
 
-pub fn metrics(nodes: &Nodes, changes: &Changes) -> prometheus::Result<String> {
+pub fn metrics(nodes: &Nodes, changes: &IntCounterVec) -> prometheus::Result<String> {
     let registry = Registry::new();
-    registry.register(Box::new(changes.0.clone()))?;
+    registry.register(Box::new(changes.clone()))?;
     let needed =
         Gauge::new("ferro_gateway_copies_needed", "The disks that an acknowledgement takes.")?;
     needed.set(nodes.copies() as f64);

@@ -165,6 +165,8 @@ pub enum Reply {
     Void {
         /// An index with which the call can be sent again.
         committed: u64,
+        /// Whether that entry would have ended the call, or may have.
+        has_ended: bool,
     },
     /// This member has accepted the call alone. It offers the package, and keeps it for the next leader.
     Parked,

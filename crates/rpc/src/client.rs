@@ -21,6 +21,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use crate::auth::{ROLE_HEADER, Role};
+use crate::route::{COMMITTED_HEADER, ROUTE_HEADER, Route};
 use crate::stamp::{SEEN_HEADER, STAMP_HEADER, Stamp};
 use crate::text::{Budget, NO_ROOM};
 use crate::{CLOCK_HEADER, Identity, NODE_HEADER};
@@ -103,15 +104,35 @@ impl Client {
         stamp: Option<&Stamp>,
         calls: impl IntoIterator<Item = (&'a str, P)>,
     ) -> Result<Replies, CallError> {
+        let mut request = Request::post(self.url.clone());
+        if let Some(Stamp { unix_us, marks }) = stamp {
+            request = request.header(STAMP_HEADER, *unix_us).header(SEEN_HEADER, marks.to_string());
+        }
+        self.post_batch(request, calls).await
+    }
+
+    /// As [`batch`](Self::batch), from a group's router to a member.
+    pub async fn routed_batch<'a, P: Serialize>(
+        &self,
+        route: Option<Route>,
+        calls: impl IntoIterator<Item = (&'a str, P)>,
+    ) -> Result<Replies, CallError> {
+        let request = Request::post(self.url.clone());
+        let with_route =
+            |request: Builder, route: &Route| request.header(ROUTE_HEADER, route.to_string());
+        self.post_batch(route.iter().fold(request, with_route), calls).await
+    }
+
+    async fn post_batch<'a, P: Serialize>(
+        &self,
+        request: Builder,
+        calls: impl IntoIterator<Item = (&'a str, P)>,
+    ) -> Result<Replies, CallError> {
         let calls = calls.into_iter().enumerate();
         let calls = calls.map(|(id, (method, params))| Call::new(id, method, params));
         let calls = calls.collect::<Result<Vec<_>, _>>()?;
         if calls.is_empty() {
             return Ok(Replies::default());
-        }
-        let mut request = Request::post(self.url.clone());
-        if let Some(Stamp { unix_us, marks }) = stamp {
-            request = request.header(STAMP_HEADER, *unix_us).header(SEEN_HEADER, marks.to_string());
         }
         let response = self.send(request, serde_json::to_vec(&calls)?).await?;
         let mut replies: Vec<Reply> = serde_json::from_slice(response.body())?;
@@ -121,7 +142,13 @@ impl Client {
         }
         let header = |name| response.headers().get(name)?.to_str().ok();
         let clock_us = header(CLOCK_HEADER).and_then(|it| it.parse().ok());
-        Ok(Replies { replies, clock_us, identity: header(NODE_HEADER).and_then(Identity::parse) })
+        let committed = header(COMMITTED_HEADER).and_then(|index| index.parse().ok());
+        Ok(Replies {
+            replies,
+            clock_us,
+            committed,
+            identity: header(NODE_HEADER).and_then(Identity::parse),
+        })
     }
 
     /// The node's metrics.
@@ -289,6 +316,8 @@ pub struct Replies {
     pub replies: Vec<Reply>,
     /// The node's clock, in microseconds since 1970.
     pub clock_us: Option<u64>,
+    /// If the node is in a group, the highest index that it knows to be committed.
+    pub committed: Option<u64>,
     /// Who answered.
     pub identity: Option<Identity>,
 }

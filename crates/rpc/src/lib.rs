@@ -17,6 +17,7 @@ mod identity;
 pub mod requests;
 mod roles;
 pub mod room;
+pub mod route;
 pub mod server;
 mod stalls;
 pub mod stamp;

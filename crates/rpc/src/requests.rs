@@ -41,6 +41,11 @@ impl Requests {
         Self { limit_bytes, lanes: longest.map(|bytes| (bytes, Room::for_bytes(LANE_BYTES))) }
     }
 
+    /// The longest request that it reads.
+    pub fn limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
     /// The request's body, or why it is turned away. Its `Content-Type` is ignored: clients send
     /// several, or none.
     pub async fn read(&self, request: Request) -> Result<Read, (StatusCode, String)> {

@@ -15,6 +15,7 @@ use serde_json::value::RawValue;
 use super::amount::Coins;
 use super::envelope::string;
 use super::error::{Code, RpcError};
+use super::member::MemberRequest;
 use super::params::Signature;
 
 /// The arguments of one call, lined up with the method's parameters. Null counts as omitted.
@@ -23,13 +24,16 @@ pub(super) struct Args<'a> {
     values: Vec<Option<&'a RawValue>>,
     /// From the request's header, if it has one.
     pub stamp: Option<GivenStamp>,
+    /// Present if the node is in a group.
+    pub member: Option<MemberRequest>,
     /// Who calls.
     pub role: Role,
 }
 
 impl<'a> Args<'a> {
     pub fn new(method: Signature, params: Option<&'a RawValue>) -> Result<Self, RpcError> {
-        let mut args = Self { method, values: Vec::new(), stamp: None, role: Role::Stranger };
+        let mut args =
+            Self { method, values: Vec::new(), stamp: None, member: None, role: Role::Stranger };
         match params {
             Some(params) if params.get().starts_with('[') => args.set_positional(params)?,
             Some(params) => args.set_named(params)?,
@@ -48,8 +52,11 @@ impl<'a> Args<'a> {
         value.map(T::from_arg).transpose().map_err(|error| error.within(name))
     }
 
-    /// Gives a call that saves something the caller's stamp, if there is one.
+    /// Gives a call that saves something the caller's stamp or route, if there is one.
     pub fn stamped(&self, call: Call) -> Call {
+        if let Some(member) = &self.member {
+            return member.routed(call);
+        }
         match self.stamp.clone() {
             Some(stamp) => Call::Stamped(stamp, Box::new(call)),
             None => call,

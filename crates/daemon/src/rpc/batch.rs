@@ -14,6 +14,7 @@ use axum::http::StatusCode;
 use ferro_node::{BatchId, Call, GivenStamp};
 use ferro_rpc::auth::Role;
 use ferro_rpc::room::may_go_on;
+use ferro_rpc::route::Setback;
 use ferro_rpc::text::Budget;
 
 use super::Backend;
@@ -21,6 +22,7 @@ use super::admission::Lane;
 use super::args::Args;
 use super::envelope::{Body, Replies, Request};
 use super::error::{Code, RpcError};
+use super::member::{MemberRequest, error_of};
 use super::methods::table;
 use super::plan::{Finish, Outcome, Plan, Read, halted};
 use super::reply::{Draft, Reply, on_worker};
@@ -33,30 +35,44 @@ const CALLS_PER_TRIP: usize = 256;
 /// Counts the runs of submissions that were handed over together, to name each.
 static BATCHES: AtomicU64 = AtomicU64::new(0);
 
+/// What a request's head says of all its calls.
+#[derive(Clone)]
+pub(super) struct Head {
+    pub role: Role,
+    /// That of the first call. Each of the others has one more than the call before it.
+    pub stamp: Option<GivenStamp>,
+    /// Present if the node is in a group.
+    pub member: Option<MemberRequest>,
+}
+
 /// Returns the HTTP status and body. If `may_wait`, a lone payment can wait for the node's next turn.
-/// The first call has `stamp`, and each of the others one more than the call before it.
 pub(super) async fn run(
     backend: &Backend,
     body: Bytes,
-    role: Role,
-    stamp: Option<GivenStamp>,
+    head: Head,
     may_wait: bool,
 ) -> (StatusCode, Reply) {
-    let is_writer = stamp.as_ref().is_some_and(|it| it.mark.is_some());
+    let is_writer = head.stamp.as_ref().is_some_and(|it| it.mark.is_some());
+    let member = head.member.clone();
+    let is_routed = member.as_ref().is_some_and(MemberRequest::is_routed);
     let (mut replies, plans) = match body.len() {
-        ..=INLINE_BODY_BYTES => decode(&body, role, stamp, &backend.budget),
+        ..=INLINE_BODY_BYTES => decode(&body, &head, &backend.budget),
         _ => {
             let budget = backend.budget.clone();
-            on_worker(move || decode(&body, role, stamp, &budget)).await
+            on_worker(move || decode(&body, &head, &budget)).await
         }
     };
     let is_lone_payment =
         matches!(&plans[..], [Plan::Submit(call, _)] if Lane::of(call) == Lane::Payments);
-    let caller =
-        (is_lone_payment && may_wait).then(|| backend.coalescer.join(backend.node.turn_gap()));
+    let caller = (is_lone_payment && may_wait && !is_routed)
+        .then(|| backend.coalescer.join(backend.node.turn_gap()));
     let waits = caller.as_ref().is_some_and(|caller| caller.waits);
+    let has_changes = plans.iter().any(|plan| matches!(plan, Plan::Submit(..)));
+    let mut leave_to_run = match member {
+        Some(member) => member.confirm(backend, has_changes).await,
+        None => Ok(()),
+    };
     let mut plans = plans.into_iter().peekable();
-    let mut leave_to_run = Ok(());
     while let Some(first) = plans.next() {
         if let Err(error) = leave_to_run.clone().and_then(|()| replies.check_room()) {
             replies = replies.with(Err(error));
@@ -72,6 +88,7 @@ pub(super) async fn run(
         };
         let is_overruled = |it: &Outcome| it.as_ref().is_err_and(|it| it.code == Code::LaterStamp);
         let halts = is_writer && outcomes.iter().any(is_overruled);
+        let awaits_retry = is_routed && outcomes.iter().any(is_to_be_sent_again);
         for mut outcome in outcomes {
             // A read that is not written might as well not have been run.
             if are_reads && let Err(error) = replies.check_room() {
@@ -84,37 +101,42 @@ pub(super) async fn run(
             }
         }
         tokio::task::consume_budget().await;
-        leave_to_run = if halts { Err(halted()) } else { may_go_on() };
+        leave_to_run = match (halts, awaits_retry) {
+            (true, _) => Err(halted()),
+            (_, true) => Err(error_of(Setback::Halted)),
+            _ => may_go_on(),
+        };
     }
     replies.finish()
 }
 
-fn decode(
-    body: &[u8],
-    role: Role,
-    stamp: Option<GivenStamp>,
-    budget: &Budget,
-) -> (Draft, Vec<Plan>) {
+fn is_to_be_sent_again(outcome: &Outcome) -> bool {
+    outcome.as_ref().err().and_then(RpcError::setback).is_some_and(|setback| setback.halts_batch())
+}
+
+fn decode(body: &[u8], head: &Head, budget: &Budget) -> (Draft, Vec<Plan>) {
     let Body { is_batch, calls } = Body::parse(body);
     let (envelopes, plans): (Vec<_>, _) = calls
         .into_iter()
         .zip(0..)
         .map(|((envelope, request), position)| {
-            let stamp = stamp.as_ref().map(|first| first.after(position));
-            let plan = request.and_then(|request| plan(request, role, stamp));
+            let stamp = head.stamp.as_ref().map(|first| first.after(position));
+            let plan = request.and_then(|request| plan(request, head, stamp));
             (envelope, plan.unwrap_or_else(|error| Plan::settled(Err(error))))
         })
         .unzip();
     (Draft::new(Replies::new(is_batch, envelopes, budget)), plans)
 }
 
-fn plan(request: Request, role: Role, stamp: Option<GivenStamp>) -> Result<Plan, RpcError> {
+fn plan(request: Request, head: &Head, stamp: Option<GivenStamp>) -> Result<Plan, RpcError> {
     let method = table::find(&request.method).ok_or_else(|| {
         Code::MethodNotFound.because(format!("Method not found: {:.80}", request.method))
     })?;
-    role.require(method.access, method.name)?;
+    head.role.require(method.access, method.name)?;
+    head.member.iter().try_for_each(|member| member.admit(method.name))?;
     let mut args = Args::new(method.signature(), request.params)?;
-    args.role = role;
+    args.role = head.role;
+    args.member = head.member.clone();
     args.stamp = stamp;
     (method.plan)(&args)
 }

@@ -8,10 +8,13 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use ferro_node::{GivenStamp, Mark, Stamp};
 use ferro_rpc::auth::Role;
+use ferro_rpc::route::{COMMITTED_HEADER, ROUTE_HEADER};
 use ferro_rpc::stamp::{MAX_STAMP, Marks, SEEN_HEADER, STAMP_HEADER};
 use ferro_rpc::{CLOCK_HEADER, Identity, NODE_HEADER, unix_us};
 
+use super::batch::Head;
 use super::coalescer::CallPattern;
+use super::member::MemberRequest;
 use super::{Backend, batch, dashboard, events, health, metrics};
 
 pub(super) fn routes(backend: Backend) -> Router {
@@ -29,20 +32,33 @@ pub(super) async fn call(
     role: Role,
     request: Request,
 ) -> Response {
-    let stamp = match given_stamp(request.headers()) {
-        Ok(stamp) => stamp,
+    let head = match read_head(request.headers(), role, backend.fronting.is_member) {
+        Ok(head) => head,
         Err(complaint) => return (StatusCode::BAD_REQUEST, complaint).into_response(),
     };
     let (body, _room) = match backend.requests.read(request).await {
         Ok(read) => read,
         Err(rejection) => return rejection.into_response(),
     };
-    let (status, reply) = batch::run(&backend, body, role, stamp, pattern.note_call()).await;
+    let (status, reply) = batch::run(&backend, body, head, pattern.note_call()).await;
     pattern.note_reply();
     let identity = Identity { doubts: backend.node.doubts(), ..backend.fronting.identity };
     let identity = HeaderValue::try_from(identity.to_string()).expect("hex is valid in a header");
     let own = [(CLOCK_HEADER, unix_us().into()), (NODE_HEADER, identity)];
-    (status, [(CONTENT_TYPE, "application/json")], own, reply).into_response()
+    let committed =
+        backend.fronting.is_member.then(|| [(COMMITTED_HEADER, backend.node.committed())]);
+    (status, [(CONTENT_TYPE, "application/json")], own, committed, reply).into_response()
+}
+
+fn read_head(headers: &HeaderMap, role: Role, is_member: bool) -> Result<Head, &'static str> {
+    let route = headers.get(ROUTE_HEADER).map(|route| route.to_str().unwrap_or_default().parse());
+    match (given_stamp(headers)?, route.transpose()?, is_member) {
+        (Some(_), _, true) => Err("A group's members take no Ferro-Stamp: upgrade the gateway\n"),
+        (_, Some(_), false) => Err("Ferro-Route is for members, and this node has no [group]\n"),
+        (stamp, route, _) => {
+            Ok(Head { role, stamp, member: is_member.then(|| MemberRequest::new(route)) })
+        }
+    }
 }
 
 /// What the caller says of the first call, if anything.

@@ -25,6 +25,7 @@ pub mod feed;
 mod health;
 mod http;
 mod json;
+mod member;
 mod method;
 mod methods;
 mod metrics;
@@ -47,6 +48,7 @@ use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use events::EventLog;
+pub use methods::group::{GroupInfo, MemberInfo, MemberRole, NodeInfo, Tip, Trouble};
 pub use methods::table::{access, method_names, parameters};
 pub use methods::{BlockWait, LONG_POLL_LIMIT};
 pub(crate) use server::bind;

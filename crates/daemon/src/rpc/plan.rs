@@ -12,8 +12,8 @@ use ferro_rpc::text::Text;
 use futures_util::future::BoxFuture;
 use serde::Serialize;
 
-use super::Backend;
 use super::error::{Code, RpcError};
+use super::{Backend, member};
 use crate::Gauges;
 use crate::fronting::text_of;
 
@@ -129,7 +129,7 @@ pub(super) fn if_ready(reply: Reply) -> Result<Reply, RpcError> {
                 "This node holds a change that the call has not seen, so it saved nothing";
             Err(Code::LaterStamp.because(message).with_data(&data))
         }
-        reply => Ok(reply),
+        reply => member::if_judged(reply),
     }
 }
 

@@ -7,16 +7,16 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use ferro_rpc::client::{CallError, Client, Reply};
-use ferro_rpc::error::{Code, RpcError};
 use ferro_rpc::stamp::Stamp;
 use ferro_rpc::text::Budget;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use serde_json::value::RawValue;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Config;
+use crate::call::acting_for;
+pub use crate::call::{Call, Outcome, outcome_of};
 pub use debts::Debts;
 pub use view::{Info, Standing, Tip, View};
 
@@ -27,16 +27,6 @@ const REQUESTS_PER_LANE: [usize; 4] = [1_024, 1_024, 512, 256];
 const LONGEST_QUEUE: Duration = Duration::from_secs(10);
 /// The most that a client may wait for a node that is up. Making many blocks can take minutes.
 const LONGEST_CALL: Duration = Duration::from_secs(900);
-
-/// What a client is told: a node's result as the node wrote it, or an error.
-pub type Outcome = Result<Box<RawValue>, RpcError>;
-
-/// A client's call.
-#[derive(Clone, Debug)]
-pub struct Call {
-    pub method: String,
-    pub params: Option<Box<RawValue>>,
-}
 
 /// Requests that wait only for each other, so that nothing else can hold up a rescue.
 #[derive(Clone, Copy)]
@@ -56,8 +46,6 @@ pub struct Nodes(Arc<Shared>);
 struct Shared {
     ports: Vec<Port>,
     view: watch::Sender<View>,
-    /// For the replies that come from the nodes, and those that go to clients.
-    budget: Budget,
     copies: usize,
     patience: Duration,
 }
@@ -80,31 +68,14 @@ pub struct Node {
     pub grace: Duration,
 }
 
-impl Call {
-    pub fn new(method: &str, params: Value) -> Self {
-        Self { method: method.to_owned(), params: serde_json::value::to_raw_value(&params).ok() }
-    }
-
-    /// Whether it is a change that a node accepts or refuses by its tip and its pool.
-    pub fn is_judged(&self) -> bool {
-        ["submitpackage", "sendrawtransaction", "submitladder"].contains(&self.method.as_str())
-    }
-
-    pub fn tip() -> Self {
-        Self { method: "getblockchaininfo".to_owned(), params: None }
-    }
-}
-
 impl Lane {
     fn of_changes(calls: &[Call]) -> Self {
-        let is_rescue = |it: &Call| ["submitpackage", "submitladder"].contains(&it.method.as_str());
-        if calls.iter().any(is_rescue) { Self::Rescues } else { Self::Payments }
+        if calls.iter().any(Call::is_rescue) { Self::Rescues } else { Self::Payments }
     }
 }
 
 impl Nodes {
-    pub fn new(config: &Config) -> Result<Self, CallError> {
-        let budget = Budget::default();
+    pub fn new(config: &Config, budget: &Budget) -> Result<Self, CallError> {
         let ports = config.nodes.iter().map(|node| {
             let client = Client::new(&node.rpc, &node.auth)?.with_timeout(LONGEST_CALL);
             Ok(Port {
@@ -117,7 +88,6 @@ impl Nodes {
         Ok(Self(Arc::new(Shared {
             ports: ports.collect::<Result<_, CallError>>()?,
             view: watch::Sender::new(View::new(config.nodes.len())),
-            budget,
             copies: config.copies,
             patience: Duration::from_millis(config.patience_ms),
         })))
@@ -133,10 +103,6 @@ impl Nodes {
 
     pub fn count(&self) -> usize {
         self.0.ports.len()
-    }
-
-    pub fn budget(&self) -> &Budget {
-        &self.0.budget
     }
 
     pub fn copies(&self) -> usize {
@@ -324,8 +290,9 @@ impl Node {
             let _place = timeout(LONGEST_QUEUE, place)
                 .await
                 .map_err(|_| CallError::NotConnected("too many calls are waiting for it".into()))?;
+            let client = acting_for(self.client(), calls);
             let calls = calls.iter().map(|call| (call.method.as_str(), &call.params));
-            let answer = self.client().stamped_batch(stamp, calls).await?;
+            let answer = client.stamped_batch(stamp, calls).await?;
             // All that is known of the node is known of one run of one process.
             let both = answer.identity.zip(self.standing().identity);
             let is_known = both.is_some_and(|(answered, known)| answered.is_same_run(known));
@@ -348,19 +315,6 @@ impl Node {
 
     fn port(&self) -> &Port {
         &self.nodes.0.ports[self.index]
-    }
-}
-
-/// A node's own answer, to pass on to the client. Any other failure is the outer error.
-pub fn outcome_of(reply: Reply) -> Result<Outcome, CallError> {
-    match reply.parse() {
-        Ok(result) => Ok(Ok(result)),
-        Err(CallError::Rpc(error)) => {
-            let passed_on =
-                Code::from_repr(error.code).unwrap_or(Code::Misc).because(error.message);
-            Ok(Err(error.data.iter().fold(passed_on, RpcError::with_data)))
-        }
-        Err(error) => Err(error),
     }
 }
 

@@ -68,7 +68,8 @@ mod tests {
         let node = json!({"rpc": "http://127.0.0.1:1", "auth": "a:b"});
         let config =
             json!({"listen": "127.0.0.1:0", "auth": "a:b", "copies": 1, "nodes": [node, node]});
-        let nodes = Nodes::new(&serde_json::from_value(config).unwrap()).unwrap();
+        let nodes =
+            Nodes::new(&serde_json::from_value(config).unwrap(), &Default::default()).unwrap();
         let tally = Tally { answers: vec![Answer::Copied, Answer::Awaited], needed: 1 };
         let mut aftermath = Aftermath::begin(&nodes, &[tally]).unwrap();
         aftermath.note_answers(1, &[answer]);

@@ -29,12 +29,6 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// Whether `method` is one of those calls.
-    pub fn takes(method: &str) -> bool {
-        ["submitpackage", "sendrawtransaction", "submitladder", "abandonpackage", "importpackage"]
-            .contains(&method)
-    }
-
     /// Makes `calls` in order, and returns what the client is told of each.
     pub async fn write(&self, calls: &[Call]) -> Vec<Outcome> {
         let (mut outcomes, start) = (Vec::new(), Instant::now());

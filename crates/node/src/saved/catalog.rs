@@ -119,6 +119,8 @@ pub struct SavedStats {
     pub conflicted: u64,
     /// Abandoned and superseded records, and the abandonments themselves.
     pub abandoned: u64,
+    /// Those that a member keeps beside its group's log.
+    pub parked: u64,
     /// The size on disk of the pooled and waiting records, which is what the quota limits.
     pub open_bytes: u64,
     /// The same for abandoned and superseded records and abandonments, which have a quota of their own.

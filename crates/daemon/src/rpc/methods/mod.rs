@@ -5,6 +5,7 @@ mod chain;
 mod control;
 pub(super) mod copies;
 mod fees;
+pub(super) mod group;
 mod indexing;
 mod lookup;
 mod network;
@@ -25,6 +26,7 @@ pub(super) const GROUPS: &[Group] = &[
     Group { title: "Submitting", methods: submit::METHODS },
     Group { title: "Saved packages", methods: saved::METHODS },
     Group { title: "Backups and copies", methods: copies::METHODS },
+    Group { title: "Groups", methods: group::METHODS },
     Group { title: "The pool", methods: pool::METHODS },
     Group { title: "Fees", methods: fees::METHODS },
     Group { title: "Transactions and coins", methods: lookup::METHODS },

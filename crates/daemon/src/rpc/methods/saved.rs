@@ -76,12 +76,22 @@ pub(super) const METHODS: &[Method] = &[
 ];
 
 fn getpackagestatus(args: &Args) -> Result<Plan, RpcError> {
-    Ok(Plan::call(Call::PackageStatus(args.required("txid")?), |reply| match reply {
-        Reply::PackageStatus(Some(status)) => Answer::of(Status::from(&*status)),
-        Reply::PackageStatus(None) => {
-            Err(Code::NotFound.because(AbandonError::Unknown.to_string()))
+    let member = args.member.clone();
+    Ok(Plan::call(Call::PackageStatus(args.required("txid")?), move |reply| {
+        let may_be_stale = member.map(|member| member.may_be_stale());
+        match reply {
+            Reply::PackageStatus(Some(status)) => {
+                Answer::of(Status { may_be_stale, ..Status::from(&*status) })
+            }
+            Reply::PackageStatus(None) if may_be_stale == Some(true) => Err(Code::NotReady
+                .because(
+                    "Without a leader, this member cannot tell whether that package is saved",
+                )),
+            Reply::PackageStatus(None) => {
+                Err(Code::NotFound.because(AbandonError::Unknown.to_string()))
+            }
+            other => Err(unexpected(&other)),
         }
-        other => Err(unexpected(&other)),
     }))
 }
 
@@ -97,6 +107,9 @@ fn abandonpackage(args: &Args) -> Result<Plan, RpcError> {
         }),
         other => Err(unexpected(&other)),
     };
+    if args.member.is_some() {
+        return Ok(Plan::submit(call, finish));
+    }
     Ok(Plan::task(move |backend| async move {
         if let Some(moment) = heard_at.filter(|_| backend.fronting.has_hearsay()) {
             sleep_until(moment).await;
@@ -115,6 +128,7 @@ pub(in crate::rpc) struct Status {
     refusal: Option<Refusal>,
     missing: Option<Id>,
     builders: Builders,
+    may_be_stale: Option<bool>,
 }
 
 #[derive(Serialize)]
@@ -144,6 +158,7 @@ impl From<&PackageStatus> for Status {
             confirmations: status.confirmations,
             refusal: status.refusal.as_ref().map(Refusal::from),
             missing: status.missing.map(Id::from),
+            may_be_stale: None,
             builders: Builders {
                 asked: status.builders.asked,
                 total: status.builders.total,

@@ -88,7 +88,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "rememberparent",
-        access: Access::Operator,
+        access: Access::Broadcast,
         about: "For gateways: takes a `sendrawtransaction` that another node has refused for its \
                 fee, and remembers it as this node would have. It judges and saves nothing.",
         params: &[

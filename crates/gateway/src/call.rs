@@ -1,0 +1,118 @@
+//! A client's call, as the gateway passes it on, and what comes back.
+
+use ferro_chain::BlockHash;
+use ferro_rpc::auth::Role;
+use ferro_rpc::client::{CallError, Client, Reply};
+use ferro_rpc::error::{Code, RpcError};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use serde_json::value::{RawValue, to_raw_value};
+
+/// What a client is told: a node's result as the node wrote it, or an error.
+pub type Outcome = Result<Box<RawValue>, RpcError>;
+
+/// A client's call, or one of the gateway's own.
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub method: String,
+    pub params: Option<Box<RawValue>>,
+    pub role: Role,
+}
+
+impl Call {
+    pub fn new(method: &str, params: Value) -> Self {
+        let params = Some(params).filter(|params| !params.is_null()).map(|params| raw(&params));
+        Self { method: method.to_owned(), params, role: Role::Operator }
+    }
+
+    pub fn tip() -> Self {
+        Self::new("getblockchaininfo", Value::Null)
+    }
+
+    /// Whether it saves or ends a record.
+    pub fn is_change(&self) -> bool {
+        self.is_judged() || ["abandonpackage", "importpackage"].contains(&self.method.as_str())
+    }
+
+    /// Whether it is a change that a node accepts or refuses by its tip and its pool.
+    pub fn is_judged(&self) -> bool {
+        self.is_rescue() || self.method == "sendrawtransaction"
+    }
+
+    /// Whether it is a submission that goes by courier.
+    pub fn is_rescue(&self) -> bool {
+        ["submitpackage", "submitladder"].contains(&self.method.as_str())
+    }
+
+    /// The argument in this place, or of this name.
+    pub fn param(&self, place: usize, name: &str) -> Option<Value> {
+        let params: Value = serde_json::from_str(self.params.as_ref()?.get()).ok()?;
+        params.get(place).or(params.get(name)).or(params["args"].get(place)).cloned()
+    }
+
+    /// Whether its answer would be wrong if the pool lacked an acknowledged change.
+    pub fn shows_pool(&self) -> bool {
+        match self.method.as_str() {
+            "gettxout" => self.param(2, "include_mempool").is_none_or(|flag| flag != false),
+            "getrawtransaction" => self.param(2, "blockhash").is_none_or(|hash| !hash.is_string()),
+            "gettxspendingprevout" | "getpoolchanges" => true,
+            method => method.contains("mempool"),
+        }
+    }
+
+    /// Whether its answer can take many megabytes, so that it should have a request of its own.
+    pub fn may_be_large(&self) -> bool {
+        const LARGE: [&str; 6] = [
+            "getblock",
+            "getblockscripts",
+            "getrawmempool",
+            "getpoolchanges",
+            "gettxspendingprevout",
+            "listpackages",
+        ];
+        LARGE.contains(&self.method.as_str())
+    }
+
+    /// A `getblocktemplate` without its `longpollid`, and the tip that this names.
+    pub fn without_long_poll(&self) -> (Self, Option<BlockHash>) {
+        let params =
+            self.params.as_ref().and_then(|params| serde_json::from_str(params.get()).ok());
+        let mut params: Value = params.unwrap_or_default();
+        let known = ["/0", "/template_request", "/args/0"].into_iter().find_map(|place| {
+            let id =
+                params.pointer_mut(place)?.get_mut("longpollid").filter(|id| id.is_string())?;
+            BlockHash::deserialize(id.take()).ok()
+        });
+        (Self { role: self.role, ..Self::new(&self.method, params) }, known)
+    }
+}
+
+/// `client`, in the role of whoever made `calls`. The gateway's own password may be a wallet's, so an
+/// operator's calls name no role.
+pub fn acting_for(client: Client, calls: &[Call]) -> Client {
+    match calls.iter().find(|call| call.role != Role::Operator) {
+        Some(call) => client.with_role(call.role),
+        None => client,
+    }
+}
+
+/// A node's own answer, to pass on to the client. Any other failure is the outer error.
+pub fn outcome_of(reply: Reply) -> Result<Outcome, CallError> {
+    match reply.parse() {
+        Ok(result) => Ok(Ok(result)),
+        Err(CallError::Rpc(error)) => {
+            let passed_on =
+                Code::from_repr(error.code).unwrap_or(Code::Misc).because(error.message);
+            Ok(Err(error.data.iter().fold(passed_on, RpcError::with_data)))
+        }
+        Err(error) => Err(error),
+    }
+}
+
+pub fn has_code(outcome: &Outcome, code: Code) -> bool {
+    outcome.as_ref().is_err_and(|error| error.code == code)
+}
+
+pub fn raw(json: &impl Serialize) -> Box<RawValue> {
+    to_raw_value(json).expect("it is plain data")
+}

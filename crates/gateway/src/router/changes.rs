@@ -1,0 +1,327 @@
+//! Submissions, abandonments and imports. The leader judges them in order. A submission that has no
+//! verdict soon is also parked at every member, so that a rescue waits for no election.
+
+use std::pin::pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use ferro_rpc::client::CallError;
+use ferro_rpc::error::Code;
+use ferro_rpc::route::{Route, Setback};
+use futures_util::FutureExt;
+use futures_util::future::join_all;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::ledger::{Account, lagging};
+use super::members::Group;
+use super::view::{Leader, View};
+use crate::call::{Call, Outcome};
+
+/// Between two tries that a member has turned away.
+const PAUSE: Duration = Duration::from_millis(10);
+/// How often a call that is out of time is still sent again for what others have changed meanwhile.
+const MAX_LATE_VOIDS: usize = 8;
+
+/// Neighbouring changes of one request.
+struct Run<'a> {
+    group: &'a Group,
+    calls: &'a [Call],
+    books: Mutex<Books>,
+}
+
+struct Books {
+    /// One for each call.
+    accounts: Vec<Account>,
+    /// Since when no call has had a verdict.
+    waiting_since: Instant,
+    /// Whether a leader has a request of this run.
+    is_with_leader: bool,
+    /// Whether the run has stopped waiting for a leader.
+    is_over: bool,
+}
+
+/// Makes `calls` in order, and returns what the client is told of each. If the changes before them in
+/// their request got no verdict, they have been `waiting_since` with those.
+pub async fn make(
+    group: &Arc<Group>,
+    calls: &[Call],
+    waiting_since: &mut Option<Instant>,
+) -> Vec<Outcome> {
+    let books = Books {
+        accounts: calls.iter().map(|_| Account::default()).collect(),
+        waiting_since: waiting_since.unwrap_or_else(Instant::now),
+        is_with_leader: false,
+        is_over: false,
+    };
+    let run = Run { group, calls, books: Mutex::new(books) };
+    run.carry_out().await;
+    let books = run.books.into_inner().expect("a panic ends the process");
+    *waiting_since = books.accounts.iter().any(Account::is_open).then_some(books.waiting_since);
+    pass_on_parents(group, calls, &books.accounts);
+    let behind = lacking_copies(group, calls, &books.accounts).await;
+    let close = |(account, call): (Account, &Call)| match &behind {
+        Some(behind) if account.has_succeeded(call) => Err(lagging(behind, group)),
+        _ => account.close(call, group),
+    };
+    books.accounts.into_iter().zip(calls).map(close).collect()
+}
+
+impl Run<'_> {
+    async fn carry_out(&self) {
+        let (mut judging, mut parking) = (pin!(self.judge()), pin!(self.park().fuse()));
+        tokio::select! {
+            () = &mut judging => {}
+            () = &mut parking => return judging.await,
+        }
+        // A refusal stands only if no member has parked the call.
+        let is_unclear = |(account, call): (&Account, &Call)| {
+            account.is_open() && call.is_judged()
+                || account.tries_under_way > 0 && !account.has_succeeded(call)
+        };
+        self.books().is_over = true;
+        if self.books().accounts.iter().zip(self.calls).any(is_unclear) {
+            _ = timeout(self.group.patience, parking).await;
+        }
+    }
+
+    /// Gives the open calls to one leader after another, until they have verdicts or their time is up.
+    async fn judge(&self) {
+        let (group, mut late_voids, mut may_try) = (self.group, 0, true);
+        while let Some(first) = self.first_open() {
+            let is_late = Instant::now() >= self.deadline();
+            match group.view(|view| view.leader).filter(|_| may_try || !is_late) {
+                Some(leader) => {
+                    let is_void = self.ask_leader(leader, first).await;
+                    late_voids += usize::from(is_void && is_late);
+                    may_try = is_void && late_voids < MAX_LATE_VOIDS;
+                    if !is_void && self.first_open() == Some(first) {
+                        group.hurry.notify_waiters();
+                        sleep(PAUSE).await;
+                    }
+                }
+                // The members remember it, and the child that is on its way is the rescue.
+                None if is_late
+                    || matches!(&self.books().accounts[..], [one] if one.awaits_child) =>
+                {
+                    return;
+                }
+                None => _ = timeout(PAUSE, group.until(|view| view.leader.is_some())).await,
+            }
+        }
+    }
+
+    /// Sends the calls from `first` on that can share a request. Returns whether one of them was void.
+    async fn ask_leader(&self, leader: Leader, first: usize) -> bool {
+        let (group, member) = (self.group, leader.member);
+        let (places, after) = self.begin_try(first, |account, _| account.is_open());
+        let calls = &self.calls[first..first + places.len()];
+        self.books().is_with_leader = true;
+        let answers = tokio::select! {
+            biased;
+            answers = group.send(member, Some(Route { after, is_parked: false }), calls) => answers,
+            () = self.until_deposed(leader) => Err(CallError::TimedOut),
+        };
+        self.books().is_with_leader = false;
+        let Some(outcomes) = self.end_try(member, &places, answers.map(|answers| answers.outcomes))
+        else {
+            return false;
+        };
+        let is_stale = group.view(|view| view.all[member].is_stale());
+        let verdicts = outcomes.iter().take_while(|outcome| is_verdict(outcome, is_stale)).count();
+        let setback = outcomes.get(verdicts).and_then(|outcome| outcome.as_ref().err()?.setback());
+        let mut books = self.books();
+        if verdicts > 0 {
+            books.waiting_since = Instant::now();
+            group.note_verdict();
+        }
+        for (nth, (place, outcome)) in places.into_iter().zip(outcomes).enumerate() {
+            // The others were only behind it, and say nothing of themselves.
+            let is_echo = nth > verdicts && is_void(&outcome);
+            if !is_echo {
+                books.accounts[place].note_answer(
+                    &self.calls[place],
+                    member,
+                    outcome,
+                    nth < verdicts,
+                );
+            }
+        }
+        matches!(setback, Some(Setback::Void { .. }))
+    }
+
+    /// A leader that is busy is waited for, however long it takes. It gives up on a commit by itself.
+    async fn until_deposed(&self, leader: Leader) {
+        self.group.until(|view| view.leader != Some(leader)).await;
+        let successor = self.group.until(|view| view.leader.is_some());
+        _ = tokio::time::timeout_at(self.deadline(), successor).await;
+        // One that has handed over is about to answer.
+        sleep(self.group.head_start()).await;
+    }
+
+    async fn park(&self) {
+        if !self.calls.iter().any(Call::is_judged) {
+            return;
+        }
+        let began_at = self.books().waiting_since;
+        while let due_at = self.parking_time(began_at)
+            && Instant::now() < due_at
+        {
+            sleep_until(due_at).await;
+        }
+        join_all((0..self.group.count()).map(|member| self.park_at(member))).await;
+    }
+
+    /// The delay runs from the start of the call, or of the election. But while a leader is working off a
+    /// queue, to park all that waits in it would only make every member's longer. A lone rescue is in no
+    /// such queue.
+    fn parking_time(&self, began_at: Instant) -> Instant {
+        let is_lone_rescue = matches!(self.calls, [call] if call.is_rescue());
+        let is_queued = !is_lone_rescue && self.books().is_with_leader;
+        let since = match self.group.view(|view| view.leaderless_since) {
+            Some(since) => since.min(began_at),
+            None if is_queued => self.group.judged_at().max(began_at),
+            None => began_at,
+        };
+        since + self.group.parking_delay()
+    }
+
+    /// Goes on until the member has parked or refused each open submission, or the run is over.
+    async fn park_at(&self, member: usize) {
+        let is_due =
+            |account: &Account, call: &Call| call.is_judged() && account.may_be_parked_at(member);
+        let first_due = || {
+            let books = self.books();
+            books.accounts.iter().zip(self.calls).position(|(account, call)| is_due(account, call))
+        };
+        let mut late_voids = 0;
+        while let Some(first) = first_due() {
+            let (places, after) = self.begin_try(first, is_due);
+            let calls = Vec::from_iter(places.iter().map(|place| self.calls[*place].clone()));
+            let route = Route { after, is_parked: true };
+            let answers = self.group.send(member, Some(route), &calls).await;
+            let outcomes = self.end_try(member, &places, answers.map(|answers| answers.outcomes));
+            let outcomes = outcomes.unwrap_or_default();
+            let void_at = outcomes.iter().position(is_void);
+            let own = outcomes.into_iter().take(void_at.map_or(usize::MAX, |nth| nth + 1));
+            for (place, outcome) in places.into_iter().zip(own) {
+                self.books().accounts[place].note_parking(&self.calls[place], member, outcome);
+            }
+            let is_over = self.books().is_over;
+            if first_due() == Some(first) {
+                late_voids += usize::from(is_over);
+                match void_at {
+                    Some(_) if late_voids < MAX_LATE_VOIDS => {}
+                    _ if is_over => return,
+                    _ => sleep(PAUSE).await,
+                }
+            }
+        }
+    }
+
+    /// Takes the calls from `first` on that are due and have the same `after`. Returns their places, and that.
+    fn begin_try(
+        &self,
+        first: usize,
+        is_due: impl Fn(&Account, &Call) -> bool,
+    ) -> (Vec<usize>, u64) {
+        let committed = self.group.view(|view| view.committed);
+        let accounts = &mut self.books().accounts;
+        let (mut places, after) = (Vec::new(), accounts[first].next_after(committed));
+        for (place, account) in accounts.iter_mut().enumerate().skip(first) {
+            if !is_due(account, &self.calls[place]) || account.next_after(committed) != after {
+                break;
+            }
+            account.tries_under_way += 1;
+            places.push(place);
+        }
+        (places, after)
+    }
+
+    /// Returns the outcomes, if the request had any.
+    fn end_try(
+        &self,
+        member: usize,
+        places: &[usize],
+        outcomes: Result<Vec<Outcome>, CallError>,
+    ) -> Option<Vec<Outcome>> {
+        let accounts = &mut self.books().accounts;
+        for place in places {
+            accounts[*place].tries_under_way -= 1;
+            if let Err(error) = &outcomes {
+                accounts[*place].note_failure(member, error);
+            }
+        }
+        outcomes.ok()
+    }
+
+    fn first_open(&self) -> Option<usize> {
+        self.books().accounts.iter().position(Account::is_open)
+    }
+
+    fn deadline(&self) -> Instant {
+        self.books().waiting_since + self.group.silence()
+    }
+
+    fn books(&self) -> MutexGuard<'_, Books> {
+        self.books.lock().expect("a panic ends the process")
+    }
+}
+
+/// Whether that is the leader's last word on a call. One that is not ready hands over. But one that hears
+/// no builder gives -28 in place of a refusal, and leads only if no other member hears any.
+fn is_verdict(outcome: &Outcome, is_stale: bool) -> bool {
+    let Err(error) = outcome else { return true };
+    match error.setback() {
+        Some(setback) => !setback.halts_batch(),
+        None => error.code != Code::NotReady || is_stale && error.data.is_none(),
+    }
+}
+
+fn is_void(outcome: &Outcome) -> bool {
+    outcome.as_ref().is_err_and(|error| matches!(error.setback(), Some(Setback::Void { .. })))
+}
+
+/// Tells the other members of the payments that were refused for their fees. One of them may lead, or be
+/// asked to park, when the child comes.
+fn pass_on_parents(group: &Arc<Group>, calls: &[Call], accounts: &[Account]) {
+    let refusers = Vec::from_iter(accounts.iter().map(Account::refused_for_fee_by));
+    for member in 0..group.count() {
+        let lacked =
+            calls.iter().zip(&refusers).filter(|(_, by)| by.is_some_and(|by| by != member));
+        let as_parent = |call: &Call| Call { method: "rememberparent".into(), ..call.clone() };
+        let parents = Vec::from_iter(lacked.map(|(call, _)| as_parent(call)));
+        if !parents.is_empty() {
+            let group = group.clone();
+            tokio::spawn(async move {
+                timeout(group.silence(), group.send(member, None, &parents)).await
+            });
+        }
+    }
+}
+
+/// If `copies` asks for more than a majority, waits for that many to have applied the successes. Returns the
+/// ids of those that have not, if they are too many.
+async fn lacking_copies(
+    group: &Group,
+    calls: &[Call],
+    accounts: &[Account],
+) -> Option<Vec<String>> {
+    let (index, deadline) = (group.view(|view| view.committed), Instant::now() + group.silence());
+    let lacking = |view: &View| {
+        let members = &view.all[*view.best_first().first()?].group()?.members;
+        let behind =
+            members.iter().filter(|member| member.applied.is_none_or(|applied| applied < index));
+        let is_short = group.copies > members.len() / 2 + 1
+            && members.len() - behind.clone().count() < group.copies;
+        is_short.then(|| behind.map(|member| member.id.clone()).collect())
+    };
+    loop {
+        let behind = group.view(lacking)?;
+        accounts.iter().zip(calls).find(|(account, call)| account.has_succeeded(call))?;
+        if Instant::now() >= deadline {
+            return Some(behind);
+        }
+        group.hurry.notify_waiters();
+        sleep(PAUSE).await;
+    }
+}

@@ -1,0 +1,78 @@
+//! `GET /events`: the members' events as one stream. One member alone may see a rival, so all are read.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ferro_rpc::client::CallError;
+use serde_json::Value;
+use tokio::time::{sleep, timeout};
+
+use super::Router;
+use super::view::{Health, View};
+
+const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+
+/// Reads one member's events whenever it is up.
+pub(super) async fn follow(router: Arc<Router>, member: usize) {
+    let group = &router.group;
+    loop {
+        group.until(|view| view.all[member].is_up()).await;
+        // What happened meanwhile is not asked for: others have told it, or `report_gaps` has.
+        _ = group.while_up(member, read_stream(&router, member)).await;
+        group.update(member, |standing| standing.is_streaming = false);
+        group.hurry.notify_waiters();
+        sleep(RECONNECT_PAUSE).await;
+    }
+}
+
+async fn read_stream(router: &Router, member: usize) -> Result<(), CallError> {
+    let group = &router.group;
+    let mut stream = group.client(member).events(None).await?;
+    router.events.join(member);
+    group.update(member, |standing| standing.is_streaming = true);
+    let mut was_heard = true;
+    loop {
+        let (_, event): (_, Value) = stream.next().await?;
+        let height = event["height"].as_u64();
+        if let Some(height) = height {
+            // The gateway may only be late for the block. A member that stays off the tip is no longer heard.
+            let is_settled =
+                |view: &View| has_block(view, member, height) || !view.is_heard(member);
+            if !group.view(is_settled) {
+                group.hurry.notify_waiters();
+                if timeout(group.silence() * 2, group.until(is_settled)).await.is_err() {
+                    // It has gone on to another branch, and is about to take this back.
+                    group.note(|view| view.gaps += 1);
+                    return Ok(());
+                }
+            }
+        }
+        let (is_heard, health) =
+            group.view(|view| (view.is_heard(member), view.all[member].health));
+        // One that has been catching up has skipped some of what the others told.
+        if health == Health::InStep && !was_heard {
+            router.events.join(member);
+        }
+        was_heard = is_heard;
+        if is_heard {
+            if height.is_some() {
+                group.note(|view| view.tip.map(|tip| view.show([tip; 2], tip.chainwork)));
+            }
+            router.events.tell(member, group.url(member), event);
+        }
+    }
+}
+
+fn has_block(view: &View, member: usize, height: u64) -> bool {
+    view.is_on_tip(member) && view.tip.is_some_and(|tip| u64::from(tip.height) >= height)
+}
+
+/// Tells clients whenever they may have missed an event.
+pub(super) async fn report_gaps(router: Arc<Router>) {
+    let mut known = router.group.view(|view| view.gaps);
+    loop {
+        router.group.until(|view| view.gaps != known).await;
+        known = router.group.view(|view| view.gaps);
+        router.events.tell_of_gap();
+    }
+}

@@ -1,0 +1,210 @@
+//! What has become of one change so far, and what its client is told in the end.
+//!
+//! A change may be sent many times, and must take effect at most once. It keeps its `after` for as long as
+//! an earlier try may have landed, so the log voids a second effect. Only a void raises it.
+
+use std::collections::BTreeMap;
+
+use ferro_rpc::client::CallError;
+use ferro_rpc::error::{Code, RpcError};
+use ferro_rpc::route::Setback;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::members::{Group, was_unsent};
+use crate::call::{Call, Outcome};
+
+/// The errors that depend on the call alone, so that any member's is the group's.
+const MISTAKES: [Code; 3] = [Code::Type, Code::Undecodable, Code::InvalidParams];
+
+/// One change.
+#[derive(Default)]
+pub struct Account {
+    /// What its tries have seen of the log.
+    after: u64,
+    /// The requests with it that have yet to be answered.
+    pub tries_under_way: usize,
+    /// Whether a try that has ended may have taken effect, or may yet.
+    is_in_doubt: bool,
+    /// What each member has said last, by its place.
+    words: BTreeMap<usize, Value>,
+    /// The members that send it to the builders without a leader's word.
+    parked_at: Vec<usize>,
+    /// The members that need not be asked to park it again.
+    has_asked: Vec<usize>,
+    /// Whether a member has refused it for a fee that no rival sets, as happens to a parent sent alone.
+    pub awaits_child: bool,
+    state: State,
+}
+
+#[derive(Default)]
+enum State {
+    #[default]
+    Open,
+    /// The answer of this leader.
+    Judged(usize, Outcome),
+    /// A later call has ended it, if it ever took effect.
+    Overtaken,
+}
+
+/// What a router reads in a refusal.
+#[derive(Deserialize)]
+struct Refusal {
+    shortfall_sat: Option<u64>,
+    conflicts: Vec<String>,
+}
+
+impl Account {
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, State::Open)
+    }
+
+    pub fn may_be_parked_at(&self, member: usize) -> bool {
+        self.is_open() && !self.has_asked.contains(&member)
+    }
+
+    /// Whether the leader has committed it.
+    pub fn has_succeeded(&self, call: &Call) -> bool {
+        matches!(&self.state, State::Judged(_, outcome) if is_success(call, outcome))
+    }
+
+    /// The leader that has refused it for its fee, and so remembers it for a child.
+    pub fn refused_for_fee_by(&self) -> Option<usize> {
+        let State::Judged(leader, Err(error)) = &self.state else { return None };
+        refusal_for_fee(error).map(|_| *leader)
+    }
+
+    /// The `after` of its next try, if the router knows of entries up to `committed`.
+    pub fn next_after(&mut self, committed: u64) -> u64 {
+        if !self.may_have_landed() {
+            self.after = self.after.max(committed);
+        }
+        self.after
+    }
+
+    pub fn note_failure(&mut self, member: usize, error: &CallError) {
+        self.is_in_doubt |= !was_unsent(error);
+        self.words.insert(member, error.to_string().into());
+    }
+
+    /// Takes the leader's answer. It is no verdict unless `is_final`.
+    pub fn note_answer(&mut self, call: &Call, leader: usize, outcome: Outcome, is_final: bool) {
+        if is_final {
+            self.state = State::Judged(leader, outcome);
+            return;
+        }
+        match outcome.as_ref().err().and_then(RpcError::setback) {
+            // An abandonment that has landed would end a package that was submitted again since.
+            Some(Setback::Void { has_ended, .. })
+                if self.may_have_landed() && (has_ended || !call.is_judged()) =>
+            {
+                self.state = State::Overtaken;
+            }
+            Some(Setback::Void { after, .. }) => self.after = self.after.max(after),
+            _ => self.is_in_doubt |= may_land(call, &outcome),
+        }
+        self.words.insert(leader, word_of(&outcome));
+    }
+
+    /// Takes the answer of a member that was to park it.
+    pub fn note_parking(&mut self, call: &Call, member: usize, outcome: Outcome) {
+        self.words.insert(member, word_of(&outcome));
+        let error = outcome.as_ref().err();
+        match error.and_then(RpcError::setback) {
+            Some(Setback::Void { after, has_ended: false }) => self.after = self.after.max(after),
+            Some(Setback::Halted | Setback::NotLeader) => {}
+            Some(Setback::Parked) => {
+                self.parked_at.push(member);
+                self.has_asked.push(member);
+            }
+            _ => {
+                self.has_asked.push(member);
+                self.is_in_doubt |= may_land(call, &outcome);
+                self.awaits_child |= error
+                    .and_then(refusal_for_fee)
+                    .is_some_and(|refusal| refusal.conflicts.is_empty());
+                if self.is_open() && error.is_some_and(|error| MISTAKES.contains(&error.code)) {
+                    self.state = State::Judged(member, outcome);
+                }
+            }
+        }
+    }
+
+    /// What the client is told.
+    pub fn close(mut self, call: &Call, group: &Group) -> Outcome {
+        let may_have_landed = self.may_have_landed();
+        if let State::Judged(leader, outcome) = self.state {
+            match outcome.as_ref().err().map(|error| (error.code, error.setback())) {
+                Some((_, Some(Setback::Behind { behind, .. }))) => {
+                    return Err(lagging(&behind, group));
+                }
+                Some((code, _)) if MISTAKES.contains(&code) => return outcome,
+                _ if !may_have_landed || is_success(call, &outcome) => return outcome,
+                _ => self.words.insert(leader, word_of(&outcome)),
+            };
+        }
+        let words = self.words.into_iter().map(|(member, word)| (group.url(member), word));
+        let nodes = BTreeMap::from_iter(words);
+        if !may_have_landed {
+            let message = "No leader of the group has judged the call, and nothing was saved";
+            return Err(Code::NotReady.because(message).with_data(&json!({"nodes": nodes})));
+        }
+        let parked = Vec::from_iter(self.parked_at.iter().map(|member| group.url(*member)));
+        let message = match parked.len() {
+            0 => "The call is not known to be committed, and may yet take effect",
+            _ => "The call is not known to be committed, but it is being sent to the builders",
+        };
+        let data =
+            json!({"committed": false, "copies": parked.len(), "parked": parked, "nodes": nodes});
+        Err(Code::Database.because(message).with_data(&data))
+    }
+
+    fn may_have_landed(&self) -> bool {
+        self.is_in_doubt || self.tries_under_way > 0 || !self.parked_at.is_empty()
+    }
+}
+
+/// The error for a change that is committed, and that the members with these ids have not applied.
+pub fn lagging(ids: &[String], group: &Group) -> RpcError {
+    let behind = Vec::from_iter(ids.iter().map(|id| group.name(id)));
+    let message = format!("The call has taken effect, but not yet at {}", behind.join(" and "));
+    Code::Database.because(message).with_data(&Setback::Behind { committed: true, behind })
+}
+
+/// Whether a member that gives this answer may have saved the call.
+fn may_land(call: &Call, outcome: &Outcome) -> bool {
+    match outcome {
+        Ok(_) => is_success(call, outcome),
+        Err(error) => error.code == Code::Database || is_cut_short(error),
+    }
+}
+
+fn is_cut_short(error: &RpcError) -> bool {
+    data_of::<Value>(error).is_some_and(|data| data["in_doubt"] == true)
+}
+
+fn is_success(call: &Call, outcome: &Outcome) -> bool {
+    #[derive(Deserialize)]
+    struct Verdict<'a> {
+        package_msg: &'a str,
+    }
+    outcome.as_ref().is_ok_and(|result| {
+        let verdict = || serde_json::from_str::<Verdict>(result.get());
+        !call.is_rescue() || verdict().is_ok_and(|verdict| verdict.package_msg == "success")
+    })
+}
+
+fn refusal_for_fee(error: &RpcError) -> Option<Refusal> {
+    data_of::<Refusal>(error).filter(|refusal| refusal.shortfall_sat.is_some())
+}
+
+fn data_of<T: serde::de::DeserializeOwned>(error: &RpcError) -> Option<T> {
+    serde_json::from_str(error.data.as_ref()?.get()).ok()
+}
+
+fn word_of(outcome: &Outcome) -> Value {
+    match outcome {
+        Ok(result) => json!({"result": result}),
+        Err(error) => json!({"error": error}),
+    }
+}

@@ -1,0 +1,153 @@
+//! The gateway in front of a group. The members share one log, so it only has to find their leader.
+//!
+//! It keeps one number, the highest index that it knows to be committed, and nothing on disk.
+//!
+//! - `monitor` keeps asking each of the `members` where it stands. The `view` says what follows: who
+//!   leads, which tip answers come from, and whose events count.
+//! - `changes` gives submissions and abandonments to the leader. If that takes long, it parks the
+//!   submissions at every member. The `ledger` says what each call has come to.
+//! - `reads` asks the leader, or for the chain any member on the tip.
+//! - `events` merges the members' streams, and `report` serves health and metrics.
+
+mod changes;
+mod events;
+mod ledger;
+mod members;
+mod monitor;
+mod reads;
+mod report;
+mod view;
+
+use std::io;
+use std::sync::Arc;
+
+use axum::extract::{Query, State};
+use axum::http::HeaderMap;
+use axum::response::Response;
+use axum::routing::get;
+use ferro_rpc::events::Filter;
+use ferro_rpc::server;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+
+use crate::Config;
+use crate::call::{Call, Outcome};
+use crate::events::Events;
+use crate::front::{Carrier, Front};
+use members::Group;
+use view::View;
+
+/// Neighbouring changes in a client's batch go to the leader together, and share a sync there.
+const CHANGES_AT_ONCE: usize = 256;
+/// Neighbouring reads go to one member together, and share a read index.
+const READS_AT_ONCE: usize = 64;
+
+struct Router {
+    group: Arc<Group>,
+    events: Events,
+    front: Arc<Front>,
+}
+
+/// How a call is carried out.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Change,
+    Status,
+    /// A read of the pool or of the records, which only a leader is sure of.
+    Exact,
+    /// Any other read.
+    Plain,
+    Template,
+    BlockWait,
+    Building,
+}
+
+/// Serves clients until the gateway stops.
+pub async fn run(config: &Config, listener: TcpListener, front: Arc<Front>) -> io::Result<()> {
+    let group = Arc::new(Group::new(config, &front.budget).map_err(io::Error::other)?);
+    let router = Arc::new(Router { group: group.clone(), events: Events::default(), front });
+    let mut tasks = JoinSet::new();
+    for member in 0..group.count() {
+        tasks.spawn(monitor::run(router.clone(), member));
+        tasks.spawn(events::follow(router.clone(), member));
+    }
+    // Otherwise the first calls would take members that have yet to be asked for dead.
+    _ = timeout(group.patience, group.until(View::has_heard_all)).await;
+    tasks.spawn(events::report_gaps(router.clone()));
+
+    tracing::info!(address = %config.listen, nodes = group.count(), "started in front of a group");
+    let routes = axum::Router::new()
+        .route("/events", get(stream))
+        .route("/health", get(report::health))
+        .route("/metrics", get(report::metrics))
+        .with_state(router.clone());
+    let (budget, stopping) = (router.front.budget.clone(), router.front.stopping.clone());
+    let answer = move |(), role, request| {
+        let router = router.clone();
+        async move { router.front.answer(&*router, role, request).await }
+    };
+    server::serve(listener, config.authenticator()?, answer, routes, budget, stopping).await;
+    Ok(())
+}
+
+impl Carrier for Router {
+    type Kind = Kind;
+    /// Since when the request's changes have had no verdict, if its last ones got none.
+    type Memory = Option<Instant>;
+
+    fn kind_of(call: &Call) -> Option<(Kind, usize)> {
+        const READS: [&str; 5] = ["get", "estimate", "decode", "help", "uptime"];
+        let method = call.method.as_str();
+        let kind = match method {
+            _ if call.is_change() => Kind::Change,
+            "getpackagestatus" => Kind::Status,
+            "listpackages" | "exportancestor" => Kind::Exact,
+            "getblocktemplate" => Kind::Template,
+            "waitfornewblock" => Kind::BlockWait,
+            "submitblock" | "generatetoaddress" | "generateblock" => Kind::Building,
+            // Wallets cannot do without its prices.
+            "getmempoolinfo" => Kind::Plain,
+            _ if call.shows_pool() => Kind::Exact,
+            _ if READS.iter().any(|start| method.starts_with(start)) => Kind::Plain,
+            _ => return None,
+        };
+        Some(match kind {
+            Kind::Change => (kind, CHANGES_AT_ONCE),
+            Kind::Status | Kind::Exact | Kind::Plain if !call.may_be_large() => {
+                (kind, READS_AT_ONCE)
+            }
+            _ => (kind, 1),
+        })
+    }
+
+    async fn carry_out(
+        &self,
+        kind: Kind,
+        calls: &[Call],
+        waiting_since: &mut Option<Instant>,
+    ) -> Vec<Outcome> {
+        let group = &self.group;
+        match kind {
+            Kind::Change => {
+                let outcomes = changes::make(group, calls, waiting_since).await;
+                outcomes.iter().for_each(|outcome| self.front.count_change(outcome));
+                outcomes
+            }
+            Kind::Status => reads::statuses(group, calls).await,
+            Kind::Exact => reads::exact(group, calls).await,
+            Kind::Plain => reads::plain(group, calls).await,
+            Kind::Template => vec![reads::template(group, &calls[0]).await],
+            Kind::BlockWait => vec![reads::next_block(group, &calls[0]).await],
+            Kind::Building => vec![reads::build(group, &calls[0]).await],
+        }
+    }
+}
+
+async fn stream(
+    State(router): State<Arc<Router>>,
+    Query(filter): Query<Filter>,
+    headers: HeaderMap,
+) -> Response {
+    router.events.log.stream(&headers, filter, router.front.stopping.clone())
+}

@@ -1,0 +1,44 @@
+//! Keeps asking a member where it stands.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ferro_daemon::rpc::NodeInfo;
+use tokio::time::{sleep, timeout};
+
+use super::Router;
+
+/// How late the gateway can be to hear of a block.
+const PERIOD: Duration = Duration::from_millis(50);
+/// The same for a new leader, or when a call is waiting for news.
+const SHORT_PERIOD: Duration = Duration::from_millis(10);
+
+pub(super) async fn run(router: Arc<Router>, member: usize) {
+    let group = &router.group;
+    loop {
+        let hurry = group.hurry.notified();
+        let client = group.client(member).with_timeout(group.silence());
+        match client.call::<NodeInfo>("getgroupinfo", ()).await {
+            Ok(info) => {
+                router.front.allow_requests_of(info.max_request_bytes);
+                let was_leader = group.view(|view| view.is_leader(member));
+                group.update(member, |standing| {
+                    if standing.info.is_none() {
+                        tracing::info!(node = group.url(member), "a node is up");
+                    }
+                    standing.node_id = Some(info.node_id.clone());
+                    (standing.info, standing.error) = (Some(info), None);
+                });
+                if !was_leader && group.view(|view| view.is_leader(member)) {
+                    tracing::info!(node = group.url(member), "a node leads");
+                }
+            }
+            Err(error) => group.mark_down(member, &error),
+        }
+        sleep(SHORT_PERIOD).await;
+        let since = group.view(|view| view.leaderless_since);
+        if since.is_none_or(|since| since.elapsed() > group.silence()) {
+            _ = timeout(PERIOD - SHORT_PERIOD, hurry).await;
+        }
+    }
+}

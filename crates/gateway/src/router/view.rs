@@ -1,0 +1,266 @@
+//! What is known of all the members at one moment, and what follows from it.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use ferro_daemon::rpc::{GroupInfo, MemberRole, NodeInfo, Tip};
+use tokio::time::Instant;
+
+/// Where one member stands, from the worst to the best.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Health {
+    /// It does not answer.
+    #[default]
+    Down,
+    /// It is in no group, or not in that of most of the others. Nothing is sent to it.
+    Foreign,
+    /// It has yet to catch up with the chain.
+    Starting,
+    /// It may lack committed entries, and knows it.
+    Recovering,
+    /// It knows no leader, cannot apply entries, hears no builder or stays off the best tip.
+    Adrift,
+    /// It follows a leader, or is one.
+    InStep,
+}
+
+/// What is known of one member.
+#[derive(Clone, Debug, Default)]
+pub struct Standing {
+    pub health: Health,
+    /// Its last answer, while it answers.
+    pub info: Option<NodeInfo>,
+    /// Why it does not, once it has been asked.
+    pub error: Option<String>,
+    /// Who last answered at its address.
+    pub node_id: Option<String>,
+    /// How many times it has gone down.
+    pub outages: u64,
+    /// Whether its events are being read.
+    pub is_streaming: bool,
+    /// Since when it has been on another tip than the gateway's.
+    off_tip_since: Option<Instant>,
+    /// Whether its events have counted ever since it was on the gateway's tip.
+    was_heard_on_tip: bool,
+}
+
+/// A member that leads, and its term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leader {
+    pub member: usize,
+    term: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct View {
+    pub all: Vec<Standing>,
+    pub leader: Option<Leader>,
+    pub leaderless_since: Option<Instant>,
+    /// The leader's, or else the best. It never has less work than one that has been shown.
+    pub tip: Option<Tip>,
+    /// The highest index that is known to be committed.
+    pub committed: u64,
+    /// How often events may have been missed.
+    pub gaps: u64,
+    /// The log that `committed` counts in.
+    log_id: Option<String>,
+    /// The most work that any answer may have come from.
+    shown_work: [u8; 32],
+    /// A member that is off the tip for longer than this is not merely slow to get a block.
+    lag: Duration,
+}
+
+impl Standing {
+    pub fn group(&self) -> Option<&GroupInfo> {
+        self.info.as_ref()?.group.as_ref()
+    }
+
+    /// Whether it is a member, and answers.
+    pub fn is_up(&self) -> bool {
+        self.health > Health::Foreign
+    }
+
+    /// Its tip, if it gives reads of the chain.
+    pub fn tip(&self) -> Option<Tip> {
+        self.info.as_ref().filter(|info| self.is_up() && info.readable).map(|info| info.tip)
+    }
+
+    pub fn is_stale(&self) -> bool {
+        self.info.as_ref().is_some_and(|info| info.ready && info.may_be_stale)
+    }
+
+    /// What all the members of one group have in common.
+    fn circle(&self) -> Option<(&str, Vec<&str>)> {
+        let ids = self.group()?.members.iter().map(|member| member.id.as_str());
+        Some((&self.info.as_ref()?.network, ids.collect()))
+    }
+}
+
+impl View {
+    pub fn new(members: usize, lag: Duration) -> Self {
+        Self {
+            all: vec![Standing::default(); members],
+            leader: None,
+            leaderless_since: Some(Instant::now()),
+            tip: None,
+            committed: 0,
+            gaps: 0,
+            log_id: None,
+            shown_work: [0; 32],
+            lag,
+        }
+    }
+
+    /// Whether each member has failed to answer, or has answered and has its events read.
+    pub fn has_heard_all(&self) -> bool {
+        self.all.iter().all(|member| member.error.is_some() || member.is_streaming)
+    }
+
+    /// Whether the events of `member` count: none that is being read knows better.
+    pub fn is_heard(&self, member: usize) -> bool {
+        let streaming = self.all.iter().filter(|other| other.is_streaming);
+        let best = streaming.map(|other| other.health).max().max(Some(Health::Recovering));
+        self.all[member].is_streaming && Some(self.all[member].health) == best
+    }
+
+    pub fn is_on_tip(&self, member: usize) -> bool {
+        self.tip.is_some() && self.all[member].tip() == self.tip
+    }
+
+    /// The gateway's tip, unless no member that is up has it.
+    pub fn served_tip(&self) -> Option<Tip> {
+        self.tip.filter(|_| (0..self.all.len()).any(|member| self.is_on_tip(member)))
+    }
+
+    /// The members that are up: the leader first, and then the healthiest and furthest.
+    pub fn best_first(&self) -> Vec<usize> {
+        let mut members = Vec::from_iter((0..self.all.len()).filter(|at| self.all[*at].is_up()));
+        members.sort_by_key(|&member| {
+            let applied = self.all[member].group().map(|group| group.applied);
+            Reverse((self.is_leader(member), self.all[member].health, applied))
+        });
+        members
+    }
+
+    pub fn is_leader(&self, member: usize) -> bool {
+        self.leader.is_some_and(|leader| leader.member == member)
+    }
+
+    /// What the leader knows of the group.
+    pub fn leaders_group(&self) -> Option<&GroupInfo> {
+        self.all[self.leader?.member].group()
+    }
+
+    /// The place of the address at which the node `id` has answered.
+    pub fn place_of(&self, id: &str) -> Option<usize> {
+        self.all.iter().position(|member| member.node_id.as_deref() == Some(id))
+    }
+
+    /// Notes that a client is to see an answer from between these two tips, and returns true, unless
+    /// that has less work than `floor`, which had been shown when its call began.
+    pub fn show(&mut self, [before, after]: [Tip; 2], floor: [u8; 32]) -> bool {
+        let may_show = before.chainwork >= floor;
+        if may_show {
+            self.shown_work = self.shown_work.max(after.chainwork);
+        }
+        may_show
+    }
+
+    pub fn shown_work(&self) -> [u8; 32] {
+        self.shown_work
+    }
+
+    /// Makes a change to one standing. Returns whether anything follows that a call may be waiting for.
+    pub fn update(&mut self, member: usize, change: impl FnOnce(&mut Standing)) -> bool {
+        let (before, was_heard) = (self.outline(), self.heard());
+        change(&mut self.all[member]);
+        let now = Instant::now();
+        self.judge_health(now);
+        self.choose_leader(now);
+        let has_moved = self.choose_tip(now);
+        self.count_gaps(&was_heard, has_moved);
+        self.outline() != before
+    }
+
+    fn outline(&self) -> impl PartialEq + use<> {
+        let outline = |member: &Standing| {
+            let tip = member.info.as_ref().map(|info| info.tip);
+            (member.health, tip, member.is_streaming, member.error.is_some())
+        };
+        (self.leader, self.tip, self.gaps, Vec::from_iter(self.all.iter().map(outline)))
+    }
+
+    fn heard(&self) -> Vec<bool> {
+        (0..self.all.len()).map(|member| self.is_heard(member)).collect()
+    }
+
+    fn judge_health(&mut self, now: Instant) {
+        let circles = Vec::from_iter(self.all.iter().map(Standing::circle));
+        let is_ours = Vec::from_iter(circles.iter().map(|circle| {
+            let votes = circles.iter().filter(|other| *other == circle).count();
+            circle.is_some() && 2 * votes > circles.iter().flatten().count()
+        }));
+        for (member, is_ours) in self.all.iter_mut().zip(is_ours) {
+            let lags = member.off_tip_since.is_some_and(|since| now > since + self.lag);
+            member.health = match (&member.info, member.group().filter(|_| is_ours)) {
+                (None, _) => Health::Down,
+                (_, None) => Health::Foreign,
+                (Some(info), _) if !info.ready => Health::Starting,
+                (Some(info), Some(group)) => match group.role {
+                    MemberRole::Recovering | MemberRole::CatchingUp => Health::Recovering,
+                    _ if group.leader.is_none() || group.trouble.is_some() => Health::Adrift,
+                    _ if info.may_be_stale || lags => Health::Adrift,
+                    _ => Health::InStep,
+                },
+            };
+        }
+    }
+
+    /// One that has been deposed may not know it yet, but its successor has a higher term.
+    fn choose_leader(&mut self, now: Instant) {
+        let up = self.all.iter().enumerate().filter(|(_, member)| member.is_up());
+        let groups = Vec::from_iter(up.filter_map(|(at, member)| Some((at, member.group()?))));
+        let leading = groups.iter().filter(|(_, group)| group.role == MemberRole::Leader);
+        let best = leading.max_by_key(|(at, group)| (group.term, self.is_leader(*at)));
+        // Members that have all been emptied begin another log.
+        if let Some((_, group)) = best.filter(|(_, group)| group.id != self.log_id) {
+            (self.log_id, self.committed) = (group.id.clone(), 0);
+        }
+        let alike =
+            groups.iter().filter(|(_, group)| self.log_id.is_none() || group.id == self.log_id);
+        self.committed = alike.map(|(_, group)| group.committed).fold(self.committed, u64::max);
+        self.leader = best.map(|&(member, group)| Leader { member, term: group.term });
+        self.leaderless_since = self.leader.is_none().then(|| self.leaderless_since.unwrap_or(now));
+    }
+
+    /// Returns whether the tip has moved.
+    fn choose_tip(&mut self, now: Instant) -> bool {
+        let tips = self.all.iter().enumerate().filter_map(|(at, member)| Some((at, member.tip()?)));
+        let best = tips
+            .filter(|(_, tip)| tip.chainwork >= self.shown_work)
+            .max_by_key(|&(at, tip)| (self.is_leader(at), tip.chainwork, Some(tip) == self.tip));
+        let tip = best.map(|(_, tip)| tip).or(self.tip);
+        for member in &mut self.all {
+            // One that is ahead of the leader has only been quicker.
+            let lags =
+                |own: Tip| tip.is_some_and(|tip| own != tip && own.chainwork <= tip.chainwork);
+            let since = member.off_tip_since.unwrap_or(now);
+            member.off_tip_since = member.tip().is_some_and(lags).then_some(since);
+        }
+        std::mem::replace(&mut self.tip, tip) != tip
+    }
+
+    /// Nothing is missed while some member is heard throughout. But one that was never heard on the old
+    /// tip has nothing of it to undo, and so takes back nothing that was told.
+    fn count_gaps(&mut self, was_heard: &[bool], has_moved: bool) {
+        let (is_heard, members) = (self.heard(), 0..self.all.len());
+        let goes_on = members.clone().any(|at| was_heard[at] && is_heard[at]);
+        let tells = |at: usize| is_heard[at] && self.all[at].was_heard_on_tip && self.is_on_tip(at);
+        let has_jumped = has_moved && !members.clone().any(tells);
+        self.gaps += u64::from(has_jumped || !goes_on && was_heard != is_heard);
+        for at in members {
+            let was_there = self.is_on_tip(at) || self.all[at].was_heard_on_tip && !has_moved;
+            self.all[at].was_heard_on_tip = was_there && is_heard[at];
+        }
+    }
+}
