@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use clap::builder::{PossibleValue, StringValueParser, TypedValueParser};
 use ferro_daemon::config::text_reader;
 use ferro_daemon::rpc::{method_names, parameters};
@@ -150,6 +150,9 @@ fn value(word: &str, parameter: Option<(&str, bool)>) -> anyhow::Result<Box<RawV
     let text = if is_text && word.starts_with('@') { unwrapped(text) } else { text };
     Ok(match serde_json::from_str(&text) {
         Ok(json) if !is_text => json,
+        Err(error) if parameter.is_some() && !is_text && word.starts_with('@') => {
+            bail!("{word} is not JSON: {error}")
+        }
         _ => to_raw_value(&text)?,
     })
 }
@@ -196,6 +199,17 @@ mod tests {
             params("gettxout", &words).unwrap().get(),
             r#"{"args":["12e3",0],"include_mempool":false}"#
         );
+    }
+
+    #[test]
+    fn a_file_may_wrap_its_hex_and_is_told_where_its_json_is_wrong() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let words = [format!("@{}", file.path().display())];
+        std::fs::write(&file, "\u{feff}02ab\r\ncd\r\n").unwrap();
+        assert_eq!(params("sendrawtransaction", &words).unwrap().get(), r#"{"args":["02abcd"]}"#);
+        std::fs::write(&file, "[\"02ab\",\n]").unwrap();
+        let error = params("submitpackage", &words).unwrap_err().to_string();
+        assert!(error.ends_with("is not JSON: trailing comma at line 2 column 1"), "{error}");
     }
 
     #[test]
