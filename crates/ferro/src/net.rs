@@ -21,6 +21,9 @@ pub enum Args {
         /// Where the keys, settings, logs and data go. A network that is there already continues
         #[arg(long)]
         dir: PathBuf,
+        /// Also start an Electrum server in front of the group or the last node, and write DIR/electrum.json
+        #[arg(long)]
+        electrum: bool,
         #[command(flatten)]
         options: Options,
     },
@@ -65,7 +68,7 @@ pub enum Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     match args {
-        Args::Up { dir, options } => keep(|| up(&dir, &options))?,
+        Args::Up { dir, electrum, options } => keep(|| up(&dir, &Options { electrum, ..options }))?,
         Args::Plan { hosts, plan, options, layout } => {
             let list = read_text(&hosts).with_context(|| hosts.display().to_string())?;
             let planned = Plan::new(&list, &options, &layout)?;
@@ -93,6 +96,9 @@ fn up(dir: &Path, options: &Options) -> anyhow::Result<LocalNetwork> {
     let network = LocalNetwork::start(&current_exe()?, dir, options)?;
     for node in network.nodes() {
         println!("{:<12} {:<24} pid {}", node.name, node.rpc, node.pid);
+    }
+    if let Some(address) = network.electrum_address() {
+        println!("{:<12} tcp://{address}", "electrum");
     }
     println!("The network is up, and listed in {}/nodes.json. Ctrl-C stops it.", dir.display());
     Ok(network)

@@ -5,6 +5,7 @@
 
 pub mod cores;
 mod directory;
+mod electrum;
 mod gateway;
 mod hosts;
 mod keeper;
@@ -15,6 +16,7 @@ mod ports;
 mod process;
 mod readiness;
 mod scratch;
+mod service;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -61,6 +63,11 @@ impl NodeEntry {
             _ => NetworkError::File { path: path.clone(), error },
         })?;
         serde_json::from_slice(&listing).map_err(io::Error::from).map_err(at(&path))
+    }
+
+    /// Its password, as a value in a TOML file.
+    fn quoted_auth(&self) -> toml::Value {
+        self.auth.as_str().into()
     }
 
     /// A client for its JSON-RPC.

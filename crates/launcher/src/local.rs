@@ -1,7 +1,7 @@
 //! The nodes of a network that run on this machine.
 
 use std::fs::{self, File};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -11,6 +11,7 @@ use ferro_relay::peers::MAX_OUTBOUND;
 use rustix::process::{Pid, setpriority_process};
 
 use super::directory::{BOOTSTRAP_NODES, Lock};
+use super::electrum::Electrum;
 use super::keeper::Keeper;
 use super::ports::{self, Claim};
 use super::{Directory, NetworkError, NodeEntry, Options, Placement, Plan, Signal, at, readiness};
@@ -22,7 +23,8 @@ const RELAY_NICENESS: i32 = 10;
 /// Running nodes, one process each. Dropping it stops them. Its methods block.
 #[derive(Debug)]
 pub struct LocalNetwork {
-    /// Declared first, so that the nodes are gone before their ports and directory are let go.
+    electrum: Option<Electrum>,
+    /// Declared early, so that the nodes are gone before their ports and directory are let go.
     keeper: Keeper,
     directory: Directory,
     nodes: Vec<NodeEntry>,
@@ -67,6 +69,10 @@ impl LocalNetwork {
                 false => outbound,
             }
         })?;
+        if options.electrum {
+            let fronted = &network.nodes[names.len() - options.group.unwrap_or(1)..];
+            network.electrum = Some(Electrum::start(program, network.directory.path(), fronted)?);
+        }
         network.directory.write_listing(&network.nodes)?;
         Ok(network)
     }
@@ -128,6 +134,11 @@ impl LocalNetwork {
         &self.nodes
     }
 
+    /// Where its Electrum server takes wallets, if it has one.
+    pub fn electrum_address(&self) -> Option<SocketAddr> {
+        self.electrum.as_ref().map(Electrum::address)
+    }
+
     /// The network's files.
     pub fn directory(&self) -> &Directory {
         &self.directory
@@ -165,6 +176,7 @@ impl LocalNetwork {
         // A launcher that was killed leaves its listing behind.
         drop(fs::remove_file(directory.listing_path()));
         Ok(Self {
+            electrum: None,
             keeper: Keeper::start()?,
             directory,
             nodes: Vec::new(),

@@ -54,6 +54,9 @@ pub struct Options {
     /// A further setting for every node, such as `peers.max_inbound=20`; may be repeated
     #[arg(long = "set", value_name = "NAME=VALUE")]
     pub overrides: Vec<Override>,
+    /// Whether an Electrum server runs in front of the group, or else of the last node.
+    #[arg(skip)]
+    pub electrum: bool,
     /// Further settings for single nodes, by their places in the list.
     #[arg(skip)]
     pub exceptions: Vec<(usize, Override)>,
@@ -120,6 +123,7 @@ impl Default for Options {
             latency: network.latency,
             courier: true,
             overrides: Vec::new(),
+            electrum: false,
             exceptions: Vec::new(),
         }
     }

@@ -1,5 +1,7 @@
 //! `ferro net up` and `ferro node` as processes: how they start, refuse and end.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::process::{Command, Stdio};
 use std::{fs, thread};
 
@@ -61,6 +63,24 @@ fn the_members_of_a_group_keep_links_to_each_other() {
     let up = [FERRO, "net", "up", "--dir", "unused"].map(String::from);
     assert!(complaint(&up, "--group 4").contains("3 or 5"));
     assert!(complaint(&up, "--nodes 3 --group 3").contains("takes relays"));
+}
+
+#[test]
+fn a_network_can_have_an_electrum_server_in_front_of_its_last_node_or_its_group() {
+    for flags in ["--nodes 2 --electrum", "--nodes 4 --group 3 --electrum"] {
+        let (network, tx) = (Network::start(flags), payment(0, 1_000));
+        let listing = fs::read(network.dir().join("electrum.json")).unwrap();
+        let listing: serde_json::Value = serde_json::from_slice(&listing).unwrap();
+        let mut wallet = TcpStream::connect(listing["address"].as_str().unwrap()).unwrap();
+        let mut replies = BufReader::new(wallet.try_clone().unwrap()).lines();
+        let method = "blockchain.transaction.broadcast";
+        until("the broadcast", || {
+            writeln!(wallet, "{}", json!({"id": 0, "method": method, "params": hexes([&tx])}))
+                .unwrap();
+            replies.next().unwrap().unwrap().contains(&tx.txid().to_string())
+        });
+        until("the builder to hold it", || network[0].holds([&tx]));
+    }
 }
 
 /// Kills the node, and zeroes one of its blocks.
