@@ -127,7 +127,7 @@ pub enum Outcome {
     Silence,
     /// A status, with its stamp.
     Found(u64),
-    /// A status that says that it may be stale, since too few nodes answered.
+    /// A status that says that it may be stale, since too few nodes answered, or that is of the parent alone.
     Unsure,
     /// Error -5.
     NotFound,

@@ -109,7 +109,8 @@ impl Channel {
             let children = children.unwrap_or(txids).iter().filter_map(child).collect();
             Held { children, stamp, state }
         });
-        Some(held.collect())
+        // What a bump leaves of a record is the parent alone, which the model does not follow.
+        Some(held.filter(|held| !held.children.is_empty()).collect())
     }
 
     fn tx(&self, Child { coin, fee_sat, shape }: Child) -> Tx {
@@ -132,6 +133,7 @@ fn outcome(request: &Request, reply: Result<Value, CallError>) -> Outcome {
     let known = match &reply {
         Ok(result) => match request {
             Request::Status(_) if result["may_be_stale"] == true => Some(Outcome::Unsure),
+            Request::Status(None) if result["txids"][1].is_null() => Some(Outcome::Unsure),
             Request::Status(_) => result["stamp"].as_u64().map(Outcome::Found),
             Request::Abandon(_) => result.is_null().then_some(Outcome::Done),
             Request::Submit(_) if result["package_msg"] == "success" => Some(Outcome::Done),
