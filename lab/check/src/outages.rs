@@ -11,6 +11,11 @@ use std::ops::Range;
 use crate::History;
 use crate::event::{Event, Fault};
 
+/// How long the builders have to answer a node, when no fault is in the way.
+const ROUND_TRIP_US: u64 = 2_000_000;
+/// How long links have to come back after a fault.
+const RELINK_US: u64 = 5_000_000;
+
 /// The faults of a history, and when each node was seen to be down.
 pub(crate) struct Outages<'a> {
     history: &'a History,
@@ -145,6 +150,28 @@ impl<'a> Outages<'a> {
                 && it.from_us <= until_us
                 && from_us <= it.until_us
         })
+    }
+
+    /// By when `node` must have heard every builder, if it began to ask at `from_us`.
+    pub fn heard_builders_us(&self, node: usize, from_us: u64) -> u64 {
+        let is_involved = |other: &usize| *other == node || *other < self.history.builders;
+        let mut faults: Vec<_> = self
+            .faults
+            .iter()
+            .filter(|fault| {
+                fault.nodes.is_empty()
+                    || !fault.side.is_empty()
+                    || fault.nodes.iter().any(is_involved)
+            })
+            .collect();
+        faults.sort_by_key(|fault| fault.from_us);
+        faults.into_iter().fold(
+            from_us.saturating_add(ROUND_TRIP_US),
+            |heard_us, fault| match fault.from_us < heard_us {
+                true => heard_us.max(fault.until_us.saturating_add(RELINK_US + ROUND_TRIP_US)),
+                false => heard_us,
+            },
+        )
     }
 
     /// The first moment, from `at_us` on, at which a node was down.

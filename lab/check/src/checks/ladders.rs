@@ -9,28 +9,25 @@ use super::origins::{Origin, origins};
 use crate::chain::Branch;
 use crate::event::{Block, Event, Ladder, Notice};
 use crate::line::Line;
+use crate::outages::Outages;
 use crate::{Check, History, Report};
+
+/// A ladder keeps the base of its rung and of the one before. After two climbs, a third block that
+/// was made before the builders could answer again may be free.
+const BASES: usize = 2;
 
 pub(super) struct Ladders<'a> {
     history: &'a History,
+    outages: &'a Outages<'a>,
     /// No pool was seen full and no block was half full, so any rung would have made the next block.
     is_roomy: bool,
     origins: HashMap<&'a BlockHash, Origin>,
     /// When a node's events first told that it showed a transaction, as `saved` or as `climbed`.
-    shown: HashMap<(usize, Txid), Shown>,
+    shown_us: HashMap<(usize, Txid), u64>,
     /// When each node was seen at which height.
     heights: HashMap<usize, Vec<(u64, u32)>>,
     /// The last moment before each of a node's restarts.
     restarts: Vec<(usize, u64)>,
-}
-
-#[derive(Clone, Copy)]
-struct Shown {
-    at_us: u64,
-    /// A block that the event named, and that was therefore made before it.
-    ahead_of: Option<BlockHash>,
-    /// Whether the event was `saved`, so that the node had shown no rung before.
-    is_first: bool,
 }
 
 /// A status of a ladder that the chain has yet to decide.
@@ -41,13 +38,13 @@ struct Look<'a> {
 }
 
 impl<'a> Ladders<'a> {
-    pub fn new(history: &'a History) -> Self {
+    pub fn new(history: &'a History, outages: &'a Outages<'a>) -> Self {
         let is_spare = |txids: &[Txid]| {
             history.block_vbytes.is_some_and(|limit| history.ledger.total_vbytes(txids) < limit / 2)
         };
         let is_roomy = history.chain.blocks().iter().all(|(block, _)| is_spare(&block.txids))
             && !history.pools_filled();
-        let (mut shown, mut heights) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
+        let (mut shown_us, mut heights) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
         let mut restarts = Vec::new();
         for (event, _) in &history.observations {
             if let Event::Returned { sighting, absent_us } = event {
@@ -58,14 +55,13 @@ impl<'a> Ladders<'a> {
                 let height = history.chain.height(&it.hash);
                 heights.entry(it.node).or_default().extend(height.map(|height| (it.at_us, height)));
             }
-            if let Event::Heard { at_us, node, event, ref txids, ahead_of } = *event
+            if let Event::Heard { at_us, node, event, ref txids, .. } = *event
                 && matches!(event, Notice::Saved | Notice::Climbed)
             {
-                let first = Shown { at_us, ahead_of, is_first: event == Notice::Saved };
-                txids.iter().for_each(|txid| _ = shown.entry((node, *txid)).or_insert(first));
+                txids.iter().for_each(|txid| _ = shown_us.entry((node, *txid)).or_insert(at_us));
             }
         }
-        Self { history, is_roomy, origins: origins(history), shown, heights, restarts }
+        Self { history, outages, is_roomy, origins: origins(history), shown_us, heights, restarts }
     }
 
     pub fn judge(&self, ladder: &Ladder, lookups: &[Lookup<'_>], line: &Line, report: &mut Report) {
@@ -175,43 +171,32 @@ impl<'a> Ladders<'a> {
         }
     }
 
-    /// The least rung at the tip of `branch`, given a look at one of its ancestors. Each block since
-    /// costs a rung, counted from that look's. But a block that is proved to be older than that rung
-    /// cannot have passed it over, and counts from the rung told before the block. One that is older
-    /// than the ladder costs nothing. It is proof if some node had shown the block before this one told
-    /// of the rung, if this one named it as it did, or if the block's date is earlier.
+    /// The least rung at the tip of `branch`, given a look at one of its ancestors. A rung's base is
+    /// what the builders say once it is shown, so a block costs a rung only if it was made after
+    /// they had time to answer. An older one counts from the rung before.
     fn rung_due(
         &self,
         Ladder { node, rungs, .. }: &Ladder,
         then: &Look<'_>,
         branch: &Branch,
     ) -> usize {
-        let shown = |rung: usize| self.shown.get(&(*node, rungs[rung]));
-        let told = || (0..=then.rung).filter_map(|rung| Some((rung, shown(rung)?)));
-        let passed_over = |made_us: u64| {
-            if shown(then.rung).is_none_or(|it| it.at_us <= made_us) {
-                return Some(then.rung);
-            }
-            let before = told().rfind(|(_, it)| it.at_us <= made_us);
-            // The first `saved` that was heard may be a repeat's, so it cannot outweigh the look.
-            let was_there = |it: &Shown| !it.is_first || then.lookup.answered_us <= made_us;
-            before.or(told().next().filter(|(_, it)| was_there(it))).map(|(rung, _)| rung)
-        };
         let dated_us = |height| self.history.chain.block(branch.hash_at(height)?)?.dated_us;
         let seen_us = |height| Some(self.origins.get(branch.hash_at(height)?)?.at_us);
-        let named_us = |height| {
-            let naming = told().filter(move |(_, it)| {
-                let named = it.ahead_of.and_then(|hash| self.history.chain.branch(&hash));
-                named.is_some_and(|named| named.hash_at(height) == branch.hash_at(height))
-            });
-            naming.map(|(_, it)| it.at_us.saturating_sub(1))
-        };
-        let due = (then.height + 1..=branch.height()).fold(0, |due: usize, height| {
+        let made_us = |height| {
             // A block is older than any on top of it.
-            let made_us = (height..=branch.height()).filter_map(seen_us).chain(named_us(height));
-            let made_us = made_us.chain(dated_us(height)).min().unwrap_or(u64::MAX);
-            passed_over(made_us).map_or(due, |rung| due.max(rung) + 1)
-        });
-        due.min(rungs.len() - 1)
+            let seen_us = (height..=branch.height()).filter_map(seen_us);
+            seen_us.chain(dated_us(height)).min().unwrap_or(u64::MAX)
+        };
+        let due_from = |rung: usize| {
+            let told_us = self.shown_us.get(&(*node, rungs[rung])).copied();
+            let seen_us = (rung == then.rung).then_some(then.lookup.answered_us);
+            let based_us =
+                self.outages.heard_builders_us(*node, told_us.into_iter().chain(seen_us).min()?);
+            let blocks =
+                (then.height + 1..=branch.height()).filter(|height| made_us(*height) >= based_us);
+            Some(rung + blocks.count().min(BASES))
+        };
+        let due = (then.rung.saturating_sub(1)..=then.rung).filter_map(due_from).max();
+        due.unwrap_or(0).min(rungs.len() - 1)
     }
 }

@@ -41,8 +41,8 @@ pub fn judge(history: &History, rules: Rules) -> Report {
     answers::judge(history, &outages, rules, &mut report);
     calls::judge(history, &outages, &mut report);
     contents::judge(history, &mut report);
-    saved::judge(history, rules.record_blocks, &mut report);
-    wallets::judge(history, &mut report);
+    saved::judge(history, &outages, rules.record_blocks, &mut report);
+    wallets::judge(history, &outages, &mut report);
     nodes::judge(history, &mut report);
     tips::judge(history, &mut report);
     if rules.timed {

@@ -6,12 +6,17 @@ use bitcoin::Txid;
 
 use super::endings::{Endings, RAW_RECORD_BLOCKS};
 use super::offers::Offers;
+use super::origins::origins;
 use crate::chain::Branch;
 use crate::event::{Event, State, Status};
 use crate::history::{Answer, Package};
 use crate::line::Line;
+use crate::outages::Outages;
 use crate::reply::Verdict;
 use crate::{Check, History, Report};
+
+/// How long a builder may take to tell of a new tip.
+const HEARTBEAT_US: u64 = 3_000_000;
 
 /// One question about a record, which a node answered at one tip between two times.
 struct Lookup<'a> {
@@ -23,9 +28,15 @@ struct Lookup<'a> {
     line: &'a Line,
 }
 
-pub(super) fn judge(history: &History, record_blocks: u32, report: &mut Report) {
+pub(super) fn judge(
+    history: &History,
+    outages: &Outages<'_>,
+    record_blocks: u32,
+    report: &mut Report,
+) {
     let endings = Endings::new(history, record_blocks);
     let offers = Offers { history, endings: &endings };
+    let origins = origins(history);
     let mut displaced: HashSet<Txid> = HashSet::new();
     for (event, line) in &history.observations {
         let Event::Statuses { asked_us, took_us, node, tip, statuses } = event else { continue };
@@ -42,7 +53,15 @@ pub(super) fn judge(history: &History, record_blocks: u32, report: &mut Report) 
                 displaced.extend((status.state == State::Waiting).then_some(*txid));
                 report.judge(Check::Records, None, []);
                 report.judge(Check::Statuses, untrue_status(history, branch, txid, status), [line]);
-                judge_expiry(history, &endings, branch, status, line, report);
+                let is_agreed = |height| {
+                    let seen = (height..=branch.height())
+                        .find_map(|height| origins.get(branch.hash_at(height)?));
+                    outages.heard_builders_us(
+                        *node,
+                        seen.map_or(0, |origin| origin.at_us) + HEARTBEAT_US,
+                    ) < *asked_us
+                };
+                judge_expiry(history, &endings, branch, status, is_agreed, line, report);
             } else {
                 let (node, asked_us) = (*node, *asked_us);
                 let answered_us = asked_us.saturating_add(*took_us);
@@ -104,19 +123,23 @@ fn judge_supersession(
     report.fail(Check::Supersessions, cause, problem, [&later.line, line]);
 }
 
-/// A record may end once what decided it is deep enough, and must end with the next block.
+/// A record may end once what decided it is deep enough, and must end with the next block, once its
+/// node has heard the builders on that. `is_agreed` says whether it must have, for a height.
 fn judge_expiry(
     history: &History,
     endings: &Endings<'_>,
     at: &Branch,
     status: &Status,
+    is_agreed: impl Fn(u32) -> bool,
     line: &Line,
     report: &mut Report,
 ) {
     if !status.state.is_open() {
         let depth = at.settled_depth(&history.ledger, &status.txids);
         let problem = || format!("{:?} was decided {depth} blocks ago, and is saved", status.txids);
-        let is_overdue = depth > endings.longest_life(status);
+        let is_overdue = depth
+            .checked_sub(endings.longest_life(status) + 1)
+            .is_some_and(|beyond| is_agreed(at.height() - beyond));
         report.judge(Check::Expiries, is_overdue.then(problem), [line]);
     }
 }

@@ -9,14 +9,15 @@ use super::ladders::Ladders;
 use super::lookup::Lookup;
 use crate::event::{Abandonment, Event, Notice, Receipts, State};
 use crate::line::Line;
+use crate::outages::Outages;
 use crate::{Check, History, Report};
 
 /// Keyed by a node, and a txid that names a package there.
 type ByPackage<T> = HashMap<(usize, Txid), Vec<T>>;
 
-pub(super) fn judge(history: &History, report: &mut Report) {
+pub(super) fn judge(history: &History, outages: &Outages<'_>, report: &mut Report) {
     let lookups = lookups(history);
-    let ladders = Ladders::new(history);
+    let ladders = Ladders::new(history, outages);
     let of = |node, txid| lookups.get(&(node, txid)).map_or(&[][..], Vec::as_slice);
     for (event, line) in &history.observations {
         match event {

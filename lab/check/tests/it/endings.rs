@@ -64,6 +64,20 @@ fn a_record_must_end_with_the_next_block() {
 }
 
 #[test]
+fn a_record_outlives_its_blocks_only_until_the_builders_can_have_been_heard() {
+    for (seen_s, broken) in [(19, &[][..]), (10, &[Check::Expiries])] {
+        expect(broken, |story| {
+            let status =
+                json!({"state": "confirmed", "txids": [story.victim], "confirmations": 25});
+            look_at_depth(story, 25, story.victim, status);
+            story.add("", tip(seen_s * SECOND, 2, number(26)));
+            story.remove("reorganization");
+            story.remove("return");
+        });
+    }
+}
+
+#[test]
 fn a_record_that_its_own_node_saw_buried_stays_ended_after_a_deeper_reorganization() {
     for (depth, node, at_s, broken) in
         [(144, 1, 10, &[][..]), (143, 1, 10, LOST), (144, 2, 10, LOST), (144, 1, 25, LOST)]

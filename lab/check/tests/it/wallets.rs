@@ -151,34 +151,26 @@ fn a_block_costs_a_rung_from_the_one_that_was_shown_before_it_was_made() {
         it.add("second rung", heard(5, "climbed", &[middle]));
         block_seen_s.into_iter().for_each(|at_s| it.add("", tip(at_s * SECOND, 2, 101)));
     };
-    expect(&[], |it| climb(it, Some(4)));
-    expect(&[Check::Climbs], |it| climb(it, Some(5)));
+    // The builders have two seconds to give a rung its base.
+    expect(&[], |it| climb(it, Some(6)));
+    expect(&[Check::Climbs], |it| climb(it, Some(7)));
     expect(&[Check::Climbs], |it| climb(it, None));
-    // A node that names the block as it climbs has proved as much. To name another proves nothing.
-    for (named, broken) in [(101, &[][..]), (1, &[Check::Climbs]), (99, &[Check::Climbs])] {
+    // Without its event, a rung counts as shown from the look that found it.
+    for (block_seen_s, broken) in [(7, &[][..]), (8, &[Check::Climbs])] {
         expect(broken, |it| {
-            climb(it, None);
-            let mut event = heard(5, "climbed", &[middle]);
-            event["heard"]["ahead_of"] = json!(hash(named));
-            it.set("second rung", "", event);
+            climb(it, Some(block_seen_s));
+            it.remove("second rung");
         });
     }
-    // Without the events, nothing shows that the block was made first.
-    for event in ["first rung", "second rung"] {
-        expect(&[Check::Climbs], |it| {
-            climb(it, Some(4));
-            it.remove(event);
-        });
-    }
-    // Two such blocks still cost two rungs.
+    // Two older blocks still cost two rungs.
     expect(&[Check::Climbs], |it| {
         climb(it, Some(3));
         it.add("", block(102, 101, 2, &[]));
         it.add("", tip(4 * SECOND, 2, 102));
         it.set("due", "/statuses/tip", json!(hash(102)));
     });
-    // A block that is older than the ladder itself costs nothing, and a newer one its first rung.
-    for (block_seen_s, broken) in [(0, &[][..]), (2, &[Check::Climbs])] {
+    // A block that is older than the ladder's first base costs nothing, and a newer one its first rung.
+    for (block_seen_s, broken) in [(2, &[][..]), (3, &[Check::Climbs])] {
         expect(broken, |it| {
             climb(it, Some(block_seen_s));
             it.remove("second rung");
@@ -187,9 +179,9 @@ fn a_block_costs_a_rung_from_the_one_that_was_shown_before_it_was_made() {
     }
     // A repeat's `saved` does not excuse a block that came after the ladder was seen.
     expect(&[Check::Climbs], |it| {
-        climb(it, Some(7));
+        climb(it, Some(8));
         it.remove("second rung");
-        it.set("first rung", "", heard(8, "saved", &[low]));
+        it.set("first rung", "", heard(9, "saved", &[low]));
         ["early", "due"].into_iter().for_each(|look| it.set(look, STATUS, on_rung(0)));
     });
 }
@@ -229,11 +221,11 @@ fn a_timestamp_dates_a_block_on_the_clock_of_its_own_file() {
         let report = judge_files(&[story.text(), notes]);
         Vec::from_iter(report.failures().filter(|it| it.starts_with("climbs")).map(str::to_owned))
     };
-    assert!(failures(100, 4_500, 0).is_empty());
-    assert_eq!(failures(100, 5_500, 6), ["climbs"], "a relay that is out of touch has no excuse");
-    assert_eq!(failures(100, 5_500, 2), ["climbs"]);
-    assert_eq!(failures(100, 6_500, 6), ["climbs"]);
-    assert_eq!(failures(102, 4_500, 0), ["climbs"]);
+    assert!(failures(100, 6_500, 0).is_empty());
+    assert_eq!(failures(100, 7_500, 0), ["climbs"]);
+    assert_eq!(failures(102, 5_500, 0), ["climbs"]);
+    assert!(failures(100, 12_500, 6).is_empty(), "a relay that is out of touch gets no base");
+    assert_eq!(failures(100, 13_500, 6), ["climbs"]);
 }
 
 #[test]
