@@ -60,6 +60,9 @@ staged, and a refill that is cut short leaves a state that either the log or ano
 We first offered a snapshot only once the leader had committed in its own term. The simulation found the deadlock within three seeds: that commit can
 need the very follower that waits for the snapshot.
 
+A member whose records are damaged, and whose log is not, at first threw its log away so that Raft would send a snapshot. That made a second bad disk
+out of a good log. It now keeps the log, votes and acknowledges as ever, and says in its greeting that it needs a snapshot.
+
 ## The rest
 
 | Choice | Why |
@@ -79,8 +82,8 @@ It checks that a term has one leader, that an index has one entry, that no confi
 
 | Planted | First seed that fails |
 |---|--:|
-| No recovery | 14 |
+| No recovery | 3 |
 | One answer suffices | 2 |
-| The old term is kept | 978 |
-| No floor | 17 |
-| Old acknowledgements still count | 34 |
+| The old term is kept | 768 |
+| No floor | 29 |
+| Old acknowledgements still count | 281 |

@@ -14,6 +14,13 @@ pub(crate) struct Position {
     pub index: u64,
 }
 
+impl Position {
+    pub fn of(snapshot: &Snapshot) -> Self {
+        let metadata = snapshot.get_metadata();
+        Self { term: metadata.term, index: metadata.index }
+    }
+}
+
 /// All that is stored beside the entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Header {

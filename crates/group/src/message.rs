@@ -66,6 +66,8 @@ pub(crate) struct Report {
     pub applied: u64,
     /// It has recovered, and reached its floor.
     pub is_whole: bool,
+    /// Its log is no use to its state, which needs a snapshot.
+    pub lacks_state: bool,
     pub can_write: bool,
     pub merit: Merit,
     pub work: u64,
@@ -144,11 +146,16 @@ impl Message {
 
 impl Hello {
     fn write<'a>(&self, bytes: &'a mut Vec<u8>) -> &'a mut Vec<u8> {
-        let Report { term, last, applied, is_whole, can_write, merit, work } = self.report;
+        let Report { term, last, applied, is_whole, lacks_state, can_write, merit, work } =
+            self.report;
         write_group(bytes.u64(self.roster), self.group);
         bytes.u64(self.run).u64(self.epoch).u64(self.challenge).u64(self.your_run);
         write_position(bytes, self.your_last);
-        write_position(bytes.varint(term), last).varint(applied).flag(is_whole).flag(can_write);
+        write_position(bytes.varint(term), last)
+            .varint(applied)
+            .flag(is_whole)
+            .flag(lacks_state)
+            .flag(can_write);
         bytes.u8(merit as u8).varint(work)
     }
 
@@ -166,6 +173,7 @@ impl Hello {
                 last: read_position(reader)?,
                 applied: reader.varint()?,
                 is_whole: reader.flag()?,
+                lacks_state: reader.flag()?,
                 can_write: reader.flag()?,
                 merit: *Merit::ALL
                     .get(usize::from(reader.u8()?))

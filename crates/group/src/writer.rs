@@ -30,8 +30,6 @@ pub(crate) struct Writer {
     /// The highest key that the disk may have.
     highest_key: u64,
     dropped: Vec<Range<u64>>,
-    /// Keys of a log that was given up.
-    abandoned: Range<u64>,
     next: Batch,
     writing: Option<Writing>,
     /// When to try again, if the last write failed.
@@ -61,16 +59,7 @@ impl Writer {
     pub fn new(log: &Log, dropped: Vec<Range<u64>>) -> Self {
         let (term, last) = (log.header.term, log.last());
         let next = Batch::default();
-        Self {
-            term,
-            last,
-            highest_key: last.index,
-            dropped,
-            abandoned: 0..0,
-            next,
-            writing: None,
-            retry_at: None,
-        }
+        Self { term, last, highest_key: last.index, dropped, next, writing: None, retry_at: None }
     }
 
     pub fn is_failing(&self, now: Moment) -> bool {
@@ -89,16 +78,6 @@ impl Writer {
     /// The header no longer counts these entries, so their keys can be deleted at leisure.
     pub fn note_dropped(&mut self, indices: Range<u64>) {
         self.dropped.extend(Some(indices).filter(|indices| !indices.is_empty()));
-        self.note_header();
-    }
-
-    /// Empties the log. Its keys will be used again, so they all go in the next write.
-    pub fn start_over(&mut self, log: &mut Log) {
-        let first_key = self.dropped.first().map_or(log.header.base.index + 1, |keys| keys.start);
-        self.dropped.clear();
-        self.abandoned = first_key..log.last().index + 1;
-        (self.last, self.highest_key) = (Position::default(), 0);
-        log.restart_at(Position::default());
         self.note_header();
     }
 
@@ -122,8 +101,7 @@ impl Writer {
         let last = log.last();
         let entries = log.after(from - 1).map(|entry| (entry.index, Some(encode_entry(entry))));
         let deleted = self.take_dropped();
-        let undone = (last.index + 1..=self.highest_key).chain(self.abandoned.clone());
-        let gone = deleted.iter().cloned().flatten().chain(undone);
+        let gone = deleted.iter().cloned().flatten().chain(last.index + 1..=self.highest_key);
         let mut changes = vec![(HEADER_KEY, Some(encode_header(&log.header)))];
         changes.extend(gone.map(|key| (key, None)).chain(entries));
         self.highest_key = self.highest_key.max(last.index);
@@ -137,7 +115,7 @@ impl Writer {
         let Writing { batch, term, last, deleted, .. } = self.writing.take()?;
         if is_synced {
             (self.term, self.last, self.highest_key) = (term, last, last.index);
-            (self.abandoned, self.retry_at) = (0..0, None);
+            self.retry_at = None;
             return Some(batch);
         }
         // Its messages are dropped. By the time of the next try they would be stale.

@@ -86,6 +86,7 @@ impl Member {
         if let Some(refill) = self.incoming.as_mut().filter(|refill| !refill.is_applied) {
             if refill.poll_end() {
                 self.state.applied = refill.upto.index;
+                self.sessions.greet(refill.from);
                 return Some(Event::Refilled(refill.upto.index));
             }
             let piece = refill.poll_piece()?;
@@ -103,12 +104,16 @@ impl Member {
         Some(Event::Apply(index, data))
     }
 
-    pub(super) fn begin_refill(&mut self, to: NodeId, message: &RaftMessage) {
-        let metadata = message.get_snapshot().get_metadata();
-        tracing::info!(member = %to, index = metadata.index, "sending a snapshot");
-        let upto = Position { term: metadata.term, index: metadata.index };
+    pub(super) fn begin_refill(&mut self, to: NodeId, upto: Position) {
+        tracing::info!(member = %to, index = upto.index, "sending a snapshot");
         self.outgoing.retain(|refill| refill.to != to);
-        self.outgoing.push(Outgoing::new(to, self.random.random(), message.term, upto, self.now));
+        self.outgoing.push(Outgoing::new(
+            to,
+            self.random.random(),
+            self.raft.raft.term,
+            upto,
+            self.now,
+        ));
     }
 
     pub(super) fn handle_piece(&mut self, from: NodeId, piece: Piece) {
@@ -151,17 +156,26 @@ impl Member {
         self.end_outgoing(|refill| refill.to == id);
     }
 
-    pub(super) fn end_stalled_refills(&mut self) {
+    pub(super) fn review_refills(&mut self) {
         let now = self.now;
         let is_over =
             |refill: &mut Incoming| refill.gives_up_at <= now || refill.term < self.raft.raft.term;
         self.incoming.take_if(|refill| !refill.is_applied && is_over(refill));
-        let progress = self.raft.raft.prs();
-        let is_wanted = |id| {
-            progress.get(raft_id(id)).is_some_and(|other| other.state == ProgressState::Snapshot)
-        };
-        self.outgoing.retain(|refill| is_wanted(refill.to));
         self.end_outgoing(|refill| refill.gives_up_at <= now);
+        // Raft sees only logs, so it does not know of a member whose state alone is lost.
+        let lacking = self.sessions.heard(now).filter(|(_, report)| report.lacks_state);
+        let lacking = Vec::from_iter(lacking.map(|(id, _)| id));
+        let progress = self.raft.raft.prs();
+        self.outgoing.retain(|refill| {
+            let state = progress.get(raft_id(refill.to)).map(|other| other.state);
+            state == Some(ProgressState::Snapshot) || lacking.contains(&refill.to)
+        });
+        for id in lacking {
+            let is_under_way = self.outgoing.iter().any(|refill| refill.to == id);
+            if let Some(upto) = self.log().snapshot_at.filter(|_| !is_under_way) {
+                self.begin_refill(id, upto);
+            }
+        }
     }
 
     /// Raft then asks the member whether it has the snapshot, and begins another if not.

@@ -143,7 +143,7 @@ impl Member {
 
     fn consider_handover(&mut self) {
         // A new leader has no merit until it has applied its log.
-        let is_settling = !self.is_caught_up() && self.can_write();
+        let is_settling = !self.is_caught_up() && self.can_write() && !self.lacks_state();
         let Some(successor) = self.successor().filter(|_| !is_settling) else {
             return self.leadership.hands_over_at = None;
         };

@@ -86,17 +86,9 @@ impl Member {
         members.sort_unstable();
         let StoredLog { mut log, dropped } = stored;
         log.voters = members.iter().copied().map(raft_id).collect();
-        let mut writer = Writer::new(&log, dropped);
+        let writer = Writer::new(&log, dropped);
         let (base, last) = (log.header.base.index, log.last().index);
         log.header.commit = log.header.commit.min(last).max(base);
-        if applied < base {
-            tracing::warn!(
-                applied,
-                base,
-                "the saved packages are older than the group's log, so they will be refilled"
-            );
-            writer.start_over(&mut log);
-        }
         let config = Config {
             id: raft_id(me),
             election_tick: ELECTION_TICKS,
@@ -151,7 +143,7 @@ impl Member {
             let most_work = self.sessions.heard(now).map(|(_, report)| report.work).max();
             self.appraisal.compare(most_work.unwrap_or(0), now);
             self.tick_raft();
-            self.end_stalled_refills();
+            self.review_refills();
             self.compact();
         }
     }
@@ -219,6 +211,11 @@ impl Member {
     /// Whether it has all that it may have acknowledged in an earlier run.
     pub(crate) fn is_whole(&self) -> bool {
         self.recovery.is_enough(self.writer.last) && self.writer.last.index >= self.state.applied
+    }
+
+    /// Whether the state has been set back to before the entries that the log still has.
+    fn lacks_state(&self) -> bool {
+        self.state.applied < self.log().header.base.index
     }
 
     fn can_write(&self) -> bool {

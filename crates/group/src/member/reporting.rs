@@ -68,6 +68,7 @@ impl Member {
             last: self.writer.last.max(Position { term: 0, index: had_log.into() }),
             applied,
             is_whole: self.is_whole(),
+            lacks_state: self.lacks_state(),
             can_write: self.can_write(),
             merit: self.merit(),
             work: self.appraisal.fitness.work,

@@ -47,10 +47,10 @@ impl Member {
         let mut ready = self.raft.ready();
         let log = self.raft.mut_store();
         if !ready.snapshot().is_empty() {
-            let metadata = ready.snapshot().get_metadata();
+            let base = Position::of(ready.snapshot());
             self.writer
-                .note_dropped(log.header.base.index + 1..log.last().index.min(metadata.index) + 1);
-            log.restart_at(Position { term: metadata.term, index: metadata.index });
+                .note_dropped(log.header.base.index + 1..log.last().index.min(base.index) + 1);
+            log.restart_at(base);
         }
         if let Some(first) = ready.entries().first() {
             self.writer.note_entries(first.index);
@@ -101,7 +101,7 @@ impl Member {
     fn send_raft(&mut self, message: RaftMessage) {
         let other = self.sessions.by_raft_id(message.to).expect("Raft knows only the members");
         if message.msg_type == MessageType::MsgSnapshot {
-            self.begin_refill(other.id, &message);
+            self.begin_refill(other.id, Position::of(message.get_snapshot()));
         } else if let Some(hello) = other.hello {
             let (epoch, echo) = (self.sessions.epoch, hello.challenge);
             self.sends

@@ -113,6 +113,20 @@ fn five_do_not_add_a_forgotten_acknowledgement_to_a_later_one() {
 }
 
 #[test]
+fn two_members_that_lose_their_states_keep_their_logs_and_are_refilled() {
+    let (mut world, at) = working(3, 13);
+    // Only those two have the last entries, so one of them must lead for a while.
+    world.isolate(at[2]);
+    assert!(world.commits_within(SECOND));
+    for member in &at[..2] {
+        world.kill(*member);
+        world.machines[*member].disk.state = Default::default();
+    }
+    world.heal_and_check();
+    assert!(world.pieces > 0);
+}
+
+#[test]
 fn a_leader_that_is_unfit_or_cannot_write_hands_over() {
     let unfit = [
         Fitness { is_ready: false, ..FIT },
