@@ -20,4 +20,13 @@ Notes are read from the frozen disk, and not from memory. A backup is thus what 
 Records that have ended are left out. They were there so that a restore could end stale copies, and they were the cause of the second pass, of the marks,
 and of sorting in the restore. Abandonments stay. A restore skips the ended records of an older backup.
 
+## Whose backup it is
+
+The first line also has `store`: an id, a position, and whether the node was complete. A line of its own would have broken every reader that counts
+the lines, and the last line is the one that a short file lacks and that a pipe gives too late.
+
+"A restore into the same store adds nothing" would have lost data when a whole data directory is put back, since its id comes back with it. So the
+restore goes ahead if the store's position is below the backup's. Once later writes have passed that position it cannot tell, and its message says to use `--merge`.
+A position cannot guard a backup against being overwritten in the same way: a lone node's starts again when its `saved` is lost.
+
 The snapshot is an option of `listpackages`, and not a method of its own, because a gateway already keeps a listing at the node that began it.

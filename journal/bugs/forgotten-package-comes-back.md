@@ -9,7 +9,7 @@
 
 ## Known issue
 
-An old backup, or a node that was long away, can bring back a package or ladder that has since been replaced over 256 times. Abandon a ladder before you replace it, which holds for good.
+An old backup that is restored with `--merge`, or a node that was long away and is in no group, can bring back a package or ladder that has since been replaced over 256 times. Abandon a ladder before you replace it, which holds for good.
 
 ## Conditions
 

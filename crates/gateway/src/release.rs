@@ -78,8 +78,11 @@ pub async fn share_completeness(node: Node) {
         let is_open = |all: &[Standing]| all[node.index].is_up && !all[node.index].was_complete;
         let Standing { identity, is_complete, .. } = node.nodes.until(is_open).await[node.index];
         let params = json!([identity.map(|it| it.to_string()), is_complete.then_some(group)]);
-        // An older node does not have the method, and is sound only once all have been compared.
         if node.ask::<Vec<u64>>("notecomplete", params).await.is_ok_and(|it| it.contains(&group)) {
+            // Only then have the others had all that its store may have lost.
+            if node.nodes.copies() > 1 {
+                _ = node.ask::<()>("markcomplete", json!([])).await;
+            }
             let is_same_run =
                 |it: &Standing| it.identity.zip(identity).is_some_and(|(a, b)| a.is_same_run(b));
             node.update(|it| it.was_complete |= is_same_run(it));

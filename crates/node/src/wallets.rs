@@ -50,6 +50,11 @@ impl Node {
         self.saved.snapshot()
     }
 
+    /// A number that every change of the saved records raises.
+    pub fn saved_position(&self) -> u64 {
+        self.saved.position()
+    }
+
     /// Does one slice of `digests`. Returns whether they are complete.
     pub fn digest_saved(&self, digests: &mut Digests) -> bool {
         self.saved.digest(digests)

@@ -52,6 +52,7 @@ pub use methods::group::{GroupInfo, MemberInfo, MemberRole, NodeInfo, Tip, Troub
 pub use methods::table::{access, method_names, parameters};
 pub use methods::{BlockWait, LONG_POLL_LIMIT};
 pub(crate) use server::bind;
+pub use snapshots::Origin;
 
 use crate::fronting::Fronting;
 use crate::hosts::Hosts;

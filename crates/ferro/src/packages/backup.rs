@@ -2,18 +2,21 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File, OpenOptions, Permissions, TryLockError};
-use std::io::{BufWriter, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
+use ferro_daemon::config::text_reader;
+use ferro_daemon::rpc::Origin;
 use ferro_gateway::transfer::{Failures, Port};
 use ferro_rpc::client::{CallError, Client};
 use ferro_rpc::error::Code;
 use serde::Deserialize;
-use serde_json::json;
 use serde_json::value::RawValue;
+use serde_json::{Map, Value, json};
 
+use super::origin::Head;
 use super::{list, progress};
 
 /// Few enough for the node to answer within a gateway's patience.
@@ -25,6 +28,7 @@ struct Page {
     packages: Vec<Box<RawValue>>,
     next: Option<String>,
     total: u64,
+    store: Option<Origin>,
     #[serde(default)]
     unreadable: Vec<String>,
 }
@@ -33,6 +37,8 @@ struct Page {
 struct Draft {
     out: BufWriter<File>,
     entries: usize,
+    /// Until it is written, in the first line.
+    store: Option<Origin>,
     /// The txids of those that are written already.
     ancestors: HashSet<String>,
     failures: Failures,
@@ -43,18 +49,33 @@ pub async fn run(client: &Client, path: &Path) -> anyhow::Result<String> {
     let is_plain = fs::symlink_metadata(path).map_or(true, |it| it.is_file());
     ensure!(is_plain, "a backup replaces only a regular file: give the real path of a link");
     let _lock = lock(&path.with_added_extension("lock"))?;
-    let first = read_page(client.clone(), None).await?;
+    let mut first = read_page(client.clone(), None).await?;
+    let store = first.store.take().context("the node does not say whose records it has")?;
+    if let Some(earlier) = head_of(path)? {
+        earlier.may_be_replaced(&store, first.total)?;
+    }
+    let caveat = if store.complete { "" } else { ". The node may lack some, and the file says so" };
 
     let draft_path = path.with_added_extension("new");
-    let mut draft = Draft::create(&draft_path)?;
+    let mut draft = Draft::create(&draft_path, store)?;
     draft.add_pages(first, client).await?;
-    let Draft { mut out, entries, failures, .. } = draft;
-    writeln!(out, "{}", json!({"entries": entries}))?;
+    draft.write_line(&json!({"entries": draft.entries}).to_string())?;
+    let Draft { out, entries, failures, .. } = draft;
     out.into_inner()?.sync_all()?;
     ensure!(failures.count == 0, "{failures}. The other {entries} are in {}", draft_path.display());
     fs::rename(draft_path, path)?;
     File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()?;
-    Ok(format!("Wrote {entries} records to {}", path.display()))
+    Ok(format!("Wrote {entries} records to {}{caveat}", path.display()))
+}
+
+/// `None` if there is no file, or an empty one.
+fn head_of(path: &Path) -> io::Result<Option<Head>> {
+    let file = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => file?,
+    };
+    let line = BufReader::new(text_reader(file)).split(b'\n').next().transpose()?;
+    Ok(line.as_deref().map(Head::read))
 }
 
 /// Two backups at once would put each other's drafts in place.
@@ -76,11 +97,11 @@ fn lock(path: &Path) -> anyhow::Result<File> {
 }
 
 async fn read_page(client: Client, after: Option<String>) -> Result<Page, CallError> {
-    list(&client, json!({"snapshot": true, "after": after, "limit": RECORDS_PER_PAGE})).await
+    list(&client, json!({"snapshot": true, "store": after.is_none(), "after": after, "limit": RECORDS_PER_PAGE})).await
 }
 
 impl Draft {
-    fn create(path: &Path) -> anyhow::Result<Self> {
+    fn create(path: &Path, store: Origin) -> anyhow::Result<Self> {
         // A draft that was left may be open to others.
         _ = fs::remove_file(path);
         let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
@@ -88,6 +109,7 @@ impl Draft {
         Ok(Self {
             out: BufWriter::with_capacity(WRITE_BYTES, file),
             entries: 0,
+            store: Some(store),
             ancestors,
             failures,
         })
@@ -133,8 +155,15 @@ impl Draft {
         Ok(())
     }
 
-    fn add(&mut self, entry: &RawValue) -> std::io::Result<()> {
+    fn add(&mut self, entry: &RawValue) -> io::Result<()> {
         self.entries += 1;
-        writeln!(self.out, "{entry}")
+        self.write_line(entry.get())
+    }
+
+    fn write_line(&mut self, object: &str) -> io::Result<()> {
+        let Some(store) = self.store.take() else { return writeln!(self.out, "{object}") };
+        let mut first: Map<String, Value> = serde_json::from_str(object)?;
+        first.insert("store".to_owned(), json!(store));
+        writeln!(self.out, "{}", Value::Object(first))
     }
 }

@@ -1,8 +1,10 @@
 //! `ferro packages`: backs up the saved packages of a running node, and restores them.
 //!
-//! A backup has one line for each entry of a snapshot, and a last line that counts them.
+//! A backup has one line for each entry of a snapshot, and a last line that counts them. The first line
+//! also says whose records they are, in `store`.
 
 mod backup;
+mod origin;
 mod restore;
 
 use std::path::PathBuf;
@@ -21,8 +23,14 @@ use crate::target::Target;
 pub enum Args {
     /// Write every saved package of this moment to a file, the best first
     Backup(Transfer),
-    /// Give a node the packages in a backup. What it has ended since stays ended
-    Restore(Transfer),
+    /// Give the packages in a backup to a node or group that is empty, or has lost them
+    Restore {
+        #[command(flatten)]
+        transfer: Transfer,
+        /// Add them to whatever it has. Some that were bumped or abandoned since may come back
+        #[arg(long)]
+        merge: bool,
+    },
 }
 
 #[derive(Debug, clap::Args)]
@@ -34,15 +42,15 @@ pub struct Transfer {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (Args::Backup(Transfer { target, file }) | Args::Restore(Transfer { target, file })) =
-        &args;
+    let (Args::Backup(transfer) | Args::Restore { transfer, .. }) = &args;
+    let Transfer { target, file } = transfer;
     let (url, credentials) = target.resolve()?;
     let client = Client::new(&url, &credentials.load()?)?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let summary = match args {
         Args::Backup(_) => runtime.block_on(backup::run(&client, file)),
-        Args::Restore(_) => runtime.block_on(restore::run(&client, file)),
+        Args::Restore { merge, .. } => runtime.block_on(restore::run(&client, file, merge)),
     };
     println!("{}", summary.with_context(|| format!("between {url} and {}", file.display()))?);
     Ok(ExitCode::SUCCESS)

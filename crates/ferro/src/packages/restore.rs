@@ -2,16 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader};
+use std::iter;
 use std::path::Path;
 
 use anyhow::ensure;
 use ferro_daemon::config::text_reader;
+use ferro_daemon::rpc::Origin;
 use ferro_gateway::transfer::{DIGITS_PER_BATCH, Failures, import};
 use ferro_rpc::client::Client;
 use serde::Deserialize;
+use serde_json::json;
 
-use super::progress;
+use super::origin::{Head, Verdict};
+use super::{list, progress};
 
 /// An entry, or the count at the end.
 #[derive(Default, Deserialize)]
@@ -32,18 +36,54 @@ struct Batch {
     failures: Failures,
 }
 
-pub async fn run(client: &Client, path: &Path) -> anyhow::Result<String> {
+/// What a node says of its records.
+#[derive(Deserialize)]
+struct Target {
+    store: Origin,
+    total: u64,
+}
+
+pub async fn run(client: &Client, path: &Path, merges: bool) -> anyhow::Result<String> {
     let file = File::open(path)?;
     let bar = progress(file.metadata()?.len());
+    let mut lines = BufReader::new(text_reader(bar.wrap_read(file))).split(b'\n');
+    let first = lines.next().transpose()?.unwrap_or_default();
+    let head = Head::read(&first);
+    let options = json!({"store": true, "superseded": true, "brief": true, "limit": 1});
+    let Target { store, total } = list(client, options).await?;
+    if !merges && head.verdict(&store, total)? == Verdict::Skip {
+        return Ok("Restored nothing: the backup is the node's own, so what the node lacks of it has ended \
+                   since. If its whole data directory was put back from an older copy, add --merge"
+            .to_owned());
+    }
+    let mut summary = import_all(client, iter::once(Ok(first)).chain(lines)).await?;
+    bar.finish_and_clear();
+    if merges && total > 0 {
+        summary += ". Some that were bumped or abandoned since the backup may be back";
+    }
+    if !store.complete {
+        let is_marked =
+            head.completes(&store) && client.call::<()>("markcomplete", ()).await.is_ok();
+        if !is_marked {
+            summary +=
+                ". The node may still lack records: once it has all, call its `markcomplete`";
+        }
+    }
+    Ok(summary)
+}
+
+async fn import_all(
+    client: &Client,
+    lines: impl Iterator<Item = io::Result<Vec<u8>>>,
+) -> anyhow::Result<String> {
     let (mut batch, mut expected) = (Batch::default(), None);
-    for line in BufReader::new(text_reader(bar.wrap_read(file))).split(b'\n') {
+    for line in lines {
         // The rest is worth having without a damaged line, and the count will not add up.
         let line: Line = serde_json::from_slice(&line?).unwrap_or_default();
         expected = line.entries.or(expected);
         batch.add(line, client).await?;
     }
     batch.send(client).await?;
-    bar.finish_and_clear();
     let Batch { outcomes, failures, .. } = batch;
     let count: usize = outcomes.values().sum();
     ensure!(failures.count == 0, "{failures}. The other {count} were restored");

@@ -17,13 +17,16 @@ use crate::gateway::{health, knows, until_down, until_healthy};
 use crate::gateway_reads::cut_off;
 use crate::harness::*;
 use crate::tap::{Gate, Tap, with_edit, with_guard};
+use crate::tools;
 
 /// What only the request for a later page of a backup has.
 const LATER_PAGE: &str = r#""after":""#;
 
+/// `verb` may be followed by flags.
 fn packages(verb: &str, node: &NodeEntry, file: &Path) -> Output {
     let mut command = Command::new(program());
-    command.args(["packages", verb, "--url", &node.rpc, "--auth", &node.auth]).arg(file);
+    command.arg("packages").args(verb.split(' '));
+    command.args(["--url", &node.rpc, "--auth", &node.auth]).arg(file);
     command.output().unwrap()
 }
 
@@ -31,6 +34,13 @@ fn packages(verb: &str, node: &NodeEntry, file: &Path) -> Output {
 fn succeed(verb: &str, node: &NodeEntry, file: &Path) {
     let output = packages(verb, node, file);
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[track_caller]
+fn complaint(verb: &str, node: &NodeEntry, file: &Path) -> String {
+    let output = packages(verb, node, file);
+    assert!(!output.status.success());
+    String::from_utf8(output.stderr).unwrap()
 }
 
 fn count(node: &Node) -> u64 {
@@ -143,9 +153,81 @@ fn a_backup_does_not_put_the_draft_of_another_in_place() {
         gates[1].open();
         written
     });
-    assert!(written.unwrap().unwrap().ends_with("{\"entries\":1}\n"));
+    assert!(written.unwrap().unwrap().ends_with("\n{\"entries\":1}\n"));
     // Another user may take the next.
     assert_eq!(file.with_extension("lock").metadata().unwrap().mode() & 0o044, 0o044);
+}
+
+#[test]
+fn a_backup_replaces_only_its_own_and_only_while_the_node_has_lost_nothing() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let (node, tx) = (&network[1], payment(0, 500));
+    let [file, other] = ["backup", "other"].map(|name| network.dir().join(name));
+    node.accept([&tx]);
+    succeed("backup", &node.entry, &file);
+    let earlier = fs::read_to_string(&file).unwrap();
+    assert!(complaint("backup", &network[0].entry, &file).contains("another node"));
+
+    node.kill();
+    fs::remove_dir_all(node.entry.datadir.join("saved")).unwrap();
+    node.start();
+    node.accept([&payment(1, 500)]);
+    assert!(complaint("backup", &node.entry, &file).contains("may lack"));
+    assert_eq!(fs::read_to_string(&file).unwrap(), earlier);
+
+    // A backup that says that it is incomplete makes no node complete.
+    succeed("backup", &node.entry, &other);
+    succeed("restore", &node.entry, &other);
+    assert_eq!(node.call("getstoreinfo", json!([]))["incomplete"], "missing");
+    succeed("restore", &node.entry, &file);
+    assert!(knows(node, &tx) && node.call("getstoreinfo", json!([]))["incomplete"].is_null());
+    succeed("backup", &node.entry, &file);
+
+    // Earlier releases named no store.
+    let earlier = format!("{}\n", node.call("listpackages", json!([]))["packages"][0]);
+    fs::write(&file, earlier).unwrap();
+    assert!(complaint("backup", &network[0].entry, &file).contains("no record"));
+    succeed("backup", &node.entry, &file);
+}
+
+#[test]
+fn a_restore_adds_nothing_to_its_own_node_and_to_another_only_if_that_is_empty_or_on_request() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let (node, file) = (&network[1], network.dir().join("backup"));
+    let [first, own] = [payment(0, 500), payment(1, 500)];
+    node.accept([&first]);
+    succeed("backup", &node.entry, &file);
+    // The node forgets all but the last of these, and so that any has ended the first.
+    (1..300).for_each(|count| _ = node.accept([&payment(0, 1_000 * count)]));
+    succeed("restore", &node.entry, &file);
+    assert!(!knows(node, &first));
+
+    succeed("restore", &network[0].entry, &file);
+    assert!(knows(&network[0], &first));
+    network[2].accept([&own]);
+    assert!(complaint("restore", &network[2].entry, &file).contains("--merge"));
+    assert!(!knows(&network[2], &first));
+    succeed("restore --merge", &network[2].entry, &file);
+    assert!(knows(&network[2], &first) && knows(&network[2], &own));
+}
+
+#[test]
+fn a_node_whose_whole_directory_is_put_back_takes_its_later_backup() {
+    let network = Network::solo();
+    let (node, tx) = (&network[0], payment(0, 500));
+    let [file, copy] = ["backup", "copy"].map(|name| network.dir().join(name));
+    node.accept([&payment(1, 500)]);
+    node.kill();
+    tools::output(tools::command("cp").arg("-r").args([&node.entry.datadir, &copy]));
+    node.start();
+    node.accept([&tx]);
+    succeed("backup", &node.entry, &file);
+    node.kill();
+    fs::remove_dir_all(&node.entry.datadir).unwrap();
+    fs::rename(copy, &node.entry.datadir).unwrap();
+    node.start();
+    succeed("restore", &node.entry, &file);
+    assert!(knows(node, &tx));
 }
 
 #[test]

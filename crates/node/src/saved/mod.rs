@@ -427,6 +427,10 @@ impl Saved {
         Snapshot::of(&self.reconciler.records)
     }
 
+    pub(crate) fn position(&self) -> u64 {
+        self.reconciler.records.store.reader().position()
+    }
+
     pub(crate) fn digest(&self, digests: &mut Digests) -> bool {
         digests.advance(&self.reconciler.records.catalog)
     }

@@ -103,6 +103,8 @@ impl Saboteur<'_> {
         let mut command = Command::new(program);
         command
             .args(["packages", name, "--url", &entry.rpc])
+            // Each node that is in no group has an id of its own.
+            .args((name == "restore" && !self.stage.is_group).then_some("--merge"))
             .arg(file)
             .env("FERRO_AUTH", entry.auth);
         let output =

@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use ferro_chain::Txid;
 use ferro_node::{
-    Ancestor, Call, Digests, Ending, Import, Listed, Listing, PackageId, PackageState, Query,
+    Ancestor, Call, Digests, Ending, Import, Listed, Listing, Node, PackageId, PackageState, Query,
     Reply, Snapshot, Stamp, StorageError,
 };
 use ferro_rpc::Identity;
@@ -19,10 +19,11 @@ use crate::fronting::{marks_of, text_of};
 use crate::rpc::args::{Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id};
+use crate::rpc::member::MemberRequest;
 use crate::rpc::method::{Access, Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan, long_read, storage_failed, unexpected};
 use crate::rpc::reply::on_worker;
-use crate::rpc::snapshots::Cursor;
+use crate::rpc::snapshots::{Cursor, Origin};
 
 const MAX_BUCKETS: u32 = 65_536;
 const MAX_PAGE: usize = 10_000;
@@ -44,19 +45,21 @@ pub(super) const METHODS: &[Method] = &[
             "`after`: the `next` of the page before; `limit`: 1,000 by default and at most 10,000, \
              or 100,000 if `brief`; `brief`: leave out what must be read from the disk; `snapshot`, on every page and with no \
              filter: list the open and settled records and the abandonments of one moment, as a backup does. Error -8 \
-             after a restart, a minute without a page, or four later snapshots; `superseded`: \
+             after a restart, a minute without a page, or four later snapshots; `store`, on a first page: say whose \
+             records they are; `superseded`: \
              list superseded packages too; `endings`: mark their records, so that a node \
              that lacks the bump leaves the record out. The rest are filters: `state`, \
              `txid`, `ids`, and as in `getpackagedigests`, `before_stamp`, `after_stamp`, and \
              `buckets` with `in_buckets`, a list of bucket numbers",
         )],
         result: "`{packages: [{id, version, stamp, kind, state, feerate, ladder?: {rung, rungs, \
-                 deadline_height}, txids?, children?, record?, ancestors?}], next?, total, unreadable?}`. `id` is the same \
+                 deadline_height}, txids?, children?, record?, ancestors?}], next?, total, unreadable?, store?: {id, position, complete}, may_be_stale?}`. `id` is the same \
                  on every node, and `version` on those that have the same copy. `kind` is `payment`, `package`, `ladder` or `abandonment`. `state` \
                  is as in `getpackagestatus`, `abandoned` or `superseded`. `feerate` is in sat/vB. `total` counts \
                  this page and those after it. `ancestors` are the txids of undone ones that do not \
                  fit in the record: import each from `exportancestor` before it. `unreadable` has an error for each \
-                 record of a snapshot that the disk does not give back.",
+                 record of a snapshot that the disk does not give back. `may_be_stale` is true at a member \
+                 that has no leader.",
         plan: listpackages,
     },
     Method {
@@ -177,37 +180,60 @@ fn listpackages(args: &Args) -> Result<Plan, RpcError> {
     if !(1..=if is_brief { MAX_BRIEF_PAGE } else { MAX_PAGE }).contains(&limit) {
         return Err(Code::InvalidParameter.because(format!("limit {limit} is out of range")));
     }
+    let (member, tells_origin) = (args.member.clone(), options.store);
     if options.snapshot {
-        return page_of_snapshot(options, limit);
+        return page_of_snapshot(options, limit, member);
     }
     let listing = Listing::new(options.into_query()?, limit);
-    Ok(Plan::sliced(listing, move |node, mut listing| match node.list_saved(&mut listing) {
-        Ok(false) => ControlFlow::Continue(listing),
-        Ok(true) => ControlFlow::Break(Answer::from_disk(move || Page::new(listing, is_brief))),
-        Err(error) => ControlFlow::Break(Err(storage_failed(&error))),
+    Ok(Plan::sliced((listing, member), move |node, (mut listing, member)| {
+        match node.list_saved(&mut listing) {
+            Ok(false) => ControlFlow::Continue((listing, member)),
+            Ok(true) => {
+                let store = tells_origin.then(|| Origin::of(node, member.as_ref()));
+                let may_be_stale =
+                    member.is_some_and(|member| member.may_be_stale()).then_some(true);
+                let page =
+                    move || Ok(Page { store, may_be_stale, ..Page::new(listing, is_brief)? });
+                ControlFlow::Break(Answer::from_disk(page))
+            }
+            Err(error) => ControlFlow::Break(Err(storage_failed(&error))),
+        }
     }))
 }
 
-fn page_of_snapshot(options: Options, limit: usize) -> Result<Plan, RpcError> {
+fn page_of_snapshot(
+    options: Options,
+    limit: usize,
+    member: Option<MemberRequest>,
+) -> Result<Plan, RpcError> {
     let bad = |why: &str| Code::InvalidParameter.because(why);
-    let (after, brief) = (options.after.clone(), options.brief);
-    let cursor = after.as_deref().map(Cursor::from_str).transpose();
+    let Options { brief, store: tells_origin, .. } = options;
+    let cursor = options.after.as_deref().map(Cursor::from_str).transpose();
     let cursor = cursor.map_err(|_| bad("`after` is not from a snapshot"))?;
-    if options
-        != (Options { snapshot: true, after, brief, limit: options.limit, ..Options::default() })
-    {
+    let filters = Options {
+        snapshot: false,
+        store: false,
+        brief: false,
+        after: None,
+        limit: None,
+        ..options
+    };
+    if filters != Options::default() {
         return Err(bad("A snapshot takes no filter"));
     }
     Ok(Plan::task(move |backend| async move {
-        let cursor = match cursor {
-            Some(cursor) => cursor,
+        let (cursor, store) = match cursor {
+            Some(cursor) => (cursor, None),
             None => {
-                let mut snapshot = long_read(&backend, |node| Ok(node.snapshot_saved())).await?;
+                let take = move |node: &Node| {
+                    Ok((node.snapshot_saved(), Origin::of(node, member.as_ref())))
+                };
+                let (mut snapshot, origin) = long_read(&backend, take).await?;
                 let sorted = on_worker(move || {
                     snapshot.sort();
                     snapshot
                 });
-                backend.snapshots.open(sorted.await)
+                (backend.snapshots.open(sorted.await), tells_origin.then_some(origin))
             }
         };
         let snapshot = backend.snapshots.get(cursor);
@@ -217,7 +243,7 @@ fn page_of_snapshot(options: Options, limit: usize) -> Result<Plan, RpcError> {
             if page.next.is_none() {
                 backend.snapshots.close(cursor);
             }
-            Ok(page)
+            Ok(Page { store, ..page })
         })
     }))
 }
@@ -324,6 +350,7 @@ struct Options {
     limit: Option<usize>,
     brief: bool,
     snapshot: bool,
+    store: bool,
     superseded: bool,
     endings: bool,
     state: Option<String>,
@@ -390,6 +417,8 @@ struct Page {
     total: u64,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     unreadable: Vec<String>,
+    store: Option<Origin>,
+    may_be_stale: Option<bool>,
     #[serde(skip)]
     bytes: usize,
 }
