@@ -8,6 +8,7 @@ use std::{fs, io};
 use ferro_check::event::Event;
 use ferro_launcher::{LocalNetwork, Options, Placement, Signal};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use serde_json::json;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
@@ -100,21 +101,35 @@ impl Processes {
                 // The observer must see every life, or a node could pass for down while it is not.
                 let has_answered = lock(&witness.nodes[node].absent_us).is_none();
                 if has_answered || start.elapsed() > PATIENCE {
-                    return Ok(());
+                    return self.accept_loss(witness, node).await;
                 }
                 sleep(POLL_PERIOD).await;
             }
             self.note_exit(witness, node);
             if attempt == 1 {
-                // The chain can be fetched again, so only saved packages are cause to stay down.
-                let saved = self.datadir(node).join("saved");
-                lock(&self.damaged)[node].retain(|file| file.starts_with(&saved));
+                // The chain can be fetched again, so it is no cause to stay down.
+                let chain = self.datadir(node).join("chain");
+                lock(&self.damaged)[node].retain(|file| !file.starts_with(&chain));
             }
         }
         Err(Error::Plan("a node will not start, even with an empty disk"))
     }
 
-    /// Damage excuses an exit only if the node says that this is why.
+    /// A node that has salvaged its saved packages says so, and its operator writes the rest off.
+    async fn accept_loss(&self, witness: &Witness, node: usize) -> Result<(), Error> {
+        let store = witness.reply_to(node, "getstoreinfo", json!([])).await;
+        if store.is_none_or(|store| store["incomplete"].is_null()) {
+            return Ok(());
+        }
+        if lock(&self.damaged)[node].is_empty() {
+            return Err(Error::Plan("a node's saved packages are incomplete with no damage"));
+        }
+        witness.record(Event::DiskLost { node, from_us: 0, until_us: witness.now_us() });
+        witness.reply_to(node, "markcomplete", json!([])).await;
+        Ok(())
+    }
+
+    /// Only damage to the chain excuses an exit, and only if the node says that this is why.
     pub fn note_exit(&self, witness: &Witness, node: usize) {
         let log = fs::read(self.log_path(node)).unwrap_or_default();
         let since_start = log.get(lock(&self.log_starts)[node]..).unwrap_or_default();
@@ -122,7 +137,9 @@ impl Processes {
         // A backtrace is indented, and would hide the message before it.
         let lines: Vec<_> = log.lines().filter(|line| !line.starts_with(' ')).collect();
         let log = lines[lines.len().saturating_sub(5)..].join("\n");
-        let damaged = !lock(&self.damaged)[node].is_empty() && log.contains("damage");
+        let chain = self.datadir(node).join("chain");
+        let has_bad_chain = lock(&self.damaged)[node].iter().any(|file| file.starts_with(&chain));
+        let damaged = has_bad_chain && log.contains("damage");
         witness.record(Event::Exited { at_us: witness.now_us(), node, damaged, log });
     }
 
