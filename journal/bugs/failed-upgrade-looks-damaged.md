@@ -5,7 +5,7 @@
 - **Kind:** crash or hang
 - **Found by:** the model review of 33d1d67
 - **Cases:** none
-- **Tests:** `an_upgrade_that_failed_can_be_tried_again_after_the_older_program_has_run`
+- **Tests:** `an_upgrade_that_failed_can_be_tried_again`
 
 ## How it showed
 
