@@ -152,6 +152,21 @@ fn the_directories_of_070efa2_open_whole() {
     opens_whole("070efa2");
 }
 
+/// The new coins are named by SipHash, while the old blocks still have their outputs in the old pages.
+#[test]
+fn the_coins_of_070efa2_can_be_made_again_from_its_blocks() {
+    let (dir, expected) = unpack("070efa2");
+    for node in ["builder-0", "relay-1"] {
+        fs::write(dir.path().join(node).join("data/chain/damaged"), []).unwrap();
+    }
+    let network = Network::continue_in(dir, FLAGS);
+    check_chain(&network, &expected);
+    network[0].call("stop", json!([]));
+    network[0].until_gone();
+    network[0].start();
+    check_chain(&network, &expected);
+}
+
 #[test]
 fn a_backup_of_33d1d67_restores_whole() {
     restores_whole("33d1d67");

@@ -18,10 +18,17 @@ use super::secret::Secret;
 use crate::checksum::{CHECKSUM_BYTES, strip_checksum};
 
 pub const FILE: &str = "log";
-/// Part of every checksum, so that a store in another format reads as empty.
-const FORMAT: u64 = 2 << 56;
-/// Of the records that an older program wrote. They stay, and the newer ones follow them.
-const UNSALTED_FORMAT: u64 = 1 << 56;
+
+/// A record's format, oldest first. Its number is part of the checksum, so a program that does not know it
+/// finds no record. In one log, later records never have an earlier format.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Format {
+    Unsalted = 1,
+    /// Of a ledger that names its coins by XXH3.
+    Salted = 2,
+    /// It has SipHash's key too.
+    Keyed = 3,
+}
 
 /// Where the next record goes, and the checksum of the one before.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -31,8 +38,9 @@ pub struct LogEnd {
 }
 
 impl LogEnd {
-    fn place(self) -> u64 {
-        FORMAT ^ self.offset ^ self.checksum
+    fn place(self, format: Format) -> u64 {
+        let history = if format == Format::Unsalted { 0 } else { self.checksum };
+        (format as u64) << 56 ^ self.offset ^ history
     }
 }
 
@@ -62,9 +70,12 @@ impl LogRecord {
     pub fn append(&self, log: &File, end: LogEnd) -> io::Result<LogEnd> {
         let mut bytes = self.tip.to_byte_array().to_vec();
         let counts = [self.runs.len(), self.headers.len(), self.bodies.len()].map(|len| len as u64);
-        let numbers = [self.salt.0, self.secret.0, self.ledger_bytes, self.next_flags.0]
-            .into_iter()
-            .chain(counts);
+        let (format, secret) = match self.secret {
+            Secret::Sip { key: [low, high], seed } => (Format::Keyed, vec![seed, low, high]),
+            Secret::Xxh3(seed) => (Format::Salted, vec![seed]),
+        };
+        let sizes = [self.ledger_bytes, self.next_flags.0].into_iter().chain(counts);
+        let numbers = [self.salt.0].into_iter().chain(secret).chain(sizes);
         let runs =
             self.runs.iter().flat_map(|run| [run.id, run.entries, run.home_pages, run.pages]);
         bytes.extend(numbers.chain(runs).flat_map(u64::to_le_bytes));
@@ -82,7 +93,7 @@ impl LogRecord {
         }
         let mut out = Appender::new(log, end.offset);
         out.raw(&((bytes.len() + CHECKSUM_BYTES) as u64).to_le_bytes());
-        let checksum = out.append_checksummed(end.place(), |buffer| buffer.extend(bytes))?;
+        let checksum = out.append_checksummed(end.place(format), |buffer| buffer.extend(bytes))?;
         Ok(LogEnd { offset: out.finish()?, checksum })
     }
 
@@ -93,7 +104,7 @@ impl LogRecord {
         mut visit: impl FnMut(Self, LogEnd),
     ) -> Result<LogEnd, Fault> {
         let (mut end, mut prefix, mut checksummed) = (LogEnd::default(), [0; 8], Vec::new());
-        let mut has_salts = false;
+        let mut least_format = Format::Unsalted;
         while let Some(left) = len.checked_sub(end.offset + 8) {
             file::read_at(log, &mut prefix, end.offset)?;
             let record_bytes = u64::from_le_bytes(prefix);
@@ -102,22 +113,26 @@ impl LogRecord {
             }
             checksummed.resize(record_bytes as usize, 0);
             file::read_at(log, &mut checksummed, end.offset + 8)?;
-            let current = strip_checksum(&checksummed, end.place());
-            has_salts |= current.is_some();
-            let older = || strip_checksum(&checksummed, UNSALTED_FORMAT ^ end.offset);
-            let intact = if has_salts { current } else { older() };
-            let Some((bytes, checksum)) = intact else { break };
+            let formats = [Format::Keyed, Format::Salted, Format::Unsalted].into_iter();
+            let intact = formats.filter(|format| *format >= least_format).find_map(|format| {
+                Some((format, strip_checksum(&checksummed, end.place(format))?))
+            });
+            let Some((format, (bytes, checksum))) = intact else { break };
+            least_format = format;
             end = LogEnd { offset: end.offset + 8 + record_bytes, checksum };
-            visit(Self::decode(Fields(bytes), has_salts)?, end);
+            visit(Self::decode(Fields(bytes), format)?, end);
         }
         Ok(end)
     }
 
-    fn decode(mut fields: Fields, has_salt: bool) -> Result<Self, Fault> {
+    fn decode(mut fields: Fields, format: Format) -> Result<Self, Fault> {
         let tip = BlockHash::from_byte_array(fields.array()?);
-        let salt = if has_salt { Salt(fields.u64()?) } else { Salt::NONE };
-        let (secret, ledger_bytes) = (Secret(fields.u64()?), fields.u64()?);
-        let next_flags = Flags(fields.u64()?);
+        let salt = if format == Format::Unsalted { Salt::NONE } else { Salt(fields.u64()?) };
+        let secret = match (fields.u64()?, format) {
+            (seed, Format::Keyed) => Secret::Sip { key: [fields.u64()?, fields.u64()?], seed },
+            (seed, Format::Salted | Format::Unsalted) => Secret::Xxh3(seed),
+        };
+        let (ledger_bytes, next_flags) = (fields.u64()?, Flags(fields.u64()?));
         let (runs, headers, bodies) = (fields.u64()?, fields.u64()?, fields.u64()?);
         let runs = (0..runs).map(|_| {
             let (id, entries) = (fields.u64()?, fields.u64()?);

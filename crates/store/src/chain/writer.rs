@@ -72,9 +72,7 @@ impl Writer {
         let former_height = last.as_ref().map_or(0, |it| it.former_height);
         let (secret, ledger_bytes, next_flags, shapes) = match last {
             Some(last) => (last.secret, last.ledger_bytes, last.next_flags, last.runs),
-            None => {
-                (Secret(RandomState::new().hash_one(())), 0, Flags(ledger::FIRST_FLAG), Vec::new())
-            }
+            None => (Secret::random(), 0, Flags(ledger::FIRST_FLAG), Vec::new()),
         };
 
         let file = Arc::new(file::open_to_read(&dir.join(ledger::FILE))?);

@@ -242,6 +242,25 @@ fn a_store_in_the_first_format_is_read_and_carried_on() {
         fixture.check();
         fixture.advance();
     }
+    let fixture = fixture.reopen();
+    fixture.check();
+    assert!(matches!(fixture.store.index().secret, secret::Secret::Xxh3(_)));
+}
+
+/// The names are stored, so they must never change. The key and the message are those of the test vectors that
+/// come with SipHash's reference implementation.
+#[test]
+fn a_new_ledger_names_its_coins_by_siphash() {
+    use bitcoin::hashes::Hash;
+    use bitcoin::hex::DisplayHex;
+    let fixture = Fixture::new(1, 1).reopen();
+    assert!(matches!(fixture.store.index().secret, secret::Secret::Sip { .. }));
+
+    let key = [0x0706_0504_0302_0100, 0x0f0e_0d0c_0b0a_0908];
+    let secret = secret::Secret::Sip { key, seed: 0 };
+    let txid = Txid::from_byte_array(std::array::from_fn(|at| at as u8));
+    assert_eq!(secret.pointer_key(&txid, 0), 0x7127_512f_72f2_7cce);
+    assert_eq!(secret.record_name(&txid).to_lower_hex_string(), "7c3956ca5eeafc3e363e9d55");
 }
 
 #[test]
