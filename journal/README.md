@@ -70,6 +70,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [One look](saved-convergence.md) | One function makes a record what it should be, and all news only says which record. Waiting and settled records live on the disk. |
 | [Model](saved-model.md) | A judge that tries every record and every rung after every step. It finds all the old bugs, and found fourteen in the rewrite. |
 | [Stamps](stamps.md) | What a node holds depends on which changes it has had, not on their order. A bump is one write, and an abandonment is a record. |
+| [Remainders](remainders.md) | A bump ends only what it beats, and the rest of the package is saved again as records of its own. Strangers' records stand apart. |
 | [Superseding](superseding.md) | The shared coins cancel, so the rule needs only the two calls, and settled records take part. |
 | [The last failures](last-failures.md) | A ladder names the block that it climbed ahead of. A restarted builder's wait had three holes. TCP slept through heals. |
 | [Overpaying ladders](overpaying-ladders.md) | One of the model's four reports was a builder's half refilled pool, and three were the model's own blindness. |

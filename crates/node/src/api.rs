@@ -108,7 +108,7 @@ pub enum Call {
     Batched(BatchId, Box<Call>),
     /// A `Submit`, `Ladder`, `Abandon` or `Import` from a group's router. A lone node ignores the routing.
     Routed(Routing, Box<Call>),
-    /// A `Submit` or `Test` from a stranger. Its record has a quota of its own, and changes no wallet's.
+    /// A `Submit`, `Test` or `RememberParent` from a stranger. Its record has a quota of its own, and changes no wallet's.
     FromStranger(Box<Call>),
     /// Save a record that some node has listed, whether or not the pool takes it now.
     Import(Box<Import>),

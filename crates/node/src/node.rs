@@ -26,7 +26,7 @@ use crate::group::Group;
 use crate::pool_log::PoolLog;
 use crate::prices::{GoingPrice, priced_blocks};
 use crate::readiness::Readiness;
-use crate::saved::{Question, Request, Saved, Sequence};
+use crate::saved::{Question, Request, Saved, Sequence, Submitter, Test};
 use crate::{
     Call, CallId, ChainSettings, Input, Job, JobOutcome, LoadError, Output, Reply, SavedReader,
     SavedSettings, Settings, Urgency,
@@ -300,7 +300,7 @@ impl Node {
                 self.handle_call(id, *call, Sequence { routing: Some(routing), ..sequence })
             }
             Call::FromStranger(call) => {
-                self.handle_call(id, *call, Sequence { is_from_stranger: true, ..sequence })
+                self.handle_call(id, *call, Sequence { submitter: Submitter::Stranger, ..sequence })
             }
             Call::Block(call) => self.handle_block_call(id, call),
             Call::SetNetworkActive(is_active) => {
@@ -309,7 +309,7 @@ impl Node {
                 self.reply(id, Reply::Done);
             }
             Call::RememberParent(tx) => {
-                self.saved.remember_parent(tx, self.clock.now);
+                self.saved.remember_parent(tx, sequence.submitter, self.clock.now);
                 self.reply(id, Reply::Done);
             }
             Call::Refilling => {
@@ -347,9 +347,11 @@ impl Node {
             Call::Abandon(txid) => self.handle_request(id, Request::Abandon(txid), sequence),
             Call::Import(it) => self.handle_request(id, Request::Import(it), sequence),
             Call::ImportAncestor(it) => {
-                self.drive_saved(|saved, cx| saved.import_ancestor(id, it, cx.clock.now))
+                self.drive_saved(|saved, cx| saved.import_ancestor(id, it, cx))
             }
-            Call::Test { txs, max_feerate } => self.handle_test(id, txs, max_feerate),
+            Call::Test { txs, max_feerate } => {
+                self.handle_test(id, Test { txs, max_feerate, submitter: sequence.submitter })
+            }
             Call::PackageStatus(txid) => {
                 self.handle_status(Question { id, txid, until: Moment::NEVER })
             }

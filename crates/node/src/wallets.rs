@@ -1,11 +1,12 @@
 //! What local wallets ask of the node: to judge, save and look after their packages.
 
 use ferro_chain::{ChainView, Tx, Txid};
-use ferro_linearize::FeeRate;
 use ferro_relay::courier::Receipts;
 use ferro_wire::LinkId;
 
-use crate::saved::{Coming, Context, Effect, LocalStatus, Question, Request, Saved, Sequence};
+use crate::saved::{
+    Coming, Context, Effect, LocalStatus, Question, Request, Saved, Sequence, Submitter, Test,
+};
 use crate::{
     Builders, CallId, Digests, Listing, Node, PackageState, PackageStatus, Reply, SavedStats,
     StorageError,
@@ -110,16 +111,17 @@ impl Node {
         self.courier.keep_warm(self.clock.now);
         if let Request::Submit(submission) = &request {
             self.gossip.note_own(&submission.txs, self.clock.now);
-            if submission.by_courier || !self.monitor.can_watch() {
+            let by_courier = submission.by_courier || sequence.submitter == Submitter::Stranger;
+            if by_courier || !self.monitor.can_watch() {
                 self.gossip.show_own(&submission.txs, self.clock.now);
             }
         }
         self.drive_saved(|saved, cx| saved.handle_request(id, request, sequence, cx));
     }
 
-    pub(crate) fn handle_test(&mut self, id: CallId, txs: Vec<Tx>, max_feerate: Option<FeeRate>) {
+    pub(crate) fn handle_test(&mut self, id: CallId, test: Test) {
         self.courier.keep_warm(self.clock.now);
-        self.drive_saved(|saved, cx| saved.handle_test(id, txs, max_feerate, cx));
+        self.drive_saved(|saved, cx| saved.handle_test(id, test, cx));
     }
 
     pub(crate) fn handle_status(&mut self, question: Question) {

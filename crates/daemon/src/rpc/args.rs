@@ -54,6 +54,7 @@ impl<'a> Args<'a> {
 
     /// Gives a call that saves something the caller's stamp or route, if there is one.
     pub fn stamped(&self, call: Call) -> Call {
+        let call = self.in_role(call);
         if let Some(member) = &self.member {
             return member.routed(call);
         }
@@ -61,6 +62,11 @@ impl<'a> Args<'a> {
             Some(stamp) => Call::Stamped(stamp, Box::new(call)),
             None => call,
         }
+    }
+
+    /// Says so if a call comes from a stranger.
+    pub fn in_role(&self, call: Call) -> Call {
+        if self.role == Role::Stranger { Call::FromStranger(Box::new(call)) } else { call }
     }
 
     fn set_positional(&mut self, list: &'a RawValue) -> Result<(), RpcError> {

@@ -7,11 +7,12 @@ use std::ops::{Index, Range};
 use ferro_chain::prefetch;
 use ferro_pool::blockers::Subject;
 use ferro_wire::courier::Priority;
+use smallvec::SmallVec;
 
-use super::disk::format::Serial;
+use super::disk::format::{Body, Note, Serial};
 use super::index::SubjectIndex;
 use super::order::{Mark, Order, Stamp, mix};
-use super::record::{PackageId, Record, RecordKind};
+use super::record::{PackageId, Record, RecordKind, Submitter};
 use super::supersede::{Bid, UNBEATEN_FACTOR, hash_of, outside_coins, successors_kept};
 
 /// A confirmed payment is kept for no more blocks than this: nobody's deadline hangs on it.
@@ -47,7 +48,7 @@ pub(super) struct RecordSlot(u32);
 /// Orders records best first.
 pub(super) type Rank = (Reverse<Priority>, RecordSlot);
 
-/// One record, in 80 bytes.
+/// One record, in 88 bytes.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Entry {
     pub(super) serial: Serial,
@@ -64,6 +65,10 @@ pub(super) struct Entry {
     pub(super) priority: Priority,
     pub(super) disk_bytes: u32,
     pub(super) kind: RecordKind,
+    pub(super) submitter: Submitter,
+    pub(super) is_remainder: bool,
+    /// See [`Note::logged_rung`].
+    pub(super) logged_rung: u8,
     pub(super) state: State,
     /// It follows the chain until blocks end it, and is never offered or shown.
     pub(super) is_abandoned: bool,
@@ -125,6 +130,8 @@ pub struct SavedStats {
     pub open_bytes: u64,
     /// The same for abandoned and superseded records and abandonments, which have a quota of their own.
     pub ended_bytes: u64,
+    /// The size on disk of strangers' records in any state. They count toward neither of those.
+    pub stranger_bytes: u64,
     /// The size on disk of all records, whatever their state.
     pub bytes: u64,
     /// How often the background pass has moved a record that nothing had woken.
@@ -146,6 +153,9 @@ impl Entry {
             priority: record.priority,
             disk_bytes: u32::try_from(disk_bytes).unwrap_or(u32::MAX),
             kind: record.kind(),
+            submitter: record.submitter,
+            is_remainder: record.is_remainder,
+            logged_rung: 0,
             state: State::Unjudged,
             is_abandoned: false,
             is_superseded: false,
@@ -194,6 +204,20 @@ impl Entry {
     /// The keys that the disk may hold it under.
     pub(super) fn keys(&self) -> impl Iterator<Item = u64> + use<> {
         [self.serial.body_key()].into_iter().chain(self.has_note.then_some(self.serial.note_key()))
+    }
+}
+
+impl Body {
+    /// Its entry, and the keys and values that hold it with this note.
+    pub(super) fn puts(
+        &self,
+        note: Note,
+        serial: Serial,
+    ) -> (Entry, SmallVec<[(u64, Vec<u8>); 2]>) {
+        let (bytes, has_note) = (self.encode(), note != Note::default());
+        let entry = Entry { has_note, ..Entry::new(serial, &self.record, bytes.len()) };
+        let note = has_note.then(|| (serial.note_key(), note.encode()));
+        (entry, [(serial.body_key(), bytes)].into_iter().chain(note).collect())
     }
 }
 
@@ -329,7 +353,8 @@ impl Catalog {
     pub(super) fn surplus_beside(&self, slot: RecordSlot, record: &Record) -> Vec<RecordSlot> {
         let coin = outside_coins(record).next().filter(|_| self[slot].is_superseded);
         let filed = coin.into_iter().flat_map(|coin| self.find(Subject::Coin(coin)));
-        let like = filed.filter(|(_, it)| it.is_superseded && it.coins == self[slot].coins);
+        let likeness = |entry: &Entry| (entry.is_superseded, entry.coins, entry.submitter);
+        let like = filed.filter(|(_, entry)| likeness(entry) == likeness(&self[slot]));
         let like: BTreeSet<_> = like.map(|(slot, it)| (it.stamp, it.id, slot)).collect();
         let (mut later, mut surplus) = (Vec::<Bid>::new(), Vec::new());
         for (.., slot) in like.into_iter().rev() {
@@ -450,6 +475,10 @@ impl Catalog {
         *count = count.strict_add_signed(sign);
         let bytes = sign * i64::from(entry.disk_bytes);
         stats.bytes = stats.bytes.strict_add_signed(bytes);
+        if entry.submitter == Submitter::Stranger {
+            stats.stranger_bytes = stats.stranger_bytes.strict_add_signed(bytes);
+            return;
+        }
         if !entry.is_wanted() {
             stats.ended_bytes = stats.ended_bytes.strict_add_signed(bytes);
         }

@@ -15,7 +15,6 @@ pub(crate) struct Context<'a> {
     pub(crate) pool: &'a mut Pool,
     pub(crate) chain: &'a dyn ChainView,
     /// Absent on a lone node.
-    #[allow(dead_code, reason = "members are not wired in yet")]
     pub(crate) log: Option<&'a mut dyn Log>,
     pub(crate) clock: Clock,
     pub(crate) clocks: &'a Clocks,

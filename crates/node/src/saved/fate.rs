@@ -1,7 +1,7 @@
 //! What the chain has made of a record. It is always worked out afresh, from the record alone.
 
 use ferro_chain::{ChainView, GENESIS_TXID, OutPoint, Tx, Txid};
-use ferro_pool::Pool;
+use ferro_pool::{Pool, Reason, Refusal};
 use smallvec::SmallVec;
 
 use super::record::Record;
@@ -28,6 +28,10 @@ pub(super) struct Outlook {
 pub(super) struct RungOutlook {
     /// Its unconfirmed members, and then the unconfirmed ancestors that the record has.
     pub(super) unconfirmed: Vec<Tx>,
+    /// Those that are left out of that, since they are [beaten](Record::beaten) or wait for one that is.
+    pub(super) withheld: Vec<Tx>,
+    /// The beaten ancestor that a member waits for.
+    awaited: Option<Txid>,
     /// The coins of those that the chain has spent otherwise.
     pub(super) lost_coins: Vec<OutPoint>,
     /// The parents of those that are neither confirmed nor in the record.
@@ -75,7 +79,10 @@ impl Outlook {
         chain: &dyn ChainView,
     ) -> Self {
         let txs = TxIndex::of(record);
-        let rung = |rung| RungOutlook::knowing(record.txids(rung), &txs, height_of, pool, chain);
+        let rung = |rung| {
+            RungOutlook::knowing(record.txids(rung), &txs, height_of, pool, chain)
+                .withholding(&record.beaten, pool)
+        };
         Self { rungs: (0..record.rung_count()).map(rung).collect() }
     }
 
@@ -109,6 +116,7 @@ impl RungOutlook {
         chain: &dyn ChainView,
     ) -> Self {
         Self::knowing(txids, &TxIndex::of(record), |_| None, pool, chain)
+            .withholding(&record.beaten, pool)
     }
 
     fn knowing(
@@ -152,6 +160,30 @@ impl RungOutlook {
 
     pub(super) fn is_open(&self) -> bool {
         self.confirmed_height.is_none() && self.lost_coins.is_empty()
+    }
+
+    /// Why some of it cannot be offered, if it waits for a beaten ancestor.
+    pub(super) fn dormancy(&self) -> Option<Refusal> {
+        let detail = format!("a later package has replaced its ancestor {}", self.awaited?);
+        Some(Refusal::new(Reason::MissingInputs, detail))
+    }
+
+    fn withholding(mut self, beaten: &[Txid], pool: &Pool) -> Self {
+        if beaten.is_empty() {
+            return self;
+        }
+        self.withheld.extend(self.unconfirmed.extract_if(.., |tx| beaten.contains(&tx.txid())));
+        let absent = self.withheld.iter().map(Tx::txid).filter(|txid| !pool.contains(txid));
+        let mut absent = Vec::from_iter(absent);
+        self.awaited = absent.first().copied();
+        while let Some(parent) = absent.pop() {
+            let is_child = |tx: &mut Tx| tx.outpoints().any(|coin| coin.txid == parent);
+            for child in self.unconfirmed.extract_if(.., is_child) {
+                absent.push(child.txid());
+                self.withheld.push(child);
+            }
+        }
+        self
     }
 
     fn check_coins(&mut self, pool: &Pool, chain: &dyn ChainView) {

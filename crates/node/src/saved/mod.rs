@@ -9,7 +9,7 @@
 //!
 //! | Part | What it owns or does |
 //! |---|---|
-//! | [`order`], [`record`], [`limits`], [`fate`], [`supersede`], [`ancestors`], [`offer`], [`completeness`] | What a record is, and the rules. No state. |
+//! | [`order`], [`record`], [`limits`], [`fate`], [`supersede`], [`ancestors`], [`remainder`], [`offer`], [`completeness`] | What a record is, and the rules. No state. |
 //! | [`disk`] | The format, and the writes that nobody waits for. |
 //! | [`index`], [`catalog`], [`visits`], [`cache`] | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | [`shared`] | The large undone ancestors, once for all records. |
@@ -18,7 +18,7 @@
 //! | [`ladder`] | Where each ladder stands, and which rung it should show. |
 //! | [`census`] | Who can wait, after a start. |
 //! | [`checks`] | Who waits for signatures to be verified. |
-//! | [`reconciler`] | One look at one record. |
+//! | [`reconciler`], [`survivors`] | One look at one record. |
 //! | [`wakeups`], [`loader`], [`status`], [`listing`], [`snapshot`] | News from the rest of the node, a start, and reads. |
 //! | [`questions`] | The statuses that wait for a climb to be written. |
 //! | [`rivals`] | What a ladder does about a rival that only other nodes hold. |
@@ -53,6 +53,7 @@ mod rechecker;
 mod reconciler;
 mod record;
 mod records;
+mod remainder;
 mod resending;
 mod rivals;
 mod scanner;
@@ -62,6 +63,7 @@ mod shared;
 mod snapshot;
 mod status;
 mod supersede;
+mod survivors;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -73,7 +75,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ferro_chain::{BlockReader, ChainView, Tx, Txid, UndoneTxs};
-use ferro_linearize::FeeRate;
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, SignatureCheck};
 use ferro_relay::courier::{News, Receipts};
@@ -86,7 +87,7 @@ use calls::Calls;
 pub use calls::request::{
     AbandonError, BatchId, ImportOutcome, LadderSubmission, LadderVerdict, Routing, Submission,
 };
-pub(crate) use calls::request::{Request, Sequence};
+pub(crate) use calls::request::{Request, Sequence, Test};
 pub use catalog::SavedStats;
 pub use census::SALVAGE_MARK;
 use checks::{Checks, Owner};
@@ -104,6 +105,7 @@ pub use order::{GivenStamp, Mark, Stamp};
 use questions::HeldQuestions;
 pub(crate) use questions::Question;
 use reconciler::{Checked, Reconciler};
+pub(crate) use record::Submitter;
 pub use record::{PackageId, RecordKind};
 use records::Records;
 pub(crate) use scanner::Joined;
@@ -143,7 +145,8 @@ impl Saved {
             restores: settings.restore,
         };
         reconciler.ladders.set_height(chain.tip().height);
-        let calls = Calls::new(loader::load(&mut reconciler, chain)?, settings, seed);
+        reconciler.records.next_serial = loader::load(&mut reconciler, chain)?;
+        let calls = Calls::new(settings, seed);
         calls::stamped::salvage::end_again(&mut reconciler, chain)?;
         let schedule = Schedule::new(if settings.restore { settings.rechecks_per_s } else { 0 });
         Ok(Self { reconciler, calls, schedule, questions: HeldQuestions::default() })
@@ -160,8 +163,13 @@ impl Saved {
         self.calls.handle_request(id, request, sequence, &mut self.reconciler, cx);
     }
 
-    pub(crate) fn import_ancestor(&mut self, id: CallId, Ancestor(tx): Ancestor, now: Moment) {
-        self.calls.handle_ancestor(id, &tx, &mut self.reconciler.records, now);
+    pub(crate) fn import_ancestor(
+        &mut self,
+        id: CallId,
+        Ancestor(tx): Ancestor,
+        cx: &mut Context<'_>,
+    ) {
+        self.calls.handle_ancestor(id, &tx, &mut self.reconciler, cx);
         wakeups::ancestor_came(&mut self.reconciler, &tx);
     }
 
@@ -258,8 +266,8 @@ impl Saved {
     }
 
     /// Treats `parent` as if it had just been refused for its fee.
-    pub(crate) fn remember_parent(&mut self, parent: Tx, now: Moment) {
-        self.calls.pairing.remember(parent, now);
+    pub(crate) fn remember_parent(&mut self, parent: Tx, submitter: Submitter, now: Moment) {
+        self.calls.pairing(submitter).remember(parent, now);
     }
 
     /// Takes the last ticks of the writers that a gateway has heard of, and returns those that it has.
@@ -280,7 +288,7 @@ impl Saved {
 
     /// It has been paused, and may have missed changes as if it had been down.
     pub(crate) fn note_absence(&mut self) {
-        self.reconciler.ladders.hold.note_absence(self.calls.next_serial);
+        self.reconciler.ladders.hold.note_absence(self.reconciler.records.next_serial);
     }
 
     pub(crate) fn doubts(&self) -> u64 {
@@ -331,7 +339,7 @@ impl Saved {
 
     /// Adds its writes, events and replies to `outputs`. Call it once the pool's changes are told.
     pub(crate) fn drain_outputs(&mut self, outputs: &mut VecDeque<Output>, now: Moment) {
-        let ladders = self.reconciler.ladders.count() + self.calls.writing_ladders;
+        let ladders = self.reconciler.ladders.count() + self.calls.writing.ladders;
         let store = &mut self.reconciler.records.store;
         outputs.extend(std::iter::from_fn(|| store.poll_write(ladders, now)).map(Output::Write));
         outputs.extend(self.reconciler.events.drain().map(Output::Event));
@@ -361,14 +369,8 @@ impl Saved {
     }
 
     /// Judges a package as a submission would be, changes nothing, and replies.
-    pub(crate) fn handle_test(
-        &mut self,
-        id: CallId,
-        txs: Vec<Tx>,
-        max_feerate: Option<FeeRate>,
-        cx: &mut Context<'_>,
-    ) {
-        self.calls.handle_test(id, txs, max_feerate, &self.reconciler, cx);
+    pub(crate) fn handle_test(&mut self, id: CallId, test: Test, cx: &mut Context<'_>) {
+        self.calls.handle_test(id, test, &self.reconciler, cx);
     }
 
     /// The status of the latest package that holds `txid`, and its name in the courier's hands.

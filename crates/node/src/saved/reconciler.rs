@@ -30,7 +30,7 @@ use super::ladder::{Alarm, Ladders};
 use super::offer::offer;
 use super::order::Order;
 use super::pushes::Pushes;
-use super::record::{Record, RecordKind, Terms};
+use super::record::{Record, RecordKind, Submitter, Terms};
 use super::records::Records;
 use super::scanner::BlockScanner;
 use super::supersede::supersedes;
@@ -91,8 +91,8 @@ impl Reconciler {
         note: Note,
         repeats: Option<RecordSlot>,
     ) -> RecordSlot {
-        let entry =
-            Entry { is_abandoned: note.is_abandoned, is_superseded: note.is_superseded, ..entry };
+        let Note { is_abandoned, is_superseded, logged_rung, .. } = note;
+        let entry = Entry { is_abandoned, is_superseded, logged_rung, ..entry };
         let slot = repeats.unwrap_or_else(|| self.records.catalog.insert(entry, record));
         if repeats.is_some() {
             self.records.renew(slot, entry, record);
@@ -169,6 +169,7 @@ impl Reconciler {
                 let (height, by) = self.conflict(&judged, cx.chain);
                 let state = State::Conflicted { height: at_least_made(height, &judged.record) };
                 self.settle(&judged, state, None, EventKind::Conflicted { height, by }, cx.chain);
+                self.save_survivors(&judged, cx)?;
                 self.abandon_survivors(&judged.record, cx);
                 if self.has_lost_to_a_payment(&judged, cx) {
                     self.retire(slot, Ending::Abandoned, cx.chain);
@@ -198,7 +199,12 @@ impl Reconciler {
             self.note_departure(slot, txid);
         }
         let old_rung = self.ladders.shown(slot);
-        let mut blockers = self.review_ladder(slot, &record, &outlook, is_new, cx);
+        let dormancy = outlook.rungs.iter().find_map(RungOutlook::dormancy);
+        let mut blockers = match dormancy {
+            None => self.review_ladder(slot, &record, &outlook, is_new, cx),
+            // Its rungs must not bid against the package that has replaced their parent.
+            Some(_) => Blockers::default(),
+        };
         let rung = self.ladders.shown(slot);
         let has_climbed = rung != old_rung;
         let missing = outlook.missing_ancestor();
@@ -227,6 +233,7 @@ impl Reconciler {
         // It can be out with no refusal, if its admission evicted an older member. The pool's log
         // then wakes it again.
         let (is_pooled, is_news) = (was_pooled || cx.is_pooled(&txs), is_new || has_climbed);
+        let (is_pooled, refusal) = (is_pooled && dormancy.is_none(), dormancy.or(refusal));
         let was_readmitted = is_pooled && !was_pooled && !is_news;
         let shown = Shown::new(record, rung, &txs, cx);
         self.publish(
@@ -412,6 +419,7 @@ impl Reconciler {
             is_abandoned: entry.is_abandoned,
             is_superseded: entry.is_superseded,
             conflict,
+            logged_rung: entry.logged_rung,
             progress,
         }
     }
@@ -435,7 +443,9 @@ impl Reconciler {
     }
 
     pub(super) fn emit(&mut self, slot: RecordSlot, record: &Record, kind: EventKind) {
-        if self.records.catalog[slot].is_wanted() {
+        // A wallet would take the end of a stranger's copy of its package for the end of its own.
+        let entry = &self.records.catalog[slot];
+        if entry.is_wanted() && entry.submitter == Submitter::Wallet {
             let txids = record.txids(self.ladders.shown(slot)).collect();
             let children = record.rungs().iter().map(|rung| rung.child.txid());
             let children = (children.len() > 0).then(|| children.collect());

@@ -28,6 +28,16 @@ pub enum RecordKind {
     Abandonment,
 }
 
+/// Who made a call. Neither's records end or change the other's, but a wallet can abandon any.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Submitter {
+    /// Anybody at all, through a public server. A channel's counterparty may be one.
+    Stranger,
+    /// One of the node's own wallets, or its operator.
+    #[default]
+    Wallet,
+}
+
 /// What a call saved. Where it stands now is not part of it: that is worked out from the chain and
 /// the pool, so it cannot be stale.
 ///
@@ -36,11 +46,19 @@ pub enum RecordKind {
 pub(super) struct Record {
     pub(super) stamp: Stamp,
     pub(super) order: Order,
+    /// In a group, the last entry of the log that its call knew of.
+    pub(super) after: Option<u64>,
+    pub(super) submitter: Submitter,
     pub(super) terms: Terms,
     /// What was submitted, in the order given, apart from a ladder's children.
     pub(super) members: Box<[Tx]>,
     /// Every ancestor that has been seen unconfirmed, in any order.
     pub(super) ancestors: Box<[Tx]>,
+    /// Those of the ancestors that a later record has replaced. They are never offered, and what spends
+    /// from one waits until that is pooled or confirmed after all.
+    pub(super) beaten: Box<[Txid]>,
+    /// Whether it is [what is left](super::remainder) of a record. It then ends no other.
+    pub(super) is_remainder: bool,
     /// The feerate of its worst chunk when it was saved. For a ladder, that of its dearest rung.
     pub(super) priority: Priority,
     /// Whether this node has checked every witness in it, or taken it from a block.
@@ -92,6 +110,23 @@ impl RecordKind {
 }
 
 impl Record {
+    /// A wallet's record, with no ancestors and no priority, whose witnesses have yet to be checked.
+    pub(super) fn new(stamp: Stamp, terms: Terms, members: Box<[Tx]>) -> Self {
+        Self {
+            stamp,
+            order: Order::bare(stamp),
+            after: None,
+            submitter: Submitter::Wallet,
+            terms,
+            members,
+            ancestors: Box::default(),
+            beaten: Box::default(),
+            is_remainder: false,
+            priority: Priority::default(),
+            is_verified: false,
+        }
+    }
+
     pub(super) fn kind(&self) -> RecordKind {
         match self.terms {
             Terms::Payment => RecordKind::Payment,
@@ -204,6 +239,7 @@ impl Record {
         txids[..self.members.len()].sort_unstable();
         let mut bytes: SmallVec<_> = smallvec![self.rungs().len() as u8, self.members.len() as u8];
         txids.iter().for_each(|txid| bytes.extend_from_slice(txid.as_ref()));
+        bytes.extend((self.submitter == Submitter::Stranger).then_some(1));
         bytes
     }
 }

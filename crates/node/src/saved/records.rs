@@ -1,5 +1,6 @@
 //! The records, wherever they are: the catalog, the cache and the disk, kept in step.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use ferro_chain::{Tx, Txid};
@@ -10,7 +11,7 @@ use ferro_wire::Moment;
 use super::ancestors::pooled_tx;
 use super::cache::Cache;
 use super::catalog::{Catalog, Entry, RecordSlot, SavedStats};
-use super::disk::format::{Body, Note};
+use super::disk::format::{Body, Note, Serial};
 use super::disk::{SavedReader, Store};
 use super::limits::Size;
 use super::record::Record;
@@ -36,6 +37,10 @@ pub(super) struct Records {
     pub(super) cache: Cache,
     pub(super) store: Store,
     pub(super) shared: SharedAncestors,
+    /// That of the next record which this node saves by itself.
+    pub(super) next_serial: Serial,
+    /// How many [remainders](super::remainder) have been saved since the start.
+    pub(super) remainders_made: u64,
     /// Records grow only while all of them take less than this. It is half of the quota, and shared
     /// ancestors get a quarter, so no reorganization takes the last quarter from new packages.
     growth_limit_bytes: u64,
@@ -51,6 +56,8 @@ impl Records {
             cache: Cache::new(seed),
             store: Store::new(reader),
             shared: SharedAncestors::new(shared_bytes),
+            next_serial: Serial(0),
+            remainders_made: 0,
             growth_limit_bytes: (settings.quota_bytes / 2).max(MIN_ROOM_BYTES),
             taken_from_height: None,
         }
@@ -59,6 +66,11 @@ impl Records {
     pub(super) fn stats(&self) -> SavedStats {
         let (stats, shared) = (self.catalog.stats(), self.shared.bytes());
         SavedStats { open_bytes: stats.open_bytes + shared, bytes: stats.bytes + shared, ..stats }
+    }
+
+    pub(super) fn take_serial(&mut self) -> Serial {
+        self.next_serial.0 += 1;
+        Serial(self.next_serial.0 - 1)
     }
 
     /// A record with the ancestors that it borrows, from memory or with one read of the disk.
@@ -100,18 +112,44 @@ impl Records {
         Note::decode(&self.store.get(entry.serial.note_key()).ok()??, record.rung_count()).ok()
     }
 
-    /// The records that `txid` names and `is_wanted` picks, latest first. Each is read as it is taken.
+    /// The records that `txid` names and `is_wanted` picks, latest first, and wallets' before strangers'.
+    /// Each is read as it is taken.
     pub(super) fn named(
         &self,
         txid: Txid,
         is_wanted: impl Fn(&Entry) -> bool,
     ) -> impl Iterator<Item = Result<(RecordSlot, Arc<Record>), StorageError>> {
         let found = self.catalog.find(Subject::Tx(txid)).filter(|(_, entry)| is_wanted(entry));
-        let mut found: Vec<_> = found.map(|(slot, it)| (it.stamp, it.serial, slot)).collect();
+        // A remainder has the stamp of its record, and comes after that.
+        let rank = |it: &Entry| (it.submitter, it.stamp, !it.is_remainder, it.serial);
+        let mut found: Vec<_> = found.map(|(slot, entry)| (rank(entry), slot)).collect();
         found.sort_unstable();
         found.dedup();
         let records = found.into_iter().rev().map(|(.., slot)| Ok((slot, self.get(slot)?)));
         records.filter(move |it| it.as_ref().map_or(true, |it| it.1.names().any(|it| it == txid)))
+    }
+
+    /// The records that have the same members as this one. Only a group's member can have two: a logged one
+    /// and a parked one.
+    pub(super) fn copies_of(
+        &self,
+        record: &Record,
+    ) -> Result<Vec<(RecordSlot, Arc<Record>)>, StorageError> {
+        let id = LazyCell::new(|| record.id());
+        let txid = record.names().last().expect("every record has a name");
+        let found = self.named(txid, |entry| entry.id == *id);
+        found.filter(|it| it.as_ref().map_or(true, |(_, other)| other.is_same(record))).collect()
+    }
+
+    /// The one of those that it repeats.
+    pub(super) fn repeat_of(
+        &self,
+        record: &Record,
+    ) -> Result<Option<(RecordSlot, Arc<Record>)>, StorageError> {
+        Ok(self
+            .copies_of(record)?
+            .into_iter()
+            .min_by_key(|(slot, _)| self.catalog[*slot].is_idle()))
     }
 
     /// Adds ancestors to a record as far as there is room, and returns it as it is then. They may be

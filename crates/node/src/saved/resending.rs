@@ -75,6 +75,9 @@ impl Resending {
         let family = record.ancestors.iter().chain(record.package(rung)).cloned();
         let txs: Vec<Tx> = young.into_iter().chain(family.filter(is_lacking)).collect();
         let is_carried = entry.is_open() && txs.iter().all(|it| height_of(&it.txid()).is_none());
-        (!is_carried).then(|| Shown::new(record, rung, &txs, cx)).filter(|it| !it.txs.is_empty())
+        let is_dormant = txs.iter().any(|tx| record.beaten.contains(&tx.txid()));
+        (!is_carried && !is_dormant)
+            .then(|| Shown::new(record, rung, &txs, cx))
+            .filter(|it| !it.txs.is_empty())
     }
 }

@@ -11,6 +11,8 @@ pub struct SavedSettings {
     pub keep_blocks: u32,
     /// The most disk that open records may take. The last quarter is for packages and ladders.
     pub quota_bytes: u64,
+    /// The most disk that strangers' records may take, beside that.
+    pub stranger_quota_bytes: u64,
     /// How many waiting records and ladders are tried each second although nothing has woken them.
     pub rechecks_per_s: u32,
     /// Whether every payment is saved as a package. The courier's settings say so.
@@ -30,6 +32,7 @@ impl Default for SavedSettings {
             restore: true,
             keep_blocks: 144,
             quota_bytes: 8 << 30,
+            stranger_quota_bytes: 1 << 30,
             rechecks_per_s: 256,
             couriers_all: false,
             is_member: false,

@@ -123,6 +123,7 @@ pub(super) fn status(
     if state.settled_height().is_none() {
         missing = judged.outlook.missing_ancestor();
         let rungs: Vec<_> = judged.outlook.rungs.iter().map(|it| it.unconfirmed.clone()).collect();
+        let dormancy = judged.outlook.rungs.iter().find_map(RungOutlook::dormancy);
         // A ladder must not be found on a rung that the tip rules out. Any other record that is out
         // keeps its turn, or asking would put it ahead of better ones.
         if record.kind() == RecordKind::Ladder || state != State::Pooled && cx.is_pooled(&rungs[0])
@@ -130,8 +131,10 @@ pub(super) fn status(
             reconciler.place(judged, false, cx);
         }
         let txs = &rungs[reconciler.ladders.shown(slot)];
-        state = if cx.is_pooled(txs) { State::Pooled } else { State::Waiting };
-        refusal = (state == State::Waiting).then(|| why_out(txs, record.is_verified, cx)).flatten();
+        state =
+            if dormancy.is_none() && cx.is_pooled(txs) { State::Pooled } else { State::Waiting };
+        refusal = dormancy
+            .or_else(|| (state == State::Waiting).then(|| why_out(txs, record.is_verified, cx))?);
         own_refusal = refusal.clone().or_else(|| Some(heavier_twin(txs, cx.pool)?.1));
         // A block may overtake the record's turn, so listeners hear now what this client is shown.
         match (missing, &refusal) {
@@ -192,7 +195,7 @@ pub(super) fn kept_out(
             let is_shown =
                 shown.any(|it| it == txid) || record.ancestors.iter().any(|it| it.txid() == txid);
             let outlook = RungOutlook::of([txid], &record, pool, chain);
-            if is_shown && outlook.is_open() {
+            if is_shown && outlook.is_open() && outlook.withheld.is_empty() {
                 return Ok(outlook.unconfirmed);
             }
         }

@@ -5,7 +5,10 @@
 //! they arrive. Evicting is not enough, and nor is a double spend. If the later one spends a coin that
 //! the earlier does not, it can be cycled out through that coin, and then the earlier must still be
 //! there to come back.
+//!
+//! Only the members that it beats are lost. The others go on as a [remainder](super::remainder).
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use ferro_chain::{OutPoint, Tx, Txid};
@@ -44,25 +47,60 @@ impl Bid {
     }
 }
 
-/// Whether `later` ends `earlier`, if it has seen it. A later ladder counts at its dearest
-/// rung, and an earlier one at its cheapest.
-///
-/// The coins that both sides spend add the same to both fees, so their values are not needed.
-/// `value_sat` is asked only for a coin that `later` leaves out, and that neither record creates.
+/// The coins that each rung of a record spends.
+pub(super) struct Spends {
+    /// Those of its members, which are in every rung.
+    shared: BTreeSet<OutPoint>,
+    rungs: Vec<BTreeSet<OutPoint>>,
+}
+
+impl Spends {
+    pub(super) fn of(record: &Record) -> Self {
+        let rungs = record.rungs().iter().map(|rung| rung.child.outpoints().collect());
+        Self { shared: coins_of(record.members.iter()), rungs: rungs.collect() }
+    }
+
+    /// Whether every rung either has `tx` or double-spends it.
+    pub(super) fn covers(&self, tx: &Tx) -> bool {
+        let meets = |coins: &BTreeSet<OutPoint>| tx.outpoints().any(|coin| coins.contains(&coin));
+        meets(&self.shared) || !self.rungs.is_empty() && self.rungs.iter().all(meets)
+    }
+}
+
+/// Whether `later` ends `earlier`, if it has seen it. A later ladder pays what its dearest
+/// rung does, and an earlier one what its cheapest does.
 pub(super) fn supersedes(
     later: &Record,
     earlier: &Record,
     value_sat: impl Fn(&OutPoint) -> Option<u64>,
 ) -> bool {
+    margin_sat(later, (earlier, 0), value_sat).is_some_and(|margin_sat| margin_sat > 0)
+}
+
+/// How much more `later` pays than this rung of `earlier`, if nothing but its fee can keep it from
+/// superseding that.
+///
+/// The coins that both sides spend add the same to both fees, so their values are not needed.
+/// `value_sat` is asked only for a coin that `later` leaves out, and that neither record creates.
+pub(super) fn margin_sat(
+    later: &Record,
+    (earlier, rung): (&Record, usize),
+    value_sat: impl Fn(&OutPoint) -> Option<u64>,
+) -> Option<i128> {
+    if later.is_remainder || later.submitter != earlier.submitter {
+        return None;
+    }
     let new = new_members(later, earlier);
     let coins = coins_of(new.iter().copied());
     let is_double_spent = |tx: &&Tx| tx.outpoints().any(|coin| coins.contains(&coin));
     // To double-spend only an ancestor is not enough: that may be somebody else's payment.
-    let is_beaten = |rung: usize| earlier.package(rung).any(|tx| is_double_spent(&tx));
-    if !(0..earlier.rung_count()).all(is_beaten) {
-        return false;
+    // Nor is a double spend by some rungs, which may never be shown.
+    let spends = LazyCell::new(|| Spends::of(later));
+    let is_beaten = |tx: &Tx| is_double_spent(&tx) && spends.covers(tx);
+    if !(0..earlier.rung_count()).all(|rung| earlier.package(rung).any(is_beaten)) {
+        return None;
     }
-    let old: Vec<&Tx> = earlier.package(0).filter(is_double_spent).collect();
+    let old: Vec<&Tx> = earlier.package(rung).filter(is_double_spent).collect();
     let old_coins = coins_of(old.iter().copied());
     let is_covered = |coin: &OutPoint| old_coins.contains(coin) || !is_outside(coin, later);
     let value_sat = |coin: &OutPoint| match later.find(&coin.txid).or(earlier.find(&coin.txid)) {
@@ -74,10 +112,8 @@ pub(super) fn supersedes(
         let outputs = txs.iter().flat_map(|tx| tx.outputs()).map(|it| i128::from(it.value_sat));
         Some(inputs.sum::<Option<i128>>()? - outputs.sum::<i128>())
     };
-    coins.iter().all(is_covered)
-        && fee_sat(&new, &coins, &old_coins)
-            .zip(fee_sat(&old, &old_coins, &coins))
-            .is_some_and(|(new_sat, old_sat)| new_sat > old_sat)
+    coins.iter().all(is_covered).then_some(())?;
+    Some(fee_sat(&new, &coins, &old_coins)? - fee_sat(&old, &old_coins, &coins)?)
 }
 
 /// Coins under which to look for the records that `later` supersedes: each such record spends at

@@ -4,7 +4,7 @@ use ferro_chain::hashing::sha256;
 use ferro_chain::{Tx, Txid};
 use ferro_wire::{Reader, WireError, Writer};
 
-use super::disk::format::{Body, Note, VERSION};
+use super::disk::format::{Body, Note, ORDERED_VERSION};
 use super::limits::{self, Excess};
 
 const CHECKSUM_BYTES: usize = 8;
@@ -18,6 +18,10 @@ pub struct Export {
     pub rungs: Vec<Txid>,
     /// The [`Ancestor`]s that it needs and does not have.
     pub ancestors: Vec<Txid>,
+    /// Whether it is what is left of a record that has lost some of its members.
+    pub is_remainder: bool,
+    /// The ancestors that a later record has replaced, and that are never offered.
+    pub beaten: Vec<Txid>,
     /// What [`Import::decode`] takes.
     pub bytes: Vec<u8>,
 }
@@ -44,10 +48,11 @@ impl Export {
     ) -> Self {
         let txids = record.txids(note.progress.shown.into()).collect();
         let rungs = record.rungs().iter().map(|rung| &rung.child).map(Tx::txid).collect();
+        let (is_remainder, beaten) = (record.is_remainder, record.beaten.to_vec());
         let (body, mut bytes) = (Body::new(record, confirmed_ancestors).encode(), Vec::new());
         bytes.varint(body.len() as u64).bytes(&body).bytes(&note.encode());
         bytes.extend(checksum(&bytes));
-        Self { txids, rungs, ancestors, bytes }
+        Self { txids, rungs, ancestors, is_remainder, beaten, bytes }
     }
 }
 
@@ -60,18 +65,21 @@ impl Import {
         let Body { mut record, confirmed_ancestors, .. } =
             Body::decode(reader.bytes(len as usize)?)?;
         let note_start = Vec::new().varint(len).len() + len as usize;
-        let note = Note::decode(&bytes[note_start..], record.rung_count())?;
+        let note =
+            Note { logged_rung: 0, ..Note::decode(&bytes[note_start..], record.rung_count())? };
         limits::fit_import(&mut record, confirmed_ancestors.0.len())
             .map_err(|Excess(what)| WireError::Invalid(what))?;
         // A block template must never rest on another node's word.
         record.is_verified = false;
+        // That was an index in another log, or in none.
+        record.after = None;
         Ok(Self { body: Body::new(record, confirmed_ancestors), note, is_awaited: false })
     }
 }
 
 impl Ancestor {
     /// It looks like the export of a record of no length.
-    const HEAD: [u8; 2] = [0, VERSION];
+    const HEAD: [u8; 2] = [0, ORDERED_VERSION];
 
     /// What [`decode`](Self::decode) takes.
     pub fn encode(&self) -> Vec<u8> {
@@ -95,7 +103,7 @@ impl Ancestor {
 /// An export without its checksum. Those of earlier versions have none.
 fn checked(bytes: &[u8]) -> Result<&[u8], WireError> {
     let mut reader = Reader::new(bytes);
-    if reader.varint().and_then(|_| reader.u8())? != VERSION {
+    if reader.varint().and_then(|_| reader.u8())? < ORDERED_VERSION {
         return Ok(bytes);
     }
     let parts = bytes.split_last_chunk().filter(|(rest, sum)| checksum(rest) == **sum);

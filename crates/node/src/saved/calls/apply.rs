@@ -1,8 +1,12 @@
-//! The last step of a call: its record is on disk, and takes effect.
+//! The last step of a call: its package enters the pool, and its effects change the records.
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
+
 use super::draft::{Draft, Then, first_rung, imported_progress};
+use super::effects::Save;
+use super::relations::Handle;
 use super::request::{ImportOutcome, LadderVerdict};
 use crate::Reply;
 use crate::saved::catalog::{Entry, RecordSlot};
@@ -11,7 +15,10 @@ use crate::saved::disk::format::Note;
 use crate::saved::disk::progress::Progress;
 use crate::saved::event::Ending;
 use crate::saved::reconciler::Reconciler;
-use crate::saved::record::RecordKind;
+use crate::saved::record::Record;
+
+/// The records that one call has added.
+pub(super) type Added = SmallVec<[(RecordSlot, Arc<Record>); 1]>;
 
 /// Brings a ladder's note up to date, and returns whether that changed it. The pool and the tip may
 /// have moved during its write, and a restart must not count from a rung or a height that it never had.
@@ -41,69 +48,86 @@ fn progress_before(repeated: Option<RecordSlot>, reconciler: &Reconciler) -> Pro
         .unwrap_or_default()
 }
 
-/// Admits a record that is now on disk, and returns the reply. It fails, also with the reply, if
-/// the pool now refuses what it accepted in the dry run.
-pub(super) fn commit(
-    entry: Entry,
-    draft: Draft,
-    reconciler: &mut Reconciler,
+/// Gives the pool a draft's package, brings its note up to date, and returns the reply. It fails, also
+/// with the reply, if the pool now refuses what it accepted in the dry run.
+pub(super) fn admit(
+    draft: &mut Draft,
+    reconciler: &Reconciler,
     cx: &mut Context<'_>,
 ) -> Result<Reply, Box<Reply>> {
-    let wanted_before = draft.repeated(reconciler);
-    let Draft { body, note: written, relations, then, .. } = draft;
-    let (record, mut note) = (Arc::new(body.record), written);
-    let is_submission = matches!(then, Then::Admit(_) | Then::Climb(..));
-    let ending = Ending::by(record.kind());
-    if matches!(then, Then::Import { .. }) {
-        // The ladder that it repeats may have climbed during the write.
-        note.progress = imported_progress(note, wanted_before, reconciler);
-    }
-    let reply = match then {
+    let repeated = draft.repeated(reconciler);
+    let Draft { body, note, then, .. } = draft;
+    match then {
         Then::Admit(client_package) => {
-            let verdict = cx.submit_package(&client_package).map(|it| it.accepted);
+            let verdict = cx.submit_package(client_package).map(|it| it.accepted);
             if verdict.as_ref().ok().is_none_or(|it| client_package.fails_as_confirmed(it)) {
                 return Err(Reply::Judged(verdict).into());
             }
-            Reply::Judged(verdict)
+            Ok(Reply::Judged(verdict))
         }
         Then::Climb(ladder, ancestors) => {
-            note.progress = progress_before(wanted_before, reconciler);
-            let (rung, client_package) = first_rung(&record, &mut note, &ladder, &ancestors, cx);
+            note.progress = progress_before(repeated, reconciler);
+            let (rung, client_package) = first_rung(&body.record, note, ladder, ancestors, cx);
             let reply = |verdict| Reply::Ladder(Ok(LadderVerdict { rung, verdict }));
-            reply(Ok(cx
-                .submit_package(&client_package)
-                .map_err(|refusal| reply(Err(refusal)))?
-                .accepted))
+            let verdict = cx.submit_package(&client_package).map_err(|refusal| reply(Err(refusal)));
+            Ok(reply(Ok(verdict?.accepted)))
         }
-        Then::Abandon => Reply::Abandoned(Ok(())),
-        Then::Import { .. } if note.is_superseded => Reply::Imported(ImportOutcome::Superseded),
-        Then::Import { .. } => Reply::Imported(ImportOutcome::Saved),
-    };
-    if let Some(old) = wanted_before.filter(|_| note.is_idle()) {
+        Then::Abandon => Ok(Reply::Abandoned(Ok(()))),
+        Then::Import { .. } => {
+            // The ladder that it repeats may have climbed during the write.
+            note.progress = imported_progress(*note, repeated, reconciler);
+            let outcome =
+                if note.is_superseded { ImportOutcome::Superseded } else { ImportOutcome::Saved };
+            Ok(Reply::Imported(outcome))
+        }
+    }
+}
+
+/// Adds a call's record, which is the first of `saves`, ends those that it ends, and adds what is left of
+/// them. It judges nothing, and offers nothing. Returns what it has added.
+pub(super) fn apply(
+    saves: impl IntoIterator<Item = (Entry, Save)>,
+    ends: &[Handle],
+    reconciler: &mut Reconciler,
+    cx: &Context<'_>,
+) -> Added {
+    let mut saves = saves.into_iter();
+    let (entry, own) = saves.next().expect("a call saves a record");
+    let (slot, record) = add(entry, own, reconciler, cx);
+    for old in ends {
+        if let Some(old) = old.slot(&reconciler.records.catalog) {
+            reconciler.retire_by(old, (Ending::by(record.kind()), &record.order), cx.chain);
+        }
+    }
+    let remainders = saves.map(|(entry, remainder)| add(entry, remainder, reconciler, cx));
+    let added: Added = [(slot, record)].into_iter().chain(remainders).collect();
+    reconciler.records.remainders_made += added.len() as u64 - 1;
+    added
+}
+
+/// Offers what a submission has added, since its client may ask after it at once.
+pub(super) fn offer_added(added: Added, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
+    for (slot, record) in added {
+        let is_new = !record.is_remainder;
+        reconciler.look(slot, record, is_new, cx);
+    }
+}
+
+/// Adds one record, which is on disk or on its way there, and tells clients.
+pub(super) fn add(
+    entry: Entry,
+    Save { body, note, repeats }: Save,
+    reconciler: &mut Reconciler,
+    cx: &Context<'_>,
+) -> (RecordSlot, Arc<Record>) {
+    let catalog = &reconciler.records.catalog;
+    let repeats = repeats.and_then(|old| old.slot(catalog));
+    if let Some(old) = repeats.filter(|old| note.is_idle() && catalog[*old].is_wanted()) {
         let ending = if note.is_abandoned { Ending::Abandoned } else { Ending::Superseded };
         reconciler.retire(old, ending, cx.chain);
     }
-    let repeats = relations.repeats.and_then(|old| old.slot(&reconciler.records.catalog));
+    let record = Arc::new(body.record);
     let slot = reconciler.add(entry, &record, note, repeats);
-    if !is_submission && !note.is_idle() && record.kind() == RecordKind::Ladder {
-        reconciler.ladders.hold.note_import(entry.serial);
-    }
-    if note != written {
-        reconciler.records.write_note(slot, note);
-    }
-    if note.progress.is_above(&written.progress) {
-        reconciler.records.store.note_climb(entry.serial.note_key());
-    }
     reconciler.tell_of_saving(slot, &record, cx);
-    for old in relations.ends {
-        old.slot(&reconciler.records.catalog)
-            .inspect(|old| reconciler.retire_by(*old, (ending, &record.order), cx.chain));
-    }
-    // An import waits for its turn, so that the best of many go first.
-    if is_submission {
-        reconciler.look(slot, record, true, cx);
-    } else {
-        reconciler.records.share_ancestors(slot, &record);
-    }
-    Ok(reply)
+    (slot, record)
 }

@@ -1,4 +1,4 @@
-//! The first step of a call: its dry run, and the record that it would save. Nothing changes here.
+//! The first step of a call: its dry run, and the record that it would save. No record changes here.
 
 use std::collections::BTreeSet;
 
@@ -6,9 +6,10 @@ use ferro_chain::{Tx, Txid};
 use ferro_pool::Standing;
 use ferro_wire::courier::Priority;
 
-use super::request::{AbandonError, LadderSubmission, LadderVerdict, Submission};
-use super::stamped::search::{Caller, Relations, repeat_of};
-use super::stamped::stamping::{Stamping, relate};
+use super::pairing::Paired;
+use super::relations::Relations;
+use super::request::{AbandonError, LadderSubmission, LadderVerdict, Request, Submission};
+use super::unpooled::offer_rivals;
 use crate::saved::ancestors::{find_tx, missing_from, parents, pooled_tx, recently_confirmed};
 use crate::saved::catalog::RecordSlot;
 use crate::saved::context::{ClientPackage, Context, worst_chunk};
@@ -20,9 +21,33 @@ use crate::saved::ladder::climb::Climb;
 use crate::saved::ladder::vetting::{BadLadder, vet, vet_confirmed};
 use crate::saved::limits;
 use crate::saved::reconciler::Reconciler;
-use crate::saved::record::{Record, RecordKind, Rung, Terms};
+use crate::saved::record::{Record, RecordKind, Rung, Submitter, Terms};
 use crate::saved::status::{kept_out, latest};
 use crate::{Reply, StorageError};
+
+/// Where a call stands among the others.
+pub(super) trait Position {
+    /// A record of the call, with nothing but its members.
+    fn record(&self, terms: Terms, members: Box<[Tx]>) -> Record;
+
+    /// What the call's record repeats and ends. It stops if the caller must learn of some record first.
+    fn relate(
+        &self,
+        record: &mut Record,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
+    ) -> Result<Relations, Stop>;
+
+    /// Whether a call that was made earlier may still be on its way here.
+    fn may_overtake(&self) -> bool;
+}
+
+/// Who makes a call, and where it stands.
+#[derive(Clone, Copy)]
+struct Origin<'a> {
+    submitter: Submitter,
+    position: &'a dyn Position,
+}
 
 /// A record to write, and what to do when it is on disk.
 #[derive(Debug)]
@@ -72,10 +97,57 @@ impl Draft {
         repeated(&self.relations, reconciler)
     }
 
-    pub fn package(
+    /// The transactions whose signatures the pool may ask for when it admits the package.
+    pub fn unverified(&self) -> Vec<Tx> {
+        match &self.then {
+            Then::Admit(package) if !package.is_verified => {
+                [&*package.txs, &package.ancestors].concat()
+            }
+            Then::Climb(ladder, ancestors) => {
+                [&*ladder.parents, &ladder.children, ancestors].concat()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Judges any call but an import, which is another node's verdict already.
+    pub fn of(
+        Paired { request, ancestors, is_lone, submitter }: Paired,
+        position: &dyn Position,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> Result<Self, Stop> {
+        let origin = Origin { submitter, position };
+        let outbid = offer_rivals(&request, submitter, reconciler, cx)?;
+        let mut draft = match request {
+            Request::Submit(submission) => {
+                Self::package(submission, is_lone, origin, reconciler, cx)
+            }
+            Request::Ladder(ladder) => Self::ladder(ladder, ancestors, origin, reconciler, cx),
+            Request::Abandon(txid) => Self::abandonment(txid, origin, reconciler, cx),
+            Request::Import(_) => unreachable!("an import is not judged"),
+        }?;
+        if let Some(refusal) = outbid.filter(|_| draft.repeated(reconciler).is_none()) {
+            let (record, verdict) = (&draft.body.record, Err(refusal));
+            if Outlook::of(record, cx.pool, cx.chain).fate() == Fate::Open {
+                return Err(Stop::from(match record.rungs().len().checked_sub(1) {
+                    Some(rung) => Reply::Ladder(Ok(LadderVerdict { rung, verdict })),
+                    None => Reply::Judged(verdict),
+                }));
+            }
+        }
+        if let Some(old) =
+            draft.relations.repeats.and_then(|old| old.slot(&reconciler.records.catalog))
+        {
+            keep_ancestors(&mut draft.body, &reconciler.records.read(old)?);
+        }
+        Ok(draft)
+    }
+
+    fn package(
         Submission { txs, max_feerate, by_courier }: Submission,
         is_lone: bool,
-        stamping: &Stamping,
+        origin: Origin<'_>,
         reconciler: &Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
@@ -93,12 +165,12 @@ impl Draft {
         });
         let members = members.collect();
         let terms = if by_courier { Terms::Package } else { Terms::Payment };
-        let mut record = new_record(stamping, terms, members, &client_package.ancestors, cx);
+        let mut record = new_record(origin, terms, members, &client_package.ancestors, cx);
         limits::check(&record).map_err(|it| Reply::Judged(Err(it.into())))?;
         record.is_verified = is_verified;
         client_package.is_verified = has_verified(&record, &client_package.txs);
 
-        let relations = relate(&mut record, stamping.caller, reconciler, cx)??;
+        let relations = origin.position.relate(&mut record, reconciler, cx)?;
         let old = repeated(&relations, reconciler);
         // A confirmed package has no chunk, and needs its priority again if its block is undone.
         let kept = old.map(|old| reconciler.records.catalog[old].priority);
@@ -112,19 +184,19 @@ impl Draft {
         Ok(Self { body, note, relations, then: Then::Admit(client_package), needs_blocks })
     }
 
-    pub fn ladder(
+    fn ladder(
         ladder: LadderSubmission,
         remembered: Vec<Tx>,
-        stamping: &Stamping,
+        origin: Origin<'_>,
         reconciler: &Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
         let refused = |rung, it| Reply::Ladder(Ok(LadderVerdict { rung, verdict: Err(it) }));
         let all: Vec<Tx> = ladder.parents.iter().chain(&ladder.children).cloned().collect();
         let ancestors = [ancestors_kept_out(&all, reconciler, cx)?, remembered].concat();
-        let mut record = ladder_record(&ladder, stamping, &ancestors, cx);
+        let mut record = ladder_record(&ladder, origin, &ancestors, cx);
         limits::check(&record).map_err(|it| refused(0, it.into()))?;
-        let old = repeat_of(&record, &reconciler.records)?;
+        let old = reconciler.records.repeat_of(&record)?;
         let old = old.filter(|(slot, _)| reconciler.records.catalog[*slot].is_wanted());
         match &old {
             // Some of its rungs may have lost their coins since, so they are not vetted again. It may
@@ -132,7 +204,11 @@ impl Draft {
             Some((slot, _)) => {
                 let held = reconciler.records.read(*slot)?.record;
                 let held = mended(held, &record, cx);
-                record = Record { stamp: record.stamp, order: record.order, ..held };
+                let Record { stamp, order, after, .. } = record;
+                let ancestors = missing_from(&held, |txid| find_tx(&record.ancestors, txid));
+                let ancestors = [&*held.ancestors, &ancestors].concat().into();
+                record = Record { stamp, order, after, ancestors, is_remainder: false, ..held };
+                limits::shed_excess(&mut record);
                 if let Terms::Ladder { deadline_height, .. } = &mut record.terms {
                     *deadline_height = ladder.deadline_height;
                 }
@@ -143,32 +219,33 @@ impl Draft {
         let (rung, client_package) = first_rung(&record, &mut note, &ladder, &ancestors, cx);
         cx.test_package(&client_package).map_err(|refusal| refused(rung, refusal))?;
         // Last, so that a gateway does not try again a call that is refused in any case.
-        let relations = relate(&mut record, stamping.caller, reconciler, cx)??;
+        let relations = origin.position.relate(&mut record, reconciler, cx)?;
         let (body, needs_blocks) = body_of(record, cx);
         Ok(Self { body, note, relations, then: Then::Climb(ladder, ancestors), needs_blocks })
     }
 
-    pub fn abandonment(
+    fn abandonment(
         txid: Txid,
-        stamping: &Stamping,
+        origin: Origin<'_>,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
-        // A gateway's abandonment is kept even then: the package may be on its way here.
-        if latest(reconciler, txid, cx)?.is_none() && stamping.caller == Caller::Node {
+        // It is kept even then, if the package may be on its way here.
+        if latest(reconciler, txid, cx)?.is_none() && !origin.position.may_overtake() {
             return Err(Reply::Abandoned(Err(AbandonError::Unknown)).into());
         }
         let terms = Terms::Abandonment { txid: Box::new(txid), height: cx.tip_height() };
-        let mut record = new_record(stamping, terms, Box::default(), &[], cx);
+        let mut record = new_record(origin, terms, Box::default(), &[], cx);
         let mut holders = reconciler.records.named(txid, |_| true);
         if let Some((_, holder)) = holders.next().transpose()? {
-            let mut family = RungOutlook::of([txid], &holder, cx.pool, cx.chain).unconfirmed;
+            let outlook = RungOutlook::of([txid], &holder, cx.pool, cx.chain);
+            let mut family = [outlook.unconfirmed, outlook.withheld].concat();
             family.retain(|tx| {
                 tx.txid() == txid || reconciler.records.shared.get(&tx.txid()).is_none()
             });
             record.ancestors = family.into();
         }
-        let relations = relate(&mut record, stamping.caller, reconciler, cx)??;
+        let relations = origin.position.relate(&mut record, reconciler, cx)?;
         let body = Body::new(record, EncodedTxs::default());
         Ok(Self {
             body,
@@ -231,6 +308,40 @@ pub(super) fn first_rung(
     )
 }
 
+/// Gives a repeat the ancestors of the record whose place it takes. Those that have confirmed since may
+/// be needed again, and be nowhere else.
+pub(super) fn keep_ancestors(Body { record, confirmed_ancestors, .. }: &mut Body, old: &Body) {
+    let lacking = old.record.ancestors.iter().filter(|tx| record.find(&tx.txid()).is_none());
+    let lacking = Vec::from_iter(lacking.cloned());
+    if !lacking.is_empty() {
+        record.ancestors = [&*record.ancestors, &lacking].concat().into();
+        record.is_verified &= old.record.is_verified;
+        limits::shed_excess(record);
+    }
+    record.beaten = old.record.beaten.clone();
+    let mut confirmed = old.confirmed_ancestors.decode();
+    confirmed.retain(|tx| record.find(&tx.txid()).is_none());
+    let recent = confirmed_ancestors.decode();
+    let is_recent = |tx: &Tx| recent.iter().any(|other| other.txid() == tx.txid());
+    if !confirmed.iter().all(is_recent) {
+        let mut room = limits::MAX_CONFIRMED_BYTES
+            - confirmed
+                .iter()
+                .map(|tx| tx.bytes().len())
+                .sum::<usize>()
+                .min(limits::MAX_CONFIRMED_BYTES);
+        for tx in recent {
+            if !confirmed.contains(&tx)
+                && let Some(left) = room.checked_sub(tx.bytes().len())
+            {
+                room = left;
+                confirmed.push(tx);
+            }
+        }
+        *confirmed_ancestors = EncodedTxs::new(&confirmed);
+    }
+}
+
 /// Where an imported ladder stands, if it repeats one that is here.
 pub(super) fn imported_progress(
     note: Note,
@@ -245,22 +356,19 @@ pub(super) fn imported_progress(
 }
 
 fn repeated(relations: &Relations, reconciler: &Reconciler) -> Option<RecordSlot> {
-    let catalog = &reconciler.records.catalog;
-    relations.repeats?.slot(catalog).filter(|slot| catalog[*slot].is_wanted())
+    relations.repeats?.wanted_slot(&reconciler.records.catalog)
 }
 
 /// A record with the ancestors that are pooled or among `kept_out`, and as yet no priority.
 fn new_record(
-    stamping: &Stamping,
+    origin: Origin<'_>,
     terms: Terms,
     members: Box<[Tx]>,
     kept_out: &[Tx],
     cx: &Context<'_>,
 ) -> Record {
-    let (ancestors, priority) = (Box::default(), Priority::default());
-    let (stamp, order) = (stamping.stamp, stamping.order.clone());
-    let mut record =
-        Record { stamp, order, terms, members, ancestors, priority, is_verified: true };
+    let Origin { submitter, position } = origin;
+    let mut record = Record { submitter, is_verified: true, ..position.record(terms, members) };
     let source = |txid: &Txid| pooled_tx(cx.pool, txid).or_else(|| find_tx(kept_out, txid));
     record.ancestors = missing_from(&record, source).into();
     record
@@ -268,7 +376,7 @@ fn new_record(
 
 fn ladder_record(
     ladder: &LadderSubmission,
-    stamping: &Stamping,
+    origin: Origin<'_>,
     kept_out: &[Tx],
     cx: &Context<'_>,
 ) -> Record {
@@ -280,7 +388,7 @@ fn ladder_record(
     let rung = |child: &Tx| Rung { child: good(child), priority: Priority::default() };
     let rungs = ladder.children.iter().map(rung).collect();
     let terms = Terms::Ladder { rungs, deadline_height: ladder.deadline_height };
-    Record { is_verified, ..new_record(stamping, terms, members, kept_out, cx) }
+    Record { is_verified, ..new_record(origin, terms, members, kept_out, cx) }
 }
 
 /// `held`, with each witness that its repeat proves to be valid. An import's may be forged.

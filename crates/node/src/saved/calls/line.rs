@@ -7,7 +7,7 @@ use ferro_chain::table::ShardedMap;
 use ferro_chain::{Tx, Txid};
 use smallvec::SmallVec;
 
-use crate::BatchId;
+use crate::{BatchId, Reply, Stamp};
 
 /// More than the batches that can be under way at once. Nothing says when the last call of one has come.
 const MAX_HALTED: usize = 16_384;
@@ -27,13 +27,29 @@ pub(super) struct CallQueue<T> {
     places: BTreeMap<Ticket, QueuedCall<T>>,
     batches: BTreeSet<(BatchId, Ticket)>,
     /// The latest batches whose other calls must have no effect.
-    halted: BTreeSet<BatchId>,
+    halted: BTreeMap<BatchId, Halt>,
     tickets_issued: u64,
 }
 
 /// A call's place in the [`CallQueue`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Ticket(u64);
+
+/// Why a call must be sent again, and so the rest of its batch too.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Halt {
+    /// It has met a record that it has not seen.
+    Unseen,
+}
+
+impl Halt {
+    /// The reply to the calls behind it.
+    pub(super) fn reply(self) -> Reply {
+        match self {
+            Self::Unseen => Reply::LaterStamp(Stamp(0), Vec::new()),
+        }
+    }
+}
 
 /// What a call touches, as hashes. A collision only makes a call wait needlessly.
 #[derive(Debug, Default)]
@@ -46,7 +62,7 @@ pub(super) struct Footprint {
 struct QueuedCall<T> {
     claims: SmallVec<[u64; 6]>,
     batch: Option<BatchId>,
-    /// Present while the call may not start, or is parked.
+    /// Present while the call may not start, or is held.
     call: Option<T>,
     waits_for: usize,
     followers: Vec<Ticket>,
@@ -59,7 +75,7 @@ impl<T> CallQueue<T> {
             last_claimant: ShardedMap::new(seed),
             places: BTreeMap::new(),
             batches: BTreeSet::new(),
-            halted: BTreeSet::new(),
+            halted: BTreeMap::new(),
             tickets_issued: 0,
         }
     }
@@ -117,19 +133,19 @@ impl<T> CallQueue<T> {
     }
 
     /// Halts the calls behind this one in its batch, even those that have yet to arrive.
-    pub(super) fn halt_batch(&mut self, ticket: Ticket) {
-        self.halted.extend(self.places[&ticket].batch);
+    pub(super) fn halt_batch(&mut self, ticket: Ticket, halt: Halt) {
+        self.halted.extend(self.places[&ticket].batch.map(|batch| (batch, halt)));
         if self.halted.len() > MAX_HALTED {
             self.halted.pop_first();
         }
     }
 
-    pub(super) fn is_halted(&self, ticket: Ticket) -> bool {
-        self.places[&ticket].batch.is_some_and(|batch| self.halted.contains(&batch))
+    pub(super) fn halt_of(&self, ticket: Ticket) -> Option<Halt> {
+        self.halted.get(&self.places[&ticket].batch?).copied()
     }
 
     /// Keeps a call that has started until it is the first of its batch.
-    pub(super) fn park(&mut self, ticket: Ticket, call: T) {
+    pub(super) fn hold(&mut self, ticket: Ticket, call: T) {
         self.places.get_mut(&ticket).expect("it has a place").call = Some(call);
     }
 

@@ -14,6 +14,7 @@ use ferro_pool::{Accepted, Refusal};
 use ferro_wire::Moment;
 
 use super::request::{LadderVerdict, Request};
+use crate::saved::record::Submitter;
 use crate::{CallId, Reply};
 
 const REMEMBER_FOR: Duration = Duration::from_secs(600);
@@ -26,6 +27,8 @@ const ENTRY_BYTES: usize = 128;
 /// Remembers refused parents, and adds them to the calls that spend them.
 #[derive(Debug)]
 pub(in crate::saved) struct Pairing {
+    /// Whose calls it serves.
+    submitter: Submitter,
     /// Whether every lone transaction goes by courier, paired or not.
     couriers_all: bool,
     /// Each refused transaction, with how many of the `refusals` are its own.
@@ -52,12 +55,15 @@ pub(in crate::saved) struct Paired {
     pub ancestors: Vec<Tx>,
     /// Whether it came by `sendrawtransaction`.
     pub is_lone: bool,
+    pub submitter: Submitter,
 }
 
 impl Pairing {
-    pub fn new(couriers_all: bool, seed: u64) -> Self {
+    pub fn new(submitter: Submitter, couriers_all: bool, seed: u64) -> Self {
+        // Nobody can tell which of a stranger's transactions are rescues.
+        let couriers_all = couriers_all || submitter == Submitter::Stranger;
         let (refusals, bytes, open) = Default::default();
-        Self { couriers_all, refused: ShardedMap::new(seed), refusals, bytes, open }
+        Self { submitter, couriers_all, refused: ShardedMap::new(seed), refusals, bytes, open }
     }
 
     /// Adds to a call what is remembered now. It may be paired again, until its reply.
@@ -96,7 +102,7 @@ impl Pairing {
         };
         let is_lone = sent.len() == added + 1;
         self.open.insert(id, OpenCall { sent, added });
-        Paired { request, ancestors, is_lone }
+        Paired { request, ancestors, is_lone, submitter: self.submitter }
     }
 
     /// The same, for a package that is only to be judged.
@@ -210,7 +216,7 @@ mod tests {
         let cases =
             [(Reason::MinRelayFee, 600, 2), (Reason::MinRelayFee, 601, 1), (Reason::Dust, 0, 1)];
         for (reason, later_s, size) in cases {
-            let mut pairing = Pairing::new(false, 1);
+            let mut pairing = Pairing::new(Submitter::Wallet, false, 1);
             assert!(!refuse(&mut pairing, &parent, reason, 0).by_courier);
             let asked = refuse(&mut pairing, &child_of(&parent), Reason::Dust, later_s);
             assert_eq!((asked.txs.len(), asked.by_courier), (size, size > 1));
@@ -219,7 +225,7 @@ mod tests {
 
     #[test]
     fn a_chain_of_refusals_comes_together_parents_first() {
-        let mut pairing = Pairing::new(false, 1);
+        let mut pairing = Pairing::new(Submitter::Wallet, false, 1);
         let mut chain = vec![TxBuilder::new([Utxo::genesis(0)]).build()];
         for at_s in [0, 500, 1_000] {
             let last = chain.last().unwrap();
@@ -230,7 +236,7 @@ mod tests {
 
     #[test]
     fn memory_is_bounded_and_the_newest_stays() {
-        let mut pairing = Pairing::new(false, 1);
+        let mut pairing = Pairing::new(Submitter::Wallet, false, 1);
         let large = |coin| TxBuilder::new([Utxo::genesis(coin)]).pad(90_000).build();
         for coin in 0..200 {
             refuse(&mut pairing, &large(coin), Reason::MinRelayFee, coin.into());

@@ -1,65 +1,111 @@
 //! How much of the disk new records may take.
 
 use super::draft::{Draft, Then};
-use super::stamped::search::Handle;
+use super::relations::Handle;
 use crate::StorageError;
 use crate::saved::catalog::Entry;
-use crate::saved::record::RecordKind;
+use crate::saved::record::{RecordKind, Submitter};
 use crate::saved::records::Records;
+use crate::saved::settings::SavedSettings;
 
 /// However small the quota, ended records may take this much. Nothing but blocks frees it.
 const LEAST_ENDED_BYTES: u64 = if cfg!(test) { 8 << 10 } else { 64 << 20 };
 /// A node that has no room for a record of this size counts as full. Most rescues are smaller.
 const USUAL_RECORD_BYTES: u64 = 4 << 10;
 
-/// Whether a new rescue would be refused.
-pub(super) fn is_full(quota_bytes: u64, records: &Records) -> bool {
-    let stats = records.stats();
-    stats.open_bytes + USUAL_RECORD_BYTES > quota_bytes
-        || stats.ended_bytes + USUAL_RECORD_BYTES > ended_quota_bytes(quota_bytes)
+pub(super) struct Quota {
+    wallet_bytes: u64,
+    stranger_bytes: u64,
 }
 
-/// Refuses a draft that does not fit. `bytes` is its size with that of the others being written.
-pub(super) fn check(
-    (entry, draft): (&Entry, &Draft),
-    bytes: u64,
-    quota_bytes: u64,
-    records: &Records,
-) -> Result<(), StorageError> {
-    let entry_of = |old: &Handle| old.slot(&records.catalog).map(|slot| records.catalog[slot]);
-    let repeated = draft.relations.repeats.as_ref().and_then(entry_of);
-    // A bump always fits, and so does the abandonment of what is here.
-    if draft.relations.ends.iter().filter_map(entry_of).any(|it| it.is_wanted())
-        || repeated.is_some_and(|it| it.is_open())
-    {
-        return Ok(());
-    }
-    // In quarters of each quota. Some node has accepted an import already, and bumps, abandonments
-    // and reorganizations may have taken that one over the same quotas.
-    let (open_share, ended_share, whose) = match (&draft.then, entry.kind) {
-        (Then::Import { .. }, _) => (5, 8, "imports may use"),
-        (_, RecordKind::Payment | RecordKind::Abandonment) => (3, 3, "payments may use"),
-        _ => (4, 4, "saved.quota_bytes allows"),
-    };
-    let fits = |what: &str, used_bytes: u64, quota_bytes: u64, share: u64| {
-        let most = u128::from(quota_bytes) * u128::from(share) / 4;
-        let full =
-            || StorageError::Failed(format!("{what} records fill the {most} bytes that {whose}"));
-        (u128::from(used_bytes + bytes) <= most).then_some(()).ok_or_else(full)
-    };
-    let stats = records.stats();
-    let is_settled = matches!(draft.then, Then::Import { is_settled: true });
-    if entry.is_wanted() && !draft.note.is_idle() && !is_settled {
-        fits("open", stats.open_bytes, quota_bytes, open_share)?;
-    }
-    // Whatever is saved can be abandoned. Ended records are not dropped to make room instead, since
-    // what they ended could then come back.
-    if repeated.is_none() {
-        fits("ended", stats.ended_bytes, ended_quota_bytes(quota_bytes), ended_share)?;
-    }
-    Ok(())
+/// The records that have been let in, and are not yet in the catalog.
+#[derive(Default)]
+pub(in crate::saved) struct Writing {
+    /// By [`Submitter`].
+    bytes: [u64; 2],
+    pub ladders: u64,
 }
 
-fn ended_quota_bytes(quota_bytes: u64) -> u64 {
-    quota_bytes.saturating_mul(2).max(LEAST_ENDED_BYTES)
+impl Quota {
+    pub fn new(settings: &SavedSettings) -> Self {
+        Self { wallet_bytes: settings.quota_bytes, stranger_bytes: settings.stranger_quota_bytes }
+    }
+
+    /// Whether a wallet's new rescue would be refused.
+    pub fn is_full(&self, records: &Records) -> bool {
+        records.stats().open_bytes + USUAL_RECORD_BYTES > self.wallet_bytes
+    }
+
+    /// Refuses a draft that does not fit.
+    pub fn check(
+        &self,
+        (entry, draft): (&Entry, &Draft),
+        writing: &Writing,
+        records: &Records,
+    ) -> Result<(), StorageError> {
+        let bytes = writing.bytes[entry.submitter as usize] + u64::from(entry.disk_bytes);
+        let fits =
+            |what: &str, used_bytes: u64, quota_bytes: u64, (quarters, whose): (u64, &str)| {
+                let most = u128::from(quota_bytes) * u128::from(quarters) / 4;
+                let full = || format!("{what} records fill the {most} bytes that {whose}");
+                let is_within = u128::from(used_bytes + bytes) <= most;
+                is_within.then_some(()).ok_or_else(|| StorageError::Failed(full()))
+            };
+        let entry_of = |old: &Handle| old.slot(&records.catalog).map(|slot| records.catalog[slot]);
+        let repeated = draft.relations.repeats.as_ref().and_then(entry_of);
+        let is_bump = draft.relations.ends.iter().filter_map(entry_of).any(|old| old.is_wanted());
+        let (stats, is_import) = (records.stats(), matches!(draft.then, Then::Import { .. }));
+        if repeated.is_some_and(|old| old.is_open()) {
+            return Ok(());
+        }
+        // Strangers' bumps have room of their own, but not without end.
+        if entry.submitter == Submitter::Stranger {
+            let quarters = if is_import { 8 } else { 4 + u64::from(is_bump) };
+            let share = (quarters, "saved.stranger_quota_bytes allows");
+            return fits("strangers'", stats.stranger_bytes, self.stranger_bytes, share);
+        }
+        // A wallet's bump always fits, and so does the abandonment of what is here.
+        if is_bump {
+            return Ok(());
+        }
+        // Some node has accepted an import already, and bumps, abandonments and reorganizations may have
+        // taken that one over the same quota.
+        let share = match entry.kind {
+            _ if is_import => (5, "imports may use"),
+            RecordKind::Payment | RecordKind::Abandonment => (3, "payments may use"),
+            RecordKind::Package | RecordKind::Ladder => (4, "saved.quota_bytes allows"),
+        };
+        let is_settled = matches!(draft.then, Then::Import { is_settled: true });
+        let is_wanted = entry.is_wanted() && !draft.note.is_idle();
+        if is_wanted && !is_settled {
+            fits("open", stats.open_bytes, self.wallet_bytes, share)?;
+        }
+        // Ended records are not dropped to make room, since what they ended could then come back. But
+        // they never keep out a rescue.
+        if repeated.is_none() && !(is_wanted && entry.kind.is_by_courier()) {
+            let quota_bytes = self.wallet_bytes.saturating_mul(2).max(LEAST_ENDED_BYTES);
+            let share = if is_import { (8, share.1) } else { share };
+            fits("ended", stats.ended_bytes, quota_bytes, share)?;
+        }
+        Ok(())
+    }
+}
+
+impl Writing {
+    pub(super) fn add(&mut self, entries: &[Entry]) {
+        self.count(entries, 1);
+    }
+
+    pub(super) fn remove(&mut self, entries: &[Entry]) {
+        self.count(entries, -1);
+    }
+
+    fn count(&mut self, entries: &[Entry], sign: i64) {
+        for entry in entries {
+            let bytes = &mut self.bytes[entry.submitter as usize];
+            *bytes = bytes.strict_add_signed(sign * i64::from(entry.disk_bytes));
+            let ladders = sign * i64::from(entry.kind == RecordKind::Ladder);
+            self.ladders = self.ladders.strict_add_signed(ladders);
+        }
+    }
 }

@@ -4,6 +4,7 @@ use ferro_chain::{Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Refusal};
 
+use crate::saved::record::Submitter;
 use crate::saved::transfer::Import;
 use crate::{GivenStamp, StorageError};
 
@@ -20,7 +21,7 @@ pub(crate) struct Sequence {
     pub(crate) batch: Option<BatchId>,
     /// Without this, a call to a group's leader has seen its whole log.
     pub(crate) routing: Option<Routing>,
-    pub(crate) is_from_stranger: bool,
+    pub(crate) submitter: Submitter,
 }
 
 /// What a group's router says of a call.
@@ -39,6 +40,14 @@ pub(crate) enum Request {
     Ladder(LadderSubmission),
     Abandon(Txid),
     Import(Box<Import>),
+}
+
+/// A package that is only to be judged.
+#[derive(Clone, Debug)]
+pub(crate) struct Test {
+    pub(crate) txs: Vec<Tx>,
+    pub(crate) max_feerate: Option<FeeRate>,
+    pub(crate) submitter: Submitter,
 }
 
 /// A package to save and broadcast.

@@ -3,18 +3,25 @@
 //! Every call that saves something takes the next [`Serial`], and its [`Body`] goes under the key
 //! `2 × serial`. That is rewritten only to add ancestors. What changes more often, and cannot be
 //! learned again from the chain, is in a small [`Note`] under the next key.
+//!
+//! A body ends in a list of tagged *extensions*, so a new kind of record or a new fact about one needs no
+//! new version. A reader refuses a kind or a tag that it does not know.
 
 use ferro_chain::{BlockHash, ChainView, Tx};
 use ferro_wire::courier::Priority;
 use ferro_wire::{Reader, WireError, Writer};
 
 use super::progress::{Progress, read_block, write_block};
+use crate::saved::limits::MAX_TXS;
 use crate::saved::order::{Order, Stamp};
-use crate::saved::record::{MAX_RUNGS, Record, Rung, Terms};
+use crate::saved::record::{MAX_RUNGS, Record, Rung, Submitter, Terms};
+use crate::saved::remainder::Survivors;
 
 /// The first byte of every value.
-pub(in crate::saved) const VERSION: u8 = 6;
-/// The version before, which is read as it is. Its records have only stamps, and none is superseded.
+pub(in crate::saved) const VERSION: u8 = 7;
+/// The version before, which is read as it is. It has no extensions, and each body has an [`Order`].
+pub(in crate::saved) const ORDERED_VERSION: u8 = 6;
+/// The one before that. Its records have only stamps, and none is superseded.
 const BARE_VERSION: u8 = 5;
 /// Each key from here on holds one ancestor that records share. They are even, like those of bodies.
 pub(in crate::saved) const FIRST_SHARED_KEY: u64 = 1 << 63;
@@ -24,6 +31,15 @@ pub(in crate::saved) const CENSUS_KEY: u64 = u64::MAX;
 const MAX_MEMBERS: usize = 255;
 /// Comes before the list of spent coins that version 6 may have. No transaction starts with it, since none has such a version.
 const SKETCHES_FOLLOW: u8 = 0;
+
+/// The tags of a body's extensions. Those that would say the default are left out.
+mod tag {
+    pub const ORDER: u8 = 1;
+    pub const AFTER: u8 = 2;
+    pub const STRANGER: u8 = 3;
+    pub const REMAINDER: u8 = 4;
+    pub const BEATEN: u8 = 5;
+}
 
 /// Numbers the records of one node, in the order of their writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,6 +70,8 @@ pub(in crate::saved) struct Note {
     pub is_superseded: bool,
     /// The block that holds its conflict. The chain knows that a coin is spent, but not since when.
     pub conflict: Option<(u32, BlockHash)>,
+    /// The highest rung to which a group's log has let a ladder climb.
+    pub logged_rung: u8,
     pub progress: Progress,
 }
 
@@ -82,7 +100,6 @@ impl Body {
         let tx_bytes: usize = record.all_txs().map(|tx| tx.bytes().len() + 4).sum();
         let mut bytes = Vec::with_capacity(64 + tx_bytes + confirmed.len());
         bytes.u8(VERSION).u64(record.stamp.0).u32(record.priority.0).flag(record.is_verified);
-        record.order.encode(record.stamp, &mut bytes);
         match &record.terms {
             Terms::Payment => bytes.u8(0),
             Terms::Package => bytes.u8(1),
@@ -95,7 +112,14 @@ impl Body {
         for serials in [replaces, ends] {
             bytes.list(serials, |bytes, serial| bytes.varint(serial.0));
         }
+        write_extensions(record, &mut bytes);
         bytes
+    }
+
+    /// The bodies of what goes on of it.
+    pub fn split(&self, survivors: Survivors, chain: &dyn ChainView) -> Vec<Self> {
+        let records = survivors.into_records(&self.record, chain).into_iter();
+        records.map(|record| Self::new(record, self.confirmed_ancestors.clone())).collect()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
@@ -103,8 +127,8 @@ impl Body {
         let (stamp, priority) = (Stamp(reader.u64()?), Priority(reader.u32()?));
         let is_verified = reader.flag()?;
         let order = match version {
-            BARE_VERSION => Order::bare(stamp),
-            _ => Order::decode(stamp, &mut reader)?,
+            ORDERED_VERSION => Order::decode(stamp, &mut reader)?,
+            _ => Order::bare(stamp),
         };
         let terms = read_terms(&mut reader)?;
         let members: Box<[Tx]> = reader.list(MAX_MEMBERS, Reader::tx)?.into();
@@ -120,7 +144,16 @@ impl Body {
         let confirmed_ancestors = EncodedTxs::read(&mut reader)?;
         let mut serials = || reader.list(usize::MAX, |reader| reader.varint().map(Serial));
         let (replaces, ends) = (serials()?, serials()?);
-        let record = Record { stamp, order, terms, members, ancestors, priority, is_verified };
+        let mut record = Record {
+            order,
+            ancestors,
+            priority,
+            is_verified,
+            ..Record::new(stamp, terms, members)
+        };
+        if version == VERSION {
+            read_extensions(&mut record, &mut reader)?;
+        }
         reader.finish().map(|()| Self { record, confirmed_ancestors, replaces, ends })
     }
 }
@@ -172,7 +205,7 @@ impl Note {
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
         bytes.u8(VERSION).flag(self.is_abandoned).flag(self.is_superseded);
-        self.progress.write(write_block(&mut bytes, self.conflict));
+        self.progress.write(write_block(&mut bytes, self.conflict).u8(self.logged_rung));
         bytes
     }
 
@@ -182,17 +215,63 @@ impl Note {
         let is_abandoned = reader.flag()?;
         let is_superseded = version != BARE_VERSION && reader.flag()?;
         let conflict = read_block(&mut reader)?;
+        let logged_rung = if version == VERSION { reader.u8()? } else { 0 };
+        if usize::from(logged_rung) >= rung_count {
+            return Err(WireError::Invalid("rung"));
+        }
         let progress = Progress::read(&mut reader, rung_count)?;
-        reader.finish().map(|()| Self { is_abandoned, is_superseded, conflict, progress })
+        reader.finish().map(|()| Self {
+            is_abandoned,
+            is_superseded,
+            conflict,
+            logged_rung,
+            progress,
+        })
     }
 }
 
 fn versioned(bytes: &[u8]) -> Result<(Reader<'_>, u8), WireError> {
     let mut reader = Reader::new(bytes);
     match reader.u8()? {
-        version @ (BARE_VERSION | VERSION) => Ok((reader, version)),
+        version @ BARE_VERSION..=VERSION => Ok((reader, version)),
         _ => Err(WireError::Invalid("version")),
     }
+}
+
+/// Each is a tag, a length and that many bytes. A tag of 0 ends them.
+fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
+    let mut value = Vec::new();
+    let mut extend = |tag: u8, is_present: bool, write: &dyn Fn(&mut Vec<u8>)| {
+        if is_present {
+            value.clear();
+            write(&mut value);
+            bytes.u8(tag).varint(value.len() as u64).bytes(&value);
+        }
+    };
+    let Record { stamp, order, after, beaten, .. } = record;
+    extend(tag::ORDER, *order != Order::bare(*stamp), &|value| order.encode(*stamp, value));
+    extend(tag::AFTER, after.is_some(), &|value| _ = value.varint(after.unwrap_or_default()));
+    extend(tag::STRANGER, record.submitter == Submitter::Stranger, &|_| {});
+    extend(tag::REMAINDER, record.is_remainder, &|_| {});
+    extend(tag::BEATEN, !beaten.is_empty(), &|value| _ = value.list(beaten, Writer::txid));
+    bytes.u8(0);
+}
+
+fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), WireError> {
+    while let tag @ 1.. = reader.u8()? {
+        let len = reader.varint()? as usize;
+        let mut value = Reader::new(reader.bytes(len)?);
+        match tag {
+            tag::ORDER => record.order = Order::decode(record.stamp, &mut value)?,
+            tag::AFTER => record.after = Some(value.varint()?),
+            tag::STRANGER => record.submitter = Submitter::Stranger,
+            tag::REMAINDER => record.is_remainder = true,
+            tag::BEATEN => record.beaten = value.list(MAX_TXS, Reader::txid)?.into(),
+            _ => return Err(WireError::Invalid("extension of a record")),
+        }
+        value.finish()?;
+    }
+    Ok(())
 }
 
 fn read_terms(reader: &mut Reader<'_>) -> Result<Terms, WireError> {

@@ -7,7 +7,7 @@ use ferro_wire::{Reader, WireError};
 
 use super::format::{Body, EncodedTxs, Note, Serial};
 use super::progress::{Progress, read_block};
-use crate::saved::order::{Order, Stamp};
+use crate::saved::order::Stamp;
 use crate::saved::record::{MAX_RUNGS, Record, Rung, Terms};
 
 const VERSION: u8 = 4;
@@ -109,14 +109,10 @@ pub(in crate::saved) fn convert(old: &[OldRecord]) -> (Body, Note) {
     };
     let confirmed = distinct(old.iter().flat_map(|it| it.confirmed_ancestors.decode()).collect());
     let record = Record {
-        // Earlier than any real stamp, and in the order in which they were saved.
-        stamp: Stamp(first.serial.0),
-        order: Order::bare(Stamp(first.serial.0)),
-        terms,
-        members: members.into(),
         ancestors: distinct(old.iter().flat_map(|it| it.ancestors.clone()).collect()).into(),
         priority: old[old.len() - 1].priority,
-        is_verified: false,
+        // Earlier than any real stamp, and in the order in which they were saved.
+        ..Record::new(Stamp(first.serial.0), terms, members.into())
     };
     let counted_height = old[shown].rung.and_then(|rung| rung.chosen_at);
     let (rung, conflict) = (shown as u8, old[shown].conflict);

@@ -234,7 +234,7 @@ fn ancestors_that_fit_in_no_record_move_ahead_of_it() {
     for (id, txid) in (100..).map(CallId).zip(&export.ancestors) {
         let bytes = rig.saved.export_ancestor(txid).unwrap().encode();
         let ancestor = Ancestor::decode(&bytes).unwrap().unwrap();
-        restored.with(|saved, cx| saved.import_ancestor(id, ancestor, cx.clock.now));
+        restored.with(|saved, cx| saved.import_ancestor(id, ancestor, cx));
         assert!(!restored.replies.contains_key(&id), "it is not on the disk yet");
     }
     restored.mine(&[]);
@@ -250,7 +250,7 @@ fn a_second_restore_brings_the_ancestors_that_the_first_could_not() {
     undo(&mut rig, &family);
     let mut restored = restored_from(&rig);
     for (id, tx) in (100..).map(CallId).zip(family.iter().rev()) {
-        restored.with(|saved, cx| saved.import_ancestor(id, Ancestor(tx.clone()), cx.clock.now));
+        restored.with(|saved, cx| saved.import_ancestor(id, Ancestor(tx.clone()), cx));
         restored.settle();
     }
     assert_eq!(restored.import(&rig.exports()[0]), ImportOutcome::Known);

@@ -8,8 +8,9 @@ use super::*;
 use crate::BatchId;
 use crate::saved::disk::format::{Body, Note};
 use crate::saved::{Export, Import, LadderSubmission, LadderVerdict};
+use crate::saved::{Submitter, Test};
 
-fn lone(tx: &Tx) -> Request {
+pub(super) fn lone(tx: &Tx) -> Request {
     Request::Submit(Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: false })
 }
 
@@ -108,7 +109,8 @@ fn a_list_that_is_too_long_is_refused_before_any_signature() {
         Request::Ladder(LadderSubmission { parents, children, deadline_height: 9 }),
     ];
     calls.into_iter().for_each(|call| _ = rig.call(call));
-    rig.with(|saved, cx| saved.handle_test(CallId(0), txs, None, cx));
+    let test = Test { txs, max_feerate: None, submitter: Submitter::Wallet };
+    rig.with(|saved, cx| saved.handle_test(CallId(0), test, cx));
     assert!(rig.saved.poll_check().is_none() && rig.replies.len() == 3);
     for reply in rig.replies.values() {
         let (Reply::Judged(verdict) | Reply::Ladder(Ok(LadderVerdict { verdict, .. }))) = reply

@@ -216,6 +216,9 @@ fn any_rung_that_confirms_settles_it_until_a_reorganization() {
     rig.mine(&[&spend(&[coin(1)], 0).build()]);
     assert_eq!(rig.rung().1, Conflicted);
     (0..144).for_each(|_| rig.mine(&[]));
+    assert_eq!([&rung(0), &parent].map(|tx| rig.state(tx)), [None, Some(Pooled)], "it is valid");
+    rig.mine(&[&parent]);
+    (0..144).for_each(|_| rig.mine(&[]));
     assert!(rig.state(&parent).is_none() && rig.is_disk_empty());
 }
 

@@ -10,6 +10,7 @@ mod ladder_guards;
 mod ladders;
 mod old_format;
 mod order;
+mod remainders;
 mod salvage;
 mod scenarios;
 mod writers;

@@ -42,7 +42,7 @@ fn they_are_converted_even_if_a_crash_leaves_some_behind() {
         assert_eq!(page[1].ladder, Some(LadderPosition { rung: 1, rungs: 3, deadline_height: 50 }));
         // On this empty chain all are open, and the payment brings its parent back.
         assert_eq!((rig.saved.stats().pooled, rig.pool.len()), (4, 7));
-        assert!(rig.disk.records().values().all(|bytes| bytes[0] == 6));
+        assert!(rig.disk.records().values().all(|bytes| bytes[0] == 7));
     }
 }
 

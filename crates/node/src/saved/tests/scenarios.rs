@@ -402,11 +402,12 @@ fn a_bump_takes_one_write_and_a_crash_cannot_undo_half_of_it() {
     let bump = rescue(20_000, 1).1;
     let call = rig.send(&[&bump]);
     rig.verdict(call).unwrap();
-    assert_eq!(rig.disk.records().len(), 2, "the old one has yet to get its note");
+    assert_eq!(rig.disk.records().len(), 3, "the old one has yet to get its note");
     rig.restart();
     assert_eq!((rig.state(&child), rig.state(&bump).is_some()), (None, true));
+    assert_eq!(*rig.status(parent.txid()).unwrap().txids, [parent.txid()]);
     rig.settle();
-    assert_eq!((rig.disk.records().len(), rig.saved.stats().abandoned), (3, 1));
+    assert_eq!((rig.disk.records().len(), rig.saved.stats().abandoned), (4, 1));
 }
 
 #[test]

@@ -95,6 +95,9 @@ impl Record {
             new.is_payment |= self.is_payment;
         }
         new.was_buried |= self.was_buried;
+        // The node's next listing says which of the two it has kept.
+        new.is_vague |=
+            self.is_remainder != new.is_remainder && (new.is_import || !new.is_certain());
         new.has_repeat_in_doubt |= self.has_repeat_in_doubt && !is_decisive;
         *self = new;
         true

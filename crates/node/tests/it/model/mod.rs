@@ -12,6 +12,7 @@ mod catalog;
 mod changes;
 mod checks;
 mod copies;
+mod duties;
 mod history;
 mod ledger;
 mod liars;

@@ -26,6 +26,12 @@ pub struct Record {
     pub is_payment: bool,
     pub is_abandonment: bool,
     pub is_import: bool,
+    /// Whether the node made it of what was left of another. It then ends none.
+    pub is_remainder: bool,
+    /// Whether it may not have had time to write that yet.
+    pub is_unwritten: bool,
+    /// The ancestors that the node is not to offer.
+    pub beaten: Vec<Txid>,
     pub climb: Option<Climb>,
     /// Whether a repeat may or may not have changed its stamp, its kind or its deadline.
     pub is_vague: bool,
@@ -169,6 +175,8 @@ impl Record {
             is_payment: self.is_payment,
             is_abandonment: self.is_abandonment,
             is_import: true,
+            is_remainder: self.is_remainder,
+            beaten: self.beaten.clone(),
             climb,
             ..Self::default()
         }
@@ -243,6 +251,12 @@ impl Record {
                 tip_height >= height + keep_blocks
             }
         }
+    }
+
+    /// Whether it must wait for a beaten ancestor to be pooled or confirmed.
+    pub fn is_dormant(&self, pool: &Pool) -> bool {
+        let mut txids = self.rungs.iter().flat_map(|rung| &rung.unconfirmed).map(Tx::txid);
+        txids.any(|txid| self.beaten.contains(&txid) && !pool.contains(&txid))
     }
 
     pub fn knows(&self, tx: &Tx) -> bool {

@@ -3,6 +3,7 @@
 use ferro_chain::Tx;
 
 use super::catalog::Catalog;
+use super::duties::Duties;
 use super::ledger::{Ledger, Move};
 use super::record::{Cause, Fate, Noticed, Presence, Record};
 use super::sight::{Disk, Sight};
@@ -17,6 +18,7 @@ pub struct Records {
     /// Whether the node deletes old blocks.
     pub is_pruned: bool,
     pub disk: Disk,
+    pub duties: Duties,
 }
 
 impl Records {
@@ -46,6 +48,7 @@ impl Records {
         if new.is_gone() {
             return self.all.extend(at.is_none().then_some(new));
         }
+        self.duties.note_saved(&new);
         for abandonment in &self.abandonments {
             let has_seen = abandonment.sight.has_seen(&new.sight);
             // Blocks since the last check may have ended it before this call came.
@@ -106,6 +109,20 @@ impl Records {
     /// Adds an abandonment, whose outcome is its `presence`.
     pub fn abandon(&mut self, abandonment: Record) {
         if !abandonment.is_gone() {
+            let txid = abandonment.name.txids[0];
+            let holders = Vec::from_iter(self.live().filter(|it| it.holds(&txid)).cloned());
+            for holder in holders.iter().chain([&abandonment]) {
+                self.duties.release(holder);
+                // What is left of a conflicted package goes with it.
+                let is_its_own = |it: &&mut Record| {
+                    it.is_remainder
+                        && !it.holds(&txid)
+                        && it.name.txids.iter().any(|txid| holder.holds(txid))
+                };
+                let left =
+                    self.live_mut().filter(is_its_own).filter(|it| it.presence == Presence::Saved);
+                left.for_each(|it| it.end(Presence::Unknown));
+            }
             self.live_mut()
                 .for_each(|record| record.meet_abandonment(&abandonment, abandonment.sees(record)));
             self.abandonments.push(abandonment);
@@ -114,6 +131,7 @@ impl Records {
 
     /// Judges every record against a new tip.
     pub fn follow(&mut self, moved: &Move, catalog: &Catalog, ledger: &Ledger, keep_blocks: u32) {
+        self.duties.follow(catalog, ledger, keep_blocks);
         let all = self.all.iter_mut().chain(&mut self.abandonments);
         for record in all.filter(|it| !matches!(it.presence, Presence::Gone { is_final: true, .. }))
         {
@@ -153,6 +171,7 @@ impl Records {
     pub fn note_disk_caught_up(&mut self) {
         for record in &mut self.all {
             record.on_disk.append(&mut record.in_memory);
+            record.is_unwritten = false;
             record.conflict.is_on_disk =
                 record.conflict.is_known && record.is_certain() && !record.is_vague;
             record.climb.iter_mut().for_each(|climb| climb.owed_on_disk = climb.owed);
@@ -172,7 +191,11 @@ impl Records {
                 (climb.owed, climb.last_shown) = (climb.owed_on_disk, None);
             }
             record.is_vague |= std::mem::take(&mut record.has_repeat_in_doubt);
-            if let Presence::InDoubt | Presence::Gone { is_final: false, .. } = record.presence {
+            let is_unsure = matches!(
+                record.presence,
+                Presence::InDoubt | Presence::Gone { is_final: false, .. }
+            );
+            if is_unsure || record.is_unwritten {
                 (record.presence, record.is_vague) = (Presence::Unknown, true);
             }
         }
@@ -182,6 +205,7 @@ impl Records {
     pub fn note_wipe(&mut self) {
         self.all.iter_mut().for_each(|record| record.presence = Presence::gone(Cause::Wiped));
         self.abandonments.clear();
+        self.duties.clear();
         self.disk.wipe();
     }
 

@@ -1,9 +1,10 @@
 //! When a later saved package ends an earlier record.
 //!
-//! The specification: it "double-spends it (every rung, for a ladder), spends no outside coin that
-//! it does not spend, and pays more in its new transactions than those that it double-spends. An
-//! earlier ladder counts at its cheapest rung, and a later one at its dearest." The chain is not
-//! mentioned, so it makes no difference what is confirmed or conflicted.
+//! The specification: it beats a member (of every rung, for a ladder), spends no outside coin that the
+//! earlier does not spend, and pays more in its new transactions than those that it double-spends. A
+//! member is beaten if every rung of the later double-spends it. An earlier ladder pays what its
+//! cheapest rung does, and a later one what its dearest does. The chain is not mentioned, so it makes no
+//! difference what is confirmed or conflicted.
 
 use ferro_chain::{GENESIS_TXID, OutPoint, Tx};
 
@@ -14,11 +15,15 @@ use super::record::{Fate, Record, Rung};
 /// but that turns on the value of a coin whose transaction the node may no longer have.
 pub fn ends(later: &Record, earlier: &Record, catalog: &Catalog, is_pruned: bool) -> Option<bool> {
     let (dearest, cheapest) = (later.rungs.last().expect("there is a rung"), &earlier.rungs[0]);
+    let meets = |rung: &Rung, old: &Tx| {
+        rung.members.iter().any(|tx| conflict(tx, old) || tx.txid() == old.txid())
+    };
     let is_double_spent = |rung: &Rung, rivals: &[&Tx]| {
-        rung.members.iter().any(|old| rivals.iter().any(|tx| conflict(tx, old)))
+        let mut lost = rung.members.iter().filter(|old| rivals.iter().any(|tx| conflict(tx, old)));
+        lost.any(|old| later.rungs.iter().all(|rung| meets(rung, old)))
     };
     let mut new: Vec<&Tx> = dearest.members.iter().collect();
-    if !earlier.rungs.iter().all(|rung| is_double_spent(rung, &new)) {
+    if later.is_remainder || !earlier.rungs.iter().all(|rung| is_double_spent(rung, &new)) {
         return Some(false);
     }
     let mut old: Vec<&Tx> = earlier.members().collect();

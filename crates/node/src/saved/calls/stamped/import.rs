@@ -2,11 +2,10 @@
 
 use std::cmp::Reverse;
 
-use super::search::{Caller, Relations, repeat_of};
+use super::search::{Caller, relations_of};
 use super::stamping::relate;
 use crate::Reply;
-use crate::saved::ancestors::{find_tx, missing_from};
-use crate::saved::calls::draft::{Draft, Stop, Then, imported_progress};
+use crate::saved::calls::draft::{Draft, Stop, Then, imported_progress, keep_ancestors};
 use crate::saved::calls::request::ImportOutcome;
 use crate::saved::catalog::{RecordSlot, State};
 use crate::saved::context::Context;
@@ -26,12 +25,12 @@ pub(in crate::saved::calls) fn draft(
     // Another node's word ends nothing. Its bump may be on one disk, and then be lost.
     let is_marked = std::mem::take(&mut note.is_superseded);
     if is_awaited {
-        relate(&mut body.record, Caller::Gateway, reconciler, cx)??;
+        relate(&mut body.record, Caller::Gateway, reconciler, cx)?;
     }
-    if let Some((slot, held)) = repeat_of(&body.record, &reconciler.records)? {
+    if let Some((slot, held)) = reconciler.records.repeat_of(&body.record)? {
         merge(&mut body, &mut note, (slot, &held), reconciler, cx)?;
     }
-    let relations = Relations::of(&body.record, None, reconciler, cx)?;
+    let (relations, _) = relations_of(&body.record, None, reconciler, cx)?;
     note.is_abandoned |= relations.is_abandoned;
     note.is_superseded |= relations.is_superseded;
     let state = state(&body.record, &note, cx);
@@ -61,7 +60,7 @@ fn merge(
     // Once two unrelated calls are one record, nothing that has seen only one of them can end either.
     let mut is_superseded = false;
     if !held.order.has_seen(&body.record.order) && !body.record.order.has_seen(&held.order) {
-        let relations = Relations::of(&body.record, None, reconciler, cx)?;
+        let (relations, _) = relations_of(&body.record, None, reconciler, cx)?;
         note.is_abandoned |= relations.is_abandoned;
         is_superseded = relations.is_superseded;
     }
@@ -88,10 +87,9 @@ fn merge(
     }
     if is_newer {
         // Its node may not have seen the reorganization that gave this one its ancestors.
-        let own = reconciler.records.read(slot)?.record;
-        let lacking = missing_from(&body.record, |txid| find_tx(&own.ancestors, txid));
-        body.record.ancestors = [&*body.record.ancestors, &lacking].concat().into();
-        keep_witnesses(&mut body.record, &own, cx);
+        let own = reconciler.records.read(slot)?;
+        keep_ancestors(body, &own);
+        keep_witnesses(&mut body.record, &own.record, cx);
         shed_excess(&mut body.record);
     } else {
         *body = reconciler.records.read(slot)?;

@@ -4,6 +4,7 @@
 //! does both jobs, and uses nothing from here.
 
 pub(super) mod import;
+pub(super) mod remainders;
 pub(in crate::saved) mod salvage;
 pub(super) mod search;
 pub(super) mod stamping;

@@ -9,8 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use ferro_chain::{ChainView, OutPoint, Txid};
 use ferro_pool::blockers::Subject;
 
-use super::search::{CROWD, Relations, value_at_start};
+use super::search::{relations_at_start, relations_to_abandonments};
 use crate::StorageError;
+use crate::saved::calls::relations::{CROWD, value_at_start};
 use crate::saved::catalog::RecordSlot;
 use crate::saved::census::{Census, SALVAGE_MARK};
 use crate::saved::event::Ending;
@@ -54,14 +55,14 @@ pub(in crate::saved) fn end_again(
             }
             let record = reconciler.records.get(slot)?;
             if is_abandonment {
-                let relations = Relations::at_start(&record, &reconciler.records, chain)?;
+                let relations = relations_at_start(&record, &reconciler.records, chain)?;
                 let catalog = &reconciler.records.catalog;
                 for old in Vec::from_iter(relations.ends.iter().filter_map(|it| it.slot(catalog))) {
                     reconciler.retire_by(old, (Ending::Abandoned, &record.order), chain);
                 }
                 continue;
             }
-            let relations = Relations::to_abandonments(&record, &reconciler.records)?;
+            let relations = relations_to_abandonments(&record, &reconciler.records)?;
             if relations.is_abandoned {
                 reconciler.retire(slot, Ending::Abandoned, chain);
             } else if relations.is_superseded {
@@ -110,7 +111,7 @@ fn supersede_again(
     for slot in partly_ended {
         let records = &reconciler.records;
         if !records.catalog[slot].is_idle()
-            && Relations::at_start(&*records.get(slot)?, records, chain)?.is_superseded
+            && relations_at_start(&*records.get(slot)?, records, chain)?.is_superseded
         {
             reconciler.retire(slot, Ending::Superseded, chain);
         }

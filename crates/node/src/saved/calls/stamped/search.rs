@@ -1,27 +1,23 @@
-//! How a new record stands to those that are saved: which it repeats or ends, which end it, and
-//! which of those its call has yet to see.
+//! Finds a record's [`Relations`] by what each call has seen, and the records that its call has yet to see.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ferro_chain::{ChainView, Coin, GENESIS_TXID, OutPoint, Tx, Txid};
-use ferro_pool::blockers::Subject;
+use ferro_chain::{ChainView, OutPoint, Tx};
 use smallvec::SmallVec;
 
 use crate::StorageError;
-use crate::saved::ancestors::pooled_tx;
-use crate::saved::catalog::{Catalog, Entry, RecordSlot};
+use crate::saved::calls::relations::{
+    Handle, Relations, live_rivals, remainders_of, spenders, value_at_start, value_now,
+};
+use crate::saved::catalog::{Entry, RecordSlot};
 use crate::saved::context::Context;
-use crate::saved::disk::format::Serial;
 use crate::saved::order::{Mark, Order, Stamp};
 use crate::saved::reconciler::Reconciler;
 use crate::saved::record::{Record, RecordKind};
 use crate::saved::records::Records;
-use crate::saved::supersede::{supersedes, telling_coins};
+use crate::saved::supersede::supersedes;
 
-/// A coin that this many records spend is not worth counting further.
-pub(in crate::saved::calls) const CROWD: usize = 8;
 /// A call is shown more earlier spenders of its coins than this without their being read. Else every
 /// bump after a restart would read a whole loop of bumps with fresh coins.
 const MAX_UNSEEN_READS: usize = 16;
@@ -39,32 +35,6 @@ pub(in crate::saved::calls) enum Caller {
     Gateway,
     /// It gave only a stamp, and is told of higher ones.
     Clock,
-}
-
-/// A record that may end while a write is under way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(in crate::saved::calls) struct Handle {
-    slot: RecordSlot,
-    pub serial: Serial,
-}
-
-/// What saving a record would mean for the others.
-#[derive(Debug, Default, PartialEq, Eq)]
-pub(in crate::saved::calls) struct Relations {
-    /// The record with the same members, whichever is the later.
-    pub repeats: Option<Handle>,
-    /// The records that it abandons or supersedes. They stay on disk, idle, and go on ending others:
-    /// what supersedes a record need not supersede what that record did.
-    pub ends: Vec<Handle>,
-    /// Whether it has seen only some of the calls of a record that it would end. Another ending, which
-    /// shares nothing with this one, may be on its way with the rest.
-    pub ends_a_part: bool,
-    /// Whether a later record supersedes it, or several endings have seen its calls between them.
-    pub is_superseded: bool,
-    /// Whether a later abandonment names one of its members.
-    pub is_abandoned: bool,
-    /// What a call must have seen to take full effect, if it has not.
-    pub obstacles: Option<Obstacles>,
 }
 
 /// The records in a call's way, taken together.
@@ -94,76 +64,36 @@ struct Search<'a> {
     /// Whether only `standing` is wanted.
     is_nested: bool,
     found: Relations,
+    obstacles: Option<Obstacles>,
 }
 
-impl Handle {
-    /// Where the record is, if it has not ended.
-    pub fn slot(self, catalog: &Catalog) -> Option<RecordSlot> {
-        catalog.get(self.slot).filter(|entry| entry.serial == self.serial).map(|_| self.slot)
-    }
+/// A record's relations, and what its call must have seen to take full effect, if it has not.
+pub(in crate::saved::calls) fn relations_of(
+    record: &Record,
+    caller: Option<Caller>,
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<(Relations, Option<Obstacles>), StorageError> {
+    Search::new(record, caller, &reconciler.records, &|coin| value_now(coin, reconciler, cx)).run()
 }
 
-impl Relations {
-    pub fn of(
-        record: &Record,
-        caller: Option<Caller>,
-        reconciler: &Reconciler,
-        cx: &Context<'_>,
-    ) -> Result<Self, StorageError> {
-        let find =
-            |txid: &Txid| pooled_tx(cx.pool, txid).or_else(|| reconciler.scanner.undone_tx(txid));
-        Self::among(record, caller, &reconciler.records, &|coin| value_sat(coin, cx.chain, find))
-    }
-
-    /// Those of a saved record at a start, when nothing is pooled.
-    pub fn at_start(
-        record: &Record,
-        records: &Records,
-        chain: &dyn ChainView,
-    ) -> Result<Self, StorageError> {
-        Self::among(record, None, records, &|coin| value_at_start(coin, records, chain))
-    }
-
-    /// Those that abandonments alone give it.
-    pub fn to_abandonments(record: &Record, records: &Records) -> Result<Self, StorageError> {
-        let mut search = Search::new(record, None, records, &|_| None);
-        search.find_abandonments()?;
-        Ok(search.found)
-    }
-
-    fn among(
-        record: &Record,
-        caller: Option<Caller>,
-        records: &Records,
-        value_sat: &dyn Fn(&OutPoint) -> Option<u64>,
-    ) -> Result<Self, StorageError> {
-        let mut search = Search::new(record, caller, records, value_sat);
-        if let Some((slot, other)) = repeat_of(record, records)? {
-            search.found.repeats = Some(handle(slot, records));
-            // The same mark again is the same call again.
-            search.meet(&other, false);
-        }
-        if record.kind() == RecordKind::Abandonment {
-            search.find_holders()?;
-        } else {
-            search.find_abandonments()?;
-            search.find_namesakes()?;
-            search.find_rivals()?;
-        }
-        let obstacles = search.found.obstacles.take().and_then(|it| it.fitted_to(&record.order));
-        Ok(Self { obstacles, ..search.found })
-    }
-}
-
-/// The saved record that has the same members.
-pub(in crate::saved::calls) fn repeat_of(
+/// Those of a saved record at a start, when nothing is pooled.
+pub(super) fn relations_at_start(
     record: &Record,
     records: &Records,
-) -> Result<Option<(RecordSlot, Arc<Record>)>, StorageError> {
-    let id = LazyCell::new(|| record.id());
-    let txid = record.names().last().expect("every record has a name");
-    let mut found = records.named(txid, |entry| entry.id == *id);
-    found.find(|it| it.as_ref().map_or(true, |(_, other)| other.is_same(record))).transpose()
+    chain: &dyn ChainView,
+) -> Result<Relations, StorageError> {
+    Ok(Search::new(record, None, records, &|coin| value_at_start(coin, records, chain)).run()?.0)
+}
+
+/// Those that abandonments alone give it.
+pub(super) fn relations_to_abandonments(
+    record: &Record,
+    records: &Records,
+) -> Result<Relations, StorageError> {
+    let mut search = Search::new(record, None, records, &|_| None);
+    search.find_abandonments()?;
+    Ok(search.found)
 }
 
 /// The other records of the very call that saved `record`. A gateway gives a child to several nodes,
@@ -174,8 +104,10 @@ fn twins<'a>(
     is_wanted: impl Fn(&Entry) -> bool + Copy + 'a,
 ) -> impl Iterator<Item = Result<(RecordSlot, Arc<Record>), StorageError>> {
     // Callers that give only a stamp can have the same mark.
-    let mark = record.order.only_mark().filter(|it| it.writer != 0);
-    let is_twin = move |it: &Entry| it.mark() == mark && is_wanted(it) && it.id != record.id();
+    let mark = record.order.only_mark().filter(|it| it.writer != 0 && !record.is_remainder);
+    let is_twin = move |it: &Entry| {
+        it.mark() == mark && is_wanted(it) && !it.is_remainder && it.id != record.id()
+    };
     let child = record.names().last().filter(|_| mark.is_some());
     child.into_iter().flat_map(move |txid| records.named(txid, is_twin))
 }
@@ -188,7 +120,33 @@ impl<'a> Search<'a> {
         value_sat: &'a dyn Fn(&OutPoint) -> Option<u64>,
     ) -> Self {
         let (standing, found) = (record.order.own_marks().collect(), Relations::default());
-        Self { record, caller, records, value_sat, standing, is_nested: false, found }
+        Self {
+            record,
+            caller,
+            records,
+            value_sat,
+            standing,
+            is_nested: false,
+            found,
+            obstacles: None,
+        }
+    }
+
+    fn run(mut self) -> Result<(Relations, Option<Obstacles>), StorageError> {
+        let Self { record, records, .. } = self;
+        if let Some((slot, other)) = records.repeat_of(record)? {
+            self.found.repeats = Some(handle(slot, records));
+            // The same mark again is the same call again.
+            self.meet(&other, false);
+        }
+        if record.kind() == RecordKind::Abandonment {
+            self.find_holders()?;
+        } else {
+            self.find_abandonments()?;
+            self.find_namesakes()?;
+            self.find_rivals()?;
+        }
+        Ok((self.found, self.obstacles.and_then(|it| it.fitted_to(&record.order))))
     }
 
     fn find_holders(&mut self) -> Result<(), StorageError> {
@@ -199,6 +157,8 @@ impl<'a> Search<'a> {
             self.meet(&holder, false);
             if self.outlasts(&holder)? {
                 self.found.ends.push(handle(slot, records));
+                let left = remainders_of((slot, &holder), records)?;
+                self.found.ends.extend(left.into_iter().map(|slot| handle(slot, records)));
                 for twin in twins(&holder, records, may_hold) {
                     let (slot, twin) = twin?;
                     if !record.names().any(|txid| twin.names().any(|it| it == txid)) {
@@ -232,7 +192,9 @@ impl<'a> Search<'a> {
         if caller.is_none_or(|it| it == Caller::Clock) || self.has_risen() {
             return Ok(());
         }
-        let is_ahead = |it: &Entry| it.is_wanted() && it.stamp >= record.stamp;
+        let is_ahead = |it: &Entry| {
+            it.is_wanted() && it.stamp >= record.stamp && it.submitter == record.submitter
+        };
         for found in record.names().filter_map(|txid| records.named(txid, is_ahead).next()) {
             let (_, other) = found?;
             if !other.order.has_seen(&record.order) {
@@ -244,10 +206,7 @@ impl<'a> Search<'a> {
 
     fn find_rivals(&mut self) -> Result<(), StorageError> {
         let Self { record, records, caller, value_sat, .. } = *self;
-        let spenders = |coin: OutPoint| {
-            let filed = records.catalog.find(Subject::Coin(coin));
-            filed.filter(|(_, entry)| entry.kind != RecordKind::Abandonment)
-        };
+        let spenders = |coin: OutPoint| spenders(coin, &records.catalog);
         let all_spenders = || record.submitted_txs().flat_map(Tx::outpoints).flat_map(spenders);
         // Nearly always nobody else spends its coins.
         if all_spenders().next().is_none() {
@@ -258,9 +217,7 @@ impl<'a> Search<'a> {
         let unseen = all_spenders().filter(|(_, it)| is_merged || !it.is_seen_by(&record.order));
         let mut unseen: BTreeMap<RecordSlot, &Entry> = unseen.collect();
         self.meet_crowd(&mut unseen);
-        let coins = telling_coins(record, |coin| spenders(coin).take(CROWD).count());
-        let live = coins.into_iter().flat_map(spenders).filter(|(_, it)| !it.is_superseded);
-        let live: BTreeSet<RecordSlot> = live.map(|(slot, _)| slot).collect();
+        let live = live_rivals(record, &records.catalog);
         let idle = unseen.keys().filter(|slot| !live.contains(slot));
         for slot in live.iter().chain(idle).copied() {
             if caller.is_none() && self.found.is_superseded && !live.contains(&slot) {
@@ -272,6 +229,9 @@ impl<'a> Search<'a> {
             if (!saw || is_merged && !was_seen) && supersedes(&other, record, value_sat) {
                 self.meet(&other, false);
                 self.found.is_superseded |= was_seen;
+                if record.order.own_marks().any(|mark| other.order.reaches(mark)) {
+                    self.found.superseded_by.get_or_insert(handle(slot, records));
+                }
                 self.count_ending(&other);
             }
             if supersedes(record, &other, value_sat) {
@@ -316,7 +276,7 @@ impl<'a> Search<'a> {
             |it: &Entry| it.mark().filter(|mark| it.stamp < *stamp && mark.writer != own.writer);
         let marks: Vec<Mark> = unseen.values().filter_map(|it| earlier(it)).collect();
         if marks.len() > MAX_UNSEEN_READS && order.clone().learn(marks.iter().copied()) {
-            let obstacles = self.found.obstacles.get_or_insert_default();
+            let obstacles = self.obstacles.get_or_insert_default();
             obstacles.savers.extend(marks.iter().map(|it| it.writer));
             obstacles.add(Stamp::default(), marks.into_iter());
             unseen.retain(|_, it| earlier(it).is_none());
@@ -333,7 +293,7 @@ impl<'a> Search<'a> {
         // It may know of the record only by hearsay, which carries no stamp.
         let is_below = other.stamp > self.record.stamp && !self.has_risen();
         if has_seen_it || is_below || order.clone().learn(other.order.marks()) {
-            let obstacles = self.found.obstacles.get_or_insert_default();
+            let obstacles = self.obstacles.get_or_insert_default();
             obstacles.add(other.stamp, other.order.marks());
             obstacles.savers.extend(other.order.own_marks().map(|it| it.writer));
             obstacles.has_seen_it |= has_seen_it;
@@ -374,27 +334,5 @@ impl Obstacles {
 }
 
 fn handle(slot: RecordSlot, records: &Records) -> Handle {
-    Handle { slot, serial: records.catalog[slot].serial }
-}
-
-/// What a coin is worth, as far as a node can tell when nothing is pooled.
-pub(in crate::saved::calls) fn value_at_start(
-    coin: &OutPoint,
-    records: &Records,
-    chain: &dyn ChainView,
-) -> Option<u64> {
-    value_sat(coin, chain, |txid| records.shared.get(txid).cloned())
-}
-
-/// What a coin is worth, spent or not, if its transaction can still be found.
-fn value_sat(
-    coin: &OutPoint,
-    chain: &dyn ChainView,
-    find_unconfirmed: impl Fn(&Txid) -> Option<Tx>,
-) -> Option<u64> {
-    let genesis = (coin.txid == *GENESIS_TXID).then(Coin::genesis);
-    genesis.or_else(|| chain.coin(coin)).map(|coin| coin.value_sat).or_else(|| {
-        let parent = find_unconfirmed(&coin.txid).or_else(|| chain.confirmed_tx(&coin.txid, 0))?;
-        Some(parent.output(coin.vout)?.value_sat)
-    })
+    Handle::of(slot, &records.catalog)
 }

@@ -2,15 +2,18 @@
 
 use std::time::Duration;
 
+use ferro_chain::Tx;
 use ferro_wire::Moment;
 use ferro_wire::courier::MAX_CIRCLE_NAMES;
 
-use super::search::{Caller, Obstacles, Relations};
+use super::search::{Caller, Obstacles, relations_of};
+use crate::saved::calls::draft::{Position, Stop};
+use crate::saved::calls::relations::Relations;
 use crate::saved::catalog::Entry;
 use crate::saved::context::Context;
 use crate::saved::order::{GivenStamp, Mark, Order, Stamp, mix};
 use crate::saved::reconciler::Reconciler;
-use crate::saved::record::Record;
+use crate::saved::record::{Record, Terms};
 use crate::saved::records::Records;
 use crate::{Reply, StorageError};
 
@@ -122,28 +125,46 @@ impl Stamper {
     }
 }
 
-/// Finds a record's relations, once it has seen all of them. If its caller must be told first, this
-/// gives the reply.
-pub(in crate::saved::calls) fn relate(
+impl Position for Stamping {
+    fn record(&self, terms: Terms, members: Box<[Tx]>) -> Record {
+        Record { order: self.order.clone(), ..Record::new(self.stamp, terms, members) }
+    }
+
+    fn relate(
+        &self,
+        record: &mut Record,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
+    ) -> Result<Relations, Stop> {
+        relate(record, self.caller, reconciler, cx)
+    }
+
+    fn may_overtake(&self) -> bool {
+        self.caller != Caller::Node
+    }
+}
+
+/// Finds a record's relations, once it has seen all of them. It stops if its caller must be told first.
+pub(super) fn relate(
     record: &mut Record,
     caller: Caller,
     reconciler: &Reconciler,
     cx: &Context<'_>,
-) -> Result<Result<Relations, Reply>, StorageError> {
+) -> Result<Relations, Stop> {
     loop {
-        let mut relations = Relations::of(record, Some(caller), reconciler, cx)?;
-        let Some(Obstacles { stamp, marks, has_seen_it, .. }) = relations.obstacles.take() else {
+        let (relations, obstacles) = relations_of(record, Some(caller), reconciler, cx)?;
+        let Some(Obstacles { stamp, marks, has_seen_it, .. }) = obstacles else {
             record.stamp = least_stamp(record, &relations, &reconciler.records)?;
-            return Ok(Ok(relations));
+            return Ok(relations);
         };
         match caller {
             Caller::Gateway => {
                 let marks = marks.into_iter().map(|(writer, tick)| Mark { writer, tick });
-                return Ok(Err(Reply::LaterStamp(stamp, marks.collect())));
+                return Err(Reply::LaterStamp(stamp, marks.collect()).into());
             }
             Caller::Clock if has_seen_it || stamp > record.stamp => {
                 let stamp = stamp.max(Stamp(marks.get(&0).copied().unwrap_or(0)));
-                return Ok(Err(Reply::LaterStamp(stamp, Vec::new())));
+                return Err(Reply::LaterStamp(stamp, Vec::new()).into());
             }
             Caller::Clock => {}
             Caller::Node => record.stamp = record.stamp.max(Stamp(stamp.0.saturating_add(1))),
@@ -156,7 +177,7 @@ pub(in crate::saved::calls) fn relate(
         }
         let marks = marks.into_iter().map(|(writer, tick)| Mark { writer, tick });
         if !record.order.learn(marks) && !has_seen_it {
-            return Ok(Ok(relations));
+            return Ok(relations);
         }
     }
 }

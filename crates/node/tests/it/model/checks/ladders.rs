@@ -42,6 +42,9 @@ impl History {
         if ladder.rungs.iter().map(|rung| rung.child()).filter(is_paid).count() > 1 {
             return Err(self.violation("a ladder pays twice", ladder, "two rungs are in"));
         }
+        if ladder.is_dormant(pool) {
+            return Ok(());
+        }
         let pooled = ladder.shown(pool);
         let sent = self.goes_to_builders(ladder, climb.listed).then_some(climb.listed);
         let Some(shown) = pooled.max(sent) else { return Ok(()) };

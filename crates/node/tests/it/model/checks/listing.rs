@@ -14,10 +14,11 @@ use crate::model::record::{Cause, Fate, Name, Presence, Record};
 impl History {
     /// Also settles whatever the model could not know, such as the outcome of an unanswered call.
     pub(super) fn check_listing(&mut self) -> Result<(), Violation> {
-        let mut listed: Vec<Option<Listed>> = vec![None; self.records.all.len()];
         let (abandonments, records): (Vec<_>, _) =
             self.listing().into_iter().partition(|it| it.kind == RecordKind::Abandonment);
         self.check_abandonments(&abandonments)?;
+        records.iter().try_for_each(|entry| self.adopt_remainder(entry))?;
+        let mut listed: Vec<Option<Listed>> = vec![None; self.records.all.len()];
         for entry in records {
             let at = self.place_of(&entry)?;
             if listed[at].replace(entry).is_some() {
@@ -32,6 +33,59 @@ impl History {
                 self.records.all[at].adopt_terms(entry);
                 self.check_state(&self.records.all[at], entry.state)?;
             }
+        }
+        Ok(())
+    }
+
+    /// The specification says which transactions must go on when a record loses some, and not how they are
+    /// grouped. So the model takes the node's remainders, and from then on holds it to them as to any record.
+    fn adopt_remainder(&mut self, entry: &Listed) -> Result<(), Violation> {
+        let export = export(entry);
+        let name = name(&export);
+        let at = self.records.all.iter().position(|record| record.name == name);
+        let is_known = |old: &Record| {
+            old.is_remainder && old.stamp == entry.stamp.0 && old.is_certain() && !old.is_vague
+        };
+        if let Some(old) = at.map(|at| &mut self.records.all[at]) {
+            old.beaten.clone_from(&export.beaten);
+            if !export.is_remainder || is_known(old) {
+                old.is_remainder = export.is_remainder;
+                return Ok(());
+            }
+        }
+        if !export.is_remainder {
+            return Ok(());
+        }
+        let txs = |txids: &[Txid]| {
+            Vec::from_iter(txids.iter().flat_map(|it| self.catalog.get(it)).cloned())
+        };
+        let mut record = match entry.ladder {
+            Some(ladder) => {
+                let parents = &export.txids[..export.txids.len() - 1];
+                Record::ladder(&txs(parents), &txs(&export.rungs), ladder.deadline_height)
+            }
+            None => Record::package(txs(&export.txids), entry.kind == RecordKind::Payment),
+        };
+        let is_source =
+            |whole: &&Record| whole.name != name && name.txids.iter().all(|txid| whole.holds(txid));
+        let sources = Vec::from_iter(self.records.all.iter().filter(is_source));
+        let Some(first) = sources.first() else {
+            return Err(self.violation("a remainder is part of no record", &record, ""));
+        };
+        record.sight = first.sight.clone();
+        sources.iter().for_each(|whole| record.sight.merge(&whole.sight, false));
+        record.on_disk.extend(
+            first.on_disk.iter().filter(|txid| sources.iter().all(|it| it.on_disk.contains(*txid))),
+        );
+        record.judge(&self.catalog, &self.ledger);
+        if let Some(climb) = &mut record.climb {
+            (climb.is_start_unknown, climb.highest_foreign) = (true, Some(export.rungs.len() - 1));
+        }
+        (record.is_remainder, record.is_unwritten, record.beaten) = (true, true, export.beaten);
+        (record.presence, record.is_vague) = (Presence::Unknown, true);
+        match at {
+            Some(at) => self.records.all[at] = record,
+            None => self.records.all.push(record),
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! What must be true whenever the node has come to rest.
 
+mod duties;
 mod events;
 mod ladders;
 mod listing;
@@ -41,6 +42,7 @@ impl History {
         self.span.violation.take().map_or(Ok(()), Err)?;
         self.records.bury(self.ledger.height(), self.setup.keep_blocks);
         self.check_listing()?;
+        self.check_duties()?;
         self.check_pruning()?;
         self.raise_ladders();
         self.check_nothing_is_due().map_err(|violation| self.late_or_never(violation))?;

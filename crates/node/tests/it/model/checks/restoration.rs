@@ -12,6 +12,7 @@ impl History {
         let is_waiting = |record: &&Record| {
             record.presence == Presence::Saved
                 && record.fate() == Fate::Open
+                && !record.is_dormant(self.node().pool())
                 && record.shown(self.node().pool()).is_none()
         };
         let waiting: Vec<Record> = self.records.live().filter(is_waiting).cloned().collect();

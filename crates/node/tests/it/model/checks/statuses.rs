@@ -32,8 +32,9 @@ impl History {
         if holders().any(|record| !record.is_certain() || record.is_vague) {
             return Ok(());
         }
-        let latest =
-            holders().filter(|it| it.presence == Presence::Saved).max_by_key(|it| it.stamp);
+        let latest = holders()
+            .filter(|it| it.presence == Presence::Saved)
+            .max_by_key(|it| (it.stamp, !it.is_remainder));
         match (latest, status) {
             (None, None) => Ok(()),
             (Some(record), Some(status))

@@ -1,0 +1,59 @@
+//! Goes on with the members of a conflicted record that can still confirm.
+//!
+//! Whoever spends a package's anchor, or its child's other coin, must not stop its other transactions.
+//! The record itself stays conflicted. Each look at it would find the same members again, so their new
+//! records need no write that anybody waits for.
+
+use std::sync::Arc;
+
+use ferro_chain::Tx;
+
+use super::catalog::Entry;
+use super::context::Context;
+use super::disk::format::Note;
+use super::reconciler::{Judged, Reconciler};
+use super::record::{Record, RecordKind};
+use super::remainder::Survivors;
+use crate::StorageError;
+
+impl Reconciler {
+    pub(super) fn save_survivors(
+        &mut self,
+        Judged { slot, record, outlook }: &Judged,
+        cx: &Context<'_>,
+    ) -> Result<(), StorageError> {
+        if !cx.is_ready || !self.records.catalog[*slot].is_wanted() {
+            return Ok(());
+        }
+        let survivors =
+            Survivors::of_conflict(record, outlook, |tx| !self.has_moved_on(tx, record));
+        if survivors.is_empty() {
+            return Ok(());
+        }
+        for body in self.records.read(*slot)?.split(survivors, cx.chain) {
+            let (entry, puts) = body.puts(Note::default(), self.records.take_serial());
+            puts.into_iter().for_each(|(key, bytes)| self.records.store.put_later(key, bytes));
+            let remainder = Arc::new(body.record);
+            // An older record of just these members would be a second one with the same name.
+            let older = self.records.repeat_of(&remainder)?.map(|(older, _)| older);
+            let new = self.add(entry, &remainder, Note::default(), older);
+            self.tell_of_saving(new, &remainder, cx);
+            self.records.remainders_made += 1;
+        }
+        Ok(())
+    }
+
+    /// Whether a later record than `whole`, or a part of it, has this member. That one then answers for it.
+    fn has_moved_on(&self, tx: &Tx, whole: &Record) -> bool {
+        let may_have = |entry: &Entry| {
+            entry.stamp >= whole.stamp
+                && entry.submitter == whole.submitter
+                && entry.kind != RecordKind::Abandonment
+        };
+        let size = |record: &Record| record.submitted_txs().count();
+        self.records.named(tx.txid(), may_have).flatten().any(|(_, other)| {
+            other.members.iter().any(|member| member.txid() == tx.txid())
+                && (other.stamp > whole.stamp || other.is_remainder && size(&other) < size(whole))
+        })
+    }
+}
