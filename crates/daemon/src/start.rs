@@ -92,8 +92,7 @@ async fn serve(
     let writers = Arc::new(Writers::new(storage.dir()));
     let fronting = Fronting {
         identity: ferro_rpc::Identity { network, key, run, doubts: 0 },
-        // Saved packages do not go through the log yet.
-        is_member: false,
+        is_member: node.group().is_some(),
         dir: storage.dir(),
         writers: writers.clone(),
         complete_in: Default::default(),

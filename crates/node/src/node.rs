@@ -29,7 +29,7 @@ use crate::readiness::Readiness;
 use crate::saved::{Question, Request, Saved, Sequence, Submitter, Test};
 use crate::{
     Call, CallId, ChainSettings, Input, Job, JobOutcome, LoadError, Output, Reply, SavedReader,
-    SavedSettings, Settings, Urgency,
+    Settings, Urgency,
 };
 
 /// One node. See the [crate documentation](crate) for how to drive it.
@@ -103,7 +103,7 @@ impl Node {
         seed: [u8; 32],
         clock: Clock,
     ) -> Result<Self, DiskError> {
-        let mut seeds = ChaCha8Rng::from_seed(seed);
+        let (mut seeds, saved_settings) = (ChaCha8Rng::from_seed(seed), settings.of_saved());
         let peers = Peers::new(
             settings.peers,
             settings.membership,
@@ -120,9 +120,7 @@ impl Node {
         let retention =
             if orders.can_sign() { Retention::default() } else { Retention { blocks, bytes } };
         let chain = Chain::open(settings.params, disk.chain, verifier, retention)?;
-        let couriers_all = settings.courier.every_transaction;
-        let saved = SavedSettings { couriers_all, ..settings.saved };
-        let mut saved = Saved::load(&saved, disk.saved, &chain, seeds.random())?;
+        let mut saved = Saved::load(&saved_settings, disk.saved, &chain, seeds.random())?;
         saved.recall_undone(chain.lately_undone());
         let me = peers.membership();
         let others = me.network.published.iter().filter(|it| it.id != me.id);
@@ -140,7 +138,8 @@ impl Node {
             clock.now,
         );
         let arrival_feed = orders.can_sign().then(|| ArrivalFeed::new(seeds.random(), clock.now));
-        let group = Group::new(settings.group, me, (disk.log, 0), &mut seeds, clock.now);
+        let group =
+            Group::new(settings.group, me, (disk.log, saved.applied()), &mut seeds, clock.now);
         let mut node = Self {
             clock,
             in_touch_from: Moment::START,

@@ -58,3 +58,14 @@ pub struct ChainSettings {
     /// effect was not measured.
     pub signature_extra_hashes: u32,
 }
+
+impl Settings {
+    /// Those of the saved packages, with what the others say of them.
+    pub(crate) fn of_saved(&self) -> SavedSettings {
+        SavedSettings {
+            couriers_all: self.courier.every_transaction,
+            is_member: !self.group.members.is_empty(),
+            ..self.saved.clone()
+        }
+    }
+}

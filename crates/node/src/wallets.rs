@@ -73,7 +73,7 @@ impl Node {
 
     /// Asks for the writes that should not be lost at a stop. No input may follow.
     pub fn prepare_to_stop(&mut self) {
-        self.saved.handle_stop();
+        self.saved.handle_stop(self.clock.now);
         self.saved.drain_outputs(&mut self.outputs, self.clock.now);
     }
 
@@ -101,7 +101,7 @@ impl Node {
             saving_price: self.saving_price(),
             pool: &mut self.pool,
             chain: &self.chain,
-            log: None,
+            log: self.group.as_mut().map(|group| group as _),
             clock: self.clock,
         };
         input(&mut self.saved, &mut cx)

@@ -156,7 +156,9 @@ impl Node {
             }
         }
         *has_backlog |= member.has_note();
-        while let Some((id, reply)) = barriers.poll_reply(|| true, self.clock.now) {
+        while let Some((id, reply)) =
+            barriers.poll_reply(|| self.saved.has_offered(), self.clock.now)
+        {
             self.outputs.push_back(Output::Reply(id, reply));
         }
     }

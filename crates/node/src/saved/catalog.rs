@@ -7,7 +7,6 @@ use std::ops::{Index, Range};
 use ferro_chain::prefetch;
 use ferro_pool::blockers::Subject;
 use ferro_wire::courier::Priority;
-use smallvec::SmallVec;
 
 use super::disk::format::{Body, Note, Serial};
 use super::index::SubjectIndex;
@@ -39,6 +38,16 @@ pub(super) struct Catalog {
     /// For each slot, whether its record has been waiting ever since it was first offered.
     is_refused: Vec<bool>,
     stats: SavedStats,
+    /// Only a group's member has this.
+    serials: Option<Serials>,
+}
+
+/// Entries of the log name records by their serials.
+#[derive(Debug, Default)]
+struct Serials {
+    slots: BTreeMap<Serial, RecordSlot>,
+    /// The wanted records that are not in the log.
+    parked: BTreeSet<Serial>,
 }
 
 /// A record's place in the catalog. It is used again after the record ends.
@@ -67,6 +76,8 @@ pub(super) struct Entry {
     pub(super) kind: RecordKind,
     pub(super) submitter: Submitter,
     pub(super) is_remainder: bool,
+    /// Whether a group's member has it from a call that may never be committed.
+    pub(super) is_in_doubt: bool,
     /// See [`Note::logged_rung`].
     pub(super) logged_rung: u8,
     pub(super) state: State,
@@ -155,6 +166,7 @@ impl Entry {
             kind: record.kind(),
             submitter: record.submitter,
             is_remainder: record.is_remainder,
+            is_in_doubt: record.after.is_some() && !serial.is_logged() && !record.is_remainder,
             logged_rung: 0,
             state: State::Unjudged,
             is_abandoned: false,
@@ -209,11 +221,7 @@ impl Entry {
 
 impl Body {
     /// Its entry, and the keys and values that hold it with this note.
-    pub(super) fn puts(
-        &self,
-        note: Note,
-        serial: Serial,
-    ) -> (Entry, SmallVec<[(u64, Vec<u8>); 2]>) {
+    pub(super) fn puts(&self, note: Note, serial: Serial) -> (Entry, Vec<(u64, Vec<u8>)>) {
         let (bytes, has_note) = (self.encode(), note != Note::default());
         let entry = Entry { has_note, ..Entry::new(serial, &self.record, bytes.len()) };
         let note = has_note.then(|| (serial.note_key(), note.encode()));
@@ -232,7 +240,7 @@ impl State {
 }
 
 impl Catalog {
-    pub(super) fn new(keep_blocks: u32, seed: u64) -> Self {
+    pub(super) fn new(keep_blocks: u32, is_member: bool, seed: u64) -> Self {
         Self {
             pages: Vec::new(),
             slot_count: 0,
@@ -243,6 +251,7 @@ impl Catalog {
             keep_blocks,
             is_refused: Vec::new(),
             stats: SavedStats::default(),
+            serials: is_member.then(Serials::default),
         }
     }
 
@@ -250,6 +259,7 @@ impl Catalog {
         let slot = self.free.pop().unwrap_or_else(|| self.add_slot());
         self.index.insert(record.subjects(), slot.0);
         self.count(&entry, 1);
+        self.file_serial(slot, None, Some(&entry));
         *self.place_mut(slot) = Some(entry);
         slot
     }
@@ -260,6 +270,7 @@ impl Catalog {
         let entry = self.place_mut(slot).take().expect("the slot is in use");
         self.index.remove(record.into_iter().flat_map(Record::subjects), slot.0);
         self.count(&entry, -1);
+        self.file_serial(slot, Some(&entry), None);
         self.free.push(slot);
         entry
     }
@@ -278,6 +289,9 @@ impl Catalog {
         debug_assert_eq!(new.priority, old.priority, "other parts find it by its rank");
         self.count(&old, -1);
         self.count(&new, 1);
+        if (old.serial, old.is_wanted()) != (new.serial, new.is_wanted()) {
+            self.file_serial(slot, Some(&old), Some(&new));
+        }
         let is_waiting = new.state == State::Waiting && new.is_wanted();
         if !is_waiting || old.state != State::Waiting || new.is_under_floor {
             let is_own_doing = old.state == State::Unjudged || new.is_under_floor;
@@ -296,6 +310,26 @@ impl Catalog {
 
     pub(super) fn get(&self, slot: RecordSlot) -> Option<&Entry> {
         self.place(slot).as_ref()
+    }
+
+    /// Where a member has the record with this serial.
+    pub(super) fn slot_of(&self, serial: Serial) -> Option<RecordSlot> {
+        self.serials.as_ref()?.slots.get(&serial).copied()
+    }
+
+    /// A member's logged records from this serial up.
+    pub(super) fn logged_from(&self, first: Serial) -> impl Iterator<Item = (Serial, RecordSlot)> {
+        let from = first.max(Serial::FIRST_LOGGED);
+        self.serials
+            .iter()
+            .flat_map(move |it| it.slots.range(from..))
+            .map(|(serial, slot)| (*serial, *slot))
+    }
+
+    /// A member's parked records, newest first.
+    pub(super) fn parked_below(&self, end: Option<Serial>) -> impl Iterator<Item = Serial> {
+        let end = end.unwrap_or(Serial::FIRST_LOGGED);
+        self.serials.iter().flat_map(move |it| it.parked.range(..end).rev()).copied()
     }
 
     pub(super) fn rank(&self, slot: RecordSlot) -> Rank {
@@ -409,6 +443,19 @@ impl Catalog {
             return Some(tip_height.saturating_sub(self.keep_blocks));
         }
         self.first_term(self.keep_blocks).map(|(_, height)| height)
+    }
+
+    fn file_serial(&mut self, slot: RecordSlot, old: Option<&Entry>, new: Option<&Entry>) {
+        let Some(Serials { slots, parked }) = &mut self.serials else { return };
+        if let Some(Entry { serial, .. }) = old {
+            slots.remove(serial);
+            parked.remove(serial);
+        }
+        if let Some(new) = new {
+            slots.insert(new.serial, slot);
+            parked.extend((new.is_wanted() && !new.serial.is_logged()).then_some(new.serial));
+        }
+        self.stats.parked = parked.len() as u64;
     }
 
     fn add_slot(&mut self) -> RecordSlot {

@@ -208,6 +208,7 @@ impl Query {
         let is_in_bucket =
             |wanted: &Vec<bool>| wanted.get(bucket_of(entry.id, wanted.len())) == Some(&true);
         (self.with_superseded || !entry.is_hidden())
+            && !entry.is_in_doubt
             && !is_left_out(entry, &self.left_out)
             && self.buckets.as_ref().is_none_or(is_in_bucket)
             && self.ids.as_ref().is_none_or(|ids| ids.contains(&entry.id))

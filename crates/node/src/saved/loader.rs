@@ -9,7 +9,7 @@ use ferro_wire::WireError;
 
 use super::catalog::{Entry, RecordSlot};
 use super::census::Census;
-use super::disk::format::{Body, CENSUS_KEY, FIRST_SHARED_KEY, Note, Serial};
+use super::disk::format::{APPLIED_KEY, Body, CENSUS_KEY, FIRST_SHARED_KEY, Note, Serial};
 use super::disk::legacy::{self, OldRecord};
 use super::event::Ending;
 use super::limits::{MAX_TXS, shed_excess};
@@ -43,7 +43,7 @@ struct Loader<'a> {
     /// Every record so far, in order.
     slots: Vec<(Serial, RecordSlot)>,
     /// The records that were repeated, each with its repeat.
-    replaced: Vec<(RecordSlot, RecordSlot)>,
+    replaced: Vec<(Serial, RecordSlot)>,
     ended: Vec<(RecordSlot, Ending, Order)>,
     /// The ancestors that were taken out of records which an older program let grow too large.
     shed: BTreeMap<Txid, Tx>,
@@ -73,7 +73,7 @@ pub(super) fn load(
     };
     let (mut result, mut next_serial) = (Ok(()), Serial(0));
     reader.scan(&mut |key, bytes| {
-        if key < FIRST_SHARED_KEY {
+        if !Serial::of_key(key).is_logged() {
             next_serial = Serial(Serial::of_key(key).0 + 1);
         }
         if result.is_ok() {
@@ -87,9 +87,30 @@ pub(super) fn load(
     result.map(|()| next_serial.max(Serial(reader.position())))
 }
 
+/// Makes all that a node saved as a group's member its own, now that it runs alone. Those serials would
+/// mean other records in the next group that it joins.
+pub(super) fn leave_group(
+    reconciler: &mut Reconciler,
+    chain: &dyn ChainView,
+) -> Result<(), StorageError> {
+    if reconciler.records.store.get(APPLIED_KEY)?.is_none() {
+        return Ok(());
+    }
+    let all = reconciler.records.catalog.range(0..usize::MAX).map(|(slot, it)| (it.serial, slot));
+    for (old, slot) in BTreeMap::from_iter(all) {
+        let (note, mut body) = (reconciler.note(slot, chain), reconciler.records.read(slot)?);
+        (body.record.after, body.replaces, body.ends) = (None, vec![old], Vec::new());
+        let serial = reconciler.records.take_serial();
+        let entry = reconciler.records.put_later(serial, &body, note);
+        reconciler.add(entry, &Arc::new(body.record), note, Some(slot));
+    }
+    reconciler.records.store.delete_later(APPLIED_KEY);
+    Ok(())
+}
+
 impl Loader<'_> {
     fn take(&mut self, key: u64, bytes: &[u8]) -> Result<(), WireError> {
-        if key == CENSUS_KEY {
+        if key == CENSUS_KEY || key == APPLIED_KEY {
             return Ok(());
         }
         if key >= FIRST_SHARED_KEY {
@@ -166,12 +187,11 @@ impl Loader<'_> {
         let slot_of = |serial: &Serial| {
             Some(self.slots[self.slots.binary_search_by_key(serial, |it| it.0).ok()?].1)
         };
-        let replaced: Vec<_> = body.replaces.iter().filter_map(slot_of).collect();
         let ended = body.ends.iter().filter_map(slot_of);
         self.ended
             .extend(ended.map(|slot| (slot, Ending::by(entry.kind), body.record.order.clone())));
         let slot = self.reconciler.add(entry, &Arc::new(body.record), note, None);
-        self.replaced.extend(replaced.into_iter().map(|old| (old, slot)));
+        self.replaced.extend(body.replaces.into_iter().map(|old| (old, slot)));
         if self.census.was_settled(entry.serial) {
             self.reconciler.work_queue.postpone(self.reconciler.records.catalog.rank(slot));
         }
@@ -201,7 +221,11 @@ impl Loader<'_> {
         for (slot, ending, order) in self.ended {
             self.reconciler.retire_by(slot, (ending, &order), chain);
         }
-        for (slot, repeat) in self.replaced {
+        for (serial, repeat) in self.replaced {
+            let Ok(at) = self.slots.binary_search_by_key(&serial, |(serial, _)| *serial) else {
+                continue;
+            };
+            let slot = self.slots[at].1;
             if let Some(entry) = self.reconciler.records.catalog.get(slot) {
                 // A ladder may have climbed while its repeat was being written.
                 let ladders = &self.reconciler.ladders;

@@ -6,7 +6,6 @@ use ferro_wire::NodeId;
 ///
 /// It stands between judging a call and applying its effects. A lone node has none, and writes to its
 /// own disk in that place: unlike an entry, such a write can be taken back.
-#[allow(dead_code, reason = "members are not wired in yet")]
 pub(crate) trait Log {
     /// `None` while this member is recovering or cut off, and during an election.
     fn leader(&self) -> Option<NodeId>;

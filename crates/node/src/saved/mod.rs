@@ -17,6 +17,7 @@
 //! | [`bulky`], [`work_queue`], [`scanner`], [`rechecker`], [`pushes`] | Who is due for a look: by blockers, by blocks, and in turn. |
 //! | [`ladder`] | Where each ladder stands, and which rung it should show. |
 //! | [`census`] | Who can wait, after a start. |
+//! | [`log`], [`wishes`] | A group's log, and what a member's looks want from it. |
 //! | [`checks`] | Who waits for signatures to be verified. |
 //! | [`reconciler`], [`survivors`] | One look at one record. |
 //! | [`wakeups`], [`loader`], [`status`], [`listing`], [`snapshot`] | News from the rest of the node, a start, and reads. |
@@ -24,6 +25,7 @@
 //! | [`rivals`] | What a ladder does about a rival that only other nodes hold. |
 //! | [`schedule`] | The background work, a slice at a time. |
 //! | [`calls`] | Submitting, abandoning and importing. |
+//! | [`membership`] | What a group's log tells its member. |
 //!
 //! Only a start and a listing walk over all the records, because a watchtower has a million of them.
 
@@ -45,6 +47,7 @@ mod limits;
 mod listing;
 mod loader;
 mod log;
+mod membership;
 mod offer;
 mod order;
 mod pushes;
@@ -69,6 +72,7 @@ mod tests;
 mod transfer;
 mod visits;
 mod wakeups;
+mod wishes;
 mod work_queue;
 
 use std::collections::VecDeque;
@@ -89,6 +93,7 @@ pub use calls::request::{
 };
 pub(crate) use calls::request::{Request, Sequence, Test};
 pub use catalog::SavedStats;
+use census::Census;
 pub use census::SALVAGE_MARK;
 use checks::{Checks, Owner};
 pub use completeness::{Incomplete, Loss, StoreId};
@@ -99,7 +104,6 @@ use ladder::endings::{MAX_SHARING_A_RUNG, ending_of, proves_end};
 pub use ladder::vetting::BadLadder;
 pub use listing::{Digests, LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
-#[allow(unused_imports, reason = "members are not wired in yet")]
 pub(crate) use log::Log;
 pub use order::{GivenStamp, Mark, Stamp};
 use questions::HeldQuestions;
@@ -142,12 +146,21 @@ impl Saved {
             pushes: Default::default(),
             events: Default::default(),
             checks: Checks::new(Owner::Reconciler),
+            wishes: Default::default(),
             restores: settings.restore,
         };
         reconciler.ladders.set_height(chain.tip().height);
         reconciler.records.next_serial = loader::load(&mut reconciler, chain)?;
         let calls = Calls::new(settings, seed);
-        calls::stamped::salvage::end_again(&mut reconciler, chain)?;
+        if settings.is_member {
+            let store = &mut reconciler.records.store;
+            let is_salvaged = Census::is_salvage_mark(store)?;
+            store.join_group(!is_salvaged && reconciler.incomplete.is_none())?;
+            is_salvaged.then(|| store.delete_later(SALVAGE_MARK.0));
+        } else {
+            loader::leave_group(&mut reconciler, chain)?;
+            calls::stamped::salvage::end_again(&mut reconciler, chain)?;
+        }
         let schedule = Schedule::new(if settings.restore { settings.rechecks_per_s } else { 0 });
         Ok(Self { reconciler, calls, schedule, questions: HeldQuestions::default() })
     }
@@ -317,19 +330,26 @@ impl Saved {
 
     /// Does one slice of the work that is due.
     pub(crate) fn handle_timeout(&mut self, cx: &mut Context<'_>) {
+        if cx.log.is_some() {
+            self.calls.handle_timeout(&mut self.reconciler, cx);
+        }
         self.reconciler.records.store.start_background_writes(cx.clock.now);
         self.schedule.run_slice(&mut self.reconciler, cx);
     }
 
     /// The node is stopping, so a ladder's rung cannot wait for its turn to be written.
-    pub(crate) fn handle_stop(&mut self) {
-        self.reconciler.records.store.write_all_now();
+    pub(crate) fn handle_stop(&mut self, now: Moment) {
+        self.reconciler.records.store.write_all_now(now);
     }
 
     pub(crate) fn poll_timeout(&self, is_ready: bool, tip_height: u32) -> Moment {
         let writes_at =
             self.reconciler.records.store.poll_timeout().min(self.questions.poll_timeout());
-        writes_at.min(self.schedule.poll_timeout(&self.reconciler, is_ready, tip_height))
+        writes_at.min(self.calls.poll_timeout(&self.reconciler)).min(self.schedule.poll_timeout(
+            &self.reconciler,
+            is_ready,
+            tip_height,
+        ))
     }
 
     /// The chain's store has this many steps, or is not worth waiting for.

@@ -34,6 +34,7 @@ use super::record::{Record, RecordKind, Submitter, Terms};
 use super::records::Records;
 use super::scanner::BlockScanner;
 use super::supersede::supersedes;
+use super::wishes::Wishes;
 use super::work_queue::{Urgency, WorkQueue};
 use crate::StorageError;
 
@@ -50,6 +51,7 @@ pub(super) struct Reconciler {
     pub(super) pushes: Pushes,
     pub(super) events: Events,
     pub(super) checks: Checks<Checked>,
+    pub(super) wishes: Wishes,
     pub(super) incomplete: Option<Incomplete>,
     /// See [`SavedSettings::restore`](crate::SavedSettings::restore).
     pub(super) restores: bool,
@@ -137,6 +139,9 @@ impl Reconciler {
         cx: &mut Context,
     ) {
         self.work_queue.remove(self.records.catalog.rank(slot));
+        if self.is_changing(slot) {
+            return;
+        }
         let judged = self.judge(slot, record, cx);
         if let Ok(Some(judged)) = &judged {
             self.weigh(judged, cx);
@@ -177,8 +182,10 @@ impl Reconciler {
             }
         }
         // A node that is behind the chain may be on a branch that has lost.
-        if cx.is_ready && self.records.catalog.is_buried(slot, cx.tip_height()) {
-            self.end(slot, Some(&judged.record), Ending::Buried);
+        if cx.is_ready
+            && self.records.catalog.is_buried(slot, cx.tip_height())
+            && self.bury(slot, Some(&judged.record))
+        {
             return Ok(None);
         }
         Ok(Some(judged))
@@ -249,7 +256,7 @@ impl Reconciler {
             return;
         };
         let record = shown.record.clone();
-        if self.records.catalog[slot].state == State::Pooled {
+        if self.records.catalog[slot].state == State::Pooled && !self.is_changing(slot) {
             self.records.catalog.update(slot, |entry| {
                 (entry.state, entry.told, entry.vain_wakings) =
                     (State::Waiting, Told::Displaced, 0);
@@ -390,11 +397,28 @@ impl Reconciler {
         filed.filter(|(_, entry)| is_wanted(entry)).map(|(slot, _)| slot).collect()
     }
 
-    /// Forgets a record for good. `record` is its contents, if they can be read.
+    /// Ends a record that blocks have buried, and returns whether it has. In a group that takes an entry, unless
+    /// the record is never offered or is not in the log.
+    pub(super) fn bury(&mut self, slot: RecordSlot, record: Option<&Record>) -> bool {
+        let entry = &self.records.catalog[slot];
+        if entry.serial.is_logged() && entry.is_wanted() {
+            self.wishes.buried.insert(entry.serial);
+            return false;
+        }
+        self.end(slot, record, Ending::Buried);
+        true
+    }
+
+    /// Tells clients that a record has ended, and forgets it. `record` is its contents, if they can be read.
     pub(super) fn end(&mut self, slot: RecordSlot, record: Option<&Record>, ending: Ending) {
         if let Some(record) = record {
             self.emit(slot, record, EventKind::Ended(ending));
         }
+        self.forget(slot, record);
+    }
+
+    pub(super) fn forget(&mut self, slot: RecordSlot, record: Option<&Record>) {
+        self.wishes.buried.remove(&self.records.catalog[slot].serial);
         self.work_queue.remove(self.records.catalog.rank(slot));
         self.work_queue.unmark_bulky(slot, &self.records.catalog);
         self.ladders.remove(slot);
@@ -445,12 +469,19 @@ impl Reconciler {
     pub(super) fn emit(&mut self, slot: RecordSlot, record: &Record, kind: EventKind) {
         // A wallet would take the end of a stranger's copy of its package for the end of its own.
         let entry = &self.records.catalog[slot];
-        if entry.is_wanted() && entry.submitter == Submitter::Wallet {
+        let is_unsure =
+            entry.is_in_doubt && matches!(kind, EventKind::Saved { .. } | EventKind::Ended(_));
+        if entry.is_wanted() && entry.submitter == Submitter::Wallet && !is_unsure {
             let txids = record.txids(self.ladders.shown(slot)).collect();
             let children = record.rungs().iter().map(|rung| rung.child.txid());
             let children = (children.len() > 0).then(|| children.collect());
             self.events.push(slot, Event { txids, children, kind });
         }
+    }
+
+    /// Whether its own bump has entered this leader's pool, and has yet to be committed.
+    fn is_changing(&self, slot: RecordSlot) -> bool {
+        self.wishes.changing.contains(&self.records.catalog[slot].serial)
     }
 
     /// Notes whether a record is bulky. If it has become so, its kin are taken to be so until their looks.
@@ -525,6 +556,9 @@ impl Reconciler {
         let undone_height = self.scanner.lowest_undone_height();
         let found = missing_from(&record, |txid| self.unconfirmed_tx(txid, &once_confirmed, cx));
         if !found.is_empty() {
+            if self.records.catalog[slot].serial.is_logged() && undone_height.is_some() {
+                self.wishes.share(&found);
+            }
             record = self.records.add_ancestors(slot, found, undone_height)?;
             outlook = Outlook::of(&record, cx.pool, cx.chain);
         }
@@ -653,7 +687,15 @@ impl Reconciler {
             self.set_climb(slot, climb, None, cx.chain);
             return Blockers::default();
         }
-        let choice = choose(record, outlook, &climb, cx);
+        let mut choice = choose(record, outlook, &climb, cx);
+        if cx.log.is_some() && self.ladders.urgency(slot) != Urgency::Pressing {
+            let known = climb::pooled_rung(record, cx).unwrap_or(0).max(climb.shown());
+            let permitted =
+                self.wishes.permit(&self.records.catalog[slot], (choice.rung, known), cx);
+            // The request may be lost, so it gets another look in any case.
+            choice.blockers.is_incomplete |=
+                std::mem::replace(&mut choice.rung, permitted) > permitted;
+        }
         climb.show(choice.rung, cx);
         self.set_climb(slot, climb, choice.alarm, cx.chain);
         choice.blockers

@@ -52,7 +52,7 @@ impl Records {
     pub(super) fn new(reader: Arc<dyn SavedReader>, settings: &SavedSettings, seed: u64) -> Self {
         let shared_bytes = (settings.quota_bytes / 4).clamp(MIN_ROOM_BYTES, MAX_SHARED_BYTES);
         Self {
-            catalog: Catalog::new(settings.keep_blocks, seed),
+            catalog: Catalog::new(settings.keep_blocks, settings.is_member, seed),
             cache: Cache::new(seed),
             store: Store::new(reader),
             shared: SharedAncestors::new(shared_bytes),
@@ -71,6 +71,18 @@ impl Records {
     pub(super) fn take_serial(&mut self) -> Serial {
         self.next_serial.0 += 1;
         Serial(self.next_serial.0 - 1)
+    }
+
+    /// Writes a new record in the background, and returns its entry.
+    pub(super) fn put_later(&mut self, serial: Serial, body: &Body, note: Note) -> Entry {
+        let (entry, puts) = body.puts(note, serial);
+        puts.into_iter().for_each(|(key, bytes)| self.store.put_later(key, bytes));
+        entry
+    }
+
+    /// Whether so much waits for the disk that nothing more should.
+    pub(super) fn is_backed_up(&self) -> bool {
+        self.store.unwritten_bytes() >= MAX_UNWRITTEN_BYTES
     }
 
     /// A record with the ancestors that it borrows, from memory or with one read of the disk.
@@ -163,8 +175,7 @@ impl Records {
         let mut body = self.read(slot)?;
         let old = self.with_loans(slot, body.record.clone());
         self.note_taken_from(undone_height);
-        let may_grow = self.catalog.stats().bytes < self.growth_limit_bytes
-            && self.store.unwritten_bytes() < MAX_UNWRITTEN_BYTES;
+        let may_grow = self.catalog.stats().bytes < self.growth_limit_bytes && !self.is_backed_up();
         let mut own_bytes: usize = body.record.ancestors.iter().map(|tx| tx.bytes().len()).sum();
         let (mut size, mut own) = (Size::of(&body.record), Vec::new());
         for tx in ancestors {

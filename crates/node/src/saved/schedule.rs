@@ -10,7 +10,6 @@ use super::cache::Shown;
 use super::catalog::{RecordSlot, State};
 use super::census::{Census, CensusTaker};
 use super::context::Context;
-use super::event::Ending;
 use super::fate::RungOutlook;
 use super::rechecker::Rechecker;
 use super::reconciler::Reconciler;
@@ -230,7 +229,7 @@ fn bury(max_work: usize, reconciler: &mut Reconciler, cx: &Context<'_>) -> usize
                 // A reorganization may have revived one since its last look.
                 reconciler.abandon_survivors(record, cx);
             }
-            reconciler.end(slot, record.as_deref(), Ending::Buried);
+            reconciler.bury(slot, record.as_deref());
         }
     }
     if work > 0 {

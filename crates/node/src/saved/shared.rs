@@ -79,6 +79,11 @@ impl SharedAncestors {
         self.kept.get(txid).map(|kept| &kept.tx)
     }
 
+    /// In the order of their txids.
+    pub(super) fn all(&self) -> impl Iterator<Item = &Tx> {
+        self.kept.values().map(|kept| &kept.tx)
+    }
+
     pub(super) fn view(&self) -> SharedView {
         SharedView(self.kept.clone())
     }

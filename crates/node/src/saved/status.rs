@@ -170,7 +170,10 @@ pub(super) fn latest(
     cx: &Context<'_>,
 ) -> Result<Option<Judged>, StorageError> {
     loop {
-        let found = reconciler.records.named(txid, Entry::is_wanted).next();
+        // With a leader, answers are sure, and a parked call may yet be dropped.
+        let is_sure = cx.log.as_ref().is_some_and(|log| log.leader().is_some());
+        let is_shown = |entry: &Entry| entry.is_wanted() && !(is_sure && entry.is_in_doubt);
+        let found = reconciler.records.named(txid, is_shown).next();
         let Some((slot, record)) = found.transpose()? else { return Ok(None) };
         if let Some(judged) = reconciler.judge(slot, record, cx)? {
             return Ok(Some(judged));

@@ -30,12 +30,20 @@ impl Reconciler {
         if survivors.is_empty() {
             return Ok(());
         }
-        for body in self.records.read(*slot)?.split(survivors, cx.chain) {
-            let (entry, puts) = body.puts(Note::default(), self.records.take_serial());
-            puts.into_iter().for_each(|(key, bytes)| self.records.store.put_later(key, bytes));
+        let serial = self.records.catalog[*slot].serial;
+        for mut body in self.records.read(*slot)?.split(survivors, cx.chain) {
+            // In a group it is parked, and so goes to the leader.
+            body.record.after = serial.index().or(record.after);
+            let catalog = &self.records.catalog;
+            let older = self.records.repeat_of(&body.record)?.map(|(older, _)| older);
+            if older.is_some_and(|older| catalog[older].is_wanted()) {
+                continue;
+            }
+            let older = older.filter(|older| !catalog[*older].serial.is_logged());
+            body.replaces.extend(older.map(|older| catalog[older].serial));
+            let serial = self.records.take_serial();
+            let entry = self.records.put_later(serial, &body, Note::default());
             let remainder = Arc::new(body.record);
-            // An older record of just these members would be a second one with the same name.
-            let older = self.records.repeat_of(&remainder)?.map(|(older, _)| older);
             let new = self.add(entry, &remainder, Note::default(), older);
             self.tell_of_saving(new, &remainder, cx);
             self.records.remainders_made += 1;

@@ -11,7 +11,7 @@ use super::relations::Relations;
 use super::request::{AbandonError, LadderSubmission, LadderVerdict, Request, Submission};
 use super::unpooled::offer_rivals;
 use crate::saved::ancestors::{find_tx, missing_from, parents, pooled_tx, recently_confirmed};
-use crate::saved::catalog::RecordSlot;
+use crate::saved::catalog::{RecordSlot, State};
 use crate::saved::context::{ClientPackage, Context, worst_chunk};
 use crate::saved::disk::format::{Body, EncodedTxs, Note};
 use crate::saved::disk::progress::Progress;
@@ -20,7 +20,7 @@ use crate::saved::ladder::choice::choose;
 use crate::saved::ladder::climb::Climb;
 use crate::saved::ladder::vetting::{BadLadder, vet, vet_confirmed};
 use crate::saved::limits;
-use crate::saved::reconciler::Reconciler;
+use crate::saved::reconciler::{Reconciler, at_least_made};
 use crate::saved::record::{Record, RecordKind, Rung, Submitter, Terms};
 use crate::saved::status::{kept_out, latest};
 use crate::{Reply, StorageError};
@@ -467,4 +467,18 @@ fn has_verified(record: &Record, txs: &[Tx]) -> bool {
 fn body_of(record: Record, cx: &Context<'_>) -> (Body, bool) {
     let (whole, is_partial) = recently_confirmed(&record, cx.chain);
     (Body::new(record, EncodedTxs::new(&whole)), is_partial)
+}
+
+/// What the chain has made of the record, if anything.
+pub(super) fn settled_state(record: &Record, note: &Note, cx: &Context<'_>) -> State {
+    match Outlook::of(record, cx.pool, cx.chain).fate() {
+        Fate::Open => State::Unjudged,
+        Fate::Confirmed { height, .. } => {
+            State::Confirmed { height: at_least_made(height, record) }
+        }
+        Fate::Conflicted => {
+            let height = note.conflict_height(cx.chain).unwrap_or(cx.tip_height());
+            State::Conflicted { height: at_least_made(height, record) }
+        }
+    }
 }

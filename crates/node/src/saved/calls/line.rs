@@ -40,6 +40,10 @@ pub(super) struct Ticket(u64);
 pub(super) enum Halt {
     /// It has met a record that it has not seen.
     Unseen,
+    NotLeader,
+    Void {
+        committed: u64,
+    },
 }
 
 impl Halt {
@@ -47,6 +51,8 @@ impl Halt {
     pub(super) fn reply(self) -> Reply {
         match self {
             Self::Unseen => Reply::LaterStamp(Stamp(0), Vec::new()),
+            Self::NotLeader => Reply::NotLeader,
+            Self::Void { committed } => Reply::Void { committed, has_ended: false },
         }
     }
 }
@@ -56,6 +62,13 @@ impl Halt {
 pub(super) struct Footprint {
     claims: SmallVec<[u64; 6]>,
     parents: SmallVec<[u64; 4]>,
+}
+
+impl Footprint {
+    /// Makes it meet only other footprints that are set apart.
+    pub(super) fn set_apart(&mut self) {
+        self.claims.iter_mut().chain(&mut self.parents).for_each(|hash| *hash = !*hash);
+    }
 }
 
 #[derive(Debug)]
@@ -163,15 +176,23 @@ impl<T> CallQueue<T> {
             Some((follower, place.call.take_if(|_| place.waits_for == 0)?))
         };
         let mut ready: Vec<_> = place.followers.into_iter().filter_map(release).collect();
-        if let Some(batch) = place.batch
-            && self.batches.remove(&(batch, ticket))
-            && let Some(first) = self.first_of(batch)
-            && let Some(next) = self.places.get_mut(&first).filter(|next| next.waits_for == 0)
-        {
-            ready.extend(next.call.take().map(|call| (first, call)));
+        if let Some(next) = self.leave_batch(place.batch, ticket) {
+            ready.push(next);
             ready.sort_by_key(|(ticket, _)| *ticket);
         }
         ready
+    }
+
+    /// A call is decided, and keeps only its claims. Returns the next of its batch, if that may go on now.
+    pub(super) fn pass(&mut self, ticket: Ticket) -> Option<(Ticket, T)> {
+        self.leave_batch(self.places[&ticket].batch, ticket)
+    }
+
+    fn leave_batch(&mut self, batch: Option<BatchId>, ticket: Ticket) -> Option<(Ticket, T)> {
+        let batch = batch.filter(|batch| self.batches.remove(&(*batch, ticket)))?;
+        let first = self.first_of(batch)?;
+        let next = self.places.get_mut(&first).filter(|next| next.waits_for == 0)?;
+        Some((first, next.call.take()?))
     }
 
     fn first_of(&self, batch: BatchId) -> Option<Ticket> {

@@ -5,7 +5,7 @@
 //! | Wait for related calls | [`mod@line`] |
 //! | Add remembered parents, and verify signatures | [`pairing`], and here |
 //! | Judge, and change nothing | [`draft`], [`unpooled`], [`relations`], [`quota`] |
-//! | Make the [`effects`] durable | [`direct`] on a lone node |
+//! | Make the [`effects`] durable | [`direct`] on a lone node, and [`member`] in a group |
 //! | Let them change the records | [`mod@apply`] |
 
 mod apply;
@@ -13,6 +13,7 @@ mod direct;
 mod draft;
 mod effects;
 mod line;
+mod member;
 mod pairing;
 mod quota;
 mod relations;
@@ -36,6 +37,7 @@ use crate::{CallId, Reply, StorageError};
 use direct::{Direct, Saving};
 use draft::{Stop, ancestors_kept_out};
 use line::{CallQueue, Footprint, Halt, Ticket};
+use member::{Member, Source};
 use pairing::{Paired, Pairing};
 use quota::{Quota, Writing};
 use request::{AbandonError, LadderVerdict, Request, Sequence, Test};
@@ -52,6 +54,7 @@ pub(super) struct Calls {
     quota: Quota,
     pub(super) writing: Writing,
     direct: Direct,
+    member: Member,
     pub(super) stamper: Stamper,
 }
 
@@ -68,6 +71,8 @@ enum Step {
     Start(Waiting<Stamping>),
     /// Its record is on disk.
     Finish(Box<Saving>),
+    /// The only step on a group's member.
+    Judge(Waiting<Source>),
 }
 
 /// What waits for signatures to be verified. A call keeps its place in the line meanwhile.
@@ -87,6 +92,7 @@ impl Calls {
             quota: Quota::new(settings),
             writing: Writing::default(),
             direct: Direct::default(),
+            member: Member::new(settings.is_member),
             stamper: Stamper::new(seed),
         }
     }
@@ -103,7 +109,7 @@ impl Calls {
         &mut self,
         id: CallId,
         request: Request,
-        Sequence { stamp, batch, submitter, .. }: Sequence,
+        Sequence { stamp, batch, routing, submitter }: Sequence,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
@@ -111,11 +117,20 @@ impl Calls {
             return self.reply(id, reply, cx);
         }
         let paired = self.pairing(submitter).pair(id, request.clone(), cx.chain, cx.clock.now);
-        let footprint = self.footprint(&paired.request);
-        // An import has its own place in the order, and is no call of this node.
-        let stamp = stamp.or(matches!(request, Request::Import(_)).then(|| Stamp(0).into()));
-        let position = self.stamper.stamping(stamp, cx);
-        let step = Step::Start(Waiting { id, request, submitter, position });
+        let mut footprint = self.footprint(&paired.request);
+        let step = if cx.log.is_some() {
+            let position = Source::Client { routing, batch };
+            if position.is_parked() {
+                // Its first try may be stuck in the log, and it must not wait for that.
+                footprint.set_apart();
+            }
+            Step::Judge(Waiting { id, request, submitter, position })
+        } else {
+            // An import has its own place in the order, and is no call of this node.
+            let stamp = stamp.or(matches!(request, Request::Import(_)).then(|| Stamp(0).into()));
+            let position = self.stamper.stamping(stamp, cx);
+            Step::Start(Waiting { id, request, submitter, position })
+        };
         let ready = self.line.enter(footprint, batch, step);
         self.advance(ready, reconciler, cx);
     }
@@ -127,7 +142,10 @@ impl Calls {
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
-        self.write_ancestor(id, tx, &mut reconciler.records, cx.clock.now);
+        match cx.log {
+            Some(_) => self.propose_ancestor(id, tx, cx),
+            None => self.write_ancestor(id, tx, &mut reconciler.records, cx.clock.now),
+        }
     }
 
     /// Judges a package as a submission would be, and changes nothing.
@@ -185,6 +203,9 @@ impl Calls {
             let is_over = match step {
                 Step::Start(call) => self.start(ticket, call, reconciler, cx),
                 Step::Finish(saving) => self.finish(ticket, saving, reconciler, cx),
+                Step::Judge(call) => {
+                    self.start_as_member((ticket, call), &mut ready, reconciler, cx)
+                }
             };
             if is_over {
                 ready.extend(self.line.leave(ticket));

@@ -98,7 +98,9 @@ impl Pairing {
                 ancestors.retain(|tx| !shared.contains(tx));
                 put_in_front(shared, &mut ladder.parents)
             }
-            Request::Abandon(_) | Request::Import(_) => 0,
+            Request::Abandon(_) | Request::Import(_) => {
+                return Paired { request, ancestors, is_lone: false, submitter: self.submitter };
+            }
         };
         let is_lone = sent.len() == added + 1;
         self.open.insert(id, OpenCall { sent, added });

@@ -14,7 +14,6 @@ pub struct BatchId(pub u64);
 
 /// Where a call stands among others, if its caller says.
 #[derive(Debug, Default)]
-#[allow(dead_code, reason = "members are not wired in yet")]
 pub(crate) struct Sequence {
     /// Without one it is later than all before it. An import brings its own.
     pub(crate) stamp: Option<GivenStamp>,

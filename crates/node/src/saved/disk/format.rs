@@ -27,6 +27,8 @@ const BARE_VERSION: u8 = 5;
 pub(in crate::saved) const FIRST_SHARED_KEY: u64 = 1 << 63;
 /// Holds the census of settled records. It is odd, like the key of a note.
 pub(in crate::saved) const CENSUS_KEY: u64 = u64::MAX;
+/// On a group's member, holds the index of the last entry whose effects the disk has.
+pub(in crate::saved) const APPLIED_KEY: u64 = u64::MAX - 2;
 /// More members than a package may have, and few enough to count in a byte.
 const MAX_MEMBERS: usize = 255;
 /// Comes before the list of spent coins that version 6 may have. No transaction starts with it, since none has such a version.
@@ -41,7 +43,8 @@ mod tag {
     pub const BEATEN: u8 = 5;
 }
 
-/// Numbers the records of one node, in the order of their writes.
+/// Numbers the records of one node, in the order of their writes. Those of a group's log come above all
+/// these, and have the same serials on every member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::saved) struct Serial(pub u64);
 
@@ -76,6 +79,25 @@ pub(in crate::saved) struct Note {
 }
 
 impl Serial {
+    pub const FIRST_LOGGED: Self = Self(1 << 60);
+    pub const MAX_PER_ENTRY: usize = 1 << 12;
+    /// The index comes last, since the store keeps neighbouring keys in little memory.
+    const INDEX_BITS: u32 = 48;
+
+    /// That of the `nth` record which an entry of the log saves.
+    pub fn logged(index: u64, nth: usize) -> Self {
+        Self(Self::FIRST_LOGGED.0 | (nth as u64) << Self::INDEX_BITS | index)
+    }
+
+    pub fn is_logged(self) -> bool {
+        self >= Self::FIRST_LOGGED
+    }
+
+    /// That of the entry which saved the record.
+    pub fn index(self) -> Option<u64> {
+        self.is_logged().then_some(self.0 % (1 << Self::INDEX_BITS))
+    }
+
     pub fn of_key(key: u64) -> Self {
         Self(key / 2)
     }

@@ -3,6 +3,9 @@
 //! A write that a client waits for goes out at once. The others are background writes: notes, added
 //! ancestors, and deleting what has ended. They go out in the background, and are tried again until
 //! they succeed.
+//!
+//! A group's member has only background writes, since its log holds what clients wait for. Each write takes
+//! all that is due, and the index of the last entry that was applied. So the disk always shows one moment.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -11,7 +14,7 @@ use std::time::Duration;
 use ferro_wire::{Clock, Moment};
 
 use super::SavedReader;
-use super::format::FIRST_SHARED_KEY;
+use super::format::{APPLIED_KEY, FIRST_SHARED_KEY};
 use crate::{StorageError, Write, WriteId};
 
 /// Submissions share the disk with background writes, so a block that ends 100,000 records is
@@ -49,6 +52,10 @@ pub(in crate::saved) struct Store {
     begun: VecDeque<Moment>,
     /// When the last write failed, if it did.
     failed_unix_s: Option<u32>,
+    /// The last entry of a group's log that has been applied, and the last whose effects are on the disk.
+    applied: u64,
+    applied_on_disk: u64,
+    is_member: bool,
 }
 
 /// The background writes of one write.
@@ -58,6 +65,7 @@ struct BackgroundWrites {
     begun_at: Moment,
     puts: Vec<(u64, Arc<[u8]>)>,
     deletions: Vec<u64>,
+    applied: u64,
 }
 
 impl Store {
@@ -76,7 +84,31 @@ impl Store {
             next_write: WriteId(0),
             begun: VecDeque::new(),
             failed_unix_s: None,
+            applied: 0,
+            applied_on_disk: 0,
+            is_member: false,
         }
+    }
+
+    /// Makes it a member's, that goes on from the entry which the disk names. A disk that has lost records
+    /// must be given all of them again.
+    pub fn join_group(&mut self, is_whole: bool) -> Result<(), StorageError> {
+        let bytes = self.reader.get(APPLIED_KEY)?.filter(|_| is_whole);
+        self.applied = bytes.and_then(|bytes| bytes.try_into().ok()).map_or(0, u64::from_le_bytes);
+        (self.applied_on_disk, self.is_member) = (self.applied, true);
+        Ok(())
+    }
+
+    pub fn applied(&self) -> u64 {
+        self.applied
+    }
+
+    pub fn applied_on_disk(&self) -> u64 {
+        self.applied_on_disk
+    }
+
+    pub fn set_applied(&mut self, index: u64) {
+        self.applied = index;
     }
 
     pub fn reader(&self) -> &Arc<dyn SavedReader> {
@@ -142,6 +174,9 @@ impl Store {
         if self.poll_timeout() > now {
             return;
         }
+        if self.is_member {
+            return self.write_checkpoint(now);
+        }
         // Shared ancestors go first, since a record may be about to give them up.
         let due = self.puts.range(FIRST_SHARED_KEY..).chain(self.puts.range(..FIRST_SHARED_KEY));
         let (mut puts, mut write_bytes) = (Vec::<(u64, Arc<[u8]>)>::new(), 0);
@@ -159,14 +194,14 @@ impl Store {
         let has_all_puts = puts.len() == self.puts.len();
         let room = if has_all_puts { CHANGES_PER_WRITE.saturating_sub(puts.len()) } else { 0 };
         let deletions: Vec<u64> = self.deletions.iter().copied().take(room).collect();
-        let changes = puts.iter().map(|(key, bytes)| (*key, Some(bytes.to_vec())));
-        let id = self
-            .write_with_climbs(changes.chain(deletions.iter().map(|key| (*key, None))).collect());
-        self.writing = Some(BackgroundWrites { id, begun_at: now, puts, deletions });
+        self.write_background(puts, deletions, now);
     }
 
-    /// Makes one last try at all that the background has yet to put. The deletions can be lost.
-    pub fn write_all_now(&mut self) {
+    /// Makes one last try at all that the background has yet to put. A lone node's deletions can be lost.
+    pub fn write_all_now(&mut self, now: Moment) {
+        if self.is_member {
+            return self.write_checkpoint(now);
+        }
         let puts = self.puts.iter().map(|(key, bytes)| (*key, Some(bytes.to_vec())));
         let changes: Vec<_> = puts.collect();
         if !changes.is_empty() {
@@ -198,7 +233,7 @@ impl Store {
             return false;
         }
         // A climb may be among those that did not fit in this write.
-        self.not_before = clock.now;
+        (self.not_before, self.applied_on_disk) = (clock.now, background.applied);
         for (key, bytes) in background.puts {
             if self.puts.get(&key).is_some_and(|wanted| Arc::ptr_eq(wanted, &bytes)) {
                 self.forget_put(key);
@@ -216,7 +251,9 @@ impl Store {
     }
 
     pub fn poll_timeout(&self) -> Moment {
-        let is_done = self.puts.is_empty() && self.deletions.is_empty();
+        let is_done = self.puts.is_empty()
+            && self.deletions.is_empty()
+            && self.applied == self.applied_on_disk;
         let due_at = if self.new_climbs.is_empty() { self.not_before } else { Moment::START };
         if is_done || self.writing.is_some() { Moment::NEVER } else { due_at }
     }
@@ -224,6 +261,20 @@ impl Store {
     pub fn failed_unix_s(&self, clock: Clock) -> Option<u32> {
         let is_hung = self.begun.front().is_some_and(|begun| clock.now > *begun + HUNG_AFTER);
         if is_hung { Some(clock.unix_s()) } else { self.failed_unix_s }
+    }
+
+    fn write_checkpoint(&mut self, now: Moment) {
+        let mark = (APPLIED_KEY, self.applied.to_le_bytes().into());
+        let puts = self.puts.iter().map(|(key, bytes)| (*key, bytes.clone())).chain([mark]);
+        self.write_background(puts.collect(), self.deletions.iter().copied().collect(), now);
+    }
+
+    fn write_background(&mut self, puts: Vec<(u64, Arc<[u8]>)>, deletions: Vec<u64>, now: Moment) {
+        let changes = puts.iter().map(|(key, bytes)| (*key, Some(bytes.to_vec())));
+        let id = self
+            .write_with_climbs(changes.chain(deletions.iter().map(|key| (*key, None))).collect());
+        let applied = self.applied;
+        self.writing = Some(BackgroundWrites { id, begun_at: now, puts, deletions, applied });
     }
 
     fn write_with_climbs(&mut self, changes: Vec<(u64, Option<Vec<u8>>)>) -> WriteId {

@@ -115,7 +115,7 @@ fn a_rung_that_a_full_disk_refused_is_written_when_it_works_or_at_a_stop() {
         assert_eq!(rig.rung(), (2, Pooled));
         rig.is_disk_full = false;
         if stops_at_once {
-            rig.with(|saved, _| saved.handle_stop());
+            rig.with(|saved, cx| saved.handle_stop(cx.clock.now));
             rig.disk.apply(rig.writes.drain(..).flat_map(|write| write.changes));
         } else {
             rig.settle();

@@ -5,15 +5,16 @@ use std::cmp::Reverse;
 use super::search::{Caller, relations_of};
 use super::stamping::relate;
 use crate::Reply;
-use crate::saved::calls::draft::{Draft, Stop, Then, imported_progress, keep_ancestors};
+use crate::saved::calls::draft::{
+    Draft, Stop, Then, imported_progress, keep_ancestors, settled_state,
+};
 use crate::saved::calls::request::ImportOutcome;
-use crate::saved::catalog::{RecordSlot, State};
+use crate::saved::catalog::RecordSlot;
 use crate::saved::context::Context;
 use crate::saved::disk::format::{Body, Note};
-use crate::saved::fate::{Fate, Outlook};
 use crate::saved::limits::shed_excess;
 use crate::saved::order::Order;
-use crate::saved::reconciler::{Reconciler, at_least_made};
+use crate::saved::reconciler::Reconciler;
 use crate::saved::record::{Record, RecordKind, Terms};
 use crate::saved::transfer::Import;
 
@@ -33,7 +34,7 @@ pub(in crate::saved::calls) fn draft(
     let (relations, _) = relations_of(&body.record, None, reconciler, cx)?;
     note.is_abandoned |= relations.is_abandoned;
     note.is_superseded |= relations.is_superseded;
-    let state = state(&body.record, &note, cx);
+    let state = settled_state(&body.record, &note, cx);
     let catalog = &reconciler.records.catalog;
     let changes_others = relations.repeats.is_some() || !relations.ends.is_empty();
     // But it is reason not to take a record that would be live for lack of that bump.
@@ -110,18 +111,4 @@ fn keep_witnesses(import: &mut Record, own: &Record, cx: &Context<'_>) {
     let proven = if own.is_verified { txs } else { cx.pool.sendable(&txs, false, cx.chain) };
     import.take_witnesses(&proven);
     import.is_verified = own.is_verified && import.all_txs().all(|tx| proven.contains(tx));
-}
-
-/// What the chain has made of the record, if anything.
-fn state(record: &Record, note: &Note, cx: &Context<'_>) -> State {
-    match Outlook::of(record, cx.pool, cx.chain).fate() {
-        Fate::Open => State::Unjudged,
-        Fate::Confirmed { height, .. } => {
-            State::Confirmed { height: at_least_made(height, record) }
-        }
-        Fate::Conflicted => {
-            let height = note.conflict_height(cx.chain).unwrap_or(cx.tip_height());
-            State::Conflicted { height: at_least_made(height, record) }
-        }
-    }
 }

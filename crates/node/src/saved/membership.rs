@@ -1,0 +1,74 @@
+//! What a group's log tells the saved packages of its member. Each needs a context that has the log.
+
+use ferro_wire::NodeId;
+
+use super::Saved;
+use super::calls::Calls;
+use super::context::Context;
+use crate::StorageError;
+
+impl Saved {
+    /// The index of the last entry that has been applied.
+    pub(crate) fn applied(&self) -> u64 {
+        self.reconciler.records.store.applied()
+    }
+
+    /// That of the last whose effects a start would find.
+    pub(crate) fn applied_on_disk(&self) -> u64 {
+        self.reconciler.records.store.applied_on_disk()
+    }
+
+    pub(crate) fn can_apply(&self) -> bool {
+        self.calls.can_apply() && !self.reconciler.records.is_backed_up()
+    }
+
+    /// Whether every record has been offered to the pool.
+    pub(crate) fn has_offered(&self) -> bool {
+        self.reconciler.records.catalog.stats().unjudged == 0
+    }
+
+    /// Takes the next committed entry.
+    pub(crate) fn apply(&mut self, index: u64, entry: &[u8], cx: &mut Context<'_>) {
+        self.calls.apply((index, entry), &mut self.reconciler, cx);
+    }
+
+    pub(crate) fn handle_leader_change(&mut self, cx: &mut Context<'_>) {
+        self.calls.handle_leader_change(&mut self.reconciler, cx);
+    }
+
+    /// This token has come back from [`Log::confirm`](super::Log::confirm), and so have all before it.
+    pub(crate) fn handle_confirmed(&mut self, token: u64) {
+        self.calls.handle_confirmed(token);
+    }
+
+    /// Some member's link, or how far it has got, has changed.
+    pub(crate) fn handle_progress(&mut self, cx: &mut Context<'_>) {
+        self.calls.handle_progress(cx);
+    }
+
+    pub(crate) fn handle_note(&mut self, from: NodeId, note: &[u8], cx: &mut Context<'_>) {
+        self.calls.handle_note(from, note, &mut self.reconciler, cx);
+    }
+
+    /// One piece of the records that the entries up to `upto` have saved, and the cursor of the next. The
+    /// first cursor is 0.
+    pub(crate) fn snapshot_piece(
+        &self,
+        upto: u64,
+        cursor: u64,
+        cx: &Context<'_>,
+    ) -> Result<(Vec<u8>, Option<u64>), StorageError> {
+        Calls::piece((upto, cursor), &self.reconciler, cx)
+    }
+
+    pub(crate) fn apply_piece(&mut self, piece: &[u8], cx: &mut Context<'_>) {
+        self.calls.apply_piece(piece, &mut self.reconciler, cx);
+    }
+
+    /// The last piece has come.
+    pub(crate) fn finish_snapshot(&mut self, upto: u64) {
+        if self.calls.can_apply() {
+            self.reconciler.records.store.set_applied(upto);
+        }
+    }
+}

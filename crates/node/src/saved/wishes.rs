@@ -1,0 +1,68 @@
+//! What the looks of a group's member want from the log.
+//!
+//! A lone node climbs a ladder, or ends a buried record, in the look that finds it due. A member only asks,
+//! and the change comes back to every member as an entry.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ferro_chain::{Tx, Txid};
+
+use super::catalog::Entry;
+use super::context::Context;
+use super::disk::format::Serial;
+
+/// A reorganization can give every record ancestors at once. Each member finds those by itself too.
+const MAX_ANCESTOR_BYTES: usize = 16 << 20;
+
+/// A lone node has none.
+#[derive(Debug, Default)]
+pub(super) struct Wishes {
+    /// The rung that each of these ladders should show.
+    pub(super) climbs: BTreeMap<Serial, u8>,
+    /// The buried records. Every member keeps the list, since it may be the next leader.
+    pub(super) buried: BTreeSet<Serial>,
+    /// The records that this leader's uncommitted entries end or repeat. They get no look meanwhile.
+    pub(super) changing: BTreeSet<Serial>,
+    /// Those that a reorganization has undone. A member that was away never sees their blocks.
+    ancestors: BTreeMap<Txid, Tx>,
+    ancestor_bytes: usize,
+}
+
+impl Wishes {
+    /// The rung that a member may show when it would like `wanted`, and has shown or seen `known`. It asks
+    /// for the rest.
+    pub(super) fn permit(
+        &mut self,
+        entry: &Entry,
+        (wanted, known): (usize, usize),
+        cx: &Context<'_>,
+    ) -> usize {
+        let highest = known.max(entry.logged_rung.into());
+        let can_ask =
+            cx.log.as_ref().is_some_and(|log| log.leader().is_some() && log.is_caught_up());
+        if wanted > highest && can_ask && entry.serial.is_logged() {
+            self.climbs.insert(entry.serial, wanted as u8);
+        }
+        wanted.min(highest)
+    }
+
+    pub(super) fn share(&mut self, ancestors: &[Tx]) {
+        for tx in ancestors {
+            if self.ancestor_bytes < MAX_ANCESTOR_BYTES
+                && self.ancestors.insert(tx.txid(), tx.clone()).is_none()
+            {
+                self.ancestor_bytes += tx.bytes().len();
+            }
+        }
+    }
+
+    pub(super) fn take_ancestors(&mut self) -> Vec<Tx> {
+        self.ancestor_bytes = 0;
+        std::mem::take(&mut self.ancestors).into_values().collect()
+    }
+
+    /// Whether there is something to tell the leader.
+    pub(super) fn has_requests(&self) -> bool {
+        !self.climbs.is_empty() || !self.ancestors.is_empty()
+    }
+}
