@@ -169,7 +169,7 @@ impl Calls {
         }
         let mut draft = match paired {
             Paired { request: Request::Import(import), .. } => {
-                self.adopt(*import, reconciler, cx)?
+                self.adopt(*import, matches!(source, Source::Member), reconciler, cx)?
             }
             paired => {
                 let Member { last_stamp, batched, .. } = &mut self.member;

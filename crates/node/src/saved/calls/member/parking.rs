@@ -4,7 +4,7 @@
 //! before it joined. Each is offered and meets its deadline like any record. It ends none, and it goes once
 //! the log has it, or has something later that ends it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ferro_chain::Tx;
@@ -25,7 +25,7 @@ use crate::saved::context::Context;
 use crate::saved::disk::format::{Body, Note, Serial};
 use crate::saved::event::Ending;
 use crate::saved::reconciler::Reconciler;
-use crate::saved::record::{Record, RecordKind};
+use crate::saved::record::{PackageId, Record, RecordKind};
 use crate::saved::remainder::Survivors;
 use crate::{CallId, Import, Reply, StorageError};
 
@@ -35,6 +35,11 @@ const BYTES_PER_NOTE: usize = 1 << 20;
 const PACE: Duration = Duration::from_millis(10);
 /// A request may be lost, so a member goes through its parked records again after this long.
 const REST: Duration = Duration::from_millis(250);
+/// Adoption ends no record that the call did not know of. Its router can do better, by sending the call again
+/// while the wallet waits, so it is given this long.
+const ROUTERS_TURN: Duration = Duration::from_millis(1_500);
+/// Most are never adopted, so the leader forgets them all when it has this many.
+const MAX_PUT_OFF: usize = 65_536;
 /// The adoptions that may wait in the leader's line. The others are asked for again.
 const MAX_IN_LINE: usize = 4_096;
 
@@ -46,6 +51,8 @@ pub(super) struct Adoption {
     pub next_at: Moment,
     /// The leader's count of the adoptions that it has yet to judge.
     in_line: usize,
+    /// The records that the leader has left to their routers, and until when.
+    put_off: BTreeMap<PackageId, Moment>,
 }
 
 /// What is to become of a record that is not in the log.
@@ -64,6 +71,18 @@ impl Adoption {
 
     pub fn note_left_line(&mut self) {
         self.in_line -= 1;
+    }
+
+    /// Whether a call that would leave a cheaper record open is still its router's to repeat.
+    fn puts_off(&mut self, id: PackageId, now: Moment) -> bool {
+        if self.put_off.len() >= MAX_PUT_OFF {
+            self.put_off.clear();
+        }
+        let until = *self.put_off.entry(id).or_insert(now + ROUTERS_TURN);
+        if until <= now {
+            self.put_off.remove(&id);
+        }
+        now < until
     }
 }
 
@@ -181,6 +200,7 @@ impl Calls {
     pub(super) fn adopt(
         &mut self,
         Import { mut body, note, .. }: Import,
+        is_parked: bool,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Draft, Stop> {
@@ -196,6 +216,13 @@ impl Calls {
                 return stop(ImportOutcome::Superseded);
             }
         };
+        let is_call = is_parked && body.record.after.is_some() && !body.record.is_remainder;
+        if is_call
+            && survey.meets_later
+            && self.member.adoption.puts_off(body.record.id(), cx.clock.now)
+        {
+            return Err(Reply::Parked.into());
+        }
         let (state, catalog) =
             (settled_state(&body.record, &note, cx), &reconciler.records.catalog);
         if catalog.would_be_buried(body.record.kind(), state, cx.tip_height()) {

@@ -164,8 +164,12 @@ impl Position for Horizon<'_> {
         // A router that has lost a reply sends the call again, and so meets its own record.
         let is_live = survey.copy.is_some_and(|slot| catalog[slot].is_wanted());
         let is_parked = self.routing.is_some_and(|routing| routing.is_parked);
-        let has_ended = survey.ended_by.is_some();
-        if !is_live && (has_ended || survey.meets_later && !is_parked) {
+        // If that record was adopted beside one that it outbids, others may have seen both. So the call is
+        // no longer one change, and can only be in doubt.
+        let outbids_any = survey.meets_later || !survey.ends.is_empty();
+        let is_split = is_live && survey.is_copy_later && outbids_any && !is_parked;
+        let has_ended = is_split || !is_live && survey.ended_by.is_some();
+        if has_ended || survey.meets_later && !is_parked {
             return Err(Reply::Void { committed: self.applied, has_ended }.into());
         }
         // A status is that of the highest stamp, and an earlier leader's clock may have been ahead.
