@@ -21,6 +21,19 @@ impl Node {
             // The next entry is judged by the pool as this one leaves it.
             self.publish_pool_changes();
         }
+        self.note_refill();
+    }
+
+    /// A member whose store was incomplete has started from nothing, so it is whole once it has caught up.
+    fn note_refill(&mut self) {
+        let Some(group) = self.group.as_mut().filter(|_| self.saved.incomplete().is_some()) else {
+            return;
+        };
+        if group.member.is_caught_up()
+            && *group.whole_at.get_or_insert(self.saved.applied()) <= self.saved.applied_on_disk()
+        {
+            self.mark_complete();
+        }
     }
 
     fn poll_log_event(&mut self, has_time: bool) -> Option<Event> {

@@ -31,6 +31,8 @@ pub(crate) struct Group {
     /// The saved packages have more to be fed, and are only giving other inputs a turn.
     has_backlog: bool,
     is_log_failing: bool,
+    /// What an incomplete store had applied when it caught up.
+    whole_at: Option<u64>,
 }
 
 impl Group {
@@ -50,6 +52,7 @@ impl Group {
             barriers: Barriers::default(),
             has_backlog: false,
             is_log_failing: false,
+            whole_at: None,
         })
     }
 }
