@@ -61,6 +61,8 @@ pub enum Scenario {
     UnevenSplits,
     /// Random settings and random faults, and then a healed network
     Faults,
+    /// Three or five members of a group fail at random, while wallets call them through routers
+    Group,
 }
 
 impl Scenario {
@@ -74,7 +76,8 @@ impl Scenario {
             | Self::SharedIsland
             | Self::Splits
             | Self::UnevenSplits
-            | Self::Faults => Vec::new(),
+            | Self::Faults
+            | Self::Group => Vec::new(),
             Self::Bumps => BUMPERS.to_vec(),
             Self::Orphans => [flooders, vec![Kind::Parentless; nodes.div_ceil(50)]].concat(),
             Self::Reorg | Self::SuddenReorg => vec![Kind::Bumps],
@@ -92,7 +95,12 @@ impl Scenario {
 
     /// Whether the network is broken for a while, and packages are timed only after that.
     pub(crate) fn heals(self) -> bool {
-        matches!(self, Self::Splits | Self::UnevenSplits | Self::Faults)
+        matches!(self, Self::Splits | Self::UnevenSplits | Self::Faults | Self::Group)
+    }
+
+    /// Whether its seed draws its settings, and makes nodes fail.
+    pub fn has_faults(self) -> bool {
+        matches!(self, Self::Faults | Self::Group)
     }
 
     pub(crate) fn fills_pools(self) -> bool {
@@ -103,6 +111,6 @@ impl Scenario {
     pub(crate) fn excuses(self, violation: Violation) -> bool {
         use Violation::{TipsDisagree, Undelivered, WrongAnswer};
         // The ledger knows nothing of partitions and full disks. The script checks these.
-        self == Self::Faults && matches!(violation, Undelivered | WrongAnswer | TipsDisagree)
+        self.has_faults() && matches!(violation, Undelivered | WrongAnswer | TipsDisagree)
     }
 }

@@ -1,14 +1,16 @@
 //! The simulated network: who is in it, and how each node starts.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_attack::{Aim, Brief, Kind, recruit};
 use ferro_chain::{BlockLibrary, BuilderKey, ChainParams, MemoryStore};
-use ferro_node::{Disk, Node, Settings};
+use ferro_node::{Disk, GroupSettings, LogLimits, Node, Settings};
 use ferro_relay::Direction;
 use ferro_relay::peers::{self, Membership};
+use ferro_transport::Region;
 use ferro_wire::{Contact, Moment, NodeId, Purpose};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -38,6 +40,7 @@ pub(crate) struct Network {
     pub(crate) world: World,
     pub(crate) builders: usize,
     pub(crate) nodes: usize,
+    members: Range<usize>,
     /// The attackers, whose hosts follow those of the honest nodes.
     pub(crate) attackers: Vec<Kind>,
     plan: Plan,
@@ -57,18 +60,28 @@ impl Network {
         let secrets: Vec<[u8; 32]> = (0..builders).map(|_| rng.random()).collect();
         let is_crowd =
             |index: usize| index >= plan.nodes && attackers[index - plan.nodes].is_crowd();
-        let contacts: Vec<Contact> = (0..plan.nodes + attackers.len())
+        let mut contacts: Vec<Contact> = (0..plan.nodes + attackers.len())
             .map(|index| Contact {
                 id: NodeId(secrets.get(index).map_or_else(|| rng.random(), BuilderKey::public_key)),
                 address: address_of(index, is_crowd(index)),
             })
             .collect();
+        let members = plan.members.filter(|_| plan.scenario == Scenario::Group).unwrap_or(0);
+        let members = plan.nodes - members..plan.nodes;
+        // Members are in one region, but for one in some runs.
+        let near = members.start + usize::from(plan.seed.is_multiple_of(4))..members.end;
+        contacts
+            .iter_mut()
+            .take(near.end)
+            .skip(near.start)
+            .for_each(|member| member.id.0[0] = Region::Germany as u8);
         let published = contacts[..builders].to_vec();
         let ids: Vec<NodeId> = published.iter().map(|contact| contact.id).collect();
         let library = BlockLibrary::default();
         Self {
             builders,
             nodes: plan.nodes,
+            members,
             secrets,
             stores: contacts.iter().map(|_| Arc::new(MemoryStore::sharing(&library))).collect(),
             params: ChainParams {
@@ -103,7 +116,8 @@ impl Network {
             on_step(self.world.now());
             if self.world.now() >= next_look {
                 next_look += Duration::from_secs(1);
-                let wanted = self.plan.outbound.min((self.nodes - 1) / 4);
+                // Members link to each other whoever dials.
+                let wanted = self.plan.outbound.min((self.members.start - 1) / 4);
                 let linked = self.world.survey(|_, host| is_linked(host, wanted));
                 let is_linked = linked[..self.nodes].iter().all(|is_linked| *is_linked);
                 // One more second lets routes and courier links form.
@@ -167,7 +181,12 @@ impl Network {
     /// The nodes that wallets are attached to: relays, if there are any.
     pub(crate) fn wallet_nodes(&self) -> impl Iterator<Item = usize> {
         let (first, stride) = self.wallet_spacing();
-        (first..self.nodes).step_by(stride)
+        (first..self.members.start).step_by(stride)
+    }
+
+    /// The nodes that are a group.
+    pub(crate) fn members(&self) -> Range<usize> {
+        self.members.clone()
     }
 
     /// The builders that are running.
@@ -250,6 +269,15 @@ impl Network {
             if index < self.builders { plan.builder_pool_vbytes() } else { plan.pool_vbytes() };
         settings.courier.enabled = plan.courier;
         settings.courier.warm_from_start = index >= first && (index - first).is_multiple_of(stride);
+        if self.members.contains(&index) {
+            let members = contacts[self.members()].to_vec();
+            settings.peers.addnode.clone_from(&members);
+            // A short log makes most members that have been away need a snapshot.
+            let short =
+                LogLimits { compaction_entries: 4, absent_bytes: 8 << 10, ..LogLimits::default() };
+            let limits = if plan.seed.is_multiple_of(3) { LogLimits::default() } else { short };
+            settings.group = GroupSettings { members, limits };
+        }
         if let Some(planted) = plan.plant {
             planted.spoil(&mut settings);
         }

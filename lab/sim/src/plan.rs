@@ -34,6 +34,9 @@ pub struct Plan {
     /// Builders [default: a sixth of the nodes, and at most 40]
     #[arg(long)]
     pub builders: Option<usize>,
+    /// The size of the group in `group`, which has one builder and one relay besides [default: 3 or 5]
+    #[arg(long, value_parser = three_or_five)]
+    pub members: Option<usize>,
     /// The same seed gives the same run
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -100,7 +103,7 @@ impl Plan {
     /// The time between blocks, or 0 if the scenario makes them.
     pub fn block_interval_s(&self) -> u32 {
         match self.scenario {
-            Scenario::Splits | Scenario::UnevenSplits | Scenario::Faults => 0,
+            Scenario::Splits | Scenario::UnevenSplits | Scenario::Faults | Scenario::Group => 0,
             // Quick blocks would decide most contests early, and carry what gossip failed to.
             Scenario::Pins
             | Scenario::Withhold
@@ -144,13 +147,24 @@ impl Plan {
     /// The plan that is really run. For `faults`, the seed draws the settings too, and `nodes` is
     /// the most that there can be.
     pub(crate) fn drawn(&self) -> Self {
-        if self.scenario != Scenario::Faults {
+        if !self.scenario.has_faults() {
             let (block, pool) = (self.block_vbytes(), self.pool_vbytes());
             return Self { block_vbytes: Some(block), pool_vbytes: Some(pool), ..self.clone() };
         }
         let rng = &mut ChaCha8Rng::seed_from_u64(self.seed.rotate_left(32));
         let nodes = rng.random_range(self.nodes.min(3)..=self.nodes);
         let mut pick = |choices: &[u64]| choices.choose(rng).copied().unwrap_or_default();
+        if self.scenario == Scenario::Group {
+            let members = self.members.unwrap_or(pick(&[3, 5]) as usize);
+            let (nodes, tx_per_s) = (members + 2, self.tx_per_s.or(Some(1.0)));
+            return Self {
+                nodes,
+                builders: Some(1),
+                members: Some(members),
+                tx_per_s,
+                ..self.clone()
+            };
+        }
         Self {
             nodes,
             builders: Some(pick(&[1, 2, 3, 5]) as usize),
@@ -167,6 +181,10 @@ impl Plan {
     fn affordable_tx_per_s(&self) -> f64 {
         ADMISSIONS / self.nodes as f64 / self.seconds as f64
     }
+}
+
+fn three_or_five(text: &str) -> Result<usize, &'static str> {
+    text.parse().ok().filter(|size| [3, 5].contains(size)).ok_or("must be 3 or 5")
 }
 
 fn at_least_one<T: std::str::FromStr + Default + PartialEq>(text: &str) -> Result<T, &'static str> {

@@ -8,7 +8,7 @@ use crate::engine::Note;
 use crate::network::Network;
 use crate::stage::Stage;
 use crate::traffic::Traffic;
-use crate::{Plan, Scenario, Summary};
+use crate::{Plan, Summary};
 
 /// After the traffic, the time for the last of it to spread.
 const SETTLING: Duration = Duration::from_secs(3);
@@ -43,6 +43,10 @@ pub fn run(plan: &Plan, mut on_progress: impl FnMut(Progress)) -> Summary {
                 Note::Replied(at, id, reply) => {
                     if stage.note_reply(id, &reply) {
                         traffic.handle_reply(host, at, id, *reply);
+                    } else {
+                        for script in &mut scripts {
+                            script.handle_reply(&mut stage, host, id, &reply);
+                        }
                     }
                 }
             }
@@ -61,7 +65,7 @@ pub fn run(plan: &Plan, mut on_progress: impl FnMut(Progress)) -> Summary {
             && scripts.iter().all(|script| script.is_done(&stage))
             && !(0..stage.network.nodes).any(owes_reply)
         {
-            let may_disagree = stage.elapsed() >= limit * 2 || plan.scenario == Scenario::Faults;
+            let may_disagree = stage.elapsed() >= limit * 2 || plan.scenario.has_faults();
             if may_disagree || traffic.tips_agree(&mut stage.network) {
                 break;
             }

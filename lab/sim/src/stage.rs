@@ -127,9 +127,10 @@ impl Stage {
     }
 
     /// Makes a call of the scenario's own, now.
-    pub(crate) fn call(&mut self, host: usize, call: Call) {
+    pub(crate) fn call(&mut self, host: usize, call: Call) -> CallId {
         self.next_call += 1;
         self.call_at(self.network.world.now(), host, CallId(self.next_call), call);
+        CallId(self.next_call)
     }
 
     /// Submits a package as a wallet would: by courier too, if it has several transactions.

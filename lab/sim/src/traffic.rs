@@ -33,7 +33,9 @@ impl Traffic {
     pub(crate) fn new(stage: &mut Stage) -> Self {
         let peak = Profile::peak(stage.plan.tx_per_s(), stage.duration());
         let Stage { plan, network, wallet_nodes, are_pools_full, .. } = stage;
-        let profile = Profile { exits_per_s: plan.exits_per_s(), ..peak };
+        // A group's rescues come from its own script.
+        let rescues_per_s = if plan.scenario == Scenario::Group { 1.0 } else { peak.rescues_per_s };
+        let profile = Profile { exits_per_s: plan.exits_per_s(), rescues_per_s, ..peak };
         let interval = Duration::from_secs(plan.block_interval_s().into());
         let terrain = Terrain {
             entry_nodes: wallet_nodes.clone(),

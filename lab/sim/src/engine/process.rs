@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_attack::{Attacker, Move};
-use ferro_node::{Input, LogWrite, MemorySaved, Node, StorageError, StoredLog, Write};
+use ferro_node::{Input, LogWrite, MemorySaved, Node, SavedReader, StorageError, StoredLog, Write};
 use ferro_wire::{Clock, Contact, LinkId, Moment};
 
 use super::Costs;
@@ -91,6 +91,13 @@ pub struct Storage {
 }
 
 impl Storage {
+    /// A copy that later writes do not change.
+    pub(crate) fn image(&self) -> Self {
+        let saved = Arc::new(MemorySaved::from_iter(self.saved.records()));
+        saved.set_loss(self.saved.incomplete().map(|mark| mark.loss));
+        Self { saved, is_full: false, slowness: Duration::ZERO, ..self.clone() }
+    }
+
     pub(crate) fn stored_log(&self) -> StoredLog {
         let mut log = StoredLog::default();
         self.log.iter().for_each(|(key, bytes)| log.take(*key, bytes).expect("it is undamaged"));

@@ -32,7 +32,7 @@ pub(super) struct Faults {
     injected: u32,
 }
 
-enum Repair {
+pub(super) enum Repair {
     Restart(usize),
     /// Restarts a host with these records and no chain.
     Replace(usize, Box<Storage>),
@@ -143,7 +143,7 @@ impl Faults {
 }
 
 impl Repair {
-    fn carry_out(self, stage: &mut Stage) {
+    pub(super) fn carry_out(self, stage: &mut Stage) {
         let network = &mut stage.network;
         match self {
             Self::Restart(index) => network.start(index),

@@ -3,6 +3,7 @@
 mod bait;
 mod faults;
 mod full_pools;
+mod group;
 mod healing;
 mod pins;
 mod reorg;
@@ -11,9 +12,12 @@ mod splits;
 mod storms;
 mod web;
 
+use ferro_node::{CallId, Reply};
+
 use self::bait::Bait;
 use self::faults::Faults;
 use self::full_pools::FullPools;
+use self::group::Group;
 use self::healing::Healing;
 use self::pins::Pins;
 use self::reorg::Reorg;
@@ -29,6 +33,9 @@ pub(crate) trait Script {
     fn prepare(&mut self, _stage: &mut Stage) {}
 
     fn step(&mut self, _stage: &mut Stage) {}
+
+    /// Takes the answer to a call of some script.
+    fn handle_reply(&mut self, _stage: &mut Stage, _host: usize, _id: CallId, _reply: &Reply) {}
 
     /// Whether the run may end, as far as this script is concerned.
     fn is_done(&self, _stage: &Stage) -> bool {
@@ -58,7 +65,9 @@ impl Scenario {
         if matches!(self, Self::Pins | Self::Everything | Self::Hostile | Self::Faults) {
             scripts.push(Box::new(Pins::default()));
         }
-        if self.heals() {
+        if self == Self::Group {
+            scripts.push(Box::new(Group::default()));
+        } else if self.heals() {
             scripts.push(Box::new(Healing::default()));
         }
         if matches!(self, Self::Splits | Self::UnevenSplits) {

@@ -35,8 +35,8 @@ fn assert_passes(arguments: &str) -> Summary {
 
 #[test]
 fn every_scenario_keeps_the_promises_with_and_without_the_courier() {
-    use Scenario::{Faults, Islands, SharedIsland, SplitPools};
-    let scenarios = Scenario::value_variants().iter().filter(|it| **it != Faults);
+    use Scenario::{Islands, SharedIsland, SplitPools};
+    let scenarios = Scenario::value_variants().iter().filter(|scenario| !scenario.has_faults());
     let runs: Vec<_> = scenarios.flat_map(|it| [(*it, "on"), (*it, "off")]).collect();
     // Nothing leaves an island without a courier. `planted` checks that those runs fail.
     let runs = runs.into_par_iter().filter(|run| !matches!(run, (Islands | SharedIsland, "off")));
@@ -66,6 +66,17 @@ fn a_healed_network_agrees_and_has_lost_nothing() {
     for seed in 1..=12 {
         assert_passes(&format!("faults --nodes 12 --seed {seed}"));
     }
+}
+
+#[test]
+fn a_group_answers_as_one_node_while_its_members_fail() {
+    let summaries =
+        (1..=24).into_par_iter().map(|seed| assert_passes(&format!("group --seed {seed}")));
+    let figures = Vec::from_par_iter(summaries.map(|summary| summary.figures));
+    for figure in ["acknowledged", "in_doubt", "bad_disks"] {
+        assert!(figures.iter().map(|run| run[figure]).sum::<f64>() > 24.0, "few {figure}");
+    }
+    assert_eq!(sim("group --seed 1").digest, sim("group --seed 1").digest);
 }
 
 /// Only then do the small pools that this seed draws turn thousands of payments away.
