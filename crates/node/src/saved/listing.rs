@@ -2,7 +2,7 @@
 //!
 //! No index orders all the records, and one would cost every submission something for the sake of a
 //! rare reader. So each of these is a walk over the catalog, in slices. A record that changes
-//! meanwhile may be counted or not.
+//! meanwhile may be counted or not. A page for one txid, or of a catalog that fits a slice, is of one moment.
 
 use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::RangeInclusive;
@@ -25,6 +25,9 @@ use crate::StorageError;
 
 /// Under half a millisecond.
 const SLOTS_PER_SLICE: usize = if cfg!(test) { 3 } else { 8_192 };
+
+/// So many records are read from the disk sooner than a large store's index is copied.
+const MOST_READ_AT_ONCE: usize = 16;
 
 /// Which records to list, and in which order. The default is all but superseded packages, best first.
 #[derive(Clone, Debug, Default)]
@@ -96,7 +99,7 @@ pub struct Listed {
 #[derive(Clone, Debug)]
 enum Source {
     Disk(Arc<dyn SavedReader>),
-    Unwritten(Arc<[u8]>),
+    Bytes(Arc<[u8]>),
     Read(Box<Body>),
 }
 
@@ -173,15 +176,34 @@ impl Listing {
         if self.position < catalog.slot_count() {
             let end = self.position + SLOTS_PER_SLICE;
             catalog.range(self.position..end).for_each(|(slot, entry)| self.consider(slot, entry));
-            self.position = if end < catalog.slot_count() { end } else { usize::MAX };
-            return Ok(false);
+            if end < catalog.slot_count() {
+                self.position = end;
+                return Ok(false);
+            }
         }
         self.position = usize::MAX;
         self.last = self.last.or(self.best.peek().map(|(cursor, _)| *cursor));
+        // A record that ends before the page is read must still be on it, or its bump would be missing too.
+        let store = &reconciler.records.store;
+        let frozen = (self.best.len() > MOST_READ_AT_ONCE).then(|| store.reader().frozen());
+        let source = |key| match (store.unwritten(key), &frozen) {
+            (Some(bytes), _) => Source::Bytes(bytes.clone()),
+            (None, Some(disk)) => Source::Disk(disk.clone()),
+            (None, None) => match store.get(key) {
+                Ok(Some(bytes)) => Source::Bytes(bytes.into()),
+                _ => Source::Disk(store.reader().clone()),
+            },
+        };
         for (cursor, slot) in std::iter::from_fn(|| self.best.pop()).take(SLOTS_PER_SLICE / 2) {
             // The slot may hold another record by now, or none.
             if catalog.get(slot).is_some_and(|entry| self.query.picks(entry)) {
-                let mut listed = Listed::new(cursor, slot, reconciler, chain);
+                let mut listed = Listed::new(
+                    cursor,
+                    slot,
+                    source(catalog[slot].serial.body_key()),
+                    reconciler,
+                    chain,
+                );
                 listed.note.is_superseded &= self.query.with_endings;
                 self.page.push(listed);
             }
@@ -221,18 +243,19 @@ impl Query {
 }
 
 impl Listed {
-    fn new(cursor: u128, slot: RecordSlot, reconciler: &Reconciler, chain: &dyn ChainView) -> Self {
-        let (entry, store) = (&reconciler.records.catalog[slot], &reconciler.records.store);
-        let key = entry.serial.body_key();
+    fn new(
+        cursor: u128,
+        slot: RecordSlot,
+        source: Source,
+        reconciler: &Reconciler,
+        chain: &dyn ChainView,
+    ) -> Self {
+        let entry = &reconciler.records.catalog[slot];
         let ladder = reconciler.ladders.get(slot).map(|climb| LadderPosition {
             rung: climb.shown(),
             rungs: climb.rung_count(),
             deadline_height: climb.deadline_height,
         });
-        let source = match store.unwritten(key) {
-            Some(bytes) => Source::Unwritten(bytes.clone()),
-            None => Source::Disk(store.reader().clone()),
-        };
         let (note, shared) = (reconciler.note(slot, chain), reconciler.records.shared.view());
         Self { cursor, ladder, ..Self::of_entry(entry, note, source, &shared) }
     }
@@ -274,7 +297,7 @@ impl Listed {
         }
     }
 
-    /// Reads the whole record from the disk, on any thread. `None` if it has ended since it was listed.
+    /// Reads the whole record from the disk, on any thread. `None` if the disk no longer has it.
     pub fn export(&self) -> Result<Option<Export>, StorageError> {
         let decode = |bytes: &[u8]| {
             let damaged = |why| StorageError::Failed(format!("a record is damaged: {why}"));
@@ -282,7 +305,7 @@ impl Listed {
         };
         let body = match &self.source {
             Source::Disk(reader) => reader.get(self.key)?.as_deref().map(decode).transpose()?,
-            Source::Unwritten(bytes) => Some(decode(bytes)?),
+            Source::Bytes(bytes) => Some(decode(bytes)?),
             Source::Read(body) => Some(Body::clone(body)),
         };
         let Some(mut body) = body else { return Ok(None) };

@@ -36,8 +36,8 @@ pub(super) const METHODS: &[Method] = &[
         name: "listpackages",
         access: Access::Operator,
         about: "Pages through the saved records: abandonments, then open records best first, then \
-                the rest. A record that changes between two pages may be on both or on neither, unless they \
-                are pages of a `snapshot`.",
+                the rest. A record that changes during a listing may be in it twice or not at all. For one \
+                moment's records, give a `txid` or ask for a `snapshot`.",
         params: &[Param::optional(
             "options",
             Kind::Object,
@@ -53,13 +53,13 @@ pub(super) const METHODS: &[Method] = &[
              `buckets` with `in_buckets`, a list of bucket numbers",
         )],
         result: "`{packages: [{id, version, stamp, kind, state, feerate, ladder?: {rung, rungs, \
-                 deadline_height}, txids?, children?, record?, ancestors?}], next?, total, unreadable?, store?: {id, position, complete}, may_be_stale?}`. `id` is the same \
+                 deadline_height}, txids?, children?, record?, ancestors?}], next?, total, unreadable?, store?: {id, position, complete}}`. `id` is the same \
                  on every node, and `version` on those that have the same copy. `kind` is `payment`, `package`, `ladder` or `abandonment`. `state` \
                  is as in `getpackagestatus`, `abandoned` or `superseded`. `feerate` is in sat/vB. `total` counts \
                  this page and those after it. `ancestors` are the txids of undone ones that do not \
                  fit in the record: import each from `exportancestor` before it. `unreadable` has an error for each \
-                 record of a snapshot that the disk does not give back. `may_be_stale` is true at a member \
-                 that has no leader.",
+                 record of a snapshot that the disk does not give back. A member that has no leader gives \
+                 -28, unless `store` is asked for, whose `complete` is then false.",
         plan: listpackages,
     },
     Method {
@@ -181,21 +181,24 @@ fn listpackages(args: &Args) -> Result<Plan, RpcError> {
         return Err(Code::InvalidParameter.because(format!("limit {limit} is out of range")));
     }
     let (member, tells_origin) = (args.member.clone(), options.store);
+    let origin = move |node: &Node| {
+        if !tells_origin && member.as_ref().is_some_and(MemberRequest::may_be_stale) {
+            return Err(
+                Code::NotReady.because("Without a leader, this member may lack some changes")
+            );
+        }
+        Ok(tells_origin.then(|| Origin::of(node, member.as_ref())))
+    };
     if options.snapshot {
-        return page_of_snapshot(options, limit, member);
+        return page_of_snapshot(options, limit, origin);
     }
     let listing = Listing::new(options.into_query()?, limit);
-    Ok(Plan::sliced((listing, member), move |node, (mut listing, member)| {
+    Ok(Plan::sliced((listing, origin), move |node, (mut listing, origin)| {
         match node.list_saved(&mut listing) {
-            Ok(false) => ControlFlow::Continue((listing, member)),
-            Ok(true) => {
-                let store = tells_origin.then(|| Origin::of(node, member.as_ref()));
-                let may_be_stale =
-                    member.is_some_and(|member| member.may_be_stale()).then_some(true);
-                let page =
-                    move || Ok(Page { store, may_be_stale, ..Page::new(listing, is_brief)? });
-                ControlFlow::Break(Answer::from_disk(page))
-            }
+            Ok(false) => ControlFlow::Continue((listing, origin)),
+            Ok(true) => ControlFlow::Break(origin(node).and_then(|store| {
+                Answer::from_disk(move || Ok(Page { store, ..Page::new(listing, is_brief)? }))
+            })),
             Err(error) => ControlFlow::Break(Err(storage_failed(&error))),
         }
     }))
@@ -204,10 +207,10 @@ fn listpackages(args: &Args) -> Result<Plan, RpcError> {
 fn page_of_snapshot(
     options: Options,
     limit: usize,
-    member: Option<MemberRequest>,
+    origin: impl FnOnce(&Node) -> Result<Option<Origin>, RpcError> + Send + 'static,
 ) -> Result<Plan, RpcError> {
     let bad = |why: &str| Code::InvalidParameter.because(why);
-    let Options { brief, store: tells_origin, .. } = options;
+    let brief = options.brief;
     let cursor = options.after.as_deref().map(Cursor::from_str).transpose();
     let cursor = cursor.map_err(|_| bad("`after` is not from a snapshot"))?;
     let filters = Options {
@@ -225,15 +228,13 @@ fn page_of_snapshot(
         let (cursor, store) = match cursor {
             Some(cursor) => (cursor, None),
             None => {
-                let take = move |node: &Node| {
-                    Ok((node.snapshot_saved(), Origin::of(node, member.as_ref())))
-                };
-                let (mut snapshot, origin) = long_read(&backend, take).await?;
+                let take = move |node: &Node| Ok((origin(node)?, node.snapshot_saved()));
+                let (origin, mut snapshot) = long_read(&backend, take).await?;
                 let sorted = on_worker(move || {
                     snapshot.sort();
                     snapshot
                 });
-                (backend.snapshots.open(sorted.await), tells_origin.then_some(origin))
+                (backend.snapshots.open(sorted.await), origin)
             }
         };
         let snapshot = backend.snapshots.get(cursor);
@@ -418,7 +419,6 @@ struct Page {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     unreadable: Vec<String>,
     store: Option<Origin>,
-    may_be_stale: Option<bool>,
     #[serde(skip)]
     bytes: usize,
 }

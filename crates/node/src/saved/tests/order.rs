@@ -183,7 +183,9 @@ fn a_package_stays_one_when_a_later_payment_of_it_is_imported() {
 
 #[test]
 fn a_listing_goes_on_although_its_whole_page_has_changed() {
-    let (mut rig, txs) = (rig(), [900, 800].map(|fee| spend(&[coin(fee)], fee.into()).build()));
+    // They take two slices.
+    let (mut rig, fees) = (rig(), [900, 800, 700, 600]);
+    let txs = fees.map(|fee| spend(&[coin(fee)], fee.into()).build());
     txs.iter().for_each(|tx| _ = rig.submit(&[tx]).unwrap());
     let query = Query { states: Some(vec![Some(Pooled)]), ..Query::default() };
     let mut listing = Listing::new(query, 1);
