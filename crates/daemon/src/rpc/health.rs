@@ -5,7 +5,7 @@ use std::time::UNIX_EPOCH;
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use ferro_node::Node;
+use ferro_node::{GroupRole, Node};
 use ferro_wire::Purpose;
 use serde::Serialize;
 
@@ -20,7 +20,7 @@ const FAILED_SAVE_S: u64 = 60;
 #[derive(Serialize)]
 pub(super) struct Health {
     status: &'static str,
-    warnings: Vec<&'static str>,
+    warnings: Vec<String>,
     /// Why the node is not ready.
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<String>,
@@ -29,7 +29,7 @@ pub(super) struct Health {
 /// 200 if the node is ready and has no warning; otherwise 503.
 pub(super) async fn report(State(backend): State<Backend>) -> (StatusCode, Json<Health>) {
     let _turn = backend.health_reads.lock().await;
-    let state = backend.node.read(|node| (node.why_not_ready(), warnings(node))).await;
+    let state = backend.node.read(|node| (node.why_not_ready(), with_groups(node))).await;
     let (status, warnings, reason) = match state {
         Ok((None, warnings)) if warnings.is_empty() => ("ok", warnings, None),
         Ok((None, warnings)) => ("degraded", warnings, None),
@@ -55,6 +55,18 @@ pub(super) fn warnings(node: &Node) -> Vec<&'static str> {
         (tip.height() > 0 && stale_s > 0 && node.tip_age().as_secs() > stale_s, "the tip is stale"),
     ];
     saving_troubles(node).chain(those_that_hold(checks)).collect()
+}
+
+/// The warnings, and what keeps a member or its group from committing.
+fn with_groups(node: &Node) -> Vec<String> {
+    let trouble = node.group().and_then(|group| match (group.trouble, group.role) {
+        (Some(trouble), _) => Some(trouble.to_string()),
+        (_, GroupRole::Recovering | GroupRole::CatchingUp) => {
+            Some("this member is catching up with its group".to_owned())
+        }
+        _ => None,
+    });
+    warnings(node).into_iter().map(String::from).chain(trouble).collect()
 }
 
 /// Why a wallet's next package might not be saved.

@@ -12,6 +12,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::members::{Group, was_unsent};
+use super::view::View;
 use crate::call::{Call, Outcome};
 
 /// The errors that depend on the call alone, so that any member's is the group's.
@@ -168,7 +169,10 @@ impl Account {
 pub fn lagging(ids: &[String], group: &Group) -> RpcError {
     let behind = Vec::from_iter(ids.iter().map(|id| group.name(id)));
     let message = format!("The call has taken effect, but not yet at {}", behind.join(" and "));
-    Code::Database.because(message).with_data(&Setback::Behind { committed: true, behind })
+    let copies = group.view(View::size).saturating_sub(behind.len());
+    Code::Database
+        .because(message)
+        .with_data(&json!({"committed": true, "copies": copies, "behind": behind}))
 }
 
 /// Whether a member that gives this answer may have saved the call.

@@ -133,8 +133,7 @@ fn page(router: &Router) -> prometheus::Result<String> {
     registry.register(Box::new(router.front.changes.clone()))?;
     let needed =
         Gauge::new("ferro_gateway_copies_needed", "The disks that an acknowledgement takes.")?;
-    let size = view.all.iter().find_map(Standing::group).map_or(0, |group| group.members.len());
-    needed.set(group.copies.max(size / 2 + 1) as f64);
+    needed.set(group.copies.max(view.size() / 2 + 1) as f64);
     registry.register(Box::new(needed))?;
     for (name, help, figure) in GAUGES {
         let gauges = GaugeVec::new(Opts::new(name, help), &["node"])?;

@@ -146,6 +146,12 @@ impl View {
         self.leader.is_some_and(|leader| leader.member == member)
     }
 
+    /// How many members the group has, whether or not the gateway's file lists them. It is 0 while none is up.
+    pub fn size(&self) -> usize {
+        let mut up = self.all.iter().filter(|member| member.is_up());
+        up.find_map(Standing::group).map_or(0, |group| group.members.len())
+    }
+
     /// What the leader knows of the group.
     pub fn leaders_group(&self) -> Option<&GroupInfo> {
         self.all[self.leader?.member].group()
