@@ -2,8 +2,9 @@
 //!
 //! The node has a relay's pool, which holds about a quarter of 900,000 packages, so most of them are
 //! evicted and wait under the floor. Every reply is checked, and so is every record after a kill
-//! and after a backup has been restored. `refill` is another run with the same packages.
+//! and after a backup has been restored. `group` and `refill` are other runs with the same packages.
 
+mod group;
 mod refill;
 
 use std::path::{Path, PathBuf};
@@ -52,7 +53,10 @@ pub struct Options {
     /// Decides sizes and fees
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// Instead, time how a gateway refills an empty node from two others, during the timed part
+    /// Instead, fill a group of three through its gateway, and empty one member for the timed part
+    #[arg(long, conflicts_with = "refill")]
+    pub group: bool,
+    /// Instead, time how a gateway refills an empty node from two others, in no group, during the timed part
     #[arg(long)]
     pub refill: bool,
     /// With --refill: use the last three nodes of this running network, which have saved nothing
@@ -83,6 +87,9 @@ pub async fn run(
     options: &Options,
     say: impl Fn(String),
 ) -> Result<(), WatchtowerError> {
+    if options.group {
+        return group::run(program, options, say).await;
+    }
     if options.refill {
         return refill::run(program, options, say).await;
     }
