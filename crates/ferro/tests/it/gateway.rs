@@ -227,8 +227,9 @@ fn a_check_refuses_an_address_that_the_start_would() {
 fn the_sample_settings_load_and_the_alerts_name_real_metrics() {
     let mut check = tools::command(FERRO);
     tools::output(check.args(["gateway", "--check", "--config", "docs/gateway.toml"]));
-    let network = Network::solo();
-    let page = network.gateway(0.., 1).http("GET /metrics", "", "").text();
+    let network = Network::start("--nodes 4 --builders 1 --group 3");
+    let gateways = [network.gateway_to(&[network[0].entry.clone()], 1), network.gateway(1.., 2)];
+    let page = String::from_iter(gateways.map(|it| it.http("GET /metrics", "", "").text()));
     let alerts = include_str!("../../../../deploy/gateway-alerts.yml");
     for name in crate::operating::words(alerts, "ferro_") {
         assert!(page.contains(&format!("# TYPE {name} ")), "there is no {name}");

@@ -35,6 +35,7 @@ mod process;
 mod readme;
 mod rescue;
 mod restarts;
+mod router;
 mod samples;
 mod tap;
 mod tools;

@@ -2,7 +2,7 @@
 //! connections, or put the node's clock wrong.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
@@ -96,9 +96,7 @@ pub fn with_edit(node: &Node, edit: impl Fn(&str) -> String + Send + Sync + 'sta
         if request.is_empty() {
             return Ok(());
         }
-        let mut far = TcpStream::connect(address)?;
-        far.write_all(request.replacen("\r\n", "\r\nConnection: close\r\n", 1).as_bytes())?;
-        pass(&far, &near, |_| true)
+        pass(&send(address, &request)?, &near, |_| true)
     });
     thread::spawn(move || {
         for near in listener.incoming().flatten() {
@@ -107,6 +105,13 @@ pub fn with_edit(node: &Node, edit: impl Fn(&str) -> String + Send + Sync + 'sta
         }
     });
     NodeEntry { rpc, ..node.entry.clone() }
+}
+
+/// Sends a whole request on a connection of its own, which the node closes after its reply.
+pub fn send(address: SocketAddr, request: &str) -> io::Result<TcpStream> {
+    let mut far = TcpStream::connect(address)?;
+    far.write_all(request.replacen("\r\n", "\r\nConnection: close\r\n", 1).as_bytes())?;
+    Ok(far)
 }
 
 /// A switch for a guard.

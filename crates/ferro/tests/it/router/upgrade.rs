@@ -1,0 +1,74 @@
+//! Three nodes that a gateway of 070efa2 kept alike become a group.
+
+use std::fs;
+
+use serde::Deserialize;
+use serde_json::json;
+use tempfile::TempDir;
+
+use super::*;
+use crate::tools;
+
+/// What the script that made the sample wrote.
+#[derive(Deserialize)]
+struct Expected {
+    /// A transaction of each package that is shown.
+    open: Vec<String>,
+    confirmed: Vec<String>,
+    ended: Vec<String>,
+}
+
+#[test]
+fn three_nodes_of_070efa2_become_a_group_with_nothing_lost_even_if_that_is_cut_short() {
+    let dir = TempDir::new().unwrap();
+    let archive = "tests/samples/070efa2-three.tar.gz";
+    tools::output(tools::command("tar").args(["-xzf", archive, "-C"]).arg(dir.path()));
+    let expected = fs::read(dir.path().join("expected.json")).unwrap();
+    let Expected { open, confirmed, ended } = serde_json::from_slice(&expected).unwrap();
+
+    let network = Network::continue_in(dir, "--nodes 4 --builders 1 --group 3");
+    for _ in 0..2 {
+        network[1..].iter().for_each(Node::kill);
+        network[1..].iter().for_each(Node::start);
+    }
+    let group = Group::of(network, 2);
+    let parked = |member: &Node| member.call("getgroupinfo", json!([]))["group"]["parked"].take();
+    until("the old records to be logged", || group.members().iter().all(|it| parked(it) == 0));
+
+    // From now on they outlive any disk.
+    for member in group.members() {
+        member.kill();
+        member.wipe();
+        member.start();
+        group.until_healthy();
+    }
+    let state =
+        |txid| group.insist("getpackagestatus", json!([txid])).map(|mut it| it["state"].take());
+    for (txids, wanted) in [(&open, "pooled"), (&confirmed, "confirmed")] {
+        txids.iter().for_each(|txid| until(txid, || state(txid) == Ok(json!(wanted))));
+    }
+    for txid in &ended {
+        assert_eq!(state(txid).unwrap_err().code, -5, "{txid}");
+    }
+    let is_held = |txid| group.builder().try_call("getmempoolentry", json!([txid])).is_ok();
+    until("the builder to hold each on its rung", || open.iter().all(is_held));
+}
+
+#[test]
+fn a_running_gateway_becomes_the_router_when_its_nodes_become_a_group() {
+    let network = Network::start("--nodes 4 --builders 1 --group 3");
+    let (members, tx) = (&network[1..], payment(0, 2_000));
+    for member in members {
+        member.kill();
+        member.wipe();
+        member.spawn_with("--set group.members=[]");
+    }
+    let gateway = network.gateway(1.., 2);
+    crate::gateway::until_healthy(&gateway);
+    gateway.accept([&tx]);
+    members.iter().for_each(Node::kill);
+    members.iter().for_each(Node::start);
+    let group = Group { gateway, network };
+    group.by_rank();
+    assert!(group.has(&tx));
+}
