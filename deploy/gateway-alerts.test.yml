@@ -26,3 +26,17 @@ tests:
           - exp_labels: { severity: page }
             exp_annotations:
               summary: Too few nodes are up to acknowledge a package. Up, 1.
+
+  - name: an election is no alarm, and a group that stays without a leader is
+    interval: 30s
+    input_series:
+      - { series: 'ferro_gateway_node_leading{node="a"}', values: 1 0x9 }
+      - { series: 'ferro_gateway_node_leading{node="b"}', values: 0 0 1 1 0x6 }
+    alert_rule_test:
+      - { alertname: FerroNoLeader, eval_time: 1m }
+      - alertname: FerroNoLeader
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: The group has no leader, so nothing is committed and ladders wait for their deadlines.
