@@ -74,6 +74,8 @@ pub struct TxBuilder {
     version: u32,
     lock_time: u32,
     witness_pad_bytes: usize,
+    /// The inputs that are not the faucet's, with their keys.
+    keys: Vec<(usize, [u8; 33])>,
     signing: Signing,
 }
 
@@ -96,6 +98,7 @@ impl TxBuilder {
             version: 2,
             lock_time: 0,
             witness_pad_bytes: 0,
+            keys: Vec::new(),
             signing: Signing::Simulated,
         }
     }
@@ -143,6 +146,12 @@ impl TxBuilder {
     /// Adds `bytes` of filler to the first simulated signature or P2WSH witness. The txid stays.
     pub fn witness_pad(self, bytes: usize) -> Self {
         Self { witness_pad_bytes: bytes, ..self }
+    }
+
+    /// Says that input `index` pays P2WPKH to `key`. Only a simulated signature can spend it.
+    pub fn key(mut self, index: usize, key: [u8; 33]) -> Self {
+        self.keys.push((index, key));
+        self
     }
 
     /// Sets the version.
@@ -214,7 +223,7 @@ impl TxBuilder {
                     script if script.kind() == ScriptKind::Taproot => {
                         (SIMULATED_SCHNORR_PREFIX.len(), &script[2..])
                     }
-                    _ => (1, &FAUCET_KEY[..]),
+                    _ => (1, self.key_of(index)),
                 };
                 if self.signing == Signing::Simulated {
                     signature[zeros..][..32].copy_from_slice(&simulated_proof(
@@ -226,6 +235,10 @@ impl TxBuilder {
             });
         }
         decode(&[&version, &[0, 1], &body, &witnesses, &lock_time])
+    }
+
+    fn key_of(&self, index: usize) -> &[u8] {
+        self.keys.iter().find(|(input, _)| *input == index).map_or(&FAUCET_KEY, |(_, key)| key)
     }
 
     fn has_witness(&self) -> bool {
@@ -267,7 +280,7 @@ impl TxBuilder {
                 ScriptKind::P2wsh if self.signing == Signing::Wrong => (0, Some(&[0])),
                 ScriptKind::P2wsh => (0, Some(WITNESS_SCRIPT)),
                 ScriptKind::Taproot => (SCHNORR_BYTES, None),
-                _ => (SIGNATURE_BYTES, Some(&FAUCET_KEY)),
+                _ => (SIGNATURE_BYTES, Some(self.key_of(index))),
             };
             first.clear();
             first.resize(signature_bytes, 0);

@@ -8,11 +8,13 @@
 //! - `schedule` says when: Poisson streams, with bursts.
 //! - `wallets` says who and where: hot wallets on popular nodes.
 //! - `shapes` makes the transactions, with heavy-tailed sizes and 30% of parents under the floor.
+//! - `scripts` says whom they pay: millions of scripts, a few of them very often.
 //! - `market` sets fees, and decides which submissions are eligible and by when they must confirm.
 
 mod market;
 mod profile;
 mod schedule;
+mod scripts;
 mod shapes;
 mod submission;
 #[cfg(test)]
@@ -23,7 +25,6 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use ferro_chain::wallet::Utxo;
 use ferro_chain::{Tx, Txid};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -31,6 +32,8 @@ use rand_chacha::ChaCha8Rng;
 use self::market::Market;
 pub use self::profile::{Profile, Terrain};
 use self::schedule::{Due, Schedule};
+use self::scripts::Funds;
+pub use self::scripts::regular_script;
 use self::shapes::{Built, Draft, Mint, Shape};
 pub use self::submission::{Class, Footing, Submission};
 use self::wallets::{Change, Wallets};
@@ -217,7 +220,7 @@ impl Workload {
             self.mint.count_parent();
         }
 
-        let funds = source.map(|change| change.utxo);
+        let funds = source.map(|change| change.funds);
         let (class, built, draft) = if is_package {
             (Class::Package, self.mint.package(shape, funds), None)
         } else {
@@ -227,8 +230,8 @@ impl Workload {
         };
         cluster_txs += built.txs.len();
         cluster_vbytes += built.txs.iter().map(Tx::vsize).sum::<u32>();
-        let utxo = Utxo::of(&built.txs[built.txs.len() - 1], 0);
-        let legacy = Some((Change { wallet, utxo, cluster_txs, cluster_vbytes }, draft));
+        let funds = Funds::of(&built.txs[built.txs.len() - 1], 0);
+        let legacy = Some((Change { wallet, funds, cluster_txs, cluster_vbytes }, draft));
         Order { entry_node: self.wallets.home(wallet), class, footing, built, legacy }
     }
 

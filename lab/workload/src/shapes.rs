@@ -8,6 +8,7 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use super::market::Market;
+use super::scripts::{Funds, change_key, payee};
 
 /// The share of all parents that pay less than the minimum relay feerate.
 const UNDER_FLOOR_SHARE: f64 = 0.3;
@@ -100,17 +101,18 @@ impl Mint {
     }
 
     /// Usually one input and two outputs; now and then a sweep, a batch or a large witness.
-    pub(super) fn payment(&mut self, funds: Option<Utxo>, feerate: f64) -> Draft {
+    pub(super) fn payment(&mut self, funds: Option<Funds>, feerate: f64) -> Draft {
         let mut inputs = vec![funds.unwrap_or_else(|| self.fresh())];
         let extra_inputs = heavy_tailed(&mut self.rng, 2.5, 50) - 1;
         inputs.extend((0..extra_inputs).map(|_| self.fresh()));
         let payees = heavy_tailed(&mut self.rng, 2.2, 200);
         let witness_bytes = 200 * (heavy_tailed(&mut self.rng, 3.0, 40) - 1);
-        self.fund(inputs, feerate, 0, |builder| pay(builder, payees).witness_pad(witness_bytes))
+        let pay = self.paying(&inputs, payees);
+        self.fund(inputs, feerate, 0, |builder| pay(builder).witness_pad(witness_bytes))
     }
 
     /// A package in which every parent under the floor has descendants that pay for it.
-    pub(super) fn package(&mut self, shape: Shape, funds: Option<Utxo>) -> Built {
+    pub(super) fn package(&mut self, shape: Shape, funds: Option<Funds>) -> Built {
         let mut built = Built { txs: Vec::new(), feerate: f64::INFINITY };
         let mut funds = vec![funds.unwrap_or_else(|| self.fresh())];
         let others = shape.tx_count() - 1;
@@ -118,23 +120,23 @@ impl Mint {
             Shape::FanOut(_) => {
                 let unpaid = self.parent(&mut built, funds, others, 0).div_ceil(others as u32);
                 for vout in 0..others as u32 {
-                    let share = vec![Utxo::of(&built.txs[0], vout)];
+                    let share = vec![Funds::of(&built.txs[0], vout)];
                     self.payer(&mut built, share, 1, unpaid);
                 }
             }
             Shape::ManyParents(_) => {
                 funds.extend((1..others).map(|_| self.fresh()));
                 let parents =
-                    funds.into_iter().map(|utxo| self.parent(&mut built, vec![utxo], 1, 0));
+                    funds.into_iter().map(|coin| self.parent(&mut built, vec![coin], 1, 0));
                 let unpaid = parents.sum();
-                let changes = built.txs.iter().map(|tx| Utxo::of(tx, 0)).collect();
+                let changes = built.txs.iter().map(|tx| Funds::of(tx, 0)).collect();
                 self.payer(&mut built, changes, 1, unpaid);
             }
             _ => {
                 let mut unpaid = 0;
                 for link in 0..others {
                     unpaid = self.parent(&mut built, funds, 1, unpaid);
-                    funds = vec![Utxo::of(&built.txs[link], 0)];
+                    funds = vec![Funds::of(&built.txs[link], 0)];
                 }
                 self.payer(&mut built, funds, 1, unpaid);
             }
@@ -150,13 +152,13 @@ impl Mint {
         let add_htlc = |tx: TxBuilder, _| tx.pay(PAYMENT_SAT, Script::p2wsh(WITNESS_SCRIPT));
         let parent = (0..htlcs).fold(commitment, add_htlc).build();
         let feerate = self.market.rescue_feerate(&mut self.rng);
-        let inputs = vec![Utxo::anchor_of(&parent), self.fresh()];
+        let inputs = vec![Utxo::anchor_of(&parent).into(), self.fresh()];
         let child = self.fund(inputs, feerate, parent.vsize(), |child| child.version(3)).build();
         Built { txs: vec![parent, child], feerate }
     }
 
     /// Adds a parent, and returns how many vbytes its children must pay for besides their own.
-    fn parent(&mut self, built: &mut Built, inputs: Vec<Utxo>, shares: usize, unpaid: u32) -> u32 {
+    fn parent(&mut self, built: &mut Built, inputs: Vec<Funds>, shares: usize, unpaid: u32) -> u32 {
         self.parents += 1;
         if self.parents_under_floor as f64 >= UNDER_FLOOR_SHARE * self.parents as f64 {
             self.payer(built, inputs, shares, unpaid);
@@ -164,17 +166,19 @@ impl Mint {
         }
         self.parents_under_floor += 1;
         let feerate = if self.rng.random() { 0.0 } else { self.rng.random_range(0.0..0.9) };
-        let tx = self.fund(inputs, feerate, 0, |tx| pay(tx.outputs(shares), 1)).build();
+        let pay = self.paying(&inputs, 1);
+        let tx = self.fund(inputs, feerate, 0, |tx| pay(tx.outputs(shares))).build();
         let vsize = tx.vsize();
         built.txs.push(tx);
         unpaid + vsize
     }
 
     /// Adds a transaction that pays an ordinary feerate on itself and on `unpaid` vbytes more.
-    fn payer(&mut self, built: &mut Built, inputs: Vec<Utxo>, shares: usize, unpaid: u32) {
+    fn payer(&mut self, built: &mut Built, inputs: Vec<Funds>, shares: usize, unpaid: u32) {
         let feerate = self.market.ordinary_feerate(&mut self.rng);
         let payees = heavy_tailed(&mut self.rng, 2.2, 16);
-        let draft = self.fund(inputs, feerate, unpaid, |tx| pay(tx.outputs(shares), payees));
+        let pay = self.paying(&inputs, payees);
+        let draft = self.fund(inputs, feerate, unpaid, |tx| pay(tx.outputs(shares)));
         built.txs.push(draft.build());
         built.feerate = built.feerate.min(feerate);
     }
@@ -182,7 +186,7 @@ impl Mint {
     /// Prices a transaction, adding coins until it could pay its fee twice, as a bump may need.
     fn fund(
         &mut self,
-        mut inputs: Vec<Utxo>,
+        mut inputs: Vec<Funds>,
         feerate: f64,
         unpaid_vbytes: u32,
         finish: impl Fn(TxBuilder) -> TxBuilder,
@@ -193,23 +197,36 @@ impl Mint {
             let fee_sat = (feerate * f64::from(vsize + unpaid_vbytes)).ceil() as u64;
             // No output is under 31 vbytes, which bounds what the payees take.
             let needed_sat = 2 * fee_sat + u64::from(vsize / 31) * PAYMENT_SAT + MIN_CHANGE_SAT;
-            if inputs.iter().map(|utxo| utxo.value_sat).sum::<u64>() >= needed_sat {
+            if inputs.iter().map(|funds| funds.utxo.value_sat).sum::<u64>() >= needed_sat {
                 return Draft { unpriced, fee_sat };
             }
             inputs.push(self.fresh());
         }
     }
 
-    fn spending(&self, inputs: &[Utxo]) -> TxBuilder {
-        let builder = TxBuilder::new(inputs.iter().cloned());
+    /// Gives a transaction its payees, and a new script for its change. Real signatures are made with
+    /// the faucet's key alone, so their change stays there.
+    fn paying(&self, inputs: &[Funds], payees: usize) -> impl Fn(TxBuilder) -> TxBuilder + use<> {
+        let first = inputs[0].utxo.outpoint;
+        let change = match self.signs_with_ecdsa {
+            true => Script::faucet(),
+            false => Script::p2wpkh(&change_key(first)),
+        };
+        move |builder| {
+            let add_payee = |tx: TxBuilder, index| tx.pay(PAYMENT_SAT, payee(first, index));
+            (0..payees as u32).fold(builder.script(change.clone()), add_payee)
+        }
+    }
+
+    fn spending(&self, inputs: &[Funds]) -> TxBuilder {
+        let builder = TxBuilder::new(inputs.iter().map(|funds| funds.utxo.clone()));
+        let keys = inputs.iter().enumerate().filter_map(|(at, funds)| Some((at, funds.key?)));
+        let builder = keys.fold(builder, |builder, (at, key)| builder.key(at, key));
         if self.signs_with_ecdsa { builder.ecdsa() } else { builder }
     }
 
-    fn fresh(&mut self) -> Utxo {
-        Utxo::genesis(self.coins.next().expect("`has_coins` is checked before each submission"))
+    fn fresh(&mut self) -> Funds {
+        let coin = self.coins.next().expect("`has_coins` is checked before each submission");
+        Utxo::genesis(coin).into()
     }
-}
-
-fn pay(builder: TxBuilder, payees: usize) -> TxBuilder {
-    (0..payees).fold(builder, |builder, _| builder.pay(PAYMENT_SAT, Script::faucet()))
 }

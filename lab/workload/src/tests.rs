@@ -1,6 +1,6 @@
 use std::collections::HashSet;
 
-use ferro_chain::{COIN_SAT, GENESIS_TXID};
+use ferro_chain::{COIN_SAT, Coin, GENESIS_TXID, OutPoint, StandInVerifier, Verifier};
 
 use super::*;
 
@@ -89,4 +89,23 @@ fn only_bumps_conflict_and_three_parents_in_ten_are_under_the_floor() {
     for footing in [Footing::Confirmed, Footing::Unconfirmed] {
         assert!(sent.iter().filter(|s| s.footing == footing).count() > sent.len() / 10);
     }
+}
+
+#[test]
+fn most_scripts_are_paid_once_a_few_very_often_and_their_keys_spend_them() {
+    let sent = run(4, true);
+    let (mut coins, mut payments) = (HashMap::new(), HashMap::<Vec<u8>, usize>::new());
+    for submission in sent.iter().filter(|submission| submission.footing != Footing::BadSignature) {
+        for tx in &submission.txs {
+            let spent = tx.outpoints().map(|spent| coins.get(&spent).cloned());
+            let spent = Vec::from_iter(spent.map(|coin| coin.unwrap_or_else(Coin::genesis)));
+            assert_eq!(StandInVerifier::default().verify(tx, &spent), Ok(()));
+            for (vout, output) in (0..).zip(tx.outputs()) {
+                coins.insert(OutPoint::new(tx.txid(), vout), Coin::new(output, 1, false));
+                *payments.entry(output.script.to_vec()).or_default() += 1;
+            }
+        }
+    }
+    assert!(payments.len() * 4 > coins.len() * 3, "{} of {}", payments.len(), coins.len());
+    assert!(payments[&regular_script(0)[..]] * 200 > coins.len());
 }

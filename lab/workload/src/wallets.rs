@@ -3,11 +3,11 @@
 use std::collections::{HashMap, VecDeque};
 
 use ferro_chain::Txid;
-use ferro_chain::wallet::Utxo;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_distr::Zipf;
 
+use super::scripts::Funds;
 use super::shapes::Draft;
 
 const WALLETS: usize = 10_000;
@@ -20,7 +20,7 @@ const MAX_OUTPUTS: usize = 250_000;
 #[derive(Clone, Debug)]
 pub(super) struct Change {
     pub(super) wallet: usize,
-    pub(super) utxo: Utxo,
+    pub(super) funds: Funds,
     /// At most how large its cluster is. Only this output is ever spent, so it grows in a line.
     pub(super) cluster_txs: usize,
     pub(super) cluster_vbytes: u32,
@@ -112,7 +112,7 @@ impl Wallets {
     }
 
     pub(super) fn handle_acknowledged(&mut self, change: Change, draft: Option<Draft>) {
-        let txid = change.utxo.outpoint.txid;
+        let txid = change.funds.utxo.outpoint.txid;
         self.latest[change.wallet] = Some(Latest { txid, draft: draft.map(Box::new) });
         self.unconfirmed.insert(txid, change);
         self.unconfirmed_by_age.push_back(txid);
