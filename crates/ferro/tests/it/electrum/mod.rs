@@ -1,6 +1,7 @@
 //! `ferro electrum`, in front of real nodes.
 
 mod limits;
+mod model;
 mod protocol;
 
 use std::collections::VecDeque;
