@@ -2,6 +2,8 @@
 //!
 //! - [`throughput`] feeds a node as fast as it can take, and faster.
 //! - [`saved`] gives a node a watchtower's 900,000 saved packages.
+//! - [`electrum`] puts an Electrum server in front of a node, and 10,000 wallets in front of that.
 
+pub mod electrum;
 pub mod saved;
 pub mod throughput;

@@ -2,6 +2,7 @@
 
 mod attack;
 mod bench;
+mod bench_electrum;
 mod bench_saved;
 mod check;
 mod demo;
@@ -32,6 +33,8 @@ pub enum Command {
     /// Measure one node that holds a watchtower's 900,000 saved packages
     #[command(alias = "watchtower")]
     BenchSaved(bench_saved::Args),
+    /// Measure an Electrum server with 10,000 wallets, on full blocks
+    BenchElectrum(bench_electrum::Args),
     /// Act out every known attack on a rescue, with and without its defence
     Scenarios(scenarios::Args),
     /// Kill, pause, damage and cut off nodes under load, and judge what their clients saw
@@ -50,6 +53,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Bench(args) => bench::run(args),
         Command::Throughput(args) => throughput::run(args),
         Command::BenchSaved(args) => bench_saved::run(args),
+        Command::BenchElectrum(args) => bench_electrum::run(args),
         Command::Scenarios(args) => scenarios::run(args),
         Command::Faults(args) => faults::run(args),
         Command::Check(args) => check::run(args),

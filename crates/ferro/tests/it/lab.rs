@@ -46,6 +46,11 @@ fn real_signatures_pass_from_feeders_to_sinks_beside_a_flood_of_calls() {
 }
 
 #[test]
+fn the_electrum_benchmark_gets_right_answers() {
+    run_tidily("bench-electrum --blocks 2 --block-interval 6 --rate 200 --wallets 50");
+}
+
+#[test]
 fn the_benchmark_passes_with_full_pools() {
     let small = "--nodes 4 --builders 2 --blocks 2 --block-interval 5 --rate 500 --rescues 5";
     let report: Value = run_tidily(&format!("bench --scarce --json {small}")).parse().unwrap();

@@ -313,4 +313,3 @@ impl Run {
         given == wanted
     }
 }
-
