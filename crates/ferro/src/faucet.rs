@@ -9,7 +9,7 @@ use bitcoin::address::NetworkUnchecked;
 use bitcoin::hex::DisplayHex;
 use bitcoin::{Address, Amount, Denomination, Network, OutPoint};
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{COIN_SAT, Script, ScriptKind, Tx};
+use ferro_chain::{COIN_SAT, Script, Tx};
 use ferro_rpc::client::Client;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -41,7 +41,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let node = Client::new(&url, &credentials.load()?)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let script = Script::new(address.script_pubkey().as_bytes());
-    if script.kind() == ScriptKind::Other {
+    if script.kind().burns() {
         eprintln!("warning: this chain cannot spend from that kind of address");
     }
     let payment = runtime.block_on(pay(&node, script, args.amount.to_sat())).context(url)?;
