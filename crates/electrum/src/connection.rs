@@ -6,12 +6,14 @@
 
 use std::io::{self, Write};
 use std::sync::Arc;
+use std::time::Duration;
 
 use ferro_rpc::envelope::{Body, Replies};
 use ferro_rpc::error::{Code, RpcError};
 use ferro_rpc::text::Budget;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::timeout;
 
 use crate::clients::{Charge, Client};
 use crate::lanes::Lane;
@@ -21,6 +23,8 @@ use crate::session::{Caller, Session};
 
 /// The largest package is 808,000 hex digits.
 const MAX_LINE_BYTES: usize = 1 << 20;
+/// For so long the rest of a longer line is taken and dropped.
+const LINGER: Duration = Duration::from_secs(2);
 const MAX_BATCH_CALLS: usize = 10_000;
 /// A connection's requests are not read while this much of them waits, and not answered while this much of
 /// its replies does. The rest of a batch is refused once its reply is this long.
@@ -110,6 +114,9 @@ async fn read_requests(
             if line.len() > MAX_LINE_BYTES {
                 let refusal = refused(format!("A line holds at most {MAX_LINE_BYTES} bytes"));
                 requests.push(refusal, OVERHEAD_BYTES).await;
+                drop((line, charge));
+                // A client that is cut off while it sends may never read why.
+                _ = timeout(LINGER, tokio::io::copy(&mut input, &mut tokio::io::sink())).await;
                 return Ok(());
             }
         }
@@ -178,23 +185,14 @@ async fn answer_requests(
                 None => return,
             },
             () = inbox.bell.notified() => {
-                send_tip(&mut session, out).await;
-                let scripts = inbox.take(last_script, SCRIPTS_AT_ONCE);
-                last_script = scripts.last().copied();
-                let Ok(news) = Box::pin(session.news_of(scripts)).await else { return };
+                let changes = inbox.take(last_script, SCRIPTS_AT_ONCE);
+                last_script = changes.last().map(|(script, _)| *script);
+                let Ok(news) = Box::pin(session.news_of(changes)).await else { return };
                 news
             }
         };
-        // A wallet must know of a block before it hears of anything that is in it.
-        send_tip(&mut session, out).await;
-        out.send(text).await;
+        out.send(session.after_tip(text)).await;
     }
-}
-
-async fn send_tip(session: &mut Session<'_>, out: &Queue<Vec<u8>>) {
-    let mut text = Vec::new();
-    session.notify_of_tip(&mut text);
-    out.send(text).await;
 }
 
 async fn answer(session: &mut Session<'_>, mut request: Request) -> Vec<u8> {

@@ -11,7 +11,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 pub enum Lane {
     /// Decoding a long request.
     Decode,
-    /// Reading a little of the index.
+    /// Telling a subscriber what has changed. After a block, all of them want that at once.
+    Notify,
+    /// Reading a little of the index for that, as all must after a reorganization.
+    Reread,
+    /// Reading a little of it for a request.
     ShortRead,
     /// Reading a long history or many headers.
     LongRead,
@@ -19,11 +23,15 @@ pub enum Lane {
     ShortFetch,
     /// Asking it for all the transactions of a long history.
     LongFetch,
-    Broadcast,
+    /// Handing the node a few small transactions.
+    ShortBroadcast,
+    /// Handing it a large one, whose signatures can take a core for a tenth of a second.
+    LongBroadcast,
 }
 
-/// The places of each lane: in all, and for one address.
-const PLACES: [[usize; 2]; 6] = [[2, 1], [8, 4], [2, 1], [16, 4], [2, 1], [256, 64]];
+/// The places of each lane, in their order: in all, and for one address.
+const PLACES: [[usize; 2]; 9] =
+    [[2, 1], [32, 16], [8, 4], [8, 4], [2, 1], [16, 4], [2, 1], [128, 32], [2, 1]];
 
 pub struct Lanes([Arc<Semaphore>; PLACES.len()]);
 

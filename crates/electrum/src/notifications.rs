@@ -8,44 +8,49 @@ use serde_json::{Value, json};
 use crate::freshness::Tip;
 use crate::index::{ReadError, ScriptKey, Status};
 use crate::lanes::Lane;
-use crate::session::{SHORT_READ_ITEMS, Session};
+use crate::session::Session;
+use crate::subscriptions::Change;
 
-/// How many scripts share one turn in the lane of short reads.
+/// How many scripts are looked at before the connection's requests get a turn.
 pub const SCRIPTS_AT_ONCE: usize = 32;
+/// A change of so few transactions is worked out on the socket's own thread, which is quicker than leaving it.
+const ITEMS_AT_ONCE: usize = 8;
 
 pub fn show_tip(tip: Tip) -> Value {
     json!({"height": tip.height, "hex": serialize_hex(&tip.header)})
 }
 
 impl Session<'_> {
-    /// Writes to `out` that the tip has moved, if it has and the client follows it.
-    pub fn notify_of_tip(&mut self, out: &mut Vec<u8>) {
-        let Some(told) = &mut self.tip else { return };
-        if let Some(tip) = self.caller.server.freshness.tip().filter(|tip| tip != told) {
-            *told = tip;
-            notify(out, "blockchain.headers.subscribe", [show_tip(tip)]);
-        }
+    /// Puts before `text` that the tip has moved, if it has and the client follows it. A wallet must
+    /// know of a block before it hears of anything that is in it.
+    pub fn after_tip(&mut self, text: Vec<u8>) -> Vec<u8> {
+        let moved =
+            self.tip.and_then(|told| self.caller.server.freshness.tip().filter(|tip| *tip != told));
+        let Some(tip) = moved else { return text };
+        self.tip = moved;
+        let mut out = Vec::new();
+        notify(&mut out, "blockchain.headers.subscribe", [show_tip(tip)]);
+        [out, text].concat()
     }
 
-    /// The notifications for those of `scripts` that have changed. The protocol has no way to say that
+    /// The notifications for the scripts that really have changed. The protocol has no way to say that
     /// a status is unknown, so after an error the connection must be closed.
-    pub async fn news_of(&mut self, scripts: Vec<ScriptKey>) -> Result<Vec<u8>, RpcError> {
-        let with_status = |key| Some((key, self.scripts.get(&key)?.status.clone()));
-        let old = Vec::from_iter(scripts.into_iter().filter_map(with_status));
-        let mut out = Vec::new();
-        if old.is_empty() {
-            return Ok(out);
-        }
-        let quick = self.caller.in_lane(Lane::ShortRead, move |index| {
-            let update = |(key, old): (_, Status)| (key, old.updated(index, key, SHORT_READ_ITEMS));
-            Vec::from_iter(old.into_iter().map(update))
-        });
-        for (key, outcome) in quick.await {
-            let status = match outcome {
-                Err(ReadError::TooLong) => self.status(key).await?,
-                outcome => {
-                    self.within_limit(outcome.map_err(|error| self.caller.explain(error))?)?
-                }
+    pub async fn news_of(&mut self, changes: Vec<Change>) -> Result<Vec<u8>, RpcError> {
+        let (turn, index) =
+            (self.caller.client.enter(Lane::Notify).await, &self.caller.server.index);
+        let at_once = |(key, quiet_until)| {
+            let old = &self.scripts.get(&key)?.status;
+            Some((key, old.updated_at_once(index, key, quiet_until, ITEMS_AT_ONCE)))
+        };
+        let (statuses, mut out) =
+            (Vec::from_iter(changes.into_iter().filter_map(at_once)), Vec::new());
+        // Keeping the turn over this puts requests, broadcasts among them, ahead of the other subscribers.
+        tokio::task::yield_now().await;
+        drop(turn);
+        for (key, status) in statuses {
+            let status = match status {
+                Some(status) => self.within_limit(status)?,
+                None => self.status_in(Lane::Reread, key).await?,
             };
             let followed = self.scripts.get_mut(&key).expect("only this session removes it");
             if std::mem::replace(&mut followed.status, status).digest != followed.status.digest {
@@ -56,12 +61,14 @@ impl Session<'_> {
         Ok(out)
     }
 
-    /// The present status of a script.
-    pub async fn status(&self, key: ScriptKey) -> Result<Status, RpcError> {
+    /// The present status of a script, which takes a turn in `lane` if it is short.
+    pub async fn status_in(&self, lane: Lane, key: ScriptKey) -> Result<Status, RpcError> {
         let old =
             self.scripts.get(&key).map(|followed| followed.status.clone()).unwrap_or_default();
         let update = move |index: &_, limit| old.updated(index, key, limit);
-        self.within_limit(self.caller.read(self.caller.server.limits.history, update).await?)
+        self.within_limit(
+            self.caller.read_in(lane, self.caller.server.limits.history, update).await?,
+        )
     }
 
     fn within_limit(&self, status: Status) -> Result<Status, RpcError> {

@@ -19,7 +19,7 @@ use crate::server::Server;
 use crate::subscriptions::Inbox;
 
 /// A read of more transactions or headers than this is a long one. These take under a millisecond.
-pub const SHORT_READ_ITEMS: usize = 128;
+const SHORT_READ_ITEMS: usize = 128;
 
 /// What all parts of a connection share.
 pub struct Caller {
@@ -79,8 +79,18 @@ impl Caller {
         read: impl Fn(&Index, usize) -> Result<T, ReadError> + Clone + Send + 'static,
     ) -> Result<T, RpcError> {
         self.fresh_tip().await?;
+        self.read_in(Lane::ShortRead, limit, read).await
+    }
+
+    /// The same for any view, with the first try in `lane`.
+    pub async fn read_in<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        limit: usize,
+        read: impl Fn(&Index, usize) -> Result<T, ReadError> + Clone + Send + 'static,
+    ) -> Result<T, RpcError> {
         let (first, short) = (read.clone(), SHORT_READ_ITEMS.min(limit));
-        let mut outcome = self.in_lane(Lane::ShortRead, move |index| first(index, short)).await;
+        let mut outcome = self.in_lane(lane, move |index| first(index, short)).await;
         if matches!(outcome, Err(ReadError::TooLong)) && limit > short {
             outcome = self.in_lane(Lane::LongRead, move |index| read(index, limit)).await;
         }

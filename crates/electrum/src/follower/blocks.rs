@@ -28,6 +28,7 @@ impl Follower {
         if shared < self.chain.len() {
             tracing::info!(blocks = self.chain.len() - shared, "undoing blocks");
             self.chain.truncate(shared);
+            self.last_write = None;
         }
         let mut parent = match shared.checked_sub(1) {
             Some(last) => self.hash_at(last)?.expect("it is shared"),
@@ -38,8 +39,8 @@ impl Follower {
             if height - first >= BLOCKS_IN_PASSING {
                 self.server.freshness.expire(format!("it has {first} of {} blocks", height + 1));
             }
-            let (mut batch, started) = (Batch::new(self.index().store.salt), Instant::now());
-            let mut work = Duration::ZERO;
+            let mut batch = Batch::new(self.index().store.salt, self.chain.tip());
+            let (mut work, started) = (Duration::ZERO, Instant::now());
             for next in first..=height {
                 let hash = self.node.call("getblockhash", [next]).await?;
                 work += self.fetch(hash, &mut batch).await?;
@@ -104,7 +105,6 @@ impl Follower {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
         batch.sort();
-        let base = self.chain.tip();
         self.chain = store.write(&self.chain, &batch)?;
         tracing::info!(
             height = self.chain.len() - 1,
@@ -114,7 +114,7 @@ impl Follower {
             index_ms = (work + fetched.elapsed()).as_millis() as u64,
             "indexed"
         );
-        self.last_write = Some((base, batch));
+        self.last_write = Some(batch);
         Ok(())
     }
 }

@@ -17,15 +17,17 @@ use parking_lot::RwLockWriteGuard;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::freshness::{MAX_AGE, Tip};
-use crate::index::{Batch, Chain, Index, Pooled, ScriptKey, Serial, StoreError};
+use crate::index::{Batch, Chain, Index, Pooled, ScriptKey, StoreError};
 use crate::server::Server;
 
 const ROUND_GAP: Duration = Duration::from_millis(100);
 /// Clients can hurry a round, but not so as to load the node.
 const LEAST_ROUND_GAP: Duration = Duration::from_millis(10);
 const RETRY_GAP: Duration = Duration::from_millis(250);
-/// How many scripts are tidied before readers get their turn, in under a millisecond.
-const SCRIPTS_PER_SWEEP: usize = 2_048;
+/// After a block, subscribers are told before the pool is tidied.
+const SWEEP_DELAY: Duration = Duration::from_secs(2);
+/// How many scripts are tidied before readers get their turn, which takes about 50 µs.
+const SCRIPTS_PER_SWEEP: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
 enum Failure {
@@ -44,15 +46,19 @@ pub struct Follower {
     node: Client,
     /// What the store has, which may be ahead of the view.
     chain: Chain,
-    /// The last blocks that were written, and the one that they stand on.
-    last_write: Option<(Option<Serial>, Batch)>,
+    /// The last blocks of that chain, until the view takes them.
+    last_write: Option<Batch>,
     pending: pool::Pending,
+    /// What has left the pool, and is still listed under its scripts.
+    unswept: Vec<Arc<Pooled>>,
+    sweep_at: Instant,
 }
 
 impl Follower {
     pub fn new(server: Arc<Server>, node: Client) -> Result<Self, StoreError> {
         let chain = server.index.store.chain()?;
-        Ok(Self { server, node, chain, last_write: None, pending: pool::Pending::default() })
+        let (pending, unswept, sweep_at) = (pool::Pending::default(), Vec::new(), Instant::now());
+        Ok(Self { server, node, chain, last_write: None, pending, unswept, sweep_at })
     }
 
     pub async fn run(mut self) {
@@ -121,47 +127,54 @@ impl Follower {
 
     fn publish(&mut self, tip: Tip, as_of: Instant) {
         let Server { index, freshness, subscriptions, .. } = &*self.server;
+        let is_sweep_put_off = !self.unswept.is_empty();
         let mut view = index.view_mut();
         let [came, went] = self.pending.apply(&mut view.pool);
         let old_tip = view.chain.tip();
         let has_tip_moved = old_tip != self.chain.tip();
         if has_tip_moved {
             view.chain = Arc::new(self.chain.clone());
+            view.newest = self.last_write.take();
         }
         // Under the lock, so that a client can hear of a tip before any answer that rests on it.
         freshness.renew(tip, as_of);
         drop(view);
 
-        let (mut changed, left) = (scripts_of(&came), scripts_of(&went));
-        if has_tip_moved {
-            let is_on_last_write = self.chain.tip() == Some(self.chain.next_serial() - 1);
-            let is_news = |(base, _): &(_, Batch)| *base == old_tip && is_on_last_write;
-            let (news, view) = (self.last_write.take().filter(is_news), index.view());
-            changed = subscriptions.scripts();
-            if let Some((_, batch)) = news {
+        let changed = if has_tip_moved {
+            let (mut followed, view) = (subscriptions.scripts(), index.view());
+            if let Some(news) = view.newest.as_ref().filter(|batch| batch.base == old_tip) {
                 // A pooled transaction's height changes when its last pooled parent confirms.
-                changed.retain(|script| {
-                    batch.touches(*script)
-                        || left.binary_search(script).is_ok()
-                        || view.pool.of_script(*script).next().is_some()
+                followed.retain(|key| {
+                    news.of_script(*key).next().is_some() || view.pool.listed(*key) > 0
                 });
             }
+            followed
         } else {
-            changed.extend(&left);
+            scripts_of(came.iter().chain(&went))
+        };
+        subscriptions.tell(&changed, old_tip, has_tip_moved);
+        self.unswept.extend(went);
+        if has_tip_moved && !is_sweep_put_off {
+            self.sweep_at = Instant::now() + SWEEP_DELAY;
+        } else if Instant::now() >= self.sweep_at {
+            self.sweep();
         }
-        subscriptions.tell(&changed, has_tip_moved);
-        for scripts in left.chunks(SCRIPTS_PER_SWEEP) {
-            let mut view = index.view_mut();
+    }
+
+    fn sweep(&mut self) {
+        let gone = std::mem::take(&mut self.unswept);
+        for scripts in scripts_of(gone.iter()).chunks(SCRIPTS_PER_SWEEP) {
+            let mut view = self.index().view_mut();
             scripts.iter().for_each(|script| view.pool.sweep(*script));
             RwLockWriteGuard::unlock_fair(view);
         }
     }
 }
 
-/// In order, and each once.
-fn scripts_of(txs: &[Arc<Pooled>]) -> Vec<ScriptKey> {
-    let mut scripts = Vec::from_iter(txs.iter().flat_map(|tx| tx.scripts.iter().copied()));
-    scripts.sort_unstable();
+/// Each once.
+fn scripts_of<'a>(txs: impl Iterator<Item = &'a Arc<Pooled>>) -> Vec<ScriptKey> {
+    let mut scripts = Vec::from_iter(txs.flat_map(|tx| tx.scripts.iter().copied()));
+    scripts.sort_unstable_by_key(|script| script.number());
     scripts.dedup();
     scripts
 }

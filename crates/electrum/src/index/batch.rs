@@ -4,6 +4,7 @@ use bitcoin::Txid;
 use bitcoin::block::Header;
 use bitcoin::hashes::Hash;
 
+use super::chain::Serial;
 use super::key::{Salt, ScriptKey};
 use super::merkle::{self, Node};
 
@@ -25,9 +26,7 @@ pub struct Row(u128);
 
 impl Row {
     fn new(key: ScriptKey, block: usize, position: usize) -> Self {
-        let mut bytes = [0; 16];
-        bytes[..ScriptKey::LEN].copy_from_slice(&key.0);
-        Self(u128::from_be_bytes(bytes) | (block as u128) << 24 | position as u128)
+        Self(key.number() | (block as u128) << 24 | position as u128)
     }
 
     pub fn key(self) -> ScriptKey {
@@ -57,6 +56,8 @@ pub struct Block {
 /// Blocks that follow each other, and are written at once.
 pub struct Batch {
     salt: Salt,
+    /// The block that they stand on.
+    pub base: Option<Serial>,
     pub blocks: Vec<Block>,
     pub rows: Vec<Row>,
     /// Those of the block that is being added.
@@ -64,8 +65,8 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub fn new(salt: Salt) -> Self {
-        Self { salt, blocks: Vec::new(), rows: Vec::new(), txids: Vec::new() }
+    pub fn new(salt: Salt, base: Option<Serial>) -> Self {
+        Self { salt, base, blocks: Vec::new(), rows: Vec::new(), txids: Vec::new() }
     }
 
     /// Whether it should be written before it takes more memory, or a kill loses more work.
@@ -94,9 +95,12 @@ impl Batch {
         self.rows.dedup();
     }
 
-    /// Whether it has rows of this script, once it is sorted.
-    pub fn touches(&self, key: ScriptKey) -> bool {
+    /// The transactions of a script, each with its block's place in the batch, once that is sorted.
+    pub fn of_script(&self, key: ScriptKey) -> impl Iterator<Item = (u32, Txid)> {
         let first = self.rows.partition_point(|row| *row < Row::new(key, 0, 0));
-        self.rows.get(first).is_some_and(|row| row.key() == key)
+        self.rows[first..].iter().take_while(move |row| row.key() == key).map(|row| {
+            let txid = self.blocks[row.block() as usize].txids[row.0 as usize & 0xff_ffff];
+            (row.block(), Txid::from_byte_array(txid))
+        })
     }
 }

@@ -22,6 +22,13 @@ pub struct ScriptKey(pub [u8; Self::LEN]);
 
 impl ScriptKey {
     pub const LEN: usize = 10;
+
+    /// The key in the top bits of a number, which is quicker to compare.
+    pub fn number(self) -> u128 {
+        let mut bytes = [0; 16];
+        bytes[..Self::LEN].copy_from_slice(&self.0);
+        u128::from_be_bytes(bytes)
+    }
 }
 
 /// An index's secret, without which nobody can seek two things that it would confuse.

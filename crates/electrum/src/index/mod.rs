@@ -32,6 +32,8 @@ pub struct Index {
 
 pub struct View {
     pub chain: Arc<Chain>,
+    /// The chain's last blocks, if they are at hand. All subscribers ask about those at once.
+    pub newest: Option<Batch>,
     pub pool: Pool,
 }
 
@@ -53,7 +55,8 @@ impl Index {
     /// Its view is empty until the follower sets it.
     pub fn new(store: Store) -> Self {
         let hasher = KeyedHasher::new(u64::from_le_bytes(store.salt.shorten(&[0; 32])));
-        Self { store, view: RwLock::new(View { chain: Arc::default(), pool: Pool::new(hasher) }) }
+        let view = View { chain: Arc::default(), newest: None, pool: Pool::new(hasher) };
+        Self { store, view: RwLock::new(view) }
     }
 
     pub fn view(&self) -> RwLockReadGuard<'_, View> {

@@ -69,6 +69,11 @@ impl Pool {
         listed.map(|tx| &**tx).filter(|tx| !tx.is_gone.load(Relaxed))
     }
 
+    /// How many transactions `script` has, with those that are not yet swept.
+    pub fn listed(&self, script: ScriptKey) -> usize {
+        self.by_script.get(&script).map_or(0, SmallVec::len)
+    }
+
     pub fn has_parent_of(&self, tx: &Pooled) -> bool {
         tx.parents.iter().any(|parent| self.contains(parent))
     }

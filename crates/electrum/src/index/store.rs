@@ -16,6 +16,7 @@ use std::fs::{self, File};
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, bail};
 use bitcoin::Txid;
@@ -51,10 +52,11 @@ pub enum StoreError {
 
 impl From<fjall::Error> for StoreError {
     fn from(error: fjall::Error) -> Self {
-        use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+        use io::ErrorKind::{AlreadyExists, InvalidData, NotFound, UnexpectedEof};
         match error {
             fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error))
-                if ![InvalidData, NotFound, UnexpectedEof].contains(&error.kind()) =>
+                if ![AlreadyExists, InvalidData, NotFound, UnexpectedEof]
+                    .contains(&error.kind()) =>
             {
                 Self::Io(error)
             }
@@ -70,6 +72,10 @@ fn damaged(what: &str) -> StoreError {
 
 pub struct Store {
     rows: Keyspace,
+    /// Holds nothing of use: see [`merge`](Self::merge).
+    chores: Keyspace,
+    /// The size of `rows` when it was last written to.
+    tidied_bytes: AtomicU64,
     _database: Database,
     pub salt: Salt,
     path: PathBuf,
@@ -107,8 +113,9 @@ impl Store {
             ([salt, copy], []) if salt == copy => Salt(*salt),
             _ => return Err(damaged("the salt")),
         };
-        let (database, rows) = open_database(path)?;
-        let store = Self { rows, _database: database, salt, path: path.to_owned(), _lock: lock };
+        let (_database, [rows, chores]) = open_database(path)?;
+        let (path, tidied_bytes) = (path.to_owned(), AtomicU64::new(0));
+        let store = Self { rows, chores, tidied_bytes, _database, salt, path, _lock: lock };
         store.chain()?.tip().map(|tip| store.header(tip)).transpose()?;
         Ok(store)
     }
@@ -159,7 +166,13 @@ impl Store {
 
     /// Does one more step of that merging. A write by itself starts only one, which a deep tree outgrows.
     pub fn merge(&self) -> Result<(), StoreError> {
-        Ok(self.rows.compact()?)
+        self.rows.compact()?;
+        // fjall deletes the tables that it has merged only at its next merge or flush, so cause a flush.
+        let bytes = self.rows.disk_space();
+        if self.tidied_bytes.swap(bytes, Relaxed) != bytes {
+            self.chores.insert("flush", "")?;
+        }
+        Ok(())
     }
 
     pub fn header(&self, serial: Serial) -> Result<Header, StoreError> {
@@ -241,7 +254,7 @@ impl Positions {
     }
 }
 
-fn open_database(path: &Path) -> Result<(Database, Keyspace), StoreError> {
+fn open_database(path: &Path) -> Result<(Database, [Keyspace; 2]), StoreError> {
     let builder = Database::builder(path).cache_size(CACHE_BYTES).worker_threads(1);
     let database = builder.max_cached_files(Some(OPEN_FILES)).open()?;
     // Histories are ranges, which no filter speeds up, and hashes do not compress.
@@ -252,7 +265,8 @@ fn open_database(path: &Path) -> Result<(Database, Keyspace), StoreError> {
             .index_block_partitioning_policy(PartitioningPolicy::all(true))
     };
     let rows = database.keyspace("rows", options)?;
-    Ok((database, rows))
+    let chores = database.keyspace("chores", || options().max_memtable_size(0))?;
+    Ok((database, [rows, chores]))
 }
 
 fn nodes(bytes: &[u8]) -> &[Node] {

@@ -16,6 +16,8 @@ use super::call::{Call, Outcome, json};
 use crate::lanes::Lane;
 use crate::session::{Caller, node_error};
 
+/// Room for a commitment with 80 HTLCs, and for no more than 30 signatures.
+const SHORT_BROADCAST_DIGITS: usize = 8 << 10;
 /// For so long a node that is down or starting is tried again. ldk-node waits 5 s.
 const RETRY_TIME: Duration = Duration::from_secs(4);
 const RETRY_GAP: Duration = Duration::from_millis(100);
@@ -63,8 +65,10 @@ async fn submit(
     raw: Box<RawValue>,
 ) -> Result<Box<RawValue>, RpcError> {
     let deadline = Instant::now() + RETRY_TIME;
+    let is_short = raw.get().len() <= SHORT_BROADCAST_DIGITS;
+    let lane = if is_short { Lane::ShortBroadcast } else { Lane::LongBroadcast };
     loop {
-        let turn = caller.client.enter(Lane::Broadcast).await;
+        let turn = caller.client.enter(lane).await;
         match caller.server.node.call(method, [&raw]).await {
             Err(error) if error.node_is_down() && Instant::now() < deadline => drop(turn),
             outcome => return outcome.map_err(node_error),

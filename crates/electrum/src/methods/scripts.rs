@@ -6,6 +6,7 @@ use ferro_rpc::error::{Code, RpcError};
 
 use super::call::{Call, Outcome, json};
 use crate::index::{ScriptHash, ScriptKey};
+use crate::lanes::Lane;
 use crate::session::{Caller, Followed, Session};
 
 /// About what a subscription takes, in the session and in the server's table.
@@ -30,6 +31,7 @@ pub async fn pooled(caller: &Caller, call: &Call) -> Outcome {
 pub async fn subscribe(session: &mut Session<'_>, call: &Call) -> Outcome {
     let Caller { server, client, .. } = session.caller;
     let ((script, key), limit) = (script_of(session.caller, call)?, server.limits.subscriptions);
+    session.caller.fresh_tip().await?;
     let is_new = !session.scripts.contains_key(&key);
     if is_new && session.scripts.len() >= limit {
         return Err(Code::Misc.because(format!("A connection may follow at most {limit} scripts")));
@@ -38,7 +40,7 @@ pub async fn subscribe(session: &mut Session<'_>, call: &Call) -> Outcome {
     let _charge = client.charge(SUBSCRIPTION_BYTES);
     session.scripts.entry(key).or_insert(Followed { script, status: Default::default(), _charge });
     server.subscriptions.add(key, &session.inbox);
-    match session.status(key).await {
+    match session.status_in(Lane::ShortRead, key).await {
         Ok(status) => {
             client.is_subscriber.store(true, Relaxed);
             let digest = status.digest;

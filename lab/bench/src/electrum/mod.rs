@@ -101,15 +101,16 @@ pub async fn run(program: &Path, options: &Options, say: impl Fn(String)) -> any
     let histories = vec![Vec::new(); (options.wallets * SCRIPTS_EACH) as usize];
     let facts = Arc::new(RwLock::new(Facts { histories, ..Facts::default() }));
     let is_over = Arc::new(AtomicBool::new(false));
-    let probes = [Prober::histories as fn(&Prober) -> _, Prober::proofs].map(|probe| {
-        let prober = Prober {
-            server: address,
-            facts: facts.clone(),
-            is_over: is_over.clone(),
-            seed: options.seed,
-        };
-        spawn_blocking(move || probe(&prober))
-    });
+    let probes =
+        [Prober::histories as fn(&Prober) -> _, Prober::proofs, Prober::pings].map(|probe| {
+            let prober = Prober {
+                server: address,
+                facts: facts.clone(),
+                is_over: is_over.clone(),
+                seed: options.seed,
+            };
+            spawn_blocking(move || probe(&prober))
+        });
 
     let mut run =
         Run { options, node: relay.client()?, wallets, facts, log, next_coin: 0, indexed_txs: 0 };
@@ -121,7 +122,8 @@ pub async fn run(program: &Path, options: &Options, say: impl Fn(String)) -> any
     };
     let outcome = timed.await;
     is_over.store(true, Relaxed);
-    for (name, probe) in ["get_history of a channel's script", "get_merkle"].into_iter().zip(probes)
+    for (name, probe) in
+        ["get_history of a channel's script", "get_merkle", "ping"].into_iter().zip(probes)
     {
         let times = Percentiles::from_iter(probe.await??);
         let [p50, p99, longest] =
@@ -230,7 +232,8 @@ impl Run<'_> {
         let in_time = waits_us.iter().filter(|wait_us| **wait_us <= 2_000_000).count();
         Ok(format!(
             "block {height}, {txs} transactions: fetched in {fetch_ms} ms, indexed in {index_ms} ms; \
-             {in_time} wallets told within 2 s, the last after {} ms",
+             {in_time} wallets told within 2 s, the first after {} ms and the last after {} ms",
+            waits_us.iter().min().unwrap_or(&0) / 1_000,
             waits_us.iter().max().unwrap_or(&0) / 1_000
         ))
     }

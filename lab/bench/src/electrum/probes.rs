@@ -48,6 +48,11 @@ pub struct Prober {
 }
 
 impl Prober {
+    /// A request that takes no work, and so shows what the machine adds to the others.
+    pub fn pings(&self) -> anyhow::Result<Vec<f64>> {
+        self.run("server.ping", |facts, _| facts.paid.first().map(|_| (json!([]), Value::is_null)))
+    }
+
     pub fn histories(&self) -> anyhow::Result<Vec<f64>> {
         self.run("blockchain.scripthash.get_history", |facts, rng| {
             let number = *facts.paid.choose(rng)?;

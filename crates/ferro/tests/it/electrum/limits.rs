@@ -61,14 +61,14 @@ fn a_damaged_index_is_built_again() {
     let mut wallet = server.connect();
     wallet.follow(&network[0]);
     let whole = wallet.history(&script(1));
-    for (name, at) in [("salt-1", 3), ("keyspaces/1/tables", 50_000)] {
+    for (name, at) in [("salt-1", 3), ("version", 0), ("keyspaces/1/tables", 50_000)] {
         server.kill();
         let path = server.dir.path().join("index/electrum-index").join(name);
         let files = fs::read_dir(&path).into_iter().flatten().map(|entry| entry.unwrap().path());
         let path = files.max_by_key(|file| file.metadata().unwrap().len()).unwrap_or(path);
         let mut bytes = fs::read(&path).unwrap();
         bytes[at] ^= 1;
-        fs::write(path, bytes).unwrap();
+        if at == 0 { fs::remove_file(path) } else { fs::write(path, bytes) }.unwrap();
         server.restart();
         until("a history", || {
             let mut wallet = server.connect();

@@ -129,9 +129,9 @@ struct Run {
 
 #[test]
 fn histories_match_a_naive_index_through_reorganizations_and_kills() {
-    let seed =
-        std::env::var("SEED").map_or_else(|_| ferro_rpc::unix_us(), |seed| seed.parse().unwrap());
-    println!("replay with SEED={seed}");
+    let seed = std::env::var("FERRO_SEED")
+        .map_or_else(|_| ferro_rpc::unix_us(), |seed| seed.parse().unwrap());
+    println!("replay with FERRO_SEED={seed}");
     let network = Network::solo();
     let (server, models) = (Server::start(&network[0], ""), vec![Model::read(&network[0])]);
     let (wallet, rng) = (server.connect(), SmallRng::seed_from_u64(seed));
