@@ -1,10 +1,10 @@
 //! An unmodified `ldk-node` is cheated in a block of 180,000 transactions, and collects the whole channel.
 //!
-//! It knows the chain only through `ferro electrum`, in front of a relay. Alice funds the channel and gives most
+//! It knows the chain only through `ferro electrum`, in front of a relay or a group. Alice funds the channel and gives most
 //! of it to Mallory, who copies her files, pays it back, and then closes the channel from the copy.
 
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::sync::LazyLock;
 
 use ferro_chain::Script;
@@ -42,7 +42,7 @@ static OTHERS: LazyLock<Vec<String>> = LazyLock::new(|| {
 
 #[test]
 fn a_cheat_is_punished_with_no_prompting() {
-    let stage = Stage::new("");
+    let stage = Stage::new("--nodes 2");
     let cheat = stage.cheat(false);
     assert_eq!(cheat.len(), 2);
     // Left alone, it looks every 30 s.
@@ -54,7 +54,7 @@ fn a_cheat_is_punished_with_no_prompting() {
 
 #[test]
 fn a_cheat_with_a_pending_htlc_loses_that_too() {
-    let stage = Stage::new("");
+    let stage = Stage::new("--nodes 4 --group 3");
     let cheat = stage.cheat(true);
     assert_eq!(cheat.len(), 3);
     stage.until_alice("the justice", || {
@@ -65,7 +65,7 @@ fn a_cheat_with_a_pending_htlc_loses_that_too() {
 
 #[test]
 fn the_justice_gets_through_full_pools() {
-    let stage = Stage::new("--pool-vbytes 1000000 --builder-pool-vbytes 1000000");
+    let stage = Stage::new("--nodes 2 --pool-vbytes 1000000 --builder-pool-vbytes 1000000");
     let cheat = stage.cheat_after(false, || {
         fill_pools(&stage.nodes);
         let price =
@@ -84,7 +84,7 @@ fn the_justice_gets_through_full_pools() {
 
 #[test]
 fn a_justice_that_a_reorganization_undoes_confirms_again() {
-    let stage = Stage::new("");
+    let stage = Stage::new("--nodes 2");
     let (cheat, builder) = (stage.cheat(false), &stage.nodes[0]);
     stage.until_alice("the justice", || stage.spender(&cheat[1]).is_string());
     stage.mine(1);
@@ -99,34 +99,25 @@ fn a_justice_that_a_reorganization_undoes_confirms_again() {
     stage.collect(&cheat);
 }
 
-/// A builder, a relay with a server in front, and Alice.
+/// A builder, a relay or a group with a server in front, and Alice.
 struct Stage {
     alice: Lightning,
     server: String,
     nodes: Vec<Ferro>,
-    _processes: [Running; 2],
+    _launcher: Running,
     dir: TempDir,
 }
 
 impl Stage {
     fn new(flags: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let (launcher, nodes) =
-            launch(&dir.path().join("net"), &format!("--nodes 2 --builders 1 {flags}"));
-        let (Ferro { port, user, password }, address) = (&nodes[1], free_address());
-        let mut command = ferro();
-        command.args(
-            format!(
-                "electrum --url 127.0.0.1:{port} --auth {user}:{password} --listen {address} --dir"
-            )
-            .split(' '),
-        );
-        let electrum =
-            Running(command.arg(dir.path().join("index")).stderr(Stdio::null()).spawn().unwrap());
-        until("the server", || std::net::TcpStream::connect(address).is_ok());
-        let server = format!("tcp://{address}");
+        let (_launcher, nodes) =
+            launch(&dir.path().join("net"), &format!("--builders 1 --electrum {flags}"));
+        let listing = std::fs::read(dir.path().join("net/electrum.json")).unwrap();
+        let listing: Value = serde_json::from_slice(&listing).unwrap();
+        let server = format!("tcp://{}", listing["address"].as_str().unwrap());
         let alice = lightning(dir.path().join("alice"), &server);
-        Self { alice, server, nodes, _processes: [electrum, launcher], dir }
+        Self { alice, server, nodes, _launcher, dir }
     }
 
     /// Waits for something that Alice does once she has looked at the chain.

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Stops a process when the test ends.
-pub struct Running(pub Child);
+pub struct Running(Child);
 
 impl Drop for Running {
     fn drop(&mut self) {
@@ -67,7 +67,7 @@ impl Ferro {
         Self { port: port.parse().unwrap(), user: user.into(), password: password.into() }
     }
 
-    pub fn try_call(&self, method: &str, params: Value) -> Result<Value, jsonrpc::Error> {
+    fn try_call(&self, method: &str, params: Value) -> Result<Value, jsonrpc::Error> {
         let url = format!("http://127.0.0.1:{}", self.port);
         let transport = SimpleHttpTransport::builder().url(&url).unwrap().timeout(PATIENCE);
         let transport = transport.auth(&self.user, Some(&self.password)).build();
@@ -83,7 +83,7 @@ impl Ferro {
     }
 }
 
-pub fn free_address() -> SocketAddr {
+fn free_address() -> SocketAddr {
     TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap()
 }
 

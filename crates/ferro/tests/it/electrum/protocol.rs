@@ -57,7 +57,7 @@ fn bad_lines_get_errors_and_the_connection_goes_on() {
     let mut wallet = server.connect();
     for (line, code) in [
         ("{".to_owned(), -32700),
-        ("[]".to_owned(), -32600),
+        ("1".to_owned(), -32600),
         (request(1, "stop", json!([])).to_string(), -32601),
         (request(1, HISTORY, json!(["abc"])).to_string(), -32602),
         (request(1, BROADCAST, json!(["zz"])).to_string(), -22),
@@ -72,14 +72,14 @@ fn bad_lines_get_errors_and_the_connection_goes_on() {
     ]));
     let replies = wallet.read().unwrap();
     assert_eq!((&replies[0]["id"], &replies[1]["result"]), (&json!(1), &json!(0.00001)));
-    wallet.send("x".repeat(1 << 20));
+    wallet.stream.get_mut().write_all(&vec![b'x'; 20 << 20]).unwrap();
     assert!(wallet.read().unwrap()["error"]["message"].as_str().unwrap().contains("1048576"));
     assert_eq!(wallet.read(), None);
 }
 
 #[test]
 fn a_parent_and_its_child_sent_singly_through_a_gateway_are_one_rescue() {
-    let network = Network::start("--nodes 3 --builders 1");
+    let network = Network::start("--nodes 4 --builders 1 --group 3");
     let gateway = network.gateway(1.., 2);
     let server = Server::start(&gateway, "");
     let mut wallet = server.connect();
@@ -111,6 +111,26 @@ fn a_parent_and_its_child_sent_singly_through_a_gateway_are_one_rescue() {
     assert!(
         wallet.call("blockchain.estimatefee", json!([1, "CONSERVATIVE"])).as_f64() >= Some(1e-5)
     );
+}
+
+#[test]
+fn a_broadcast_goes_by_courier_and_ends_no_wallets_ladder() {
+    let network = Network::start("--nodes 5 --builders 1 --group 3");
+    let gateway = network.gateway(2.., 2);
+    for (node, funding) in [(&network[1], 0), (&gateway, 10)] {
+        // The server has the operator's password.
+        let server = Server::start(node, "");
+        let (mut stranger, lone) = (server.connect(), payment(funding + 2, 1_000));
+        stranger.call(BROADCAST, json!([hex(&lone)]));
+        until("the receipt", || node.status(&lone)["builders"]["holding"] == 1);
+
+        let parent = commitment(funding);
+        let rungs = [2_000, 30_000].map(|fee_sat| bump(&parent, funding + 1, fee_sat).build());
+        node.call("submitladder", json!([[hex(&parent)], hexes(&rungs), 50]));
+        // From the wallet itself, this would replace the ladder.
+        stranger.call(BROADCAST, json!([hex(&payment(funding, 5_000))]));
+        until("the ladder to outbid it", || network[0].holds([&rungs[1]]));
+    }
 }
 
 #[test]
