@@ -1,5 +1,6 @@
 //! What a client can ask about its saved packages.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ferro_chain::{ChainView, Tx, Txid};
@@ -10,13 +11,16 @@ use ferro_wire::NodeId;
 use ferro_wire::courier::ParcelId;
 
 use super::catalog::{Entry, State, Told};
-use super::context::Context;
+use super::context::{ClientPackage, Context};
 use super::fate::RungOutlook;
 use super::order::Stamp;
 use super::reconciler::{Judged, Reconciler};
 use super::record::RecordKind;
 use super::work_queue::Urgency;
 use crate::StorageError;
+
+/// Each may take a read of the disk. The oldest comes first, since that brought the parent.
+const MAX_PAYING_PACKAGES: usize = 4;
 
 /// Where a saved package stands, at one moment of the pool and the chain.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -133,8 +137,10 @@ pub(super) fn status(
         let txs = &rungs[reconciler.ladders.shown(slot)];
         state =
             if dormancy.is_none() && cx.is_pooled(txs) { State::Pooled } else { State::Waiting };
-        refusal = dormancy
-            .or_else(|| (state == State::Waiting).then(|| why_out(txs, record.is_verified, cx))?);
+        refusal = match dormancy {
+            None if state == State::Waiting => why_out(txs, record.is_verified, reconciler, cx)?,
+            dormancy => dormancy,
+        };
         own_refusal = refusal.clone().or_else(|| Some(heavier_twin(txs, cx.pool)?.1));
         // A block may overtake the record's turn, so listeners hear now what this client is shown.
         match (missing, &refusal) {
@@ -181,8 +187,8 @@ pub(super) fn latest(
     }
 }
 
-/// A saved transaction that only the floor or the cap keeps out of the pool, followed by its
-/// unconfirmed ancestors. Empty if there is none with this txid.
+/// A saved transaction that only the floor or the cap keeps out of the pool, followed by its unconfirmed
+/// ancestors and by the [siblings](paying_siblings) that pay for those. Empty if there is none with this txid.
 pub(super) fn kept_out(
     reconciler: &Reconciler,
     txid: Txid,
@@ -190,30 +196,75 @@ pub(super) fn kept_out(
     chain: &dyn ChainView,
 ) -> Result<Vec<Tx>, StorageError> {
     for (slot, entry) in reconciler.records.catalog.find(Subject::Tx(txid)) {
-        // One that has yet to have its look may be such a one too.
-        let may_be = entry.is_under_floor || entry.state == State::Unjudged;
-        if entry.is_open() && may_be && !pool.contains(&txid) {
-            let record = reconciler.records.get(slot)?;
-            let mut shown = record.txids(reconciler.ladders.shown(slot));
-            let is_shown =
-                shown.any(|it| it == txid) || record.ancestors.iter().any(|it| it.txid() == txid);
-            let outlook = RungOutlook::of([txid], &record, pool, chain);
-            if is_shown && outlook.is_open() && outlook.withheld.is_empty() {
-                return Ok(outlook.unconfirmed);
+        if !entry.is_open() || entry.state == State::Pooled || pool.contains(&txid) {
+            continue;
+        }
+        let record = reconciler.records.get(slot)?;
+        let mut shown = record.txids(reconciler.ladders.shown(slot));
+        let is_shown =
+            shown.any(|it| it == txid) || record.ancestors.iter().any(|it| it.txid() == txid);
+        let outlook = RungOutlook::of([txid], &record, pool, chain);
+        if is_shown && outlook.is_open() {
+            let siblings = paying_siblings(reconciler, &outlook.unconfirmed, pool, chain)?;
+            // Without its siblings, it may not even pay the minimum.
+            if may_be_kept_out(entry) || !siblings.is_empty() && outlook.dormancy().is_none() {
+                return Ok([outlook.unconfirmed, siblings].concat());
             }
         }
     }
     Ok(Vec::new())
 }
 
-/// What beats the going price needs no more fee, whatever this pool would ask.
-fn why_out(txs: &[Tx], is_verified: bool, cx: &mut Context<'_>) -> Option<Refusal> {
-    let mut kept_out = None;
-    for part in connected_parts(txs) {
-        match cx.dry_run(&part, is_verified, cx.saving_price, true) {
-            Ok(verdict) => kept_out = kept_out.or(verdict.kept_out),
-            Err(refusal) => return Some(refusal),
+/// One that has yet to have its look may be such a one too.
+fn may_be_kept_out(entry: &Entry) -> bool {
+    entry.is_open() && (entry.is_under_floor || entry.state == State::Unjudged)
+}
+
+/// The rest of the kept-out packages that hold any of `family`. Several children may share the cost of one
+/// parent, and the builders have them all.
+fn paying_siblings(
+    reconciler: &Reconciler,
+    family: &[Tx],
+    pool: &Pool,
+    chain: &dyn ChainView,
+) -> Result<Vec<Tx>, StorageError> {
+    let holders =
+        family.iter().flat_map(|tx| reconciler.records.catalog.find(Subject::Tx(tx.txid())));
+    let packages =
+        holders.filter(|(_, entry)| entry.kind == RecordKind::Package && may_be_kept_out(entry));
+    let packages = BTreeSet::from_iter(packages.map(|(slot, entry)| (entry.serial, slot)));
+    let (mut known, mut siblings) = (BTreeSet::from_iter(family.iter().map(Tx::txid)), Vec::new());
+    for (_, slot) in packages.into_iter().take(MAX_PAYING_PACKAGES) {
+        let record = reconciler.records.get(slot)?;
+        let outlook = RungOutlook::of(record.txids(0), &record, pool, chain);
+        if outlook.is_open() && outlook.dormancy().is_none() {
+            siblings.extend(outlook.unconfirmed.into_iter().filter(|tx| known.insert(tx.txid())));
         }
     }
-    kept_out.map(|refusal| Refusal { shortfall_sat: None, ..refusal })
+    Ok(siblings)
+}
+
+/// What beats the going price needs no more fee, whatever this pool would ask.
+fn why_out(
+    txs: &[Tx],
+    is_verified: bool,
+    reconciler: &Reconciler,
+    cx: &mut Context<'_>,
+) -> Result<Option<Refusal>, StorageError> {
+    let mut kept_out = None;
+    for part in connected_parts(txs) {
+        let mut verdict = cx.dry_run(&part, is_verified, cx.saving_price, true);
+        if verdict.as_ref().is_err_and(|refusal| refusal.reason.is_fee()) {
+            let siblings = paying_siblings(reconciler, &part, cx.pool, cx.chain)?;
+            if !siblings.is_empty() {
+                let package = ClientPackage::new(part.to_vec(), siblings, None);
+                verdict = cx.test_package(&ClientPackage { is_verified: true, ..package });
+            }
+        }
+        match verdict {
+            Ok(verdict) => kept_out = kept_out.or(verdict.kept_out),
+            Err(refusal) => return Ok(Some(refusal)),
+        }
+    }
+    Ok(kept_out.map(|refusal| Refusal { shortfall_sat: None, ..refusal }))
 }

@@ -4,8 +4,9 @@
 //! pool's floor or cap keeps out is judged again, against the builders' going price instead.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
-use ferro_chain::{ChainView, Tx};
+use ferro_chain::{ChainView, Tx, Txid};
 use ferro_linearize::{FeeRate, TxSet};
 
 use super::inputs::Newcomer;
@@ -19,7 +20,8 @@ use crate::{Pool, Reason, Refusal};
 pub struct Bid<'a> {
     /// Its transactions, in any order.
     pub txs: &'a [Tx],
-    /// Ancestors of them that the pool may lack. They enter with the package or not at all.
+    /// Ancestors of them that the pool may lack. They enter with the package or not at all. Any others here are
+    /// siblings that pay for those, and count only if the package lacks fee without them.
     pub ancestors: &'a [Tx],
     /// The least feerate that the builders take. `None` on a builder, whose own price is what gets into
     /// this very pool, so that there is no second way.
@@ -95,6 +97,25 @@ impl Pool {
         options: Options,
         own_way: impl Fn(&mut Self, &[Tx], &dyn ChainView, Options) -> Result<Accepted, Refusal>,
     ) -> Result<BidAccepted, Refusal> {
+        let options = Options { own_txs: Some(bid.txs.len()), ..options };
+        let ancestors = bid.true_ancestors();
+        // A cheap sibling must not hold back a child that pays for its ancestors by itself.
+        match self.judge_both_ways(Bid { ancestors: &ancestors, ..bid }, chain, options, &own_way) {
+            Err(refusal) if refusal.reason.is_fee() && ancestors.len() < bid.ancestors.len() => {
+                self.judge_both_ways(bid, chain, options, &own_way)
+                    .map_err(|other| nearer_miss(refusal, other))
+            }
+            verdict => verdict,
+        }
+    }
+
+    fn judge_both_ways(
+        &mut self,
+        bid: Bid<'_>,
+        chain: &dyn ChainView,
+        options: Options,
+        own_way: impl Fn(&mut Self, &[Tx], &dyn ChainView, Options) -> Result<Accepted, Refusal>,
+    ) -> Result<BidAccepted, Refusal> {
         let txs = self.with_ancestors(bid, chain)?;
         let refusal = match own_way(self, &txs, chain, options) {
             Ok(accepted) => return Ok(BidAccepted::new(accepted, bid, None)),
@@ -149,6 +170,19 @@ impl Pool {
     }
 }
 
+impl Bid<'_> {
+    /// Those of `ancestors` that are no siblings, in their order.
+    fn true_ancestors(&self) -> Vec<Tx> {
+        let mut others: BTreeMap<Txid, &Tx> =
+            self.ancestors.iter().map(|tx| (tx.txid(), tx)).collect();
+        let mut unvisited = Vec::from_iter(self.txs.iter().filter(|_| !others.is_empty()));
+        while let Some(tx) = unvisited.pop() {
+            unvisited.extend(tx.outpoints().filter_map(|coin| others.remove(&coin.txid)));
+        }
+        self.ancestors.iter().filter(|tx| !others.contains_key(&tx.txid())).cloned().collect()
+    }
+}
+
 impl BidAccepted {
     fn new(mut accepted: Accepted, bid: Bid<'_>, kept_out: Option<Refusal>) -> Self {
         accepted.members.truncate(bid.txs.len());
@@ -158,7 +192,7 @@ impl BidAccepted {
     }
 }
 
-/// Combines the refusals by this pool and by the going price: the reason that got further through
+/// Combines two refusals of one package, as by this pool and by the going price: the reason that got further through
 /// the fee rules, and the lower quote.
 fn nearer_miss(own: Refusal, other: Refusal) -> Refusal {
     let shortfall_sat = own.shortfall_sat.into_iter().chain(other.shortfall_sat).min();

@@ -52,6 +52,8 @@ pub struct Options {
     /// If no member is new, its lighter witnesses take their twins' places all the same. Nothing pays
     /// for that, so it is no replacement, and must not be relayed.
     pub swaps_unpaid: bool,
+    /// Only so many of the first transactions are the sender's, and a quote is for one of those. By default, all.
+    pub own_txs: Option<usize>,
     /// Who wants the verdict, which decides how much work it may take.
     pub sender: Sender,
 }
@@ -204,7 +206,7 @@ impl Pool {
             Sender::Local => 0,
             Sender::Peer { quote_ops } => quote_ops,
         };
-        let payer = package.only_childless().filter(|_| quote_ops > 0);
+        let payer = package.only_childless(options.own_txs).filter(|_| quote_ops > 0);
         let payer = resolved.newcomers.iter().position(|new| Some(new.position) == payer);
         let chosen = self.choose(&mut proposals, outlook, payer.zip(Some(quote_ops)))?;
         if !are_signatures_first && !options.skip_signatures {

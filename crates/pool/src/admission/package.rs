@@ -42,9 +42,9 @@ impl<'a> Package<'a> {
         self.txs.iter().position(|tx| tx.txid() == *txid)
     }
 
-    /// The member that no other spends, if there is just one.
-    pub fn only_childless(&self) -> Option<usize> {
-        let childless = TxSet::below(self.txs.len()) - self.with_children;
+    /// The member that no other spends, if there is just one among the first `count`.
+    pub fn only_childless(&self, count: Option<usize>) -> Option<usize> {
+        let childless = TxSet::below(count.unwrap_or(self.txs.len())) - self.with_children;
         childless.first().filter(|_| childless.len() == 1)
     }
 

@@ -449,6 +449,57 @@ fn what_beats_the_going_price_is_saved_and_can_be_spent_although_the_pool_is_ful
     assert!(rig.pool.contains(&child.txid()));
 }
 
+/// Saves a parent that pays nothing, and twenty children that each pay for a twentieth of it. Junk keeps
+/// them out of the pool. Returns the last child.
+fn keep_out_a_fan(rig: &mut Rig) -> Tx {
+    assert!(rig.relay(&[&spend(&[coin(9)], 9_000_000).pad(9_800).build()]));
+    rig.going_price = Some(FeeRate::new(2, 1));
+    let parent = spend(&[coin(0)], 0).outputs(20).build();
+    let children =
+        Vec::from_iter((0..20).map(|vout| spend(&[Utxo::of(&parent, vout)], 330).build()));
+    let txs = [vec![parent.clone()], children.clone()].concat();
+    rig.answer(Request::Submit(Submission { txs, max_feerate: None, by_courier: true }), None);
+    assert_eq!(rig.state(&parent), Some(PackageState::Waiting));
+    assert!(!rig.pool.contains(&parent.txid()));
+    children[19].clone()
+}
+
+#[test]
+fn the_siblings_that_pay_for_a_kept_out_parent_count_when_one_of_them_is_spent() {
+    let mut rig = Rig::new(Limits { max_vbytes: 10_000, ..Limits::default() });
+    let child = keep_out_a_fan(&mut rig);
+    let paying = |fee_sat| spend(&[Utxo::of(&child, 0)], fee_sat).build();
+    let due_sat = 2 * u64::from(paying(0).vsize());
+    let refusal = rig.submit(&[&paying(due_sat - 1)]).unwrap_err();
+    assert_eq!((refusal.reason, refusal.shortfall_sat), (Reason::MempoolMinFee, Some(1)));
+    rig.submit(&[&paying(due_sat)]).unwrap();
+    rig.mine(&[&spend(&[coin(9)], 500).build()]);
+    assert!(rig.pool.contains(&paying(due_sat).txid()));
+}
+
+#[test]
+fn siblings_under_the_going_price_do_not_hold_back_a_child_that_pays_for_its_ancestors() {
+    let mut rig = Rig::new(Limits { max_vbytes: 10_000, ..Limits::default() });
+    let child = keep_out_a_fan(&mut rig);
+    rig.going_price = Some(FeeRate::new(10, 1));
+    let paying = |fee_sat| spend(&[Utxo::of(&child, 0)], fee_sat).build();
+    let shortfall_sat = rig.submit(&[&paying(500)]).unwrap_err().shortfall_sat.unwrap();
+    rig.submit(&[&paying(499 + shortfall_sat)]).unwrap_err();
+    rig.submit(&[&paying(500 + shortfall_sat)]).unwrap();
+}
+
+#[test]
+fn a_line_of_change_can_go_on_from_a_kept_out_fan() {
+    let mut rig = Rig::new(Limits { max_vbytes: 10_000, ..Limits::default() });
+    let mut last = keep_out_a_fan(&mut rig);
+    for _ in 0..4 {
+        last = spend(&[Utxo::of(&last, 0)], 230).build();
+        rig.submit(&[&last]).unwrap();
+        let refusal = rig.status(last.txid()).unwrap().refusal.unwrap();
+        assert_eq!((refusal.reason, refusal.shortfall_sat), (Reason::MempoolMinFee, None));
+    }
+}
+
 #[test]
 fn the_background_pass_brings_back_what_nothing_woke() {
     let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
