@@ -32,8 +32,8 @@ pub mod wallet;
 pub use bitcoin::{BlockHash, OutPoint, Txid, Wtxid};
 
 pub use block::{
-    BITS, Block, BlockError, BlockPrices, BuilderKey, ChainParams, Date, Draft, FeeTally,
-    MAX_BLOCK_TXS, Outline, PAGE_TXS, Plea, SignedHeader, coinbase_value_sat, subsidy_sat,
+    BITS, Block, BlockError, BlockPrices, BuilderKey, ChainParams, Draft, FeeTally, MAX_BLOCK_TXS,
+    Outline, PAGE_TXS, Plea, SignedHeader, coinbase_value_sat, subsidy_sat,
     witness_commitment_script,
 };
 pub use coin::{COIN_SAT, Coin, GENESIS_TXID, genesis_outpoint};

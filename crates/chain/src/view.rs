@@ -7,7 +7,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Txid};
 
 use crate::hashing::sha256d;
-use crate::{Coin, Date, GENESIS_TXID, Tx};
+use crate::{Coin, GENESIS_TXID, Tx};
 
 /// The last block of a chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,10 +37,9 @@ pub trait ChainView {
     /// The median time of the block at `height`, which is at most the tip's.
     fn median_time_at(&self, height: u32) -> u32;
 
-    /// Which builder made that block, and when. A view that keeps no headers gives the least timestamp that
-    /// it can have had.
-    fn origin_at(&self, height: u32) -> (u16, Date) {
-        (0, Date::AtMost(self.median_time_at(height.saturating_sub(1)) + 1))
+    /// Which builder made the block at `height`, if there is one. A view that keeps no headers names the first.
+    fn builder_at(&self, height: u32) -> Option<u16> {
+        (height <= self.tip().height).then_some(0)
     }
 
     /// A transaction that is confirmed at `min_height` or above, if its block can be read.

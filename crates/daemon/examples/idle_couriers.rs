@@ -14,6 +14,7 @@ use ferro_relay::Outbox;
 use ferro_relay::peers::{Membership, Peers, Settings};
 use ferro_transport::{Config, Event, Identity, Transport};
 use ferro_wire::courier::{CourierMessage, ParcelId, Priority, Question};
+use ferro_wire::heartbeat::{HeartbeatMessage, Nonce};
 use ferro_wire::peers::PeerMessage;
 use ferro_wire::{LinkId, Message, Moment};
 use tokio::time::timeout_at;
@@ -84,7 +85,7 @@ fn handle(event: Event, relays: &mut [Peers], outbox: &mut Outbox, now: Moment) 
     match event {
         Event::Up { link, remote, .. } => {
             relays[link.0 as usize].handle_link_up(outbox, now, link, remote);
-            outbox.send(link, CourierMessage::WantPrices);
+            outbox.send(link, HeartbeatMessage::Ask(Nonce::default(), !0));
             let insist = CourierMessage::WantArrivals(true);
             outbox.send(link, if link.0 % 40 < 3 { insist } else { CourierMessage::Listen });
             "opened"
@@ -97,7 +98,7 @@ fn handle(event: Event, relays: &mut [Peers], outbox: &mut Outbox, now: Moment) 
         Event::Message { link, message } => {
             relays[link.0 as usize].handle_traffic(link);
             match message {
-                Message::Courier(CourierMessage::Prices(_)) => "reports",
+                Message::Heartbeat(_) => "heartbeats",
                 Message::Courier(CourierMessage::Summary(_)) => "summaries",
                 Message::Courier(CourierMessage::Checked(_)) => "checks",
                 _ => "others",

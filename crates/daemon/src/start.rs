@@ -65,6 +65,7 @@ async fn serve(
         config.node.chain.keep_blocks.is_some() || config.node.chain.keep_bytes.is_some();
     let (storage, mut disk) =
         Storage::open(&config.node.datadir, has_limit && !config.is_builder())?;
+    disk.is_new_network |= config.is_new_network;
     let mut group_log = None;
     if !config.node.group.members.is_empty() {
         let (store, log) = GroupLog::open(&config.node.datadir)?;
@@ -86,6 +87,9 @@ async fn serve(
     getrandom::fill(&mut seed).map_err(|error| io::Error::other(error.to_string()))?;
     let mut node = Node::new(settings, disk, seed, read_clock(&transport))?;
     storage.bind_to(config.network.network().id, &node)?;
+    if config.is_new_network && config.is_builder() {
+        storage.note_new_network(&node);
+    }
 
     let (network, key) = (config.network.network().id, identity.id().0);
     let run = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;

@@ -24,6 +24,8 @@ const SAVED_DIR: &str = "saved";
 const CHAIN_DIR: &str = "chain";
 const CONTACTS_FILE: &str = "contacts";
 const NETWORK_FILE: &str = "network";
+/// It is kept with the chain, so that it is lost whenever that is.
+const NEW_NETWORK_FILE: &str = "chain/new-network";
 
 pub(crate) struct Storage {
     saved: SavedStore,
@@ -76,9 +78,10 @@ impl Storage {
         let contacts = dir.recall(CONTACTS_FILE).unwrap_or_default();
         let contacts = String::from_utf8_lossy(&contacts);
         let contacts = contacts.lines().filter_map(|line| line.parse().ok()).collect();
+        let is_new_network = dir.recall(NEW_NETWORK_FILE).is_some();
         Ok((
             Self { saved, identity, dir },
-            Disk { chain, saved: records, log: Default::default(), contacts },
+            Disk { chain, saved: records, log: Default::default(), contacts, is_new_network },
         ))
     }
 
@@ -95,6 +98,17 @@ impl Storage {
             }),
         }
         Ok(())
+    }
+
+    /// Keeps the operator's word that the network is new, so that a restart before the first block needs none.
+    pub(crate) fn note_new_network(&self, node: &Node) {
+        if node.chain().best_header() != HeaderId::GENESIS {
+            tracing::warn!(
+                "the chain has begun: remove --new-network, or an emptied disk would begin another"
+            );
+        } else if let Err(error) = self.dir.remember(NEW_NETWORK_FILE, &[]) {
+            tracing::warn!(%error, "cannot note that the network is new");
+        }
     }
 
     pub(crate) fn dir(&self) -> Arc<DataDir> {

@@ -28,6 +28,11 @@ pub struct Args {
     /// Any other setting, such as `peers.outbound=12`; may be repeated
     #[arg(long = "set", value_name = "NAME=VALUE")]
     overrides: Vec<Override>,
+    /// Let a builder with no block begin the chain. Give it at the first start of a new network, and never again
+    // It is off because a builder that has lost its disk has the same files as one of a new network, and would
+    // begin a second chain. See `journal/heartbeats.md`.
+    #[arg(long, env = "FERRO_NEW_NETWORK")]
+    new_network: bool,
     /// Check the settings, print the node's id, and exit
     #[arg(long)]
     check: bool,
@@ -55,6 +60,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     ];
     let flags = flags.into_iter().filter_map(|(key, value)| Some(Override::new(key, value?)));
     let config = Config::load(&args.config, &flags.chain(args.overrides).collect::<Vec<_>>())?;
+    let config = Config { is_new_network: args.new_network, ..config };
     if args.check {
         println!("{}", config.id());
     } else if args.salvage {

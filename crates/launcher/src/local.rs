@@ -200,6 +200,8 @@ impl LocalNetwork {
             let log = File::options().create(true).append(true).open(&path).map_err(at(&path))?;
             let mut command = Command::new(&node.command[0]);
             command.args(&node.command[1..]).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
+            // Only at its first start, and not in `command`: a builder that comes back emptied must wait for the chain.
+            command.envs((node.pid == 0).then_some(("FERRO_NEW_NETWORK", "true")));
             node.pid = self.keeper.spawn(command).map_err(at(Path::new(&node.command[0])))?;
         }
         Ok(())

@@ -1,7 +1,5 @@
 //! Both ends of the courier: this node's packages going out, and a builder's endpoint.
 
-use ferro_chain::ChainView;
-use ferro_relay::blocks::Blocks;
 use ferro_relay::courier::{ArrivalFeed, Courier, Endpoint, EndpointContext};
 use ferro_relay::intake::Origin;
 use ferro_relay::{Direction, Peer};
@@ -30,21 +28,12 @@ impl Node {
         self.courier.handle_peer_up(peer.link, &mut self.outbox, self.clock.now);
         if peer.direction == Direction::Inbound {
             self.endpoint.handle_peer_up(peer.link, &mut self.outbox);
-        } else {
-            self.outbox.send(peer.link, CourierMessage::WantPrices);
-            if !self.is_builder() {
-                self.readiness.builders_tips.insert(peer.link, None);
-            }
         }
     }
 
     pub(crate) fn handle_courier_message(&mut self, peer: &Peer, message: CourierMessage) {
         let link = peer.link;
         match (peer.direction, &message) {
-            (Direction::Inbound, CourierMessage::WantPrices) => {
-                let state = self.is_ready().then(|| (&self.pool, self.chain.tip().into()));
-                return self.reporter.subscribe(link, state, &mut self.outbox);
-            }
             (Direction::Inbound, CourierMessage::WantArrivals(_) | CourierMessage::Listen) => {
                 let Some(arrival_feed) = &mut self.arrival_feed else { return };
                 // Sending a byte takes about as long as one of the intake's operations.
@@ -65,13 +54,6 @@ impl Node {
             (Direction::Inbound, _) => {
                 return self
                     .drive_endpoint(|endpoint, cx| endpoint.handle_message(link, message, cx));
-            }
-            (Direction::Outbound, CourierMessage::Prices(report)) if !self.is_builder() => {
-                self.going.handle_report(peer.id, link, *report);
-            }
-            (Direction::Outbound, CourierMessage::Tip(tip)) => {
-                self.readiness.builders_tips.entry(link).and_modify(|it| *it = Some(*tip));
-                self.drive_blocks(Blocks::advance);
             }
             (Direction::Outbound, CourierMessage::Summary(summary)) => {
                 let (outbox, now) = (&mut self.outbox, self.clock.now);
@@ -102,13 +84,11 @@ impl Node {
     }
 
     pub(crate) fn poll_courier_timeout(&self) -> Moment {
-        let reports_at =
-            if self.is_ready() { self.reporter.poll_timeout(&self.pool) } else { Moment::NEVER };
         let arrivals_at =
             self.arrival_feed.as_ref().map_or(Moment::NEVER, ArrivalFeed::poll_timeout);
         let sending_at = self.courier.poll_timeout().min(self.monitor.poll_timeout());
         let sending_at = sending_at.min(self.saved.poll_ending_timeout());
-        sending_at.min(self.endpoint.poll_timeout()).min(reports_at).min(arrivals_at)
+        sending_at.min(self.endpoint.poll_timeout()).min(arrivals_at)
     }
 
     pub(crate) fn handle_courier_timeout(&mut self) {
@@ -118,10 +98,6 @@ impl Node {
             arrival_feed.handle_timeout(&mut self.outbox, self.clock.now);
         }
         self.endpoint.handle_timeout(&mut self.outbox);
-        if self.is_ready() {
-            let tip = self.chain.tip().into();
-            self.reporter.handle_timeout(&self.pool, tip, &mut self.outbox, self.clock.now);
-        }
     }
 
     pub(crate) fn drive_endpoint(

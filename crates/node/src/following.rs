@@ -135,6 +135,7 @@ impl Node {
             look_at.min(self.review_marooning()).min(self.review_lagging_builders());
         self.review_rival_builders();
         self.plead();
+        self.update_beacon();
 
         // Peers hear of a block before it is validated, unless a local client chose its contents.
         let is_in_doubt = self.orders.has_untrusted_block();

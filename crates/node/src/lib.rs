@@ -12,13 +12,13 @@
 
 mod api;
 mod building;
-mod clocks;
 mod completeness;
 mod couriers;
 mod fallback;
 mod following;
 mod fronting;
 mod group;
+mod heartbeats;
 mod links;
 mod moving;
 mod node;
@@ -43,7 +43,7 @@ pub use group::GroupSettings;
 pub use node::{Disk, DiskError, Node};
 pub use pool_log::{PoolChange, PoolLog};
 pub use prices::{Confidence, estimate_feerate};
-pub use readiness::{HOLD, Unready};
+pub use readiness::{Freshness, HOLD, Unready};
 pub use return_job::ReturnJob;
 pub use saved::{
     AbandonError, Ancestor, BadLadder, BatchId, Builders, Digests, Ending, Event, EventKind,

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 
 use ferro_relay::peers::Peers;
 use ferro_relay::{CloseReason, LinkAction, Peer};
-use ferro_wire::courier::builder_bit;
 use ferro_wire::peers::{GoodbyeReason, PeerMessage};
 use ferro_wire::{Contact, LinkId, Message, NodeId, Purpose};
 
@@ -45,7 +44,6 @@ impl Node {
             if matches!(message, PeerMessage::Goodbye(GoodbyeReason::Busy)) {
                 self.courier.handle_dismissal(link);
             }
-            self.compare_clocks(link, &message);
             if let Some(peer) = self.peers.handle_message(&mut self.outbox, now, link, message) {
                 self.handle_peer_up(&peer);
             }
@@ -67,6 +65,7 @@ impl Node {
             (Message::Gossip(message), Purpose::Gossip) => {
                 self.drive_gossip(|gossip, context| gossip.handle_message(link, message, context));
             }
+            (Message::Heartbeat(message), _) => self.handle_heartbeat_message(&peer, message),
             (Message::Courier(message), Purpose::Courier) => {
                 self.handle_courier_message(&peer, message);
             }
@@ -79,7 +78,6 @@ impl Node {
     pub(crate) fn handle_peers_timeout(&mut self) {
         let usefulness = |link| self.gossip.peer_stats(link).map_or(0, |stats| stats.accepted);
         self.peers.handle_timeout(&mut self.outbox, self.clock.now, usefulness);
-        self.ask_for_times();
         self.outputs.extend(self.peers.poll_contacts(self.clock.now).map(Output::RememberContacts));
     }
 
@@ -100,18 +98,13 @@ impl Node {
 
     /// A link has been greeted, and the parts that serve its purpose may use it.
     fn handle_peer_up(&mut self, peer: &Peer) {
-        self.clocks.handle_peer_up(peer);
-        self.ask_for_time(peer);
+        self.listen_on(peer);
         self.intake.handle_peer_up(peer, self.clock.now);
         if peer.purpose == Purpose::Gossip {
             // Gossip first, or a builder that waits for its peers' pools would not count this one.
             self.drive_gossip(|gossip, context| gossip.handle_peer_up(peer, context));
             self.drive_blocks(|blocks, context| blocks.handle_peer_up(peer, context));
             self.offer_saved_packages(peer.link);
-            if self.is_builder() && peer.is_builder {
-                let bit = builder_bit(&self.peers.membership().network.builders, peer.id);
-                self.reporter.handle_fellow_up(peer.link, bit);
-            }
         } else {
             self.handle_courier_up(peer);
         }
@@ -119,19 +112,16 @@ impl Node {
 
     /// A link that was up is gone, or the courier's dial failed.
     fn handle_peer_down(&mut self, peer: &Peer) {
-        self.clocks.handle_peer_down(peer.link);
         self.intake.handle_peer_down(peer.link);
         self.pass_on_verdicts();
-        self.reporter.handle_peer_down(peer.link);
+        self.stop_listening_on(peer);
         if peer.purpose == Purpose::Gossip {
             self.drive_blocks(|blocks, context| blocks.handle_peer_down(peer.link, context));
             self.drive_gossip(|gossip, context| gossip.handle_peer_down(peer.link, context));
         } else {
             self.courier.handle_peer_down(peer.link, self.clock.now);
-            self.readiness.builders_tips.remove(&peer.link);
             self.monitor.handle_end(peer.link);
             self.endpoint.handle_peer_down(peer.link);
-            self.going.handle_link_down(peer.id, peer.link);
             self.arrival_feed
                 .iter_mut()
                 .for_each(|arrival_feed| arrival_feed.unsubscribe(peer.link));

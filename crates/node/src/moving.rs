@@ -82,6 +82,8 @@ impl Node {
         let usual_price = self.usual_price();
         self.chain.move_tip(next);
         self.tip_moved = self.clock.now;
+        self.agreed_height = self.find_agreed_height();
+        self.review_freshness();
         self.follow_prices(change);
         let vbytes_before = self.pool.totals().vbytes;
         self.pool.commit_tip_change();

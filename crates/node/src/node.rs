@@ -8,9 +8,10 @@ use ferro_chain::{Chain, ChainStore, ChainView, NextTip, Retention, StandInVerif
 use ferro_group::StoredLog;
 use ferro_pool::{Limits, Pool};
 use ferro_relay::blocks::Blocks;
-use ferro_relay::courier::{ArrivalFeed, Courier, DeliveryMonitor, Endpoint, News, Reporter};
+use ferro_relay::courier::{ArrivalFeed, Courier, DeliveryMonitor, Endpoint, News};
 use ferro_relay::forks::Forks;
 use ferro_relay::gossip::Gossip;
+use ferro_relay::heartbeats::{Beacon, Listener};
 use ferro_relay::intake::Intake;
 use ferro_relay::peers::Peers;
 use ferro_relay::{CloseReason, Outbox};
@@ -20,11 +21,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::building::Orders;
-use crate::clocks::Clocks;
 use crate::following::Following;
 use crate::group::Group;
 use crate::pool_log::PoolLog;
-use crate::prices::{GoingPrice, priced_blocks};
+use crate::prices::GoingPrice;
 use crate::readiness::Readiness;
 use crate::saved::{Question, Request, Saved, Sequence, Submitter, Test};
 use crate::{
@@ -35,7 +35,7 @@ use crate::{
 /// One node. See the [crate documentation](crate) for how to drive it.
 pub struct Node {
     pub(crate) clock: Clock,
-    /// After a pause, what peers have shown of the chain is stale until this moment.
+    /// After a pause, the blocks that the node lacks are no news until this moment.
     pub(crate) in_touch_from: Moment,
     pub(crate) outbox: Outbox,
     pub(crate) outputs: VecDeque<Output>,
@@ -46,7 +46,6 @@ pub struct Node {
     pub(crate) next_tip: Option<Arc<NextTip>>,
     /// When the tip last moved, or else when the node started.
     pub(crate) tip_moved: Moment,
-    pub(crate) clocks: Clocks,
     /// Writes and signature checks that ended while the chain was between tips. No new ones start meanwhile.
     postponed: VecDeque<Input>,
     pub(crate) intake: Intake,
@@ -64,7 +63,11 @@ pub struct Node {
     /// The builders' answers, until the node is ready to act on them. There is one for each parcel at most.
     pub(crate) held_news: BTreeMap<ParcelId, News>,
     pub(crate) endpoint: Endpoint,
-    pub(crate) reporter: Reporter,
+    pub(crate) listener: Listener,
+    /// Only a builder has one.
+    pub(crate) beacon: Option<Beacon>,
+    /// See [`find_agreed_height`](Self::find_agreed_height).
+    pub(crate) agreed_height: u32,
     /// Only a builder has one.
     pub(crate) arrival_feed: Option<ArrivalFeed>,
     pub(crate) monitor: DeliveryMonitor,
@@ -93,6 +96,8 @@ pub struct Disk {
     pub log: StoredLog,
     /// The contacts that it last asked to have remembered.
     pub contacts: Vec<Contact>,
+    /// Whether the operator has said that the network is new, so that a builder may make its first block.
+    pub is_new_network: bool,
 }
 
 impl Node {
@@ -127,10 +132,11 @@ impl Node {
         let builders =
             Vec::from_iter(others.map(|it| (*it, builder_bit(&me.network.builders, it.id))));
         let courier = &settings.courier;
-        let reporters =
-            (if courier.enabled { builders.len() } else { 0 }, me.network.builders.len());
-        let going =
-            GoingPrice::new(pool.limits().min_relay_feerate(), reporters, priced_blocks(&chain));
+        let (builder_count, own_position) = (chain.params().builders.len(), orders.builder_index());
+        let minimum = pool.limits().min_relay_feerate();
+        let going = GoingPrice::new(minimum, builder_count, chain.recent_prices());
+        let beacon =
+            orders.key().map(|key| Beacon::new(key.clone(), chain.tip().into(), clock.now));
         let keeps_watch = courier.enabled && courier.when_gossip_fails;
         let monitor = DeliveryMonitor::new(
             if keeps_watch { builders.len() } else { 0 },
@@ -149,7 +155,6 @@ impl Node {
             pool,
             next_tip: None,
             tip_moved: clock.now,
-            clocks: Clocks::new(orders.builder_index()),
             postponed: VecDeque::new(),
             gossip: Gossip::new(settings.gossip, orders.can_sign(), seeds.random(), clock.now),
             blocks: Blocks::new(&chain, seeds.random()),
@@ -162,26 +167,25 @@ impl Node {
             endpoint: Endpoint::new(seeds.random()),
             forks: Forks::default(),
             intake: Intake::new(seeds.random(), clock.now),
-            reporter: Reporter::default(),
+            beacon,
+            agreed_height: 0,
             arrival_feed,
             monitor,
             fallback_payments: 0,
             going,
-            readiness: Readiness::new(seeds.random(), clock.now),
+            readiness: Readiness::new(disk.is_new_network, seeds.random(), clock.now),
             held_news: BTreeMap::new(),
             pool_log: PoolLog::new(seeds.random()),
+            listener: Listener::new(builder_count, own_position, seeds.random(), clock.now),
         };
+        node.agreed_height = node.find_agreed_height();
         node.follow();
         Ok(node)
     }
 
     /// Takes one input.
     pub fn handle(&mut self, clock: Clock, input: Input) {
-        let was_paused = self.was_paused(clock);
-        self.clock = clock;
-        if was_paused {
-            self.handle_pause();
-        }
+        self.advance_clock(clock);
         self.tick_group();
         let needs_chain =
             matches!(input, Input::Written(..) | Input::JobDone(JobOutcome::Verified(_)));
@@ -233,13 +237,17 @@ impl Node {
 
     /// Takes the oldest output.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front().map(|output| self.without_denial(output))
+        let output = self.outputs.pop_front()?;
+        Some(match self.without_denial(output) {
+            Output::Reply(id, reply) => Output::Reply(id, self.unless_stale(reply)),
+            other => other,
+        })
     }
 
     /// When the node next wants an [`Input::Timer`]. A moment that has passed means that it has
     /// work left, and is only giving other inputs a turn.
     pub fn poll_timeout(&self) -> Moment {
-        let saved_at = self.saved.poll_timeout(self.tends_records(), self.chain.tip().height);
+        let saved_at = self.saved.poll_timeout(self.tends_records(), self.agreed_height);
         let judging_at = self.intake.poll_timeout().min(saved_at);
         self.peers
             .poll_timeout()
@@ -249,6 +257,7 @@ impl Node {
             .min(self.poll_pool_timeout())
             .min(self.poll_courier_timeout())
             .min(self.poll_group_timeout())
+            .min(self.poll_heartbeat_timeout())
             .min(self.poll_pulse_timeout())
     }
 
@@ -285,6 +294,7 @@ impl Node {
             self.carry_while_starting();
         }
         self.handle_courier_timeout();
+        self.handle_heartbeat_timeout();
     }
 
     fn handle_call(&mut self, id: CallId, call: Call, sequence: Sequence) {
@@ -370,6 +380,7 @@ impl Node {
         self.pass_on_news();
         self.apply_saved_effects();
         self.drain_group();
+        self.ask_builders();
         while let Some(action) = self.outbox.poll() {
             self.handle_link_action(action);
         }

@@ -1,11 +1,13 @@
 //! What local wallets ask of the node: to judge, save and look after their packages.
 
-use ferro_chain::{ChainView, Tx, Txid};
-use ferro_relay::courier::Receipts;
+use std::time::Duration;
+
+use ferro_chain::{BlockHash, ChainView, Tx, Txid};
+use ferro_relay::courier::BuilderRefusal;
 use ferro_wire::LinkId;
 
 use crate::saved::{
-    Coming, Context, Effect, LocalStatus, Question, Request, Saved, Sequence, Submitter, Test,
+    Context, Effect, HeardHeights, LocalStatus, Question, Request, Saved, Sequence, Submitter, Test,
 };
 use crate::{
     Builders, CallId, Digests, Listing, Node, PackageState, PackageStatus, Reply, SavedStats,
@@ -92,10 +94,9 @@ impl Node {
             is_ready: self.tends_records(),
             held_back_from: self.chain.held_back_from(),
             steps_being_saved: self.chain.steps_being_saved(),
+            agreed_height: self.agreed_height,
             coming: self.coming_block(),
-            is_out_of_touch: !self.is_builder()
-                && (self.clock.now < self.in_touch_from || !self.blocks.knows_a_peers_tip()),
-            clocks: &self.clocks,
+            heights: &HeardHeights { listener: &self.listener, own: self.own_height() },
             is_builder: self.is_builder(),
             going_price: self.ladder_price(),
             saving_price: self.saving_price(),
@@ -230,13 +231,9 @@ impl Node {
         }
     }
 
-    fn coming_block(&self) -> Option<Coming> {
+    fn coming_block(&self) -> Option<BlockHash> {
         let (tree, tip, best) = (self.chain.tree(), self.chain.tip_id(), self.chain.best_header());
-        (tree[best].height() > tree[tip].height()).then(|| Coming {
-            height: tree[best].height(),
-            hash: tree[best].hash(),
-            extends_tip: tree.leads_to(tip, best),
-        })
+        (tree[best].height() > tree[tip].height()).then(|| tree[best].hash())
     }
 
     /// The courier is off or cold, or the builders cannot be dialled.
@@ -252,22 +249,25 @@ impl Node {
         let total = me.network.builders.len();
         let can_ask = self.courier.builder_count() > 0 || total == usize::from(self.is_builder());
         let asked = status.builders.asked && can_ask;
-        let Receipts { mut holding, refusing } =
-            parcel.map(|id| self.courier.receipts(id, self.clock.now)).unwrap_or_default();
+        let mut holding = parcel.map_or(0, |id| self.courier.receipts(id, self.clock.now).holding);
+        let refusing =
+            parcel.map(|id| self.courier.refusals(id, self.clock.now)).unwrap_or_default();
         // A confirmed package is not asked after. Whoever's tip leads back to its block has it.
         if asked && status.state == PackageState::Confirmed {
             let (tree, height) =
                 (self.chain.tree(), self.chain.tip().height + 1 - status.confirmations);
             let block = self.chain.hash_at(height).and_then(|hash| tree.find(&hash));
-            let tips = self.courier.tips().filter_map(|tip| tree.find(&tip.hash));
+            let tips = self.fresh_words().filter_map(|word| tree.find(&word.status.tip.hash));
             holding =
                 tips.filter(|tip| block.is_some_and(|block| tree.leads_to(block, *tip))).count();
         }
-        let mut builders = Builders { asked, total, holding, refusing };
+        let mut builders =
+            Builders { asked, total, holding, refusing, freshness: self.freshness() };
         if me.network.is_builder(me.id) {
             let is_held = matches!(status.state, PackageState::Pooled | PackageState::Confirmed);
             builders.holding += usize::from(is_held && own_refusal.is_none());
-            builders.refusing.extend(own_refusal.clone().map(|refusal| (me.id, refusal)));
+            let own = |refusal| BuilderRefusal { builder: me.id, refusal, age: Duration::ZERO };
+            builders.refusing.extend(own_refusal.clone().map(own));
         }
         builders
     }

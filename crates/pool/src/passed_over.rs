@@ -33,7 +33,7 @@ pub struct BlockEvidence {
     pub builder: u16,
     /// Its height.
     pub height: u32,
-    /// When it was made by this node's clock, or when it arrived if that is earlier.
+    /// A time, by this node's clock, at which it had yet to be made.
     pub unix_s: u64,
     /// What space in it cost.
     pub prices: BlockPrices,

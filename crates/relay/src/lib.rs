@@ -1,11 +1,12 @@
 //! The peer protocol, without sockets: links, gossip, blocks and the courier.
 //!
-//! The protocol has four parts. Each is a state machine with a family of messages of its own:
+//! The protocol has five parts. Each is a state machine with a family of messages of its own:
 //!
 //! - [`peers`] finds other nodes, and opens, greets and closes links.
 //! - [`gossip`] spreads packages from pool to pool.
 //! - [`blocks`] spreads blocks and catches up with the chain.
 //! - [`courier`] takes a node's own packages straight to the builders, and brings back receipts.
+//! - [`heartbeats`] brings the builders' word of their tips and prices.
 //!
 //! Every package that they receive is judged by one [`intake`], and so is what [`forks`] reads from
 //! the other side of an equal-work fork.
@@ -21,6 +22,7 @@ pub mod courier;
 pub mod forks;
 mod generations;
 pub mod gossip;
+pub mod heartbeats;
 pub mod intake;
 mod link;
 mod outbox;

@@ -1,17 +1,185 @@
-//! The builders' signed word of their tips and prices.
+//! What a builder signs about itself, and how a node knows that it was signed just now.
+//!
+//! A node asks with a random [`Nonce`]. Whoever passes the question on hashes it into a tree with
+//! others, and the builder signs the root. So an answer proves that it is newer than the question,
+//! whatever the clocks say and whoever carried it.
 
+use std::sync::Arc;
+
+use bitcoin::hashes::Hash;
+use ferro_chain::hashing::sha256;
+use ferro_chain::{BlockHash, BuilderKey, ChainParams};
+use ferro_linearize::{Band, FeeRate};
+
+use crate::courier::{BuilderSet, BuildersTip, Report};
 use crate::{Reader, WireError, Writer};
 
-/// A message of this family.
+/// Keeps the signature from meaning anything else that a builder's key signs.
+const DOMAIN: &[u8] = b"ferrocoin heartbeat";
+/// The most hashes in a [`Proof`]. A node adds eight at most, and usually one to three.
+pub const MAX_PATH: usize = 128;
+
+/// A message about heartbeats, on a link of any purpose.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum HeartbeatMessage {}
+pub enum HeartbeatMessage {
+    /// Please bring a heartbeat of each of these builders that is newer than this nonce. A builder that is
+    /// asked for its own also goes on sending them, for as long as the link lasts.
+    Ask(Nonce, BuilderSet),
+    /// One of those.
+    Answer(Arc<Heartbeat>, Proof),
+    /// A later one from the builder itself. Only the link shows that it is new.
+    Beat(Arc<Heartbeat>),
+}
+
+/// Random bytes, or the root of a tree of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Nonce(pub [u8; 16]);
+
+impl Nonce {
+    /// The parent of two in a tree. Their order does not matter, so a path need not give sides.
+    pub fn join(self, other: Self) -> Self {
+        let hash = sha256(&[&self.min(other).0, &self.max(other).0]);
+        Self(std::array::from_fn(|at| hash[at]))
+    }
+}
+
+/// Shows that a nonce is in a tree.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Proof {
+    /// The nonce.
+    pub nonce: Nonce,
+    /// Its siblings, from the bottom up.
+    pub path: Vec<Nonce>,
+}
+
+impl Proof {
+    /// The root of that tree.
+    pub fn root(&self) -> Nonce {
+        self.path.iter().copied().fold(self.nonce, Nonce::join)
+    }
+}
+
+/// What a builder says about itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BuilderStatus {
+    /// Whether it vouches for its tip and its prices.
+    pub is_ready: bool,
+    /// Its tip. While it is not ready, the best block that it has.
+    pub tip: BuildersTip,
+    /// What its pool and its next block cost.
+    pub report: Report,
+    /// The builders that it has a gossip link to.
+    pub fellows: BuilderSet,
+}
+
+/// A builder's signed word. It proves nothing until [`is_genuine`](Self::is_genuine) has passed, unless
+/// it came over a link to that builder.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Heartbeat {
+    /// The builder's position in [`ChainParams::builders`].
+    pub builder: u16,
+    /// Counts what the builder has signed since it started.
+    pub serial: u64,
+    /// What it says.
+    pub status: BuilderStatus,
+    /// The root of the nonces that it answers.
+    pub root: Nonce,
+    /// Its signature over all of that.
+    pub signature: [u8; 64],
+}
+
+impl Heartbeat {
+    /// Signs one.
+    pub fn new(key: &BuilderKey, serial: u64, status: BuilderStatus, root: Nonce) -> Self {
+        let unsigned = Self { builder: key.index(), serial, status, root, signature: [0; 64] };
+        Self { signature: key.sign_bytes(&unsigned.signed_bytes()), ..unsigned }
+    }
+
+    /// Checks the signature.
+    pub fn is_genuine(&self, params: &ChainParams) -> bool {
+        params.is_signed_by(self.builder, &self.signed_bytes(), &self.signature)
+    }
+
+    fn signed_bytes(&self) -> Vec<u8> {
+        let mut bytes = DOMAIN.to_vec();
+        self.write_unsigned(&mut bytes);
+        bytes
+    }
+
+    fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
+        let (builder, serial, is_ready) = (reader.u16()?, reader.varint()?, reader.flag()?);
+        let hash = BlockHash::from_byte_array(reader.array()?);
+        let tip = BuildersTip { hash, height: reader.u32()? };
+        let report = read_report(reader)?;
+        let fellows = BuilderSet::from_le_bytes(reader.array()?);
+        let status = BuilderStatus { is_ready, tip, report, fellows };
+        Ok(Self { builder, serial, status, root: read_nonce(reader)?, signature: reader.array()? })
+    }
+
+    fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
+        self.write_unsigned(writer).bytes(&self.signature)
+    }
+
+    fn write_unsigned<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
+        let BuilderStatus { is_ready, tip, report, fellows } = &self.status;
+        writer.u16(self.builder).varint(self.serial).flag(*is_ready);
+        writer.bytes(tip.hash.as_ref()).u32(tip.height);
+        write_report(writer, report).bytes(&fellows.to_le_bytes()).bytes(&self.root.0)
+    }
+}
 
 impl HeartbeatMessage {
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        Err(WireError::UnknownKind(reader.u8()?))
+        Ok(match reader.u8()? {
+            0 => Self::Ask(read_nonce(reader)?, BuilderSet::from_le_bytes(reader.array()?)),
+            1 => Self::Answer(
+                Arc::new(Heartbeat::read(reader)?),
+                Proof { nonce: read_nonce(reader)?, path: reader.list(MAX_PATH, read_nonce)? },
+            ),
+            2 => Self::Beat(Arc::new(Heartbeat::read(reader)?)),
+            kind => return Err(WireError::UnknownKind(kind)),
+        })
     }
 
-    pub(crate) fn write(&self, _: &mut impl Writer) {
-        match *self {}
+    pub(crate) fn write(&self, writer: &mut impl Writer) {
+        match self {
+            Self::Ask(nonce, wanted) => writer.u8(0).bytes(&nonce.0).bytes(&wanted.to_le_bytes()),
+            Self::Answer(heartbeat, Proof { nonce, path }) => heartbeat
+                .write(writer.u8(1))
+                .bytes(&nonce.0)
+                .list(path, |writer, sibling| writer.bytes(&sibling.0)),
+            Self::Beat(heartbeat) => heartbeat.write(writer.u8(2)),
+        };
+    }
+}
+
+fn read_nonce(reader: &mut Reader<'_>) -> Result<Nonce, WireError> {
+    reader.array().map(Nonce)
+}
+
+fn write_report<'w, W: Writer>(writer: &'w mut W, report: &Report) -> &'w mut W {
+    for FeeRate { fee, size } in [report.floor, report.next_block] {
+        writer.varint(fee.cast_unsigned()).varint(size.into());
+    }
+    report.backlog.iter().fold(writer, |writer, band| writer.u16(band.number()))
+}
+
+fn read_report(reader: &mut Reader<'_>) -> Result<Report, WireError> {
+    let (floor, next_block) = (read_feerate(reader)?, read_feerate(reader)?);
+    let mut report = Report { floor, next_block, backlog: Default::default() };
+    for band in &mut report.backlog {
+        let number = reader.u16()?;
+        *band = Band::from_number(number);
+        if band.number() != number {
+            return Err(WireError::Invalid("band"));
+        }
+    }
+    Ok(report)
+}
+
+fn read_feerate(reader: &mut Reader<'_>) -> Result<FeeRate, WireError> {
+    match (reader.varint()?.try_into(), reader.varint()?.try_into()) {
+        (Ok(fee), Ok(size @ 1..)) => Ok(FeeRate::new(fee, size)),
+        _ => Err(WireError::Invalid("feerate")),
     }
 }

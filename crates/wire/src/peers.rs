@@ -22,15 +22,6 @@ pub enum PeerMessage {
     WantContacts,
     /// Nodes that the sender has itself been in touch with.
     Contacts(Vec<Contact>),
-    /// Asks for a [`Time`](Self::Time), and states the sender's wall clock in Unix milliseconds.
-    AskTime(u64),
-    /// Answers an [`AskTime`](Self::AskTime).
-    Time {
-        /// The clock that the question stated.
-        asked_ms: u64,
-        /// The sender's own.
-        unix_ms: u64,
-    },
 }
 
 /// Who is speaking, and why.
@@ -79,8 +70,6 @@ impl PeerMessage {
             3 => Self::Pong(reader.u32()?),
             4 => Self::WantContacts,
             5 => Self::Contacts(reader.list(MAX_CONTACTS, read_contact)?),
-            6 => Self::AskTime(reader.u64()?),
-            7 => Self::Time { asked_ms: reader.u64()?, unix_ms: reader.u64()? },
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -97,8 +86,6 @@ impl PeerMessage {
             Self::Pong(nonce) => writer.u8(3).u32(*nonce),
             Self::WantContacts => writer.u8(4),
             Self::Contacts(contacts) => writer.u8(5).list(contacts, write_contact),
-            Self::AskTime(unix_ms) => writer.u8(6).u64(*unix_ms),
-            Self::Time { asked_ms, unix_ms } => writer.u8(7).u64(*asked_ms).u64(*unix_ms),
         };
     }
 }
@@ -144,8 +131,6 @@ mod tests {
             PeerMessage::Ping(5),
             PeerMessage::Pong(u32::MAX),
             PeerMessage::WantContacts,
-            PeerMessage::AskTime(6),
-            PeerMessage::Time { asked_ms: 6, unix_ms: 7 },
             PeerMessage::Contacts(contacts.to_vec()),
         ] {
             let (message, mut bytes) = (Message::from(message), Vec::new());

@@ -8,6 +8,7 @@ use ferro_node::{Disk, Input, MemorySaved, Node, Output};
 use ferro_relay::LinkAction;
 use ferro_wire::blocks::BlockMessage;
 use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, Package, ShortId};
+use ferro_wire::heartbeat::HeartbeatMessage;
 use ferro_wire::peers::{MAX_CONTACTS, PeerMessage};
 use ferro_wire::{Clock, Contact, LinkId, Message, Moment, NodeId};
 use rand::seq::IndexedRandom;
@@ -50,6 +51,7 @@ impl Traitor {
             chain: brief.store,
             saved: Arc::new(MemorySaved::default()),
             contacts: Vec::new(),
+            is_new_network: false,
         };
         Self {
             node: Node::new(settings, disk, rng.random(), clock).expect("its store is undamaged"),
@@ -85,6 +87,11 @@ impl Traitor {
         match &mut message {
             Message::Block(BlockMessage::Response(_)) if self.betrayal == Betrayal::Silence => {
                 return self.tally.note("block_answers_withheld", 1);
+            }
+            Message::Heartbeat(HeartbeatMessage::Answer(..))
+                if self.betrayal == Betrayal::Silence =>
+            {
+                return self.tally.note("heartbeats_withheld", 1);
             }
             Message::Peer(PeerMessage::Contacts(contacts)) if self.betrayal == Betrayal::Poison => {
                 *contacts = (0..MAX_CONTACTS).map(|_| self.false_contact(contacts)).collect();

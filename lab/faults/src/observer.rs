@@ -5,7 +5,7 @@ use std::iter::once;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use ferro_chain::{BlockHash, Date, Txid};
+use ferro_chain::{BlockHash, Txid};
 use ferro_check::event::{Block, Event, Sighting};
 use ferro_rpc::client::{CallError, RpcError};
 use serde::Deserialize;
@@ -177,19 +177,18 @@ pub(crate) async fn read_blocks(witness: &Witness) {
     }
 }
 
-/// A block with the fields that date it.
+/// A block with its timestamp.
 #[derive(serde::Deserialize)]
 struct Dated {
     #[serde(flatten)]
     block: Block,
     time: u32,
-    nonce: u32,
 }
 
 async fn read_block(witness: &Witness, hash: BlockHash, first: usize) -> Option<Block> {
     for node in witness.nodes.iter().cycle().skip(first).take(witness.nodes.len()) {
-        if let Ok(Dated { block, time, nonce }) = node.client.call("getblock", (hash, 1)).await {
-            let (made_ms, now_us) = (*Date::of(time, nonce, 0).span_ms().end(), witness.now_us());
+        if let Ok(Dated { block, time }) = node.client.call("getblock", (hash, 1)).await {
+            let (made_ms, now_us) = (1_000 * u64::from(time), witness.now_us());
             let unix_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
             let dated_us = (made_ms * 1_000 + now_us).checked_sub(unix_us);
             return Some(Block { dated_us, ..block });

@@ -47,6 +47,8 @@ pub(crate) struct Network {
     library: BlockLibrary,
     secrets: Vec<[u8; 32]>,
     stores: Vec<Arc<MemoryStore>>,
+    /// The hosts that have lost their chains, and with them the word that the network is new.
+    emptied: Vec<usize>,
     shared: Arc<peers::Network>,
     params: ChainParams,
     rng: ChaCha8Rng,
@@ -83,6 +85,7 @@ impl Network {
             nodes: plan.nodes,
             members,
             secrets,
+            emptied: Vec::new(),
             stores: contacts.iter().map(|_| Arc::new(MemoryStore::sharing(&library))).collect(),
             params: ChainParams {
                 builders: ids.iter().map(|id| id.0).collect(),
@@ -148,6 +151,7 @@ impl Network {
             saved: host.storage.saved.clone(),
             log: host.storage.stored_log(),
             contacts: host.storage.contacts.clone(),
+            is_new_network: !self.emptied.contains(&index),
         };
         let node = Node::new(settings, disk, seed, host.clock()).expect("the disk is undamaged");
         host.start(Process::Honest(Box::new(node)));
@@ -172,6 +176,7 @@ impl Network {
     /// Gives a host an empty disk for its chain. Its process must be started again.
     pub(crate) fn wipe_chain(&mut self, index: usize) {
         self.stores[index] = Arc::new(MemoryStore::sharing(&self.library));
+        self.emptied.push(index);
     }
 
     pub(crate) fn set_chain_disk_full(&mut self, index: usize, is_full: bool) {

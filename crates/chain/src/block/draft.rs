@@ -7,7 +7,6 @@ use bitcoin::hashes::Hash;
 use bitcoin::script::Builder;
 use bitcoin::{Amount, CompactTarget, ScriptBuf, Transaction, TxIn, TxMerkleNode, TxOut, Witness};
 
-use super::date::first_nonce;
 use super::header::{BITS, LAST_CLOCK_TIME, meets_target};
 use super::merkle::{self, Node};
 use super::outline::{COMMITMENT_PREFIX, WtxidTree, txid_tree};
@@ -52,7 +51,7 @@ impl Draft {
             merkle_root: TxMerkleNode::from_byte_array(merkle_root),
             time,
             bits: CompactTarget::from_consensus(BITS),
-            nonce: first_nonce(time, self.unix_ms),
+            nonce: 0,
         };
         while !meets_target(header.block_hash()) {
             header.nonce += 1;

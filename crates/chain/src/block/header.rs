@@ -67,7 +67,8 @@ impl SignedHeader {
         if !meets_target(self.hash) {
             return Err(BlockError::ProofOfWork);
         }
-        is_signed_by(self.builder, &signed_message(self.hash), &self.signature, params)
+        params
+            .is_signed_by(self.builder, &signed_message(self.hash), &self.signature)
             .then_some(())
             .ok_or(BlockError::Forged)
     }
@@ -125,7 +126,8 @@ impl BuilderKey {
         SignedHeader { header, hash, builder: self.index, signature }
     }
 
-    pub(super) fn sign_bytes(&self, message: &[u8]) -> [u8; 64] {
+    /// Signs a message, which must begin with a domain of its own.
+    pub fn sign_bytes(&self, message: &[u8]) -> [u8; 64] {
         self.key.sign(message).to_bytes()
     }
 }
@@ -140,15 +142,13 @@ pub(super) fn meets_target(hash: BlockHash) -> bool {
     Target::from_compact(CompactTarget::from_consensus(BITS)).is_met_by(hash)
 }
 
-pub(super) fn is_signed_by(
-    builder: u16,
-    message: &[u8],
-    signature: &[u8; 64],
-    params: &ChainParams,
-) -> bool {
-    let key =
-        params.builders.get(usize::from(builder)).and_then(|it| VerifyingKey::from_bytes(it).ok());
-    key.is_some_and(|key| key.verify_strict(message, &Signature::from_bytes(signature)).is_ok())
+impl ChainParams {
+    /// Whether the builder at this position has signed a message.
+    pub fn is_signed_by(&self, builder: u16, message: &[u8], signature: &[u8; 64]) -> bool {
+        let listed = self.builders.get(usize::from(builder));
+        let key = listed.and_then(|key| VerifyingKey::from_bytes(key).ok());
+        key.is_some_and(|key| key.verify_strict(message, &Signature::from_bytes(signature)).is_ok())
+    }
 }
 
 fn signed_message(hash: BlockHash) -> Vec<u8> {

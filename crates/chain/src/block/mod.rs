@@ -1,6 +1,5 @@
 //! Blocks: what they are, how they are made, and why one is refused.
 
-mod date;
 mod draft;
 mod error;
 mod header;
@@ -18,7 +17,6 @@ use bitcoin::consensus::{deserialize_partial, serialize};
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Txid, VarInt};
 
-pub use date::Date;
 pub(crate) use draft::height_script;
 pub use draft::{Draft, witness_commitment_script};
 pub use error::BlockError;

@@ -2,7 +2,6 @@
 
 use bitcoin::BlockHash;
 
-use super::header::is_signed_by;
 use super::{BuilderKey, ChainParams};
 
 /// Keeps the signature from meaning anything else that a node's key signs.
@@ -31,7 +30,7 @@ impl Plea {
     /// Checks the signature.
     pub fn is_genuine(&self, params: &ChainParams) -> bool {
         let message = signed_message(self.base, self.unix_ms);
-        is_signed_by(self.builder, &message, &self.signature, params)
+        params.is_signed_by(self.builder, &message, &self.signature)
     }
 }
 

@@ -36,7 +36,7 @@ pub use trial::Trial;
 use crate::block::LAST_CLOCK_TIME;
 use crate::store::{BlockReader, Loss, Source, UndoneBlock, stop};
 use crate::{
-    Block, BlockError, BlockPrices, ChainParams, ChainStore, ChainView, Coin, Date, HeaderRecord,
+    Block, BlockError, BlockPrices, ChainParams, ChainStore, ChainView, Coin, HeaderRecord,
     SignedHeader, StoreError, Tip, Tx, TxLocation, Verifier,
 };
 
@@ -481,9 +481,8 @@ impl ChainView for Chain {
         self.tree[self.active[height as usize]].median_time()
     }
 
-    fn origin_at(&self, height: u32) -> (u16, Date) {
-        let id = self.active[height as usize];
-        (self.tree[id].header().builder(), self.tree.date(id))
+    fn builder_at(&self, height: u32) -> Option<u16> {
+        self.active_at(height).map(|id| self.tree[id].header().builder())
     }
 
     fn confirmed_tx(&self, txid: &Txid, min_height: u32) -> Option<Tx> {

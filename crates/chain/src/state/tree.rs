@@ -5,7 +5,7 @@ use std::ops::Index;
 
 use bitcoin::BlockHash;
 
-use crate::{BlockPrices, Date, HeaderRecord, SignedHeader};
+use crate::{BlockPrices, HeaderRecord, SignedHeader};
 
 /// Timestamps that the median time of a block is taken over.
 const MEDIAN_TIME_SPAN: usize = 11;
@@ -163,12 +163,6 @@ impl HeaderTree {
     /// The block at `height` on the way to `id`, or `id` itself if it is lower.
     pub fn ancestor(&self, id: HeaderId, height: u32) -> HeaderId {
         self.last_ancestor(id, |ancestor| self[ancestor].height() <= height)
-    }
-
-    /// When the block was made, by its builder's clock.
-    pub fn date(&self, id: HeaderId) -> Date {
-        let header = self[id].header().header();
-        Date::of(header.time, header.nonce, self[self[id].parent()].median_time())
     }
 
     /// Whether `ancestor` is `id` or is on the way to it.

@@ -38,6 +38,8 @@ pub struct Config {
     pub network: NetworkFile,
     /// Its key.
     pub secret: Secret,
+    /// Whether the operator says that the network has no block yet. No file can say so: it must not outlive a disk.
+    pub is_new_network: bool,
 }
 
 impl Config {
@@ -49,7 +51,7 @@ impl Config {
         let secret = Secret::load_or_create(&node.key_file)?;
         let joined = node.group.join(secret.id(), &mut node.peers.addnode);
         joined.map_err(|problem| ConfigError::in_file(path, problem))?;
-        Ok(Self { node, network, secret })
+        Ok(Self { node, network, secret, is_new_network: false })
     }
 
     /// The node's identity.

@@ -50,6 +50,7 @@ impl NetworkFile {
         let ids: BTreeSet<NodeId> = file.builders.iter().map(|builder| builder.id).collect();
         source.require(!ids.is_empty(), "builders", "is empty: add a [[builders]] with an `id`")?;
         source.require(ids.len() == file.builders.len(), "builders", "must not repeat an `id`")?;
+        source.require(ids.len() <= 128, "builders", "must not be more than 128")?;
         source.require_in(1_000..=1_000_000_000, "block_vbytes", file.block_vbytes)?;
         Ok(file)
     }

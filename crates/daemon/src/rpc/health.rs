@@ -11,8 +11,10 @@ use serde::Serialize;
 
 use super::Backend;
 
-/// Builders take turns, so a tip this many intervals old means that we are cut off, or they are.
+/// Builders take turns, so a tip this many intervals old means that they make no blocks, or that none reaches us.
 const STALE_INTERVALS: u64 = 10;
+/// The only warning that leaves a node healthy: if half of the builders are dead, every node has it.
+const FEW_BUILDERS: &str = "half of the builders or more are not heard";
 /// How long a failed save is held against the node. Only a save can show that the disk is well
 /// again, and wallets that choose nodes by their health would never ask for one.
 const FAILED_SAVE_S: u64 = 60;
@@ -24,20 +26,41 @@ pub(super) struct Health {
     /// Why the node is not ready.
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<String>,
+    #[serde(flatten)]
+    freshness: Option<Freshness>,
 }
 
-/// 200 if the node is ready and has no warning; otherwise 503.
+/// What the node has heard of the builders.
+#[derive(Serialize)]
+pub(super) struct Freshness {
+    builders_heard: usize,
+    heartbeat_age_s: Option<u64>,
+    may_be_stale: bool,
+}
+
+impl From<ferro_node::Freshness> for Freshness {
+    fn from(ferro_node::Freshness { heard, age, is_stale, .. }: ferro_node::Freshness) -> Self {
+        let heartbeat_age_s = age.map(|age| age.as_secs());
+        Self { builders_heard: heard, heartbeat_age_s, may_be_stale: is_stale }
+    }
+}
+
+/// 200 if the node is ready and has nothing worse to warn of than few builders; otherwise 503.
 pub(super) async fn report(State(backend): State<Backend>) -> (StatusCode, Json<Health>) {
     let _turn = backend.health_reads.lock().await;
-    let state = backend.node.read(|node| (node.why_not_ready(), with_groups(node))).await;
+    let read = |node: &Node| (node.why_not_ready(), with_groups(node), node.freshness());
+    let state = backend.node.read(read).await;
+    let freshness = state.as_ref().ok().map(|(_, _, freshness)| (*freshness).into());
     let (status, warnings, reason) = match state {
-        Ok((None, warnings)) if warnings.is_empty() => ("ok", warnings, None),
-        Ok((None, warnings)) => ("degraded", warnings, None),
-        Ok((Some(why), warnings)) => ("starting", warnings, Some(why.to_string())),
+        Ok((None, warnings, _)) if warnings.iter().all(|it| *it == FEW_BUILDERS) => {
+            ("ok", warnings, None)
+        }
+        Ok((None, warnings, _)) => ("degraded", warnings, None),
+        Ok((Some(why), warnings, _)) => ("starting", warnings, Some(why.to_string())),
         Err(_) => ("stopping", Vec::new(), None),
     };
     let code = if status == "ok" { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    (code, Json(Health { status, warnings, reason }))
+    (code, Json(Health { status, warnings, reason, freshness }))
 }
 
 /// What an operator should hear about. `getblockchaininfo` and `getnetworkinfo` show these too.
@@ -47,12 +70,15 @@ pub(super) fn warnings(node: &Node) -> Vec<&'static str> {
     let stale_s = STALE_INTERVALS * u64::from(chain.params().block_interval_s);
     // A courier's link brings no blocks.
     let has_peers = peers.iter().any(|info| info.peer.purpose == Purpose::Gossip);
+    let freshness = Some(node.freshness()).filter(|_| node.has_started());
     let checks = [
         (chain.is_store_failing() || chain.is_store_hung(), "blocks cannot be written to the disk"),
         (node.incomplete().is_some(), "the saved records are incomplete"),
         (chain.is_damaged(), "the chain on the disk is damaged"),
         (peers.has_configured_peers() && !has_peers, "there are no peers"),
         (tip.height() > 0 && stale_s > 0 && node.tip_age().as_secs() > stale_s, "the tip is stale"),
+        (freshness.is_some_and(|it| it.is_stale), "no builder has lately confirmed the tip"),
+        (freshness.is_some_and(|it| it.heard > 0 && !it.hears_most()), FEW_BUILDERS),
     ];
     saving_troubles(node).chain(those_that_hold(checks)).collect()
 }

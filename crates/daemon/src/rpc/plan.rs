@@ -6,7 +6,7 @@
 
 use std::ops::ControlFlow;
 
-use ferro_node::{Call, Node, Reply, Stamp, StorageError};
+use ferro_node::{Call, Node, Reply, Stamp, StorageError, Unready};
 use ferro_pool::{Entry, Pool, Survey};
 use ferro_rpc::text::Text;
 use futures_util::future::BoxFuture;
@@ -47,6 +47,9 @@ impl Plan {
         finish: fn(&Pool, Survey<T>) -> Outcome,
     ) -> Self {
         Self::sliced(Survey::default(), move |node, mut survey| {
+            if let Some(why) = node.why_no_reads() {
+                return ControlFlow::Break(Err(RpcError::not_ready(why)));
+            }
             let pool = node.pool();
             if pool.survey(&mut survey, |entry| copy(pool, entry)) {
                 return ControlFlow::Break(finish(pool, survey));
@@ -62,7 +65,7 @@ impl Plan {
     ) -> Self {
         Self::task(move |backend| async move {
             loop {
-                match long_read(&backend, move |node| Ok(slice(node, state))).await? {
+                match long_look(&backend, move |node| Ok(slice(node, state))).await? {
                     ControlFlow::Break(outcome) => return outcome,
                     ControlFlow::Continue(next) => state = next,
                 }
@@ -101,14 +104,29 @@ pub(super) async fn long_read<T: Send + 'static>(
     backend: &Backend,
     read: impl FnOnce(&Node) -> Result<T, RpcError> + Send + 'static,
 ) -> Result<T, RpcError> {
+    long_look(backend, when_ready(read)).await
+}
+
+/// The same for what is the node's own, such as its saved packages. It tells of those although it is cut off.
+pub(super) async fn long_look<T: Send + 'static>(
+    backend: &Backend,
+    read: impl FnOnce(&Node) -> Result<T, RpcError> + Send + 'static,
+) -> Result<T, RpcError> {
     let _turn = backend.long_reads.lock().await;
-    backend.node.read(when_ready(read)).await?
+    backend.node.read(|node| unless(node.why_not_ready(), || read(node))).await?
 }
 
 pub(super) fn when_ready<T>(
     read: impl FnOnce(&Node) -> Result<T, RpcError>,
 ) -> impl FnOnce(&Node) -> Result<T, RpcError> {
-    |node| node.why_not_ready().map_or_else(|| read(node), |why| Err(RpcError::not_ready(why)))
+    |node| unless(node.why_no_reads(), || read(node))
+}
+
+fn unless<T>(
+    why: Option<Unready>,
+    read: impl FnOnce() -> Result<T, RpcError>,
+) -> Result<T, RpcError> {
+    why.map_or_else(read, |why| Err(RpcError::not_ready(why)))
 }
 
 pub(super) fn if_ready(reply: Reply) -> Result<Reply, RpcError> {

@@ -153,6 +153,13 @@ impl Node {
         self.orders.can_sign()
     }
 
+    /// A builder's position, and the height of the best block that it has or has begun.
+    pub(crate) fn own_height(&self) -> Option<(u16, u32)> {
+        let is_making = matches!(self.orders.stage, Stage::Assembling | Stage::Writing { .. });
+        let height = self.chain.tree()[self.chain.best_block()].height() + u32::from(is_making);
+        Some((self.orders.builder_index()?, height))
+    }
+
     pub(crate) fn handle_block_call(&mut self, id: CallId, call: BlockCall) {
         // A node that has started is unready only for a while, and the order waits.
         if let Some(why) = self.why_not_ready().filter(|_| !self.has_started()) {

@@ -5,14 +5,13 @@
 mod forecast;
 mod going;
 
-use ferro_chain::{Chain, ChainView, TipChange};
+use ferro_chain::{ChainView, TipChange};
 use ferro_linearize::FeeRate;
 use ferro_pool::BlockEvidence;
 use ferro_wire::courier::Report;
 
 pub use forecast::{Confidence, estimate_feerate};
 pub(crate) use going::GoingPrice;
-use going::PricedBlock;
 
 use crate::Node;
 
@@ -74,27 +73,26 @@ impl Node {
         let joined: Vec<_> =
             heights.zip(self.chain.recent_prices()).take(change.joined()).collect();
         for (height, prices) in joined.into_iter().rev() {
-            let block = &self.chain.tree()[self.chain.active_at(height).expect("it has joined")];
-            let (builder, time) = (block.header().builder(), block.header().header().time);
-            let now_ms = self.clock.unix_ms;
-            self.clocks.note_block(builder, time, now_ms);
+            let block = self.chain.active_at(height).expect("it has joined");
             // A builder will mine what it holds, whatever other builders do.
             if !self.is_builder() {
-                let builders_now_s = self.clocks.at_builder_ms(builder, now_ms) / 1_000;
-                let age_s = builders_now_s.saturating_sub(time.into());
-                let unix_s = (now_ms / 1_000).saturating_sub(age_s);
+                let builder = self.chain.tree()[block].header().builder();
+                let age_s = self.last_lacked_at(block).map(|at| (self.clock.now - at).as_secs());
+                let unix_s =
+                    age_s.map_or(0, |it| u64::from(self.clock.unix_s()).saturating_sub(it));
                 self.pool.note_evidence(BlockEvidence { builder, height, unix_s, prices });
             }
             self.pool.note_block_price(prices.price);
         }
-        self.going.handle_tip_change(change.joined(), priced_blocks(&self.chain));
-        self.reporter.handle_block();
+        self.going.handle_tip_change(change.joined(), self.chain.recent_prices());
+        self.follow_reports();
     }
-}
 
-/// The blocks of the active chain, newest first.
-pub(crate) fn priced_blocks(chain: &Chain) -> impl Iterator<Item = PricedBlock> {
-    let ids = (0..=chain.tip().height).rev().map_while(|height| chain.active_at(height));
-    let builders = ids.map(|id| chain.tree()[id].header().builder());
-    builders.zip(chain.recent_prices().map(|prices| prices.price))
+    /// Takes the prices in the builders' fresh words. While no word and no block comes, the old ones stand.
+    pub(crate) fn follow_reports(&mut self) {
+        if !self.is_builder() {
+            let reports: Vec<_> = self.fresh_words().map(|word| word.status.report).collect();
+            self.going.handle_reports(&reports);
+        }
+    }
 }

@@ -18,17 +18,18 @@ impl Node {
     /// builders, or one could have every node read its records for nothing.
     pub(crate) fn review_lagging_builders(&mut self) -> Moment {
         let (tree, tip, now) = (self.chain.tree(), self.chain.tip_id(), self.clock.now);
-        let tips = self.readiness.builders_tips.values().flatten();
-        let lower = tips.clone().filter(|it| it.height < self.chain.tip().height);
-        if 2 * lower.clone().count() <= tips.count() {
+        let tips = self.fresh_words().map(|word| word.status.tip);
+        let lower: Vec<_> = tips.clone().filter(|it| it.height < self.chain.tip().height).collect();
+        if 2 * lower.len() <= tips.count() {
             self.readiness.resend_at = None;
             return Moment::NEVER;
         }
         let resend_at = self.readiness.resend_at.get_or_insert(now + PATIENCE);
         if *resend_at <= now {
             *resend_at = Moment::NEVER;
-            let forks =
-                lower.map(|it| tree.fork(tip, tree.find(&it.hash).unwrap_or(HeaderId::GENESIS)));
+            let forks = lower
+                .iter()
+                .map(|it| tree.fork(tip, tree.find(&it.hash).unwrap_or(HeaderId::GENESIS)));
             self.saved.resend_above(forks.map(|it| tree[it].height()).min().unwrap_or(0));
         }
         *resend_at
@@ -38,7 +39,7 @@ impl Node {
     /// it is offered once more if a builder turns out to be on a branch from before the start.
     pub(crate) fn review_rival_builders(&mut self) {
         let (tree, tip) = (self.chain.tree(), self.chain.tip_id());
-        let tips = self.readiness.builders_tips.values().flatten();
+        let tips = self.fresh_words().map(|word| word.status.tip);
         let others =
             tips.filter(|it| self.chain.hash_at(it.height).is_some_and(|ours| ours != it.hash));
         let forks =

@@ -15,8 +15,6 @@ const FIRST_GAP: Duration = Duration::from_secs(1);
 const LONGEST_GAP: Duration = Duration::from_secs(30);
 /// A block that most builders have, and that no peer has shown after this long, is not coming by gossip.
 const SPREADING: Duration = Duration::from_secs(10);
-/// Nor is one after this many more block intervals, whatever the builders say.
-const OVERDUE_INTERVALS: u32 = 3;
 /// A builder keeps the links of its roll call this long after its start, so that they can have its word.
 const ROLL_CALL_LINGERS: Duration = Duration::from_secs(3);
 
@@ -81,6 +79,7 @@ impl Node {
         let saying = |standing| self.builders_words().filter(|it| it.says(standing)).count();
         let is_outrun = saying(Standing::Ahead) > saying(Standing::Had);
         let (is_lacking, is_starting) = (self.lacks_blocks(), !self.has_started());
+        let silent_from = self.silent_from();
         // The peers may have pruned a block that our disk has lost, or that a builder can get only from us.
         let lacks_old_block = !self.chain.lost_bodies(1).is_empty()
             || self.blocks.lacks_source_for_builder(&self.chain, now);
@@ -90,11 +89,6 @@ impl Node {
             (state.moved_at, state.outrun_since) = (now, Moment::NEVER);
         }
         state.outrun_since = if is_outrun { state.outrun_since.min(now) } else { Moment::NEVER };
-        let interval = Duration::from_secs(self.chain.params().block_interval_s.into());
-        let overdue_at = match interval.is_zero() {
-            true => Moment::NEVER,
-            false => state.moved_at + OVERDUE_INTERVALS * interval,
-        };
         if !self.chain.has_room() {
             Moment::NEVER
         } else if is_lacking {
@@ -102,14 +96,14 @@ impl Node {
         } else if is_starting || lacks_old_block {
             state.moved_at + FIRST_GAP
         } else {
-            state.outrun_since.min(overdue_at) + SPREADING
+            silent_from.min(state.outrun_since + SPREADING)
         }
     }
 
     /// Whether a peer has shown blocks that we lack. Any stranger can repeat the header of a lost block,
     /// so that counts only while no other peer vouches for our tip.
     fn lacks_blocks(&self) -> bool {
-        let words = || self.peers_words(None);
+        let words = || self.peers_words();
         self.chain.tree()[self.chain.best_header()].height() > self.best_height()
             && words().any(|it| it.is_ahead())
             && (words().any(|it| it.is_ahead() && it.counts())

@@ -12,10 +12,10 @@ impl Node {
         let follows = |it: &&Word| {
             it.tip.is_some_and(|id| !self.chain.can_reach(id) && !tree[id].is_invalid())
         };
-        // On the courier's link a builder names only a tip that it has validated.
+        // A ready builder's heartbeat names only a tip that it has validated.
         let builders: Vec<_> = self.builders_words().collect();
         let words = match builders.is_empty() {
-            true => self.peers_words(None).filter(Word::counts).collect(),
+            true => self.peers_words().filter(Word::counts).collect(),
             false => builders,
         };
         let against = words.iter().filter(|it| it.is_builder && !follows(it)).count();

@@ -1,12 +1,12 @@
-//! What other nodes have said about the chain, on gossip links and on the courier's.
+//! What other nodes have said about the chain: builders in their heartbeats, and gossip peers on their links.
 
 use ferro_chain::HeaderId;
 use ferro_relay::blocks::{Shown, Standing};
+use ferro_relay::heartbeats::Round;
 use ferro_relay::peers::Trust;
+use ferro_wire::NodeId;
 use ferro_wire::courier::BuildersTip;
-use ferro_wire::{Moment, NodeId};
 
-use super::Doubt;
 use crate::Node;
 
 /// What one of them has said.
@@ -39,7 +39,7 @@ impl Word {
 impl Node {
     /// One word for each node.
     pub(super) fn words(&self) -> Vec<Word> {
-        let mut words: Vec<_> = self.peers_words(None).collect();
+        let mut words: Vec<_> = self.peers_words().collect();
         for word in self.builders_words() {
             match words.iter_mut().find(|it| it.id == word.id) {
                 Some(same) if same.standing == Standing::Unknown => *same = word,
@@ -50,43 +50,42 @@ impl Node {
         words
     }
 
-    /// The same, without what a node that has just woken heard before its pause.
-    pub(super) fn fresh_words(&self) -> Vec<Word> {
-        match self.readiness.doubt {
-            Some(Doubt::Woken(at)) => self.peers_words(Some(at)).collect(),
-            _ => self.words(),
-        }
-    }
-
-    /// What each gossip peer has said. After a pause, only what it has stood by since.
-    pub(super) fn peers_words(&self, since: Option<Moment>) -> impl Iterator<Item = Word> {
-        self.blocks.shown(&self.chain).filter_map(move |shown| {
+    /// What each gossip peer has said.
+    pub(super) fn peers_words(&self) -> impl Iterator<Item = Word> {
+        self.blocks.shown(&self.chain).filter_map(|shown| {
             let Shown { link, tip, standing, is_ready, is_whole } = shown;
             let peer = &self.peers.info(link)?.peer;
-            let is_fresh = since.is_none_or(|at| self.peers.has_answered_since(link, at));
-            let standing = if is_fresh { standing } else { Standing::Unknown };
             let (id, trust, is_builder) = (peer.id, self.peers.trust(peer), peer.is_builder);
             Some(Word { id, trust, is_builder, tip, standing, is_ready, is_whole })
         })
     }
 
-    /// What builders have said on the courier's links, which reach them even from an island.
+    /// What the builders that are ready have lately said.
     pub(super) fn builders_words(&self) -> impl Iterator<Item = Word> {
-        let tree = self.chain.tree();
-        self.readiness.builders_tips.iter().filter_map(|(link, tip)| {
-            let BuildersTip { hash, height } = (*tip)?;
-            let tip = tree.find(&hash);
-            let is_had =
-                height <= self.best_height() || tip.is_some_and(|it| tree[it].is_invalid());
+        self.builders_words_since(Round::default()).filter(|word| word.is_ready)
+    }
+
+    /// What builders have lately said, ready or not, in answer to this question or a later one.
+    pub(super) fn builders_words_since(&self, round: Round) -> impl Iterator<Item = Word> {
+        let builders = self.listener.words().zip(self.chain.params().builders.iter());
+        builders.filter_map(move |(words, key)| {
+            let last =
+                words.last().filter(|it| it.round >= round && it.is_fresh(self.clock.now))?;
+            let tip = &last.status.tip;
+            let is_had = tip.height <= self.best_height() || self.is_ruled_out(tip);
             Some(Word {
-                id: self.peers.info(*link)?.peer.id,
+                id: NodeId(*key),
                 trust: Trust::Named,
                 is_builder: true,
-                tip,
+                tip: self.chain.tree().find(&tip.hash),
                 standing: if is_had { Standing::Had } else { Standing::Ahead },
-                is_ready: true,
+                is_ready: last.status.is_ready,
                 is_whole: true,
             })
         })
+    }
+
+    pub(super) fn is_ruled_out(&self, tip: &BuildersTip) -> bool {
+        self.chain.tree().find(&tip.hash).is_some_and(|id| self.chain.tree()[id].is_invalid())
     }
 }

@@ -7,8 +7,8 @@ use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Bid, BidAccepted, Options, Pool, Reason, Refusal, Standing};
 use ferro_wire::Clock;
 
+use super::ladder::base::Heights;
 use super::log::Log;
-use crate::clocks::Clocks;
 
 /// The parts of the node that saved packages work on.
 pub(crate) struct Context<'a> {
@@ -17,32 +17,23 @@ pub(crate) struct Context<'a> {
     /// Absent on a lone node.
     pub(crate) log: Option<&'a mut dyn Log>,
     pub(crate) clock: Clock,
-    pub(crate) clocks: &'a Clocks,
+    pub(crate) heights: &'a dyn Heights,
     /// Whether the node has caught up with the chain, or as far as its disk lets it.
     pub(crate) is_ready: bool,
     /// The height of the best header, while the disk keeps the tip from it.
     pub(crate) held_back_from: Option<u32>,
     /// The tip's moves that are on their way to the disk.
     pub(crate) steps_being_saved: Range<u64>,
+    /// The height that depths are counted from before a record ends: most builders have our chain up to there.
+    pub(crate) agreed_height: u32,
     /// The best block that it knows of, if that is above the tip and so still on its way.
-    pub(crate) coming: Option<Coming>,
-    /// Whether blocks may have been made that it cannot know of: it has just woken, or no peer has shown it a tip.
-    pub(crate) is_out_of_touch: bool,
+    pub(crate) coming: Option<BlockHash>,
     /// Whether this pool's template is a builder's. A relay's says nothing about the next block.
     pub(crate) is_builder: bool,
     /// The least feerate that the builders take for their next block, as far as that is proved.
     pub(crate) going_price: FeeRate,
     /// The least at which a relay saves what its own floor refuses.
     pub(crate) saving_price: FeeRate,
-}
-
-/// A block whose header has arrived.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Coming {
-    pub(crate) height: u32,
-    pub(crate) hash: BlockHash,
-    /// If not, it is on another branch.
-    pub(crate) extends_tip: bool,
 }
 
 /// A client's package, as the pool is to judge it.

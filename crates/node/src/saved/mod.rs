@@ -82,6 +82,7 @@ use ferro_chain::{BlockReader, ChainView, Tx, Txid, UndoneTxs};
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, SignatureCheck};
 use ferro_relay::courier::{News, Receipts};
+use ferro_relay::heartbeats::Round;
 use ferro_wire::gossip::Package;
 use ferro_wire::{Clock, Moment};
 
@@ -97,9 +98,10 @@ use census::Census;
 pub use census::SALVAGE_MARK;
 use checks::{Checks, Owner};
 pub use completeness::{Incomplete, Loss, StoreId};
-pub(crate) use context::{Coming, Context};
+pub(crate) use context::Context;
 pub use disk::{MemorySaved, SavedReader};
 pub use event::{Ending, Event, EventKind};
+pub(crate) use ladder::base::HeardHeights;
 use ladder::endings::{MAX_SHARING_A_RUNG, ending_of, proves_end};
 pub use ladder::vetting::BadLadder;
 pub use listing::{Digests, LadderPosition, Listed, Listing, Query};
@@ -342,13 +344,13 @@ impl Saved {
         self.reconciler.records.store.write_all_now(now);
     }
 
-    pub(crate) fn poll_timeout(&self, is_ready: bool, tip_height: u32) -> Moment {
+    pub(crate) fn poll_timeout(&self, is_ready: bool, agreed_height: u32) -> Moment {
         let writes_at =
             self.reconciler.records.store.poll_timeout().min(self.questions.poll_timeout());
         writes_at.min(self.calls.poll_timeout(&self.reconciler)).min(self.schedule.poll_timeout(
             &self.reconciler,
             is_ready,
-            tip_height,
+            agreed_height,
         ))
     }
 
@@ -490,8 +492,14 @@ impl Saved {
         self.reconciler.records.store.failed_unix_s(clock)
     }
 
-    pub(crate) fn has_ladders_to_climb(&self) -> bool {
-        self.reconciler.ladders.climbing().next().is_some()
+    /// The last question to the builders that a ladder waits for. It may have yet to be asked.
+    pub(crate) fn awaited_round(&self) -> Option<Round> {
+        self.reconciler.ladders.awaited_round()
+    }
+
+    /// The builders have answered this question, or have had time to.
+    pub(crate) fn handle_answered(&mut self, round: Round) {
+        self.reconciler.work_queue.make_all_due(self.reconciler.ladders.take_answered(round));
     }
 
     pub(crate) fn nearest_deadline(&self) -> Option<u32> {

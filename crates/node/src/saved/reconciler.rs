@@ -21,6 +21,7 @@ use super::checks::Checks;
 use super::completeness::Incomplete;
 use super::context::Context;
 use super::disk::format::Note;
+use super::disk::progress::Progress;
 use super::event::{Ending, Event, EventKind, Events};
 use super::fate::{Fate, Outlook, RungOutlook};
 use super::ladder::choice::choose;
@@ -183,7 +184,7 @@ impl Reconciler {
         }
         // A node that is behind the chain may be on a branch that has lost.
         if cx.is_ready
-            && self.records.catalog.is_buried(slot, cx.tip_height())
+            && self.records.catalog.is_buried(slot, cx.agreed_height)
             && self.bury(slot, Some(&judged.record))
         {
             return Ok(None);
@@ -212,6 +213,7 @@ impl Reconciler {
             // Its rungs must not bid against the package that has replaced their parent.
             Some(_) => Blockers::default(),
         };
+        self.ladders.await_base(slot, cx);
         let rung = self.ladders.shown(slot);
         let has_climbed = rung != old_rung;
         let missing = outlook.missing_ancestor();
@@ -461,7 +463,9 @@ impl Reconciler {
         if old != Some(climb.progress) {
             self.records.write_note(slot, self.note(slot, chain));
         }
-        if old.is_some_and(|old| climb.progress.is_above(&old)) {
+        // Without its base, a climb would leave the blocks free that are made while the node is down.
+        let has_base = |old: &Progress| old.least > 0 && climb.progress.base & !old.base != 0;
+        if old.is_some_and(|old| climb.progress.is_above(&old) || has_base(&old)) {
             self.records.store.note_climb(self.records.catalog[slot].serial.note_key());
         }
     }

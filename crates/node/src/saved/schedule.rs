@@ -107,7 +107,7 @@ impl Schedule {
         &self,
         reconciler: &Reconciler,
         is_ready: bool,
-        tip_height: u32,
+        agreed_height: u32,
     ) -> Moment {
         let Reconciler {
             records: Records { catalog, cache, .. },
@@ -122,7 +122,7 @@ impl Schedule {
             Moment::NEVER
         } else if !scanner.is_idle()
             || !self.resending.is_over()
-            || catalog.has_buried(tip_height)
+            || catalog.has_buried(agreed_height)
             || self.census.is_some()
         {
             Moment::START
@@ -218,10 +218,10 @@ fn read_blocks(reconciler: &mut Reconciler, cx: &Context<'_>) {
 fn bury(max_work: usize, reconciler: &mut Reconciler, cx: &Context<'_>) -> usize {
     let mut work = 0;
     while work < max_work
-        && let Some(slot) = reconciler.records.catalog.next_buried(cx.tip_height())
+        && let Some(slot) = reconciler.records.catalog.next_buried(cx.agreed_height)
     {
         work += 1 + READ_WORK;
-        if reconciler.records.catalog.is_buried(slot, cx.tip_height()) {
+        if reconciler.records.catalog.is_buried(slot, cx.agreed_height) {
             let record = reconciler.records.get(slot).ok();
             if let Some(record) = &record
                 && matches!(reconciler.records.catalog[slot].state, State::Conflicted { .. })

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use ferro_chain::{ChainView, Tx, Txid};
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Pool, Refusal};
+use ferro_relay::courier::BuilderRefusal;
 use ferro_relay::courier::{connected_parts, heavier_twin};
-use ferro_wire::NodeId;
 use ferro_wire::courier::ParcelId;
 
 use super::catalog::{Entry, State, Told};
@@ -17,7 +17,7 @@ use super::order::Stamp;
 use super::reconciler::{Judged, Reconciler};
 use super::record::RecordKind;
 use super::work_queue::Urgency;
-use crate::StorageError;
+use crate::{Freshness, StorageError};
 
 /// Each may take a read of the disk. The oldest comes first, since that brought the parent.
 const MAX_PAYING_PACKAGES: usize = 4;
@@ -51,8 +51,10 @@ pub struct Builders {
     pub total: usize,
     /// How many hold the whole package.
     pub holding: usize,
-    /// Those that refuse it, and why.
-    pub refusing: Vec<(NodeId, Refusal)>,
+    /// Those whose last answer was a refusal.
+    pub refusing: Vec<BuilderRefusal>,
+    /// How many the node hears at all, and how lately.
+    pub freshness: Freshness,
 }
 
 /// The states of the specification.

@@ -4,9 +4,10 @@ use std::mem;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{ChainView, Script, Tx};
-use ferro_node::{BlockCall, Call, LadderSubmission, Reply};
+use ferro_node::{BlockCall, Call, LadderSubmission};
 
 use crate::fallback::run_ms;
+use crate::ladders::world::World;
 use crate::rig::{Rig, network};
 
 fn mine_nothing(rig: &mut Rig) {
@@ -17,6 +18,8 @@ fn mine_nothing(rig: &mut Rig) {
 
 fn start(rig: &mut Rig) {
     rig.start(0);
+    // The operator lets a builder that has lost its chain begin another.
+    rig.ask(0, Call::AssumeReady);
     run_ms(rig, 5_000);
 }
 
@@ -85,28 +88,27 @@ fn a_second_restart_does_not_hide_the_blocks_in_the_place_of_a_lost_one() {
 
 #[test]
 fn a_block_that_was_dated_after_its_child_does_not_count_again_when_it_is_fetched_again() {
-    let (mut rig, rungs) = with_a_ladder();
-    rig.kill(0, usize::MAX);
-    // As if two builders had made them while it was down, the first with a fast clock.
-    let saved = mem::take(&mut rig.hosts[0].saved);
-    start(&mut rig);
-    for error_ms in [60_000, 0] {
-        rig.hosts[0].clock_error_ms = error_ms;
-        mine_nothing(&mut rig);
+    let mut world = World::new(2, 4, 1);
+    let wallet = world.wallet;
+    world.pass_over(false);
+    world.run_s(5);
+    world.submit(100);
+    world.run_s(5);
+    world.rig.kill(wallet, usize::MAX);
+    world.rig.hosts[0].clock_error_ms = 60_000;
+    for builder in [0, 1] {
+        world.run_s(5);
+        world.pass_over_at(builder, false);
     }
-    rig.kill(0, usize::MAX);
-    rig.hosts[0].saved = saved;
-    start(&mut rig);
-    assert_eq!(shown(&rig, &rungs), Some(2));
+    world.rig.start(wallet);
+    world.run_s(15);
+    assert_eq!(world.rung_at(wallet), Some(2));
 
-    rig.kill(0, usize::MAX);
-    rig.hosts[0].chain = Default::default();
-    start(&mut rig);
-    for (_, reply) in mem::take(&mut rig.replies) {
-        if let Reply::Block(block) = reply {
-            rig.call(0, Call::Block(BlockCall::Submit(block.unwrap().encode())));
-            run_ms(&mut rig, 5_000);
-        }
-    }
-    assert_eq!((rig.node(0).chain().tip().height, shown(&rig, &rungs)), (3, Some(2)));
+    // It loses its chain, and is declared ready without one.
+    world.rig.kill(wallet, usize::MAX);
+    world.rig.hosts[wallet].chain = Default::default();
+    world.rig.start(wallet);
+    world.rig.ask(wallet, Call::AssumeReady);
+    world.run_s(15);
+    assert_eq!((world.rig.node(wallet).chain().tip().height, world.rung_at(wallet)), (3, Some(2)));
 }

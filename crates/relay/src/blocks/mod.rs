@@ -195,10 +195,6 @@ impl Blocks {
             }
             BlockMessage::Request(request) => self.handle_request(link, request),
             BlockMessage::Response(response) => self.handle_response(link, response, context),
-            BlockMessage::Roll(roll) => {
-                neighbour.their_roll = roll;
-                Ok(())
-            }
             BlockMessage::Plea(plea) => self.handle_plea(link, *plea, context),
             BlockMessage::Held(heights) => {
                 neighbour.their_held = heights;
@@ -267,7 +263,7 @@ impl Blocks {
             ]
         });
         let timers = timers
-            .chain([self.announce_at, self.heartbeat_at(now), self.errand_at(context.chain, now)])
+            .chain([self.announce_at, self.pulse_at(now), self.errand_at(context.chain, now)])
             .filter(|at| *at > now);
         let next_answer = self.next_client().map(|(at, _)| at.max(now));
         self.wake_at = timers.chain(next_answer).min().unwrap_or(Moment::NEVER);

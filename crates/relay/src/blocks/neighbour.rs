@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ferro_chain::{Chain, HeaderId, SignedHeader};
 use ferro_wire::Moment;
-use ferro_wire::blocks::{BlockRequest, Roll};
+use ferro_wire::blocks::BlockRequest;
 
 use super::client::Client;
 use crate::budget::Budget;
@@ -74,9 +74,6 @@ pub(super) struct Neighbour {
     pub(super) resting_until: Moment,
     pub(super) needs_our_tip: bool,
     pub(super) client: Client,
-    /// The last roll that it has sent us, and that we have sent it.
-    pub(super) their_roll: Roll,
-    pub(super) our_roll: Roll,
 }
 
 /// A walk along a peer's headers, toward a signed tip whose parent we lack.
@@ -120,8 +117,6 @@ impl Neighbour {
             resting_until: Moment::START,
             needs_our_tip: false,
             client: Client::default(),
-            their_roll: Roll::default(),
-            our_roll: Roll::default(),
         }
     }
 
@@ -194,8 +189,8 @@ impl Neighbour {
         let is_evidence = |id: HeaderId| {
             let horizon =
                 tree.ancestor(best, tree[best].height().saturating_sub(STRANGERS_HORIZON));
-            let made_ms = |id: HeaderId| *tree.date(id).span_ms().end();
-            !tree.leads_to(id, best) && made_ms(id) >= made_ms(horizon)
+            let made_s = |id: HeaderId| tree[id].header().header().time;
+            !tree.leads_to(id, best) && made_s(id) >= made_s(horizon)
         };
         self.is_caught_up
             && self.claim.is_some_and(|id| is_left(id) && (!self.is_stranger() || is_evidence(id)))

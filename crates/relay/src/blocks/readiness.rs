@@ -3,17 +3,15 @@
 use std::time::Duration;
 
 use ferro_chain::{Chain, HeaderId};
-use ferro_wire::blocks::{BlockMessage, Roll};
 use ferro_wire::{LinkId, Moment};
 
 use super::Blocks;
 use super::neighbour::{GRACES, PATIENCE};
 use super::wait::SILENCE;
-use crate::Outbox;
 
 /// A node that lacks this many blocks is behind. Fewer are ordinary news.
 pub const FAR_BEHIND: u32 = 3;
-const HEARTBEAT: Duration = Duration::from_secs(1);
+const PULSE: Duration = Duration::from_secs(1);
 
 /// What one peer has shown.
 #[derive(Clone, Copy, Debug)]
@@ -54,19 +52,6 @@ impl Blocks {
             let (is_ready, is_whole) = (peer.is_caught_up, peer.pruned_height == 0);
             Shown { link: *link, tip, standing, is_ready, is_whole }
         })
-    }
-
-    /// What each peer has last said of the builders that are linked to it.
-    pub fn rolls(&self) -> impl Iterator<Item = (LinkId, &Roll)> {
-        self.neighbours.iter().map(|(link, peer)| (*link, &peer.their_roll))
-    }
-
-    /// Says the same to a peer, unless it has been told.
-    pub fn send_roll(&mut self, link: LinkId, roll: &Roll, outbox: &mut Outbox) {
-        if let Some(peer) = self.neighbours.get_mut(&link).filter(|it| it.our_roll != *roll) {
-            peer.our_roll = roll.clone();
-            outbox.send(link, BlockMessage::Roll(roll.clone()));
-        }
     }
 
     /// Whether a peer that is linked now has shown its tip. If not, any number of blocks may have been made.
@@ -128,7 +113,7 @@ impl Blocks {
     /// Starts every wait over if this node has been paused or starved. The answers may be lying
     /// unread, and to take that for silence would be to answer clients from an old tip.
     pub(super) fn excuse_own_stall(&mut self, now: Moment) {
-        if now - self.wake_at > HEARTBEAT {
+        if now - self.wake_at > PULSE {
             self.wait.start_over(now);
             for neighbour in self.neighbours.values_mut() {
                 neighbour.awaited_since = now;
@@ -138,10 +123,10 @@ impl Blocks {
     }
 
     /// While blocks are awaited, a timer runs whose lateness shows such a stall.
-    pub(super) fn heartbeat_at(&self, now: Moment) -> Moment {
+    pub(super) fn pulse_at(&self, now: Moment) -> Moment {
         let is_waiting =
             !self.fetches.is_empty() || self.neighbours.values().any(|n| n.search.is_some());
-        if is_waiting { now + HEARTBEAT } else { Moment::NEVER }
+        if is_waiting { now + PULSE } else { Moment::NEVER }
     }
 
     fn stalls_at(&self, after: Duration) -> Moment {

@@ -17,12 +17,14 @@ const MAX_REFUSALS: usize = 4096;
 /// A refusal that the builder's floor bears out is put to the test after this time at the latest.
 const LONG_SHOT_WAIT: Duration = Duration::from_secs(60);
 
-/// The answers that came over one link.
+/// The answers that came over one link, and the refusals from before it.
 #[derive(Debug, Default)]
 pub(super) struct Answers {
     /// For each parcel, by its place: the [`second`] in which it was last said to be held, or 0.
     held: Vec<u32>,
     refusals: BTreeMap<ParcelId, (Box<Refusal>, Moment)>,
+    /// The refusals on earlier links that no answer has followed. They are only shown.
+    earlier_refusals: BTreeMap<ParcelId, (Box<Refusal>, Moment)>,
     /// Absent until the builder has said where its count of lapses starts.
     vouching: Option<Vouching>,
     floor: Priority,
@@ -54,7 +56,7 @@ impl Answers {
         parcel.is_confirmed && (self.was_held(parcel) || self.last_refusal(id).is_some())
     }
 
-    /// The builder's last refusal, however old.
+    /// The builder's last refusal on this link, however old.
     pub(super) fn last_refusal(&self, id: ParcelId) -> Option<&Refusal> {
         self.refusals.get(&id).map(|(refusal, _)| &**refusal)
     }
@@ -63,6 +65,23 @@ impl Answers {
     pub(super) fn refusal(&self, id: ParcelId, now: Moment) -> Option<&Refusal> {
         let (refusal, at) = self.refusals.get(&id)?;
         (now - *at <= LIFE || self.is_long_shot(id, now)).then_some(refusal)
+    }
+
+    /// The builder's last answer on any link, if that was a refusal, and its age.
+    pub(super) fn standing_refusal(
+        &self,
+        id: ParcelId,
+        now: Moment,
+    ) -> Option<(&Refusal, Duration)> {
+        let (refusal, at) = self.refusals.get(&id).or(self.earlier_refusals.get(&id))?;
+        Some((refusal, now - *at))
+    }
+
+    /// The builder may have restarted, and no longer watches for us.
+    pub(super) fn handle_link_down(&mut self) {
+        let Self { mut refusals, mut earlier_refusals, .. } = std::mem::take(self);
+        earlier_refusals.append(&mut refusals);
+        self.earlier_refusals = earlier_refusals.into_iter().take(MAX_REFUSALS).collect();
     }
 
     /// The parcels whose refusals would expire if they waited for two more rounds, best first.
@@ -88,7 +107,7 @@ impl Answers {
     pub(super) fn note_held(&mut self, id: ParcelId, parcel: &Parcel, now: Moment) {
         self.held.resize(self.held.len().max(parcel.place + 1), 0);
         self.held[parcel.place] = self.stamp(now);
-        self.refusals.remove(&id);
+        self.drop_refusal(id);
     }
 
     pub(super) fn note_lacking(&mut self, parcel: &Parcel) {
@@ -96,6 +115,7 @@ impl Answers {
     }
 
     pub(super) fn note_refusal(&mut self, id: ParcelId, refusal: Box<Refusal>, now: Moment) {
+        self.drop_refusal(id);
         self.refusals.insert(id, (refusal, now));
         if self.refusals.len() > MAX_REFUSALS {
             self.refusals.pop_last();
@@ -129,7 +149,12 @@ impl Answers {
 
     pub(super) fn forget(&mut self, id: ParcelId, parcel: &Parcel) {
         self.note_lacking(parcel);
+        self.drop_refusal(id);
+    }
+
+    fn drop_refusal(&mut self, id: ParcelId) {
         self.refusals.remove(&id);
+        self.earlier_refusals.remove(&id);
     }
 
     /// What is said after a lapse, but in the same second, counts as said in the next.

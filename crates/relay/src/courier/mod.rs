@@ -24,7 +24,6 @@ mod monitor;
 mod parcel;
 mod prefixes;
 mod repeats;
-mod reporter;
 mod rounds;
 mod route;
 mod sender;
@@ -39,9 +38,8 @@ pub use arrival_feed::ArrivalFeed;
 pub use endpoint::{Endpoint, EndpointContext, EndpointStats, heavier_twin};
 pub use monitor::{DeliveryMonitor, Lost};
 pub use parcel::Contents;
-pub use reporter::Reporter;
 pub use route::CourierStats;
-pub use sender::{Courier, News, Receipts};
+pub use sender::{BuilderRefusal, Courier, News, Receipts};
 pub use sources::BuilderLink;
 
 /// Choices about the courier.

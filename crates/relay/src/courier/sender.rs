@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use ferro_chain::Txid;
 use ferro_pool::Refusal;
-use ferro_wire::courier::{
-    BuilderSet, BuildersTip, CourierMessage, Ending, MAX_PARCEL_TXS, ParcelId, Priority,
-};
+use ferro_wire::courier::{BuilderSet, CourierMessage, Ending, MAX_PARCEL_TXS, ParcelId, Priority};
+use ferro_wire::heartbeat::BuilderStatus;
 use ferro_wire::{Contact, LinkId, MAX_MESSAGE_BYTES, Moment, NodeId};
 use rand::rngs::SmallRng;
 use rand::seq::{IteratorRandom, index};
@@ -60,8 +59,19 @@ pub struct Courier {
 pub struct Receipts {
     /// How many hold it.
     pub holding: usize,
-    /// Those that refused it, with their reasons.
+    /// Those that have lately refused it, with their reasons.
     pub refusing: Vec<(NodeId, Refusal)>,
+}
+
+/// A builder's last answer about a parcel.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BuilderRefusal {
+    /// Who gave it.
+    pub builder: NodeId,
+    /// Why it refused.
+    pub refusal: Refusal,
+    /// How long ago.
+    pub age: Duration,
 }
 
 /// A receipt that the parcel's owner will want to hear of.
@@ -214,7 +224,7 @@ impl Courier {
         }
     }
 
-    /// A wallet wants to know the builders' [tips](Self::tips), so links that are wanted come back soon.
+    /// A wallet wants to know the builders' tips, so links that are wanted come back soon.
     pub fn seek_tips(&mut self) {
         self.routes.iter_mut().for_each(|route| route.dialer.shorten_wait());
         self.next_timeout = Moment::START;
@@ -267,6 +277,22 @@ impl Courier {
         self.next_timeout = Moment::START;
     }
 
+    /// Takes what a ready builder has said of itself on a link that we dialled.
+    pub fn handle_status(
+        &mut self,
+        link: LinkId,
+        status: &BuilderStatus,
+        outbox: &mut Outbox,
+        now: Moment,
+    ) {
+        let Some(index) = self.route_of(link) else { return };
+        if self.routes[index].fellows.replace(status.fellows) != Some(status.fellows) {
+            self.next_timeout = Moment::START;
+        }
+        self.routes[index].handle_floor(status.report.floor.into());
+        self.drive(index, outbox, now);
+    }
+
     /// Takes a message from a builder that we dialled.
     pub fn handle_message(
         &mut self,
@@ -293,12 +319,6 @@ impl Courier {
             }
             CourierMessage::SlowDown(span) => self.routes[index].repeats.slow_down(span, now),
             CourierMessage::Paused(span) => self.routes[index].repeats.note_pause(span, now),
-            CourierMessage::Prices(report) => self.routes[index].handle_floor(report.floor.into()),
-            CourierMessage::Tip(tip) => self.routes[index].tip = Some(tip),
-            CourierMessage::Fellows(fellows) => {
-                self.routes[index].fellows = Some(fellows);
-                self.next_timeout = Moment::START;
-            }
             CourierMessage::Summary(summary) => {
                 self.routes[index].handle_summary(&summary, &self.prefixes, &at);
             }
@@ -308,7 +328,6 @@ impl Courier {
             | CourierMessage::Check(_)
             | CourierMessage::Circle(_)
             | CourierMessage::Listen
-            | CourierMessage::WantPrices
             | CourierMessage::WantArrivals(_) => {
                 outbox.close(link, CloseReason::Misbehaved("a builder sent a parcel"));
             }
@@ -347,15 +366,19 @@ impl Courier {
         }
     }
 
+    /// The builders whose last answer about a parcel was a refusal, however long ago.
+    pub fn refusals(&self, id: ParcelId, now: Moment) -> Vec<BuilderRefusal> {
+        let of = |route: &Route| {
+            let (refusal, age) = route.answers.standing_refusal(id, now)?;
+            Some(BuilderRefusal { builder: route.dialer.contact.id, refusal: refusal.clone(), age })
+        };
+        self.routes.iter().filter_map(of).collect()
+    }
+
     /// How many of the best `count` parcels are held by fewer than half of the builders.
     pub fn poorly_held(&self, count: usize, now: Moment) -> usize {
         let is_poor = |id: &&ParcelId| 2 * self.holding(**id, now) < self.builders.len();
         self.parcels.keys().take(count).filter(is_poor).count()
-    }
-
-    /// The tips that the builders have named on the links that are open.
-    pub fn tips(&self) -> impl Iterator<Item = BuildersTip> {
-        self.routes.iter().filter_map(|route| route.tip)
     }
 
     /// The lowest floor that any builder last reported.
@@ -385,7 +408,7 @@ impl Courier {
             Some(BuilderLink {
                 link,
                 bit,
-                floor: route.tip.and(route.floor),
+                floor: route.fellows.and(route.floor),
                 fellows: route.fellows,
                 is_needed: route.fellows.is_some() && self.parcels.len() > RENEWED,
             })

@@ -94,8 +94,6 @@ pub(super) struct Link {
     silent_ticks: u8,
     answers: u8,
     ping: Option<(u32, Moment)>,
-    /// When the last ping that it answered was sent.
-    pub(super) answered_ping: Option<Moment>,
     next_measurement: Moment,
 }
 
@@ -124,7 +122,6 @@ impl Link {
             silent_ticks: 0,
             answers: 0,
             ping: None,
-            answered_ping: None,
             next_measurement: now,
         }
     }
@@ -156,7 +153,6 @@ impl Link {
     pub(super) fn handle_pong(&mut self, now: Moment, nonce: u32) {
         if let Some((_, sent)) = self.ping.take_if(|(expected, _)| *expected == nonce) {
             self.info.round_trip = Some(now - sent);
-            self.answered_ping = Some(sent);
         }
     }
 

@@ -222,8 +222,6 @@ impl Peers {
                 }
             }
             PeerMessage::Ping(_) | PeerMessage::WantContacts | PeerMessage::Contacts(_) => {}
-            // The owner has the wall clock.
-            PeerMessage::AskTime(_) | PeerMessage::Time { .. } => {}
         }
         None
     }

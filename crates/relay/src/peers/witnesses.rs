@@ -1,7 +1,7 @@
 //! Whose word about the chain counts, and reaching them when it is lacking.
 
 use ferro_wire::peers::GoodbyeReason;
-use ferro_wire::{Contact, LinkId, Moment, NodeId, Purpose};
+use ferro_wire::{Contact, Moment, NodeId, Purpose};
 use rand::seq::IndexedRandom;
 
 use super::backoff::Retry;
@@ -37,8 +37,8 @@ impl Peers {
     /// fellows, and the named nodes. Failing both, the peers of its last run. A node whose roll is empty
     /// has nobody to ask.
     ///
-    /// Builders without addresses cannot see each other, and so leave the start to one that they all dial.
-    /// Where there is none, named nodes pass on what they have seen. Only failing those do the fellows not count.
+    /// Builders without addresses cannot link to each other.
+    /// Their heartbeats come through relays. Only if it can dial nobody do the fellows not count.
     pub fn roll(&self) -> Vec<NodeId> {
         let (me, network) = (&self.me, &self.me.network);
         let mut roll: Vec<_> = self.named().map(|it| it.id).collect();
@@ -59,21 +59,6 @@ impl Peers {
             Purpose::Gossip => self.links.gossip().any(|it| it.stage != Stage::Up),
             Purpose::Courier => self.links.with_role(Role::Courier).any(|it| it.stage != Stage::Up),
         }
-    }
-
-    /// Pings every gossip peer. A tip that it sent before its answer arrives before that.
-    pub fn ping_all(&mut self, out: &mut Outbox, now: Moment) {
-        let up = self.links.gossip().filter(|link| link.stage == Stage::Up);
-        for id in up.map(|link| link.info.peer.link).collect::<Vec<_>>() {
-            if let Some(link) = self.links.link_mut(id) {
-                out.send(id, link.ping(now, &mut self.rng));
-            }
-        }
-    }
-
-    /// Whether a peer has answered a ping that was sent at `since` or later.
-    pub fn has_answered_since(&self, link: LinkId, since: Moment) -> bool {
-        self.links.link(link).and_then(|link| link.answered_ping).is_some_and(|at| at >= since)
     }
 
     /// Offers an outbound slot to a builder or a bootstrap node that is not linked, and to another

@@ -9,7 +9,7 @@ use bitcoin::hashes::Hash;
 use ferro_chain::{BlockHash, MAX_BLOCK_TXS, Outline, Plea, SignedHeader, Tx};
 
 pub use self::short_id::ShortId;
-use crate::{Lane, NodeId, Reader, WireError, Writer};
+use crate::{Lane, Reader, WireError, Writer};
 
 /// Hashes in a locator: enough to double its steps back through any chain.
 pub const MAX_LOCATOR_HASHES: usize = 48;
@@ -22,8 +22,6 @@ pub const MAX_REQUESTED_TXS: usize = 128;
 /// A response stops after the transaction that takes it to this length, so that an urgent message
 /// is never behind much more.
 pub const FULL_RESPONSE_BYTES: usize = 48 * 1024;
-/// Builders in one roll.
-const MAX_ROLL: usize = 1_024;
 
 /// A message about blocks.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,21 +39,10 @@ pub enum BlockMessage {
     Request(BlockRequest),
     /// The answer to the oldest unanswered request.
     Response(BlockResponse),
-    /// For a builder that cannot link to its fellows.
-    Roll(Roll),
     /// A builder cannot get some blocks. Fetch them again for the sender.
     Plea(Box<Plea>),
     /// The heights of the pruned blocks that the sender now holds for the receiver's plea.
     Held(Range<u32>),
-}
-
-/// The builders that have shown the sender their tips.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Roll {
-    /// Their ids.
-    pub builders: Vec<NodeId>,
-    /// None of those tips is higher than this, unless it is invalid.
-    pub height: u32,
 }
 
 /// What a node may ask about the blocks that its peer has announced.
@@ -137,10 +124,6 @@ impl BlockMessage {
                 reader.list(MAX_REQUESTED_TXS, Reader::tx)?,
             )),
             9 => Self::Response(BlockResponse::Unavailable),
-            10 => Self::Roll(Roll {
-                builders: reader.list(MAX_ROLL, |reader| reader.array().map(NodeId))?,
-                height: reader.u32()?,
-            }),
             11 => Self::Plea(Box::new(Plea {
                 base: hash(reader)?,
                 unix_ms: reader.u64()?,
@@ -186,10 +169,6 @@ impl BlockMessage {
                 writer.u8(8).list(txs, |writer, tx| writer.bytes(tx.bytes()))
             }
             Self::Response(BlockResponse::Unavailable) => writer.u8(9),
-            Self::Roll(Roll { builders, height }) => {
-                let builders = &builders[..builders.len().min(MAX_ROLL)];
-                writer.u8(10).list(builders, |writer, id| writer.bytes(&id.0)).u32(*height)
-            }
             Self::Plea(plea) => {
                 let Plea { base, unix_ms, builder, signature } = &**plea;
                 writer.u8(11).bytes(base.as_ref()).u64(*unix_ms).u16(*builder).bytes(signature)
@@ -201,9 +180,7 @@ impl BlockMessage {
     /// Responses share one lane, small ones too, because they must stay in order.
     pub(crate) fn lane(&self) -> Lane {
         match self {
-            Self::Tip { .. } | Self::Request(_) | Self::Roll(_) | Self::Plea(_) | Self::Held(_) => {
-                Lane::Urgent
-            }
+            Self::Tip { .. } | Self::Request(_) | Self::Plea(_) | Self::Held(_) => Lane::Urgent,
             Self::Response(_) => Lane::Bulk,
         }
     }

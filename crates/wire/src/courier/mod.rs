@@ -10,9 +10,7 @@ mod summary;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::hashes::Hash;
-use ferro_chain::{BlockHash, Tx, Txid};
-use ferro_linearize::{Band, FeeRate};
+use ferro_chain::{Tx, Txid};
 use ferro_pool::{Reason, Refusal};
 
 pub use self::builder_set::{BuilderSet, builder_bit};
@@ -44,18 +42,10 @@ pub enum CourierMessage {
     SlowDown(Duration),
     /// The sender has used all of it, and will not be read for this long.
     Paused(Duration),
-    /// Please send [`Prices`](Self::Prices) for as long as this link lasts.
-    WantPrices,
-    /// What the builder's pool and its next block cost.
-    Prices(Report),
-    /// The builder is ready, and this is its tip. It comes before the first `Prices` and after each block.
-    Tip(BuildersTip),
     /// Please start, or stop, sending a [`Summary`](Self::Summary) each second.
     WantArrivals(bool),
     /// Please start sending them if you have room to spare.
     Listen,
-    /// The builders that this one has a gossip link to. It comes before the first `Prices`, and when it changes.
-    Fellows(BuilderSet),
     /// The builder has too many subscribers, and will send no summaries.
     NoRoom,
     /// What has entered and left the builder's pool in the last second.
@@ -141,20 +131,13 @@ impl CourierMessage {
                 }
                 Self::Offer(id, txs.into())
             }
-            1 => Self::WantPrices,
             2 => Self::Receipt(ParcelId::read(reader)?, Answer::read(reader)?),
             3 => Self::Notice(ParcelId::read(reader)?),
-            4 => Self::Prices(read_report(reader)?),
             5 => Self::NoRoom,
-            6 => {
-                let hash = BlockHash::from_byte_array(reader.array()?);
-                Self::Tip(BuildersTip { hash, height: reader.u32()? })
-            }
             7 => Self::WantArrivals(reader.flag()?),
             8 => Self::Summary(Arc::new(Summary::read(reader)?)),
             9 => Self::Check(reader.list(MAX_QUESTIONS, Question::read)?),
             10 => Self::Checked(Checked { held: reader.u16()?, lapses: reader.varint()? }),
-            11 => Self::Fellows(BuilderSet::from_le_bytes(reader.array()?)),
             12 => Self::Listen,
             13 => Self::Ended(Ending::read(reader)?),
             14 => Self::Circle(reader.list(MAX_CIRCLE_NAMES, Reader::u64)?),
@@ -167,13 +150,11 @@ impl CourierMessage {
     pub(crate) fn write(&self, writer: &mut impl Writer) {
         match self {
             Self::Offer(id, txs) => id.write(writer.u8(0)).list(txs, Writer::tx),
-            Self::WantPrices => writer.u8(1),
             Self::WantArrivals(is_wanted) => writer.u8(7).flag(*is_wanted),
             Self::NoRoom => writer.u8(5),
             Self::Summary(summary) => summary.write(writer.u8(8)),
             Self::Check(questions) => writer.u8(9).list(questions, Question::write),
             Self::Checked(Checked { held, lapses }) => writer.u8(10).u16(*held).varint(*lapses),
-            Self::Fellows(fellows) => writer.u8(11).bytes(&fellows.to_le_bytes()),
             Self::Listen => writer.u8(12),
             Self::Ended(ending) => ending.write(writer.u8(13)),
             Self::Circle(names) => writer.u8(14).list(names, |writer, it| writer.u64(*it)),
@@ -181,39 +162,10 @@ impl CourierMessage {
             Self::Notice(id) => id.write(writer.u8(3)),
             Self::SlowDown(span) => write_span(writer.u8(15), *span),
             Self::Paused(span) => write_span(writer.u8(16), *span),
-            Self::Tip(tip) => writer.u8(6).bytes(tip.hash.as_ref()).u32(tip.height),
-            Self::Prices(report) => write_report(writer.u8(4), report),
         };
     }
 }
 
 fn write_span<W: Writer>(writer: &mut W, span: Duration) -> &mut W {
     writer.u32(span.as_millis().try_into().unwrap_or(u32::MAX))
-}
-
-fn write_report<'w, W: Writer>(writer: &'w mut W, report: &Report) -> &'w mut W {
-    for FeeRate { fee, size } in [report.floor, report.next_block] {
-        writer.varint(fee.cast_unsigned()).varint(size.into());
-    }
-    report.backlog.iter().fold(writer, |writer, band| writer.u16(band.number()))
-}
-
-fn read_report(reader: &mut Reader<'_>) -> Result<Report, WireError> {
-    let (floor, next_block) = (read_feerate(reader)?, read_feerate(reader)?);
-    let mut report = Report { floor, next_block, backlog: Default::default() };
-    for band in &mut report.backlog {
-        let number = reader.u16()?;
-        *band = Band::from_number(number);
-        if band.number() != number {
-            return Err(WireError::Invalid("band"));
-        }
-    }
-    Ok(report)
-}
-
-fn read_feerate(reader: &mut Reader<'_>) -> Result<FeeRate, WireError> {
-    match (reader.varint()?.try_into(), reader.varint()?.try_into()) {
-        (Ok(fee), Ok(size @ 1..)) => Ok(FeeRate::new(fee, size)),
-        _ => Err(WireError::Invalid("feerate")),
-    }
 }

@@ -7,10 +7,10 @@ use ferro_pool::Pool;
 /// A change of price by less than one part in this many is small.
 const SMALL_CHANGE_PARTS: i128 = 16;
 
-/// The tip of a builder that is ready.
+/// The tip that a builder names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BuildersTip {
-    /// The block, which the builder has validated.
+    /// The block.
     pub hash: BlockHash,
     /// Its height.
     pub height: u32,

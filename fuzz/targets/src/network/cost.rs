@@ -137,7 +137,7 @@ impl Trial {
                 CourierMessage::Check(questions.take(MAX_QUESTIONS).collect()).into()
             }
             3 => match choices.below(4) {
-                0 => CourierMessage::WantPrices.into(),
+                0 => self.world.heartbeat_message(choices).into(),
                 1 => CourierMessage::WantArrivals(choices.flag()).into(),
                 _ => self.world.courier_message(choices).into(),
             },

@@ -42,6 +42,7 @@ impl Host {
             chain: store.clone(),
             saved: records.clone(),
             contacts: Vec::new(),
+            is_new_network: true,
         };
         Self {
             node: Node::new(settings.clone(), disk, [index as u8; 32], clock).unwrap(),
@@ -67,7 +68,13 @@ impl Host {
             self.store = Arc::default();
         }
         let (saved, contacts) = (self.records.clone(), self.contacts.clone());
-        let disk = Disk { log: Default::default(), chain: self.store.clone(), saved, contacts };
+        let disk = Disk {
+            log: Default::default(),
+            chain: self.store.clone(),
+            saved,
+            contacts,
+            is_new_network: true,
+        };
         let seed = [clock.now.as_micros() as u8; 32];
         self.node = Node::new(self.settings.clone(), disk, seed, clock).unwrap();
     }

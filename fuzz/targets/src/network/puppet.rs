@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{Block, BlockHash, BuilderKey, ChainView, Draft, Script, Tip, Tx};
-use ferro_linearize::{Band, FeeRate};
 use ferro_pool::{MAX_VACANCIES, Reason, Refusal};
 use ferro_wire::blocks::{BlockMessage, BlockRequest, BlockResponse};
-use ferro_wire::courier::{Answer, CourierMessage, ParcelId, Priority, Question, Report};
+use ferro_wire::courier::{Answer, CourierMessage, ParcelId, Priority, Question};
 use ferro_wire::gossip::{
     GossipMessage, Magnitude, Offer, Package, PageEnd, PageStart, Salt, Scope, ShortId,
 };
@@ -104,7 +103,6 @@ impl World {
             Message::Courier(CourierMessage::Offer(id, _)) => {
                 CourierMessage::Receipt(id, self.receipt(choices)).into()
             }
-            Message::Courier(CourierMessage::WantPrices) => prices(choices).into(),
             Message::Gossip(said) => self.answer_gossip(said, choices)?.into(),
             said => self.answer_upkeep(&said, choices)?,
         })
@@ -286,10 +284,9 @@ impl World {
     pub(super) fn courier_message(&mut self, choices: &mut Choices) -> CourierMessage {
         let id = ParcelId { priority: Priority(choices.number() as u32), serial: choices.number() };
         let kind = choices.byte();
-        match if kind < 224 { kind % 8 } else { 8 + kind % 4 } {
+        match if kind < 224 { kind % 8 } else { 8 + kind % 2 } {
             8 => CourierMessage::SlowDown(Duration::from_millis(choices.number())),
             9 => CourierMessage::Paused(Duration::from_millis(choices.number())),
-            10 | 11 => prices(choices),
             0 => CourierMessage::Notice(id),
             1 => CourierMessage::Receipt(id, self.receipt(choices)),
             2 | 3 => {
@@ -335,14 +332,6 @@ pub(super) fn peer_message(choices: &mut Choices) -> Message {
 pub(super) fn hello(purpose: Purpose, insists: bool) -> Message {
     PeerMessage::Hello(Hello { version: VERSION, network: 0, purpose, listen_port: 1, insists })
         .into()
-}
-
-fn prices(choices: &mut Choices) -> CourierMessage {
-    let mut feerate =
-        || FeeRate::new((choices.number() >> 1).cast_signed(), (choices.number() as u32).max(1));
-    let (floor, next_block) = (feerate(), feerate());
-    let backlog = std::array::from_fn(|_| Band::from_number(choices.number() as u16));
-    CourierMessage::Prices(Report { floor, next_block, backlog })
 }
 
 fn contacts(choices: &mut Choices) -> Message {

@@ -1,16 +1,20 @@
-//! The messages about clocks, pleas, checks and summaries, as the fuzzer says them.
+//! The messages about heartbeats, pleas, checks and summaries, as the fuzzer says them.
+
+use std::sync::Arc;
 
 use ferro_chain::{BuilderKey, GENESIS_TXID, Plea, Tx};
+use ferro_linearize::{Band, FeeRate};
 use ferro_wire::Message;
-use ferro_wire::blocks::{BlockMessage, Roll};
+use ferro_wire::blocks::BlockMessage;
 use ferro_wire::courier::{
-    BuildersTip, Checked, CourierMessage, Ending, ParcelId, Priority, Question, Seal, Summary,
+    BuildersTip, Checked, CourierMessage, Ending, ParcelId, Priority, Question, Report, Seal,
+    Summary,
 };
 use ferro_wire::gossip::GossipMessage;
-use ferro_wire::peers::PeerMessage;
+use ferro_wire::heartbeat::{BuilderStatus, Heartbeat, HeartbeatMessage, Nonce, Proof};
 
 use super::World;
-use super::host::{PUPPET_BUILDER, contact, secret};
+use super::host::{PUPPET_BUILDER, secret};
 use crate::choices::Choices;
 
 impl World {
@@ -20,7 +24,7 @@ impl World {
         let family = choices.below(4);
         for _ in 0..=choices.below(4) {
             let message = match family {
-                0 => self.clock_message(choices).into(),
+                0 => self.heartbeat_message(choices).into(),
                 1 => self.neighbours_message(choices),
                 2 => self.senders_message(choices).into(),
                 _ => self.builders_message(choices).into(),
@@ -32,27 +36,17 @@ impl World {
     /// Answers one of them.
     pub(super) fn answer_upkeep(&self, said: &Message, choices: &mut Choices) -> Option<Message> {
         Some(match said {
-            Message::Peer(PeerMessage::AskTime(asked_ms)) => {
-                PeerMessage::Time { asked_ms: *asked_ms, unix_ms: self.any_time(choices) }.into()
-            }
             Message::Courier(
                 CourierMessage::Check(_) | CourierMessage::Circle(_) | CourierMessage::Ended(_),
             ) => checked(choices).into(),
             Message::Courier(CourierMessage::Listen | CourierMessage::WantArrivals(true)) => {
                 self.summary(choices).into()
             }
+            Message::Heartbeat(HeartbeatMessage::Ask(nonce, _)) => {
+                self.heartbeat_for(*nonce, choices).into()
+            }
             _ => return None,
         })
-    }
-
-    fn clock_message(&self, choices: &mut Choices) -> PeerMessage {
-        match choices.below(2) {
-            0 => PeerMessage::AskTime(self.any_time(choices)),
-            _ => PeerMessage::Time {
-                asked_ms: self.any_time(choices),
-                unix_ms: self.any_time(choices),
-            },
-        }
     }
 
     fn any_time(&self, choices: &mut Choices) -> u64 {
@@ -74,18 +68,50 @@ impl World {
                     None => GossipMessage::Behind.into(),
                 }
             }
-            _ => {
-                let builders = choices.list(5, |choices| contact(choices.below(5)).id);
-                BlockMessage::Roll(Roll { builders, height: choices.number() as u32 }).into()
-            }
+            _ => self.heartbeat_message(choices).into(),
         }
     }
 
-    fn plea(&self, choices: &mut Choices) -> Plea {
+    pub(super) fn heartbeat_message(&self, choices: &mut Choices) -> HeartbeatMessage {
+        match choices.below(3) {
+            0 => HeartbeatMessage::Ask(Nonce([choices.byte(); 16]), choices.number().into()),
+            1 => HeartbeatMessage::Beat(self.heartbeat(Nonce::default(), choices)),
+            _ => self.heartbeat_for(Nonce([choices.byte(); 16]), choices),
+        }
+    }
+
+    fn heartbeat_for(&self, nonce: Nonce, choices: &mut Choices) -> HeartbeatMessage {
+        let proof = Proof { nonce, path: choices.list(3, |choices| Nonce([choices.byte(); 16])) };
+        HeartbeatMessage::Answer(self.heartbeat(proof.root(), choices), proof)
+    }
+
+    /// The third builder signs anything at all, and now and then names another as the signer.
+    fn heartbeat(&self, root: Nonce, choices: &mut Choices) -> Arc<Heartbeat> {
+        let mut feerate = || {
+            FeeRate::new((choices.number() >> 1).cast_signed(), (choices.number() as u32).max(1))
+        };
+        let (floor, next_block) = (feerate(), feerate());
+        let backlog = std::array::from_fn(|_| Band::from_number(choices.number() as u16));
+        let hash = choices.pick(&self.blocks).expect("there is genesis").hash();
+        let status = BuilderStatus {
+            is_ready: choices.below(4) < 3,
+            tip: BuildersTip { hash, height: choices.number() as u32 },
+            report: Report { floor, next_block, backlog },
+            fellows: choices.number().into(),
+        };
+        let mut heartbeat = Heartbeat::new(&self.puppets_key(), choices.number(), status, root);
+        heartbeat.builder ^= u16::from(choices.byte() / 240);
+        Arc::new(heartbeat)
+    }
+
+    fn puppets_key(&self) -> BuilderKey {
         let params = self.hosts[0].node.chain().params();
-        let key = BuilderKey::new(&secret(PUPPET_BUILDER), params).expect("a builder");
+        BuilderKey::new(&secret(PUPPET_BUILDER), params).expect("a builder")
+    }
+
+    fn plea(&self, choices: &mut Choices) -> Plea {
         let base = choices.pick(&self.blocks).expect("there is genesis").hash();
-        let mut plea = Plea::new(&key, base, self.any_time(choices));
+        let mut plea = Plea::new(&self.puppets_key(), base, self.any_time(choices));
         plea.builder ^= u16::from(choices.byte() / 64);
         plea
     }
@@ -96,8 +122,7 @@ impl World {
         match choices.below(7) {
             6 => CourierMessage::Circle(choices.list(17, |it| it.below(4) as u64)),
             5 => self.ending(choices),
-            0 => CourierMessage::WantPrices,
-            1 => CourierMessage::WantArrivals(choices.flag()),
+            0 | 1 => CourierMessage::WantArrivals(choices.flag()),
             2 => CourierMessage::Listen,
             _ => CourierMessage::Check(choices.list(17, question).into_iter().flatten().collect()),
         }
@@ -108,11 +133,6 @@ impl World {
             5 => CourierMessage::NoRoom,
             4 => self.ending(choices),
             0 => checked(choices),
-            1 => CourierMessage::Fellows(choices.number().into()),
-            2 => {
-                let hash = choices.pick(&self.blocks).expect("there is genesis").hash();
-                CourierMessage::Tip(BuildersTip { hash, height: choices.number() as u32 })
-            }
             _ => self.summary(choices),
         }
     }

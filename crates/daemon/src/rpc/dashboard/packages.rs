@@ -11,7 +11,7 @@ use crate::rpc::Backend;
 use crate::rpc::error::RpcError;
 use crate::rpc::methods::copies::{Ladder, package_state};
 use crate::rpc::methods::saved::Status;
-use crate::rpc::plan::{long_read, storage_failed};
+use crate::rpc::plan::{long_look, storage_failed};
 
 /// Each waiting one costs a dry run, for its quote.
 const PAGE_PACKAGES: usize = 8;
@@ -73,7 +73,7 @@ async fn list(backend: &Backend, wanted: &Wanted) -> Result<Vec<Listed>, RpcErro
         Listing::new(query, if wanted.txid.is_some() { 1 } else { PAGE_PACKAGES + 1 });
     let mut is_done = false;
     while !is_done {
-        (is_done, listing) = long_read(backend, move |node| {
+        (is_done, listing) = long_look(backend, move |node| {
             Ok((node.list_saved(&mut listing).map_err(|error| storage_failed(&error))?, listing))
         })
         .await?;

@@ -18,6 +18,7 @@ use super::table;
 use crate::rpc::Backend;
 use crate::rpc::args::{Args, Verbosity};
 use crate::rpc::error::{Code, RpcError};
+use crate::rpc::health::{Freshness, warnings};
 use crate::rpc::json::block::{Block, Header, Work, chainwork};
 use crate::rpc::json::transaction::Transaction;
 use crate::rpc::json::{Hex, Id, Lazy};
@@ -36,7 +37,10 @@ pub(super) const METHODS: &[Method] = &[
         params: &[],
         result: "`{chain, blocks, headers, bestblockhash, bits, target, difficulty, time, \
                  mediantime, verificationprogress, initialblockdownload, chainwork, size_on_disk, \
-                 pruned, pruneheight?, unjudged?, refused?, warnings}`. `unjudged` counts the saved \
+                 pruned, pruneheight?, unjudged?, refused?, builders_heard, heartbeat_age_s, \
+                 may_be_stale, warnings}`. `builders_heard` counts the ready builders that were heard in the \
+                 last 14 s, and `heartbeat_age_s` is the age of the newest word, or null. `may_be_stale` \
+                 is true if the node may have missed blocks. `unjudged` counts the saved \
                  records that have yet to be offered to the pool, as after a start or an import, and \
                  `refused` those that it has kept out ever since, or has no room for.",
         plan: |_| Ok(Plan::Read(Box::new(getblockchaininfo))),
@@ -158,12 +162,14 @@ fn getblockchaininfo(node: &Node) -> Outcome {
         pruneheight: Option<u32>,
         unjudged: Option<u64>,
         refused: Option<u64>,
+        #[serde(flatten)]
+        freshness: Freshness,
         warnings: Vec<&'static str>,
     }
     let chain = node.chain();
     // A node whose disk holds it back will not catch up by itself, and this is how to see by how much.
     if let Some(why) =
-        node.why_not_ready().filter(|_| !node.has_started() || chain.held_back_from().is_none())
+        node.why_no_reads().filter(|_| !node.has_started() || chain.held_back_from().is_none())
     {
         return Err(RpcError::not_ready(why));
     }
@@ -188,7 +194,8 @@ fn getblockchaininfo(node: &Node) -> Outcome {
         pruneheight: pruned.then_some(first_kept),
         unjudged: Some(node.saved_stats().unjudged).filter(|it| *it > 0),
         refused: Some(node.saved_stats().refused).filter(|it| *it > 0),
-        warnings: crate::rpc::health::warnings(node),
+        freshness: node.freshness().into(),
+        warnings: warnings(node),
     })
 }
 

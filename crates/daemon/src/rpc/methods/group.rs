@@ -143,8 +143,8 @@ impl NodeInfo {
             node_id: hex::encode(identity.key),
             network: format!("{:016x}", identity.network),
             ready: node.is_ready(),
-            readable: node.is_ready(),
-            may_be_stale: false,
+            readable: node.why_no_reads().is_none(),
+            may_be_stale: node.freshness().is_stale,
             tip: Tip {
                 hash: tip.hash(),
                 height: tip.height(),

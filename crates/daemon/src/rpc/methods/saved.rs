@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
+use crate::rpc::health::Freshness;
 use crate::rpc::json::Id;
 use crate::rpc::json::refusal::Refusal;
 use crate::rpc::method::{Access, Kind, Method, Param};
@@ -24,11 +25,14 @@ pub(super) const METHODS: &[Method] = &[
                 the builders. Error -5 if there is none, and -28 if the node may have lost it.",
         params: &[TXID],
         result: "`{state, txids, stamp, confirmations, refusal?, missing?, builders: {asked, total, \
-                 holding, refusing: [{builder, refusal}]}}`. `state` is `pooled`, `waiting`, \
+                 holding, refusing: [{builder, refusal, age_s}]}, builders_heard, heartbeat_age_s, \
+                 may_be_stale}`. The last three are as in `getblockchaininfo`. \
+                 `state` is `pooled`, `waiting`, \
                  `unknown`, `confirmed` or `conflicted`. A waiting package has this node's \
                  `refusal`, with a fresh quote. An unknown one is waiting or conflicted: `missing` is \
                  the txid of an ancestor that the node would need to tell which. `asked` is false if \
-                 it went by gossip alone, and `holding` then says nothing.",
+                 it went by gossip alone, and `holding` then says nothing. A builder's refusal \
+                 stays until it gives a newer answer, and `age_s` says how old it is.",
         plan: getpackagestatus,
     },
     Method {
@@ -78,15 +82,15 @@ pub(super) const METHODS: &[Method] = &[
 fn getpackagestatus(args: &Args) -> Result<Plan, RpcError> {
     let member = args.member.clone();
     Ok(Plan::call(Call::PackageStatus(args.required("txid")?), move |reply| {
-        let may_be_stale = member.map(|member| member.may_be_stale());
+        let lacks_leader = member.is_some_and(|member| member.may_be_stale());
         match reply {
-            Reply::PackageStatus(Some(status)) => {
-                Answer::of(Status { may_be_stale, ..Status::from(&*status) })
+            Reply::PackageStatus(Some(mut status)) => {
+                status.builders.freshness.is_stale |= lacks_leader;
+                Answer::of(Status::from(&*status))
             }
-            Reply::PackageStatus(None) if may_be_stale == Some(true) => Err(Code::NotReady
-                .because(
-                    "Without a leader, this member cannot tell whether that package is saved",
-                )),
+            Reply::PackageStatus(None) if lacks_leader => Err(Code::NotReady.because(
+                "Without a leader, this member cannot tell whether that package is saved",
+            )),
             Reply::PackageStatus(None) => {
                 Err(Code::NotFound.because(AbandonError::Unknown.to_string()))
             }
@@ -128,7 +132,8 @@ pub(in crate::rpc) struct Status {
     refusal: Option<Refusal>,
     missing: Option<Id>,
     builders: Builders,
-    may_be_stale: Option<bool>,
+    #[serde(flatten)]
+    freshness: Freshness,
 }
 
 #[derive(Serialize)]
@@ -143,13 +148,15 @@ struct Builders {
 struct Refusing {
     builder: String,
     refusal: Refusal,
+    age_s: u64,
 }
 
 impl From<&PackageStatus> for Status {
     fn from(status: &PackageStatus) -> Self {
-        let refusing = status.builders.refusing.iter().map(|(builder, refusal)| Refusing {
-            builder: builder.to_string(),
-            refusal: refusal.into(),
+        let refusing = status.builders.refusing.iter().map(|said| Refusing {
+            builder: said.builder.to_string(),
+            refusal: (&said.refusal).into(),
+            age_s: said.age.as_secs(),
         });
         Self {
             state: status.state.as_str(),
@@ -158,13 +165,13 @@ impl From<&PackageStatus> for Status {
             confirmations: status.confirmations,
             refusal: status.refusal.as_ref().map(Refusal::from),
             missing: status.missing.map(Id::from),
-            may_be_stale: None,
             builders: Builders {
                 asked: status.builders.asked,
                 total: status.builders.total,
                 holding: status.builders.holding,
                 refusing: refusing.collect(),
             },
+            freshness: status.builders.freshness.into(),
         }
     }
 }

@@ -31,7 +31,7 @@ pub(super) fn revise_note(
     let mut note =
         Note { progress: progress_before(draft.repeated(reconciler), reconciler), ..draft.note };
     first_rung(&draft.body.record, &mut note, ladder, ancestors, cx);
-    // The rest changes with the clock, and can follow in the background.
+    // The rest comes with the builders' answers, and can follow in the background.
     let place = |Note { progress: it, .. }: Note| (it.shown, it.least, it.counted_height);
     let has_moved = place(note) != place(draft.note);
     if has_moved {

@@ -2,7 +2,11 @@
 //! import makes a block count twice or gives a builder a second say.
 
 use ferro_chain::BlockHash;
+use ferro_wire::courier::BuilderSet;
 use ferro_wire::{Reader, WireError, Writer};
+
+/// Follows the counted height, where a note from before heartbeats has a flag or nothing.
+const HAS_BASE: u8 = 2;
 
 /// How far a ladder has climbed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -13,27 +17,12 @@ pub(in crate::saved) struct Progress {
     pub least: u8,
     /// The tip up to which the blocks that passed it over are counted, while that matters.
     pub counted_height: Option<u32>,
-    /// The latest date of a counted block, if it is known.
-    pub counted_s: Option<u32>,
-    /// Whether the tip was below the counted height at the last look.
-    pub has_lost_blocks: bool,
-    /// When it was first shown, while older blocks may still come. Those cost it nothing.
-    pub begun: Option<Cutoff>,
-    /// The rung that it has just left, and when. Older blocks passed that one over, and not the new one.
-    pub left: Option<(u8, Cutoff)>,
+    /// The builders that have been at or below that height since it came to its rung. Their next blocks pass it over.
+    pub base: BuilderSet,
+    /// The rung that it has just left, and the same for that. Older blocks passed that one over, and not the new one.
+    pub left: Option<(u8, BuilderSet)>,
     /// The highest rung to which one builder alone may raise it before the next block.
     pub lone_reach: Option<u8>,
-}
-
-/// A moment, in terms that tell which blocks were made before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(in crate::saved) struct Cutoff {
-    /// Those that are dated before this were.
-    pub unix_ms: u64,
-    /// Whether a block is taken for one of them if its date is too coarse to tell.
-    pub expects_old: bool,
-    /// This block, whose header had arrived, was made before, and so were its ancestors.
-    pub coming: Option<(u32, BlockHash)>,
 }
 
 impl Progress {
@@ -41,18 +30,13 @@ impl Progress {
         (self.least, self.shown) > (other.least, other.shown)
     }
 
-    /// What older nodes did not write is left out if it is empty, so that they can import the rest.
     pub fn write(&self, bytes: &mut Vec<u8>) {
-        let Self { shown, least, counted_height, counted_s, begun, left, lone_reach, .. } = *self;
+        let Self { shown, least, counted_height, base, left, lone_reach } = *self;
         bytes.u8(shown).u8(least);
         write_some(bytes, counted_height, Writer::u32);
-        if *self != (Self { shown, least, counted_height, ..Self::default() }) {
-            write_some(bytes, counted_s, Writer::u32);
-            write_some(bytes, begun, |bytes, cutoff| cutoff.write(bytes));
-            write_some(bytes, left, |bytes, (rung, cutoff)| cutoff.write(bytes.u8(rung)));
-            write_some(bytes, lone_reach, Writer::u8);
-            bytes.extend(self.has_lost_blocks.then_some(1));
-        }
+        bytes.u8(HAS_BASE).bytes(&base.to_le_bytes());
+        write_some(bytes, left, |bytes, (rung, base)| bytes.u8(rung).bytes(&base.to_le_bytes()));
+        write_some(bytes, lone_reach, Writer::u8);
     }
 
     /// Reads the end of a note, for a record that has this many rungs.
@@ -64,29 +48,26 @@ impl Progress {
         let (shown, least) = (rung(reader)?, rung(reader)?);
         let counted_height = read_some(reader, |it| it.u32())?;
         let mut progress = Self { shown, least, counted_height, ..Self::default() };
-        if !reader.rest().is_empty() {
-            progress.counted_s = read_some(reader, |it| it.u32())?;
-            progress.begun = read_some(reader, Cutoff::read)?;
-            progress.left = read_some(reader, |it| Ok((rung(it)?, Cutoff::read(it)?)))?;
+        let builders = |reader: &mut Reader<'_>| reader.array().map(BuilderSet::from_le_bytes);
+        if reader.rest().first() == Some(&HAS_BASE) {
+            reader.u8()?;
+            progress.base = builders(reader)?;
+            progress.left = read_some(reader, |it| Ok((rung(it)?, builders(it)?)))?;
             progress.lone_reach = read_some(reader, rung)?;
-            progress.has_lost_blocks = !reader.rest().is_empty() && reader.flag()?;
+        } else if !reader.rest().is_empty() {
+            // It dates its rungs, which is of no more use. The builders are asked anew.
+            read_some(reader, |it| it.u32())?;
+            read_some(reader, skip_date)?;
+            read_some(reader, |it| rung(it).and_then(|_| skip_date(it)))?;
+            progress.lone_reach = read_some(reader, rung)?;
+            let _has_lost_blocks = !reader.rest().is_empty() && reader.flag()?;
         }
         Ok(progress)
     }
 }
 
-impl Cutoff {
-    /// Older nodes wrote a second word that was 0, or a Unix time if they expected old blocks.
-    fn write(self, bytes: &mut Vec<u8>) -> &mut Vec<u8> {
-        let rest = self.unix_ms % 1_000 + 1_000 * u64::from(self.expects_old);
-        write_block(bytes.u32((self.unix_ms / 1_000) as u32).u32(rest as u32), self.coming)
-    }
-
-    fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        let (unix_s, rest) = (u64::from(reader.u32()?), u64::from(reader.u32()?));
-        let unix_ms = 1_000 * unix_s + if rest < 2_000 { rest % 1_000 } else { 0 };
-        Ok(Self { unix_ms, expects_old: rest >= 1_000, coming: read_block(reader)? })
-    }
+fn skip_date(reader: &mut Reader<'_>) -> Result<(), WireError> {
+    reader.u64().and_then(|_| read_block(reader)).map(drop)
 }
 
 pub(super) fn write_block(bytes: &mut Vec<u8>, block: Option<(u32, BlockHash)>) -> &mut Vec<u8> {

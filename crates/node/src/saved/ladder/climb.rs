@@ -3,16 +3,17 @@
 //!
 //! A climb cannot be taken back, so each needs evidence that no single builder can make up.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ferro_chain::BlockHash;
 use ferro_pool::Refusal;
 use ferro_relay::courier::Receipts;
+use ferro_relay::heartbeats::Round;
 use ferro_wire::Moment;
 
+use super::base::Base;
 use crate::saved::context::Context;
-use crate::saved::disk::progress::{Cutoff, Progress};
+use crate::saved::disk::progress::Progress;
 use crate::saved::record::Record;
 
 /// Only the top rung will do from this many blocks before the deadline.
@@ -29,21 +30,15 @@ pub(in crate::saved) struct Climb {
     top: u8,
     /// Until when a builder's template is no reason to leave the rung that it shows.
     steady_until: Moment,
-    /// Whether this node's tip has been at the counted height since the node started.
-    has_been_level: bool,
+    /// [`Base::since`] of its rung and of the one that it has left, from its first look on.
+    since: Option<[Round; 2]>,
 }
 
 impl Climb {
     /// `None` if the record is not a ladder.
     pub fn new(record: &Record, progress: Progress) -> Option<Self> {
         let (deadline_height, top) = (record.deadline_height()?, record.rung_count() as u8 - 1);
-        Some(Self {
-            progress,
-            deadline_height,
-            top,
-            steady_until: Moment::START,
-            has_been_level: false,
-        })
+        Some(Self { progress, deadline_height, top, steady_until: Moment::START, since: None })
     }
 
     pub fn shown(&self) -> usize {
@@ -60,8 +55,14 @@ impl Climb {
 
     /// The block that was already made, and is still on its way, when it came to its rung.
     pub fn ahead_of(&self, cx: &Context<'_>) -> Option<BlockHash> {
-        let Progress { left, begun, .. } = self.progress;
-        left.map(|(_, cutoff)| cutoff).or(begun)?.awaited_block(cx)
+        cx.coming.filter(|_| self.progress.counted_height.is_some())
+    }
+
+    /// The question to the builders whose answers it lacks, if blocks can still raise it.
+    pub fn awaits(&self, cx: &Context<'_>) -> Option<Round> {
+        let lacks =
+            self.progress.counted_height.is_some() && self.progress.base != cx.heights.all();
+        self.since.filter(|_| lacks).map(|[since, _]| since)
     }
 
     pub fn is_on_top(&self) -> bool {
@@ -80,8 +81,7 @@ impl Climb {
 
     /// Takes account of the blocks since the last look, the deadline, and its own rungs in the pool.
     pub fn catch_up(&mut self, record: &Record, cx: &Context<'_>) {
-        let heights = self.take_uncounted(cx);
-        self.count(heights, cx);
+        self.count(cx);
         if cx.reached_height().saturating_add(BLOCKS_ON_TOP) >= self.deadline_height {
             self.raise(self.top);
         }
@@ -114,11 +114,10 @@ impl Climb {
         if theirs.least > ours.least {
             self.progress = Progress {
                 counted_height: ours.counted_height.max(theirs.counted_height),
-                counted_s: ours.counted_s.max(theirs.counted_s),
-                has_lost_blocks: ours.has_lost_blocks,
                 lone_reach: ours.lone_reach.into_iter().chain(theirs.lone_reach).min(),
                 ..theirs
             };
+            self.since = None;
         }
     }
 
@@ -165,7 +164,17 @@ impl Climb {
 
     /// Moves to this rung because of a rival or the price.
     pub fn outbid(&mut self, rung: u8, cx: &Context<'_>) {
-        self.raise_at(rung, Cutoff::now(cx));
+        if rung > self.progress.least {
+            self.count(cx);
+        }
+        if rung > self.progress.least {
+            // Older blocks count from the rung before, or from the last that any builder is known to have seen.
+            let (base, left) = self.bases(cx);
+            let left = left.filter(|_| base.builders == 0).unwrap_or((self.progress.least, base));
+            self.progress.least = rung;
+            self.set_bases(Base::new(cx.heights), Some(left));
+            self.count(cx);
+        }
     }
 
     /// The network already has this rung, from another node or by hand. It is no rival.
@@ -174,72 +183,54 @@ impl Climb {
         if rung > self.progress.least {
             self.lone_reach();
         }
-        self.raise_at(rung, Cutoff::of_copy(cx));
+        self.outbid(rung, cx);
     }
 
-    /// The heights of the blocks that it has yet to count. A tip that is lower after a start, or on
-    /// its way to a higher one, will pass through blocks that were counted before.
-    fn take_uncounted(&mut self, cx: &Context<'_>) -> RangeInclusive<u32> {
-        let (tip_height, progress) = (cx.tip_height(), &mut self.progress);
-        let is_invalidated = self.has_been_level && cx.coming.is_none();
-        let counted = progress.counted_height.filter(|it| *it <= tip_height || !is_invalidated);
-        let counted = counted.unwrap_or_else(|| {
-            (progress.begun, progress.counted_s) = (Some(Cutoff::now(cx)), None);
-            tip_height
-        });
-        let mut first = counted.min(tip_height) + 1;
-        // If the counted blocks are lost for good, those in their place are dated later. But one that
-        // a start finds there was only a rival, and would have cost nothing without the start.
-        let made_s = |height| (cx.chain.origin_at(height).1.span_ms().end() / 1_000) as u32;
-        let is_later = |height| progress.counted_s.is_some_and(|it| made_s(height) > it);
-        while progress.has_lost_blocks && first > 1 && is_later(first - 1) {
-            first -= 1;
-        }
-        progress.has_lost_blocks = counted > tip_height;
-        self.has_been_level |= counted <= tip_height;
-        progress.counted_height = Some(counted.max(tip_height));
-        if progress.counted_s.is_some() || counted <= tip_height {
-            // Builders' clocks differ, so the tip need not be the latest.
-            let latest_s = (first.min(tip_height)..=tip_height).map(made_s).max();
-            progress.counted_s = progress.counted_s.max(latest_s);
-        }
-        first..=tip_height
-    }
-
-    /// Each of these blocks costs one rung more than the rung that it passed over.
-    fn count(&mut self, heights: RangeInclusive<u32>, cx: &Context<'_>) {
-        if heights.is_empty() {
-            return;
-        }
-        let Progress { shown: mut reached, begun, left, lone_reach, .. } = self.progress;
-        let mut begun = begun.filter(|it| it.has_come(cx));
-        let mut left = left.filter(|(_, it)| it.has_come(cx));
-        let mut has_counted = false;
-        for height in heights {
-            if begun.is_some_and(|it| it.is_after_block(height, cx)) {
-                continue;
+    /// Each new block costs one rung more than the rung that it passed over.
+    fn count(&mut self, cx: &Context<'_>) {
+        let tip_height = cx.tip_height();
+        // A tip that is on its way to a higher one will pass through blocks that were counted before. If a
+        // builder has lost them too, others will take their place, and all must say anew which those are.
+        let is_lost = || cx.heights.at_most(tip_height, Round::FIRST, cx.heights.all()) != 0;
+        let is_kept = |counted: &u32| *counted <= tip_height || cx.coming.is_some() || !is_lost();
+        let (counted, (mut base, mut left)) = match self.progress.counted_height.filter(is_kept) {
+            Some(counted) => (counted, self.bases(cx)),
+            None => (tip_height, (Base::new(cx.heights), None)),
+        };
+        let mut reached = self.progress.shown;
+        for height in counted..=counted.max(tip_height) {
+            base.hear(height, cx.heights);
+            left.iter_mut().for_each(|(_, base)| base.hear(height, cx.heights));
+            let Some(builder) = cx.chain.builder_at(height + 1) else { break };
+            match &mut left {
+                _ if base.is_before_block_of(builder) => reached = reached.saturating_add(1),
+                Some((rung, base)) if base.is_before_block_of(builder) => {
+                    *rung = self.top.min(*rung + 1);
+                    reached = reached.max(*rung);
+                }
+                _ => continue,
             }
-            has_counted = true;
-            if let Some((rung, _)) = left.as_mut().filter(|it| it.1.is_after_block(height, cx)) {
-                *rung = self.top.min(*rung + 1);
-                reached = reached.max(*rung);
-            } else {
-                (reached, left) = (reached.saturating_add(1), None);
-                begun = begun.map(|it| Cutoff { expects_old: false, coming: None, ..it });
-            }
+            self.progress.lone_reach = None;
         }
-        let lone_reach = lone_reach.filter(|_| !has_counted);
-        self.progress = Progress { begun, left, lone_reach, ..self.progress };
-        self.raise(reached);
+        self.progress.counted_height = Some(counted.max(tip_height));
+        self.set_bases(base, left.filter(|_| base.builders != cx.heights.all()));
+        if counted < tip_height {
+            self.raise(reached);
+        }
     }
 
-    /// Raises it for something other than a block, so that older blocks count from the rung before.
-    fn raise_at(&mut self, rung: u8, cutoff: Cutoff) {
-        let Progress { least, left, .. } = &mut self.progress;
-        if rung > *least {
-            let merged = left.and_then(|(rung, earlier)| Some((rung, earlier.merged(cutoff)?)));
-            (*left, *least) = (merged.or(Some((*least, cutoff))), rung);
-        }
+    /// The base of its rung, and the rung that it has left with the base of that.
+    fn bases(&self, cx: &Context<'_>) -> (Base, Option<(u8, Base)>) {
+        let [since, left_since] = self.since.unwrap_or([cx.heights.next_round(); 2]);
+        let left =
+            self.progress.left.map(|(rung, builders)| (rung, Base { builders, since: left_since }));
+        (Base { builders: self.progress.base, since }, left)
+    }
+
+    fn set_bases(&mut self, base: Base, left: Option<(u8, Base)>) {
+        self.progress.base = base.builders;
+        self.progress.left = left.map(|(rung, base)| (rung, base.builders));
+        self.since = Some([base.since, left.map_or(base.since, |(_, base)| base.since)]);
     }
 
     fn raise(&mut self, rung: u8) {

@@ -1,13 +1,13 @@
 //! Fee ladders: alternative children of the same parents, of which the network is shown one at a time.
 //!
 //! [`climb`] keeps the lowest rung that will do, which blocks, builders, the deadline and copies on
-//! other nodes only ever raise. [`cutoff`] says which blocks are too old to. [`choice`] picks the rung
+//! other nodes only ever raise. [`base`] says which blocks are too old to. [`choice`] picks the rung
 //! to show, given that and the pool. A [`hold`] keeps them all still while they may have ended, and
 //! [`endings`] tells the copies on other nodes of those that have.
 
+pub(super) mod base;
 pub(super) mod choice;
 pub(super) mod climb;
-mod cutoff;
 pub(super) mod endings;
 pub(super) mod hold;
 pub(super) mod vetting;
@@ -15,6 +15,7 @@ pub(super) mod vetting;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ferro_relay::heartbeats::Round;
 use ferro_wire::Moment;
 use ferro_wire::courier::Priority;
 
@@ -40,6 +41,10 @@ pub(super) struct Ladders {
     pressing_height: u32,
     alarms: BTreeSet<(Alarm, RecordSlot)>,
     next_check_at: Moment,
+    /// Those that want a look once the builders have answered a question, so that their bases reach the disk.
+    awaiting: BTreeSet<(Round, RecordSlot)>,
+    /// The last question that they have answered.
+    answered: Round,
     pub(super) hold: Hold,
     pub(super) endings: Endings,
 }
@@ -49,6 +54,8 @@ struct Ladder {
     climb: Climb,
     /// Its place in `alarms`, unless a check has taken it out.
     alarm: Option<Alarm>,
+    /// Its place in `awaiting`, unless the answers have taken it out.
+    awaited: Option<Round>,
 }
 
 /// The move in the price of the next block that a ladder wants a look for.
@@ -86,14 +93,37 @@ impl Ladders {
         self.deadlines.extend(is_open.then_some((climb.deadline_height, slot)));
         self.climbing.extend((is_open && !climb.is_on_top()).then_some(slot));
         self.alarms.extend(alarm.map(|alarm| (alarm, slot)));
-        self.by_slot.insert(slot, Ladder { climb, alarm });
+        self.by_slot.insert(slot, Ladder { climb, alarm, awaited: None });
     }
 
     pub(super) fn remove(&mut self, slot: RecordSlot) {
-        let Some(Ladder { climb, alarm }) = self.by_slot.remove(&slot) else { return };
+        let Some(Ladder { climb, alarm, awaited }) = self.by_slot.remove(&slot) else { return };
         self.deadlines.remove(&(climb.deadline_height, slot));
         self.climbing.remove(&slot);
         alarm.map(|alarm| self.alarms.remove(&(alarm, slot)));
+        awaited.map(|round| self.awaiting.remove(&(round, slot)));
+    }
+
+    /// Has the builders asked for their tips, if this ladder has yet to have their answers.
+    pub(super) fn await_base(&mut self, slot: RecordSlot, cx: &Context<'_>) {
+        let Some(ladder) = self.by_slot.get_mut(&slot) else { return };
+        ladder.awaited = ladder.climb.awaits(cx).filter(|round| *round > self.answered);
+        self.awaiting.extend(ladder.awaited.map(|round| (round, slot)));
+    }
+
+    /// The last question to the builders that a ladder waits for.
+    pub(super) fn awaited_round(&self) -> Option<Round> {
+        self.awaiting.last().map(|(round, _)| *round)
+    }
+
+    /// Takes the ladders that have waited for this question, or an earlier one.
+    pub(super) fn take_answered(&mut self, round: Round) -> Vec<RecordSlot> {
+        self.answered = self.answered.max(round);
+        let mut slots = Vec::new();
+        while self.awaiting.first().is_some_and(|(awaited, _)| *awaited <= round) {
+            slots.extend(self.awaiting.pop_first().map(|(_, slot)| slot));
+        }
+        slots
     }
 
     /// Notes the height that deadlines are compared with, and returns whether it has changed.

@@ -67,7 +67,7 @@ fn blocks_that_are_fetched_again_after_a_false_start_cost_no_rung() {
     let mut rig = Rig::new(Limits::default());
     (0..9).for_each(|_| rig.mine(&[]));
     submit_again(&mut rig);
-    rig.chain = MemoryView::new();
+    (rig.chain, rig.builders_height) = (MemoryView::new(), Some(9));
     for _ in 0..9 {
         rig.restart();
         rig.settle();
@@ -83,7 +83,7 @@ fn a_tip_that_dips_on_its_way_up_costs_only_the_height_that_it_gains() {
     let mut rig = Rig::new(Limits::default());
     (0..3).for_each(|_| rig.mine(&[]));
     submit_again(&mut rig);
-    rig.coming = Some(Coming { height: 4, hash: rig.chain.tip().hash, extends_tip: true });
+    rig.coming = Some(rig.chain.tip().hash);
     rig.reorganize(3, &[]);
     rig.settle();
     rig.coming = None;
@@ -96,7 +96,7 @@ fn a_block_on_its_way_costs_a_new_ladder_nothing_even_after_a_restart() {
     let mut rig = Rig::new(Limits::default());
     let mut ahead = rig.chain.clone();
     ahead.connect(&[]);
-    rig.coming = Some(Coming { height: 1, hash: ahead.tip().hash, extends_tip: true });
+    (rig.coming, rig.builders_height) = (Some(ahead.tip().hash), Some(1));
     submit_again(&mut rig);
     rig.restart();
     rig.coming = None;

@@ -291,6 +291,7 @@ fn a_copys_rung_is_no_rival_in_the_pool_or_in_a_refusal() {
 #[test]
 fn a_block_that_made_a_copy_climb_does_not_count_again_here() {
     let mut rig = with_ladder(Limits::default(), 50);
+    rig.builders_height = Some(1);
     assert!(rig.relay(&[&rung(1)]));
     rig.settle();
     rig.mine(&[]);
@@ -357,20 +358,20 @@ fn a_lower_rung_is_shown_until_the_top_one_is_acceptable() {
 
 #[test]
 fn only_the_block_that_was_on_its_way_counts_from_the_rung_before() {
-    let other = spend(&[coin(9)], 500).build();
-    for (block, due) in [(&[][..], 2), (&[&other], 3)] {
+    // A header alone, of a block that its builder does not have, excuses nothing.
+    for (builders_height, due) in [(1, 2), (0, 3)] {
         let mut rig = with_ladder(Limits::default(), 50);
         let mut ahead = rig.chain.clone();
         ahead.connect(&[]);
         let hash = ahead.tip().hash;
-        rig.coming = Some(Coming { height: 1, hash, extends_tip: true });
+        (rig.coming, rig.builders_height) = (Some(hash), Some(builders_height));
         assert!(rig.relay(&[&rescue(10_000, 2).1]));
         assert_eq!(rig.rung(), (2, Pooled));
         let climbed = crate::EventKind::Climbed { rung: 2, ahead_of: Some(hash) };
         assert!(rig.events.iter().any(|it| it.kind == climbed));
 
         rig.coming = None;
-        rig.mine(block);
+        rig.mine(&[]);
         assert_eq!(rig.rung(), (due, Pooled));
     }
 }
@@ -384,7 +385,10 @@ fn a_block_that_a_node_finds_when_it_is_back_in_touch_counts_from_the_rung_befor
         assert_eq!(rig.rung(), (2, Pooled));
 
         rig.is_out_of_touch = false;
-        rig.run_for(Duration::from_secs(later_s));
+        if later_s > 0 {
+            rig.run_for(Duration::from_secs(later_s));
+            rig.with(|_, _| ());
+        }
         rig.mine(&[]);
         assert_eq!(rig.rung(), (due, Pooled));
     }

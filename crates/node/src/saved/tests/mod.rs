@@ -20,14 +20,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{ChainView, MemoryView, OutPoint, StandInVerifier, Tx, Txid};
+use ferro_chain::{BlockHash, ChainView, MemoryView, OutPoint, StandInVerifier, Tx, Txid};
 use ferro_pool::{Accepted, FeeRate, Limits, Options, Pool, Refusal};
+use ferro_relay::heartbeats::Round;
+use ferro_wire::courier::BuilderSet;
 use ferro_wire::{Clock, Moment};
 
+use super::ladder::base::Heights;
 use super::scanner::BlockContents;
 use super::{
-    Coming, Context, Event, GivenStamp, Joined, MemorySaved, PackageState, PackageStatus, Request,
-    Saved, SavedSettings, Sequence, Stamp, Submission,
+    Context, Event, GivenStamp, Joined, MemorySaved, PackageState, PackageStatus, Request, Saved,
+    SavedSettings, Sequence, Stamp, Submission,
 };
 use crate::{CallId, Output, Reply, StorageError, Write};
 
@@ -42,14 +45,35 @@ struct Rig {
     going_price: Option<FeeRate>,
     /// What old blocks cost, if no quorum of the builders has reported.
     unproven_price: Option<FeeRate>,
-    coming: Option<Coming>,
+    coming: Option<BlockHash>,
+    /// The tip of the only builder, if that is not the node's, and whether it can be asked.
+    builders_height: Option<u32>,
     is_out_of_touch: bool,
+    named: Named,
     disk: Arc<MemorySaved>,
     is_disk_full: bool,
     writes: VecDeque<Write>,
     replies: BTreeMap<CallId, Reply>,
     calls: u64,
     events: Vec<Event>,
+}
+
+/// The heights that the only builder has named. It is asked after each input.
+#[derive(Default)]
+struct Named(Vec<u32>);
+
+impl Heights for Named {
+    fn next_round(&self) -> Round {
+        Round(self.0.len() as u64 + 1)
+    }
+
+    fn all(&self) -> BuilderSet {
+        1
+    }
+
+    fn at_most(&self, height: u32, since: Round, among: BuilderSet) -> BuilderSet {
+        among & BuilderSet::from(self.0[since.0 as usize - 1..].iter().any(|it| *it <= height))
+    }
 }
 
 impl Rig {
@@ -67,7 +91,9 @@ impl Rig {
             going_price: None,
             unproven_price: None,
             coming: None,
+            builders_height: None,
             is_out_of_touch: false,
+            named: Named::default(),
             disk,
             is_disk_full: false,
             writes: VecDeque::new(),
@@ -96,13 +122,18 @@ impl Rig {
             log: None,
             clock,
             is_ready: true,
+            agreed_height: self.chain.tip().height,
             coming: self.coming,
             held_back_from: None,
             steps_being_saved: 0..0,
-            clocks: &Default::default(),
-            is_out_of_touch: self.is_out_of_touch,
+            heights: &self.named,
         };
         let result = act(&mut self.saved, &mut cx);
+        if !self.is_out_of_touch {
+            let round = self.named.next_round();
+            self.named.0.push(self.builders_height.unwrap_or(0).max(self.chain.tip().height));
+            self.saved.handle_answered(round);
+        }
         for change in self.pool.drain_changes() {
             self.saved.handle_pool_change(&change, &self.pool, self.now);
         }

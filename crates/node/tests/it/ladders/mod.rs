@@ -1,6 +1,6 @@
 //! A ladder at a relay, among real builders and with real timestamps.
 
-mod dating;
+mod counting;
 mod endings;
 pub mod world;
 
@@ -54,12 +54,20 @@ fn a_restarted_ladder_waits_for_the_builders_price() {
 
 #[test]
 fn one_builders_blocks_do_not_set_the_price_of_a_ladder_without_a_courier() {
-    for (dear_builders, rung) in [([0, 0], 0), ([0, 1], 11)] {
+    // Nor do those of two, which have emptied their pools. It takes most builders' word of what they now hold.
+    for (dear_builders, is_price_up, rung) in
+        [([0, 0], false, 0), ([0, 1], false, 0), ([0, 1], true, 11)]
+    {
         let mut world = World::on(network(3, 1, BLOCK_VBYTES, false), 12, 1);
         world.pass_over_at(2, false);
         for builder in dear_builders {
             world.run_s(3);
             world.pass_over_at(builder, true);
+        }
+        if is_price_up {
+            let filler = |coin| TxBuilder::new([Utxo::genesis(coin)]).fee_sat(9_000_000).pad(9_000);
+            let fillers = Vec::from_iter((100..115).map(|coin| vec![filler(coin).build()]));
+            (0..3).for_each(|builder| world.rig.push_as_stranger(builder, &fillers));
         }
         world.run_s(3);
         world.submit(FAR_DEADLINE);

@@ -111,6 +111,7 @@ fn a_lost_body_that_nobody_sends_does_not_hold_the_tip_for_ever() {
     rig.kill(2, 0);
     (0..2).for_each(|host| rig.kill(host, 0));
     (0..2).for_each(|host| rig.restart_emptied(host));
+    rig.ask(0, Call::AssumeReady);
     rig.run_s(5);
     rig.mine(0, 2);
     rig.start(2);

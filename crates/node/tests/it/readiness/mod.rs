@@ -1,6 +1,7 @@
 //! When a node answers and builds: after a start, after a pause, and beside peers that hold it back.
 
 mod building;
+mod freshness;
 mod lagging_builders;
 mod marooning;
 mod pruned_parents;
@@ -85,7 +86,8 @@ impl Rig {
 
     /// The first height that a client would be given, unless the node gives none in this time.
     fn first_answer(&mut self, host: usize, seconds: u64) -> Option<u32> {
-        self.happens(seconds, |rig| rig.node(host).is_ready()).then(|| self.height(host))
+        self.happens(seconds, |rig| rig.node(host).why_no_reads().is_none())
+            .then(|| self.height(host))
     }
 
     fn block_for(&mut self, order: CallId, seconds: u64) -> Option<Arc<Block>> {

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use ferro_chain::{Block, ChainView};
-use ferro_node::{Call, Submission, Unready};
+use ferro_node::{Call, Reply, Submission, Unready};
 use ferro_wire::blocks::BlockResponse;
 
-use super::{chain_of, layout, payment, publish};
+use super::{chain_of, generate, layout, payment, publish};
 use crate::rig::{Rig, contact};
 
 /// Host 0 is silent for two minutes, during which `host` must give no answer. Then it has the right one.
@@ -201,7 +201,6 @@ fn a_stale_header_does_not_keep_a_node_starting() {
 }
 
 #[test]
-#[should_panic(expected = "known bug start-beside-silent-peers")]
 fn a_start_does_not_end_on_the_word_of_a_peer_that_is_cut_off() {
     let mut rig = chain_of(layout(1, 2, &[(1, 0), (2, 0), (2, 1)]), 3);
     rig.kill(2, 0);
@@ -209,5 +208,44 @@ fn a_start_does_not_end_on_the_word_of_a_peer_that_is_cut_off() {
     rig.mine(0, 5);
     rig.hosts[0].is_paused = true;
     rig.start(2);
-    assert_eq!(rig.first_answer(2, 60), None, "known bug start-beside-silent-peers");
+    assert_eq!(rig.first_answer(2, 60), None);
+    rig.hosts[0].is_paused = false;
+    assert_eq!(rig.first_answer(2, 30), Some(8));
+}
+
+#[test]
+fn an_emptied_builder_that_names_nobody_begins_no_chain() {
+    let mut rig = chain_of(layout(1, 1, &[(1, 0)]), 5);
+    rig.hosts[1].is_paused = true;
+    rig.restart_emptied(0);
+    assert_eq!(rig.first_answer(0, 120), None);
+    assert!(matches!(rig.ask(0, generate(None)), Reply::NotReady(Unready::Empty)));
+    rig.hosts[1].is_paused = false;
+    assert!(rig.happens(60, |rig| rig.height(0) == 5));
+    assert_eq!(rig.first_answer(0, 30), Some(5));
+}
+
+#[test]
+fn builders_that_have_all_been_emptied_begin_no_chain() {
+    let mut rig = chain_of(layout(3, 0, &[]), 5);
+    (0..3).for_each(|host| rig.kill(host, 0));
+    (0..3).for_each(|host| rig.restart_emptied(host));
+    assert_eq!(rig.first_answer(0, 120), None);
+}
+
+#[test]
+fn one_builder_of_a_new_network_needs_to_be_told_so() {
+    let mut rig = Rig::new(layout(3, 0, &[]), 1);
+    [1, 2].into_iter().for_each(|host| rig.restart_emptied(host));
+    assert_eq!([0, 1, 2].map(|host| rig.first_answer(host, 10)), [Some(0); 3]);
+}
+
+#[test]
+fn a_builder_with_an_old_disk_that_names_nobody_says_that_it_hears_no_other() {
+    let mut settings = layout(2, 0, &[]);
+    settings.iter_mut().for_each(|it| publish(it, &[]));
+    let mut rig = chain_of(settings, 5);
+    rig.restart(0);
+    assert_eq!(rig.first_answer(0, 5), Some(5));
+    assert!(rig.node(0).freshness().is_stale);
 }

@@ -140,13 +140,14 @@ fn a_node_does_not_answer_while_it_fetches_a_long_chain() {
 }
 
 #[test]
-#[should_panic(expected = "known bug cut-off-node-answers-from-its-old-tip")]
 fn a_node_that_is_cut_off_gives_no_stale_answer() {
     let mut rig = chain_of(layout(1, 1, &[(1, 0)]), 1);
     rig.ask(1, Call::SetNetworkActive(false));
     rig.mine(0, 5);
     rig.run_s(60);
-    assert!(!rig.node(1).is_ready(), "known bug cut-off-node-answers-from-its-old-tip");
+    assert_eq!(rig.first_answer(1, 600), None);
+    rig.ask(1, active());
+    assert_eq!(rig.first_answer(1, 10), Some(6));
 }
 
 #[test]

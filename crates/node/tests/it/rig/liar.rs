@@ -1,13 +1,15 @@
-//! A builder that says what it likes to couriers. Its node is honest, and its words are changed on the way.
+//! A builder that says what it likes. Its node is honest, and its words are changed on the way.
+
+use std::sync::Arc;
 
 use ferro_linearize::FeeRate;
 use ferro_node::Input;
 use ferro_pool::Refusal;
 use ferro_wire::Message;
-use ferro_wire::courier::{Answer, CourierMessage, ParcelId, Report};
-use ferro_wire::peers::PeerMessage;
+use ferro_wire::courier::{Answer, CourierMessage, ParcelId};
+use ferro_wire::heartbeat::{Heartbeat, HeartbeatMessage};
 
-use super::{End, Rig};
+use super::{End, Rig, builder_key};
 
 #[derive(Default)]
 pub struct Liar {
@@ -16,14 +18,12 @@ pub struct Liar {
     pub price: Option<FeeRate>,
     /// What it answers to every parcel.
     pub refusal: Option<Refusal>,
-    /// Whether it keeps its clock to itself, as an older node does.
-    pub is_timeless: bool,
     /// Whether it has itself asked again, and changes its quote so that each refusal is news.
     pub nags: bool,
     /// The last parcel that it answered, and where to.
     answered: Option<(End, ParcelId)>,
-    /// The last report that it sent, and where to.
-    reports: Vec<(End, Report)>,
+    /// The last heartbeat that it sent, and where to.
+    reports: Vec<(End, Arc<Heartbeat>)>,
 }
 
 impl Liar {
@@ -40,7 +40,7 @@ impl Liar {
 }
 
 impl Rig {
-    /// The liar reports its price again, which an honest builder does only if something has changed.
+    /// The liar reports its price again, which an honest builder does only every few seconds.
     pub fn repeat_lie(&mut self) {
         let Some(liar) = &mut self.liar else { return };
         if let Some(refusal) = liar.refusal.as_mut().filter(|_| liar.nags)
@@ -49,10 +49,12 @@ impl Rig {
             refusal.shortfall_sat = Some(1 + refusal.shortfall_sat.unwrap_or(0) % 100);
             self.inbox.push_back((end.0, Input::Message(end.1, CourierMessage::Notice(id).into())));
         }
-        for &(end, report) in liar.reports.iter().filter(|it| self.links.contains_key(&it.0)) {
-            let report = Report { next_block: liar.price.unwrap_or(report.next_block), ..report };
-            let message = CourierMessage::Prices(report).into();
-            self.inbox.push_back((end.0, Input::Message(end.1, message)));
+        let from = liar.host;
+        for (end, heartbeat) in liar.reports.clone() {
+            if self.links.contains_key(&end) {
+                let message = self.forge(from, end, HeartbeatMessage::Beat(heartbeat).into());
+                self.inbox.push_back((end.0, Input::Message(end.1, message)));
+            }
         }
     }
 
@@ -68,16 +70,24 @@ impl Rig {
             liar.answered = Some((to, id));
         }
         match (&mut message, &liar.refusal) {
-            (Message::Courier(CourierMessage::Prices(report)), _) => {
+            (
+                Message::Heartbeat(
+                    HeartbeatMessage::Beat(heartbeat) | HeartbeatMessage::Answer(heartbeat, _),
+                ),
+                _,
+            ) if usize::from(heartbeat.builder) == from => {
                 liar.reports.retain(|(end, _)| end.0 != to.0);
-                liar.reports.push((to, *report));
-                report.next_block = liar.price.unwrap_or(report.next_block);
+                liar.reports.push((to, heartbeat.clone()));
+                if let Some(price) = liar.price {
+                    let (key, mut status) =
+                        (builder_key(from, &self.hosts[from].settings.params), heartbeat.status);
+                    status.report.next_block = price;
+                    *heartbeat =
+                        Arc::new(Heartbeat::new(&key, heartbeat.serial, status, heartbeat.root));
+                }
             }
             (Message::Courier(CourierMessage::Receipt(_, answer)), Some(refusal)) => {
                 *answer = Answer::Refused(Box::new(refusal.clone()));
-            }
-            (Message::Peer(time @ PeerMessage::Time { .. }), _) if liar.is_timeless => {
-                *time = PeerMessage::Pong(0);
             }
             _ => {}
         }

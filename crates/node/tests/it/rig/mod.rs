@@ -6,7 +6,7 @@ mod members;
 mod stranger;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ferro_chain::{MemoryStore, StoreError};
@@ -58,6 +58,8 @@ pub struct Rig {
 pub struct Host {
     pub settings: Settings,
     pub chain: Arc<MemoryStore>,
+    /// The store that it had when the network was new. The operator's word of that is lost with it.
+    pub first_chain: Weak<MemoryStore>,
     pub saved: SavedDisk,
     /// What the node last asked to have remembered. A start is given it only if it `remembers`.
     pub contacts: Vec<Contact>,
@@ -91,6 +93,7 @@ impl Rig {
         let host = |settings| Host {
             settings,
             chain: Arc::default(),
+            first_chain: Weak::new(),
             saved: SavedDisk::default(),
             contacts: Vec::new(),
             remembers: false,
@@ -125,6 +128,7 @@ impl Rig {
             cuts: Vec::new(),
             serial: seed << 24,
         };
+        rig.hosts.iter_mut().for_each(|host| host.first_chain = Arc::downgrade(&host.chain));
         (0..rig.hosts.len()).for_each(|host| rig.start(host));
         rig
     }
@@ -151,11 +155,13 @@ impl Rig {
         seed[..8].copy_from_slice(&self.next_serial().to_le_bytes());
         let (clock, host) = (self.clock_of(index), &mut self.hosts[index]);
         let contacts = if host.remembers { host.contacts.clone() } else { Vec::new() };
+        let is_new_network = host.first_chain.ptr_eq(&Arc::downgrade(&host.chain));
         let disk = Disk {
             log: Default::default(),
             chain: host.chain.clone(),
             saved: host.saved.reader(),
             contacts,
+            is_new_network,
         };
         let node = Node::new(host.settings.clone(), disk, seed, clock).expect("a sound disk");
         (host.node, host.wants_restart) = (Some(Box::new(node)), false);

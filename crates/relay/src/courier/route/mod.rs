@@ -6,7 +6,7 @@ mod requests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use ferro_wire::courier::{Answer, BuilderSet, BuildersTip, Checked, ParcelId, Priority, Summary};
+use ferro_wire::courier::{Answer, BuilderSet, Checked, ParcelId, Priority, Summary};
 use ferro_wire::{Fingerprint, Moment};
 
 use super::answers::Answers;
@@ -64,9 +64,7 @@ pub(super) struct Route {
     pub(super) asides: Asides,
     /// The floor that it last reported, on any link.
     pub(super) floor: Option<Priority>,
-    /// The tip that it last named on this link.
-    pub(super) tip: Option<BuildersTip>,
-    /// And the builders that it has a gossip link to.
+    /// The builders that it has a gossip link to, once it has said on this link that it is ready.
     pub(super) fellows: Option<BuilderSet>,
     /// Parcels that have not been offered yet.
     fresh: BTreeSet<ParcelId>,
@@ -128,7 +126,6 @@ impl Route {
             repeats: Repeats::default(),
             asides: Asides::default(),
             floor: None,
-            tip: None,
             fellows: None,
             fresh: BTreeSet::new(),
             burst: BTreeSet::new(),
@@ -192,7 +189,8 @@ impl Route {
     /// whose first offer was lost is new again, so that evicting a link does not hold a rescue back.
     pub(super) fn handle_link_down(&mut self, parcel_count: usize) {
         self.is_second_try = self.is_stuck;
-        (self.answers, self.tip, self.fellows, self.again, self.resting) = Default::default();
+        self.answers.handle_link_down();
+        (self.fellows, self.again, self.resting) = Default::default();
         let offers = std::mem::take(&mut self.offers).into_iter().map(|(id, it)| (vec![id], it));
         let requests = offers.chain(std::mem::take(&mut self.checks));
         let lost = requests.filter(|(_, it)| it.repeat.is_none()).flat_map(|(ids, _)| ids);

@@ -305,7 +305,7 @@ impl Network {
     fn join(&mut self, secrets: Vec<u64>) {
         self.courier.set_circle(secrets);
         for link in self.links() {
-            self.deliver(Packet::ToCourier(link, CourierMessage::Fellows(0)));
+            self.say_ready(link);
         }
         self.run_ms(200);
     }
@@ -351,7 +351,7 @@ fn strangers_cannot_flood_a_courier_with_endings_through_a_builder() {
     assert_eq!(network.told_by(mate, names.clone()), [ours]);
     network.restart(0);
     network.run_ms(3_000);
-    network.deliver(Packet::ToCourier(network.links()[0], CourierMessage::Fellows(0)));
+    network.say_ready(network.links()[0]);
     network.run_ms(200);
     assert_eq!(network.told_by(mate, names.clone()), network.links()[..1]);
     network.cut(network.links()[0]);

@@ -8,12 +8,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ferro_chain::ChainView;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{MemoryView, StandInVerifier, Tx};
 use ferro_pool::{Limits, Options, Pool, Reason};
 use ferro_wire::courier::{
     BuilderSet, CourierMessage, Ending, ParcelId, Priority, Question, Report, Seal, Summary,
 };
+use ferro_wire::heartbeat::BuilderStatus;
 use ferro_wire::{Clock, Contact, LinkId, Message, Moment, NodeId, Purpose};
 
 use super::*;
@@ -144,6 +146,14 @@ impl Network {
         let id = ParcelId { priority: Priority(0), serial };
         self.courier.send(id, txs.into(), &mut self.outbox, self.now);
         id
+    }
+
+    /// The builder on this link sends a heartbeat.
+    fn say_ready(&mut self, link: LinkId) {
+        let builder = self.builders.iter().find(|builder| builder.link == Some(link)).unwrap();
+        let (tip, report) = (self.chain.tip().into(), Report::of(&builder.pool));
+        let status = BuilderStatus { is_ready: true, tip, report, fellows: 0 };
+        self.courier.handle_status(link, &status, &mut self.outbox, self.now);
     }
 
     fn run_ms(&mut self, span_ms: u64) {
@@ -353,6 +363,30 @@ fn a_pin_that_only_one_builder_sees_is_reported_and_outlasted() {
 }
 
 #[test]
+fn a_refusal_stays_with_its_age_until_the_builder_answers_anew() {
+    let mut network = Network::new(1, &Settings::default());
+    network.plant(0, &rescue(11_000, 2));
+    let id = network.send(0, &rescue(10_000, 1));
+    network.run_ms(100);
+    network.restart(0);
+    network.builders[0].is_ready = false;
+    network.run_ms(60_000);
+    let ages_s = |network: &Network| {
+        Vec::from_iter(network.courier.refusals(id, network.now).iter().map(|it| it.age.as_secs()))
+    };
+    assert_eq!(ages_s(&network), [60]);
+    assert_eq!(
+        network.courier.receipts(id, network.now),
+        Receipts::default(),
+        "it raises no ladder"
+    );
+
+    network.builders[0].is_ready = true;
+    network.run_ms(5_000);
+    assert_eq!((ages_s(&network), network.holding(id)), (vec![], 1));
+}
+
+#[test]
 fn a_restarted_builder_loses_its_receipt_and_gives_none_until_it_has_caught_up() {
     let mut network = Network::new(2, &Settings::default());
     let id = network.send(0, &rescue(10_000, 1));
@@ -391,8 +425,7 @@ fn a_parcel_is_offered_again_when_a_report_shows_the_floor_below_it() {
     network.courier.send(id, rescue(10_000, 1).into(), &mut network.outbox, network.now);
     let report = |network: &mut Network| {
         network.run_ms(200);
-        let Builder { link, pool, .. } = &network.builders[0];
-        network.deliver(Packet::ToCourier(link.unwrap(), CourierMessage::Prices(Report::of(pool))));
+        network.say_ready(network.builders[0].link.unwrap());
         network.run_ms(1_000);
         (network.courier.stats().offers, network.holding(id))
     };

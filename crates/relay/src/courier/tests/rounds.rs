@@ -162,7 +162,7 @@ fn fewest_refusals_shown(pad_bytes: usize) -> usize {
     let ids: Vec<_> = (0..100).map(pin_and_send).collect();
     let shown = |_| {
         network.run_ms(1_000);
-        ids.iter().map(|id| network.courier.receipts(*id, network.now).refusing.len()).sum()
+        ids.iter().map(|id| network.courier.refusals(*id, network.now).len()).sum()
     };
     let shown: Vec<usize> = (0..60).map(shown).collect();
     assert_eq!(shown[0], ids.len(), "not all were refused");
@@ -175,9 +175,8 @@ fn the_refusals_of_a_hundred_small_parcels_stay_shown() {
 }
 
 #[test]
-#[should_panic(expected = "known bug refusals-of-large-packages-expire")]
 fn the_refusals_of_a_hundred_large_parcels_stay_shown() {
-    assert_eq!(fewest_refusals_shown(20_000), 100, "known bug refusals-of-large-packages-expire");
+    assert_eq!(fewest_refusals_shown(20_000), 100);
 }
 
 /// The builder is a block ahead of the courier's node, and then undoes that block.
@@ -256,7 +255,7 @@ fn a_courier_that_reads_summaries_keeps_its_receipts_true_without_watches() {
     network.run_ms(120_000);
     let held = |network: &Network| ids.iter().filter(|id| network.holding(**id) == 1).count();
     assert_eq!(held(&network), ids.len());
-    network.deliver(Packet::ToCourier(link, CourierMessage::Fellows(0)));
+    network.say_ready(link);
     assert!(network.courier.links_with_summaries()[0].is_needed);
 
     let [lost] = payment(30_000, 1_000);

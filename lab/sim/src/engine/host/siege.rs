@@ -81,7 +81,9 @@ impl Host {
                 let is_spared = remote < *spared_builders
                     && (!wire.is_gossip || self.index() < *spared_builders);
                 let is_hostile = wire.is_outbound && wire.dialled() != Some(*peer) && !is_spared;
-                is_hostile && (is_package || matches!(message, Message::Courier(_)))
+                is_hostile
+                    && (is_package
+                        || matches!(message, Message::Courier(_) | Message::Heartbeat(_)))
             }
             Siege::Marooned { builders, companions } => {
                 is_package && way == Way::Out && !companions.contains(&remote)

@@ -39,7 +39,7 @@ pub(in crate::saved::calls) fn draft(
     let changes_others = relations.repeats.is_some() || !relations.ends.is_empty();
     // But it is reason not to take a record that would be live for lack of that bump.
     let is_unwanted = is_marked && !note.is_idle()
-        || catalog.would_be_buried(body.record.kind(), state, cx.tip_height());
+        || catalog.would_be_buried(body.record.kind(), state, cx.agreed_height);
     if !changes_others && is_unwanted {
         return Err(Reply::Imported(ImportOutcome::Buried).into());
     }

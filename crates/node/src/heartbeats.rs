@@ -1,0 +1,148 @@
+//! The builders' word: signing it, hearing it, and telling the parts that go by it.
+
+use std::sync::Arc;
+
+use ferro_chain::{ChainView, HeaderId};
+use ferro_relay::blocks::Blocks;
+use ferro_relay::heartbeats::{Context, Word, bit_of};
+use ferro_relay::{Direction, Peer};
+use ferro_wire::courier::BuildersTip;
+use ferro_wire::heartbeat::{Heartbeat, HeartbeatMessage, Proof};
+use ferro_wire::{LinkId, Moment, NodeId, Purpose};
+
+use crate::Node;
+
+impl Node {
+    /// The last word of each other builder that has lately been heard, and was ready.
+    pub(crate) fn fresh_words(&self) -> impl Iterator<Item = &Word> + Clone {
+        let now = self.clock.now;
+        self.listener
+            .words()
+            .filter_map(move |words| words.last_ready().filter(|it| it.is_fresh(now)))
+    }
+
+    pub(crate) fn listen_on(&mut self, peer: &Peer) {
+        let builder = self.position_of(peer.id);
+        self.listener.handle_peer_up(peer, builder, self.clock.now);
+        if let Some((beacon, builder)) = self.beacon.as_mut().zip(builder)
+            && peer.purpose == Purpose::Gossip
+        {
+            beacon.handle_fellow_up(peer.link, bit_of(builder));
+        }
+    }
+
+    pub(crate) fn stop_listening_on(&mut self, peer: &Peer) {
+        self.beacon.iter_mut().for_each(|beacon| beacon.handle_peer_down(peer.link));
+        if !is_visiting_courier(peer) {
+            self.listener.handle_peer_down(peer.link);
+        }
+    }
+
+    pub(crate) fn handle_heartbeat_message(&mut self, peer: &Peer, message: HeartbeatMessage) {
+        match message {
+            HeartbeatMessage::Ask(nonce, wanted) => {
+                self.listener.handle_ask(peer.link, nonce, wanted);
+                if let Some(beacon) = &mut self.beacon
+                    && self.orders.builder_index().is_some_and(|own| wanted & bit_of(own) != 0)
+                {
+                    beacon.handle_ask(peer.link, nonce);
+                    beacon.advance(&self.pool, &mut self.outbox, self.clock.now);
+                }
+            }
+            _ if is_visiting_courier(peer) => {}
+            HeartbeatMessage::Answer(heartbeat, proof) => self.hear(peer, &heartbeat, Some(&proof)),
+            HeartbeatMessage::Beat(heartbeat) => self.hear(peer, &heartbeat, None),
+        }
+    }
+
+    /// Has a builder's heartbeats say where it now stands.
+    pub(crate) fn update_beacon(&mut self) {
+        let is_ready = self.is_ready();
+        let Some(beacon) = &mut self.beacon else { return };
+        let shown = if is_ready { self.chain.tip_id() } else { self.chain.best_block() };
+        let block = &self.chain.tree()[shown];
+        beacon.set_tip(BuildersTip { hash: block.hash(), height: block.height() }, is_ready);
+    }
+
+    /// Asks for the words that are wanted. A new rung has just left for the builders, so their answers come after it.
+    pub(crate) fn ask_builders(&mut self) {
+        if self.saved.awaited_round() >= Some(self.listener.next_round()) {
+            self.listener.ask_all();
+        }
+        self.listener.advance(&mut self.outbox, self.clock.now);
+    }
+
+    pub(crate) fn poll_heartbeat_timeout(&self) -> Moment {
+        let beats_at = self.beacon.as_ref().map(|beacon| beacon.poll_timeout(&self.pool));
+        self.listener.poll_timeout().min(beats_at.unwrap_or(Moment::NEVER))
+    }
+
+    pub(crate) fn handle_heartbeat_timeout(&mut self) {
+        if let Some(beacon) = &mut self.beacon {
+            beacon.advance(&self.pool, &mut self.outbox, self.clock.now);
+        }
+    }
+
+    /// The highest block of the active chain that more than half of the builders have been heard to have.
+    /// Above that, this node may be on the losing side of a partition, however many blocks it has seen.
+    pub(crate) fn find_agreed_height(&self) -> u32 {
+        let (tree, tip) = (self.chain.tree(), self.chain.tip_id());
+        let shared_height =
+            |word: &Word| Some(tree[tree.fork(tip, tree.find(&word.status.tip.hash)?)].height());
+        let others = self.listener.words().filter_map(|words| shared_height(words.last_ready()?));
+        let mut heights: Vec<_> =
+            others.chain(self.is_builder().then(|| self.chain.tip().height)).collect();
+        heights.sort_unstable_by(|a, b| b.cmp(a));
+        heights.get(self.chain.params().builders.len() / 2).copied().unwrap_or(0)
+    }
+
+    /// The last moment at which a block's builder was heard to have nothing as high. The block is newer than that.
+    pub(crate) fn last_lacked_at(&self, block: HeaderId) -> Option<Moment> {
+        let block = &self.chain.tree()[block];
+        let words = self.listener.words_of(block.header().builder())?;
+        words.last_at_most(block.height().checked_sub(1)?).map(|(_, at)| at)
+    }
+
+    fn hear(&mut self, peer: &Peer, heartbeat: &Arc<Heartbeat>, proof: Option<&Proof>) {
+        let (status, now) = (heartbeat.status, self.clock.now);
+        if peer.purpose == Purpose::Courier && status.is_ready {
+            self.courier.handle_status(peer.link, &status, &mut self.outbox, now);
+        }
+        let before = self.last_word_of(heartbeat.builder).filter(|word| word.is_fresh(now));
+        let before = before.map(|word| word.status);
+        if !self.is_news(peer.link, heartbeat, proof) {
+            return;
+        }
+        self.review_freshness();
+        if self.saved.awaited_round().is_some() {
+            self.saved.handle_answered(self.listener.answered_round(now));
+        }
+        if before.is_none_or(|old| (old.report, old.is_ready) != (status.report, status.is_ready)) {
+            self.follow_reports();
+        }
+        if before.is_none_or(|old| (old.tip, old.is_ready) != (status.tip, status.is_ready)) {
+            self.agreed_height = self.find_agreed_height();
+        } else if self.is_ready() {
+            return;
+        }
+        self.drive_blocks(Blocks::advance);
+    }
+
+    fn is_news(&mut self, link: LinkId, heartbeat: &Arc<Heartbeat>, proof: Option<&Proof>) -> bool {
+        let (params, outbox, now) = (self.chain.params(), &mut self.outbox, self.clock.now);
+        self.listener.handle_heartbeat(link, heartbeat, proof, &mut Context { params, outbox, now })
+    }
+
+    fn last_word_of(&self, builder: u16) -> Option<&Word> {
+        self.listener.words_of(builder)?.last()
+    }
+
+    fn position_of(&self, id: NodeId) -> Option<u16> {
+        self.chain.params().builders.iter().position(|key| *key == id.0).map(|at| at as u16)
+    }
+}
+
+/// A builder has thousands of those, and asks none of them for anything.
+fn is_visiting_courier(peer: &Peer) -> bool {
+    peer.purpose == Purpose::Courier && peer.direction == Direction::Inbound
+}

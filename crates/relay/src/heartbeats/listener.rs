@@ -1,0 +1,323 @@
+//! Asks for each builder's heartbeats, for this node and for its gossip peers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ferro_chain::ChainParams;
+use ferro_wire::courier::BuilderSet;
+use ferro_wire::heartbeat::{Heartbeat, HeartbeatMessage, Nonce, Proof};
+use ferro_wire::{LinkId, Moment, Purpose};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::rounds::{Asker, Round, Rounds};
+use super::words::{Word, Words};
+use super::{PERIOD, bit_of};
+use crate::budget::Budget;
+use crate::{CloseReason, Direction, Outbox, Peer};
+
+/// Questions for the node's own sake, each second and at once: for new links and new rungs.
+const OWN_QUESTIONS: (u64, u64) = (20, 50);
+/// The same for all of its peers together. Stops strangers from having every relay pester the builders.
+const PEERS_QUESTIONS: (u64, u64) = (1, 8);
+/// A builder that is not heard for this long through the peer that brought its last word is asked for through all.
+const OVERDUE: Duration = Duration::from_secs(5);
+/// The same on a link to the builder, which takes 8 s to go round 16,000 couriers.
+const OVERDUE_ON_LINK: Duration = Duration::from_secs(9);
+/// Longer than any round trip.
+const SLOW_ANSWER: Duration = Duration::from_secs(1);
+
+/// The rest of the node, as this part needs it.
+pub struct Context<'a> {
+    /// Has the builders' keys.
+    pub params: &'a ChainParams,
+    /// Takes the messages.
+    pub outbox: &'a mut Outbox,
+    /// The time.
+    pub now: Moment,
+}
+
+/// Keeps what every other builder has said, and keeps that fresh.
+#[derive(Debug)]
+pub struct Listener {
+    /// By the builders' positions.
+    builders: Vec<Builder>,
+    /// All of them but this node.
+    others: BuilderSet,
+    /// The gossip links, each with what is left of its last question.
+    peers: BTreeMap<LinkId, Asker>,
+    rounds: Rounds,
+    /// The builders that the next question is for, for the node's own sake.
+    wanted: BuilderSet,
+    own_budget: Budget,
+    peers_budget: Budget,
+    /// When to look at what is wanted, and when the next regular question is due.
+    look_at: Moment,
+    period_ends_at: Moment,
+    rng: ChaCha8Rng,
+}
+
+#[derive(Debug, Default)]
+struct Builder {
+    words: Words,
+    /// Our links to it, each with the last question that it has answered there.
+    links: Vec<(LinkId, Round)>,
+    /// When it last came to have one.
+    linked_at: Moment,
+    /// The link that brought its last word, while that is up.
+    source: Option<LinkId>,
+}
+
+impl Builder {
+    fn is_linked_by(&self, link: LinkId) -> bool {
+        self.links.iter().any(|(ours, _)| *ours == link)
+    }
+
+    fn is_within_reach(&self) -> bool {
+        !self.links.is_empty() || self.source.is_some()
+    }
+
+    fn sends_unasked(&self) -> bool {
+        self.source.is_some_and(|source| self.is_linked_by(source))
+    }
+
+    fn is_overdue(&self, now: Moment) -> bool {
+        let heard_at = self.words.last().map_or(Moment::START, |word| word.at);
+        let on_link =
+            !self.links.is_empty() && now - heard_at.max(self.linked_at) < OVERDUE_ON_LINK;
+        !on_link && (self.source.is_none() || now - heard_at >= OVERDUE)
+    }
+
+    /// The links that are known to lead to it.
+    fn routes(&self, now: Moment) -> impl Iterator<Item = LinkId> {
+        let is_fresh = self.words.last().is_some_and(|word| word.is_fresh(now));
+        self.links.iter().map(|(link, _)| *link).chain(self.source.filter(|_| is_fresh))
+    }
+}
+
+impl Listener {
+    /// `own` is this node's position among the `builders`, if it has one. `seed` must be secret.
+    pub fn new(builders: usize, own: Option<u16>, seed: [u8; 32], now: Moment) -> Self {
+        let positions = (0..builders as u16).filter(|builder| Some(*builder) != own);
+        let mut rng = ChaCha8Rng::from_seed(seed);
+        Self {
+            builders: std::iter::repeat_with(Builder::default).take(builders).collect(),
+            others: positions.map(bit_of).sum(),
+            peers: BTreeMap::new(),
+            rounds: Rounds::default(),
+            wanted: 0,
+            own_budget: Budget::new(OWN_QUESTIONS.0, OWN_QUESTIONS.1, now),
+            peers_budget: Budget::new(PEERS_QUESTIONS.0, PEERS_QUESTIONS.1, now),
+            look_at: Moment::NEVER,
+            period_ends_at: now + PERIOD.mul_f32(rng.random()),
+            rng,
+        }
+    }
+
+    /// Each builder's words, by its position. A builder has none of its own.
+    pub fn words(&self) -> impl Iterator<Item = &Words> + Clone {
+        self.builders.iter().map(|builder| &builder.words)
+    }
+
+    /// The words of the builder at this position.
+    pub fn words_of(&self, builder: u16) -> Option<&Words> {
+        self.builders.get(usize::from(builder)).map(|builder| &builder.words)
+    }
+
+    /// A word that answers this question, or a later one, has yet to be said.
+    pub fn next_round(&self) -> Round {
+        self.rounds.next()
+    }
+
+    /// Whether a builder that is within reach has yet to answer this question or a later one.
+    pub fn awaits(&self, round: Round) -> bool {
+        self.builders.iter().any(|builder| {
+            builder.is_within_reach() && builder.words.last().is_none_or(|word| word.round < round)
+        })
+    }
+
+    /// The last question that every builder within reach has answered, or that some have and the rest are slow to.
+    pub fn answered_round(&self, now: Moment) -> Round {
+        let reached = self.builders.iter().filter(|builder| builder.is_within_reach());
+        let rounds =
+            reached.map(|it| it.words.last_ready().map_or(Round::default(), |word| word.round));
+        let overdue = self.rounds.last_asked_by(now.earlier_by(SLOW_ANSWER));
+        rounds.clone().min().max(rounds.max().min(overdue)).unwrap_or_default()
+    }
+
+    /// Every builder but this node.
+    pub fn others(&self) -> BuilderSet {
+        self.others
+    }
+
+    /// Drops every word, since nothing tells how old it is.
+    pub fn forget_words(&mut self) {
+        self.builders.iter_mut().for_each(|builder| builder.words = Words::default());
+    }
+
+    /// Asks for every builder's word anew.
+    pub fn ask_all(&mut self) {
+        self.want(self.others);
+    }
+
+    /// Takes a link that has been greeted. `builder` is the position of the node at its other end.
+    pub fn handle_peer_up(&mut self, peer: &Peer, builder: Option<u16>, now: Moment) {
+        if peer.purpose == Purpose::Gossip {
+            let asker = Asker { link: peer.link, nonce: Nonce::default(), wanted: 0 };
+            self.peers.insert(peer.link, asker);
+            self.want(self.those(|builder| builder.is_overdue(now)));
+        } else if peer.direction == Direction::Inbound {
+            return;
+        }
+        if let Some(position) = builder {
+            let builder = &mut self.builders[usize::from(position)];
+            builder.linked_at = if builder.links.is_empty() { now } else { builder.linked_at };
+            builder.links.push((peer.link, Round::default()));
+            self.want(bit_of(position));
+        }
+    }
+
+    /// Forgets a link, and asks others for the words that it brought.
+    pub fn handle_peer_down(&mut self, link: LinkId) {
+        self.peers.remove(&link);
+        self.want(self.those(|builder| builder.source == Some(link)));
+        for builder in &mut self.builders {
+            builder.links.retain(|(ours, _)| *ours != link);
+            builder.source.take_if(|source| *source == link);
+        }
+    }
+
+    /// A peer wants the words of these builders. Only a gossip peer's question is passed on.
+    pub fn handle_ask(&mut self, link: LinkId, nonce: Nonce, wanted: BuilderSet) {
+        if let Some(asker) = self.peers.get_mut(&link).filter(|_| wanted & self.others != 0) {
+            // An answer to this nonce is as good as one to the last.
+            *asker = Asker { link, nonce, wanted: asker.wanted | wanted & self.others };
+            self.look_at = Moment::START;
+        }
+    }
+
+    /// Takes a heartbeat that has come on `link`, with its proof if it is an answer. Returns whether it is news.
+    pub fn handle_heartbeat(
+        &mut self,
+        link: LinkId,
+        heartbeat: &Arc<Heartbeat>,
+        proof: Option<&Proof>,
+        cx: &mut Context<'_>,
+    ) -> bool {
+        let Some(builder) = self.builders.get_mut(usize::from(heartbeat.builder)) else {
+            cx.outbox.close(link, CloseReason::Misbehaved("a heartbeat of no builder"));
+            return false;
+        };
+        let question = proof.and_then(|proof| Some((self.rounds.find(proof.nonce)?, proof)));
+        let asked = question.as_ref().map(|(question, _)| (question.round, question.asked_at));
+        let own_link = builder.links.iter_mut().find(|(ours, _)| *ours == link);
+        let is_direct = own_link.is_some();
+        let newness = match own_link {
+            Some((_, answered)) => {
+                *answered = asked.map_or(*answered, |(round, _)| round.max(*answered));
+                Some((*answered, cx.now))
+            }
+            None => asked.filter(|_| self.others & bit_of(heartbeat.builder) != 0),
+        };
+        let Some((round, at)) = newness else { return false };
+        let is_news = builder.words.last().is_none_or(|last| {
+            round > last.round
+                || is_direct && round == last.round && heartbeat.serial >= last.serial
+        });
+        let is_wanted = question.as_ref().is_some_and(|(it, _)| it.is_wanted(heartbeat.builder));
+        if let Some((question, proof)) = question.filter(|_| is_wanted || is_news && !is_direct) {
+            if proof.root() != heartbeat.root || !heartbeat.is_genuine(cx.params) {
+                cx.outbox.close(link, CloseReason::Misbehaved("a forged heartbeat"));
+                return false;
+            }
+            question.pass_on(heartbeat, proof, cx.outbox);
+        }
+        if is_direct && asked.is_none() && proof.is_some() {
+            // A builder that was paused has answered a question that is forgotten here.
+            self.wanted |= bit_of(heartbeat.builder);
+        }
+        if !is_news {
+            return false;
+        }
+        let had_route = builder.routes(cx.now).any(|route| route == link);
+        builder.source = Some(link);
+        builder.words.add(Word { status: heartbeat.status, round, at, serial: heartbeat.serial });
+        if !had_route {
+            self.look_at = Moment::START;
+        }
+        true
+    }
+
+    /// When [`advance`](Self::advance) is next due.
+    pub fn poll_timeout(&self) -> Moment {
+        self.look_at.min(self.period_ends_at)
+    }
+
+    /// Asks the question that is due, if any.
+    pub fn advance(&mut self, outbox: &mut Outbox, now: Moment) {
+        if now < self.poll_timeout() {
+            return;
+        }
+        if now >= self.period_ends_at {
+            self.period_ends_at = now + PERIOD;
+            self.wanted |=
+                self.those(|builder| !builder.sends_unasked() || builder.is_overdue(now));
+        }
+        let askers = self.askers_within_reach(now);
+        let is_due = self.wanted != 0 && self.own_budget.solvent_at() <= now;
+        if is_due || !askers.is_empty() && self.peers_budget.solvent_at() <= now {
+            let budget = if is_due { &mut self.own_budget } else { &mut self.peers_budget };
+            budget.spend(1, now);
+            self.ask(askers, outbox, now);
+            self.look_at = Moment::NEVER;
+        } else {
+            let waits =
+                [(self.wanted != 0, &self.own_budget), (!askers.is_empty(), &self.peers_budget)];
+            let due = waits.iter().filter(|(waits, _)| *waits).map(|(_, it)| it.solvent_at());
+            self.look_at = due.min().unwrap_or(Moment::NEVER);
+        }
+    }
+
+    fn ask(&mut self, askers: Vec<Asker>, outbox: &mut Outbox, now: Moment) {
+        let own = std::mem::take(&mut self.wanted);
+        let mut wanted = own;
+        for asker in &askers {
+            wanted |= asker.wanted;
+            self.peers.entry(asker.link).and_modify(|open| open.wanted &= !asker.wanted);
+        }
+        let lost = own & self.those(|builder| builder.is_overdue(now));
+        let mut asks = BTreeMap::from_iter(self.peers.keys().map(|link| (*link, lost)));
+        for (builder, position) in self.builders.iter().zip(0..) {
+            for link in builder.routes(now) {
+                *asks.entry(link).or_default() |= wanted & bit_of(position);
+            }
+        }
+        let nonce = self.rounds.begin(Nonce(self.rng.random()), askers, now).nonce();
+        for (link, wanted) in asks.into_iter().filter(|(_, wanted)| *wanted != 0) {
+            outbox.send(link, HeartbeatMessage::Ask(nonce, wanted));
+        }
+    }
+
+    /// The part of each peer's question that can be passed on. The rest waits until we have found a route for our
+    /// own sake, so no question floods the network or goes round in circles.
+    fn askers_within_reach(&self, now: Moment) -> Vec<Asker> {
+        let within_reach = |asker: &Asker| {
+            let reach = self.those(|builder| builder.routes(now).any(|link| link != asker.link));
+            Some(Asker { wanted: asker.wanted & reach, ..*asker }).filter(|it| it.wanted != 0)
+        };
+        self.peers.values().filter(|asker| asker.wanted != 0).filter_map(within_reach).collect()
+    }
+
+    fn want(&mut self, builders: BuilderSet) {
+        if builders & self.others != 0 {
+            self.wanted |= builders & self.others;
+            self.look_at = Moment::START;
+        }
+    }
+
+    fn those(&self, is_chosen: impl Fn(&Builder) -> bool) -> BuilderSet {
+        let chosen = self.builders.iter().zip(0..).filter(|(builder, _)| is_chosen(builder));
+        chosen.map(|(_, position)| bit_of(position)).sum::<BuilderSet>() & self.others
+    }
+}

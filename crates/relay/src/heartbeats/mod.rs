@@ -1,0 +1,38 @@
+//! The builders' word: their tips and prices, and the proof that it is new.
+//!
+//! A builder's [`Beacon`] signs a heartbeat. Every node's [`Listener`] keeps the last of each builder.
+//!
+//! - On a link to the builder itself, the listener asks once. The beacon then sends a heartbeat every
+//!   few seconds and at each change, and the link shows that it is new.
+//! - For any other builder the listener asks a gossip peer every few seconds. The peer puts the nonces that
+//!   it has gathered into a `tree`, asks on with the root, and hands each asker its path.
+//!
+//! So no clock is trusted, and a recording passes for nothing. A node with a courier link to every
+//! builder checks no signature and adds nothing to gossip.
+
+mod beacon;
+mod listener;
+mod rounds;
+#[cfg(test)]
+mod tests;
+mod tree;
+mod words;
+
+use std::time::Duration;
+
+pub use beacon::Beacon;
+use ferro_wire::courier::BuilderSet;
+pub use listener::{Context, Listener};
+pub use rounds::Round;
+pub use words::{Word, Words};
+
+/// How often a builder is heard, if nothing changes.
+const PERIOD: Duration = Duration::from_secs(3);
+
+/// A word counts for this long. It leaves a second to say within 15 that no builder is heard.
+pub const FRESH_FOR: Duration = Duration::from_secs(14);
+
+/// The set that has only the builder at this position.
+pub fn bit_of(builder: u16) -> BuilderSet {
+    BuilderSet::checked_shl(1, builder.into()).unwrap_or(0)
+}

@@ -1,0 +1,103 @@
+//! What a beacon costs a builder. `node`'s tests have listeners and beacons together.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{AcceptAllVerifier, BuilderKey, ChainParams, ChainView, MemoryView};
+use ferro_pool::{Limits, Options, Pool};
+use ferro_wire::courier::Report;
+use ferro_wire::heartbeat::{Heartbeat, HeartbeatMessage, Nonce};
+use ferro_wire::{LinkId, Message, Moment};
+
+use super::Beacon;
+use crate::{LinkAction, Outbox};
+
+const SECRET: [u8; 32] = [1; 32];
+
+struct Builder {
+    beacon: Beacon,
+    pool: Pool,
+    now: Moment,
+}
+
+fn params() -> ChainParams {
+    ChainParams { builders: [BuilderKey::public_key(&SECRET)].into(), ..ChainParams::default() }
+}
+
+fn nonce_of(link: LinkId) -> Nonce {
+    Nonce(u128::from(link.0).to_le_bytes())
+}
+
+impl Builder {
+    fn asked_by(listeners: u64) -> Self {
+        let (key, now) = (BuilderKey::new(&SECRET, &params()).unwrap(), Moment::START);
+        let mut beacon = Beacon::new(key, MemoryView::new().tip().into(), now);
+        (0..listeners).map(LinkId).for_each(|link| beacon.handle_ask(link, nonce_of(link)));
+        let limits = Limits { block_vbytes: 1_000, ..Limits::default() };
+        Self { beacon, pool: Pool::new(limits, Arc::new(AcceptAllVerifier), 1), now }
+    }
+
+    /// Returns what it sends in this time, as it reads at the other end.
+    fn run_ms(&mut self, ms: u64) -> Vec<(LinkId, HeartbeatMessage)> {
+        let (end, mut outbox) = (self.now + Duration::from_millis(ms), Outbox::default());
+        while self.beacon.poll_timeout(&self.pool) < end {
+            self.now = self.beacon.poll_timeout(&self.pool).max(self.now);
+            self.beacon.advance(&self.pool, &mut outbox, self.now);
+        }
+        self.now = end;
+        let read = |action| {
+            let LinkAction::Send { link, message } = action else { panic!("{action:?}") };
+            let mut bytes = Vec::new();
+            message.encode(&mut bytes);
+            let Ok(Message::Heartbeat(message)) = Message::decode(&bytes) else { panic!() };
+            (link, message)
+        };
+        std::iter::from_fn(|| outbox.poll()).map(read).collect()
+    }
+
+    fn beats_ms(&mut self, ms: u64) -> Vec<(LinkId, Arc<Heartbeat>)> {
+        let beat = |(link, message)| match message {
+            HeartbeatMessage::Beat(heartbeat) => (link, heartbeat),
+            other => panic!("{other:?}"),
+        };
+        self.run_ms(ms).into_iter().map(beat).collect()
+    }
+}
+
+#[test]
+fn a_few_signatures_answer_thousands_of_questions() {
+    let (mut answered, mut serials) = (BTreeSet::new(), BTreeSet::new());
+    for (link, message) in Builder::asked_by(12_001).run_ms(3_000) {
+        if let HeartbeatMessage::Answer(heartbeat, proof) = message {
+            assert_eq!((proof.nonce, proof.root()), (nonce_of(link), heartbeat.root));
+            assert!(!serials.insert(heartbeat.serial) || heartbeat.is_genuine(&params()));
+            assert!(answered.insert(link));
+        }
+    }
+    assert_eq!((answered.len(), serials.len()), (12_001, 121));
+}
+
+#[test]
+fn every_listener_hears_of_a_change_at_a_bounded_pace() {
+    let mut builder = Builder::asked_by(4_100);
+    builder.run_ms(2_500);
+    let tx = TxBuilder::new([Utxo::genesis(0)]).pad(3_000).fee_sat(30_000).build();
+    builder.pool.submit(&[tx], &MemoryView::new(), Options::default()).unwrap();
+    let report = Report::of(&builder.pool);
+
+    let (first, rest) = (builder.beats_ms(1_000), builder.beats_ms(1_100));
+    assert_eq!(first.len(), 2_000);
+    let sent = first.iter().chain(&rest);
+    assert!(sent.clone().map(|(link, _)| link.0).eq(0..4_100));
+    assert!(sent.into_iter().all(|(_, heartbeat)| heartbeat.status.report == report));
+}
+
+#[test]
+fn the_most_couriers_that_a_builder_takes_each_hear_it_every_eight_seconds() {
+    let mut builder = Builder::asked_by(16_000);
+    builder.run_ms(10_000);
+    let links: BTreeSet<_> = builder.beats_ms(8_000).into_iter().map(|(link, _)| link).collect();
+    assert_eq!(links.len(), 16_000);
+}

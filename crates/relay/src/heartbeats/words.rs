@@ -1,0 +1,78 @@
+//! What one builder has been heard to say.
+
+use std::collections::VecDeque;
+
+use ferro_wire::Moment;
+use ferro_wire::heartbeat::BuilderStatus;
+
+use super::{FRESH_FOR, Round};
+
+/// The heights that are remembered. A node that is further behind forgets the oldest.
+const MAX_HEIGHTS: usize = 16;
+
+/// One heartbeat, and how new it is known to be.
+#[derive(Clone, Copy, Debug)]
+pub struct Word {
+    /// What the builder said.
+    pub status: BuilderStatus,
+    /// It was said after this question was asked.
+    pub round: Round,
+    /// When it came from the builder itself, or else when that question was asked.
+    pub at: Moment,
+    pub(super) serial: u64,
+}
+
+impl Word {
+    /// Whether it still counts.
+    pub fn is_fresh(&self, now: Moment) -> bool {
+        now - self.at < FRESH_FOR
+    }
+}
+
+/// One builder's words.
+#[derive(Debug, Default)]
+pub struct Words {
+    last: Option<Word>,
+    last_ready: Option<Word>,
+    /// The last time that it named each height while it was ready, lowest and oldest first.
+    heights: VecDeque<Named>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Named {
+    height: u32,
+    round: Round,
+    at: Moment,
+}
+
+impl Words {
+    /// The newest.
+    pub fn last(&self) -> Option<&Word> {
+        self.last.as_ref()
+    }
+
+    /// The newest in which the builder was ready.
+    pub fn last_ready(&self) -> Option<&Word> {
+        self.last_ready.as_ref()
+    }
+
+    /// The last question after which, and the last moment at which, the builder was ready and had nothing above `height`.
+    pub fn last_at_most(&self, height: u32) -> Option<(Round, Moment)> {
+        let named = self.heights.iter().rfind(|named| named.height <= height)?;
+        Some((named.round, named.at))
+    }
+
+    pub(super) fn add(&mut self, word: Word) {
+        let word = Word { at: self.last.map_or(word.at, |last| last.at.max(word.at)), ..word };
+        self.last = Some(word);
+        if word.status.is_ready {
+            let height = word.status.tip.height;
+            self.heights.retain(|named| named.height < height);
+            if self.heights.len() == MAX_HEIGHTS {
+                self.heights.pop_front();
+            }
+            self.heights.push_back(Named { height, round: word.round, at: word.at });
+            self.last_ready = Some(word);
+        }
+    }
+}
