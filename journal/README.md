@@ -28,6 +28,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | Entry | What was decided |
 |---|---|
 | [Wire, version 2](wire-2.md) | The messages have a crate of their own and a kind each, other versions are refused, and a pass works once. |
+| [Heartbeats](heartbeats.md) | Builders sign their tips and prices over the askers' nonces. That one word gives freshness, readiness, the going price and a ladder's count of blocks. |
 | [Which relay](relay-design.md) | Announce to every link every 100 ms and push only a wallet's own packages, after building the alternatives. |
 | [Gossip](gossip.md) | Offer the child under a six-byte name, let the sender attach its parents, and repair by sweeps. |
 | [Compact transactions](compact-transactions.md) | Bytes are saved in the transactions' encoding, since every link must keep carrying offers. |

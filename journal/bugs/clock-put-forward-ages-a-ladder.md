@@ -17,10 +17,14 @@ The moment at which a rung was shown is kept by the node's own clock. It was com
 
 ## Fix
 
-When its clock jumps forward, a node [keeps](../../crates/node/src/clocks.rs) what it knew of the others'. A moment from before the jump moves by as much as the clock is then shown to have gained on the builder, and never by more than the jump.
+When its clock jumps forward, a node keeps what it knew of the others'. A moment from before the jump moves by as much as the clock is then shown to have gained on the builder, and never by more than the jump.
 
 Moving it by the jump itself would be wrong. The clock of a machine that was suspended jumps too, and the blocks that were made meanwhile must count.
 
 ## Cost
 
 Only the last jump is kept, and only in memory. [The rest](ladder-misdates-a-block-it-cannot-check.md) remains.
+
+## Since then
+
+Dates and the asking of clocks are gone. [Heartbeats](../heartbeats.md#ladders) keep this fixed, and its tests now make their new blocks once the builder could have the rung.

@@ -21,7 +21,7 @@ The counted height falls only when a running node's blocks are invalidated. Belo
 and comes after the start. At first any such block counted. Then a node that lost its chain and fetched a rival of its tip paid a rung that it would not
 otherwise have paid. A short fault run once failed on `thrift` just after such a loss. Its record was not kept, and 60 more runs did not repeat it, so this is the likely cause and not a proved one.
 
-A ladder also notes a [cutoff](../../crates/node/src/saved/ladder/cutoff.rs) when it is first shown, and when anything but a block raises it. A block is older than that if its header was already known, or if its timestamp says so. Timestamps alone were not enough: blocks that come quickly are dated ahead of the clock. Those count as old for ten seconds, if the node was out of touch or followed a copy. Starting the count at the best header would have let a builder stop it, with headers that have no blocks.
+A ladder also notes a cutoff when it is first shown, and when anything but a block raises it. A block is older than that if its header was already known, or if its timestamp says so. Timestamps alone were not enough: blocks that come quickly are dated ahead of the clock. Those count as old for ten seconds, if the node was out of touch or followed a copy. Starting the count at the best header would have let a builder stop it, with headers that have no blocks.
 
 Cutoffs at first lapsed after 30 s in case the clock was fast, and went by whole seconds. Both were bugs of their own:
 [late old blocks counted](late-old-blocks-count-at-an-unproven-clock.md), and [a block of the same second did not](ladder-skips-a-block-of-its-own-second.md).
@@ -32,3 +32,7 @@ block that was made, after a restart, in the place of a lost one, while its `cli
 ## Cost
 
 Ladders now depend on clocks a little, [where those cannot be compared](ladder-misdates-a-block-it-cannot-check.md). A deadline goes by height alone.
+
+## Since then
+
+Dates and the asking of clocks are gone. [Heartbeats](../heartbeats.md#ladders) keep this fixed, and its tests now make their new blocks once the builder could have the rung.

@@ -1,13 +1,13 @@
 # ladder-misdates-a-block-it-cannot-check
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_wrong_clock_at_a_builder_that_cannot_be_asked_changes_no_climb`, `old_blocks_cost_nothing_although_the_nodes_clock_is_put_forward_while_it_is_down`, `no_setting_of_the_nodes_clock_changes_a_climb`, `setting_the_nodes_clock_changes_no_climb_although_a_builders_is_wrong_too`, `a_relays_wrong_clock_changes_no_climb_although_it_brings_the_blocks_before_the_builder_answers`
 
-## Known issue
+## How it showed
 
 If a builder's clock is wrong and a ladder's node cannot ask it, having no link to it or an older version at the other end, the ladder can skip a rung or pay one too many for each block that this builder makes within that error of the rung being shown. The same goes for a block from `submitblock` or an older builder within a second of it, or in a rush of such blocks; for blocks that come late to a node whose own clock was meanwhile set back, or set twice, or set and the node restarted; and at a node whose dialled peers are all wrong about the time, if it has no courier or they bring a block before its builder has answered. The deadline is met all the same: keep clocks right, and the courier on at nodes that hold ladders.
 
@@ -45,7 +45,7 @@ Asking through relays was built too. A question followed the routes to a builder
 But it needs a new revision of the wire, and a table of open questions at every relay. And any stranger can make every builder sign: 10,000 questions cost four builders and a relay 1.5 s or more in a debug build, against 13 ms for those that a neighbour answers.
 A limit on that would be one more thing for a stranger to use up. That is a new way to load builders, for a rung that only a builder's wrong clock can cost a node without a courier, so it was left out.
 
-## What is left, and why
+## What seemed to be left, and why
 
 - **A builder that nobody can ask for the node.** Take a block that was made just after the rung under a clock that is an hour slow, and one that was made an hour before it and held up by a cut. The node hears the same bytes at the same moment, and owes a rung for only the first.
   With an older program at the builder or on the way, no cure is possible. With new ones there is the one that was tried.
@@ -53,3 +53,7 @@ A limit on that would be one more thing for a stranger to use up. That is a new 
 - **A header that a client chose** says only its second. One client picks its transactions just before the rung is shown and another just after, and both submit the same bytes a second later. No node, not even the builder, sees a difference, and only the second block passed the rung over. No cure is possible.
 - **Peers that all lie** are all that a node hears while it has no link to the builder. It cannot tell them from honest peers and a wrong clock of its own, so no cure is possible.
 - **A clock that is set back, or twice, or while the node is down.** The common time was the attempt at this. To go by a majority in place of all would let one builder that is alone in reach move the dates of the others' blocks. With nobody to ask, a clock that is set while the node is down looks just like a longer absence.
+
+## Fix
+
+The rule has changed, so that it needs no date. A block costs a rung if its own builder named a lower height after the rung was shown. See [heartbeats](../heartbeats.md#ladders).

@@ -19,7 +19,7 @@ It came with the fix of [ladder-counts-old-blocks](ladder-counts-old-blocks.md).
 
 ## Fix
 
-A builder [writes its clock into the header's nonce](../../crates/chain/src/block/date.rs), to the millisecond. The margins for skew are gone, and the guesses apply only to
+A builder writes its clock into the header's nonce, to the millisecond. The margins for skew are gone, and the guesses apply only to
 [a header without such a date](ladder-misdates-a-block-it-cannot-check.md).
 
 `ferro faults` no longer has the name `climbs/same-second`: any skipped climb fails a run. It reads the same date, since it used to demand a rung for a block that was made earlier in the ladder's second.
@@ -29,3 +29,7 @@ Tracing the bug had shown two more mistakes in that judge: it did not move times
 ## Cost
 
 A block's `nonce` is no longer a small number. No rule of validity has changed, and notes keep their layout. A new ladder's note is usually written once more, in the background.
+
+## Since then
+
+Dates and the asking of clocks are gone. [Heartbeats](../heartbeats.md#ladders) keep this fixed, and its tests now make their new blocks once the builder could have the rung.

@@ -17,7 +17,7 @@ Old blocks that come late look just like new ones under a fast clock. The node t
 
 ## Fix
 
-It [asks](../../crates/node/src/clocks.rs). An answer bounds the other clock between the question and the reply, and the estimate moves only as far as that proves it wrong.
+It asks. An answer bounds the other clock between the question and the reply, and the estimate moves only as far as that proves it wrong.
 A builder's answer dates only that builder's blocks, so its lie gains no more than making the block later would. For a builder that has not answered, the node goes by its own clock,
 unless every peer that it dialled says otherwise. The proving of clocks and the lapse after 30 s are gone.
 
@@ -32,3 +32,7 @@ such receipt, and still owes a rung for each block.
 Two new messages, in revision 2 of the wire: once for each link to a builder or a dialled peer, and every 30 s while a ladder can climb.
 A node with a fast clock, among peers too old to answer, now skips the climbs of as long as its clock is fast, where it used to skip 30 s.
 [What cannot be checked](ladder-misdates-a-block-it-cannot-check.md) remains.
+
+## Since then
+
+Dates and the asking of clocks are gone. [Heartbeats](../heartbeats.md#ladders) keep this fixed, and its tests now make their new blocks once the builder could have the rung.

@@ -126,7 +126,10 @@ fn pool(page: &mut Page, node: &Node) {
 fn chain_and_saved(page: &mut Page, node: &Node) {
     let (chain, saved) = (node.chain(), node.saved_stats());
     let tip = &chain.tree()[chain.shown_tip()];
-    page.add("ferro_ready", "Whether the node has caught up, and answers.", node.is_ready());
+    page.add("ferro_ready", "Whether the node has caught up, and answers.", node.why_no_reads().is_none());
+    page.add("ferro_builders_heard", "Ready builders that were heard in the last 14 s.",
+        node.freshness().heard as f64);
+    page.add("ferro_may_be_stale", "Whether the node may have missed blocks.", node.freshness().is_stale);
     page.add("ferro_chain_height", "The tip's height.", tip.height());
     page.add("ferro_chain_tip_timestamp_seconds", "The tip's time.", tip.header().header().time);
     page.add("ferro_chain_tip_age_seconds", "The tip's age, or the time since it moved if that is more.",
