@@ -45,7 +45,7 @@ fn a_backup_restores_ladders_and_abandonments_to_an_emptied_node() {
 
     node.kill();
     node.wipe();
-    node.start();
+    node.start_anew();
     assert_ne!(node.call("getpackagedigests", json!([4])), digests);
     for outcome in ["saved", "known"] {
         for entry in backup.iter().rev() {

@@ -420,6 +420,13 @@ impl Node {
         until("the restart", || self.answers());
     }
 
+    /// The same for a node that has been emptied, and that begins a new chain if it is a builder.
+    #[track_caller]
+    pub fn start_anew(&self) {
+        self.spawn_with("--new-network");
+        until("the restart", || self.answers());
+    }
+
     fn pid(&self) -> Pid {
         Pid::from_raw(self.entry.pid.cast_signed()).unwrap()
     }

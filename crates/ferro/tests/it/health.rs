@@ -91,7 +91,7 @@ fn a_tip_from_the_future_grows_stale_like_any_other() {
     let last = builder.mine(1_500).pop();
     until("the blocks", || relay.try_call("getblock", json!([last])).is_ok());
     builder.kill();
-    until("the warning", || warns(relay, "stale"));
+    until("the warning", || warns(relay, "the tip is stale"));
     assert!(!has_promtool() || fires("FerroStaleTip", relay));
 }
 

@@ -136,7 +136,7 @@ fn the_chain_is_followed_although_no_node_has_the_block_of_the_start() {
 
     node.kill();
     node.wipe();
-    node.start();
+    node.start_anew();
     node.mine(3);
     step(&mut lightning);
     assert_eq!(lightning.channels.current_best_block().height, 3);

@@ -29,7 +29,7 @@ fn gossip_and_the_courier_find_a_builder_by_its_host_name() {
         node.kill();
         node.wipe();
     });
-    network.iter().for_each(Node::spawn);
+    network.iter().for_each(|node| node.spawn_with("--new-network"));
     network.until_all("the restart", Node::answers);
 
     let package = rescue(0, 1, 10_000);

@@ -68,7 +68,8 @@ fn a_ladder_keeps_its_rung_although_its_node_dies_on_a_full_disk() {
     (3..6).for_each(|coin| _ = wallet.refuse("storage-failed", [&payment(coin, 1_000)]));
     [builder, wallet].iter().for_each(|node| node.kill());
     builder.wipe();
-    [builder, wallet].iter().for_each(|node| node.spawn());
+    builder.spawn_with("--new-network");
+    wallet.spawn();
     until("the restart", || wallet.answers());
     assert_eq!(wallet.status(&parent)["txids"][1], id(&rungs[2]));
 }

@@ -50,7 +50,7 @@ fn count(node: &Node) -> u64 {
 fn empty(node: &Node) {
     node.kill();
     node.wipe();
-    node.start();
+    node.start_anew();
 }
 
 /// More than a page of a listing holds, and than a request does in hex.

@@ -168,6 +168,6 @@ impl Node {
 
     fn fitness(&self) -> Fitness {
         let work = self.chain.tree()[self.chain.tip_id()].chainwork();
-        Fitness { is_ready: self.is_ready(), hears_outside: true, work }
+        Fitness { is_ready: self.is_ready(), hears_outside: !self.is_stale(), work }
     }
 }

@@ -118,7 +118,7 @@ impl Node {
         }
     }
 
-    fn is_stale(&self) -> bool {
+    pub(crate) fn is_stale(&self) -> bool {
         let trails = self.readiness.hearing.has_lapsed || !self.is_confirmed_within(TRAILING);
         self.other_builders() > 0 && (self.is_silent() || trails && !self.is_builder())
     }

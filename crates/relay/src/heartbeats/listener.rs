@@ -164,8 +164,7 @@ impl Listener {
     /// Takes a link that has been greeted. `builder` is the position of the node at its other end.
     pub fn handle_peer_up(&mut self, peer: &Peer, builder: Option<u16>, now: Moment) {
         if peer.purpose == Purpose::Gossip {
-            let asker = Asker { link: peer.link, nonce: Nonce::default(), wanted: 0 };
-            self.peers.insert(peer.link, asker);
+            self.peers.insert(peer.link, Asker::default());
             self.want(self.those(|builder| builder.is_overdue(now)));
         } else if peer.direction == Direction::Inbound {
             return;
@@ -192,7 +191,8 @@ impl Listener {
     pub fn handle_ask(&mut self, link: LinkId, nonce: Nonce, wanted: BuilderSet) {
         if let Some(asker) = self.peers.get_mut(&link).filter(|_| wanted & self.others != 0) {
             // An answer to this nonce is as good as one to the last.
-            *asker = Asker { link, nonce, wanted: asker.wanted | wanted & self.others };
+            let wanted = wanted & self.others;
+            *asker = Asker { nonce, wanted: asker.wanted | wanted, unsent: asker.unsent | wanted };
             self.look_at = Moment::START;
         }
     }
@@ -231,7 +231,7 @@ impl Listener {
                 cx.outbox.close(link, CloseReason::Misbehaved("a forged heartbeat"));
                 return false;
             }
-            question.pass_on(heartbeat, proof, cx.outbox);
+            question.pass_on((heartbeat, proof), &mut self.peers, cx.outbox);
         }
         if is_direct && asked.is_none() && proof.is_some() {
             // A builder that was paused has answered a question that is forgotten here.
@@ -264,28 +264,29 @@ impl Listener {
             self.wanted |=
                 self.those(|builder| !builder.sends_unasked() || builder.is_overdue(now));
         }
-        let askers = self.askers_within_reach(now);
+        let passed_on = self.within_reach_for_peers(now);
         let is_due = self.wanted != 0 && self.own_budget.solvent_at() <= now;
-        if is_due || !askers.is_empty() && self.peers_budget.solvent_at() <= now {
+        if is_due || passed_on != 0 && self.peers_budget.solvent_at() <= now {
             let budget = if is_due { &mut self.own_budget } else { &mut self.peers_budget };
             budget.spend(1, now);
-            self.ask(askers, outbox, now);
+            self.ask(passed_on, outbox, now);
             self.look_at = Moment::NEVER;
         } else {
             let waits =
-                [(self.wanted != 0, &self.own_budget), (!askers.is_empty(), &self.peers_budget)];
+                [(self.wanted != 0, &self.own_budget), (passed_on != 0, &self.peers_budget)];
             let due = waits.iter().filter(|(waits, _)| *waits).map(|(_, it)| it.solvent_at());
             self.look_at = due.min().unwrap_or(Moment::NEVER);
         }
     }
 
-    fn ask(&mut self, askers: Vec<Asker>, outbox: &mut Outbox, now: Moment) {
+    /// Asks for what the node wants, and for `passed_on`.
+    fn ask(&mut self, passed_on: BuilderSet, outbox: &mut Outbox, now: Moment) {
         let own = std::mem::take(&mut self.wanted);
-        let mut wanted = own;
-        for asker in &askers {
-            wanted |= asker.wanted;
-            self.peers.entry(asker.link).and_modify(|open| open.wanted &= !asker.wanted);
-        }
+        let wanted = own | passed_on;
+        self.peers.values_mut().for_each(|asker| asker.unsent &= !passed_on);
+        // This may take the place of our last question on the way, so it has every nonce that lacks an answer.
+        let unserved = self.peers.iter().filter(|(_, asker)| asker.wanted != 0);
+        let askers = unserved.map(|(link, asker)| (*link, *asker)).collect();
         let lost = own & self.those(|builder| builder.is_overdue(now));
         let mut asks = BTreeMap::from_iter(self.peers.keys().map(|link| (*link, lost)));
         for (builder, position) in self.builders.iter().zip(0..) {
@@ -299,14 +300,13 @@ impl Listener {
         }
     }
 
-    /// The part of each peer's question that can be passed on. The rest waits until we have found a route for our
+    /// The part of the peers' questions that can be passed on. The rest waits until we have found a route for our
     /// own sake, so no question floods the network or goes round in circles.
-    fn askers_within_reach(&self, now: Moment) -> Vec<Asker> {
-        let within_reach = |asker: &Asker| {
-            let reach = self.those(|builder| builder.routes(now).any(|link| link != asker.link));
-            Some(Asker { wanted: asker.wanted & reach, ..*asker }).filter(|it| it.wanted != 0)
-        };
-        self.peers.values().filter(|asker| asker.wanted != 0).filter_map(within_reach).collect()
+    fn within_reach_for_peers(&self, now: Moment) -> BuilderSet {
+        let waiting = self.peers.iter().filter(|(_, asker)| asker.unsent != 0);
+        waiting.fold(0, |all, (asking, asker)| {
+            all | asker.unsent & self.those(|it| it.routes(now).any(|link| link != *asking))
+        })
     }
 
     fn want(&mut self, builders: BuilderSet) {

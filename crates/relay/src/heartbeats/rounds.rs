@@ -1,6 +1,6 @@
 //! The questions that a node has asked lately, and whom it owes the answers.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use ferro_wire::courier::BuilderSet;
@@ -21,12 +21,13 @@ impl Round {
 }
 
 /// A peer's question.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Asker {
-    pub(super) link: LinkId,
     pub(super) nonce: Nonce,
     /// The builders that it has yet to be brought.
     pub(super) wanted: BuilderSet,
+    /// Those of them that we have yet to ask for.
+    pub(super) unsent: BuilderSet,
 }
 
 /// One question of ours.
@@ -34,7 +35,7 @@ pub(super) struct Asker {
 pub(super) struct Question {
     pub(super) round: Round,
     pub(super) asked_at: Moment,
-    askers: Vec<Asker>,
+    askers: Vec<(LinkId, Asker)>,
     /// Of the askers' nonces, in their order, and then our own.
     tree: Tree,
 }
@@ -45,21 +46,30 @@ impl Question {
     }
 
     pub(super) fn is_wanted(&self, builder: u16) -> bool {
-        self.askers.iter().any(|asker| asker.wanted & bit_of(builder) != 0)
+        self.askers.iter().any(|(_, asker)| asker.wanted & bit_of(builder) != 0)
     }
 
     /// Hands a heartbeat that answers it to those who want it, with the longer proof that each needs.
-    pub(super) fn pass_on(&mut self, heartbeat: &Arc<Heartbeat>, ours: &Proof, out: &mut Outbox) {
+    /// `peers` has the last question of each.
+    pub(super) fn pass_on(
+        &mut self,
+        (heartbeat, ours): (&Arc<Heartbeat>, &Proof),
+        peers: &mut BTreeMap<LinkId, Asker>,
+        outbox: &mut Outbox,
+    ) {
         let bit = bit_of(heartbeat.builder);
-        for (leaf, asker) in self.askers.iter_mut().enumerate() {
-            if asker.wanted & bit == 0 {
+        for (leaf, (link, asker)) in self.askers.iter_mut().enumerate() {
+            let last = peers.get_mut(link).filter(|last| last.nonce == asker.nonce);
+            if asker.wanted & last.as_ref().map_or(bit, |last| last.wanted & bit) == 0 {
                 continue;
             }
             let path: Vec<_> = self.tree.path(leaf).chain(ours.path.iter().copied()).collect();
             if path.len() <= MAX_PATH {
-                asker.wanted &= !bit;
                 let proof = Proof { nonce: asker.nonce, path };
-                out.send(asker.link, HeartbeatMessage::Answer(heartbeat.clone(), proof));
+                outbox.send(*link, HeartbeatMessage::Answer(heartbeat.clone(), proof));
+                for served in last.into_iter().chain([asker]) {
+                    (served.wanted, served.unsent) = (served.wanted & !bit, served.unsent & !bit);
+                }
             }
         }
     }
@@ -78,11 +88,16 @@ impl Rounds {
         Round(self.last.0 + 1)
     }
 
-    pub(super) fn begin(&mut self, own: Nonce, askers: Vec<Asker>, now: Moment) -> &Question {
+    pub(super) fn begin(
+        &mut self,
+        own: Nonce,
+        askers: Vec<(LinkId, Asker)>,
+        now: Moment,
+    ) -> &Question {
         while self.open.front().is_some_and(|oldest| now - oldest.asked_at >= FRESH_FOR) {
             self.open.pop_front();
         }
-        let tree = Tree::new(askers.iter().map(|asker| asker.nonce).chain([own]).collect());
+        let tree = Tree::new(askers.iter().map(|(_, asker)| asker.nonce).chain([own]).collect());
         self.last = self.next();
         self.open.push_back(Question { round: self.last, asked_at: now, askers, tree });
         &self.open[self.open.len() - 1]

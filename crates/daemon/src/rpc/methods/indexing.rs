@@ -135,7 +135,7 @@ fn look_up(pool: &Pool, txids: impl Iterator<Item = Txid>) -> Vec<Found> {
 
 fn answer(node: &Node, since: Since, found: Vec<Found>) -> Outcome {
     let (cursor, tip) = (node.pool_log().cursor(), node.chain().tip());
-    let (history, may_be_stale) = (node.chain().history(), false);
+    let (history, may_be_stale) = (node.chain().history(), node.freshness().is_stale);
     let is_quiet = matches!(&since, Since::Cursor(changes) if changes.is_empty());
     Answer::later(if is_quiet && found.is_empty() { 0 } else { usize::MAX }, move || {
         let is_whole = matches!(since, Since::Empty(_));

@@ -86,14 +86,17 @@ fn a_relay_that_restarts_while_the_builders_are_down_saves_rescues_and_gives_no_
 
 #[test]
 fn a_long_row_of_relays_stays_fresh_whatever_the_clocks_say() {
-    let mut rig = Rig::new(row(7), 1);
-    for (host, hours) in [(0, -24), (3, 5), (7, 24)] {
-        rig.hosts[host].clock_error_ms = hours * 3_600_000;
-        rig.restart(host);
+    // The seed sets when each relay asks.
+    for seed in 0..10 {
+        let mut rig = Rig::new(row(7), seed);
+        for (host, hours) in [(0, -24), (3, 5), (7, 24)] {
+            rig.hosts[host].clock_error_ms = hours * 3_600_000;
+            rig.restart(host);
+        }
+        rig.delay = Duration::from_millis(100);
+        assert_eq!(rig.first_answer(7, 30), Some(0));
+        assert!(!rig.happens(120, |rig| rig.is_stale(7)), "seed {seed}");
     }
-    rig.delay = Duration::from_millis(100);
-    assert_eq!(rig.first_answer(7, 30), Some(0));
-    assert!(!rig.happens(300, |rig| rig.is_stale(7)));
 }
 
 #[test]

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use ferro_node::Call;
+use ferro_chain::ChainView;
+use ferro_node::{BlockCall, Call};
 
 use super::{chain_of, layout};
 use crate::rig::Rig;
@@ -48,21 +49,21 @@ fn a_rush_is_no_excuse_on_a_new_link() {
 /// The relay's own link never breaks. Its peer was cut off, and passes on what it has missed as that comes.
 #[test]
 fn a_rush_is_no_excuse_for_blocks_that_were_made_behind_a_cut() {
-    assert_old_blocks_are_no_rush(0);
+    assert_old_blocks_are_no_rush(far_relay());
 }
 
-fn assert_old_blocks_are_no_rush(clock_error_ms: i64) {
-    let mut settings = layout(1, 2, &[(RELAY, 2), (2, 0)]);
-    settings[RELAY].courier.enabled = false;
-    let mut rig = chain_of(settings, 1);
-    rig.hosts[RELAY].clock_error_ms = clock_error_ms;
-    rig.restart(RELAY);
-    rig.run_s(60);
-    rig.cut(0, 2);
-    rig.mine(0, 12);
+fn assert_old_blocks_are_no_rush(mut rig: Rig) {
+    let missed = rig.branch(0, rig.node(0).chain().tip(), 12, &[]);
+    // No word of their builder crosses the cut.
+    rig.carries_heartbeats = false;
     rig.run_s(30);
-    (rig.delay, rig.cuts) = (Duration::from_millis(700), Vec::new());
+    for block in missed {
+        rig.call(0, Call::Block(BlockCall::Submit(block.encode())));
+        let end = rig.now + Duration::from_millis(300);
+        while rig.turn(end).is_some() {}
+    }
     assert!(rig.happens(60, |rig| !rig.node(RELAY).is_ready()));
+    rig.carries_heartbeats = true;
     assert_eq!(rig.first_answer(RELAY, 60), Some(13));
 }
 
@@ -94,7 +95,7 @@ fn far_relay_off_by(error_ms: i64) -> Rig {
 
 #[test]
 fn a_slow_clock_does_not_make_old_blocks_a_rush() {
-    assert_old_blocks_are_no_rush(-60_000);
+    assert_old_blocks_are_no_rush(far_relay_off_by(-60_000));
 }
 
 #[test]

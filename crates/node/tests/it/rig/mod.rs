@@ -29,10 +29,10 @@ type End = (usize, LinkId);
 pub struct Rig {
     pub now: Moment,
     pub hosts: Vec<Host>,
-    /// Whether links between hosts carry packages by gossip, and by courier. They always carry blocks
-    /// and the builders' reports.
+    /// Whether links between hosts carry packages by gossip, and by courier. They always carry blocks.
     pub carries_gossip: bool,
     pub carries_parcels: bool,
+    pub carries_heartbeats: bool,
     /// If this is set, every push is answered with the claim that this keeps it out.
     pub claimed_rival: Option<Package>,
     /// A builder whose reports and receipts are forged.
@@ -116,6 +116,7 @@ impl Rig {
             hosts: settings.into_iter().map(host).collect(),
             carries_gossip: true,
             carries_parcels: true,
+            carries_heartbeats: true,
             claimed_rival: None,
             liar: None,
             delay: Duration::ZERO,
@@ -330,6 +331,7 @@ impl Rig {
                     Message::Gossip(GossipMessage::Open(_)) => false,
                     Message::Gossip(_) => !self.carries_gossip,
                     Message::Courier(CourierMessage::Offer(..)) => !self.carries_parcels,
+                    Message::Heartbeat(_) => !self.carries_heartbeats,
                     _ => false,
                 };
                 if let Some(&(to, link)) = self.links.get(&(host, link)).filter(|_| !is_dropped) {
