@@ -268,7 +268,7 @@ impl Calls {
             records
                 .catalog
                 .slot_of(*serial)
-                .is_some_and(|slot| records.catalog.is_buried(slot, cx.tip_height()))
+                .is_some_and(|slot| records.catalog.is_buried(slot, cx.agreed_height))
         };
         let due = Vec::from_iter(due.filter(is_buried));
         if !due.is_empty() && self.propose(LogEntry::Expire(due.clone()), cx).is_none() {

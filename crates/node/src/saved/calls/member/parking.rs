@@ -225,7 +225,7 @@ impl Calls {
         }
         let (state, catalog) =
             (settled_state(&body.record, &note, cx), &reconciler.records.catalog);
-        if catalog.would_be_buried(body.record.kind(), state, cx.tip_height()) {
+        if catalog.would_be_buried(body.record.kind(), state, cx.agreed_height) {
             return stop(ImportOutcome::Buried);
         }
         if let Some(copy) = survey.copy {
