@@ -133,16 +133,12 @@ impl Node {
             Vec::from_iter(others.map(|it| (*it, builder_bit(&me.network.builders, it.id))));
         let courier = &settings.courier;
         let (builder_count, own_position) = (chain.params().builders.len(), orders.builder_index());
-        let minimum = pool.limits().min_relay_feerate();
-        let going = GoingPrice::new(minimum, builder_count, chain.recent_prices());
         let beacon =
             orders.key().map(|key| Beacon::new(key.clone(), chain.tip().into(), clock.now));
+        let minimum = pool.limits().min_relay_feerate();
         let keeps_watch = courier.enabled && courier.when_gossip_fails;
-        let monitor = DeliveryMonitor::new(
-            if keeps_watch { builders.len() } else { 0 },
-            seeds.random(),
-            clock.now,
-        );
+        let watched = if keeps_watch { builders.len() } else { 0 };
+        let monitor = DeliveryMonitor::new(watched, seeds.random(), clock.now);
         let arrival_feed = orders.can_sign().then(|| ArrivalFeed::new(seeds.random(), clock.now));
         let group =
             Group::new(settings.group, me, (disk.log, saved.applied()), &mut seeds, clock.now);
@@ -151,6 +147,7 @@ impl Node {
             in_touch_from: Moment::START,
             outbox: Outbox::default(),
             outputs: VecDeque::new(),
+            going: GoingPrice::new(minimum, builder_count, chain.recent_prices()),
             peers,
             pool,
             next_tip: None,
@@ -172,13 +169,11 @@ impl Node {
             arrival_feed,
             monitor,
             fallback_payments: 0,
-            going,
             readiness: Readiness::new(disk.is_new_network, seeds.random(), clock.now),
             held_news: BTreeMap::new(),
             pool_log: PoolLog::new(seeds.random()),
             listener: Listener::new(builder_count, own_position, seeds.random(), clock.now),
         };
-        node.agreed_height = node.find_agreed_height();
         node.follow();
         Ok(node)
     }

@@ -12,32 +12,13 @@ use ferro_relay::heartbeats::{FRESH_FOR, Words};
 use ferro_wire::Moment;
 
 use super::Unready;
+use super::label::Freshness;
 use crate::{LadderVerdict, Node, Reply};
 
 /// A relay whose tip has been below the builders' for this long is stale, although it hears them.
 const TRAILING: Duration = Duration::from_secs(30);
 /// Reads go on for a block interval after the tip was last borne out, and for this long at least.
 const LEAST_READS: Duration = Duration::from_secs(60);
-
-/// What a node has heard of the builders.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Freshness {
-    /// How many the network has.
-    pub builders: usize,
-    /// How many of them were ready, and heard, in the last 14 s. A builder counts itself.
-    pub heard: usize,
-    /// The age of the newest word of a ready builder other than this node, if there has been one since the start.
-    pub age: Option<Duration>,
-    /// Whether the node may have missed blocks: it hears no other builder, or has long been behind those that it hears.
-    pub is_stale: bool,
-}
-
-impl Freshness {
-    /// Whether it hears more than half of the builders. If not, it may be on the losing side of a partition.
-    pub fn hears_most(&self) -> bool {
-        2 * self.heard > self.builders
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Hearing {

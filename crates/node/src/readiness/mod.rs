@@ -6,6 +6,7 @@
 
 mod evidence;
 mod freshness;
+mod label;
 mod lagging_builders;
 mod marooning;
 mod seeking;
@@ -21,8 +22,8 @@ use ferro_relay::heartbeats::{FRESH_FOR, Round};
 use ferro_wire::{Clock, Moment, NodeId};
 
 use crate::Node;
-pub use freshness::Freshness;
 use freshness::Hearing;
+pub use label::Freshness;
 use seeking::Seeking;
 
 /// A node whose timer comes this late has been paused.
@@ -215,6 +216,7 @@ impl Node {
             tracing::warn!(height = self.chain.tip().height, "ready by the operator's order");
         }
         (self.readiness.hearing.is_assumed, self.readiness.hearing.has_confirmed) = (true, true);
+        self.agreed_height = self.find_agreed_height();
         self.review_freshness();
         self.follow();
     }
@@ -226,6 +228,7 @@ impl Node {
             if !self.has_started() {
                 tracing::info!(height = tip, "caught up with the chain");
                 self.readiness.unoffered_height = tip;
+                self.agreed_height = self.find_agreed_height();
             }
             self.readiness.doubt = None;
         }
