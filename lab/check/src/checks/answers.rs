@@ -12,7 +12,7 @@ use crate::outages::Outages;
 use crate::reply::{Figures, Refusal, Replacement, STORAGE_FAILED, Verdict};
 use crate::{Check, History, Report, Rules};
 
-const REASONS: [&str; 25] = [
+const REASONS: [&str; 27] = [
     "package-too-many-transactions",
     "package-too-large",
     "package-contains-duplicates",
@@ -26,6 +26,8 @@ const REASONS: [&str; 25] = [
     "non-final",
     "non-BIP68-final",
     "dust",
+    "missing-ephemeral-spends",
+    "tx-size-small",
     "tx-size",
     "version",
     "TRUC-violation",

@@ -20,7 +20,7 @@ use super::{Promise, Report};
 /// Steps of one search, whose memory is at most this many times a channel's length.
 const FUEL: u64 = 5_000_000;
 /// How many exchanges are quoted with the answer that fits no order.
-const CONTEXT: usize = 24;
+const CONTEXT: usize = 16;
 const NEVER: u64 = u64::MAX;
 
 #[derive(Clone, Copy)]

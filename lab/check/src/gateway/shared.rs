@@ -68,7 +68,7 @@ pub enum Answer {
     NotFound,
     /// The records that a listing has, or the one that a status is of.
     Found(Vec<u8>),
-    /// A status that may be stale, or that is of the parent alone.
+    /// A status or a listing that may be stale, or a status of the parent alone.
     Unsure,
     /// Anything else.
     Nonsense(String),

@@ -83,6 +83,7 @@ impl SharedChannel {
                 let record = self.record_of(&status).filter(|_| !status.may_be_stale);
                 record.map_or(Answer::Unsure, |record| Answer::Found(vec![record]))
             }
+            Ask::List if result["may_be_stale"] == true => Answer::Unsure,
             Ask::List => {
                 let entries = Vec::<Shown>::deserialize(&result["packages"]).ok()?;
                 let live = entries
