@@ -98,7 +98,7 @@ pub enum Part {
     StaleNode,
     /// Blocks confirm all that is pooled, and are undone
     Reorgs,
-    /// Backups are taken from the nodes, and old ones are restored to them
+    /// Backups are taken from the nodes, or from a group through its gateway, and old ones are restored
     Backups,
     /// Clients read the chain, and their own payments
     Reads,
@@ -171,6 +171,7 @@ pub async fn run(
         network: network.into(),
         first_node,
         proxies: &proxies,
+        gateway: first.entry(),
         busy: Default::default(),
     });
 

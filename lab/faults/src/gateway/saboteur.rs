@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use ferro_check::gateway::history::Entry;
-use ferro_launcher::{Gateway, LocalNetwork, Signal};
+use ferro_launcher::{Gateway, LocalNetwork, NodeEntry, Signal};
 use ferro_rpc::unix_us;
 use futures_util::future::try_join_all;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -47,6 +47,8 @@ pub(super) struct Saboteur<'a> {
     /// The place in `network` of the gateways' first node.
     pub first_node: usize,
     pub proxies: &'a [Arc<Proxy>],
+    /// The gateway that is never killed.
+    pub gateway: &'a NodeEntry,
     /// The nodes that have a fault.
     pub busy: Mutex<BTreeSet<usize>>,
 }

@@ -99,7 +99,10 @@ impl Saboteur<'_> {
         node: usize,
         file: &Path,
     ) -> Result<bool, Error> {
-        let entry = lock(&self.network).nodes()[self.first_node + node].clone();
+        let entry = match self.stage.is_group {
+            true => self.gateway.clone(),
+            false => lock(&self.network).nodes()[self.first_node + node].clone(),
+        };
         let mut command = Command::new(program);
         command
             .args(["packages", name, "--url", &entry.rpc])
@@ -110,6 +113,10 @@ impl Saboteur<'_> {
         let output =
             spawn_blocking(move || command.output()).await.map_err(std::io::Error::from)??;
         let is_done = output.status.success();
+        // The faults of the other members may have left a group without a majority.
+        if self.stage.is_group && !is_done {
+            return Ok(false);
+        }
         let error = (!is_done).then(|| String::from_utf8_lossy(&output.stderr).trim().to_owned());
         self.stage.record(Entry::Transfer {
             node,
