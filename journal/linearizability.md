@@ -1,0 +1,61 @@
+# Checking a group for linearizability
+
+A group must answer as one node with one disk would. The judge of gateways could not show that: it gave each channel one wallet, which made one call at a
+time, and it ordered records by their stamps. It saw no race, and a log has no stamps. [The runs](runs/cures.md) are listed apart.
+
+## Which checker
+
+| Library | Search | Why, or why not |
+|---|---|---|
+| `porcupine-rs` 0.3.0 | Wing, Gong and Lowe, with a timeout | It would link `criterion`, `regex` and `crossbeam` into the program. It was read, and not run. |
+| `stateright` 0.31.0 | A model checker that includes a tester | Not tried, as far more than the job needs. |
+| **`todc-utils` 0.1.1** | Wing, Gong and Lowe, in 50 lines | No dependencies. It has no timeout, so the model counts its steps, and a search that runs out fails the run. |
+
+Channels share no coin, so each is searched alone. 100,000 of them, with 510,000 calls, take a few seconds.
+
+## The model
+
+Each record of a channel pays more than the one before, so the set of live ones is a word, and a bump clears the bits below its own. Every third is a ladder.
+The pool is left out: a verdict speaks for one pool, and pools keep what has been abandoned. So a refusal for fee needs only that some dearer record was sent.
+
+**Calls in doubt** were the hard part. These were weighed on paper, and only the last was built.
+
+| Way | Outcome |
+|---|---|
+| Leave the call open to the end, as is usual | Too strict and too loose. A parked bump may rightly be logged beside a record that it never saw. And a late abandonment could end a newer record. |
+| Mark the bump and its predecessor as "perhaps" | It accepts the loss of both, which is the very fault to catch. |
+| **Keep every set that is still possible** | Exact. The call stays open to the end, may end only what had been sent by its reply, and is void once a later call ends its record. |
+
+The search doubles with each open call. So a channel takes four requests at once, and after three doubts or 200 calls it is only read, and a new one takes its rank.
+
+**A lost disk needs a script.** Plain Raft loses a commit only if a bare majority has it, one of those loses its disk, and the rest fall silent. Random faults
+must line up three times for that, so `amnesia` does it in one step.
+
+## What it showed
+
+- With the recovery rule taken out, 60 of 247 channels failed with three members, and 15 of 246 with five, in 25 s each. Acknowledged bumps were gone, and abandoned records were back.
+- The gateway of 070efa2 failed on 3 of 376 channels in 25 s: short bumps were acknowledged, and listings were old.
+- **A lone node failed too**, which was meant to be the control. 12 ms after a start, before its records were back in its pool, it acknowledged a cheaper child beside a dearer record.
+  The first guess was a mistake in the model, about confirmed children. The node refused the same call 13 ms later.
+- A page of `listpackages` was not of one moment. During a bump it could have neither record.
+
+## Promises that the checks now state otherwise
+
+| Check | Change | As strict? |
+|---|---|---|
+| `offers`, S42 | New: each acknowledged transaction is owed, and not only its record. 070efa2 gave 267 and 59 reports, in 20 and 30 s. | Stricter |
+| `statuses`, S21 | `unknown` must name an undone ancestor. `waiting` is no longer excused for a lost one. | Stricter |
+| R7, R8, S27 | New: staleness, incomplete stores and the age of refusals. Each failed before its cure. R8 had only doctored histories. | Stricter |
+| `climbs` | A block is owed a rung only 2 s after that rung was shown, with no fault in the way, and only the first two such blocks are. | **Looser, as the promise is.** A cut-off node was owed every block. |
+| `expiries` | A record may outlive its depth until the builders have had 5 s to be heard. | **Looser, as the promise is** |
+| S17 | A transaction that first appears in a reading which overlaps a template's call need not be in that template. | The old check was wrong there. A separate model review found the new one as strict wherever the order is known. |
+| S26, E3 | A rung may have come and gone between two readings of a builder, if a higher one arrived there in that time. | The old check was wrong there, after a long cut. |
+| B2 | Error -8 is right for a ladder if a block has spent a coin of one of its rungs. | No wallet of the old check could meet that. |
+
+The history behind the S17 report of seed 80804 was not kept. Two earlier reports [were traced](runs/promises.md#overlapping-readings) to such an overlap, and two doctored histories now pin both sides of it.
+
+## What is left
+
+- When the gateway's own replication goes, so do the one-wallet judge (`channels`, `model`, `unseen`) and the `gateway` profile. Move its check of `/events` to shared channels first.
+- Shared channels have no large records, no lone children and no strangers. Power cuts need separate machines.
+- No check demands that a cut-off member climbs no ladder, beyond the thrift of every node.
