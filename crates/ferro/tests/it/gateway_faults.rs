@@ -3,6 +3,7 @@
 use std::process::Command;
 
 use ferro_check::gateway::history::{Entry, Held, Outcome};
+use ferro_check::gateway::shared::{Answer, Ask};
 use ferro_check::gateway::{Promise, judge};
 
 use crate::faults::EXPECTED;
@@ -14,6 +15,9 @@ const FLAGS: &str = "faults --gateway --nodes 4 --builders 1 --block-interval 0 
 const WIDE_FLAGS: &str = "faults --gateway --nodes 6 --builders 1 --block-interval 0 --rate 0 \
                           --seconds 10 --wallets 12 --gap-ms 500 --silence-ms 1000 \
                           --fronted 5 --copies 3 --untimed --wide --dir";
+const GROUP_FLAGS: &str = "faults --gateway --nodes 4 --builders 1 --group 3 --channels 50 \
+                           --block-interval 0 --rate 0 --seconds 10 --wallets 12 --gap-ms 300 \
+                           --silence-ms 1000 --untimed --wide reorgs --dir";
 
 /// The history of a run, whether it passed, and what it printed.
 fn run(flags: &str) -> (Vec<Entry>, bool, String) {
@@ -67,4 +71,16 @@ fn gateways_keep_their_promises_with_wrong_clocks_large_records_and_reorganizati
     }
     let (_, has_passed, printed) = run(WIDE_FLAGS);
     assert!(has_passed, "{printed}");
+}
+
+#[test]
+fn a_group_is_linearizable_and_the_judge_would_notice_if_not() {
+    let (history, has_passed, printed) = run(GROUP_FLAGS);
+    assert!(has_passed, "{printed}");
+    assert!(judge(&history, 2).judged(Promise::Survival) > 0, "no fault was made\n{printed}");
+    assert!(catches(&history, Promise::Linearizable, |entry| {
+        let Entry::Exchange(exchange) = entry else { return };
+        let listings = exchange.calls.iter_mut().filter(|(ask, _)| *ask == Ask::List);
+        listings.for_each(|(_, answer)| *answer = Answer::Found(Vec::new()));
+    }));
 }
