@@ -1,11 +1,14 @@
 """What only a group promises. `ferro faults --channels` checks that its answers are linearizable."""
 from history import History, Report
-from judge_calls import Replies
+from judge_calls import OPEN, Replies
 from judge_pools import TEN_SECONDS
+
+SETTLING_S = 2  # A climb that was committed just before may still be on its way.
 
 
 def judge_group(history: History, report: Report, replies: Replies) -> None:
     if history.is_group:
+        judge_climbs(history, report)
         for line in history.of["status"]:
             judge_denials(history, report, line)
         for line in history.of["submit"]:
@@ -34,3 +37,24 @@ def judge_parked(history: History, report: Report, replies: Replies, line: dict)
                                                             and history.steady(n, line["t"], end) for n in line["parked"]):
             report.judge("parked-delivery", replies.held_at(builder, members[-1], line["t"], end, False), "never held",
                          f"members {line['parked']} had parked {members[-1]}, and builder {builder} did not have it within 10 s", line, once=members[-1])
+
+
+def judge_climbs(history: History, report: Report) -> None:
+    """While most members are down, the rest climb no ladder, except to the top."""
+    first_seen: dict[tuple[int, str], tuple[dict, str]] = {}
+    for line in history.of["status"]:
+        for row in line["rows"] if line["n"] in history.backends else ():
+            calls = [call for call in history.holding.get(row["id"], ()) if row["id"] in call.rungs]
+            if not calls or row["state"] not in OPEN or any(call.n not in history.group(line["n"]) for call in calls):
+                continue
+            before, shown = first_seen.get((line["n"], row["id"]), (None, None))
+            if not before or not lacks_a_majority(history, before["t"] - SETTLING_S, line["u"]) or any(call.line["u"] > before["t"] for call in calls):
+                first_seen[line["n"], row["id"]] = line, row["txs"][-1]
+                continue
+            rungs = calls[0].rungs
+            report.judge("no-leader-no-climb", row["txs"][-1] in (*rungs[: rungs.index(shown) + 1], rungs[-1]), "climbed",
+                         f"member {line['n']} raised the ladder of {row['id']}, with most members down", before, line, once=row["id"])
+
+
+def lacks_a_majority(history: History, start: float, end: float) -> bool:
+    return 2 * sum(history.timeline.ever("runs", n, start, end) for n in history.backends) < len(history.backends)
