@@ -68,7 +68,9 @@ pub(crate) struct Report {
     pub is_whole: bool,
     /// Its log is no use to its state, which needs a snapshot.
     pub lacks_state: bool,
-    pub can_write: bool,
+    /// Its state has something that clients were told is saved, and that the log lacks.
+    pub has_unlogged: bool,
+    pub can_write_log: bool,
     pub merit: Merit,
     pub work: u64,
 }
@@ -146,8 +148,17 @@ impl Message {
 
 impl Hello {
     fn write<'a>(&self, bytes: &'a mut Vec<u8>) -> &'a mut Vec<u8> {
-        let Report { term, last, applied, is_whole, lacks_state, can_write, merit, work } =
-            self.report;
+        let Report {
+            term,
+            last,
+            applied,
+            is_whole,
+            lacks_state,
+            has_unlogged,
+            can_write_log,
+            merit,
+            work,
+        } = self.report;
         write_group(bytes.u64(self.roster), self.group);
         bytes.u64(self.run).u64(self.epoch).u64(self.challenge).u64(self.your_run);
         write_position(bytes, self.your_last);
@@ -155,7 +166,8 @@ impl Hello {
             .varint(applied)
             .flag(is_whole)
             .flag(lacks_state)
-            .flag(can_write);
+            .flag(has_unlogged)
+            .flag(can_write_log);
         bytes.u8(merit as u8).varint(work)
     }
 
@@ -174,7 +186,8 @@ impl Hello {
                 applied: reader.varint()?,
                 is_whole: reader.flag()?,
                 lacks_state: reader.flag()?,
-                can_write: reader.flag()?,
+                has_unlogged: reader.flag()?,
+                can_write_log: reader.flag()?,
                 merit: *Merit::ALL
                     .get(usize::from(reader.u8()?))
                     .ok_or(WireError::Invalid("merit"))?,

@@ -69,6 +69,7 @@ struct State {
     applied: u64,
     applied_on_disk: u64,
     can_apply: bool,
+    has_unlogged: bool,
     /// The token that must be confirmed before it has caught up.
     catches_up_at: Option<u64>,
 }
@@ -116,6 +117,7 @@ impl Member {
                 applied,
                 applied_on_disk: applied,
                 can_apply: true,
+                has_unlogged: false,
                 catches_up_at: Some(reads.issue()),
             },
             reads,

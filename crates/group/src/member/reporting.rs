@@ -31,6 +31,16 @@ impl Member {
         behind.map(|member| member.id).collect()
     }
 
+    /// Says whether the state has something that clients were told is saved, and that the log lacks.
+    pub fn set_unlogged(&mut self, has_unlogged: bool) {
+        self.state.has_unlogged = has_unlogged;
+    }
+
+    /// Whether another member that is there has [such a thing](Self::set_unlogged). If so, this state may lack it.
+    pub fn do_others_have_more(&self) -> bool {
+        self.sessions.heard(self.now).any(|(_, report)| report.has_unlogged)
+    }
+
     /// Where it stands.
     pub fn status(&self) -> GroupStatus {
         let role = match self.raft.raft.state {
@@ -69,7 +79,8 @@ impl Member {
             applied,
             is_whole: self.is_whole(),
             lacks_state: self.lacks_state(),
-            can_write: self.can_write(),
+            has_unlogged: self.state.has_unlogged,
+            can_write_log: !self.writer.is_failing(self.now),
             merit: self.merit(),
             work: self.appraisal.fitness.work,
         }

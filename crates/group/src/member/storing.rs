@@ -113,7 +113,7 @@ impl Member {
     pub(super) fn compact(&mut self) {
         let log = self.raft.store();
         let needed_after = self.sessions.others.iter().map(|other| {
-            let is_coming = other.report_at(self.now).is_some_and(|report| report.can_write);
+            let is_coming = other.report_at(self.now).is_some_and(|report| report.can_write_log);
             let room = if is_coming { self.limits.lagging_bytes } else { self.limits.absent_bytes };
             other.hello.map_or(0, |hello| hello.report.applied).max(log.index_leaving(room))
         });

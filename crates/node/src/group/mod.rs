@@ -136,7 +136,12 @@ impl Node {
     pub(crate) fn handle_read_barrier(&mut self, id: CallId) {
         match &mut self.group {
             None => self.reply(id, Reply::Done),
-            Some(group) if group.member.leader().is_none() => self.reply(id, Reply::NotLeader),
+            // While a group is being formed, a package that was acknowledged may be at one member only.
+            Some(Group { member, .. })
+                if member.leader().is_none() || member.do_others_have_more() =>
+            {
+                self.reply(id, Reply::NotLeader);
+            }
             Some(group) => group.barriers.push(id, group.member.confirm(), self.clock.now),
         }
     }
@@ -150,6 +155,7 @@ impl Node {
         let Some(Group { member, links, barriers, has_backlog, .. }) = &mut self.group else {
             return;
         };
+        member.set_unlogged(self.saved.has_unlogged());
         while let Some(output) = member.poll_output() {
             match output {
                 ferro_group::Output::Send(to, message) => links.send(to, message, &mut self.outbox),

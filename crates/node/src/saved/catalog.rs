@@ -48,6 +48,8 @@ struct Serials {
     slots: BTreeMap<Serial, RecordSlot>,
     /// The wanted records that are not in the log.
     parked: BTreeSet<Serial>,
+    /// How many of those it had saved before it joined.
+    from_before: usize,
 }
 
 /// A record's place in the catalog. It is used again after the record ends.
@@ -176,6 +178,10 @@ impl Entry {
             is_under_floor: false,
             vain_wakings: 0,
         }
+    }
+
+    fn is_from_before(&self) -> bool {
+        self.is_wanted() && !self.serial.is_logged() && !self.is_in_doubt && !self.is_remainder
     }
 
     /// Whether it is a package or ladder that a client still wants.
@@ -326,6 +332,11 @@ impl Catalog {
             .map(|(serial, slot)| (*serial, *slot))
     }
 
+    /// Whether a member has records from before it joined that are not in the log yet.
+    pub(super) fn has_records_from_before(&self) -> bool {
+        self.serials.as_ref().is_some_and(|serials| serials.from_before > 0)
+    }
+
     /// A member's parked records, newest first.
     pub(super) fn parked_below(&self, end: Option<Serial>) -> impl Iterator<Item = Serial> {
         let end = end.unwrap_or(Serial::FIRST_LOGGED);
@@ -446,7 +457,9 @@ impl Catalog {
     }
 
     fn file_serial(&mut self, slot: RecordSlot, old: Option<&Entry>, new: Option<&Entry>) {
-        let Some(Serials { slots, parked }) = &mut self.serials else { return };
+        let Some(Serials { slots, parked, from_before }) = &mut self.serials else { return };
+        *from_before += usize::from(new.is_some_and(Entry::is_from_before));
+        *from_before -= usize::from(old.is_some_and(Entry::is_from_before));
         if let Some(Entry { serial, .. }) = old {
             slots.remove(serial);
             parked.remove(serial);

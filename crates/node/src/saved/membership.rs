@@ -27,6 +27,11 @@ impl Saved {
         self.reconciler.records.catalog.stats().unjudged == 0
     }
 
+    /// Whether it has records from before it joined that the other members may lack.
+    pub(crate) fn has_unlogged(&self) -> bool {
+        self.reconciler.records.catalog.has_records_from_before()
+    }
+
     /// Takes the next committed entry.
     pub(crate) fn apply(&mut self, index: u64, entry: &[u8], cx: &mut Context<'_>) {
         self.calls.apply((index, entry), &mut self.reconciler, cx);
