@@ -26,6 +26,7 @@ mod incomplete;
 mod lab;
 mod launcher;
 mod lightning;
+mod members;
 mod network;
 mod operating;
 mod peers;
