@@ -29,6 +29,8 @@ const MAX_CROWD_LINKS: usize = 256;
 /// The links that a silent relay opens. It does harm only by offering a package first, and with the
 /// usual eight it is luck whether it ever does so to a builder.
 const SILENT_RELAY_OUTBOUND: usize = 24;
+/// A group ends its settled records after this many blocks, so that a short run sees it.
+pub(crate) const KEEP_BLOCKS: u32 = 4;
 const PORT: u16 = 18_644;
 /// Nodes join at this rate, as fast as three bootstrap nodes can shake hands with room to spare.
 const JOINS_PER_S: f64 = 2_000.0;
@@ -281,6 +283,7 @@ impl Network {
             let short =
                 LogLimits { compaction_entries: 4, absent_bytes: 8 << 10, ..LogLimits::default() };
             let limits = if plan.seed.is_multiple_of(3) { LogLimits::default() } else { short };
+            settings.saved.keep_blocks = KEEP_BLOCKS;
             settings.group = GroupSettings { members, limits };
         }
         if let Some(planted) = plan.plant {

@@ -1,7 +1,8 @@
 //! Wallets that share channels call a group through two routers, while its members fail.
 //!
 //! What they saw must be linearizable. Once all is mended, the members must agree and have nothing parked.
-//! Then all but one are destroyed, and that one must meet a ladder's deadline alone.
+//! Then all but one are killed, and that one must meet a ladder's deadline alone. Last, blocks settle every
+//! channel, and all members must end its records.
 
 mod channel;
 mod routers;
@@ -9,11 +10,11 @@ mod sabotage;
 
 use std::time::Duration;
 
-use ferro_chain::ChainView;
+use ferro_chain::{ChainView, Script as Payout};
 use ferro_check::gateway::history::Entry;
 use ferro_check::gateway::judge;
 use ferro_check::gateway::shared::{Answer, Ask};
-use ferro_node::{CallId, GroupRole, Node, Reply};
+use ferro_node::{BlockCall, Call, CallId, GroupRole, Node, Reply};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -21,6 +22,7 @@ use self::channel::{Channel, RECORDS};
 use self::routers::{ROUTERS, Routers, role_of};
 use self::sabotage::{BUILDER, Sabotage, make_block};
 use super::Script;
+use crate::network::KEEP_BLOCKS;
 use crate::stage::{Stage, holds};
 
 /// How many channels are being bumped at any time.
@@ -103,6 +105,7 @@ impl Script for Group {
             self.check_members_agree(stage);
             self.check_rescues_arrived(stage);
             self.check_sole_survivor(stage);
+            self.check_records_end(stage);
         }
     }
 }
@@ -227,6 +230,24 @@ impl Group {
         if !builder_holds(stage, channel, LADDER) {
             stage.violations.push(format!("node {survivor}, left alone, missed a deadline"));
         }
+    }
+
+    fn check_records_end(&self, stage: &mut Stage) {
+        stage.network.members().for_each(|member| stage.network.start(member));
+        let has_ended = |stage: &Stage| {
+            let channels = || self.routers.channels.iter();
+            let is_empty = |node| channels().all(|channel| channel.listed_by(node).is_empty());
+            is_at_rest(stage) && members(stage).all(is_empty)
+        };
+        for _ in 0..8 * KEEP_BLOCKS {
+            let block = BlockCall::Generate { payout: Payout::faucet(), txs: None, submit: true };
+            stage.call(BUILDER, Call::Block(block));
+            stage.wait(Duration::from_millis(500));
+            if has_ended(stage) {
+                return;
+            }
+        }
+        stage.violations.push("a member has kept a record that blocks have buried".into());
     }
 }
 

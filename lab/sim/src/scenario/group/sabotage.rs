@@ -15,7 +15,7 @@ use crate::engine::Storage;
 use crate::scenario::faults::Repair;
 use crate::stage::Stage;
 
-/// The builder that makes every block. They are empty, so that no channel is ever settled.
+/// The builder that makes every block. Those of the storm are empty, so that no channel is settled.
 pub(super) const BUILDER: usize = 0;
 
 /// How long a parked record takes to reach a sound disk, and one that has just been mended.
