@@ -54,7 +54,7 @@ pub fn check(config: &Config) -> anyhow::Result<()> {
     config.tls.iter().try_for_each(|tls| load_tls(tls).map(drop))
 }
 
-/// Serves clients until `stopping` is cancelled.
+/// Serves clients until `stopping` is cancelled. It needs a runtime of several threads.
 pub async fn run(config: Config, stopping: CancellationToken) -> anyhow::Result<Exit> {
     let store = Store::open(&config.dir);
     let store =

@@ -19,7 +19,7 @@ use crate::server::Server;
 use crate::subscriptions::Inbox;
 
 /// A read of more transactions or headers than this is a long one. These take under a millisecond.
-const SHORT_READ_ITEMS: usize = 128;
+pub const SHORT_READ_ITEMS: usize = 128;
 
 /// What all parts of a connection share.
 pub struct Caller {
@@ -97,13 +97,17 @@ impl Caller {
         outcome.map_err(|error| self.explain(error))
     }
 
-    /// Runs `work` away from the sockets' threads, when its turn comes.
+    /// Runs `work` when its turn comes, without holding up other sockets.
     pub async fn in_lane<T: Send + 'static>(
         &self,
         lane: Lane,
         work: impl FnOnce(&Index) -> T + Send + 'static,
     ) -> T {
         let (turn, server) = (self.client.enter(lane).await, self.server.clone());
+        if matches!(lane, Lane::ShortRead) {
+            // The other sockets move to another thread, which spares this request two waits for a core.
+            return tokio::task::block_in_place(|| work(&server.index));
+        }
         // The work keeps the turn, or hanging up would be a way to start more.
         let work = tokio::task::spawn_blocking(move || (work(&server.index), turn).0);
         work.await.expect("reads do not panic")

@@ -73,6 +73,8 @@ pub struct PoolChanges {
     pub height: u32,
     /// Whether the node may be cut off from the builders.
     pub may_be_stale: bool,
+    /// Whether the changes so far are all that this tip has caused. A pool logs those in slices.
+    pub is_settled: bool,
     /// Whether `added` is the whole pool, because the cursor was not known.
     pub is_whole: bool,
     /// What has come, and is there now.

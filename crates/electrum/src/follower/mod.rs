@@ -1,8 +1,8 @@
 //! Keeps the index in step with the node, on a thread of its own.
 //!
 //! Each round asks for the pool's changes, which come with the tip of the same moment. It brings the
-//! stored chain to that tip, and only then shows readers both. So no history ever lacks a transaction
-//! that has left the pool for a block, or has it twice.
+//! stored chain to that tip, waits until the pool has told all that the tip did to it, and only then shows
+//! readers both. So no history ever lacks a transaction that has left the pool for a block, or has it twice.
 
 mod blocks;
 mod pool;
@@ -97,7 +97,7 @@ impl Follower {
     async fn round(&mut self) -> Result<bool, Failure> {
         let (as_of, params) = (Instant::now(), (self.pending.cursor, self.pending.wanted()));
         let changes: PoolChanges = self.node.call("getpoolchanges", params).await?;
-        let PoolChanges { bestblockhash, height, may_be_stale, .. } = changes;
+        let PoolChanges { bestblockhash, height, may_be_stale, is_settled, .. } = changes;
         let (index, is_progress) =
             (&self.server.index, changes.is_whole || !changes.entries.is_empty());
         self.pending.absorb(changes, &index.view().pool, index.store.salt);
@@ -107,7 +107,8 @@ impl Follower {
         if may_be_stale {
             return Err(Failure::NodeIsStale);
         }
-        if self.is_at(height, bestblockhash)?
+        if is_settled
+            && self.is_at(height, bestblockhash)?
             && self.pending.is_complete()
             && as_of.elapsed() < MAX_AGE
         {

@@ -16,7 +16,7 @@ use super::call::{Call, Outcome, json};
 use super::scripts::script_of;
 use crate::index::{Item, ScriptHash};
 use crate::lanes::Lane;
-use crate::session::{Caller, node_error};
+use crate::session::{Caller, SHORT_READ_ITEMS, node_error};
 
 /// So many are fetched in one request, of at most 13 MB. A history of more takes the lane of long fetches.
 const TXS_AT_ONCE: usize = 16;
@@ -47,10 +47,11 @@ struct Ledger {
 
 pub async fn unspent(caller: &Caller, call: &Call) -> Outcome {
     let ledger = ledger(caller, call).await?;
+    let lane = if ledger.coins.len() > SHORT_READ_ITEMS { Lane::LongRead } else { Lane::ShortRead };
     let unspent = move |_: &_| {
         json(Vec::from_iter(ledger.coins.iter().filter(|coin| ledger.spend_of(coin).is_none())))
     };
-    caller.in_lane(Lane::ShortRead, unspent).await
+    caller.in_lane(lane, unspent).await
 }
 
 pub async fn balance(caller: &Caller, call: &Call) -> Outcome {

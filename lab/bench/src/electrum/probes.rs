@@ -58,8 +58,12 @@ impl Prober {
             let number = *facts.paid.choose(rng)?;
             let item = |(txid, height): &(Txid, u32)| json!({"tx_hash": txid, "height": height});
             let known = Vec::from_iter(facts.histories[number as usize].iter().map(item));
-            let is_right =
-                move |given: &Value| given.as_array().is_some_and(|all| all.starts_with(&known));
+            // The next payment may be there too.
+            let is_right = move |given: &Value| {
+                let all = given.as_array().map_or(&[][..], Vec::as_slice);
+                all.starts_with(&known)
+                    && all.windows(2).all(|pair| pair[0]["tx_hash"] != pair[1]["tx_hash"])
+            };
             Some((json!([scripthash(number)]), is_right))
         })
     }

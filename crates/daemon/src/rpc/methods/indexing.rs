@@ -44,10 +44,10 @@ pub(super) const METHODS: &[Method] = &[
             Param::optional("cursor", Kind::Number, "none", "from the last result"),
             Param::optional("wanted", Kind::Array, "`[]`", "txids to describe, if they are pooled"),
         ],
-        result: "`{cursor, bestblockhash, height, may_be_stale, is_whole, added, removed, entries: \
-                 [{txid, fee_sat, vsize, parents, scripts}]}`. `added` and `removed` are hex, of txids \
+        result: "`{cursor, bestblockhash, height, may_be_stale, is_settled, is_whole, added, removed, \
+                 entries: [{txid, fee_sat, vsize, parents, scripts}]}`. `added` and `removed` are hex, of txids \
                  in wire order. `entries` describes up to 2,048 of the wanted and the added: ask again \
-                 for the rest.",
+                 for the rest. Until `is_settled`, some changes that the tip has caused are yet to come.",
         plan: getpoolchanges,
     },
 ];
@@ -136,6 +136,7 @@ fn look_up(pool: &Pool, txids: impl Iterator<Item = Txid>) -> Vec<Found> {
 fn answer(node: &Node, since: Since, found: Vec<Found>) -> Outcome {
     let (cursor, tip) = (node.pool_log().cursor(), node.chain().tip());
     let (history, may_be_stale) = (node.chain().history(), node.freshness().is_stale);
+    let is_settled = !node.pool().wants_tidying();
     let is_quiet = matches!(&since, Since::Cursor(changes) if changes.is_empty());
     Answer::later(if is_quiet && found.is_empty() { 0 } else { usize::MAX }, move || {
         let is_whole = matches!(since, Since::Empty(_));
@@ -159,6 +160,7 @@ fn answer(node: &Node, since: Since, found: Vec<Found>) -> Outcome {
             bestblockhash,
             height,
             may_be_stale,
+            is_settled,
             is_whole,
             added,
             removed,

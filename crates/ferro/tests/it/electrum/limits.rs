@@ -54,6 +54,21 @@ fn without_its_node_it_says_so_and_then_drops_subscribers() {
 }
 
 #[test]
+fn a_node_that_is_cut_off_gives_no_history_and_still_takes_a_broadcast() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let (server, tx) = (Server::start(&network[1], ""), payments_to(&script(1), 0..1));
+    let (mut wallet, params) = (server.connect(), json!([scripthash(&script(1))]));
+    wallet.follow(&network[1]);
+    network[1].call("setnetworkactive", json!([false]));
+    let is_about_the_cut = |error: Value| error["message"].as_str().unwrap().contains("cut off");
+    until("the refusal", || wallet.try_call(HISTORY, params.clone()).is_err_and(is_about_the_cut));
+    wallet.try_call(BROADCAST, hexes(&tx)).unwrap();
+    network[1].call("setnetworkactive", json!([true]));
+    until("the builder", || network[0].holds(&tx));
+    assert_eq!(wallet.history(&script(1))[0]["tx_hash"], id(&tx[0]));
+}
+
+#[test]
 fn a_damaged_index_is_built_again() {
     let network = Network::solo();
     let mut server = Server::start(&network[0], "");

@@ -1,6 +1,7 @@
 //! Every answer against a naive index, through random reorganizations and kills.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bitcoin::consensus::encode::deserialize_hex;
@@ -150,6 +151,39 @@ fn histories_match_a_naive_index_through_reorganizations_and_kills() {
         }
     }
     run.check_everything();
+}
+
+/// A node tells of so many changes to its pool in slices, after its tip has moved.
+#[test]
+fn a_history_stays_whole_while_a_large_block_comes_and_goes() {
+    const TXS: u32 = 40_000;
+    let (network, is_over) = (Network::solo(), AtomicBool::new(false));
+    let (node, server) = (&network[0], Server::start(&network[0], ""));
+    let pay = |coin: u32| {
+        TxBuilder::new([Utxo::genesis(coin)])
+            .script(script((coin % 250) as u8))
+            .fee_sat(500)
+            .build()
+    };
+    let mut block = node.mine_only(&Vec::from_iter((0..TXS).map(pay)));
+    let mut wallet = server.connect();
+    wallet.follow(node);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for _ in 0..3 {
+                node.call("invalidateblock", json!([block]));
+                server.connect().follow(node);
+                block = node.mine(1).remove(0);
+                server.connect().follow(node);
+            }
+            is_over.store(true, Relaxed);
+        });
+        for coin in (TXS..).take_while(|_| !is_over.load(Relaxed)) {
+            // A broadcast has the server look at the node at once.
+            wallet.call(BROADCAST, json!([hex(&payment(coin, 500))]));
+            assert_eq!(wallet.history(&script(0)).as_array().unwrap().len() as u32, TXS / 250);
+        }
+    });
 }
 
 impl Run {
