@@ -1,5 +1,7 @@
 //! How soon a full pool sync ends, and what it may cost.
 
+use bitcoin::hashes::Hash;
+use ferro_chain::BlockHash;
 use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, PageEnd, PageStart, Salt};
 
 use super::mesh::Mesh;
@@ -65,6 +67,30 @@ fn whoever_causes_one_sync_after_another_soon_gets_them_at_the_slow_pace() {
     };
     let pages = [(); 3].map(|()| pages_in_ten_seconds());
     assert!(pages[0] > 100 && pages[2] <= 60, "{pages:?}");
+}
+
+/// An overload causes one sync after another, as these messages do. The payment then comes unannounced, as
+/// one whose offer was shed.
+#[test]
+#[should_panic(expected = "known bug shed-payments-wait-for-a-pass-of-the-pool")]
+fn a_missed_payment_does_not_wait_for_a_list_of_all_that_the_node_holds() {
+    let (mut mesh, _) = sharing(160_000);
+    mesh.link(0, 1);
+    for _ in 0..10 {
+        mesh.run_ms(1_000);
+        mesh.say(0, 1, GossipMessage::Undone { tip: 7 });
+    }
+    let mut listed = 0;
+    while std::mem::replace(&mut listed, mesh.members[1].gossip.stats().offers) != listed {
+        mesh.run_ms(500);
+    }
+    let (cheapest, before) = (payment(0, 1_000), mesh.members[1].gossip.stats().bodies);
+    mesh.drive(0, |gossip, _| gossip.keep_quiet(&cheapest));
+    mesh.submit_verified(0, &cheapest);
+    mesh.drive(0, |gossip, cx| gossip.tell_of_branch(BlockHash::all_zeros(), cx));
+    let took_ms = super::jamming::time_ms(&mut mesh, (1, &[&cheapest]), |_| {});
+    assert_eq!(mesh.members[1].gossip.stats().bodies, before + 1, "it comes in the end, and alone");
+    assert!(took_ms <= 10_000, "known bug shed-payments-wait-for-a-pass-of-the-pool: {took_ms} ms");
 }
 
 #[test]
