@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use ferro_chain::Tx;
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_rpc::client::CallError;
 use ferro_store::DataDir;
 use serde_json::{Value, json};
 
@@ -171,4 +173,54 @@ fn a_directory_of_a_later_release_is_refused_and_left_alone() {
         assert!(!refused.status.success() && error.contains("\"ferro data 2\""), "{error}");
     }
     assert!(fs::read(node.entry.datadir.join(SEGMENT)).unwrap() == before);
+}
+
+/// Every deletion comes after the damage, so all that these calls have ended is on the disk again.
+#[test]
+fn a_salvage_revives_nothing_whose_ending_is_intact() {
+    let (network, txs) = with_three_payments();
+    let node = &network[0];
+    let parent = TxBuilder::new([Utxo::genesis(10)]).fee_sat(0).outputs(2).anchor().build();
+    let paying = |fee_sat| {
+        TxBuilder::new([Utxo::anchor_of(&parent), Utxo::genesis(11)]).fee_sat(fee_sat).build()
+    };
+    let ([first, second, third], claim) =
+        ([2_000, 4_000, 8_000].map(paying), child_of(&parent, 1, 3_000));
+    node.accept([&parent, &first, &claim]);
+    for bump in [&second, &third, &third] {
+        node.accept([&parent, bump]);
+    }
+    node.accept([&txs[2]]);
+    node.call("abandonpackage", json!([id(&txs[2])]));
+    node.call("stop", json!([]));
+    node.until_gone();
+    flip_a_bit_of(&txs[0], node);
+
+    node.start();
+    until("the live records", || node.holds([&txs[1], &parent, &third, &claim]));
+    assert_eq!(node.pool().len(), 4);
+    for ended in [&first, &second, &txs[2]] {
+        assert_mark(node, Some("damaged"), ended);
+    }
+}
+
+#[test]
+fn a_member_of_a_group_is_refilled_by_the_others() {
+    let network = Network::start("--nodes 4 --builders 1 --group 3");
+    let (gateway, txs) = (network.gateway(1.., 2), [0, 1, 2].map(|coin| payment(coin, 1_000)));
+    txs.iter().for_each(|tx| _ = gateway.accept([tx]));
+    gateway.call("abandonpackage", json!([id(&txs[2])]));
+    let faults: [&dyn Fn(&Node); 2] =
+        [&|node| flip_a_bit_of(&txs[1], node), &|node| fs::remove_dir_all(saved(node)).unwrap()];
+    for (member, fault) in network[1..].iter().zip(faults) {
+        member.call("stop", json!([]));
+        member.until_gone();
+        fault(member);
+        member.start();
+        until("the refill", || store(member)["incomplete"].is_null());
+        until("its records", || {
+            let state = |tx| member.try_call("getpackagestatus", json!([id(tx)]));
+            matches!(txs.each_ref().map(state), [Ok(_), Ok(_), Err(CallError::Rpc(error))] if error.code == -5)
+        });
+    }
 }
