@@ -40,8 +40,22 @@ A narrower rule was considered: bring back only what was written before the dama
 `cp` keeps each file's inode, so the check for moved files saw nothing. Before each commit the log now reads its last 64 bytes and its note back from the kernel's cache.
 An idle store does so every five seconds, so `/health` tells of it unasked.
 
+## What it costs
+
+Each commit makes three more system calls, and no more syncs. That was not timed by itself.
+
+A lone builder was killed and started by turns with a sound store and with one flipped bit, three times each. It was a build of the dev profile, on three shared cores.
+
+| Seconds from the start | Sound | Damaged |
+|---|---|---|
+| 100 records: it answers | 0.07 to 0.11 | 0.09 to 0.12 |
+| 300,000 records: it answers | 1.3 to 1.4 | 5.3 to 6.1 |
+| 300,000 records: all are pooled | 5.2 to 5.9 | 8.8 to 10.4 |
+
 ## What is left
 
 - A running node that meets damage stops saving until it is restarted. It could salvage without a restart.
 - A store of e160449 that is damaged before its upgrade is still refused.
 - Nothing deletes the `.damaged` files.
+- A watchtower's 900,000 records would take over ten seconds to salvage. The start reads the log three times, and then works out every ending before it offers anything.
+- If a bump is lost and the note that it has ended its predecessor is not, neither is offered. The mark tells of that, but the predecessor could be revived.
