@@ -49,7 +49,7 @@ must line up three times for that, so `amnesia` does it in one step.
 | `climbs` | A block is owed a rung only 2 s after that rung was shown, with no fault in the way, and only the first two such blocks are. | **Looser, as the promise is.** A cut-off node was owed every block. |
 | `expiries` | A record may outlive its depth until the builders have had 5 s to be heard. | **Looser, as the promise is** |
 | S17 | A transaction that first appears in a reading which overlaps a template's call need not be in that template. | The old check was wrong there. A separate model review found the new one as strict wherever the order is known. |
-| S26, E3 | A rung may have come and gone between two readings of a builder, if a higher one arrived there in that time. | The old check was wrong there, after a long cut. |
+| S26, E3 | A package may have come and gone between two readings of a builder, if a higher rung arrived there in that time, or a rival did just after a cut healed. | The old check was wrong there, after a long cut. |
 | B2 | Error -8 is right for a ladder if a block has spent a coin of one of its rungs. | No wallet of the old check could meet that. |
 
 The history behind the S17 report of seed 80804 was not kept. Two earlier reports [were traced](runs/promises.md#overlapping-readings) to such an overlap, and two doctored histories now pin both sides of it.
