@@ -94,6 +94,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 |---|---|
 | [Connecting a block](block-connection.md) | The tip moves first and the disk follows, with no undo data. |
 | [Coins](chain-store.md) | A ledger and sorted runs of our own, measured against general stores. |
+| [Naming coins](naming-coins.md) | New ledgers use SipHash. Old ones hold no txids, so they keep XXH3. |
 | [A new tip](tip-change.md) | Only the pool moves with the tip. The rest catches up in slices, so a rescue does not wait for it. |
 | [Preparing a tip](prepared-tips.md) | The pool works out its next state in slices beside the old tip, and switches in one short step. |
 | [What a block costs](block-cost.md) | It was mostly waiting for memory. Trusting the pool would save a tenth, and writing at a pace 20 ms, so we do neither. |
