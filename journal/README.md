@@ -77,6 +77,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Overpaying ladders](overpaying-ladders.md) | One of the model's four reports was a builder's half refilled pool, and three were the model's own blindness. |
 | [Waiting builders](waiting-builders.md) | Every pause makes a builder ask its peers again, and a courier replaces a silent link. Gossip alone can still be outrun. |
 | [Memory for records](memory-for-records.md) | The hour's growth was the load moving wallets. Evicted records did leak, and a waiting package now takes 206 bytes. |
+| [Entries](entries.md) | An entry is a call's effects. The leader pools a package as it proposes it, and whatever is not in the log is parked. |
 | [One log](one-log.md) | A group shares one Raft log. Every start is suspect, and five members need more than three do to forget a dead run's promises. |
 | [A backup of one moment](backup-of-one-moment.md) | A copy of two indexes is a snapshot, since the store overwrites nothing. |
 | [Lineage](lineage.md) | Sharing ancestors between records saved two fifths of the disk, and gave eight ways to a wrong answer. Each keeps its own copy. |

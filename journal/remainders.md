@@ -31,6 +31,8 @@ or neither. The usual bump carries its parent and beats the child, leaves nothin
 - Two calls can end different parts of one record and share no coin, so the line let both by. A call now checks its relations again if any remainder was
   made during its write.
 - A remainder has its record's mark, and so looked like that record's twin from another node. It would have been abandoned with it.
+- The promise check found a remainder whose child had lost the grandchild that paid for it. It was refused whole, and its parent never confirmed. Any
+  refused record is now offered in pieces, unless it is a single chunk under the floor. Those are nearly all that wait, and cost no more than before.
 - To judge a bump against a record that is not pooled yet, we first offered every waiting rival. A batch then got other answers than its calls one by
   one (seed 220). Only records that have had no look are offered now.
 
@@ -48,3 +50,18 @@ the first. Dropping the last, or adding a kind of record, needs no other version
 ## The check
 
 The model takes the node's remainders as it lists them, holds the node to them like any record, and keeps its own list of acknowledged transactions.
+With remainders turned off, as at 070efa2, 104 of 400 histories break that rule, the first after 362 steps.
+
+## What it costs
+
+`ferro bench-saved --packages 300000 --seconds 10`, three runs of each in turn, on four cores of a busy machine. The recorded profile was not renewed.
+
+| | 070efa2 | With remainders |
+|---|---|---|
+| Saved a second, in batches | 26,700, 18,500, 24,100 | 26,700, 23,700, 23,400 |
+| CPU for each at 2,000 a second, µs | 320, 230, 227 | 257, 280, 242 |
+| Their p99, ms | 12.0, 12.2, 17.5 | 16.1, 10.3, 11.6 |
+| From a kill to the first answer, s | 1.48, 1.54, 1.35 | 1.75, 1.66, 1.54 |
+| Peak memory, MiB | 540, 540, 546 | 567, 548, 554 |
+
+Saving is within the noise. A start takes an eighth longer, and a record's entry has grown by 8 bytes.

@@ -17,9 +17,9 @@ Only open records counted toward a quota, and an abandoned one stays until a blo
 
 ## Fix
 
-Ended records have [a quota of their own](../../crates/node/src/saved/calls/quota.rs), twice that of open ones. Payments and abandonments of unknown txids stop at three quarters of it, and packages when it is full.
-Bumps, and abandonments of what is saved, always fit. Dropping the oldest was considered instead, but a repair would then bring back as open what only those had ended.
+Ended records have [a quota of their own](../../crates/node/src/saved/calls/quota.rs), twice that of open ones. Payments and abandonments of unknown txids stop at three quarters of it.
+Packages, ladders, bumps, and abandonments of what is saved always fit. Dropping the oldest was considered instead, but a repair would then bring back as open what only those had ended.
 
 ## Cost
 
-A node with 16 GiB of ended records, by default, refuses new packages until blocks end some or `saved.quota_bytes` is raised.
+At first a full quota refused packages too, and so could cost a rescue. Now a wallet that submits and abandons packages in a loop can fill its own node's disk. A stranger cannot.

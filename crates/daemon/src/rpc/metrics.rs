@@ -164,6 +164,8 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
         saved.bytes as f64);
     page.add("ferro_saved_open_bytes", "The disk that open records take, of saved.quota_bytes.",
         saved.open_bytes as f64);
+    page.add("ferro_saved_stranger_bytes",
+        "The disk that strangers' records take, of saved.stranger_quota_bytes.", saved.stranger_bytes as f64);
     page.add("ferro_saved_missed_wakeups_total",
         "Saved packages that only the background pass brought back.", saved.missed_wakeups as f64);
     let blocks_left = |deadline| f64::from(deadline) - f64::from(tip.height());

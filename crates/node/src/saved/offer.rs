@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_chain::{Tx, Txid};
-use ferro_pool::Refusal;
 use ferro_pool::blockers::Blockers;
+use ferro_pool::{Reason, Refusal};
 use ferro_relay::courier::connected_parts;
 
 use super::ancestors::parents;
@@ -29,7 +29,7 @@ pub(super) fn offer<'a>(
         }
         let Err(refusal) = cx.admit(&part, is_verified) else { continue };
         blockers.add_refusal(&part, &refusal, cx.pool);
-        if !refusal.reason.is_fee() && part.len() > 1 {
+        if part.len() > 1 && may_pass_in_pieces(&part, &refusal, cx) {
             offer_in_pieces(&part, is_verified, blockers, cx);
         }
         first_refusal.get_or_insert(refusal);
@@ -43,12 +43,24 @@ pub(super) fn offer<'a>(
     first_refusal
 }
 
+/// Whether some of a refused family could get in without the rest. Nearly every one that waits is a single
+/// chunk under the floor, or has only its child out.
+fn may_pass_in_pieces(txs: &[Tx], refusal: &Refusal, cx: &Context<'_>) -> bool {
+    let out = txs.iter().filter(|tx| !cx.pool.contains(&tx.txid()));
+    match refusal.reason {
+        Reason::MinRelayFee | Reason::MempoolMinFee => {
+            refusal.feerate.is_none_or(|chunk| chunk.size != out.map(Tx::vsize).sum::<u32>())
+        }
+        reason => !reason.is_fee() || out.count() > 1,
+    }
+}
+
 /// Offers each transaction with only its own ancestors, parents first.
 ///
 /// Some records fit no pool as a whole. One member may have evicted another, or a reorganization may
 /// have undone ancestors that are too many, of another version, or held apart by a relative lock time.
 /// These have to confirm in turns, and if nobody else has the first of them, the rest would wait for
-/// ever.
+/// ever. Nor must a parent or a sibling wait for a child that is outbid, or that pays too little.
 fn offer_in_pieces(txs: &[Tx], is_verified: bool, blockers: &mut Blockers, cx: &mut Context<'_>) {
     // Those that lack only fee, which a child may pay. The descendants of any other are never tried.
     let mut underpaid: Vec<Tx> = Vec::new();
@@ -68,6 +80,10 @@ fn offer_in_pieces(txs: &[Tx], is_verified: bool, blockers: &mut Blockers, cx: &
                 wanted.extend(parents(ancestor));
                 piece.push(ancestor.clone());
             }
+        }
+        // That has just been refused.
+        if piece.len() == txs.len() {
+            break;
         }
         let Err(refusal) = cx.admit(&piece, is_verified) else { continue };
         blockers.add_refusal(&piece, &refusal, cx.pool);

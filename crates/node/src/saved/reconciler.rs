@@ -473,8 +473,7 @@ impl Reconciler {
     pub(super) fn emit(&mut self, slot: RecordSlot, record: &Record, kind: EventKind) {
         // A wallet would take the end of a stranger's copy of its package for the end of its own.
         let entry = &self.records.catalog[slot];
-        let is_unsure =
-            entry.is_in_doubt && matches!(kind, EventKind::Saved { .. } | EventKind::Ended(_));
+        let is_unsure = entry.is_in_doubt && matches!(kind, EventKind::Saved { .. });
         if entry.is_wanted() && entry.submitter == Submitter::Wallet && !is_unsure {
             let txids = record.txids(self.ladders.shown(slot)).collect();
             let children = record.rungs().iter().map(|rung| rung.child.txid());

@@ -8,6 +8,7 @@ mod copies;
 mod holds;
 mod ladder_guards;
 mod ladders;
+mod members;
 mod old_format;
 mod order;
 mod remainders;
@@ -50,6 +51,8 @@ struct Rig {
     builders_height: Option<u32>,
     is_out_of_touch: bool,
     named: Named,
+    /// Present if it plays a group's member.
+    log: Option<members::TestLog>,
     disk: Arc<MemorySaved>,
     is_disk_full: bool,
     writes: VecDeque<Write>,
@@ -94,6 +97,7 @@ impl Rig {
             builders_height: None,
             is_out_of_touch: false,
             named: Named::default(),
+            log: None,
             disk,
             is_disk_full: false,
             writes: VecDeque::new(),
@@ -119,7 +123,7 @@ impl Rig {
             saving_price: self.unproven_price.unwrap_or(going_price),
             pool: &mut self.pool,
             chain: &self.chain,
-            log: None,
+            log: self.log.as_mut().map(|log| log as _),
             clock,
             is_ready: true,
             agreed_height: self.chain.tip().height,

@@ -102,6 +102,41 @@ fn a_conflict_of_one_child_stops_neither_its_parent_nor_its_sibling() {
 }
 
 #[test]
+fn a_parent_does_not_wait_for_a_child_that_nobody_pays_for_any_more() {
+    let (mut rig, parent) =
+        (Rig::new(Limits::default()), spend(&[coin(0)], 1_000).outputs(2).build());
+    let free = spend(&[Utxo::of(&parent, 0)], 0).outputs(2).build();
+    let payer = spend(&[Utxo::of(&free, 0), coin(1)], 5_000).build();
+    rig.submit(&[&parent, &free, &payer]).unwrap();
+    rig.mine(&[&spend(&[coin(1)], 0).build()]);
+    rig.restart_and_settle();
+    assert!(rig.pool.contains(&parent.txid()) && !rig.pool.contains(&free.txid()));
+}
+
+#[test]
+fn a_repeat_keeps_the_ancestors_that_have_confirmed_since() {
+    let (mut rig, parent) =
+        (Rig::new(Limits::default()), spend(&[coin(0)], 50_000).pad(40_000).build());
+    let child = spend(&[Utxo::of(&parent, 0)], 1_000).build();
+    assert!(rig.relay(&[&parent]));
+    rig.submit(&[&child]).unwrap();
+    rig.mine(&[&parent]);
+    rig.submit(&[&child]).unwrap();
+    rig.chain = MemoryView::new();
+    rig.restart_and_settle();
+    assert_eq!(rig.state(&child), Some(Pooled));
+}
+
+#[test]
+fn a_cheaper_child_is_refused_before_the_saved_one_is_pooled_again() {
+    let (mut rig, [parent, saved, _]) = (Rig::new(Limits::default()), family());
+    rig.submit(&[&parent, &saved]).unwrap();
+    rig.restart();
+    let refusal = rig.submit(&[&parent, &child(&parent, 1_500)]).unwrap_err();
+    assert_eq!((refusal.reason, refusal.conflicts), (Reason::InsufficientFee, vec![saved.txid()]));
+}
+
+#[test]
 fn imports_leave_the_same_records_in_either_order() {
     let [parent, old, claim] = family();
     let (mut home, bump) = (Rig::new(Limits::default()), child(&parent, 5_000));

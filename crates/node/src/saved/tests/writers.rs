@@ -210,7 +210,10 @@ impl World {
                 judged[0] += 1;
             }
             let mut saves = (0..self.made.len()).filter(|other| self.made[*other].act == it.act);
-            if saves.all(|other| self.is_ended(other)) {
+            // A child goes on by itself when only its parent is replaced.
+            let was_made = |act| self.made.iter().any(|made| made.act == act);
+            let may_be_left = matches!(it.act, Act::Lone(fee_sat) if was_made(Act::Package(fee_sat)) && was_made(Act::Payment));
+            if !may_be_left && saves.all(|other| self.is_ended(other)) {
                 assert!(!is_open[0], "it is back: {}", story());
                 judged[1] += 1;
             }

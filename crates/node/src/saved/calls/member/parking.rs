@@ -61,7 +61,7 @@ enum Ruling {
     /// The log has it.
     Known,
     /// The log has something later that ends it, or dearer that it would replace. These parts go on.
-    Ended(Vec<Body>),
+    Ended(Ending, Vec<Body>),
 }
 
 impl Adoption {
@@ -211,7 +211,7 @@ impl Calls {
         let survey = match rule(&body, reconciler, cx)? {
             Ruling::Adopt(survey) => survey,
             Ruling::Known => return stop(ImportOutcome::Known),
-            Ruling::Ended(parts) => {
+            Ruling::Ended(_, parts) => {
                 self.park_all(parts, reconciler, cx)?;
                 return stop(ImportOutcome::Superseded);
             }
@@ -251,9 +251,9 @@ impl Calls {
         match rule(&body, reconciler, cx).ok()? {
             Ruling::Adopt(_) => return Some((slot, body)),
             Ruling::Known => reconciler.forget(slot, Some(&record)),
-            Ruling::Ended(parts) => {
+            Ruling::Ended(ending, parts) => {
+                reconciler.end(slot, Some(&record), ending);
                 self.park_all(parts, reconciler, cx).ok()?;
-                reconciler.end(slot, Some(&record), Ending::Superseded);
             }
         }
         None
@@ -316,12 +316,23 @@ fn rule(body: &Body, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Ruling
     let has_all = record.after <= Some(records.store.applied());
     let Some(later) = survey.ended_by else {
         let is_short = survey.pays_too_little && has_all;
-        return Ok(if is_short { Ruling::Ended(Vec::new()) } else { Ruling::Adopt(survey) });
+        return Ok(if is_short {
+            Ruling::Ended(Ending::Superseded, Vec::new())
+        } else {
+            Ruling::Adopt(survey)
+        });
     };
-    let later = records.get(later)?;
-    let is_bump = later.kind() != RecordKind::Abandonment && !later.is_same(record);
-    let survivors = is_bump.then(|| Survivors::of_bump(record, &later));
-    Ok(Ruling::Ended(
-        survivors.map(|survivors| body.split(survivors, cx.chain)).unwrap_or_default(),
-    ))
+    let (is_abandoned, later) = (records.catalog[later].is_abandoned, records.get(later)?);
+    Ok(match later.kind() {
+        RecordKind::Abandonment => Ruling::Ended(Ending::Abandoned, Vec::new()),
+        // The log has whatever was left of its copy.
+        _ if later.is_same(record) => Ruling::Ended(
+            if is_abandoned { Ending::Abandoned } else { Ending::Superseded },
+            Vec::new(),
+        ),
+        _ => Ruling::Ended(
+            Ending::Superseded,
+            body.split(Survivors::of_bump(record, &later), cx.chain),
+        ),
+    })
 }

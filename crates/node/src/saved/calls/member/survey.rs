@@ -48,7 +48,7 @@ pub(super) struct Survey {
 
 impl Survey {
     /// That of a record which waits to be adopted. One from before the group, or from a backup, has no place in
-    /// the log. Its stamp says which records came after it, and it ends none.
+    /// the log. Its stamp says which records came after it, and it ends only others of its kind.
     pub fn of_parked(
         record: &Record,
         reconciler: &Reconciler,
@@ -60,7 +60,11 @@ impl Survey {
         };
         let mut survey = Self::of(record, &is_later, reconciler, cx)?;
         if record.after.is_none() {
-            (survey.ends, survey.pays_too_little) = Default::default();
+            let is_alike = |slot: &RecordSlot| {
+                reconciler.records.get(*slot).is_ok_and(|it| it.after.is_none())
+            };
+            survey.ends.retain(is_alike);
+            survey.pays_too_little = false;
         }
         Ok(survey)
     }

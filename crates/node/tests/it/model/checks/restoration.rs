@@ -1,7 +1,7 @@
 //! Promise 6: every open record that the pool would accept is in it.
 
 use ferro_chain::Tx;
-use ferro_pool::{BidAccepted, Reason};
+use ferro_pool::{BidAccepted, FeeRate, Reason, Refusal};
 
 use super::Violation;
 use crate::model::history::History;
@@ -32,6 +32,9 @@ impl History {
         let kind = match self.test(&rung.package()) {
             Err(refusal) if is_about_shape(refusal.reason) => {
                 return self.check_pieces(record, rung);
+            }
+            Err(refusal) if refusal.reason.is_fee() => {
+                return self.check_members(record, rung, &refusal);
             }
             Err(_) => return Ok(()),
             Ok(_) if record.climb.is_some() => "a ladder shows no rung, though one is acceptable",
@@ -71,6 +74,42 @@ impl History {
                 let kind = "a record that cannot be pooled whole is stuck";
                 let detail = format!("{} is acceptable", self.catalog.names(&piece));
                 return Err(self.violation(kind, record, &detail));
+            }
+        }
+        Ok(())
+    }
+
+    /// No member waits for another that is outbid, or that pays too little. But a full pool need not be
+    /// offered a parent without the child that raises its feerate, although that would take less room.
+    fn check_members(
+        &mut self,
+        record: &Record,
+        rung: &Rung,
+        whole: &Refusal,
+    ) -> Result<(), Violation> {
+        let family =
+            |tx: &Tx| self.catalog.unconfirmed_family(std::slice::from_ref(tx), &self.ledger);
+        let feerate = |txs: &[Tx]| {
+            let out = txs.iter().filter(|tx| !self.node().pool().contains(&tx.txid()));
+            let fee_sat: u64 = out.clone().map(|tx| self.catalog.fee_sat(tx)).sum();
+            FeeRate::new(fee_sat as i64, out.map(Tx::vsize).sum::<u32>().max(1))
+        };
+        let members = rung.members.iter().filter(|_| record.climb.is_none());
+        let pieces = Vec::from_iter(members.map(family).map(|piece| (feerate(&piece), piece)));
+        for (own, piece) in &pieces {
+            let is_raised_by = |(rate, larger): &&(FeeRate, Vec<Tx>)| {
+                rate.cmp_rate(*own).is_gt() && piece.iter().all(|tx| larger.contains(tx))
+            };
+            let lacks_room = |(_, larger): &(FeeRate, Vec<Tx>)| match self.test(larger) {
+                Ok(verdict) => verdict.kept_out.is_some(),
+                Err(refusal) => refusal.reason == Reason::MempoolMinFee,
+            };
+            let is_carried = pieces.iter().filter(is_raised_by).any(lacks_room)
+                || whole.reason == Reason::MempoolMinFee
+                    && whole.feerate.is_some_and(|chunk| own.cmp_rate(chunk).is_le());
+            if !piece.is_empty() && !is_carried && self.would_be_pooled(piece) {
+                let detail = format!("{} is acceptable", self.catalog.names(piece));
+                return Err(self.violation("a member waits for another", record, &detail));
             }
         }
         Ok(())

@@ -1,0 +1,210 @@
+//! One member, beside a log that commits when it is told to. The simulator runs whole groups.
+
+use ferro_wire::NodeId;
+
+use super::calls::lone;
+use super::*;
+use crate::saved::PackageState::Pooled;
+use crate::saved::{Log, Routing};
+use crate::{EventKind, LadderSubmission};
+
+#[derive(Default)]
+pub(super) struct TestLog {
+    is_leading: bool,
+    entries: Vec<Vec<u8>>,
+    applied: usize,
+    notes: Vec<Vec<u8>>,
+    tokens: u64,
+}
+
+impl Log for TestLog {
+    fn leader(&self) -> Option<NodeId> {
+        self.is_leading.then_some(NodeId([0; 32]))
+    }
+
+    fn may_judge(&self) -> bool {
+        self.is_leading
+    }
+
+    fn is_leading(&self) -> bool {
+        self.is_leading
+    }
+
+    fn is_caught_up(&self) -> bool {
+        true
+    }
+
+    fn propose(&mut self, entry: Vec<u8>) -> Option<u64> {
+        self.entries.push(entry);
+        Some(self.entries.len() as u64)
+    }
+
+    fn confirm(&mut self) -> u64 {
+        self.tokens += 1;
+        self.tokens
+    }
+
+    fn behind(&self, _: u64) -> Vec<NodeId> {
+        Vec::new()
+    }
+
+    fn is_linked(&self, _: NodeId) -> bool {
+        true
+    }
+
+    fn send(&mut self, _: NodeId, note: Vec<u8>) {
+        self.notes.push(note);
+    }
+
+    fn unapplied(&self) -> Vec<(u64, Vec<u8>)> {
+        (1..).zip(self.entries.iter().cloned()).skip(self.applied).collect()
+    }
+}
+
+impl Rig {
+    fn leader() -> Self {
+        let mut rig = Self::new(Limits::default());
+        rig.join_new_group();
+        rig
+    }
+
+    fn join_new_group(&mut self) {
+        (self.settings.is_member, self.log) = (true, Some(TestLog::default()));
+        self.restart();
+        self.lead(true);
+    }
+
+    fn log(&mut self) -> &mut TestLog {
+        self.log.as_mut().expect("it is a member")
+    }
+
+    fn lead(&mut self, is_leading: bool) {
+        self.log().is_leading = is_leading;
+        self.with(Saved::handle_leader_change);
+    }
+
+    /// Delivers the notes and commits the entries, until there are no more.
+    fn commit(&mut self) {
+        for _ in 0..4 {
+            for note in std::mem::take(&mut self.log().notes) {
+                self.with(|saved, cx| saved.handle_note(NodeId([0; 32]), &note, cx));
+            }
+            while let Some((index, entry)) = self.log().unapplied().into_iter().next() {
+                self.log().applied += 1;
+                self.with(|saved, cx| saved.apply(index, &entry, cx));
+            }
+            let token = self.log().tokens;
+            self.with(|saved, _| saved.handle_confirmed(token));
+            self.run_for(Duration::from_millis(300));
+        }
+    }
+
+    fn route(&mut self, request: Request, after: u64, is_parked: bool) -> CallId {
+        self.calls += 1;
+        let (id, routing) = (CallId(self.calls), Some(Routing { after, is_parked }));
+        let sequence = Sequence { routing, ..Sequence::default() };
+        self.with(|saved, cx| saved.handle_request(id, request, sequence, cx));
+        id
+    }
+}
+
+fn payment(fee_sat: u64) -> Tx {
+    spend(&[coin(0)], fee_sat).build()
+}
+
+#[test]
+fn two_calls_that_end_parts_of_one_record_are_logged_in_turn() {
+    let mut rig = Rig::leader();
+    let parent = spend(&[coin(0)], 1_000).outputs(3).build();
+    let child = |vout, fee_sat| spend(&[Utxo::of(&parent, vout)], fee_sat).build();
+    let old = [0, 1, 2].map(|vout| child(vout, 1_000));
+    rig.send(&[&parent, &old[0], &old[1], &old[2]]);
+    rig.commit();
+    for vout in [0, 1] {
+        rig.send(&[&child(vout, 5_000)]);
+    }
+    assert_eq!(rig.log().entries.len(), 2, "the second bump waits");
+    rig.commit();
+    rig.restart();
+    rig.commit();
+    assert_eq!(old.each_ref().map(|tx| rig.state(tx)), [None, None, Some(Pooled)]);
+    assert!(rig.events.iter().all(|event| !matches!(event.kind, EventKind::Displaced { .. })));
+}
+
+#[test]
+fn a_late_call_brings_back_nothing_that_was_abandoned_since() {
+    let mut rig = Rig::leader();
+    rig.route(Request::Abandon(payment(500).txid()), 0, false);
+    rig.commit();
+    for is_parked in [false, true] {
+        let late = rig.route(lone(&payment(500)), 0, is_parked);
+        assert!(matches!(rig.replies[&late], Reply::Void { committed: 1, has_ended: true }));
+    }
+    let new = rig.route(lone(&payment(500)), 1, false);
+    rig.commit();
+    assert!(rig.verdict(new).is_ok());
+}
+
+#[test]
+fn without_a_leader_an_uncommitted_ladder_climbs_only_for_its_deadline() {
+    let mut rig = Rig::leader();
+    let children = Vec::from([1_000, 4_000, 9_000].map(payment));
+    let ladder =
+        LadderSubmission { parents: Vec::new(), children: children.clone(), deadline_height: 5 };
+    let call = rig.call(Request::Ladder(ladder));
+    rig.lead(false);
+    assert!(matches!(rig.replies[&call], Reply::Undecided));
+    rig.restart();
+    for rung in [0, 0, 2] {
+        rig.mine(&[]);
+        assert!(rig.pool.contains(&children[rung].txid()));
+    }
+}
+
+#[test]
+fn records_from_before_the_group_end_each_other_in_whatever_order_they_are_adopted() {
+    let mut home = Rig::new(Limits::default());
+    let exports = [500, 5_000].map(|fee_sat| {
+        home.submit(&[&payment(fee_sat)]).unwrap();
+        let has_it = |bytes: &Vec<u8>| {
+            bytes.windows(payment(fee_sat).bytes().len()).any(|it| it == payment(fee_sat).bytes())
+        };
+        home.exports().into_iter().find(has_it).unwrap()
+    });
+    for order in [[0, 1], [1, 0]] {
+        let mut rig = Rig::leader();
+        for at in order {
+            rig.call(Request::Import(Box::new(crate::Import::decode(&exports[at]).unwrap())));
+            rig.commit();
+        }
+        assert_eq!([500, 5_000].map(|fee_sat| rig.state(&payment(fee_sat))), [None, Some(Pooled)]);
+    }
+}
+
+#[test]
+fn a_member_that_starts_alone_takes_its_records_into_the_next_group() {
+    let (mut rig, other) = (Rig::leader(), spend(&[coin(1)], 500).build());
+    rig.send(&[&payment(500)]);
+    rig.commit();
+    (rig.settings.is_member, rig.log) = (false, None);
+    rig.restart();
+    rig.settle();
+    rig.join_new_group();
+    assert_eq!((rig.saved.applied(), rig.saved.stats().parked), (0, 1));
+    rig.send(&[&other]);
+    rig.commit();
+    rig.restart();
+    rig.commit();
+    assert_eq!((rig.saved.stats().parked, rig.saved.stats().pooled), (0, 2));
+}
+
+#[test]
+fn listeners_hear_of_a_parked_call_s_end_and_not_that_it_is_saved() {
+    let mut rig = Rig::leader();
+    rig.lead(false);
+    rig.route(lone(&payment(500)), 0, true);
+    rig.lead(true);
+    rig.route(Request::Abandon(payment(500).txid()), 0, false);
+    rig.commit();
+    assert_eq!((rig.story(), rig.saved.stats().parked), (vec!["ended"], 0));
+}
