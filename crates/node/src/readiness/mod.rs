@@ -201,7 +201,7 @@ impl Node {
             self.readiness.doubt = Some(Doubt::Woken(now, self.listener.next_round()));
             self.readiness.evidence_since = Moment::NEVER;
         }
-        self.listener.ask_all();
+        self.listener.handle_pause();
         // Our word is void before we answer any question that has waited.
         self.drive_blocks(ferro_relay::blocks::Blocks::advance);
     }

@@ -48,6 +48,8 @@ pub struct Listener {
     /// The gossip links, each with what is left of its last question.
     peers: BTreeMap<LinkId, Asker>,
     rounds: Rounds,
+    /// The first question since the start, or since the last pause.
+    awake_from: Round,
     /// The builders that the next question is for, for the node's own sake.
     wanted: BuilderSet,
     own_budget: Budget,
@@ -61,17 +63,42 @@ pub struct Listener {
 #[derive(Debug, Default)]
 struct Builder {
     words: Words,
-    /// Our links to it, each with the last question that it has answered there.
-    links: Vec<(LinkId, Round)>,
+    links: Vec<OwnLink>,
     /// When it last came to have one.
     linked_at: Moment,
     /// The link that brought its last word, while that is up.
     source: Option<LinkId>,
 }
 
+/// A link of ours to a builder.
+#[derive(Debug)]
+struct OwnLink {
+    id: LinkId,
+    /// The last question that the builder has answered on it.
+    answered: Round,
+    /// Its last heartbeat there is no older than this.
+    heard_at: Moment,
+}
+
+impl OwnLink {
+    /// Takes a heartbeat, with the question that it answers. One that answers none is new only on a link that has
+    /// flowed all along: after a pause or a silence it may have waited on the way for any time.
+    /// Returns whether it is known to be new.
+    fn hear(&mut self, asked: Option<(Round, Moment)>, awake_from: Round, now: Moment) -> bool {
+        if let Some((round, at)) = asked {
+            (self.answered, self.heard_at) = (self.answered.max(round), self.heard_at.max(at));
+        }
+        let flows = self.answered >= awake_from && now - self.heard_at < OVERDUE_ON_LINK;
+        if flows && asked.is_none() {
+            self.heard_at = now;
+        }
+        flows
+    }
+}
+
 impl Builder {
     fn is_linked_by(&self, link: LinkId) -> bool {
-        self.links.iter().any(|(ours, _)| *ours == link)
+        self.links.iter().any(|ours| ours.id == link)
     }
 
     fn is_within_reach(&self) -> bool {
@@ -92,7 +119,7 @@ impl Builder {
     /// The links that are known to lead to it.
     fn routes(&self, now: Moment) -> impl Iterator<Item = LinkId> {
         let is_fresh = self.words.last().is_some_and(|word| word.is_fresh(now));
-        self.links.iter().map(|(link, _)| *link).chain(self.source.filter(|_| is_fresh))
+        self.links.iter().map(|link| link.id).chain(self.source.filter(|_| is_fresh))
     }
 }
 
@@ -106,6 +133,7 @@ impl Listener {
             others: positions.map(bit_of).sum(),
             peers: BTreeMap::new(),
             rounds: Rounds::default(),
+            awake_from: Round::FIRST,
             wanted: 0,
             own_budget: Budget::new(OWN_QUESTIONS.0, OWN_QUESTIONS.1, now),
             peers_budget: Budget::new(PEERS_QUESTIONS.0, PEERS_QUESTIONS.1, now),
@@ -156,6 +184,12 @@ impl Listener {
         self.builders.iter_mut().for_each(|builder| builder.words = Words::default());
     }
 
+    /// The node has been paused, so what waits on its links is of any age.
+    pub fn handle_pause(&mut self) {
+        self.awake_from = self.next_round();
+        self.ask_all();
+    }
+
     /// Asks for every builder's word anew.
     pub fn ask_all(&mut self) {
         self.want(self.others);
@@ -172,7 +206,11 @@ impl Listener {
         if let Some(position) = builder {
             let builder = &mut self.builders[usize::from(position)];
             builder.linked_at = if builder.links.is_empty() { now } else { builder.linked_at };
-            builder.links.push((peer.link, Round::default()));
+            builder.links.push(OwnLink {
+                id: peer.link,
+                answered: Round::default(),
+                heard_at: now,
+            });
             self.want(bit_of(position));
         }
     }
@@ -182,7 +220,7 @@ impl Listener {
         self.peers.remove(&link);
         self.want(self.those(|builder| builder.source == Some(link)));
         for builder in &mut self.builders {
-            builder.links.retain(|(ours, _)| *ours != link);
+            builder.links.retain(|ours| ours.id != link);
             builder.source.take_if(|source| *source == link);
         }
     }
@@ -211,12 +249,14 @@ impl Listener {
         };
         let question = proof.and_then(|proof| Some((self.rounds.find(proof.nonce)?, proof)));
         let asked = question.as_ref().map(|(question, _)| (question.round, question.asked_at));
-        let own_link = builder.links.iter_mut().find(|(ours, _)| *ours == link);
+        let own_link = builder.links.iter_mut().find(|ours| ours.id == link);
         let is_direct = own_link.is_some();
         let newness = match own_link {
-            Some((_, answered)) => {
-                *answered = asked.map_or(*answered, |(round, _)| round.max(*answered));
-                Some((*answered, cx.now))
+            Some(own_link) => {
+                if !own_link.hear(asked, self.awake_from, cx.now) {
+                    self.wanted |= bit_of(heartbeat.builder);
+                }
+                Some((own_link.answered, own_link.heard_at))
             }
             None => asked.filter(|_| self.others & bit_of(heartbeat.builder) != 0),
         };
@@ -232,10 +272,6 @@ impl Listener {
                 return false;
             }
             question.pass_on((heartbeat, proof), &mut self.peers, cx.outbox);
-        }
-        if is_direct && asked.is_none() && proof.is_some() {
-            // A builder that was paused has answered a question that is forgotten here.
-            self.wanted |= bit_of(heartbeat.builder);
         }
         if !is_news {
             return false;

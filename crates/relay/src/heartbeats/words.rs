@@ -17,7 +17,7 @@ pub struct Word {
     pub status: BuilderStatus,
     /// It was said after this question was asked.
     pub round: Round,
-    /// When it came from the builder itself, or else when that question was asked.
+    /// When that question was asked, or when it came unasked from the builder itself.
     pub at: Moment,
     pub(super) serial: u64,
 }

@@ -162,6 +162,31 @@ fn a_relay_that_hears_the_builders_and_gets_none_of_their_blocks_is_stale_too() 
 }
 
 #[test]
+fn heartbeats_that_waited_through_a_pause_are_as_old_as_the_pause() {
+    for (pause_s, has_reads) in [(7, true), (70, false)] {
+        let mut rig = chain_of(layout(1, 2, &[(1, 0)]), 1);
+        rig.hosts[1].is_paused = true;
+        rig.run_s(4);
+        rig.hosts[0].is_paused = true;
+        rig.run_s(pause_s - 4);
+        rig.hosts[1].is_paused = false;
+        rig.run_s(15_u64.saturating_sub(pause_s).max(1));
+        assert!(rig.is_stale(1), "{pause_s}");
+        assert_eq!(rig.first_answer(1, 30).is_some(), has_reads);
+    }
+}
+
+#[test]
+fn heartbeats_that_were_held_up_on_the_builders_own_link_are_not_new() {
+    let mut rig = chain_of(layout(1, 1, &[]), 0);
+    rig.delay = Duration::from_secs(20);
+    rig.run_s(4);
+    rig.hosts[0].is_paused = true;
+    rig.run_s(11);
+    assert!(!rig.happens(30, |rig| !rig.is_stale(1)));
+}
+
+#[test]
 fn words_from_before_a_suspension_do_not_count() {
     let mut rig = chain_of(layout(1, 1, &[(1, 0)]), 1);
     rig.kill(0, 0);
