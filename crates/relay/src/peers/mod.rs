@@ -383,8 +383,8 @@ impl Peers {
             );
         } else if self.ticks_alone == LONELY_TICKS {
             tracing::warn!(
-                "no peer answers: check that the bootstrap nodes are running, and that their ids \
-                 and addresses are right"
+                "no peer answers: check that the bootstrap nodes are running this release, and that \
+                 their ids and addresses are right"
             );
         }
     }
