@@ -13,7 +13,7 @@
 //!
 //! A part is told the time and what arrived (`handle_*`), puts what it wants done into an
 //! [`Outbox`], and says when it next wants to run (`poll_timeout`). Nothing here reads a clock or
-//! touches a socket, so the daemon and the simulator run the same code. [`wire`] turns messages
+//! touches a socket, so the daemon and the simulator run the same code. [`ferro_wire`] turns messages
 //! into bytes; `docs/wire.md` describes those bytes.
 
 pub mod blocks;

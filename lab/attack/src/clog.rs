@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{Script, Tx};
 use ferro_wire::{Contact, Moment};
 
 use super::Brief;
-use super::intruder::{Hands, Tactic, Use};
+use super::intruder::{Hands, Tactic, Use, least_script};
 
 /// The transactions of a heap, at the usual strength: ten for each idle link.
 const JUNK_PER_IDLE_LINK: usize = 10;
@@ -72,7 +72,7 @@ impl Tactic for PushClog {
 fn prepare(hands: &mut Hands) -> (Tx, Vec<Tx>) {
     let coins = hands.coins((JUNK_PER_IDLE_LINK * hands.brief.links_each).min(MAX_JUNK));
     let junk = |(nth, coin): (usize, &Utxo)| {
-        let junk = TxBuilder::new([coin.clone()]).script(Script::anchor());
+        let junk = TxBuilder::new([coin.clone()]).script(least_script());
         let junk =
             junk.witness_pad(if nth == 0 { BLOCKER_FILLER_BYTES } else { JUNK_FILLER_BYTES });
         let fee_sat = hands.fee_sat(&junk) * 21 / 20;

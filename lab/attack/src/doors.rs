@@ -11,7 +11,7 @@ use ferro_wire::{Contact, LinkId, Message, Moment};
 use rand::Rng;
 
 use super::Brief;
-use super::intruder::{Hands, Tactic, Use};
+use super::intruder::{Hands, Tactic, Use, least_script};
 
 /// As many P2WPKH inputs as fit in a transaction.
 pub(super) const MOST_INPUTS: usize = 1_400;
@@ -169,10 +169,10 @@ fn cluster(contested: Utxo, is_dear: bool, hands: &mut Hands) -> Vec<Tx> {
         let fee_sat = match (vout, is_dear) {
             (0, true) => 20_000,
             (0, false) => 110 * rate,
-            _ => hands.rng.random_range(64 * rate..128 * rate),
+            _ => hands.rng.random_range(65 * rate..128 * rate),
         };
         staked_sat += fee_sat;
-        txs.push(TxBuilder::new(inputs).script(Script::anchor()).fee_sat(fee_sat).build());
+        txs.push(TxBuilder::new(inputs).script(least_script()).fee_sat(fee_sat).build());
     }
     hands.tally.note("staked_sat", staked_sat);
     txs

@@ -18,6 +18,11 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{Attacker, Brief, Move, Tally};
 
+/// The only output of the smallest transaction that a pool takes. An anchor would make it 64 bytes long.
+pub(super) fn least_script() -> ferro_chain::Script {
+    ferro_chain::Script::new(&[0x6a, 3, 0, 0, 0])
+}
+
 /// Strikes that are due closer together than this go out in one turn.
 const BEAT: Duration = Duration::from_millis(2);
 /// The wait before a lost link is dialled again.

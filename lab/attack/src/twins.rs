@@ -10,7 +10,7 @@ use ferro_wire::{Contact, LinkId, Moment};
 
 use super::Brief;
 use super::doors::{MOST_INPUTS, REPLANT_GAP};
-use super::intruder::{Hands, Tactic, Use};
+use super::intruder::{Hands, Tactic, Use, least_script};
 
 /// The time for a bait to be pooled, and for a new link to earn the allowance for a push.
 const SETTLING: Duration = Duration::from_secs(4);
@@ -67,7 +67,7 @@ impl Bait {
     }
 
     fn child(&self, fee_sat: u64) -> Tx {
-        let child = TxBuilder::new([Utxo::of(&self.light, 0)]).script(Script::anchor());
+        let child = TxBuilder::new([Utxo::of(&self.light, 0)]).script(least_script());
         child.fee_sat(fee_sat * self.price).build()
     }
 }

@@ -1,6 +1,6 @@
 //! Finds other nodes, and opens, greets and closes links.
 //!
-//! [`Peers`] sees every link first. The dialler says [`Hello`]; the other end either says it back,
+//! [`Peers`] sees every link first. The dialler says [`Hello`](ferro_wire::peers::Hello); the other end either says it back,
 //! or hands over some contacts and says goodbye. Only then do the other parts of the protocol hear
 //! of the [`Peer`]. A courier link that we dialled is the exception: it is up as soon as the
 //! handshake is, because a rescue is waiting.

@@ -1,4 +1,4 @@
-//! What a builder is still to be told for the node's [circle](crate::courier::ending).
+//! What a builder is still to be told for the node's [circle](crate::courier::circles).
 //!
 //! It counts each such *aside* as waste, and answers it like a check. So they take their places among the
 //! [repeats](crate::courier::repeats), and can get the link paused no more than those.
