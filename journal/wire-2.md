@@ -36,3 +36,15 @@ already allows. Changing the secret with each handshake would hide that, but a d
 A builder uses a pass up even when nobody is waiting. Otherwise the passes of calm hours could be collected for a flood.
 
 The dialler now hangs up on the wrong responder before its own identity leaves. The proof is 96 plain bytes, so `libp2p-identity` and `prost` are gone.
+
+## Two checks that had gone weak
+
+**A planted fault was caught by luck.** In the simulator's `everything`, waiting for ever on a silent relay makes packages late only if that relay
+gets a link to a builder. At 070efa2 the plant was caught in 32 of 32 seeds, and after version 2 in 20 of 24. We did not find why the shorter greeting should matter.
+The silent relays now also dial every builder, which is a stronger attack. Then it was caught in 16 of 16, the three missed seeds among them.
+
+**Refusing transactions of 64 bytes disarmed three attacks.** One input and one anchor make exactly that size. Nothing said so: the clue was that the
+simulator's largest orphanage fell from 29 MB to 1 MB. Those attacks now use 65 bytes. Our first guess, that the new wire was to blame, was wrong.
+
+Oddly, `hostile` was *later* with those attacks disarmed. Over twelve seeds at 24 nodes, its slowest payment took 6.9 to 10.2 s, against 6.8 to 9.5 s at 070efa2.
+The slowest ones wait eight seconds for the fallback, and then for a flooded builder. That is [a known bug](bugs/rush-under-attack-makes-payments-late.md).

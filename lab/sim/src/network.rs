@@ -27,7 +27,7 @@ const TARGETS: usize = 8;
 /// The links of a crowd to each target. Its one simulated network card could keep no more busy.
 const MAX_CROWD_LINKS: usize = 256;
 /// The links that a silent relay opens. It does harm only by offering a package first, and with the
-/// usual eight it is luck whether it ever does so to a builder.
+/// usual eight it is luck whether it ever does so to a builder. It also dials each of those.
 const SILENT_RELAY_OUTBOUND: usize = 24;
 /// A group ends its settled records after this many blocks, so that a short run sees it.
 pub(crate) const KEEP_BLOCKS: u32 = 4;
@@ -214,6 +214,7 @@ impl Network {
         let (mut settings, honest) = (self.settings(index), &self.world.contacts()[..self.nodes]);
         if kind == Kind::Withhold {
             settings.peers.outbound = SILENT_RELAY_OUTBOUND;
+            settings.peers.addnode = honest[..self.builders].to_vec();
         }
         let mut witnesses = Vec::new();
         let targets = if kind.is_relay() {
