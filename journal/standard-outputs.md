@@ -28,11 +28,22 @@ A costly check runs away from the main loop, and the bytes of the input alone sa
 - P2PKH hashes the whole transaction for each input. Such an input counts as one more signature for each 16 KiB, and a transaction of over 100,000 bytes cannot have one.
   It has no simulated form, since the signature would be part of the txid that it signs.
 
+One dry run of a transaction with 300 inputs, at a relay in the dev profile on a busy machine, took this much of its CPU. Each is a single run.
+
+| Inputs | ms | Counted as signatures |
+|---|--:|--:|
+| P2WPKH | 17 | 300 |
+| Taproot by key | 17 | 300 |
+| Taproot by script | 15 | 300 |
+| P2PKH, 44 kB | 26 | 900 |
+| P2PKH with 4,100 outputs, 98 kB | 70 | 1,800 |
+
 ## Rules of the pool
 
 - **Uncompressed keys** are refused by the witness alone, if its last item is a point of the curve. A relay must know whether it would be blamed for a transaction whose
   coins it no longer has. Going by the length would have refused a P2WSH script of 65 bytes. Blocks still take them, so stored chains stay valid. So it is with 64 bytes too.
 - **Ephemeral dust** is Core's rule, beside our own for P2A. Without the part that makes each child spend it, anyone could leave dust of any script in the chain.
+  We missed that such a transaction can have no quote, since any fee makes it `dust`. The promise check found the false quotes, and the pool's model had not.
 - **Fractional rates** are thousandths. Our first guess rounded the floor's increment up to a whole sat for the evicted chunk. The model refused that in four
   histories: the floor then depends on a chunk's size, so the best evicted chunk no longer gives the highest floor, and a drain differs from its forecast. The floor is now exact.
   A replacement's price is still rounded up, so promise 2 holds. Estimates stay at 1 sat/vB or above, since the stored prices of blocks have no band below that.

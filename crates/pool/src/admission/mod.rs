@@ -28,7 +28,7 @@ pub use work::Sender;
 
 use crate::eviction::Outlook;
 use crate::stored::{Locks, Stored};
-use crate::{AddCause, Pool, Refusal, RemoveCause};
+use crate::{AddCause, Pool, Refusal, RemoveCause, policy};
 
 /// After this many transactions have been staged for one package, only two ways are still tried:
 /// swapping all its lighter witnesses, and swapping none. Otherwise a refused package with 63
@@ -207,7 +207,10 @@ impl Pool {
             Sender::Peer { quote_ops } => quote_ops,
         };
         let payer = package.only_childless(options.own_txs).filter(|_| quote_ops > 0);
-        let payer = resolved.newcomers.iter().position(|new| Some(new.position) == payer);
+        // No fee can be added to a transaction with ephemeral dust: only a child can pay for it.
+        let payer = (resolved.newcomers.iter()).position(|new| {
+            Some(new.position) == payer && policy::ephemeral_dust(new.tx).is_none()
+        });
         let chosen = self.choose(&mut proposals, outlook, payer.zip(Some(quote_ops)))?;
         if !are_signatures_first && !options.skip_signatures {
             self.check_witnesses(&resolved, proposals[chosen].swaps)?;

@@ -65,7 +65,7 @@ fn keyed_dust_needs_a_parent_without_a_fee_and_a_child_that_spends_it() {
     let child = |vout, fee_sat| pay([Utxo::of(&parent, vout), coin(1)], fee_sat);
     rig.refuse(Reason::Dust, &[&dusty.clone().fee_sat(1).build()]);
     rig.refuse(Reason::Dust, &[&dusty.anchor().build()]);
-    rig.refuse(Reason::MinRelayFee, &[&parent]);
+    assert_eq!(rig.refuse(Reason::MinRelayFee, &[&parent]).shortfall_sat, None);
     rig.refuse(Reason::MissingEphemeralSpends, &[&parent, &child(0, 5_000)]);
     rig.accept(&[&parent, &child(1, 5_000)]);
     rig.refuse(Reason::MissingEphemeralSpends, &[&child(0, 9_000)]);

@@ -7,7 +7,7 @@ use rand::Rng;
 
 use super::Run;
 use super::audit::{added, removed};
-use super::chain::spends;
+use super::chain::{keyed_dust, spends};
 use super::ledger::{Rate, Txids};
 use super::passed_over::Evidence;
 use super::rules::{Verdict, txids_of};
@@ -160,7 +160,8 @@ impl Run {
     fn check_quote(&mut self, package: &[Tx], refusal: &Refusal) -> Option<Vec<Tx>> {
         let is_childless = |&at: &usize| !package.iter().any(|tx| spends(tx, &package[at]));
         let childless: Vec<_> = (0..package.len()).filter(is_childless).collect();
-        let is_due = refusal.reason.is_fee() && childless.len() == 1;
+        let may_pay = matches!(childless[..], [at] if keyed_dust(&package[at]).is_empty());
+        let is_due = refusal.reason.is_fee() && may_pay;
         assert_eq!(refusal.shortfall_sat.is_some(), is_due, "{refusal:?}");
 
         let shortfall_sat = refusal.shortfall_sat?;
