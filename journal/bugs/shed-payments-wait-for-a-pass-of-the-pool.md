@@ -9,7 +9,7 @@
 
 ## Known issue
 
-After an overload, a node with a large pool can sit idle for several seconds before it fetches the cheap payments that it has shed. New payments and rescues are not held up, and nothing is lost. Use `submitpackage` for what is urgent.
+After an overload, a node with a large pool can sit idle for several seconds before it fetches the cheap payments that it has shed, though nothing new is held up and nothing is lost. Use `submitpackage` for what is urgent.
 
 ## How it showed
 
