@@ -19,7 +19,7 @@
 //! | [`census`] | Who can wait, after a start. |
 //! | [`log`], [`wishes`] | A group's log, and what a member's looks want from it. |
 //! | [`checks`] | Who waits for signatures to be verified. |
-//! | [`reconciler`], [`survivors`] | One look at one record. |
+//! | [`reconciler`], [`retirement`], [`survivors`] | One look at one record, and how records end. |
 //! | [`wakeups`], [`loader`], [`status`], [`listing`], [`snapshot`] | News from the rest of the node, a start, and reads. |
 //! | [`questions`] | The statuses that wait for a climb to be written. |
 //! | [`rivals`] | What a ladder does about a rival that only other nodes hold. |
@@ -58,6 +58,7 @@ mod record;
 mod records;
 mod remainder;
 mod resending;
+mod retirement;
 mod rivals;
 mod scanner;
 mod schedule;
