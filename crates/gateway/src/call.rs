@@ -44,6 +44,10 @@ impl Call {
         ["submitpackage", "submitladder"].contains(&self.method.as_str())
     }
 
+    pub fn size_bytes(&self) -> usize {
+        self.params.as_ref().map_or(0, |params| params.get().len())
+    }
+
     /// The argument in this place, or of this name.
     pub fn param(&self, place: usize, name: &str) -> Option<Value> {
         let params: Value = serde_json::from_str(self.params.as_ref()?.get()).ok()?;

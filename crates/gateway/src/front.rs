@@ -1,8 +1,9 @@
 //! Takes a client's request apart, has its calls carried out in order, and puts the reply together.
 
 use std::io::Write;
-use std::iter;
+use std::iter::Peekable;
 use std::sync::{Arc, Mutex};
+use std::vec;
 
 use axum::body::Bytes;
 use axum::extract::Request;
@@ -18,6 +19,9 @@ use prometheus::{IntCounterVec, Opts};
 use tokio_util::sync::CancellationToken;
 
 use crate::call::{Call, Outcome, raw};
+
+/// Calls that go together take no more than this, so that a verdict is as quick for large ones as for small.
+const BYTES_AT_ONCE: usize = 1 << 20;
 
 /// What carries calls out.
 pub trait Carrier: Sync {
@@ -96,11 +100,9 @@ impl Front {
             let first = leave_to_run.and(replies.check_room(0)).and(first);
             let outcomes = match first.map(|first| (C::kind_of(&first), first)) {
                 Ok((Some((kind, most)), first)) => {
-                    let is_alike = move |call: &Result<Call, _>| {
-                        call.as_ref().ok().and_then(C::kind_of) == Some((kind, most))
-                    };
-                    let rest = iter::from_fn(|| calls.next_if(is_alike)?.ok());
-                    let run = Vec::from_iter(iter::once(first).chain(rest).take(most));
+                    let run = take_run(first, &mut calls, most, |call| {
+                        C::kind_of(call) == Some((kind, most))
+                    });
                     carrier.carry_out(kind, &run, &mut memory).await
                 }
                 Ok((None, first)) => vec![self.answer_alone(&first.method)],
@@ -126,6 +128,26 @@ impl Front {
         Err(Code::Misc
             .because(format!("`{method}` concerns one node; call that node, not a gateway")))
     }
+}
+
+/// `first`, with as many of the calls behind it as are alike and fit.
+fn take_run(
+    first: Call,
+    rest: &mut Peekable<vec::IntoIter<Result<Call, RpcError>>>,
+    most: usize,
+    is_alike: impl Fn(&Call) -> bool,
+) -> Vec<Call> {
+    let (mut bytes, mut run) = (first.size_bytes(), vec![first]);
+    let fits =
+        |call: &Call, bytes: usize| is_alike(call) && bytes + call.size_bytes() <= BYTES_AT_ONCE;
+    while run.len() < most
+        && let Some(Ok(call)) =
+            rest.next_if(|call| call.as_ref().is_ok_and(|call| fits(call, bytes)))
+    {
+        bytes += call.size_bytes();
+        run.push(call);
+    }
+    run
 }
 
 fn admit(request: envelope::Request, role: Role) -> Result<Call, RpcError> {

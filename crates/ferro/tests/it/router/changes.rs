@@ -1,7 +1,7 @@
 //! Submissions and abandonments are judged in one order, and every reply is true.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -81,6 +81,22 @@ fn a_batch_keeps_its_order_behind_calls_that_its_gateway_has_not_heard_of() {
     assert_eq!(verdicts_of_batch(&gateway, &calls.map(|(tx, _)| tx)), calls.map(|(_, it)| it));
     gate.open();
     assert!([0, 1, 4].iter().all(|coin| !group.has(&payment(*coin, 1_000))));
+}
+
+#[test]
+fn a_batch_of_large_packages_reaches_the_leader_a_megabyte_at_a_time() {
+    let (group, longest) = (Group::start(), Arc::new(AtomicUsize::new(0)));
+    let measured = |member| {
+        let longest = longest.clone();
+        with_guard(member, move |request| longest.fetch_max(request.len(), Relaxed) < usize::MAX)
+    };
+    let gateway =
+        group.network.gateway_to(&Vec::from_iter(group.members().iter().map(measured)), 2);
+    until("its leader", || health(&gateway).1["status"] == "ok");
+    let large = |coin| TxBuilder::new([Utxo::genesis(coin)]).pad(90_000).fee_sat(200_000).build();
+    let txs = Vec::from_iter((0..20).map(large));
+    assert_eq!(verdicts_of_batch(&gateway, &Vec::from_iter(&txs)), ["success"; 20]);
+    assert!((1 << 19..1 << 20).contains(&longest.load(Relaxed)));
 }
 
 #[test]
