@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use ferro_launcher::{Gateway, LocalNetwork, NetworkError, NodeEntry};
+use ferro_launcher::{Gateway, LocalNetwork, NetworkError, NodeEntry, Process};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
@@ -38,6 +38,13 @@ pub(super) async fn run(
         "{} saved through a gateway, in batches, at {per_s:.0} a second",
         options.packages
     ));
+
+    let cpu_us = |node: &NodeEntry| Process::find(node).and_then(Process::cpu_us).unwrap_or(0);
+    for node in network.nodes().iter().chain([gateway.entry()]) {
+        let role = if node.name == "gateway" { Value::Null } else { role_of(node).await };
+        let each_us = cpu_us(node) / u64::from(options.packages);
+        say(format!("  {each_us} µs of CPU each at the {}", role.as_str().unwrap_or(&node.name)));
+    }
 
     let follower = if role_of(&members[0]).await == "leader" { 1 } else { 0 };
     network.kill(follower + 1);
