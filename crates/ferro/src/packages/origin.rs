@@ -31,7 +31,7 @@ impl Head {
     /// Fails unless a snapshot of `store`, with so many `records`, can take this backup's place.
     pub fn may_be_replaced(&self, store: &Origin, records: u64) -> anyhow::Result<()> {
         const ADVICE: &str =
-            "The file is left as it is. Restore it, move it aside, or name another";
+            "The file is left as it is. Name another, or move it aside once you have restored it";
         if self.entries == Some(0) {
             return Ok(());
         }
