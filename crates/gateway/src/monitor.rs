@@ -24,7 +24,7 @@ pub async fn run(node: Node, front: Arc<Front>, is_group: CancellationToken) {
         let known_tip = node.standing().tip;
         let answer = timeout(node.nodes.silence(), probe(&node, &front, &is_group)).await;
         match answer.unwrap_or(Err(CallError::TimedOut)) {
-            Ok((Info { tip, unjudged, refused, mut warnings }, clock_offset_s)) => {
+            Ok((Info { tip, unjudged, refused, may_be_stale, mut warnings }, clock_offset_s)) => {
                 node.update_debts(|it| it.refused = refused);
                 node.nodes.change(|view| {
                     if view.objection(node.index).is_some() {
@@ -46,6 +46,7 @@ pub async fn run(node: Node, front: Arc<Front>, is_group: CancellationToken) {
                     }
                     (it.is_up, it.is_filling, it.clock_offset_s) =
                         (true, unjudged > 0, clock_offset_s);
+                    it.is_stale = may_be_stale;
                     it.is_peerless = warnings.iter().any(|warning| warning.contains("no peers"));
                     let is_back = !before.is_up && (it.outages > 0 || has_complained);
                     if is_back || before.is_peerless && !it.is_peerless {
@@ -93,7 +94,8 @@ async fn probe(
     });
     if answer.committed.is_some() {
         is_group.cancel();
-        return Err(CallError::Malformed("the node is in a group".to_owned()));
+        // The router takes over, and this task ends.
+        std::future::pending::<()>().await;
     }
     let info = answer.replies.remove(0).parse()?;
     let clock_us = answer.clock_us.ok_or_else(too_old)?;

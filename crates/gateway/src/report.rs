@@ -50,7 +50,8 @@ pub fn health(nodes: &Nodes) -> (StatusCode, Value) {
                 .into(),
         );
     }
-    if up > 0 && nodes.standings().iter().all(|it| !it.is_up || it.is_peerless) {
+    let is_peerless = nodes.standings().iter().all(|it| !it.is_up || it.is_peerless);
+    if up > 0 && is_peerless {
         warnings.push("no node has a peer, so answers may be stale".into());
     }
     let copies = nodes.copies();
@@ -61,6 +62,9 @@ pub fn health(nodes: &Nodes) -> (StatusCode, Value) {
         warnings.push(
             "too few nodes have answered since the start to tell which network is ours".into(),
         );
+        (StatusCode::SERVICE_UNAVAILABLE, "failing")
+    } else if !is_peerless && nodes.standings().iter().all(|it| !it.is_up || it.is_stale) {
+        warnings.push("no node hears a builder, so answers may be stale".into());
         (StatusCode::SERVICE_UNAVAILABLE, "failing")
     } else {
         (StatusCode::OK, if warnings.is_empty() { "ok" } else { "degraded" })

@@ -106,7 +106,9 @@ fn conclude(heard: &[Testimony], nodes: &Nodes) -> Outcome {
     if let Some(shown @ Testimony { status, tip: Some(tip), .. }) = record {
         nodes.show(*tip);
         let mut merged = merge(status.clone(), heard);
-        merged["may_be_stale"] = (!is_sure || heard.iter().any(|it| it.disputes(shown))).into();
+        let is_stale = status["may_be_stale"] == true;
+        merged["may_be_stale"] =
+            (is_stale || !is_sure || heard.iter().any(|it| it.disputes(shown))).into();
         return Ok(to_raw_value(&merged).expect("it is JSON already"));
     }
     let errors = || heard.iter().filter_map(|it| it.outcome.as_ref().err());

@@ -32,6 +32,8 @@ pub struct Info {
     #[serde(default)]
     pub refused: u64,
     #[serde(default)]
+    pub may_be_stale: bool,
+    #[serde(default)]
     pub warnings: Vec<String>,
 }
 
@@ -77,6 +79,8 @@ pub struct Standing {
     pub saving_troubles: Vec<String>,
     /// Whether it says that it has no peers. Then its pool hears of no rival.
     pub is_peerless: bool,
+    /// Whether no builder has lately confirmed its tip.
+    pub is_stale: bool,
     /// When it last came back from an outage, or found peers again.
     pub rejoined_at: Option<Instant>,
     /// The records that it is known to lack. Those not yet compared are not counted.
