@@ -162,6 +162,13 @@ impl Client {
         self.lanes.enter(lane, &self.all.lanes).await
     }
 
+    /// Lets other sockets be served. Only a lane's few places are ready to run at any time, so however
+    /// many connections are busy, one that has just become so does not wait behind them all.
+    pub async fn give_way(&self, lane: Lane) {
+        let _turn = self.enter(lane).await;
+        tokio::task::yield_now().await;
+    }
+
     pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
         let mut charge = Charge { client: self.clone(), bytes: 0 };
         charge.set(bytes);

@@ -26,6 +26,7 @@ const MAX_LINE_BYTES: usize = 1 << 20;
 /// For so long the rest of a longer line is taken and dropped.
 const LINGER: Duration = Duration::from_secs(2);
 const MAX_BATCH_CALLS: usize = 10_000;
+const CALLS_PER_TURN: usize = 16;
 /// A connection's requests are not read while this much of them waits, and not answered while this much of
 /// its replies does. The rest of a batch is refused once its reply is this long.
 const QUEUE_BYTES: usize = 16 << 20;
@@ -121,6 +122,7 @@ async fn read_requests(
             }
         }
         if line.trim_ascii().is_empty() {
+            caller.client.give_way(Lane::Next).await;
             continue;
         }
         caller.client.note_request();
@@ -139,7 +141,7 @@ async fn read_requests(
             drop(charge);
             requests.push(request, bytes).await;
         }
-        tokio::task::yield_now().await;
+        caller.client.give_way(Lane::Next).await;
     }
 }
 
@@ -197,7 +199,7 @@ async fn answer_requests(
 
 async fn answer(session: &mut Session<'_>, mut request: Request) -> Vec<u8> {
     let (mut bytes, mut charge) = (0, session.caller.client.charge(0));
-    for call in std::mem::take(&mut request.calls) {
+    for (count, call) in (1..).zip(std::mem::take(&mut request.calls)) {
         let outcome = match call {
             _ if bytes > QUEUE_BYTES => {
                 Err(Code::Misc.because("Not run: the batch's reply is already too large"))
@@ -208,7 +210,9 @@ async fn answer(session: &mut Session<'_>, mut request: Request) -> Vec<u8> {
         bytes += outcome.as_ref().map_or(OVERHEAD_BYTES, |json| json.get().len());
         charge.set(bytes);
         request.answer(outcome);
-        tokio::task::consume_budget().await;
+        if count % CALLS_PER_TURN == 0 {
+            session.caller.client.give_way(Lane::Next).await;
+        }
     }
     request.finish()
 }

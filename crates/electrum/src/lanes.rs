@@ -9,6 +9,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 #[derive(Clone, Copy)]
 pub enum Lane {
+    /// Going on to a connection's next request.
+    Next,
     /// Decoding a long request.
     Decode,
     /// Telling a subscriber what has changed. After a block, all of them want that at once.
@@ -29,11 +31,33 @@ pub enum Lane {
     LongBroadcast,
 }
 
-/// The places of each lane, in their order: in all, and for one address.
-const PLACES: [[usize; 2]; 9] =
-    [[2, 1], [32, 16], [8, 4], [8, 4], [2, 1], [16, 4], [2, 1], [128, 32], [2, 1]];
+impl Lane {
+    const ALL: [Self; 10] = [
+        Self::Next,
+        Self::Decode,
+        Self::Notify,
+        Self::Reread,
+        Self::ShortRead,
+        Self::LongRead,
+        Self::ShortFetch,
+        Self::LongFetch,
+        Self::ShortBroadcast,
+        Self::LongBroadcast,
+    ];
 
-pub struct Lanes([Arc<Semaphore>; PLACES.len()]);
+    /// Its places in all, and those that one address may have or queue for.
+    fn places(self) -> [usize; 2] {
+        match self {
+            Self::Decode | Self::LongRead | Self::LongFetch | Self::LongBroadcast => [2, 1],
+            Self::Reread | Self::ShortRead => [8, 4],
+            Self::ShortFetch => [16, 4],
+            Self::Next | Self::Notify => [32, 16],
+            Self::ShortBroadcast => [128, 32],
+        }
+    }
+}
+
+pub struct Lanes([Arc<Semaphore>; Lane::ALL.len()]);
 
 /// A place in a lane, until it is dropped.
 pub struct Turn {
@@ -42,11 +66,11 @@ pub struct Turn {
 
 impl Lanes {
     pub fn of_server() -> Self {
-        Self(PLACES.map(|[places, _]| Arc::new(Semaphore::new(places))))
+        Self(Lane::ALL.map(|lane| Arc::new(Semaphore::new(lane.places()[0]))))
     }
 
     pub fn of_address() -> Self {
-        Self(PLACES.map(|[_, places]| Arc::new(Semaphore::new(places))))
+        Self(Lane::ALL.map(|lane| Arc::new(Semaphore::new(lane.places()[1]))))
     }
 
     /// Waits in an address's own lane, and then in the `server`'s.

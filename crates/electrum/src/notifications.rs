@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::freshness::Tip;
 use crate::index::{ReadError, ScriptKey, Status};
 use crate::lanes::Lane;
-use crate::session::Session;
+use crate::session::{Followed, Session};
 use crate::subscriptions::Change;
 
 /// How many scripts are looked at before the connection's requests get a turn.
@@ -36,19 +36,11 @@ impl Session<'_> {
     /// The notifications for the scripts that really have changed. The protocol has no way to say that
     /// a status is unknown, so after an error the connection must be closed.
     pub async fn news_of(&mut self, changes: Vec<Change>) -> Result<Vec<u8>, RpcError> {
-        let (turn, index) =
-            (self.caller.client.enter(Lane::Notify).await, &self.caller.server.index);
-        let at_once = |(key, quiet_until)| {
-            let old = &self.scripts.get(&key)?.status;
-            Some((key, old.updated_at_once(index, key, quiet_until, ITEMS_AT_ONCE)))
-        };
-        let (statuses, mut out) =
-            (Vec::from_iter(changes.into_iter().filter_map(at_once)), Vec::new());
-        // Keeping the turn over this puts requests, broadcasts among them, ahead of the other subscribers.
-        tokio::task::yield_now().await;
-        drop(turn);
-        for (key, status) in statuses {
-            let status = match status {
+        self.caller.client.give_way(Lane::Notify).await;
+        let (index, mut out) = (&self.caller.server.index, Vec::new());
+        for (key, quiet_until) in changes {
+            let Some(Followed { status: old, .. }) = self.scripts.get(&key) else { continue };
+            let status = match old.updated_at_once(index, key, quiet_until, ITEMS_AT_ONCE) {
                 Some(status) => self.within_limit(status)?,
                 None => self.status_in(Lane::Reread, key).await?,
             };

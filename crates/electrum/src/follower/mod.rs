@@ -24,8 +24,8 @@ const ROUND_GAP: Duration = Duration::from_millis(100);
 /// Clients can hurry a round, but not so as to load the node.
 const LEAST_ROUND_GAP: Duration = Duration::from_millis(10);
 const RETRY_GAP: Duration = Duration::from_millis(250);
-/// After a block, subscribers are told before the pool is tidied.
-const SWEEP_DELAY: Duration = Duration::from_secs(2);
+/// Each sweep goes through the busiest scripts' lists, and readers wait for that.
+const SWEEP_GAP: Duration = Duration::from_secs(2);
 /// How many scripts are tidied before readers get their turn, which takes about 50 µs.
 const SCRIPTS_PER_SWEEP: usize = 256;
 
@@ -128,7 +128,6 @@ impl Follower {
 
     fn publish(&mut self, tip: Tip, as_of: Instant) {
         let Server { index, freshness, subscriptions, .. } = &*self.server;
-        let is_sweep_put_off = !self.unswept.is_empty();
         let mut view = index.view_mut();
         let [came, went] = self.pending.apply(&mut view.pool);
         let old_tip = view.chain.tip();
@@ -154,12 +153,14 @@ impl Follower {
             scripts_of(came.iter().chain(&went))
         };
         subscriptions.tell(&changed, old_tip, has_tip_moved);
-        self.unswept.extend(went);
-        if has_tip_moved && !is_sweep_put_off {
-            self.sweep_at = Instant::now() + SWEEP_DELAY;
-        } else if Instant::now() >= self.sweep_at {
+        // What has just left waits for a later sweep, so that subscribers are told first.
+        if Instant::now() >= self.sweep_at || has_tip_moved {
             self.sweep();
         }
+        if self.unswept.is_empty() {
+            self.sweep_at = Instant::now() + SWEEP_GAP;
+        }
+        self.unswept.extend(went);
     }
 
     fn sweep(&mut self) {

@@ -2,6 +2,7 @@
 
 use bitcoin::hashes::Hash;
 use bitcoin::{TxMerkleNode, Txid};
+use ferro_rpc::error::Code;
 use serde_json::json;
 
 use super::call::{Call, Outcome, json};
@@ -11,7 +12,12 @@ use crate::session::Caller;
 pub async fn get(caller: &Caller, call: &Call) -> Outcome {
     let txid: Txid = call.required(0, "tx_hash")?;
     let is_verbose = call.optional(1, "verbose")?.unwrap_or(false);
-    caller.fetch("getrawtransaction", (txid, u8::from(is_verbose))).await
+    let found: Outcome = caller.fetch("getrawtransaction", (txid, u8::from(is_verbose))).await;
+    if found.as_ref().is_err_and(|error| error.code == Code::NotFound) {
+        // A node that is cut off cannot say that there is no such transaction.
+        caller.fresh_tip().await?;
+    }
+    found
 }
 
 pub async fn merkle(caller: &Caller, call: &Call) -> Outcome {

@@ -62,6 +62,7 @@ fn a_node_that_is_cut_off_gives_no_history_and_still_takes_a_broadcast() {
     network[1].call("setnetworkactive", json!([false]));
     let is_about_the_cut = |error: Value| error["message"].as_str().unwrap().contains("cut off");
     until("the refusal", || wallet.try_call(HISTORY, params.clone()).is_err_and(is_about_the_cut));
+    assert!(wallet.try_call("blockchain.transaction.get", ids(&tx)).is_err_and(is_about_the_cut));
     wallet.try_call(BROADCAST, hexes(&tx)).unwrap();
     network[1].call("setnetworkactive", json!([true]));
     until("the builder", || network[0].holds(&tx));
