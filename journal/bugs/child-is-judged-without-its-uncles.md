@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** the hostile benchmark's check of answers
 - **Cases:** none
-- **Tests:** `the_siblings_that_pay_for_a_kept_out_parent_count_when_one_of_them_is_spent`, `a_line_of_change_can_go_on_from_a_kept_out_fan`, `siblings_under_the_going_price_do_not_hold_back_a_child_that_pays_for_its_ancestors`
+- **Tests:** `the_siblings_that_pay_for_a_kept_out_parent_count_when_one_of_them_is_spent`, `a_line_of_change_can_go_on_from_a_kept_out_fan`, `a_ladder_on_a_kept_out_fan_pays_only_for_itself`, `siblings_under_the_going_price_do_not_hold_back_a_child_that_pays_for_its_ancestors`
 
 ## How it showed
 
@@ -21,9 +21,9 @@ It takes a pool whose floor is far above a low going price, which is why only th
 
 ## Fix
 
-A package that lacks fee with its ancestors is judged once more, with the rest of the kept-out packages that hold them. The quote is the lower of the two, and a status goes by the same.
+A package that lacks fee with its ancestors is judged once more, with the rest of the kept-out packages that hold them. The quote is the lower of the two, and a status and a ladder's rungs go by the same.
 To always include them would let a cheap sibling hold back a child that pays for its ancestors by itself.
 
 ## Cost
 
-A second verdict, and up to four reads of the disk, for a call that spends a kept-out package. A ladder's rungs are still judged with their ancestors alone.
+A second verdict, and up to four reads of the disk, for a call that spends a kept-out package.

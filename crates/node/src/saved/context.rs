@@ -81,21 +81,20 @@ impl Context<'_> {
         self.pool.submit_bid(bid, self.chain, options)
     }
 
-    /// Whether the pool, or the builders at `price`, would take saved transactions.
-    /// It changes nothing. A
-    /// signature that has yet to be verified is given the benefit of the doubt.
+    /// Whether the pool, or the builders at `price`, would take saved transactions, with siblings if they need
+    /// those. It changes nothing. A signature that has yet to be verified is given the benefit of the doubt.
     pub(super) fn dry_run(
         &mut self,
-        txs: &[Tx],
+        (txs, siblings): (&[Tx], &[Tx]),
         is_verified: bool,
         price: FeeRate,
         quote: bool,
     ) -> Result<BidAccepted, Refusal> {
-        let bid = Bid { txs, ancestors: &[], going_price: self.second_way(price) };
+        let bid = Bid { txs, ancestors: siblings, going_price: self.second_way(price) };
         let options = Options { quote, skip_signatures: is_verified, ..Options::default() };
         match self.pool.test_bid(bid, self.chain, options) {
             Err(it) if it.reason == Reason::Unverified && !is_verified => {
-                self.dry_run(txs, true, price, quote)
+                self.dry_run((txs, siblings), true, price, quote)
             }
             verdict => verdict,
         }

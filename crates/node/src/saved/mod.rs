@@ -13,7 +13,7 @@
 //! | [`disk`] | The format, and the writes that nobody waits for. |
 //! | [`index`], [`catalog`], [`visits`], [`cache`] | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | [`shared`] | The large undone ancestors, once for all records. |
-//! | [`records`] | Those, in step. |
+//! | [`records`], [`siblings`] | Those, in step; and who pays for a parent that is kept out. |
 //! | [`bulky`], [`work_queue`], [`scanner`], [`rechecker`], [`pushes`] | Who is due for a look: by blockers, by blocks, and in turn. |
 //! | [`ladder`] | Where each ladder stands, and which rung it should show. |
 //! | [`census`] | Who can wait, after a start. |
@@ -64,6 +64,7 @@ mod scanner;
 mod schedule;
 mod settings;
 mod shared;
+mod siblings;
 mod snapshot;
 mod status;
 mod supersede;

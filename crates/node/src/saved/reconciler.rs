@@ -33,6 +33,7 @@ use super::pushes::Pushes;
 use super::record::{Record, RecordKind, Submitter, Terms};
 use super::records::Records;
 use super::scanner::BlockScanner;
+use super::siblings;
 use super::wishes::Wishes;
 use super::work_queue::{Urgency, WorkQueue};
 use crate::StorageError;
@@ -561,7 +562,8 @@ impl Reconciler {
             self.set_climb(slot, climb, None, cx.chain);
             return Blockers::default();
         }
-        let mut choice = choose(record, outlook, &climb, cx);
+        let siblings = siblings::of_ladder(record, &self.records, cx.pool, cx.chain);
+        let mut choice = choose(record, outlook, &climb, &siblings, cx);
         if cx.log.is_some() && self.ladders.urgency(slot) != Urgency::Pressing {
             let known = climb::pooled_rung(record, cx).unwrap_or(0).max(climb.shown());
             let permitted =

@@ -1,6 +1,5 @@
 //! What a client can ask about its saved packages.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ferro_chain::{ChainView, Tx, Txid};
@@ -11,16 +10,14 @@ use ferro_relay::courier::{connected_parts, heavier_twin};
 use ferro_wire::courier::ParcelId;
 
 use super::catalog::{Entry, State, Told};
-use super::context::{ClientPackage, Context};
+use super::context::Context;
 use super::fate::RungOutlook;
 use super::order::Stamp;
 use super::reconciler::{Judged, Reconciler};
 use super::record::RecordKind;
+use super::siblings::{may_be_kept_out, paying_siblings};
 use super::work_queue::Urgency;
 use crate::{Freshness, StorageError};
-
-/// Each may take a read of the disk. The oldest comes first, since that brought the parent.
-const MAX_PAYING_PACKAGES: usize = 4;
 
 /// Where a saved package stands, at one moment of the pool and the chain.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -207,7 +204,7 @@ pub(super) fn kept_out(
             shown.any(|it| it == txid) || record.ancestors.iter().any(|it| it.txid() == txid);
         let outlook = RungOutlook::of([txid], &record, pool, chain);
         if is_shown && outlook.is_open() {
-            let siblings = paying_siblings(reconciler, &outlook.unconfirmed, pool, chain)?;
+            let siblings = paying_siblings(&reconciler.records, &outlook.unconfirmed, pool, chain)?;
             // Without its siblings, it may not even pay the minimum.
             if may_be_kept_out(entry) || !siblings.is_empty() && outlook.dormancy().is_none() {
                 return Ok([outlook.unconfirmed, siblings].concat());
@@ -215,35 +212,6 @@ pub(super) fn kept_out(
         }
     }
     Ok(Vec::new())
-}
-
-/// One that has yet to have its look may be such a one too.
-fn may_be_kept_out(entry: &Entry) -> bool {
-    entry.is_open() && (entry.is_under_floor || entry.state == State::Unjudged)
-}
-
-/// The rest of the kept-out packages that hold any of `family`. Several children may share the cost of one
-/// parent, and the builders have them all.
-fn paying_siblings(
-    reconciler: &Reconciler,
-    family: &[Tx],
-    pool: &Pool,
-    chain: &dyn ChainView,
-) -> Result<Vec<Tx>, StorageError> {
-    let holders =
-        family.iter().flat_map(|tx| reconciler.records.catalog.find(Subject::Tx(tx.txid())));
-    let packages =
-        holders.filter(|(_, entry)| entry.kind == RecordKind::Package && may_be_kept_out(entry));
-    let packages = BTreeSet::from_iter(packages.map(|(slot, entry)| (entry.serial, slot)));
-    let (mut known, mut siblings) = (BTreeSet::from_iter(family.iter().map(Tx::txid)), Vec::new());
-    for (_, slot) in packages.into_iter().take(MAX_PAYING_PACKAGES) {
-        let record = reconciler.records.get(slot)?;
-        let outlook = RungOutlook::of(record.txids(0), &record, pool, chain);
-        if outlook.is_open() && outlook.dormancy().is_none() {
-            siblings.extend(outlook.unconfirmed.into_iter().filter(|tx| known.insert(tx.txid())));
-        }
-    }
-    Ok(siblings)
 }
 
 /// What beats the going price needs no more fee, whatever this pool would ask.
@@ -255,15 +223,8 @@ fn why_out(
 ) -> Result<Option<Refusal>, StorageError> {
     let mut kept_out = None;
     for part in connected_parts(txs) {
-        let mut verdict = cx.dry_run(&part, is_verified, cx.saving_price, true);
-        if verdict.as_ref().is_err_and(|refusal| refusal.reason.is_fee()) {
-            let siblings = paying_siblings(reconciler, &part, cx.pool, cx.chain)?;
-            if !siblings.is_empty() {
-                let package = ClientPackage::new(part.to_vec(), siblings, None);
-                verdict = cx.test_package(&ClientPackage { is_verified: true, ..package });
-            }
-        }
-        match verdict {
+        let siblings = paying_siblings(&reconciler.records, &part, cx.pool, cx.chain)?;
+        match cx.dry_run((&part, &siblings), is_verified, cx.saving_price, true) {
             Ok(verdict) => kept_out = kept_out.or(verdict.kept_out),
             Err(refusal) => return Ok(Some(refusal)),
         }

@@ -22,6 +22,7 @@ use crate::saved::ladder::vetting::{BadLadder, vet, vet_confirmed};
 use crate::saved::limits;
 use crate::saved::reconciler::{Reconciler, at_least_made};
 use crate::saved::record::{Record, RecordKind, Rung, Submitter, Terms};
+use crate::saved::siblings::joined_to;
 use crate::saved::status::{kept_out, latest};
 use crate::{Reply, StorageError};
 
@@ -293,7 +294,8 @@ pub(super) fn first_rung(
         Fate::Conflicted => {}
         Fate::Open => {
             climb.catch_up(record, cx);
-            let choice = choose(record, &outlook, &climb, cx);
+            let siblings = ancestors.iter().filter(|tx| record.find(&tx.txid()).is_none());
+            let choice = choose(record, &outlook, &climb, &Vec::from_iter(siblings.cloned()), cx);
             if choice.is_acceptable {
                 rung = choice.rung;
                 climb.show(rung, cx);
@@ -434,17 +436,10 @@ fn vet_rungs(
     Ok(())
 }
 
-/// One rung, with those of `ancestors` that it descends from.
+/// One rung, with those of `ancestors` that it descends from, or that pay for those.
 fn rung_package(ladder: &LadderSubmission, rung: usize, ancestors: &[Tx]) -> ClientPackage {
-    let mut txs = ladder.package(rung);
-    let (own, mut next) = (txs.len(), 0);
-    while let Some(tx) = txs.get(next).cloned() {
-        for parent in parents(&tx).filter_map(|txid| find_tx(ancestors, &txid)) {
-            txs.extend((!txs.contains(&parent)).then_some(parent));
-        }
-        next += 1;
-    }
-    let ancestors = txs.split_off(own);
+    let txs = ladder.package(rung);
+    let ancestors = joined_to(&txs, ancestors);
     ClientPackage { is_rung: true, ..ClientPackage::new(txs, ancestors, None) }
 }
 

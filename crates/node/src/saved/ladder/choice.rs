@@ -10,6 +10,7 @@ use super::climb::Climb;
 use crate::saved::context::{Context, worst_chunk};
 use crate::saved::fate::Outlook;
 use crate::saved::record::Record;
+use crate::saved::siblings::joined_to;
 
 /// The rung to show, and why.
 #[derive(Debug)]
@@ -24,11 +25,12 @@ pub(in crate::saved) struct Choice {
 
 /// Of an open ladder's rungs from its least up, the cheapest acceptable one that makes the next block.
 /// Failing that, the dearest acceptable one, even below that. Failing that too, the one that would
-/// be tried first: the builders' pools may take what this one does not.
+/// be tried first: the builders' pools may take what this one does not. The `siblings` may help to pay for a rung.
 pub(in crate::saved) fn choose(
     record: &Record,
     outlook: &Outlook,
     climb: &Climb,
+    siblings: &[Tx],
     cx: &mut Context<'_>,
 ) -> Choice {
     let open = (0..outlook.rungs.len()).filter(|rung| outlook.rungs[*rung].is_open());
@@ -36,7 +38,8 @@ pub(in crate::saved) fn choose(
     let txs = |rung: usize| &outlook.rungs[rung].unconfirmed;
     let (mut blockers, mut acceptable) = (Blockers::default(), None);
     for &rung in &above {
-        let Some(feerate) = feerate_if_accepted(txs(rung), record.is_verified, &mut blockers, cx)
+        let Some(feerate) =
+            feerate_if_accepted((txs(rung), siblings), record.is_verified, &mut blockers, cx)
         else {
             continue;
         };
@@ -50,7 +53,10 @@ pub(in crate::saved) fn choose(
         acceptable = Some((rung, feerate));
     }
     let mut try_rung = |rung: &usize| {
-        Some((*rung, feerate_if_accepted(txs(*rung), record.is_verified, &mut blockers, cx)?))
+        Some((
+            *rung,
+            feerate_if_accepted((txs(*rung), siblings), record.is_verified, &mut blockers, cx)?,
+        ))
     };
     let acceptable = acceptable.or_else(|| below.iter().rev().find_map(&mut try_rung));
     let first_tried = above.first().or(below.last()).copied();
@@ -86,14 +92,15 @@ fn makes_next_block(txs: &[Tx], feerate: FeeRate, cx: &mut Context<'_>) -> bool 
 
 /// The worst chunk that a rung would have, if this pool or the builders would take it.
 fn feerate_if_accepted(
-    txs: &[Tx],
+    (txs, siblings): (&[Tx], &[Tx]),
     is_verified: bool,
     blockers: &mut Blockers,
     cx: &mut Context<'_>,
 ) -> Option<FeeRate> {
     let mut feerates = Vec::new();
     for part in connected_parts(txs) {
-        match cx.dry_run(&part, is_verified, cx.rung_price(), false) {
+        match cx.dry_run((&part, &joined_to(&part, siblings)), is_verified, cx.rung_price(), false)
+        {
             Ok(verdict) => feerates.extend(worst_chunk(&verdict.accepted)),
             Err(refusal) => {
                 blockers.add_refusal(&part, &refusal, cx.pool);

@@ -489,6 +489,28 @@ fn siblings_under_the_going_price_do_not_hold_back_a_child_that_pays_for_its_anc
 }
 
 #[test]
+fn a_ladder_on_a_kept_out_fan_pays_only_for_itself() {
+    let mut rig = Rig::new(Limits { max_vbytes: 10_000, ..Limits::default() });
+    let child = keep_out_a_fan(&mut rig);
+    let paying = |fee_sat| spend(&[Utxo::of(&child, 0)], fee_sat).build();
+    let due_sat = 2 * u64::from(paying(0).vsize());
+    let mut submit = |fees_sat: &[u64]| {
+        let children = fees_sat.iter().copied().map(paying).collect();
+        let ladder = crate::LadderSubmission { parents: Vec::new(), children, deadline_height: 99 };
+        match rig.answer(Request::Ladder(ladder), None) {
+            Reply::Ladder(Ok(answer)) => {
+                answer.verdict.map(|_| answer.rung).map_err(|it| it.shortfall_sat)
+            }
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!(submit(&[due_sat - 1]), Err(Some(1)));
+    assert_eq!(submit(&[due_sat, 10 * due_sat]), Ok(0));
+    rig.settle();
+    assert_eq!(*rig.status(paying(due_sat).txid()).unwrap().txids, [paying(due_sat).txid()]);
+}
+
+#[test]
 fn a_line_of_change_can_go_on_from_a_kept_out_fan() {
     let mut rig = Rig::new(Limits { max_vbytes: 10_000, ..Limits::default() });
     let mut last = keep_out_a_fan(&mut rig);

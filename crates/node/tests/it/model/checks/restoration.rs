@@ -21,6 +21,12 @@ impl History {
             if record.climb.is_some_and(|climb| self.goes_to_builders(record, climb.listed)) {
                 continue;
             }
+            if record
+                .climb
+                .is_some_and(|climb| self.is_paid_for(&record.rungs[climb.listed], &waiting))
+            {
+                continue;
+            }
             for rung in record.rungs.iter().filter(|rung| record.can_offer(rung)) {
                 self.check_rung_is_refused(record, rung)?;
             }
@@ -58,6 +64,20 @@ impl History {
         let rung = &record.rungs[index];
         rung.fate == Fate::Open
             && self.verdicts(&rung.package()).flatten().any(|it| it.kept_out.is_some())
+    }
+
+    /// The same, together with the packages among `waiting` that share an ancestor with it.
+    fn is_paid_for(&mut self, rung: &Rung, waiting: &[Record]) -> bool {
+        let has = |txs: &[Tx], tx: &Tx| txs.iter().any(|own| own.txid() == tx.txid());
+        let packages = waiting.iter().filter(|other| other.climb.is_none() && !other.is_payment);
+        let kin = packages.map(|other| &other.rungs[0].unconfirmed);
+        let mut txs = rung.package();
+        let own = txs.len();
+        for tx in kin.filter(|family| family.iter().any(|tx| has(&rung.unconfirmed, tx))).flatten()
+        {
+            txs.extend((!has(&txs, tx)).then(|| tx.clone()));
+        }
+        txs.len() > own && self.verdicts(&txs).flatten().any(|verdict| verdict.kept_out.is_some())
     }
 
     /// No pool takes some records whole: one member evicts another, say, or a reorganization has put

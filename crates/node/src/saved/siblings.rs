@@ -1,0 +1,70 @@
+//! The saved transactions that help to pay for a parent which this pool has no room for.
+
+use std::collections::BTreeSet;
+
+use ferro_chain::{ChainView, Tx};
+use ferro_pool::Pool;
+use ferro_pool::blockers::Subject;
+use ferro_relay::courier::connected_parts;
+
+use super::catalog::{Entry, State};
+use super::fate::RungOutlook;
+use super::record::{Record, RecordKind};
+use super::records::Records;
+use crate::StorageError;
+
+/// Each may take a read of the disk. The oldest comes first, since that brought the parent.
+const MAX_PAYING_PACKAGES: usize = 4;
+
+/// One that has yet to have its look may be kept out by the floor or the cap too.
+pub(super) fn may_be_kept_out(entry: &Entry) -> bool {
+    entry.is_open() && (entry.is_under_floor || entry.state == State::Unjudged)
+}
+
+/// The rest of the kept-out packages that hold any of `family`. Several children may share the cost of one
+/// parent, and the builders have them all.
+pub(super) fn paying_siblings(
+    records: &Records,
+    family: &[Tx],
+    pool: &Pool,
+    chain: &dyn ChainView,
+) -> Result<Vec<Tx>, StorageError> {
+    let holders = family.iter().flat_map(|tx| records.catalog.find(Subject::Tx(tx.txid())));
+    let packages =
+        holders.filter(|(_, entry)| entry.kind == RecordKind::Package && may_be_kept_out(entry));
+    let packages = BTreeSet::from_iter(packages.map(|(slot, entry)| (entry.serial, slot)));
+    let (mut known, mut siblings) = (BTreeSet::from_iter(family.iter().map(Tx::txid)), Vec::new());
+    for (_, slot) in packages.into_iter().take(MAX_PAYING_PACKAGES) {
+        let record = records.get(slot)?;
+        let outlook = RungOutlook::of(record.txids(0), &record, pool, chain);
+        if outlook.is_open() && outlook.dormancy().is_none() {
+            siblings.extend(outlook.unconfirmed.into_iter().filter(|tx| known.insert(tx.txid())));
+        }
+    }
+    Ok(siblings)
+}
+
+/// Those that pay for what a ladder's rungs spend from. If they cannot be read, the rungs pay alone.
+pub(super) fn of_ladder(
+    ladder: &Record,
+    records: &Records,
+    pool: &Pool,
+    chain: &dyn ChainView,
+) -> Vec<Tx> {
+    let shared = ladder.members.iter().chain(&ladder.ancestors);
+    let out = Vec::from_iter(shared.filter(|tx| !pool.contains(&tx.txid())).cloned());
+    let mut siblings = paying_siblings(records, &out, pool, chain).unwrap_or_default();
+    siblings.retain(|tx| ladder.find(&tx.txid()).is_none());
+    siblings
+}
+
+/// Those of `others` that spends join to `txs`. A package with any other would not be connected.
+pub(super) fn joined_to(txs: &[Tx], others: &[Tx]) -> Vec<Tx> {
+    if others.is_empty() {
+        return Vec::new();
+    }
+    let is_own = |tx: &Tx| txs.iter().any(|own| own.txid() == tx.txid());
+    let all = Vec::from_iter(txs.iter().chain(others.iter().filter(|tx| !is_own(tx))).cloned());
+    let parts = connected_parts(&all).into_iter().filter(|part| part.iter().any(is_own));
+    parts.flatten().filter(|tx| !is_own(tx)).collect()
+}
