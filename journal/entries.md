@@ -40,3 +40,5 @@ Ended records and abandonments are forgotten by each member alone. They are neve
   group's `survey` with its own serials as indices, and that folder, `order.rs`, `ladder/hold.rs` and `ladder/endings.rs` can go.
 - Abandonments from before the group are not adopted. One that a node had missed at the upgrade does not stop that node's copy.
 - Each member hands each package to the builders, as each node behind the old gateway did. Nothing on this path has been tuned.
+- With `FERRO_STEPS=41000`, the old scheme's test of two gateways fails at seed 40556, with or without remainders. A payment that two unacknowledged calls saved stays open on one
+  node of three after a repair. It goes with that scheme.
