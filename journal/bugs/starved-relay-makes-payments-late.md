@@ -41,3 +41,8 @@ Validating at full priority as soon as ticks ran 40 ms late kept a starved relay
 A starved node's pool lacks the cheaper traffic, which it then fetches with the block, and it passes less on. Its payments show their source to the builders sooner.
 A job for a block that starts at low priority stays there, so such a relay's tip can trail for over 45 s unless it has `job_niceness = 0`.
 [Starved builders](starved-builders-make-payments-late.md) remain, and what no shedding cures is [node-too-slow-for-its-own-work](node-too-slow-for-its-own-work.md).
+
+## Since then
+
+The margin was thin. With heartbeats on the links the test's seed fell differently, and five payments took up to 10.9 s. Over 30 seeds the slowest payment of a run took 8.2 s in the median,
+with them and without, and 10.9 and 9.9 s at worst. So the wait for gossip is now shorter by 24 times the lateness, and by 6 s at most. That makes 6.8 s in the median, and 8.8 s at worst.

@@ -18,7 +18,7 @@ impl Node {
             self.courier.resume(id, contents);
         } else {
             // A node that is short of CPU was slow to save it and will be slow to send it. Gossip gets that much less.
-            let since = self.clock.now.earlier_by(2 * self.gossip.lasting_grace());
+            let since = self.clock.now.earlier_by(3 * self.gossip.lasting_grace());
             let pays = |tx: &Tx| self.pool.chunk_feerate(self.pool.key_of(&tx.txid())?);
             let worst = || contents.txs.iter().map(|tx| pays(tx).map(Priority::from)).min()?;
             let priority = if is_new { None } else { worst() };
