@@ -42,8 +42,8 @@ pub(crate) struct Other {
     pub hello: Option<Hello>,
     /// Its last answer to this run.
     pub answer: Option<Report>,
-    /// It lists other members, or has another group's disk.
-    pub is_stranger: bool,
+    /// Until when it is known to list other members, or to have another group's disk.
+    pub stranger_until: Moment,
     best_last: Position,
     heard_until: Moment,
     greet_at: Moment,
@@ -75,7 +75,7 @@ impl Sessions {
             id,
             hello: None,
             answer: None,
-            is_stranger: false,
+            stranger_until: Moment::START,
             best_last: Position::default(),
             heard_until: Moment::START,
             greet_at: Moment::START,
@@ -117,8 +117,9 @@ impl Sessions {
             return Changes::default();
         };
         let is_other_group = group.zip(hello.group).is_some_and(|(ours, theirs)| ours != theirs);
-        other.is_stranger = hello.roster != self.roster || is_other_group;
-        if other.is_stranger {
+        let is_stranger = hello.roster != self.roster || is_other_group;
+        other.stranger_until = if is_stranger { now + SILENT_AFTER } else { Moment::START };
+        if is_stranger {
             (other.hello, other.answer) = (None, None);
             return Changes::default();
         }

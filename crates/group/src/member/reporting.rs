@@ -103,7 +103,9 @@ impl Member {
     }
 
     fn trouble(&self) -> Option<GroupTrouble> {
-        if let Some(stranger) = self.sessions.others.iter().find(|other| other.is_stranger) {
+        if let Some(stranger) =
+            self.sessions.others.iter().find(|other| self.now < other.stranger_until)
+        {
             return Some(GroupTrouble::Stranger(stranger.id));
         } else if self.writer.is_failing(self.now) {
             return Some(GroupTrouble::DiskFailing);

@@ -192,6 +192,9 @@ fn a_disk_from_another_group_with_the_same_keys_takes_no_part() {
     let stranger: NodeId = world.machines[at[0]].id;
     assert_eq!(world.member(at[1]).status().trouble, Some(GroupTrouble::Stranger(stranger)));
     assert_eq!(world.member(at[0]).status().role, GroupRole::Recovering);
+    world.kill(at[0]);
+    world.run_for(SECOND);
+    assert_eq!(world.member(at[1]).status().trouble, None);
 }
 
 #[test]
