@@ -87,3 +87,34 @@ It checks that a term has one leader, that an index has one entry, that no confi
 | The old term is kept | 768 |
 | No floor | 29 |
 | Old acknowledgements still count | 281 |
+
+`ferro sim group` runs whole nodes: a builder, a relay and three or five members, called through two routers by wallets that share channels. The history must be
+linearizable. With no recovery planted, 2 seeds of 100 fail. Its first run on the members' own code failed 31 seeds of 90, nearly all for one cause:
+
+1. A bump is parked, and the leader adopts it. It ends no record that its router did not know of, so a cheaper one stays open.
+2. The router's next try meets its own record, and succeeds.
+
+Now such a call stays in doubt, and the leader waits 1.5 s before that adoption, so that the router can first send it again and end the cheaper one. We first made the
+parking member wait, but it may not yet have applied the cheaper record. After that, `--seed 100000 --seeds 5000` found nothing in 1,829,218 calls, 134,861 faults and 10,242 bad disks.
+With a fault every 0.75 s, 8% of the calls were in doubt and 6% got -28.
+
+## Measured
+
+A follower of three is emptied while submissions go on, as in `ferro bench-saved --group`. A refill by digests took 70 s. These are from a release build without a renewed profile,
+with all five processes and the load on four cores of a busy machine, and one disk.
+
+| Submissions a second meanwhile | It has all 900,000 records after, s | Those submissions' p99, ms |
+|--:|--:|--:|
+| 200 | 15.1 | 26 |
+| 200 | 12.7 | 23 |
+| 2,000 | 13.8 | 61 |
+
+## What is left
+
+- A member gives no sure read while any record waits for its first offer, or while another member still has records from before the group. After a restart or an upgrade with
+  900,000 records that lasts many seconds, and fitness does not count it.
+- If a member that has such old records goes silent before the leader has adopted them, the others deny those that only it has.
+- A member that loses its leader parks all that it has not applied. One that is catching up can have hundreds of megabytes of that.
+- If `resumegroup` is given for a disk that *is* old, and the silent member returns with commits that the group has lost, nothing notices that their records differ. Empty such a member before it starts.
+- The simulated routers send no batches, and the simulated channels have no partial conflicts and no upgrade. Only real processes are checked for those.
+- The simulator does not run the daemon's pacing, and members far apart have been tried only there, with one of them up to 265 ms away.
