@@ -120,6 +120,8 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Closed calls](closed-calls.md) | A silent connection is told 408 before it is closed, and a stall of the node's own is not held against it. |
 | [Reading the whole pool](rpc-snapshots.md) | Copy it in slices, and copy again what changed meanwhile. |
 | [Dashboard](dashboard.md) | It has routes of its own that do bounded work in a turn, instead of using the RPC. |
+| [The Electrum server](electrum.md) | One moment of chain and pool or an error, turns by address, and subscribers told from memory. |
+| [Its index](electrum-index.md) | fjall, a sorted table for each block, and rows that bear a block's serial, so that a reorganization deletes nothing. |
 | [Lightning](ldk.md) | LDK's fee bump is given the quoted shortfall, for that one channel. |
 
 ## Testing and measuring

@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-280 of 315 are fixed, and 8 are physical limits.
+281 of 315 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -171,7 +171,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [late-old-blocks-count-at-an-unproven-clock](late-old-blocks-count-at-an-unproven-clock.md) | 2 | broken promise | fixed |
 | [ldk-example-drops-a-refused-sweep](ldk-example-drops-a-refused-sweep.md) | 2 | broken promise | fixed |
 | [ldk-example-sticks-on-an-orphaned-start](ldk-example-sticks-on-an-orphaned-start.md) | 2 | broken promise | fixed |
-| [ldk-node-stops-at-a-large-block](ldk-node-stops-at-a-large-block.md) | 2 | broken promise | **open** |
+| [ldk-node-stops-at-a-large-block](ldk-node-stops-at-a-large-block.md) | 2 | broken promise | fixed |
 | [long-uploads-hold-up-a-rescue](long-uploads-hold-up-a-rescue.md) | 2 | broken promise | fixed |
 | [open-record-waits-after-a-start](open-record-waits-after-a-start.md) | 2 | broken promise | fixed |
 | [parcel-differs-from-its-record](parcel-differs-from-its-record.md) | 2 | broken promise | fixed |

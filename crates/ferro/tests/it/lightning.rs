@@ -192,9 +192,9 @@ fn an_event_that_fails_keeps_no_close_from_being_submitted() {
     assert_eq!(accepted(step(&mut alice).remove(0)).len(), 2);
 }
 
+/// While this holds, `docs/clients.md` must send Lightning nodes to `ferro electrum`.
 #[test]
-#[should_panic(expected = "known bug ldk-node-stops-at-a-large-block")]
-fn ldks_own_client_reads_a_block_of_over_four_megabytes() {
+fn ldks_own_client_reads_no_block_of_over_four_megabytes() {
     let network = Network::solo();
     let node = &network[0];
     let client = Ferro::new(node.address(), &node.entry.auth).rpc();
@@ -204,7 +204,7 @@ fn ldks_own_client_reads_a_block_of_over_four_megabytes() {
         RUNTIME.block_on(client.call_method::<Value>("getblock", &params)).is_ok()
     };
     assert!(is_readable(0..10), "the control");
-    assert!(is_readable(10..21), "known bug ldk-node-stops-at-a-large-block");
+    assert!(!is_readable(10..21));
 }
 
 #[test]
