@@ -45,11 +45,12 @@ must line up three times for that, so `amnesia` does it in one step.
 |---|---|---|
 | `offers`, S42 | New: each acknowledged transaction is owed, and not only its record. 070efa2 gave 267 and 59 reports, in 20 and 30 s. | Stricter |
 | `statuses`, S21 | `unknown` must name an undone ancestor. `waiting` is no longer excused for a lost one. | Stricter |
-| R7, R8, S27 | New: staleness, incomplete stores and the age of refusals. Each failed before its cure. R8 had only doctored histories. | Stricter |
+| R7, R8, S27 | New: staleness, incomplete stores and the age of refusals. R7 and S27 failed before their cure. R8 was shown to fail only on doctored histories. | Stricter |
 | `climbs` | A block is owed a rung only 2 s after that rung was shown, with no fault in the way, and only the first two such blocks are. | **Looser, as the promise is.** A cut-off node was owed every block. |
 | `expiries` | A record may outlive its depth until the builders have had 5 s to be heard. | **Looser, as the promise is** |
 | S17 | A transaction that first appears in a reading which overlaps a template's call need not be in that template. | The old check was wrong there. A separate model review found the new one as strict wherever the order is known. |
 | S26, E3 | A package may have come and gone between two readings of a builder, if a higher rung arrived there in that time, or a rival did just after a cut healed. | The old check was wrong there, after a long cut. |
+| `linearizable` | A repeat of a child that was in the builder's chain during the call has nothing to beat. It used to need a reply that showed no fee. | The old check was wrong where a reorganization came before the reply. |
 | B2 | Error -8 is right for a ladder if a block has spent a coin of one of its rungs. | No wallet of the old check could meet that. |
 
 The history behind the S17 report of seed 80804 was not kept. Two earlier reports [were traced](runs/promises.md#overlapping-readings) to such an overlap, and two doctored histories now pin both sides of it.
@@ -58,4 +59,4 @@ The history behind the S17 report of seed 80804 was not kept. Two earlier report
 
 - When the gateway's own replication goes, so do the one-wallet judge (`channels`, `model`, `unseen`) and the `gateway` profile. Move its check of `/events` to shared channels first.
 - Shared channels have no large records, no lone children and no strangers. Power cuts need separate machines.
-- No check demands that a cut-off member climbs no ladder, beyond the thrift of every node.
+- That a member climbs no ladder is checked while most are down, and not while it alone is cut off.

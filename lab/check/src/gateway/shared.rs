@@ -52,7 +52,7 @@ pub enum Ask {
 pub enum Answer {
     /// The change was acknowledged.
     Done,
-    /// So was this submission, whose child is in the chain and so had nothing to beat.
+    /// So was this submission, whose child was in the chain during the call, and so had nothing to beat.
     Confirmed,
     /// Error -20, which says that the change is committed and that some member is behind.
     Committed,

@@ -6,8 +6,10 @@ use std::time::Duration;
 use bitcoin::hex::DisplayHex;
 use ferro_chain::Tx;
 use ferro_chain::wallet::{FAUCET_ADDRESS, TxBuilder, Utxo};
+use ferro_check::event::Block;
 use ferro_check::gateway::history::Entry;
 use ferro_rpc::client::CallError;
+use ferro_rpc::unix_us;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
@@ -41,7 +43,12 @@ async fn reorganize(stage: &Stage, coin: u32, depth: u32) -> Result<(), CallErro
         .map(|fee_sat| TxBuilder::new([Utxo::genesis(coin)]).fee_sat(fee_sat).build());
     let block = mine(stage, std::slice::from_ref(&lost)).await?;
     *lock(&stage.lost_payment) = Some(lost.txid());
-    stage.builder.call::<Value>("generatetoaddress", (1, FAUCET_ADDRESS)).await?;
+    let [full]: [String; 1] = stage.builder.call("generatetoaddress", (1, FAUCET_ADDRESS)).await?;
+    let full: Block = stage.builder.call("getblock", (full, 1)).await?;
+    let note = |until_us| {
+        lock(&stage.confirmed_until_us).extend(full.txids.iter().map(|txid| (*txid, until_us)))
+    };
+    note(u64::MAX);
     for _ in 0..depth {
         sleep(PERIOD).await;
         mine(stage, &[]).await?;
@@ -49,6 +56,7 @@ async fn reorganize(stage: &Stage, coin: u32, depth: u32) -> Result<(), CallErro
     sleep(PERIOD).await;
     let last_height = stage.builder.call("getblockcount", ()).await?;
     stage.builder.call::<Value>("invalidateblock", [&block]).await?;
+    note(unix_us());
     stage.record(Entry::Undone { block, last_height });
     mine(stage, &[winner]).await?;
     for _ in 0..depth + 2 {

@@ -241,6 +241,7 @@ async fn set_stage(
         channel_count: 0.into(),
         channels: Default::default(),
         lost_payment: Default::default(),
+        confirmed_until_us: Default::default(),
         history: Default::default(),
         end: Default::default(),
     }))

@@ -100,7 +100,7 @@ impl SharedChannel {
         (0..MOST_RECORDS).find(|record| self.children(*record).iter().any(|tx| tx.txid() == *child))
     }
 
-    fn children(&self, record: u8) -> Vec<Tx> {
+    pub fn children(&self, record: u8) -> Vec<Tx> {
         let rungs = if record % 3 == 2 { RUNGS } else { 1 };
         let child = |rung| {
             let fee_sat = FEE_STEP_SAT * (2 + RUNGS * u64::from(record) + rung);

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use ferro_chain::Tx;
 use ferro_check::gateway::history::Entry;
 use ferro_check::gateway::shared::{Answer, Ask, Exchange, MOST_RECORDS, Server};
 use ferro_rpc::client::CallError;
@@ -127,7 +128,18 @@ async fn call(stage: &Stage, server: Server, requests: &[(u32, Vec<Ask>)]) -> Ve
         Err(error) => Err(error.clone()),
     };
     let exchanges = requests.iter().map(|(channel, asks)| {
-        let calls = asks.iter().map(|ask| (*ask, channel.answer(*ask, next_reply()))).collect();
+        // A reply that comes after a reorganization no longer shows that its child had confirmed.
+        let was_confirmed = |record| {
+            let until_us = |child: &Tx| lock(&stage.confirmed_until_us).get(&child.txid()).copied();
+            channel.children(record).iter().any(|child| until_us(child) >= Some(sent_us))
+        };
+        let answer = |ask: &Ask| match (*ask, channel.answer(*ask, next_reply())) {
+            (Ask::Submit(record), Answer::Done) if was_confirmed(record) => {
+                (*ask, Answer::Confirmed)
+            }
+            call => call,
+        };
+        let calls = asks.iter().map(answer).collect();
         Exchange { channel: channel.number, server, sent_us, answered_us, calls }
     });
     let exchanges: Vec<_> = exchanges.collect();

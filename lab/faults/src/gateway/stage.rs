@@ -43,6 +43,8 @@ pub(super) struct Stage {
     pub channels: Mutex<HashMap<Txid, u32>>,
     /// The payment that the latest reorganization undoes.
     pub lost_payment: Mutex<Option<Txid>>,
+    /// What blocks have confirmed, and until when each was last in the builder's chain.
+    pub confirmed_until_us: Mutex<HashMap<Txid, u64>>,
     pub history: Mutex<Vec<Entry>>,
     /// When the wallets and the faults stop.
     pub end: OnceLock<Instant>,
