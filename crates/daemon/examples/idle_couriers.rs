@@ -1,5 +1,5 @@
 //! Keeps idle courier links open to one builder of a local network, as the relays of a far larger
-//! network would. Each has the real [`Peers`] behind it and asks for prices, and three in forty insist
+//! network would. Each has the real [`Peers`] behind it and asks for heartbeats, and three in forty insist
 //! on summaries. It prints what they exchange. `tools/many-couriers` measures the builder meanwhile.
 
 use std::collections::BTreeMap;
