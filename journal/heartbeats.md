@@ -53,4 +53,30 @@ for the builders that have done so. A lie changes only what the liar's own block
 **What it costs.** A block that is made before its builder could hear of the rung is free. Dates used to charge for it: during a cut, or within a round trip of the rung. Such a block cannot have held the rung, so
 its price says nothing, and the deadline still takes the ladder to its top. A ladder gets one more look and one more small write for each rung that a rival or a price calls for.
 
-Eight tests of dating made their "new" block while the ladder's node was still cut off. They now make it once the cut has healed, and expect what they did.
+Most tests of dating made their "new" block while the ladder's node was still cut off. They now make it once the cut has healed, and expect what they did.
+
+## What a later check found
+
+A relay was paused, cut off, and woken 70 s later. It read the heartbeats that had piled up on its own links, took them for new, and answered from its old tip with no label. "New by itself" holds only on a link that has
+flowed all along. After a pause, or 9 s of silence, an unasked heartbeat now counts only once the builder has answered a new question there.
+
+## What it costs
+
+Simulated, with `ferro sim peak --nodes 300 --builders 40 --seconds 20 --tx-per-s 30`, once each. That is 1% of the peak's traffic, so at the peak these fixed costs weigh far less. The simulator does not charge for signatures.
+
+| Before → after | Courier on | Courier off at every node |
+|---|--:|--:|
+| A relay's CPU, µs for each transaction | 90 → 93 | 77 → 82 |
+| A relay's bytes for each byte | 1.84 → 2.09 | 1.53 → 1.95 |
+| A builder's CPU | 329 → 360 | 259 → 289 |
+| Rescues' p99, s | 0.39 → 0.38 | 0.21 → 0.21 |
+| The simulator's own CPU, s | 44 → 70 | 37 → 71 |
+
+At 12,000 nodes a builder is held to 2,000 unasked heartbeats a second, of about 170 bytes, so each courier hears it every 6 s. A unit test shows 8 s at 16,000. No network of that size was run.
+
+## What is left
+
+- The simulator's own time was not profiled. The likely cause is the signatures that nodes check while they start, before their couriers' links are up.
+- A sole builder with an old disk that names nobody still answers from it.
+- `assumeready` names no height.
+- A node learns that a courier's link has silently died only after 80 s. Gossip brings the heartbeats meanwhile, but an island has none.
