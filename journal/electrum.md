@@ -33,7 +33,7 @@ A fixed cap on connections or memory lets whoever comes first shut out a justice
 A broadcast is sent on by the loop that reads the socket, since ldk-node's share a connection with its wallet's long scans.
 
 We timed a broadcast beside 500 to 10,000 connections that asked for long histories or balances, or sent junk. From another address the slowest took 12 to 60 ms, but for one case that we had taken for harmless.
-Beside 10,000 connections that only pinged it took 0.9 s, since each step waited behind all their tasks. Going on to a next request now takes a turn too.
+Beside 10,000 connections that only pinged it took 0.9 s, since each step waited behind all their tasks. Going on to a next request now takes a turn too, which made that 18 ms.
 
 electrum-client writes a whole batch before it reads any of it, so a server that stops reading while it cannot write would deadlock with it. Requests and replies have 16 MiB of queue each.
 
@@ -48,6 +48,7 @@ Each row is one run of `ferro bench-electrum`, with its own seed, on four cores 
 | Subscribers told on the sockets' threads, and the pool tidied later | 70 | 0.27 to 0.37 | 1.6 to 2.0 | 9.6 | 9.2 | 2.6 |
 | A settled pool, so one notice for a block; short reads on the request's thread | 125 | 0.27 to 0.45 | 1.3 to 2.0 | 11.9 | 14.3 | 3.5 |
 | The pool swept every 2 s, and not in every round | 50 | 0.20 to 0.40 | 1.1 to 2.2 | 5.6 | 8.5 | 2.4 |
+| The same again | 109 | 0.25 to 0.44 | 1.6 to 2.2 | 10.4 | 13.3 | 3.1 |
 
 The first tail was requests waiting behind 10,000 subscribers in one lane. A narrow lane of their own cured that, and made the subscribers slower, since each still went to another thread and back.
 A subscription keeps the hash of its confirmed history so far, and is told up to which block its script was quiet. So its new status needs only the last block's rows.
@@ -57,9 +58,10 @@ Two seeds of the hostile simulation gave the same rescue times with and without 
 
 ## What is left
 
-- **The two p99 goals are missed**, and have yet to be measured on a quiet machine. On this one even a ping misses 2 ms. Of the server's own waits, the longest is the view's lock, which a full block holds for about 0.1 s
+- **The two p99 goals are missed**, and have yet to be measured on a quiet machine. On this one even a ping misses 2 ms. Of the server's own waits, the longest is the view's lock, which a full block holds for 0.1 to 0.4 s
   while it takes its transactions out of the pool. Marking them beforehand, in slices, would shorten that. Proofs and headers do not need that lock at all.
 - A block is hashed, sorted and written on one thread. Hashing its pages on others would take about a third off.
-- Clients behind one proxy or one NAT share an address, and so its turns. Beside 5,000 connections of junk from its own address, a broadcast took 0.6 s.
+- Clients behind one proxy or one NAT share an address, and so its turns. Beside 5,000 connections of junk from its own address, a broadcast took 0.3 to 0.6 s.
+- After all those floods in a row the process had peaked at 1.6 GiB, with 1 GiB allowed to clients. We did not find out how much of the rest was freed memory that the allocator kept.
 - A package that the node has saved but cannot pool is in no history until it confirms.
 - The server has no metrics, and reads its certificate only at a start.
