@@ -45,3 +45,7 @@ and `the_rest_of_a_batch_goes_at_once_when_a_node_has_held_up_its_first_part` wi
 ## Cost
 
 Related calls share no sync. With nodes 50 ms away, 32 bumps of one payment take 1.1 s in place of 0.15 s. A call behind a cut waits for the part before it, which is 3 s while a needed node hangs. A refused part waits 0.2 s for any node that has just hung, so a black-box check's rescue behind six refused bumps took 1.0 s in place of 0.01 s. A batch of unrelated calls takes as long as before.
+
+## In a group
+
+One judge keeps the order, and runs nothing behind a call that must be sent again: `a_batch_keeps_its_order_behind_calls_that_its_gateway_has_not_heard_of`, `a_call_whose_reply_is_lost_takes_effect_once`.

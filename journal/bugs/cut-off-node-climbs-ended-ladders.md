@@ -59,3 +59,7 @@ restored the ladder here, and abandoned it at the machine that it was leaving. T
 The same move is why a node heeds no word unless it has a gateway to ask, and none about a submission that the teller has not seen.
 
 The gateway cannot help by withholding its answer: it already gives -20 for the abandonment, and a replacement must not wait for a node that may be dead.
+
+## In a group
+
+A member without a leader climbs nothing but the top rung for its deadline, and an abandonment's reply names it: `a_member_that_has_missed_an_ending_climbs_nothing_while_it_cannot_hear_of_it`.

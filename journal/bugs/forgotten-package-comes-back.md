@@ -26,3 +26,7 @@ state. Let each bump have a parent of its own, so that one loop has a parent whi
 In the other nothing has ended it, and it was acknowledged. When a backup brings it, the node must answer both alike, and it keeps the package.
 
 That leaves only the choice of the bound. A higher one would cure any given history and not the next, and each of 900,000 channels may use all of it.
+
+## In a group
+
+A member that was away gets the leader's records, and a group's own backup adds nothing to it: `a_backup_adds_nothing_to_its_own_group_and_fills_an_empty_one`. Only `--merge` can bring a package back.

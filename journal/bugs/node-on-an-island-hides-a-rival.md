@@ -33,3 +33,7 @@ With two more rivals given to the island, they were 100 of 100 again. So a count
 It does nothing for the restart, which is no tie. It was not kept.
 
 Once each side has a rival that the other lacks, no choice of one pool is right. Ranking by when a node last heard from a builder was not built. It would not help a node whose courier is off, as in the tests, or one whose courier works while its gossip does not.
+
+## In a group
+
+Only the leader's pool is read, and a member that is cut off does not lead: `a_member_that_lacks_a_rival_neither_judges_nor_is_read`. The leader can be as late to hear of a rival as a lone node is.

@@ -25,3 +25,7 @@ The gateway was made not to copy a record while any node had answered with a quo
 A node that accepts has saved the package, so no refusal can be true after that.
 
 It also gave -20 to a good payment, when one node's pool had kept an abandoned rival. The answers do not say which pool is the wrong one. The change was not kept.
+
+## In a group
+
+Only the leader judges, and a member that is cut off does not lead: `a_member_that_lacks_a_rival_neither_judges_nor_is_read`. The leader can be as late to hear of a rival as a lone node is.

@@ -28,3 +28,7 @@ For the rest, `getrawmempool` and `gettxspendingprevout` answered -28 whenever t
 That closed 100 of 100 listings, and 100 of 100 searches for the spender of an unrelated coin, against none before. It lasts for as long as the record waits, and a watchtower finds rivals by that search. It was not kept.
 
 A new call that finds refused records by coin was not built. It would close fewer searches, but one names many coins, so a single rival would still close all of a watchtower's. A merged listing would hold rivals of each other.
+
+## In a group
+
+Statuses and reads of the pool come from one pool, after a read index, and so agree: `every_read_shows_an_acknowledged_payment_as_its_status_does`.

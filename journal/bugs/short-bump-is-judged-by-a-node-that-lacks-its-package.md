@@ -26,3 +26,7 @@ A gateway keeps no packages, so it cannot tell a short bump from a rescue that c
 It knows nothing of what another gateway has acknowledged. To it, a node that lacks the package looks like one whose pool is free of a rival that pins the others, and whose acceptance must count.
 
 Keeping the earlier record whenever some pool refuses the later one would make the nodes' records depend on their pools, and they would never agree.
+
+## In a group
+
+A leader has every acknowledged record, and judges a bump against them: `a_short_bump_is_refused_by_a_new_leader_and_through_a_new_gateway`.

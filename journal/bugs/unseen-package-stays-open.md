@@ -49,3 +49,7 @@ The bound on writers is not covered by that, and the attempts above failed. A no
 So a record of any bounded size fails at some number of writers. The released format has room for 256.
 
 No further route helps. Each takes time and can be cut, and a backup that lay in a drawer has none.
+
+## In a group
+
+A bump ends every acknowledged package that it beats, and a late copy of an ended call is void: `a_bump_ends_a_package_whose_gateway_and_leader_have_died`, `a_submission_that_arrives_after_its_abandonment_stays_ended`. A bump that got -20 must be sent again.

@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use ferro_daemon::rpc::GroupInfo;
 use ferro_rpc::client::CallError;
 use ferro_rpc::error::Code;
 use ferro_rpc::route::{Route, Setback};
@@ -308,7 +309,13 @@ async fn lacking_copies(
 ) -> Option<Vec<String>> {
     let (index, deadline) = (group.view(|view| view.committed), Instant::now() + group.silence());
     let lacking = |view: &View| {
-        let members = &view.all[*view.best_first().first()?].group()?.members;
+        let Some(GroupInfo { members, .. }) =
+            view.best_first().first().and_then(|at| view.all[*at].group())
+        else {
+            // None is up to say, and any group's majority is at least two.
+            let all = view.all.iter().filter_map(|member| member.node_id.clone());
+            return (group.copies > 2).then(|| all.collect());
+        };
         let behind =
             members.iter().filter(|member| member.applied.is_none_or(|applied| applied < index));
         let is_short = group.copies > members.len() / 2 + 1
