@@ -136,6 +136,8 @@ pub enum Call {
     /// Wait until this member shows all that its group had committed. If it cannot learn what that is, the
     /// reply is [`Reply::NotLeader`].
     ReadBarrier,
+    /// The same, and the pool has been offered those records too.
+    PoolBarrier,
     /// This member's disk is not old, so it need not wait to hear from a member that is silent.
     ResumeGroup,
     /// Add or remove a peer, or close links.

@@ -336,7 +336,8 @@ impl Node {
                 self.assume_ready();
                 self.reply(id, Reply::Done);
             }
-            Call::ReadBarrier => self.handle_read_barrier(id),
+            Call::ReadBarrier => self.handle_read_barrier(id, false),
+            Call::PoolBarrier => self.handle_read_barrier(id, true),
             Call::ResumeGroup => {
                 let outcome = self.resume_group();
                 self.reply(id, Reply::Resumed(outcome));

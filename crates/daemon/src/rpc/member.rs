@@ -11,6 +11,8 @@ use super::error::{Code, RpcError};
 
 /// The reads of saved records, which are sure only after a read index.
 const RECORD_READS: [&str; 2] = ["getpackagestatus", "listpackages"];
+/// What else a router asks a leader without needing its pool.
+const POOLLESS_READS: [&str; 2] = ["getblockchaininfo", "exportancestor"];
 /// With these, a gateway for nodes that are no group would copy one member's stale records to another.
 const NOT_FOR_MEMBERS: [&str; 4] =
     ["getpackagedigests", "setrefilled", "notecomplete", "sharemarks"];
@@ -19,17 +21,19 @@ const NOT_FOR_MEMBERS: [&str; 4] =
 #[derive(Clone)]
 pub(super) struct MemberRequest(Arc<Shared>);
 
+#[derive(Default)]
 struct Shared {
     /// Absent if a wallet calls directly.
     route: Option<Route>,
     reads_records: AtomicBool,
+    may_read_pool: AtomicBool,
     /// Whether the member has all that was committed before the request came.
     is_confirmed: AtomicBool,
 }
 
 impl MemberRequest {
     pub fn new(route: Option<Route>) -> Self {
-        Self(Arc::new(Shared { route, reads_records: false.into(), is_confirmed: false.into() }))
+        Self(Arc::new(Shared { route, ..Shared::default() }))
     }
 
     pub fn is_routed(&self) -> bool {
@@ -41,7 +45,9 @@ impl MemberRequest {
         if NOT_FOR_MEMBERS.contains(&method) {
             return Err(Code::Misc.because(format!("A group's members have no use for `{method}`")));
         }
-        self.0.reads_records.fetch_or(RECORD_READS.contains(&method), Relaxed);
+        let reads_records = RECORD_READS.contains(&method);
+        self.0.reads_records.fetch_or(reads_records, Relaxed);
+        self.0.may_read_pool.fetch_or(!reads_records && !POOLLESS_READS.contains(&method), Relaxed);
         Ok(())
     }
 
@@ -61,7 +67,9 @@ impl MemberRequest {
         if !is_required && !self.0.reads_records.load(Relaxed) {
             return Ok(());
         }
-        let is_confirmed = matches!(backend.node.call(Call::ReadBarrier).await?, Reply::Done);
+        let reads_pool = is_required && self.0.may_read_pool.load(Relaxed);
+        let barrier = if reads_pool { Call::PoolBarrier } else { Call::ReadBarrier };
+        let is_confirmed = matches!(backend.node.call(barrier).await?, Reply::Done);
         self.0.is_confirmed.store(is_confirmed, Relaxed);
         if is_required && !is_confirmed { Err(error_of(Setback::NotLeader)) } else { Ok(()) }
     }

@@ -13,14 +13,15 @@ const PATIENCE: Duration = Duration::from_millis(400);
 /// The RPC server bounds these.
 #[derive(Debug, Default)]
 pub(super) struct Barriers {
-    /// Each call, with its token and its time limit.
-    waiting: VecDeque<(CallId, u64, Moment)>,
+    /// Each call, with its token and its time limit. Reads of the pool are in the second line, since a
+    /// member that has just started takes seconds to offer its records.
+    waiting: [VecDeque<(CallId, u64, Moment)>; 2],
     confirmed: u64,
 }
 
 impl Barriers {
-    pub(super) fn push(&mut self, id: CallId, token: u64, now: Moment) {
-        self.waiting.push_back((id, token, now + PATIENCE));
+    pub(super) fn push(&mut self, id: CallId, token: u64, reads_pool: bool, now: Moment) {
+        self.waiting[usize::from(reads_pool)].push_back((id, token, now + PATIENCE));
     }
 
     pub(super) fn handle_confirmed(&mut self, token: u64) {
@@ -33,9 +34,11 @@ impl Barriers {
         has_offered: impl Fn() -> bool,
         now: Moment,
     ) -> Option<(CallId, Reply)> {
-        let (id, token, limit) = *self.waiting.front()?;
-        let is_passed = token <= self.confirmed && has_offered();
-        self.waiting.pop_front_if(|_| is_passed || limit <= now)?;
-        Some((id, if is_passed { Reply::Done } else { Reply::NotLeader }))
+        self.waiting.iter_mut().zip([false, true]).find_map(|(line, reads_pool)| {
+            let (id, token, limit) = *line.front()?;
+            let is_passed = token <= self.confirmed && (!reads_pool || has_offered());
+            line.pop_front_if(|_| is_passed || limit <= now)?;
+            Some((id, if is_passed { Reply::Done } else { Reply::NotLeader }))
+        })
     }
 }

@@ -133,7 +133,7 @@ impl Node {
         group.member.handle_written(result.is_ok());
     }
 
-    pub(crate) fn handle_read_barrier(&mut self, id: CallId) {
+    pub(crate) fn handle_read_barrier(&mut self, id: CallId, reads_pool: bool) {
         match &mut self.group {
             None => self.reply(id, Reply::Done),
             // While a group is being formed, a package that was acknowledged may be at one member only.
@@ -142,7 +142,9 @@ impl Node {
             {
                 self.reply(id, Reply::NotLeader);
             }
-            Some(group) => group.barriers.push(id, group.member.confirm(), self.clock.now),
+            Some(group) => {
+                group.barriers.push(id, group.member.confirm(), reads_pool, self.clock.now)
+            }
         }
     }
 
