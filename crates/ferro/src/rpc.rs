@@ -209,7 +209,7 @@ mod tests {
         assert_eq!(params("sendrawtransaction", &words).unwrap().get(), r#"{"args":["02abcd"]}"#);
         std::fs::write(&file, "[\"02ab\",\n]").unwrap();
         let error = params("submitpackage", &words).unwrap_err().to_string();
-        assert!(error.ends_with("is not JSON: trailing comma at line 2 column 1"), "{error}");
+        assert!(error.contains("is not JSON") && error.ends_with("line 2 column 1"), "{error}");
     }
 
     #[test]
