@@ -53,6 +53,9 @@ pub(crate) struct Hello {
     pub challenge: u64,
     /// The receiver's run, as the sender knows it.
     pub your_run: u64,
+    /// A run of the receiver that must recover again before the sender will hear it, or 0.
+    pub refused_run: u64,
+    pub has_recovered: bool,
     /// The best last entry that the receiver has ever reported to this run of the sender.
     pub your_last: Position,
     pub report: Report,
@@ -161,7 +164,7 @@ impl Hello {
         } = self.report;
         write_group(bytes.u64(self.roster), self.group);
         bytes.u64(self.run).u64(self.epoch).u64(self.challenge).u64(self.your_run);
-        write_position(bytes, self.your_last);
+        write_position(bytes.u64(self.refused_run).flag(self.has_recovered), self.your_last);
         write_position(bytes.varint(term), last)
             .varint(applied)
             .flag(is_whole)
@@ -179,6 +182,8 @@ impl Hello {
             epoch: reader.u64()?,
             challenge: reader.u64()?,
             your_run: reader.u64()?,
+            refused_run: reader.u64()?,
+            has_recovered: reader.flag()?,
             your_last: read_position(reader)?,
             report: Report {
                 term: reader.varint()?,

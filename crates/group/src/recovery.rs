@@ -11,7 +11,7 @@ use ferro_wire::{Moment, NodeId};
 
 use crate::log::Position;
 use crate::message::Report;
-use crate::sessions::Sessions;
+use crate::sessions::{Other, Sessions};
 
 /// Why a member will not go on without those that are silent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -60,8 +60,10 @@ impl Recovery {
     }
 
     /// Goes by the latest answers. If that ends the recovery, it returns the term to take.
-    pub fn review(&mut self, sessions: &Sessions) -> Option<u64> {
-        let answers = || sessions.others.iter().filter_map(|other| other.answer);
+    pub fn review(&mut self, sessions: &Sessions, now: Moment) -> Option<u64> {
+        // One that has gone silent may since have answered another run of this member.
+        let counts = |other: &&Other| self.has_recovered() || other.report_at(now).is_some();
+        let answers = || sessions.others.iter().filter(counts).filter_map(|other| other.answer);
         let (count, (term, last)) = (answers().count(), best_of(answers()));
         #[cfg(test)]
         let (count, term, last) = crate::tests::Plant::spoil_answers(count, term, last);

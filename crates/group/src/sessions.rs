@@ -9,6 +9,9 @@
 //! | run | the member starts | An answer counts for recovery only if it names this run. |
 //! | epoch | it starts, or hears of a new run | It is on every message of Raft, and so spreads the news. |
 //! | challenge | it hears of a new epoch | It then discards the votes and acknowledgements that it has, and takes only those that echo the new challenge. No run that had ended can. |
+//!
+//! A run may also live on beside its successor, as when a machine is replaced that was only cut off. So one run takes
+//! another's place only while it is recovering. One that has recovered already is refused, and begins a new run.
 
 use std::time::Duration;
 
@@ -44,6 +47,7 @@ pub(crate) struct Other {
     pub answer: Option<Report>,
     /// Until when it is known to list other members, or to have another group's disk.
     pub stranger_until: Moment,
+    refused_run: u64,
     best_last: Position,
     heard_until: Moment,
     greet_at: Moment,
@@ -76,6 +80,7 @@ impl Sessions {
             hello: None,
             answer: None,
             stranger_until: Moment::START,
+            refused_run: 0,
             best_last: Position::default(),
             heard_until: Moment::START,
             greet_at: Moment::START,
@@ -87,6 +92,13 @@ impl Sessions {
             challenge: random.random(),
             roster: members.iter().fold(0, |sum, id| raft_id(*id).wrapping_add(sum)),
         }
+    }
+
+    /// Forgets every answer, as a restart would.
+    pub fn begin_run(&mut self, random: &mut ChaCha8Rng) {
+        (self.run, self.epoch, self.challenge) = random.random();
+        self.others.iter_mut().for_each(|other| other.answer = None);
+        self.greet_all();
     }
 
     pub fn get(&self, id: NodeId) -> Option<&Other> {
@@ -123,6 +135,10 @@ impl Sessions {
             (other.hello, other.answer) = (None, None);
             return Changes::default();
         }
+        if hello.has_recovered && other.hello.is_some_and(|known| known.run != hello.run) {
+            (other.refused_run, other.greet_at) = (hello.run, Moment::START);
+            return Changes::default();
+        }
         let old = other.hello.replace(hello);
         let changes = Changes {
             has_restarted: old.is_none_or(|old| old.run != hello.run),
@@ -133,9 +149,7 @@ impl Sessions {
         };
         other.heard_until = now + SILENT_AFTER;
         other.best_last = other.best_last.max(hello.report.last);
-        if hello.your_run == self.run {
-            other.answer = Some(hello.report);
-        }
+        other.answer = (hello.your_run == self.run).then_some(hello.report);
         if changes.has_restarted {
             self.epoch = random.random();
         }
@@ -173,7 +187,7 @@ impl Sessions {
     pub fn poll_hello(
         &mut self,
         group: Option<GroupId>,
-        report: Report,
+        (report, has_recovered): (Report, bool),
         now: Moment,
     ) -> Option<(NodeId, Hello)> {
         let other = self.others.iter_mut().find(|other| other.greet_at <= now)?;
@@ -189,6 +203,8 @@ impl Sessions {
                 epoch,
                 challenge,
                 your_run,
+                refused_run: other.refused_run,
+                has_recovered,
                 your_last: other.best_last,
                 report,
             },

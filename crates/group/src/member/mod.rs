@@ -174,9 +174,10 @@ impl Member {
     /// Takes the next thing that the driver must do.
     pub fn poll_output(&mut self) -> Option<Output> {
         self.flush();
+        let standing = (self.report(), self.recovery.has_recovered());
         // A greeting goes first, since what follows may need its numbers.
         if let Some((to, hello)) =
-            self.sessions.poll_hello(self.log().header.group, self.report(), self.now)
+            self.sessions.poll_hello(self.log().header.group, standing, self.now)
         {
             return Some(Output::Send(to, Message::Hello(hello).encode()));
         }

@@ -8,6 +8,7 @@ use super::Member;
 use crate::ResumeError;
 use crate::log::Position;
 use crate::message::{Hello, Message};
+use crate::recovery::Recovery;
 use crate::sessions::raft_id;
 
 impl Member {
@@ -59,6 +60,9 @@ impl Member {
     }
 
     fn handle_hello(&mut self, from: NodeId, hello: Hello) {
+        if hello.refused_run == self.sessions.run {
+            self.recover_again(from);
+        }
         let group = self.log().header.group;
         let changes = self.sessions.handle_hello((from, hello), group, &mut self.random, self.now);
         self.has_progress |= changes.has_progressed;
@@ -70,10 +74,21 @@ impl Member {
         } else if changes.has_new_challenge && self.leads() {
             self.probe(from);
         }
-        if let Some(term) = self.recovery.review(&self.sessions) {
+        if let Some(term) = self.recovery.review(&self.sessions, self.now) {
             tracing::info!(term, "the other members have answered");
             self.take_term(term);
         }
+    }
+
+    /// Another run under this key may have voted or acknowledged since this one recovered.
+    fn recover_again(&mut self, witness: NodeId) {
+        tracing::warn!(%witness, "a member knows another run under this key: if two nodes have it, stop one");
+        self.sessions.begin_run(&mut self.random);
+        self.recovery = Recovery::new(self.writer.last);
+        let term = self.term();
+        self.raft.raft.become_follower(term, raft::INVALID_ID);
+        self.raft.raft.msgs.clear();
+        self.state.catches_up_at = Some(self.reads.issue());
     }
 
     /// An earlier run may have voted in `term`, so this one votes for nobody else in it.

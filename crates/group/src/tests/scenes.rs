@@ -81,6 +81,34 @@ fn an_empty_node_with_the_dead_members_key_ends_the_stall() {
     assert!(world.pieces > 0);
 }
 
+/// The replacement and the leader commit, and then the old machine returns beside the member that lacks that.
+#[test]
+fn a_replaced_machine_that_was_only_cut_off_does_not_undo_its_replacements_commits() {
+    for seed in 0..20 {
+        let (mut world, at) = working(3, seed);
+        let old_process = world.machines[at[1]].process.take();
+        let old_disk = std::mem::take(&mut world.machines[at[1]].disk);
+        world.start(at[1]);
+        world.run_for(2 * SECOND);
+        if seed % 2 == 1 {
+            // Then it has never heard of the old run.
+            restart(&mut world, at[2], None);
+            world.run_for(2 * SECOND);
+        }
+        world.isolate(at[2]);
+        (0..3).for_each(|_| assert!(world.commits_within(3 * SECOND)));
+        world.run_for(SECOND);
+
+        world.cuts.clear();
+        world.isolate(at[0]);
+        world.mail.clear();
+        (world.machines[at[1]].process, world.machines[at[1]].disk) = (old_process, old_disk);
+        assert!(!world.commits_within(3 * SECOND), "{seed}");
+        assert_eq!(world.member(at[1]).status().role, GroupRole::Recovering);
+        world.heal_and_check();
+    }
+}
+
 #[test]
 fn five_go_on_with_one_dead_while_each_of_the_others_is_emptied() {
     let (mut world, at) = working(5, 4);
