@@ -298,6 +298,7 @@ fn check_not_wanting(stage: &mut Stage, index: usize, txs: Vec<Tx>, what: &str) 
     let lacking = host.node().and_then(|node| txs.iter().map(Tx::txid).find(|id| !holds(node, id)));
     if let Some(txid) = lacking
         && !host.keeps_out(&txs)
+        && !host.finds_too_cheap(&txs)
         && let Some(Reply::Judged(Ok(_))) = host.ask(Call::Test { txs, max_feerate: None })
     {
         stage.violations.push(format!("{what} is acceptable to node {index}, which lacks {txid}"));

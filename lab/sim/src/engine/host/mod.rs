@@ -172,6 +172,12 @@ impl Host {
         node.dry_run(txs).is_ok_and(|it| it.kept_out.is_some())
     }
 
+    /// Whether a package lacks fee by itself. A wallet's call may still pass, on what its saved siblings pay.
+    pub fn finds_too_cheap(&mut self, txs: &[Tx]) -> bool {
+        let Some(Process::Honest(node)) = &mut self.process else { return false };
+        node.dry_run(txs).is_err_and(|refusal| refusal.reason.is_fee())
+    }
+
     /// Forgets the longest turn so far.
     pub fn reset_longest_turn(&mut self) {
         self.usage.longest_turn = Duration::ZERO;
