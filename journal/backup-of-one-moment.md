@@ -30,3 +30,19 @@ restore goes ahead if the store's position is below the backup's. Once later wri
 A position cannot guard a backup against being overwritten in the same way: a lone node's starts again when its `saved` is lost.
 
 The snapshot is an option of `listpackages`, and not a method of its own, because a gateway already keeps a listing at the node that began it.
+
+## Measured
+
+`tests/outside/bugs/large_backup.py`, with 900,000 channels: a release build without a renewed profile, and the node, the command and three wallets on four cores of a busy machine.
+
+| Where the files were | Bumps a second | Backup, s | Restore, s | Channels lost |
+|---|--:|--:|--:|--:|
+| Memory, at a load of 104 | 7,300 | 17 | 44 | 0 |
+| Disk, at a load of 40 | 11,700 | 11 | 36 | 0 |
+
+The file has 1.2 GB. The pause of the main loop while the snapshot is taken was not measured.
+
+## A page was not one moment either
+
+The check for linearizability found an empty listing for a channel that had a record throughout. A page chose its records in one turn and read them later, and dropped one that a bump
+had ended in between. A small page now reads its records at once, and a larger one reads a frozen index. A walk over more than 8,192 records still takes several turns, so that needs `snapshot`.

@@ -111,7 +111,7 @@ with all five processes and the load on four cores of a busy machine, and one di
 
 ## What is left
 
-- A member gives no sure read while any record waits for its first offer, or while another member still has records from before the group. After a restart or an upgrade with
+- A leader gives no read of its pool while any record waits for its first offer, and no sure read at all while another member still has records from before the group. After a restart or an upgrade with
   900,000 records that lasts many seconds, and fitness does not count it.
 - If a member that has such old records goes silent before the leader has adopted them, the others deny those that only it has.
 - A member that loses its leader parks all that it has not applied. One that is catching up can have hundreds of megabytes of that.

@@ -1,0 +1,62 @@
+# The router
+
+## The problem
+
+A gateway that copied records among independent nodes had eight open wrong answers. With [one log](one-log.md) it has only to find the leader. What is left to decide
+is what a wallet may be told when the leader does not answer, and how a rescue leaves meanwhile.
+
+## Decisions
+
+| Question | Chosen | What else was considered |
+|---|---|---|
+| Who forwards to the leader? | The gateway. A member that does not lead answers -28. | Members could forward over their links. That needs a second encoding of every call and verdict, and a wallet would still need several addresses. |
+| How does it learn the leader? | It asks each member every 50 ms, and every 10 ms during an election. It reads typed fields. | A stream of changes would be 10 ms quicker, and would need a heartbeat of its own. |
+| Which kind of gateway is this? | It becomes the router when a node's reply shows that it is a member. | A setting could disagree with the nodes. Members refuse stamps and digests, so an older gateway cannot copy a stale record among them. |
+| May a retry raise `after`? | Only on a void, and never if an earlier try may have landed and a later entry would have ended it. | The first design raised it at every try. A package that was saved, abandoned by another client and retried would then take effect twice. Never raising it would strand a bump behind its own adopted predecessor. |
+| When is a call parked? | A lone rescue after 100 ms. Payments and batches only once the leader has given nobody a verdict for 100 ms. | Parking all that waits for 100 ms triples the load just when the leader has a queue. That was reasoned, and not measured. |
+| Is a refusal -20 once parking has begun? | Only if a member has parked the call, or has not answered. | Always is simpler, but any slow refusal would become a doubt. |
+| When does it give up? | After a second without a verdict, unless a leader that answers has the call. That leader gives up on a commit by itself. | A fixed second would turn overload into errors. |
+
+## What failed
+
+- **A batch of 30 MB got -20 for all of its 38 calls**, with no fault: it went to the leader whole, and took over a second. Calls now go a megabyte at a time.
+- **A member without a leader listed its old records** with no warning. That is -28 now, unless the caller asks to be told that they may be incomplete, as a backup does.
+- **Statuses took 1.7 s and were unsure, for six seconds after an election.** The first guess was that parked payments had flooded the members, but their counts were back at zero within a second.
+  The new leader had just restarted, and every read waited until its pool had been offered 150,000 records. Now only reads of the pool do.
+
+## Measured
+
+    ferro faults --gateway --dir DIR --nodes 5 --builders 2 --group 3 --block-interval 20 --rate 3000 --channels 100000 --seconds 60 \
+        --silence-ms 3000 --gap-ms 2000 --at-once 1 --mishaps 0 --kinds kill,pause,empty-disk,old-disk --untimed --seed S
+
+For 070efa2, `--program` takes the place of `--group`. The two ran alternately, as release builds without a renewed profile. Five nodes, two gateways and the load shared four cores, and needed most of them,
+on a machine at a load of 40 to 85. So the times say how the two compare under overload, and little of either on machines of their own. The old design also met fewer faults, since each waits for the last refill.
+
+| Seeds 111, 112 and 113 | 070efa2 | A group. Only the last run had the cure for statuses |
+|---|---|---|
+| Faults met | 3, 2, 7 | 13, 10, 12 |
+| Abandonments with no clear answer, % | 14, 20, 36 | 0.16, 0.03, 0 |
+| Abandonments with -20 and `committed`, % | | 65, 54, 60 |
+| Submissions with -20, % | 1.5, 0.4, 1.9 | 0.5, 0.4, 0.6 |
+| Submissions with -28, % | 1.5, 1.9, 1.7 | 0, 0, 0 |
+| Statuses that were unsure or -28, % | 30, 11, 37 | 0.9, 2.2, 0 |
+| A rescue's p99 to the builders, s | 0.26, 0.16, 1.02 | 0.26, 0.26, 0.25 |
+| The wallets' acknowledgements, p99, s | 1.6, 2.1, 2.1 | 0.60, 0.48, 0.41 |
+| Those of the 3,000 tx/s, from when each was due, p99, s | 14, 11, 11 | 2.6, 2.5, 1.6 |
+| Channels whose answers fit no order, of 100,000 | 1, 0, 0 | 0, 0, 0 |
+
+An earlier run of a group, at a load of 140 and beside a build, had 0.31 s for rescues and 1.6 s for the wallets' acknowledgements.
+
+The wallets' calls are timed with the whole batch that they were in. The load's own check counts a -20 as a wrong answer if the call should have been refused, which happened up to 8 times a run, and up to 14 with 070efa2.
+
+`ferro bench-saved --group` saved 6,900 packages a second through a gateway, twice, against a goal of 20,000. Its five processes and its client shared those four cores. Each package cost 121 µs of CPU at the leader, 94 at each follower,
+62 at the gateway and 48 at the builder. So four cores cannot pass 9,500, and 20,000 would take 2.4 cores at the leader alone. Whether its main loop can keep up with that is not known.
+
+## What is left
+
+- The router serves only groups. One node, and several that are no group, still get the old scheme. Before that goes, a lone node needs `after`, or an abandonment cannot end a submission that is still on its way. The router then needs to take such a node for a leader, and to print the `[group]` list for several.
+- To go with the old scheme: all of `gateway/src` but `call`, `config`, `front`, `events`, `router` and `transfer`'s `import`; `daemon/src/fronting.rs` but its identity; `bench-saved --refill`; the first half of `docs/watchtower.md`.
+- The old scheme's tests of its eight wrong answers, of batches, returns, pairing, tips, pruned blocks and events are restated in `tests/it/router`. Those of losing branches, hung disks, rebooted machines and wrong clocks are not: only the fault runs do that to a group.
+- The rate of batches, and the acknowledgements of ordinary traffic after a failover, need a run with cores for each process.
+- A parent that is sent alone while the leader is paused waits for the election, and its child behind it.
+- An unknown block is still -28 while any member is down.
