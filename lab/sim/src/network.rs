@@ -211,6 +211,10 @@ impl Network {
     }
 
     fn start_attacker(&mut self, index: usize, kind: Kind, span: Duration) {
+        // Beside a bump loop, one that near would have its window full of bumps before any package came.
+        if kind == Kind::Withhold && self.plan.scenario == Scenario::Withhold {
+            self.world.bring_near(index);
+        }
         let (mut settings, honest) = (self.settings(index), &self.world.contacts()[..self.nodes]);
         if kind == Kind::Withhold {
             settings.peers.outbound = SILENT_RELAY_OUTBOUND;

@@ -47,6 +47,8 @@ pub(crate) struct Atlas {
     by_address: BTreeMap<SocketAddr, u32>,
     /// The side of a partition that each host is on. Different sides cannot reach each other.
     sides: Vec<u8>,
+    /// The hosts that have a machine beside every other, with the delay to each.
+    nearby: BTreeMap<u32, Duration>,
     costs: Costs,
     /// The [`Probe`]s that each transaction is counted under, one bit for each.
     marks: HashMap<Txid, u8>,
@@ -67,7 +69,8 @@ pub enum Probe {
 impl Atlas {
     fn one_way(&self, from: u32, to: u32) -> Duration {
         let region = |host: u32| Region::of(self.contacts[host as usize].id);
-        region(from).round_trip(region(to)) / 2
+        let nearby = self.nearby.get(&from).or(self.nearby.get(&to)).copied();
+        nearby.unwrap_or_else(|| region(from).round_trip(region(to)) / 2)
     }
 
     fn can_reach(&self, from: u32, to: u32) -> bool {
@@ -112,6 +115,7 @@ impl World {
             atlas: Atlas {
                 by_address: contacts.iter().zip(0..).map(|(c, index)| (c.address, index)).collect(),
                 sides: vec![0; contacts.len()],
+                nearby: BTreeMap::new(),
                 contacts,
                 costs,
                 marks: HashMap::new(),
@@ -133,6 +137,11 @@ impl World {
     /// Every host's identity and address.
     pub fn contacts(&self) -> &[Contact] {
         &self.atlas.contacts
+    }
+
+    /// Gives every link of this host the least delay that there is.
+    pub fn bring_near(&mut self, host: usize) {
+        self.atlas.nearby.insert(host as u32, self.window);
     }
 
     /// The delay of a link between two hosts.
