@@ -27,3 +27,4 @@ Measurements of earlier commits, with their commands, as they were written down 
 | [Hearsay](hearsay.md) | Packages that their bumps had not seen, before and after |
 | [Ladders](ladders.md) | Ten million steps of the model, and what they found |
 | [Fuzzing](fuzzing.md) | What it found, and the dearest message of each kind |
+| [The redesigns](redesigns.md) | Attempts to break the group, heartbeats, remainders, salvage, the Electrum server and the wire |
