@@ -29,7 +29,7 @@ The pool is left out: a verdict speaks for one pool, and pools keep what has bee
 The search doubles with each open call. So a channel takes four requests at once, and after three doubts or 200 calls it is only read, and a new one takes its rank.
 
 **A lost disk needs a script.** Plain Raft loses a commit only if a bare majority has it, one of those loses its disk, and the rest fall silent. Random faults
-must line up three times for that, so `amnesia` does it in one step.
+must line up three times for that, so `amnesia` does it in one step. At first it was drawn like any other, and the planted fault passed one run of six, which had drawn none. Every run now has one.
 
 ## What it showed
 

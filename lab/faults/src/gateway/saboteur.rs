@@ -61,7 +61,15 @@ impl Saboteur<'_> {
             let mut rng = ChaCha8Rng::seed_from_u64(seed << 8 | lane);
             let kinds: Vec<_> =
                 self.kinds.iter().filter(|kind| lane == 0 || !self.is_exclusive(**kind)).collect();
-            while let Some(&&kind) = kinds.choose(&mut rng).filter(|_| self.stage.is_on()) {
+            // Only an amnesia tries the rule for recovery, so no run leaves it to chance. It comes
+            // second, when there may be an old disk to go back to.
+            let mut due = vec![kinds.iter().find(|kind| ***kind == Kind::Amnesia), None];
+            while let Some(&&kind) = due
+                .pop()
+                .flatten()
+                .or_else(|| kinds.choose(&mut rng))
+                .filter(|_| self.stage.is_on())
+            {
                 sleep(about(self.plan.gap_ms, &mut rng)).await;
                 let mut node = rng.random_range(0..self.stage.nodes.len());
                 if self.stage.is_group && (kind == Kind::Amnesia || rng.random_bool(0.4)) {
