@@ -64,4 +64,6 @@ Two seeds of the hostile simulation gave the same rescue times with and without 
 - Clients behind one proxy or one NAT share an address, and so its turns. Beside 5,000 connections of junk from its own address, a broadcast took 0.3 to 0.6 s.
 - After all those floods in a row the process had peaked at 1.6 GiB, with 1 GiB allowed to clients. We did not find out how much of the rest was freed memory that the allocator kept.
 - A package that the node has saved but cannot pool is in no history until it confirms.
+- One run of the ldk-node tests hung as it dropped a stopped node. A thread of electrum-client 0.24 was asleep, with the server's reply unread in its socket, just after a broadcast had shared that connection.
+  The tests no longer drop their nodes. We have not shown whether a broadcast's overtaking makes that race likelier.
 - The server has no metrics, and reads its certificate only at a start.

@@ -9,12 +9,12 @@ use std::sync::LazyLock;
 
 use ferro_chain::Script;
 use ferro_chain::wallet::{FAUCET_ADDRESS, TxBuilder, Utxo};
+use ldk_node::Event;
 use ldk_node::bitcoin::hashes::{Hash, sha256};
 use ldk_node::bitcoin::hex::DisplayHex;
 use ldk_node::lightning_invoice::{Bolt11InvoiceDescription, Description};
 use ldk_node::lightning_types::payment::{PaymentHash, PaymentPreimage};
 use ldk_node::payment::PaymentStatus;
-use ldk_node::{Event, Node as Lightning};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 

@@ -5,10 +5,9 @@
 
 use ferro_chain::Script;
 use ferro_chain::wallet::{FAUCET_ADDRESS, TxBuilder, Utxo};
-use ldk_node::Node as Lightning;
 use serde_json::json;
 
-use crate::harness::{fill_pools, launch, start_lightning, until};
+use crate::harness::{Lightning, fill_pools, launch, start_lightning, until};
 
 const NETWORK: &str = "--nodes 3 --builders 1 --block-vbytes 100000 \
                        --pool-vbytes 1000000 --builder-pool-vbytes 1000000";

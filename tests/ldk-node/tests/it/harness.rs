@@ -1,5 +1,6 @@
 //! Real networks, and Lightning nodes on them.
 
+use std::mem::ManuallyDrop;
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -10,11 +11,15 @@ use ferro_chain::wallet::{TxBuilder, Utxo};
 use jsonrpc::simple_http::SimpleHttpTransport;
 use ldk_node::bitcoin::Network;
 use ldk_node::bitcoin::hex::DisplayHex;
-use ldk_node::{Builder, Node as Lightning};
+use ldk_node::{Builder, Node};
 use serde_json::{Value, json};
 
 /// Only a guard against hanging. No test is about speed.
 const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A Lightning node that is never dropped, since that waits for all its threads. When two of them share
+/// a connection, electrum-client can leave one asleep beside its unread reply until the next call.
+pub type Lightning = ManuallyDrop<Node>;
 
 /// Stops a process when the test ends.
 pub struct Running(Child);
@@ -95,7 +100,7 @@ pub fn start_lightning(dir: &Path, choose_source: impl FnOnce(&mut Builder)) -> 
     choose_source(&mut builder);
     let node = builder.build().unwrap();
     node.start().unwrap();
-    node
+    ManuallyDrop::new(node)
 }
 
 #[track_caller]
