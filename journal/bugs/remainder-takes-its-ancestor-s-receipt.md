@@ -1,0 +1,21 @@
+# remainder-takes-its-ancestor-s-receipt
+
+- **State:** open
+- **Rank:** 2
+- **Kind:** wrong answer
+- **Found by:** the promise check
+- **Cases:** `receipt_of_a_remainder_is_not_that_of_its_ancestor`
+- **Tests:** none
+
+## Known issue
+
+If a bump replaces a saved transaction's parent, and an earlier ancestor is still unconfirmed, its status and `delivered` can say that builders hold it when they hold only that ancestor. Do not trust `builders` while the state is `waiting` for missing inputs.
+
+## How it showed
+
+In `cut-off`, seed 4820, a remainder was `delivered`, and for 10 s had two builders holding it, while both held the rival of its parent. It needs no fault.
+
+## Cause
+
+A remainder that waits for a beaten parent is withheld, but its other unconfirmed ancestors are still given to the courier under its name. The builders' answers about those are
+taken for answers about the record, refusals too. Nothing is lost.
