@@ -1,15 +1,11 @@
 # remainder-takes-its-ancestor-s-receipt
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** the promise check
 - **Cases:** `receipt_of_a_remainder_is_not_that_of_its_ancestor`
-- **Tests:** none
-
-## Known issue
-
-If a bump replaces a saved transaction's parent, and an earlier ancestor is still unconfirmed, its status and `delivered` can say that builders hold it when they hold only that ancestor. Do not trust `builders` while the state is `waiting` for missing inputs.
+- **Tests:** `receipt_of_a_remainder_is_not_that_of_its_ancestor`
 
 ## How it showed
 
@@ -19,3 +15,7 @@ In `cut-off`, seed 4820, a remainder was `delivered`, and for 10 s had two build
 
 A remainder that waits for a beaten parent is withheld, but its other unconfirmed ancestors are still given to the courier under its name. The builders' answers about those are
 taken for answers about the record, refusals too. Nothing is lost.
+
+## Fix
+
+Those ancestors are still sent, since the record needs them if its parent confirms after all. While a member is withheld, no answer about that parcel counts for the record. It was never in a release.

@@ -81,6 +81,8 @@ pub(super) struct Shown {
     pub(super) txs: Arc<[Tx]>,
     /// See [`Contents::joints`].
     pub(super) joints: Box<[Tx]>,
+    /// Whether a member is left out, since it waits for a beaten ancestor.
+    pub(super) is_partial: bool,
 }
 
 impl Shown {
@@ -102,7 +104,7 @@ impl Shown {
         if txs.len() + joints.len() > cx.pool.limits().package_txs {
             joints.clear();
         }
-        Self { record, rung, txs: txs.into(), joints: joints.into() }
+        Self { record, rung, txs: txs.into(), joints: joints.into(), is_partial: false }
     }
 
     fn contents(&self) -> Contents {
@@ -136,6 +138,11 @@ impl Cache {
     /// Its name in the hands of the courier or the delivery monitor, if it is there.
     pub(super) fn parcel(&self, slot: RecordSlot) -> Option<ParcelId> {
         self.held.get(&slot)?.parcel
+    }
+
+    /// The same, if what the builders say of that parcel is true of the whole record.
+    pub(super) fn whole_parcel(&self, slot: RecordSlot) -> Option<ParcelId> {
+        self.held.get(&slot).filter(|held| !held.shown.is_partial)?.parcel
     }
 
     /// Keeps an open record if it is pooled, visiting or among the best, and brings the courier up to date.

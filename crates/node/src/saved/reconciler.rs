@@ -241,9 +241,10 @@ impl Reconciler {
         // It can be out with no refusal, if its admission evicted an older member. The pool's log
         // then wakes it again.
         let (is_pooled, is_news) = (was_pooled || cx.is_pooled(&txs), is_new || has_climbed);
-        let (is_pooled, refusal) = (is_pooled && dormancy.is_none(), dormancy.or(refusal));
+        let is_partial = dormancy.is_some();
+        let (is_pooled, refusal) = (is_pooled && !is_partial, dormancy.or(refusal));
         let was_readmitted = is_pooled && !was_pooled && !is_news;
-        let shown = Shown::new(record, rung, &txs, cx);
+        let shown = Shown { is_partial, ..Shown::new(record, rung, &txs, cx) };
         self.publish(
             slot,
             Placement { shown, is_pooled, refusal, missing, is_news, was_readmitted },

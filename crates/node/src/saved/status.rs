@@ -122,11 +122,12 @@ pub(super) fn status(
     let Some(judged) = latest(reconciler, txid, cx)? else { return Ok(None) };
     let (slot, record) = (judged.slot, judged.record.clone());
     let (mut refusal, mut own_refusal, mut missing) = (None, None, None);
-    let mut state = reconciler.records.catalog[slot].state;
+    let (mut state, mut is_dormant) = (reconciler.records.catalog[slot].state, false);
     if state.settled_height().is_none() {
         missing = judged.outlook.missing_ancestor();
         let rungs: Vec<_> = judged.outlook.rungs.iter().map(|it| it.unconfirmed.clone()).collect();
         let dormancy = judged.outlook.rungs.iter().find_map(RungOutlook::dormancy);
+        is_dormant = dormancy.is_some();
         // A ladder must not be found on a rung that the tip rules out. Any other record that is out
         // keeps its turn, or asking would put it ahead of better ones.
         if record.kind() == RecordKind::Ladder || state != State::Pooled && cx.is_pooled(&rungs[0])
@@ -161,7 +162,11 @@ pub(super) fn status(
         missing,
         builders: Builders { asked: record.kind().is_by_courier(), ..Builders::default() },
     };
-    let parcel = reconciler.records.cache.parcel(slot).filter(|_| status.builders.asked);
+    let parcel = reconciler
+        .records
+        .cache
+        .whole_parcel(slot)
+        .filter(|_| status.builders.asked && !is_dormant);
     let may_wait = status.state != PackageState::Confirmed
         && reconciler.ladders.urgency(slot) != Urgency::Pressing;
     let note_key = may_wait.then(|| reconciler.records.catalog[slot].serial.note_key());

@@ -116,7 +116,9 @@ pub(super) fn builders_answered(
     // A payment has no receipts to show, even if it has gone by courier.
     let holders = catalog.find(Subject::Tx(news.txid)).filter(|(_, it)| it.kind.is_by_courier());
     let mut holders = holders.map(|(slot, _)| slot);
-    let Some(slot) = holders.find(|slot| cache.parcel(*slot) == Some(news.id)) else { return };
+    let Some(slot) = holders.find(|slot| cache.whole_parcel(*slot) == Some(news.id)) else {
+        return;
+    };
     let Some(record) = cache.get(slot).map(|shown| shown.record.clone()) else { return };
     drop(holders);
     let Some((builder, refusal)) = news.refusal else {
