@@ -1,15 +1,11 @@
 # cheaper-bump-passes-after-a-reorganization
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Found by:** the linearizability check
 - **Cases:** `cheaper_bump_is_refused_across_a_reorganization`
-- **Tests:** none
-
-## Known issue
-
-Just as a reorganization revives a saved bump, a group can acknowledge a cheaper one of the same coins. Nothing is lost and the dearer one stays saved, so never send a bump that pays less than your last.
+- **Tests:** `cheaper_bump_is_refused_across_a_reorganization`
 
 ## How it showed
 
@@ -20,5 +16,13 @@ The case sends such calls all through the reorganization. It failed in two runs 
 
 ## Cause
 
-It is not traced. [`offer_rivals`](../../crates/node/src/saved/calls/unpooled.rs) covers open records that have had no look, and probably not one that is still marked `conflicted`
-when the tip has moved. That would make it a sibling of [cheaper-bump-passes-after-a-start](cheaper-bump-passes-after-a-start.md).
+[`offer_rivals`](../../crates/node/src/saved/calls/unpooled.rs) covered open records that had had no look, but not one that was still marked `conflicted`
+when the tip had moved. It is a sibling of [cheaper-bump-passes-after-a-start](cheaper-bump-passes-after-a-start.md).
+
+## Fix
+
+A call first has a look taken at the conflicted records that it would end. The case then passed two runs of two, of 40 reorganizations each.
+
+## Cost
+
+Up to 16 reads of the disk, for a call that shares coins with conflicted records. It was not timed.

@@ -1,7 +1,7 @@
 //! A bump must beat the saved records that it would end, whether or not they are pooled yet.
 //!
-//! After a start, and on a group's new leader, the pool lacks them for a moment. It would then take a
-//! cheaper package than the one that is saved.
+//! After a start or a reorganization, and on a group's new leader, the pool lacks them for a moment. It
+//! would then take a cheaper package than the one that is saved.
 
 use ferro_chain::Tx;
 use ferro_pool::{Reason, Refusal};
@@ -35,7 +35,7 @@ pub(super) fn offer_rivals(
     };
     let stats = catalog.stats();
     let mut coins = members.iter().chain(children).flat_map(Tx::outpoints);
-    if stats.unjudged == 0 && (cx.log.is_none() || stats.waiting == 0)
+    if stats.unjudged == 0 && stats.conflicted == 0 && (cx.log.is_none() || stats.waiting == 0)
         || coins.all(|coin| spenders(coin, catalog).next().is_none())
     {
         return Ok(None);
@@ -46,10 +46,15 @@ pub(super) fn offer_rivals(
         _ => Terms::Ladder { rungs: children.iter().map(rung).collect(), deadline_height: 0 },
     };
     let bump = Record { submitter, ..Record::new(Stamp::default(), terms, members.into()) };
-    let rivals =
-        live_rivals(&bump, catalog).into_iter().filter(|slot| is_late(&catalog[*slot], cx));
+    let rivals = live_rivals(&bump, catalog);
+    let late = rivals.iter().filter(|slot| is_late(&catalog[**slot], cx));
+    let conflicted = rivals.iter().filter(|slot| may_have_revived(&catalog[**slot]));
     let mut refusal = None;
-    for slot in Vec::from_iter(rivals.take(MAX_RIVALS)) {
+    for slot in Vec::from_iter(late.chain(conflicted).copied().take(MAX_RIVALS)) {
+        // The look at one record can end another.
+        if reconciler.records.catalog.get(slot).is_none() {
+            continue;
+        }
         refusal = refusal.or(offer_rival(&bump, slot, reconciler, cx)?);
     }
     Ok(refusal)
@@ -79,4 +84,9 @@ fn offer_rival(
 /// this pool has no room for counts too, since another member's may.
 fn is_late(entry: &Entry, cx: &Context<'_>) -> bool {
     entry.is_open() && (entry.state == State::Unjudged || entry.is_under_floor && cx.log.is_some())
+}
+
+/// Only a look tells whether the block that conflicted a record has just been undone.
+fn may_have_revived(entry: &Entry) -> bool {
+    entry.is_wanted() && matches!(entry.state, State::Conflicted { .. })
 }
