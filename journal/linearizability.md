@@ -58,5 +58,6 @@ The history behind the S17 report of seed 80804 was not kept. Two earlier report
 ## What is left
 
 - When the gateway's own replication goes, so do the one-wallet judge (`channels`, `model`, `unseen`) and the `gateway` profile. Move its check of `/events` to shared channels first.
+- With `stale-node`, the wait for rest before an amnesia can take most of a run. It should leave out the isolated member.
 - Shared channels have no large records, no lone children and no strangers. Power cuts need separate machines.
 - That a member climbs no ladder is checked while most are down, and not while it alone is cut off.

@@ -5,6 +5,15 @@ These checks were made apart from the code that they judge. Every run is here, a
 Builds were of the dev profile unless marked, and data was in memory, so no run shows a missing sync. Up to three runs shared five cores of a 32-core machine.
 *Load* is that machine's load average as the run ended.
 
+| Commit | Promise check | Linearizability |
+|---|---|---|
+| c4d803f | 16 of the 17 light profiles held | 20 of 20 seeds held with three members, and 19 of 20 with five: 795 faults and 324,228 calls |
+| 8506af8, which fixes both of those failures | `cut-off`, `group` and `mixed` held | 5 of 5 seeds each |
+| 2042744, release | The three heavy profiles held. They were not run on later code. | |
+
+`lost-chain` was not run. Eight of the 40 seeds at c4d803f had ten faults or fewer, all with `stale-node`. In the one that was read, the wait for rest before the amnesia took the rest of the run.
+That wait should leave out a member that is isolated on purpose. The commit c4d803f was built with the check's next change, which gives every run an amnesia.
+
 ## What they found
 
 | Finding | Shown by | Outcome |
@@ -15,6 +24,9 @@ Builds were of the dev profile unless marked, and data was in memory, so no run 
 | A remainder with a child that pays too little was refused whole, so its parent never confirmed | S42 | Fixed: it is offered in pieces |
 | A transaction with ephemeral dust got a quote that paying turned into `dust` | S33 | Fixed: it gets none |
 | A parked record that was dropped had no `ended` event | E1 | Fixed |
+| A remainder took its ancestor's receipts for its own | S26, E3 | [Fixed](../bugs/remainder-takes-its-ancestor-s-receipt.md) |
+| A group acknowledged a cheaper bump during a reorganization | Linearizability | [Fixed](../bugs/cheaper-bump-passes-after-a-reorganization.md) |
+| A gateway took 26 to 30 s over a batch of about 400 listings, with 60 ms to the leader. That looks like a round trip for each. | The audit of `stale-node` runs | Not traced |
 
 ## Changed tests that were checked
 
@@ -25,7 +37,10 @@ Builds were of the dev profile unless marked, and data was in memory, so no run 
 | Cure A: the one-node model takes the node's remainders | Stricter. It takes their grouping on trust, and holds each acknowledged transaction to a new check. |
 | Cure F: tests of dated blocks now make their blocks after the cut | **Looser, as the promise is.** A block that is made during a cut used to cost a rung, and a test now says that it costs none. |
 | Attackers' smallest transactions have 65 bytes | As strict. The refusal of 64 bytes had disarmed three attacks. |
-| The simulator's silent relays dial every builder | Stricter |
+| The simulator's silent relays dial every builder, and in `withhold` have the shortest links | Stricter |
+| The simulator does not miss a package that a pool's own dry run refuses for fee | As strict as at 070efa2. It no longer asks for one that only its siblings pay for. |
+| The case of a heavy reorganization makes one more block before it reads its ladder | Looser in the same way as cure F's other tests |
+| Tests of backups follow snapshots | Read only in outline. No test of that file was removed. A restore is no longer checked for the order of its records, only a refill. |
 
 ## The promise check
 
@@ -59,6 +74,29 @@ Builds were of the dev profile unless marked, and data was in memory, so no run 
 | 2042744 | `scarce` | 4571 | 60 | 25 | 16,127 | 51 | held |  |
 | 2042744 | `group` | 4572 | 60 | 30 | 25,455 | 48 | held |  |
 | 2042744 | `calm` | 4573 | 60 | 0 | 25,036 | 48 | held |  |
+| 2042744, release | `reorg` | 4574 | 60 | 8 | 181,086 | 106 | held |  |
+| 2042744, release | `builders` | 4575 | 60 | 5 | 152,731 | 31 | held |  |
+| 2042744, release | `stacked` | 4576 | 60 | 8 | 166,227 | 43 | held |  |
+| c4d803f | `group-of-five` | 4811 | 60 | 23 | 14,708 | 46 | held |  |
+| c4d803f | `group` | 4801 | 60 | 25 | 17,281 | 38 | held |  |
+| c4d803f | `scarce` | 4812 | 60 | 26 | 16,957 | 43 | held |  |
+| c4d803f | `mixed` | 4802 | 60 | 30 | 24,936 | 36 | held |  |
+| c4d803f | `cut-off` | 4820 | 20 | 1 | 13,286 | 36 | **S26, E3** | A remainder with its ancestor's receipt |
+| c4d803f | `island` | 4813 | 60 | 9 | 11,644 | 27 | held |  |
+| c4d803f | `gateway` | 4821 | 60 | 27 | 20,272 | 22 | held |  |
+| c4d803f | `gossip+floors` | 4803 | 60 | 8 | 14,596 | 40 | held |  |
+| c4d803f | `damage` | 4814 | 60 | 21 | 25,201 | 36 | held |  |
+| c4d803f | `disks` | 4822 | 60 | 27 | 22,733 | 33 | held |  |
+| c4d803f | `cold` | 4804 | 60 | 5 | 20,759 | 46 | held |  |
+| c4d803f | `quota` | 4815 | 60 | 31 | 15,912 | 45 | held |  |
+| c4d803f | `gossip` | 4823 | 60 | 15 | 26,002 | 37 | held |  |
+| c4d803f | `timer` | 4805 | 60 | 25 | 26,495 | 27 | held |  |
+| c4d803f | `floors` | 4816 | 60 | 6 | 14,099 | 23 | held |  |
+| c4d803f | `pruned` | 4824 | 60 | 8 | 27,370 | 14 | held |  |
+| c4d803f | `calm` | 4806 | 60 | 0 | 24,944 | 12 | held |  |
+| 8506af8 | `group` | 5002 | 60 | 22 | 15,742 | 32 | held |  |
+| 8506af8 | `mixed` | 5003 | 45 | 23 | 16,946 | 17 | held |  |
+| 8506af8 | `cut-off` | 5001 | 20 | 1 | 13,283 | 12 | held |  |
 
 `ferro faults --nodes 4 --rate 100 --seconds 20 --seed 4502` on 070efa2 gave 267 of `offers/dropped`. It also gave two of `events`, which were the check's: it had asked by a parent that two records shared.
 
@@ -114,3 +152,57 @@ and one of the two gateways is killed again and again. The first runs, and those
 | 2042744 | 5 | 4682 | `clocks,reorgs,backups,stale-node` | 38 | 9,515 | 489 | 0 |  |
 | 2042744 | 5 | 4683 | `clocks,reorgs,backups,stale-node` | 26 | 9,890 | 501 | 0 |  |
 | 2042744 | 5 | 4684 | `clocks,reorgs,backups,stale-node` | 25 | 6,895 | 368 | 0 |  |
+| 13f771c, planted | 3 | 4701 | `clocks,reorgs` | 29 | 7,759 | 470 | 0 | **The planted fault passed**: this seed drew no amnesia |
+| 13f771c, planted | 3 | 4702 | `clocks,reorgs` | 25 | 7,523 | 410 | **108** | The planted fault |
+| 13f771c, planted | 5 | 4704 | `clocks,reorgs` | 18 | 13,314 | 528 | **100** | The planted fault |
+| 13f771c, planted | 3 | 4703 | `clocks,reorgs` | 27 | 8,218 | 425 | **99** | The planted fault |
+| c4d803f | 3 | 4900 | `clocks,reorgs,backups,reads` | 14 | 5,359 | 363 | 0 |  |
+| c4d803f | 5 | 4927 | `clocks,reorgs,backups,stale-node` | 7 | 7,033 | 418 | 0 |  |
+| c4d803f | 3 | 4914 | `clocks,reorgs,backups,stale-node` | 6 | 6,135 | 404 | 0 |  |
+| c4d803f | 5 | 4901 | `clocks,reorgs,backups,reads` | 27 | 9,027 | 457 | 0 |  |
+| c4d803f | 3 | 4928 | `clocks,reorgs,backups,reads` | 15 | 9,325 | 530 | 0 |  |
+| c4d803f | 5 | 4929 | `clocks,reorgs,backups,reads` | 23 | 9,778 | 445 | 0 |  |
+| c4d803f | 5 | 4915 | `clocks,reorgs,backups,stale-node` | 18 | 7,017 | 367 | 0 |  |
+| c4d803f | 3 | 4902 | `clocks,reorgs,backups,stale-node` | 17 | 6,055 | 379 | 0 |  |
+| c4d803f | 3 | 4916 | `clocks,reorgs,backups,reads` | 27 | 7,498 | 360 | 0 |  |
+| c4d803f | 3 | 4930 | `clocks,reorgs,backups,stale-node` | 6 | 8,644 | 535 | 0 |  |
+| c4d803f | 5 | 4917 | `clocks,reorgs,backups,reads` | 35 | 13,074 | 589 | 0 |  |
+| c4d803f | 5 | 4903 | `clocks,reorgs,backups,stale-node` | 20 | 6,097 | 332 | 0 |  |
+| c4d803f | 3 | 4904 | `clocks,reorgs,backups,reads` | 19 | 10,379 | 558 | 0 |  |
+| c4d803f | 5 | 4931 | `clocks,reorgs,backups,stale-node` | 36 | 8,502 | 455 | 0 |  |
+| c4d803f | 3 | 4918 | `clocks,reorgs,backups,stale-node` | 24 | 4,848 | 358 | 0 |  |
+| c4d803f | 5 | 4905 | `clocks,reorgs,backups,reads` | 31 | 12,952 | 517 | 0 |  |
+| c4d803f | 3 | 4932 | `clocks,reorgs,backups,reads` | 27 | 5,641 | 378 | 0 |  |
+| c4d803f | 3 | 4906 | `clocks,reorgs,backups,stale-node` | 15 | 6,083 | 383 | 0 |  |
+| c4d803f | 5 | 4933 | `clocks,reorgs,backups,reads` | 29 | 8,500 | 403 | 0 |  |
+| c4d803f | 5 | 4919 | `clocks,reorgs,backups,stale-node` | 7 | 8,682 | 453 | 0 |  |
+| c4d803f | 3 | 4920 | `clocks,reorgs,backups,reads` | 25 | 10,479 | 513 | 0 |  |
+| c4d803f | 5 | 4907 | `clocks,reorgs,backups,stale-node` | 14 | 8,428 | 460 | 0 |  |
+| c4d803f | 3 | 4934 | `clocks,reorgs,backups,stale-node` | 8 | 6,854 | 419 | 0 |  |
+| c4d803f | 5 | 4921 | `clocks,reorgs,backups,reads` | 27 | 6,993 | 323 | 0 |  |
+| c4d803f | 3 | 4908 | `clocks,reorgs,backups,reads` | 21 | 6,237 | 368 | 0 |  |
+| c4d803f | 3 | 4922 | `clocks,reorgs,backups,stale-node` | 19 | 5,777 | 377 | 0 |  |
+| c4d803f | 5 | 4935 | `clocks,reorgs,backups,stale-node` | 8 | 7,711 | 371 | **1** | A cheaper bump during a reorganization |
+| c4d803f | 5 | 4909 | `clocks,reorgs,backups,reads` | 29 | 10,363 | 475 | 0 |  |
+| c4d803f | 3 | 4936 | `clocks,reorgs,backups,reads` | 20 | 7,547 | 396 | 0 |  |
+| c4d803f | 5 | 4923 | `clocks,reorgs,backups,stale-node` | 11 | 8,574 | 350 | 0 |  |
+| c4d803f | 3 | 4910 | `clocks,reorgs,backups,stale-node` | 4 | 7,124 | 412 | 0 |  |
+| c4d803f | 5 | 4937 | `clocks,reorgs,backups,reads` | 30 | 12,584 | 538 | 0 |  |
+| c4d803f | 3 | 4924 | `clocks,reorgs,backups,reads` | 31 | 6,660 | 490 | 0 |  |
+| c4d803f | 3 | 4938 | `clocks,reorgs,backups,stale-node` | 12 | 5,444 | 408 | 0 |  |
+| c4d803f | 5 | 4925 | `clocks,reorgs,backups,reads` | 31 | 11,151 | 584 | 0 |  |
+| c4d803f | 5 | 4911 | `clocks,reorgs,backups,stale-node` | 7 | 8,647 | 448 | 0 |  |
+| c4d803f | 3 | 4912 | `clocks,reorgs,backups,reads` | 28 | 8,296 | 453 | 0 |  |
+| c4d803f | 5 | 4939 | `clocks,reorgs,backups,stale-node` | 16 | 7,819 | 442 | 0 |  |
+| c4d803f | 3 | 4926 | `clocks,reorgs,backups,stale-node` | 20 | 4,385 | 353 | 0 |  |
+| c4d803f | 5 | 4913 | `clocks,reorgs,backups,reads` | 31 | 12,526 | 489 | 0 |  |
+| 8506af8 | 3 | 5010 | `clocks,reorgs,backups,reads` | 18 | 6,686 | 350 | 0 |  |
+| 8506af8 | 5 | 5015 | `clocks,reorgs,backups,reads` | 32 | 8,855 | 416 | 0 |  |
+| 8506af8 | 3 | 5016 | `clocks,reorgs,backups,reads` | 18 | 8,591 | 429 | 0 |  |
+| 8506af8 | 5 | 5011 | `clocks,reorgs,backups,reads` | 36 | 14,176 | 578 | 0 |  |
+| 8506af8 | 5 | 5017 | `clocks,reorgs,backups,reads` | 33 | 14,484 | 488 | 0 |  |
+| 8506af8 | 3 | 5012 | `clocks,reorgs,backups,reads` | 27 | 10,603 | 409 | 0 |  |
+| 8506af8 | 3 | 5018 | `clocks,reorgs,backups,reads` | 27 | 9,712 | 567 | 0 |  |
+| 8506af8 | 5 | 5013 | `clocks,reorgs,backups,reads` | 32 | 11,452 | 417 | 0 |  |
+| 8506af8 | 5 | 5019 | `clocks,reorgs,backups,reads` | 28 | 12,640 | 553 | 0 |  |
+| 8506af8 | 3 | 5014 | `clocks,reorgs,backups,reads` | 27 | 11,105 | 515 | 0 |  |
