@@ -5,6 +5,7 @@
 mod probes;
 mod wallets;
 
+use std::collections::HashMap;
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::process::Stdio;
@@ -200,14 +201,13 @@ impl Run<'_> {
         // Checking takes a core for a moment, so the wallets are left to listen first.
         sleep(Duration::from_secs(self.options.block_interval.into()) / 20).await;
 
+        let heights = self.heights_of(&payments).await?;
         let mut waits_us = Vec::new();
         for (wallet, paid) in self.wallets.iter().zip(payments.chunks(self.options.paid as usize)) {
             let mut facts = vec![(String::new(), json!(height))];
-            facts.extend(
-                paid.iter().map(|&(number, txid)| {
-                    (scripthash(number), self.confirm(number, txid, height))
-                }),
-            );
+            facts.extend(paid.iter().map(|&(number, txid)| {
+                (scripthash(number), self.confirm(number, txid, heights[&txid]))
+            }));
             let told = loop {
                 match wallet.since(&facts) {
                     Some(told) => break told,
@@ -274,6 +274,17 @@ impl Run<'_> {
             }
             sleep(Duration::from_millis(5)).await;
         }
+    }
+
+    /// Where each payment has confirmed. A block may have come while they were being sent.
+    async fn heights_of(&self, payments: &[(u32, Txid)]) -> anyhow::Result<HashMap<Txid, u32>> {
+        let mut heights = HashMap::new();
+        for (_, txid) in payments.iter().step_by(PAYEES_PER_TX) {
+            let tx: Value = self.node.call("getrawtransaction", (txid, 1)).await?;
+            let header: Value = self.node.call("getblockheader", [&tx["blockhash"]]).await?;
+            heights.insert(*txid, header["height"].as_u64().context("no height")?.try_into()?);
+        }
+        Ok(heights)
     }
 
     /// What the server logs of the block at `height`.
