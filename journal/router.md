@@ -50,7 +50,8 @@ An earlier run of a group, at a load of 140 and beside a build, had 0.31 s for r
 The wallets' calls are timed with the whole batch that they were in. The load's own check counts a -20 as a wrong answer if the call should have been refused, which happened up to 8 times a run, and up to 14 with 070efa2.
 
 `ferro bench-saved --group` saved 6,900 packages a second through a gateway, twice, against a goal of 20,000. Its five processes and its client shared those four cores. Each package cost 121 µs of CPU at the leader, 94 at each follower,
-62 at the gateway and 48 at the builder. So four cores cannot pass 9,500, and 20,000 would take 2.4 cores at the leader alone. Whether its main loop can keep up with that is not known.
+62 at the gateway and 48 at the builder. So four cores cannot pass 9,500, and 20,000 would take 2.4 cores at the leader alone. On 14 cores of a quiet machine, one run at a2f9858 saved 14,900 a second, at 102 µs each at the leader, and refilled 900,000 records in 7.3 s.
+What holds it there has not been traced.
 
 ## What is left
 

@@ -41,6 +41,7 @@ That wait should leave out a member that is isolated on purpose. The commit c4d8
 | The simulator does not miss a package that a pool's own dry run refuses for fee | As strict as at 070efa2. It no longer asks for one that only its siblings pay for. |
 | The case of a heavy reorganization makes one more block before it reads its ladder | Looser in the same way as cure F's other tests |
 | Tests of backups follow snapshots | Read only in outline. No test of that file was removed. A restore is no longer checked for the order of its records, only a refill. |
+| The checks' own four excuses, in a separate model review: a rung between two readings, error -8 for a spent rung, a child that confirmed during its repeat, a package ahead of its rival | The first three excuse only orders that the specification allows. The last is **looser**: just after a heal, it would also pass a false receipt from a builder that holds the rival. |
 
 ## The promise check
 
@@ -206,3 +207,8 @@ and one of the two gateways is killed again and again. The first runs, and those
 | 8506af8 | 5 | 5013 | `clocks,reorgs,backups,reads` | 32 | 11,452 | 417 | 0 |  |
 | 8506af8 | 5 | 5019 | `clocks,reorgs,backups,reads` | 28 | 12,640 | 553 | 0 |  |
 | 8506af8 | 3 | 5014 | `clocks,reorgs,backups,reads` | 27 | 11,105 | 515 | 0 |  |
+
+## The calm benchmark
+
+One run of `ferro bench --seed 4701` at a2f9858, with the profile of 070efa2, while other checks loaded the machine. It passed, as did `ferro demo`. Rescues had a p99 of 0.178 s, and payments of 0.99 s.
+A relay spent 28.6 µs on a transaction and a builder 55.6, against 26 and 46 to 49 [before](cost-of-the-fixes.md). The runs were not alternated, so that difference is not measured.
