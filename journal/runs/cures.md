@@ -212,3 +212,12 @@ and one of the two gateways is killed again and again. The first runs, and those
 
 One run of `ferro bench --seed 4701` at a2f9858, with the profile of 070efa2, while other checks loaded the machine. It passed, as did `ferro demo`. Rescues had a p99 of 0.178 s, and payments of 0.99 s.
 A relay spent 28.6 µs on a transaction and a builder 55.6, against 26 and 46 to 49 [before](cost-of-the-fixes.md). The runs were not alternated, so that difference is not measured.
+
+## The hostile benchmark
+
+One run of `ferro bench --hostile --seed 4705` at a2f9858, on 32 idle cores, passed: nothing was late or wrong. The worst p99 was 2.45 s by courier, 2.42 s by gossip alone and 3.83 s by `sendrawtransaction`.
+
+## All light profiles at once, at 8506af8
+
+The 17 profiles ran side by side on 32 cores, with seeds 4711 to 4727 in the order of their names, for 60 s each. Sixteen held. `cut-off`, seed 4713, was given 20 s, had not ended
+when the command's limit of 200 s stopped it, and so has no verdict. It was not run again.
