@@ -71,8 +71,6 @@ pub enum Event {
     Ladder(Ladder),
     /// `abandonpackage` was called.
     Abandoned(Abandonment),
-    /// A stamped call was made after one with a later stamp had been acknowledged.
-    Stale(StaleCall),
     /// A parent was refused for its fee, in a `sendrawtransaction` that began at `refused_us`. The
     /// next one, of a child that pays for both, ended at `at_us`, and with this error if any.
     Paired { refused_us: u64, at_us: u64, node: usize, error: Option<i32> },
@@ -239,21 +237,6 @@ pub struct Abandonment {
     pub txid: Txid,
     /// Whether it ended a record. `None` if there was no reply, or one that left that in doubt.
     pub ended: Option<bool>,
-}
-
-/// A call that its node must turn away, because it has saved a later one.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct StaleCall {
-    /// When the call with the later stamp began.
-    pub later_sent_us: u64,
-    /// When that was acknowledged.
-    pub later_saved_us: u64,
-    /// Its stamp.
-    pub later_stamp: u64,
-    /// Who was called.
-    pub node: usize,
-    /// The result or error of the stale call.
-    pub reply: Value,
 }
 
 /// A `pooled` status of a package that pays well and has no conflict.

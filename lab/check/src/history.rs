@@ -216,7 +216,6 @@ fn times(event: &mut Event) -> Vec<&mut u64> {
         | Event::Drained { at_us, .. } => vec![at_us],
         Event::Returned { sighting, absent_us } => vec![&mut sighting.at_us, absent_us],
         Event::Abandoned(it) => vec![&mut it.sent_us, &mut it.at_us],
-        Event::Stale(it) => vec![&mut it.later_sent_us, &mut it.later_saved_us],
         Event::Paired { refused_us, at_us, .. } => vec![refused_us, at_us],
         Event::Receipts(it) => {
             vec![&mut it.sent_us, &mut it.saved_us, &mut it.asked_us, &mut it.at_us]

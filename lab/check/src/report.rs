@@ -31,7 +31,6 @@ pub enum Check {
     Statuses,
     Expiries,
     Supersessions,
-    Stamps,
     Pairings,
     Deadlines,
     Rungs,
@@ -53,7 +52,7 @@ pub enum Check {
 
 impl Check {
     /// Every check, with the promise that it belongs to and what it counts.
-    pub const ALL: [(Self, &str, &str); 34] = [
+    pub const ALL: [(Self, &str, &str); 33] = [
         (Self::Pools, "1: a pool has no conflicts and no orphans", "pools"),
         (Self::Templates, "1: a template is valid on its tip", "templates"),
         (Self::Replacements, "2: a replacement pays for its bytes", "figures"),
@@ -70,7 +69,6 @@ impl Check {
         (Self::Statuses, "a package's status agrees with the chain", "statuses"),
         (Self::Expiries, "a decided record ends when its time is up", "statuses"),
         (Self::Supersessions, "a superseded record ends", "lookups"),
-        (Self::Stamps, "a call that meets a later stamp says so", "calls"),
         (Self::Pairings, "a child finds the parent that was refused", "children"),
         (Self::Deadlines, "a ladder is on top two blocks before it is due", "statuses"),
         (Self::Rungs, "a ladder does not come down", "statuses"),

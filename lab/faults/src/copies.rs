@@ -1,11 +1,9 @@
-//! Wallets that do what a gateway or an older wallet would: they stamp their calls, copy a record to
-//! another node, or send a parent and its child one at a time.
+//! Wallets that copy a record to another node, or send a parent and its child one at a time.
 
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
-use ferro_check::event::{Abandonment, Event, StaleCall};
-use ferro_rpc::client::CallError;
+use ferro_check::event::Event;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
@@ -13,7 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::{interval, sleep};
 
 use crate::rivals::{FEE_SAT, Fight};
-use crate::witness::{Witness, hex, is_acknowledgement};
+use crate::witness::{Witness, hex};
 
 const PERIOD: Duration = Duration::from_millis(100);
 /// Long enough that a restart often falls between two steps.
@@ -29,52 +27,13 @@ pub(crate) async fn run(witness: &Arc<Witness>, duration: Duration, seed: u64) {
         let channel = Fight::new(seed, Fight::FIRST_COPY_NUMBER + number, home, away);
         let witness = witness.clone();
         wallets.spawn(async move {
-            match number % 3 {
-                0 => call_out_of_order(&witness, &channel).await,
-                1 => copy(&witness, &channel).await,
+            match number % 2 {
+                0 => copy(&witness, &channel).await,
                 _ => send_singly(&witness, &channel).await,
             }
         });
     }
     wallets.join_all().await;
-}
-
-/// An abandonment and then a submission each come after a call with a later stamp, and so must
-/// change nothing. Nor may an import of the record as it was before it was abandoned.
-async fn call_out_of_order(witness: &Witness, channel: &Fight) -> Option<()> {
-    let (node, package) = (channel.home, channel.close(0, 1, FEE_SAT));
-    let (txid, stamp) = (package[1].txid(), UNIX_EPOCH.elapsed().ok()?.as_micros() as u64);
-    let call = async |stamp: u64, call| {
-        let replies = witness.nodes[node].client.stamped_batch(Some(&stamp.into()), [call]).await;
-        match replies.ok()?.replies.pop()?.parse::<Value>() {
-            Err(CallError::Rpc(error)) => Some(json!(error)),
-            result => result.ok(),
-        }
-    };
-    let submit = || ("submitpackage", json!([hex(&package), 0]));
-    let abandon = || ("abandonpackage", json!([txid]));
-    let call_too_late = async |later_sent_us, later_stamp, stale| {
-        let later_saved_us = witness.now_us();
-        sleep(STEP_PAUSE).await;
-        let Some(reply) = call(later_stamp - 1, stale).await else { return };
-        let stale = StaleCall { later_sent_us, later_saved_us, later_stamp, node, reply };
-        witness.record(Event::Stale(stale));
-    };
-
-    let (sent_us, id) = (witness.now_us(), witness.note_sent(&package));
-    let reply = call(stamp, submit()).await;
-    witness.note_answer(id, node, txid, reply.clone());
-    reply.filter(is_acknowledgement)?;
-    call_too_late(sent_us, stamp, abandon()).await;
-    let backup = export(witness, channel).await;
-
-    let sent_us = witness.now_us();
-    let ended = call(stamp + 2, abandon()).await.filter(Value::is_null).map(|_| true);
-    let at_us = witness.now_us();
-    witness.record(Event::Abandoned(Abandonment { sent_us, at_us, node, txid, ended }));
-    ended?;
-    call_too_late(sent_us, stamp + 2, submit()).await;
-    witness.reply_to(node, "importpackage", json!([backup?])).await.map(drop)
 }
 
 /// The node that imports a record owes its package just as the first does.

@@ -39,7 +39,7 @@ pub enum Kind {
     PacketLoss,
     /// The same, and so is every answer to a dial, so that a node which restarts stays alone
     NoHandshakes,
-    /// With --channels: a bare majority commits, one of it loses its disk, and the rest fall silent
+    /// With --gateway: a bare majority commits, one of it loses its disk, and the rest fall silent
     Amnesia,
 }
 
@@ -70,7 +70,7 @@ impl Plan {
             return Err(Error::Plan("to drop packets, run this under `unshare -rn`"));
         }
         if self.kinds.contains(&Kind::Amnesia) {
-            return Err(Error::Plan("amnesia needs --gateway and --channels"));
+            return Err(Error::Plan("amnesia needs --gateway"));
         }
         let is_usual =
             |kind: &Kind| !matches!(kind, Kind::MassKill | Kind::NoHandshakes | Kind::Amnesia);

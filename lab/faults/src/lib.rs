@@ -8,7 +8,7 @@
 //! - `observer` follows every node's tip and restarts, and takes pools, templates and blocks.
 //! - `rivals` fights over coins: fee bumps, ladders, double spends and replacement cycles.
 //! - `errands` tries deadlines, abandonment, quotes, comebacks and receipts.
-//! - `copies` tries stamps, imports and pairing.
+//! - `copies` tries imports and pairing.
 //! - `families` bumps a part of a package: one sibling, or one of two channels.
 //! - `listener` follows every node's events.
 //! - `auditor` asks nodes for what they acknowledged, and drains the network at the end.

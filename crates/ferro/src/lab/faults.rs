@@ -82,9 +82,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let program = program.map_or_else(std::env::current_exe, std::path::absolute)?;
     until_interrupted(async {
         if gateway {
-            let faults = (!watch).then_some((&network, &plan));
-            let recording = gateway::run(&program, &dir, faults, traffic, &gateways).await?;
-            return Ok(conclude(recording, gateways.copies, &judging));
+            let plan = (!watch).then_some(&plan);
+            let recording =
+                gateway::run(&program, &dir, &network, plan, traffic, &gateways).await?;
+            return Ok(conclude(recording, &judging));
         }
         let recording = match watch {
             true => ferro_faults::watch(&dir, traffic).await?,
@@ -97,11 +98,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn conclude(
     gateway::Recording { history, measurements }: gateway::Recording,
-    copies: usize,
     judging: &Judging,
 ) -> ExitCode {
     measurements.iter().for_each(|measurements| println!("{measurements}\n"));
-    let report = ferro_check::gateway::judge(&history, copies);
+    let report = ferro_check::gateway::judge(&history);
     println!("{}\n{report}", gateway::summary(&history));
     let is_in_time = judging.untimed || measurements.is_none_or(|it| it.passed());
     if judging.accepts(&report) && is_in_time { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use ferro_check::gateway::history::{Entry, Held, Outcome};
+use ferro_check::gateway::history::Entry;
 use ferro_check::gateway::shared::{Answer, Ask};
 use ferro_check::gateway::{Promise, judge};
 
@@ -10,8 +10,8 @@ use crate::faults::EXPECTED;
 use crate::harness::FERRO;
 use crate::tools;
 
-const FLAGS: &str = "faults --gateway --nodes 4 --builders 1 --block-interval 0 --rate 0 \
-                     --seconds 10 --wallets 16 --gap-ms 500 --silence-ms 1000 --dir";
+const LONE_FLAGS: &str = "faults --gateway --nodes 2 --builders 1 --fronted 1 --block-interval 0 \
+                          --rate 0 --seconds 10 --wallets 16 --gap-ms 500 --silence-ms 1000 --dir";
 const WIDE_FLAGS: &str = "faults --gateway --nodes 6 --builders 1 --block-interval 0 --rate 0 \
                           --seconds 10 --wallets 12 --gap-ms 500 --silence-ms 1000 \
                           --fronted 5 --copies 3 --untimed --wide --dir";
@@ -35,32 +35,23 @@ fn run(flags: &str) -> (Vec<Entry>, bool, String) {
 fn catches(history: &[Entry], promise: Promise, tamper: impl Fn(&mut Entry)) -> bool {
     let mut history = history.to_vec();
     history.iter_mut().for_each(tamper);
-    judge(&history, 2).broken().contains(&promise)
-}
-
-fn at_the_end(entry: &mut Entry, change: impl Fn(&mut Vec<Held>)) {
-    if let Entry::Final { looks, .. } = entry {
-        looks.iter_mut().flatten().for_each(change);
-    }
+    judge(&history).broken().contains(&promise)
 }
 
 #[test]
-fn gateways_keep_their_promises_and_the_judge_would_notice_if_not() {
-    let (history, has_passed, printed) = run(FLAGS);
+fn gateways_before_a_lone_node_keep_their_promises_and_the_judge_would_notice_if_not() {
+    let (history, has_passed, printed) = run(LONE_FLAGS);
     assert!(has_passed, "{printed}");
-    let report = judge(&history, 2);
+    let report = judge(&history);
     for (promise, words) in
-        Promise::ALL.into_iter().filter(|it| it.0 != Promise::Unseen && it.0 < Promise::Fresh)
+        Promise::ALL.into_iter().filter(|(promise, _)| *promise < Promise::Fresh)
     {
         assert!(report.judged(promise) > 0, "this was never judged: {words}");
     }
-    assert!(catches(&history, Promise::Kept, |entry| at_the_end(entry, Vec::clear)));
-    assert!(catches(&history, Promise::Ended, |entry| {
-        at_the_end(entry, |held| held.iter_mut().for_each(|it| it.state = "pooled".into()));
-    }));
-    assert!(catches(&history, Promise::Refusals, |entry| match entry {
-        Entry::Call(call) if call.outcome == Outcome::Done => call.outcome = Outcome::NotReady,
-        _ => {}
+    assert!(catches(&history, Promise::Linearizable, |entry| {
+        let Entry::Exchange(exchange) = entry else { return };
+        let acknowledged = exchange.calls.iter_mut().filter(|(_, answer)| *answer == Answer::Done);
+        acknowledged.for_each(|(_, answer)| *answer = Answer::NotReady);
     }));
 }
 
@@ -77,10 +68,15 @@ fn gateways_keep_their_promises_with_wrong_clocks_large_records_and_reorganizati
 fn a_group_is_linearizable_and_the_judge_would_notice_if_not() {
     let (history, has_passed, printed) = run(GROUP_FLAGS);
     assert!(has_passed, "{printed}");
-    assert!(judge(&history, 2).judged(Promise::Survival) > 0, "no fault was made\n{printed}");
+    assert!(judge(&history).judged(Promise::Survival) > 0, "no fault was made\n{printed}");
     assert!(catches(&history, Promise::Linearizable, |entry| {
         let Entry::Exchange(exchange) = entry else { return };
         let listings = exchange.calls.iter_mut().filter(|(ask, _)| *ask == Ask::List);
         listings.for_each(|(_, answer)| *answer = Answer::Found(Vec::new()));
+    }));
+    assert!(catches(&history, Promise::Events, |entry| {
+        if let Entry::Event { at_us, .. } | Entry::Missed { at_us, .. } = entry {
+            *at_us = 0;
+        }
     }));
 }

@@ -94,7 +94,7 @@ mod tests {
             (0..50).map(|at| Entry::Height { node: 0, at_us: at * 100_000, height: Some(9) });
         let (sent_us, answered_us, block) = (4_000_000, 4_000_001, block.map(str::to_owned));
         let read = Entry::Read { gateway: 0, sent_us, answered_us, height, block };
-        judge(&Vec::from_iter(looks.chain([read]).chain(more.to_vec())), 2).broken()
+        judge(&Vec::from_iter(looks.chain([read]).chain(more.to_vec()))).broken()
     }
 
     #[test]

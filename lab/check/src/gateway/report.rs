@@ -11,16 +11,7 @@ const MAX_EXAMPLES: usize = 3;
 #[expect(missing_docs, reason = "`Promise::ALL` describes each")]
 pub enum Promise {
     Replies,
-    Copies,
-    Doubts,
-    Refusals,
-    Abandonments,
-    Kept,
-    Ended,
-    Unseen,
-    Alike,
     Rest,
-    Statuses,
     Tips,
     Events,
     Fresh,
@@ -33,23 +24,10 @@ pub enum Promise {
 }
 
 impl Promise {
-    /// Every promise, in words. Those from `Fresh` to `Backups` need a wide run, and the last two
-    /// need shared channels.
-    pub const ALL: [(Self, &str); 20] = [
+    /// Every promise, in words. Those from `Fresh` to `Backups` need a wide run.
+    pub const ALL: [(Self, &str); 11] = [
         (Self::Replies, "a reply is one of those documented"),
-        (Self::Copies, "an acknowledgement has its copies on disk"),
-        (Self::Doubts, "error -20 counts only disks that have the change"),
-        (Self::Refusals, "a refusal saved nothing"),
-        (Self::Abandonments, "an abandonment succeeds only on every node"),
-        (Self::Kept, "what was acknowledged is never lost"),
-        (Self::Ended, "what was abandoned or superseded does not come back for good"),
-        (
-            Self::Unseen,
-            "nor if what ends it cannot have seen it (known bug unseen-package-stays-open)",
-        ),
-        (Self::Alike, "the nodes end with the same records"),
-        (Self::Rest, "refills finish, and copying stops"),
-        (Self::Statuses, "a status never goes by a node's ignorance"),
+        (Self::Rest, "every member catches up, and answers in the end"),
         (Self::Tips, "reads never go back"),
         (Self::Events, "events go on, or say `missed`"),
         (Self::Fresh, "reads come from the best tip"),
@@ -61,7 +39,7 @@ impl Promise {
         (Self::Searched, "and the search for that order came to an end"),
     ];
 
-    /// What a list of [expected failures](crate::Expected) calls it, such as `gateway/unseen`.
+    /// What a list of [expected failures](crate::Expected) calls it, such as `gateway/events`.
     pub fn name(self) -> String {
         format!("gateway/{self:?}").to_lowercase()
     }

@@ -18,7 +18,7 @@ fn in_turn(calls: &[(Ask, Answer)]) -> Vec<Entry> {
 }
 
 fn fits(history: &[Entry]) -> bool {
-    let report = judge(history, 2);
+    let report = judge(history);
     assert_eq!(report.judged(Promise::Linearizable), 1);
     assert!(report.broken().iter().all(|promise| *promise == Promise::Linearizable), "{report}");
     report.broken().is_empty()
@@ -55,7 +55,7 @@ fn a_short_bump_is_not_acknowledged_and_a_good_one_is_not_refused() {
     let refused = || Refused("insufficient fee".into());
     assert!(fits(&in_turn(&[(Submit(1), Done), (Submit(0), refused())])));
     let history = in_turn(&[(Submit(0), Done), (Submit(1), refused())]);
-    assert_eq!(judge(&history, 2).broken(), [Promise::Replies]);
+    assert_eq!(judge(&history).broken(), [Promise::Replies]);
 }
 
 #[test]
@@ -91,4 +91,26 @@ fn a_call_in_doubt_neither_ends_a_newer_record_nor_outlives_its_abandonment() {
     assert!(!fits(&in_turn(&[(Submit(1), Silence), (Submit(0), Done), listed(&[1])])));
     assert!(!fits(&in_turn(&[(Submit(0), InDoubt), (Abandon(Some(0)), Done), listed(&[0])])));
     assert!(!fits(&in_turn(&[(Submit(0), InDoubt), (Submit(1), Done), listed(&[0, 1])])));
+}
+
+#[test]
+fn a_gateway_tells_of_each_acknowledged_record_and_its_block_or_says_missed() {
+    let told = |record, name: &str, at_us| Entry::Event {
+        gateway: 0,
+        at_us,
+        channel: 0,
+        record,
+        name: name.into(),
+    };
+    let broken = |events: &[Entry]| {
+        let mut history = in_turn(&[(Submit(0), Done), (Submit(1), Done), listed(&[1])]);
+        history.extend([Entry::Tip { gateway: 0, height: 1 }, Entry::Mined { at_us: 50 }]);
+        judge(&[&history, events].concat()).broken()
+    };
+    let (first, bump) = (|| told(0, "saved", 12), || told(1, "saved", 22));
+    let missed = |at_us| Entry::Missed { gateway: 0, at_us };
+    assert_eq!(broken(&[first(), bump(), told(1, "confirmed", 60)]), []);
+    assert_eq!(broken(&[first(), missed(30), told(1, "confirmed", 60)]), []);
+    assert_eq!(broken(&[first(), missed(15), told(1, "confirmed", 60)]), [Promise::Events]);
+    assert_eq!(broken(&[first(), bump(), told(1, "confirmed", 40)]), [Promise::Events]);
 }

@@ -41,9 +41,6 @@ pub fn story() -> Story {
     story.add("superseded", lookup(22, 101, first.compute_txid(), Value::Null));
     story.set("superseded", "/statuses/node", json!(2));
     story.set("last", "/block/txids", json!([parent, rungs[1], bump.compute_txid()]));
-    let reply = json!({"code": -40, "data": {"later_stamp": 8}});
-    let stale = json!({"later_sent_us": 5, "later_saved_us": 6, "later_stamp": 8, "node": 1, "reply": reply});
-    story.add("stale call", json!({"stale": stale}));
     story.add("paired", json!({"paired": {"refused_us": 5, "at_us": 6, "node": 1, "error": null}}));
 
     story.add("listening", heard(0, "missed", &[]));
@@ -383,16 +380,6 @@ fn a_superseded_record_that_goes_on() {
     expect(&[], |it| {
         go_on(it);
         it.add("", disk_lost(2, 0));
-    });
-}
-
-#[test]
-fn a_stale_call_that_is_obeyed_or_told_the_wrong_stamp() {
-    expect(&[Check::Stamps], |it| it.set("stale call", "/stale/reply", Value::Null));
-    expect(&[Check::Stamps], |it| it.set("stale call", "/stale/later_stamp", json!(9)));
-    expect(&[], |it| {
-        it.set("stale call", "/stale/reply", Value::Null);
-        it.add("", disk_lost(1, 0));
     });
 }
 

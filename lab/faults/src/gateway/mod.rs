@@ -1,16 +1,15 @@
-//! Two real gateways in front of real nodes, for `ferro_check::gateway` to judge.
+//! Two real gateways in front of a real group or a lone node, for `ferro_check::gateway` to judge.
 //!
-//! - `wallets` submit, repeat, bump, abandon and read, each on one small `channel` at a time.
-//! - With `--channels` they are `sharing` each `shared_channel` instead, and their calls overlap.
+//! - Wallets submit, repeat, bump, abandon and read. They are `sharing` each `shared_channel`.
+//! - `streams` follows each gateway's tip and events.
 //! - A `proxy` before each node makes the gateways' calls late, and loses them or their replies.
 //! - `saboteur` breaks the nodes and a gateway, unless something else is breaking them.
 //! - A wide run has more [`Part`]s: `troubles`, wrong `clocks`, `blocks` that are undone, and `readers`.
-//! - `stage` holds the clients and the history, and `ending` audits the nodes.
+//! - `stage` holds the clients and the history, and `ending` settles every record.
 //!
 //! The benchmark's traffic goes through the first gateway, and its rescues are timed.
 
 mod blocks;
-mod channel;
 mod clocks;
 mod ending;
 mod members;
@@ -20,9 +19,9 @@ mod saboteur;
 mod shared_channel;
 mod sharing;
 mod stage;
+mod streams;
 mod summary;
 mod troubles;
-mod wallets;
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
@@ -34,12 +33,13 @@ use std::time::Duration;
 use clap::ValueEnum;
 use ferro_check::gateway::history::Entry;
 use ferro_launcher::{Directory, Gateway, LocalNetwork, NodeEntry};
+use ferro_rpc::unix_us;
 use futures_util::future::try_join_all;
 use tokio::task::{JoinSet, block_in_place};
 
 use self::clocks::Clocks;
 use self::proxy::Proxy;
-use self::saboteur::{KINDS, MORE_KINDS, Saboteur};
+use self::saboteur::{GROUP_KINDS, LONE_KINDS, Saboteur};
 use self::sharing::Book;
 use self::stage::Stage;
 pub use self::summary::summary;
@@ -54,9 +54,6 @@ const COINS_PER_SEED: u32 = 1 << 22;
 /// Each way. A gateway leaves a read to one node for 25 ms.
 const FAR: Duration = Duration::from_millis(30);
 
-/// How often a wallet calls a group's member itself, and not a gateway.
-const DIRECT_SHARE: f64 = 0.1;
-
 /// What is particular to a run with gateways.
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "gateways")]
@@ -68,18 +65,17 @@ pub struct Options {
     /// With --gateway: how many wallets submit, bump, abandon and read at random
     #[arg(long, value_name = "N", default_value_t = 32, requires = "gateway")]
     pub wallets: u64,
-    /// With --gateway: the wallets share so many uneven channels, and their calls must be
-    /// linearizable. A group needs this. With --fronted 1 they call that node itself
-    #[arg(long, value_name = "N", requires = "gateway")]
+    /// With --gateway: how many uneven channels the wallets share
+    #[arg(long, value_name = "N", default_value_t = 200, requires = "gateway")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
-    pub channels: Option<u32>,
-    /// With --gateway: how many nodes the gateways have
+    pub channels: u32,
+    /// With --gateway and no --group: how many nodes the gateways have. Several are made a group
     #[arg(long, value_name = "N", default_value_t = 3, requires = "gateway")]
     #[arg(value_parser = clap::value_parser!(u8).range(1..))]
     pub fronted: u8,
-    /// With --gateway: how many disks an acknowledgement takes
-    #[arg(long, value_name = "N", default_value_t = 2, requires = "gateway")]
-    pub copies: usize,
+    /// With --gateway: how many disks an acknowledgement takes, if more than a majority
+    #[arg(long, value_name = "N", requires = "gateway")]
+    pub copies: Option<usize>,
     /// With --gateway and --rate 0: add these parts to the run, or all if none is named
     #[arg(long, value_name = "PART", num_args = 0.., value_delimiter = ',', requires = "gateway")]
     pub wide: Option<Vec<Part>>,
@@ -92,28 +88,17 @@ pub enum Part {
     Clocks,
     /// The first channels' records take 380 KB each
     LargeRecords,
-    /// Packages replace payments, and children are bumped without their parents
-    LoneChildren,
     /// One node is 60 ms nearer than the others, and is mostly cut off from its peers
     StaleNode,
     /// Blocks confirm all that is pooled, and are undone
     Reorgs,
-    /// Backups are taken from the nodes, or from a group through its gateway, and old ones are restored
+    /// Backups are taken through a gateway, and old ones are restored
     Backups,
     /// Clients read the chain, and their own payments
     Reads,
 }
 
 impl Options {
-    /// The faults that are possible. A lone node has only one disk to lose.
-    fn kinds(&self) -> Vec<Kind> {
-        match (self.fronted, self.channels) {
-            (1, _) => vec![Kind::Kill, Kind::Pause, Kind::FullDisk, Kind::Isolation],
-            (_, Some(_)) => [&KINDS[..], &MORE_KINDS].concat(),
-            (_, None) => KINDS.to_vec(),
-        }
-    }
-
     fn parts(&self) -> Vec<Part> {
         match self.wide.as_deref() {
             Some([]) => Part::value_variants().to_vec(),
@@ -131,42 +116,44 @@ pub struct Recording {
     pub measurements: Option<ferro_measure::Report>,
 }
 
-/// Puts gateways in front of the last nodes of the network in `dir`. If `faults` are given,
-/// that network is started here and broken. Otherwise it is running, and others break it.
+/// Puts gateways in front of the last nodes of the network in `dir`. If a `plan` is given, that
+/// network is started here and broken. Otherwise it is running, and others break it.
 pub async fn run(
     program: &Path,
     dir: &Path,
-    faults: Option<(&ferro_launcher::Options, &Plan)>,
+    shape: &ferro_launcher::Options,
+    plan: Option<&Plan>,
     traffic: ferro_load::Options,
     options: &Options,
 ) -> Result<Recording, Error> {
     let (parts, seed) = (options.parts(), traffic.seed);
-    check(faults.map(|it| it.1), options, &traffic)?;
-    let links =
-        if faults.is_some() && options.channels.is_some() { Links::take_over()? } else { None };
+    let fronted = shape.group.unwrap_or(options.fronted.into());
+    let kinds = if fronted > 1 { GROUP_KINDS } else { LONE_KINDS };
+    check(plan, kinds, options, &traffic)?;
+    let shape =
+        ferro_launcher::Options { group: (fronted > 1).then_some(fronted), ..shape.clone() };
+    let links = if plan.is_some() { Links::take_over()? } else { None };
     let has_wrong_clocks = parts.contains(&Part::Clocks);
     let server = if has_wrong_clocks { clocks::wrap(program, dir)? } else { program.to_owned() };
-    let network =
-        faults.map(|(shape, _)| start_network(&server, dir, shape, links.is_some())).transpose()?;
+    let network = plan.map(|_| start_network(&server, dir, &shape, links.is_some())).transpose()?;
     let entries = NodeEntry::load_all(dir)?;
-    let first_node = entries.len().saturating_sub(options.fronted.into());
+    let first_node = entries.len().saturating_sub(fronted);
     let nodes = &entries[first_node..];
     if nodes[0].builder {
         return Err(Error::Plan("the gateways need more relays"));
     }
-    let (routes, proxies) = match faults.is_some() || options.mishaps > 0 {
+    let (routes, proxies) = match plan.is_some() || options.mishaps > 0 {
         true => interpose(nodes, options, seed).await?,
         false => (nodes.to_vec(), Vec::new()),
     };
-    let start =
-        |name| block_in_place(|| Gateway::start(&server, &dir.join(name), &routes, options.copies));
+    let copies = options.copies.unwrap_or(fronted / 2 + 1);
+    let start = |name| block_in_place(|| Gateway::start(&server, &dir.join(name), &routes, copies));
     let [first, mut second] = [start("gateway-0")?, start("gateway-1")?];
-    let stage =
-        set_stage(&entries[0], [first.entry(), second.entry()], nodes, options, seed).await?;
-    let saboteur = network.zip(faults).map(|(network, (_, plan))| Saboteur {
+    let stage = set_stage(&entries[0], [first.entry(), second.entry()], nodes, options, seed)?;
+    let saboteur = network.zip(plan).map(|(network, plan)| Saboteur {
         stage: &stage,
         plan,
-        kinds: if plan.kinds.is_empty() { options.kinds() } else { plan.kinds.clone() },
+        kinds: if plan.kinds.is_empty() { kinds.to_vec() } else { plan.kinds.clone() },
         links,
         network: network.into(),
         first_node,
@@ -176,12 +163,10 @@ pub async fn run(
     });
 
     let mut observers = observe(&stage).await?;
-    let book = match options.channels {
-        Some(count) => Some(sharing::open(&stage, count).await),
-        None => None,
-    };
+    let settling_since_us = (traffic.profile.tx_per_s > 0.0).then(unix_us);
+    let book = sharing::open(&stage, options.channels).await;
     stage.begin(traffic.profile.duration);
-    let wallets = start_wallets(&stage, book.as_ref(), options.wallets, seed);
+    let wallets = start_wallets(&stage, &book, options.wallets, seed);
     let sabotage = async {
         let Some(it) = &saboteur else { return Ok(()) };
         tokio::try_join!(
@@ -195,7 +180,7 @@ pub async fn run(
         tokio::try_join!(send_traffic(&stage, dir, &entries, first.entry(), &traffic), sabotage)?;
     wallets.join_all().await;
     proxies.iter().for_each(|proxy| proxy.percent.store(0, Relaxed));
-    conclude(&stage, book.as_deref(), saboteur.as_ref()).await?;
+    conclude(&stage, &book, saboteur.as_ref(), settling_since_us).await?;
     observers.shutdown().await;
     let history = std::mem::take(&mut *lock(&stage.history));
     write(&dir.join("gateway.jsonl"), &history)?;
@@ -216,7 +201,7 @@ fn start_network(
     })?)
 }
 
-async fn set_stage(
+fn set_stage(
     builder: &NodeEntry,
     gateways: [&NodeEntry; 2],
     nodes: &[NodeEntry],
@@ -224,22 +209,16 @@ async fn set_stage(
     seed: u64,
 ) -> Result<Arc<Stage>, Error> {
     let (parts, processes) = (options.parts(), gateways.into_iter().chain(nodes));
-    let clients: Vec<_> = nodes.iter().map(NodeEntry::client).collect::<Result<_, _>>()?;
-    let is_group = members::survey(&clients).await.iter().any(Option::is_some);
-    if is_group && options.channels.is_none() {
-        return Err(Error::Plan("a group needs --channels"));
-    }
     Ok(Arc::new(Stage {
         builder: builder.client()?,
-        nodes: clients,
+        nodes: nodes.iter().map(NodeEntry::client).collect::<Result<_, _>>()?,
         patient_nodes: nodes.iter().map(patient_client).collect::<Result<_, _>>()?,
-        is_group,
         gateways: gateways.into_iter().map(patient_client).collect::<Result<_, _>>()?,
         clocks: parts.contains(&Part::Clocks).then(|| Clocks::new(processes)),
         parts,
         base_coin: FIRST_COIN + seed as u32 % (FIRST_COIN / COINS_PER_SEED) * COINS_PER_SEED,
-        channel_count: 0.into(),
-        channels: Default::default(),
+        is_nearest_isolated: false.into(),
+        records: Default::default(),
         lost_payment: Default::default(),
         confirmed_until_us: Default::default(),
         history: Default::default(),
@@ -247,39 +226,34 @@ async fn set_stage(
     }))
 }
 
-/// Audits what is left, once the wallets and the faults have stopped.
+/// Audits what is left, once the wallets and the faults have stopped. With `settling_since_us`, the
+/// traffic's blocks have been settling records all along.
 async fn conclude(
     stage: &Stage,
-    book: Option<&Mutex<Book>>,
+    book: &Mutex<Book>,
     saboteur: Option<&Saboteur<'_>>,
+    settling_since_us: Option<u64>,
 ) -> Result<(), Error> {
     if let Some(saboteur) = saboteur {
         try_join_all((0..stage.nodes.len()).map(|node| saboteur.check_pulse(node))).await?;
     }
-    if let Some(book) = book {
-        sharing::audit(stage, book).await;
-        return Ok(());
-    }
-    ending::audit(stage).await;
-    match saboteur {
-        Some(saboteur) => ending::bury(saboteur).await,
-        None => Ok(()),
-    }
+    sharing::audit(stage, book).await;
+    let Some(saboteur) = saboteur else { return Ok(()) };
+    stage.record(Entry::Mined { at_us: settling_since_us.unwrap_or_else(unix_us) });
+    ending::bury(saboteur).await
 }
 
 fn check(
     plan: Option<&Plan>,
+    possible: &[Kind],
     options: &Options,
     traffic: &ferro_load::Options,
 ) -> Result<(), Error> {
-    if plan.is_some_and(|plan| plan.kinds.iter().any(|kind| !options.kinds().contains(kind))) {
+    if plan.is_some_and(|plan| plan.kinds.iter().any(|kind| !possible.contains(kind))) {
         return Err(Error::Plan(
-            "with --gateway: kill, pause, partition, empty-disk or old-disk. With --channels \
-             also full-disk, isolation, one-way-partition or amnesia",
+            "with --gateway: kill, pause, full-disk or isolation. For a group also partition, \
+             one-way-partition, empty-disk, old-disk or amnesia",
         ));
-    }
-    if options.fronted == 1 && options.channels.is_none() {
-        return Err(Error::Plan("--fronted 1 needs --channels"));
     }
     if !options.parts().is_empty() && (plan.is_none() || traffic.profile.tx_per_s > 0.0) {
         return Err(Error::Plan("--wide needs --rate 0, and a network of its own"));
@@ -309,8 +283,8 @@ async fn interpose(
 async fn observe(stage: &Arc<Stage>) -> Result<JoinSet<()>, Error> {
     let mut observers = JoinSet::new();
     for (gateway, client) in stage.gateways.iter().enumerate() {
-        observers.spawn(wallets::follow_events(stage.clone(), gateway, client.events(None).await?));
-        observers.spawn(wallets::follow_tip(stage.clone(), gateway));
+        observers.spawn(streams::follow_events(stage.clone(), gateway, client.events(None).await?));
+        observers.spawn(streams::follow_tip(stage.clone(), gateway));
     }
     Ok(observers)
 }
@@ -318,23 +292,13 @@ async fn observe(stage: &Arc<Stage>) -> Result<JoinSet<()>, Error> {
 /// Starts the clients that end by themselves, when the time is up.
 fn start_wallets(
     stage: &Arc<Stage>,
-    book: Option<&Arc<Mutex<Book>>>,
+    book: &Arc<Mutex<Book>>,
     count: u64,
     seed: u64,
 ) -> JoinSet<()> {
-    let direct_share = match stage.nodes.len() {
-        1 => 1.0,
-        _ if stage.is_group => DIRECT_SHARE,
-        _ => 0.0,
-    };
     let mut wallets = JoinSet::new();
     for seed in (0..count).map(|wallet| seed << 16 | wallet) {
-        match book {
-            Some(book) => {
-                wallets.spawn(sharing::act(stage.clone(), book.clone(), direct_share, seed))
-            }
-            None => wallets.spawn(wallets::act(stage.clone(), seed)),
-        };
+        wallets.spawn(sharing::act(stage.clone(), book.clone(), seed));
     }
     if stage.has(Part::Reads) {
         wallets

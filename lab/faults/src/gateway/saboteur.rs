@@ -24,12 +24,20 @@ use crate::processes::set_disk_full;
 use crate::witness::lock;
 use crate::{Error, Kind, Plan, disks};
 
-/// The faults that a gateway's node can be given.
-pub(super) const KINDS: [Kind; 5] =
-    [Kind::Kill, Kind::Pause, Kind::Partition, Kind::EmptyDisk, Kind::OldDisk];
-/// And those that it can be given besides, where wallets share channels.
-pub(super) const MORE_KINDS: [Kind; 4] =
-    [Kind::FullDisk, Kind::Isolation, Kind::OneWayPartition, Kind::Amnesia];
+/// The faults that a group's member can be given.
+pub(super) const GROUP_KINDS: &[Kind] = &[
+    Kind::Kill,
+    Kind::Pause,
+    Kind::Partition,
+    Kind::EmptyDisk,
+    Kind::OldDisk,
+    Kind::FullDisk,
+    Kind::Isolation,
+    Kind::OneWayPartition,
+    Kind::Amnesia,
+];
+/// A lone node has only one disk to lose.
+pub(super) const LONE_KINDS: &[Kind] = &[Kind::Kill, Kind::Pause, Kind::FullDisk, Kind::Isolation];
 /// Long enough for an election, and for some calls after it.
 const NEW_TERM: Duration = Duration::from_millis(1_500);
 /// A node that takes longer than this to answer after a start will not.
@@ -54,7 +62,7 @@ pub(super) struct Saboteur<'a> {
 }
 
 impl Saboteur<'_> {
-    /// Only one lane loses disks, and it waits for each refill: two copies promise no more.
+    /// Only one lane loses disks, and it waits for each refill: a group promises no more.
     /// That lane also has the links to itself, if they drop packets. A group's leader gets most faults.
     pub async fn run(&self, seed: u64) -> Result<(), Error> {
         let lanes = (0..self.plan.at_once).map(|lane| async move {
@@ -72,7 +80,7 @@ impl Saboteur<'_> {
             {
                 sleep(about(self.plan.gap_ms, &mut rng)).await;
                 let mut node = rng.random_range(0..self.stage.nodes.len());
-                if self.stage.is_group && (kind == Kind::Amnesia || rng.random_bool(0.4)) {
+                if self.stage.is_group() && (kind == Kind::Amnesia || rng.random_bool(0.4)) {
                     node = members::leader(&self.stage.nodes).await.unwrap_or(node);
                 }
                 if kind == Kind::Amnesia {
@@ -237,11 +245,14 @@ impl Saboteur<'_> {
             }
             self.check_pulse(node).await?;
         }
-        if self.stage.is_group {
+        if self.stage.is_group() {
             self.stage.await_rest("the faults before an amnesia").await;
         }
         let mut nodes: Vec<_> = (0..count).filter(|node| *node != leader).collect();
         nodes.shuffle(rng);
+        let isolated = self.stage.isolated();
+        // An isolated member belongs in the minority, or the rest could commit nothing.
+        nodes.sort_by_key(|node| Some(*node) != isolated);
         nodes.push(leader);
         let (returning, silent) = nodes.split_at((count - 1) / 2 + 1);
         let (&victim, minority) =

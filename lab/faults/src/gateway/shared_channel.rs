@@ -7,18 +7,27 @@ use ferro_rpc::client::{CallError, RpcError};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::channel::DEADLINE_HEIGHT;
+use super::Part;
+use super::stage::Stage;
 use crate::witness::hex;
 
 /// Every third record is a ladder of so many rungs.
 const RUNGS: u64 = 3;
 /// What each rung pays above the one before, and each record above the top of the one before.
 const FEE_STEP_SAT: u64 = 1_000;
+/// So far off that no ladder climbs for its deadline.
+const DEADLINE_HEIGHT: u32 = 100_000;
+/// So many channels are large. Together they are more than a page of a listing, or a request, can hold.
+const LARGE_CHANNELS: u32 = 48;
+const LARGE_WITNESS_BYTES: usize = 380_000;
+/// What the children of a large parent pay besides.
+const LARGE_PARENT_FEE_SAT: u64 = 200_000;
 
 pub(super) struct SharedChannel {
     pub number: u32,
     parent: Tx,
     funds: Utxo,
+    is_large: bool,
 }
 
 /// A status, or an entry of a listing.
@@ -34,10 +43,14 @@ struct Shown {
 }
 
 impl SharedChannel {
-    pub fn new(base_coin: u32, number: u32) -> Self {
-        let [funding, funds] = [0, 1].map(|coin| Utxo::genesis(base_coin + 2 * number + coin));
-        let parent = TxBuilder::new([funding]).version(3).fee_sat(0).outputs(2).anchor().build();
-        Self { number, parent, funds }
+    pub fn new(stage: &Stage, number: u32) -> Self {
+        let [funding, funds] =
+            [0, 1].map(|coin| Utxo::genesis(stage.base_coin + 2 * number + coin));
+        let parent = TxBuilder::new([funding]).fee_sat(0).outputs(2).anchor();
+        let is_large = stage.has(Part::LargeRecords) && number < LARGE_CHANNELS;
+        let parent =
+            if is_large { parent.witness_pad(LARGE_WITNESS_BYTES) } else { parent.version(3) };
+        Self { number, parent: parent.build(), funds, is_large }
     }
 
     pub fn call(&self, ask: Ask) -> (&'static str, Value) {
@@ -104,10 +117,11 @@ impl SharedChannel {
         let rungs = if record % 3 == 2 { RUNGS } else { 1 };
         let child = |rung| {
             let fee_sat = FEE_STEP_SAT * (2 + RUNGS * u64::from(record) + rung);
-            TxBuilder::new([Utxo::anchor_of(&self.parent), self.funds.clone()])
-                .version(3)
-                .fee_sat(fee_sat)
-                .build()
+            let child = TxBuilder::new([Utxo::anchor_of(&self.parent), self.funds.clone()]);
+            match self.is_large {
+                true => child.fee_sat(fee_sat + LARGE_PARENT_FEE_SAT).build(),
+                false => child.version(3).fee_sat(fee_sat).build(),
+            }
         };
         (0..rungs).map(child).collect()
     }

@@ -16,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 use tokio::time::sleep;
 
+use super::Part;
 use super::shared_channel::SharedChannel;
 use super::stage::Stage;
 use crate::witness::lock;
@@ -26,8 +27,11 @@ const MOST_AT_ONCE: u32 = 4;
 /// and after so many calls in doubt, or so many of any kind, it is only read.
 const MOST_DOUBTS: u32 = 3;
 const MOST_CALLS: u32 = 200;
+/// How often a wallet calls a node itself, and not a gateway.
+const DIRECT_SHARE: f64 = 0.1;
 const THINKING_MS: u64 = 80;
 const BATCH_CHANNELS: usize = 500;
+const LARGE_BATCH_CHANNELS: usize = 8;
 const BATCHES_AT_ONCE: usize = 4;
 const LAST_TRIES: u32 = 100;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -56,13 +60,13 @@ pub(super) async fn open(stage: &Stage, count: u32) -> Arc<Mutex<Book>> {
     Arc::new(Book { ranks: (0..count).collect(), channels }.into())
 }
 
-/// Calls until the time is up: mostly a gateway, and `direct_share` of the time a node.
-pub(super) async fn act(stage: Arc<Stage>, book: Arc<Mutex<Book>>, direct_share: f64, seed: u64) {
+/// Calls until the time is up.
+pub(super) async fn act(stage: Arc<Stage>, book: Arc<Mutex<Book>>, seed: u64) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     while stage.is_on() {
         sleep(Duration::from_millis(rng.random_range(0..THINKING_MS))).await;
         let Some((channel, asks)) = lock(&book).draw(&mut rng) else { continue };
-        let server = match rng.random_bool(direct_share) {
+        let server = match rng.random_bool(DIRECT_SHARE) {
             true => Server::Node(rng.random_range(0..stage.nodes.len())),
             false => Server::Gateway(rng.random_range(0..stage.gateways.len())),
         };
@@ -102,7 +106,8 @@ async fn ask_all(stage: &Stage, server: Server, channels: Range<u32>, ask: Ask) 
         }
         left.len()
     };
-    let batches = stream::iter(requests.chunks(BATCH_CHANNELS)).map(ask_some);
+    let size = if stage.has(Part::LargeRecords) { LARGE_BATCH_CHANNELS } else { BATCH_CHANNELS };
+    let batches = stream::iter(requests.chunks(size)).map(ask_some);
     batches.buffer_unordered(BATCHES_AT_ONCE).collect::<Vec<_>>().await.into_iter().sum()
 }
 
@@ -112,8 +117,9 @@ async fn call(stage: &Stage, server: Server, requests: &[(u32, Vec<Ask>)]) -> Ve
         Server::Gateway(number) => &stage.gateways[number],
         Server::Node(number) => &stage.patient_nodes[number],
     };
-    let channel = |number| SharedChannel::new(stage.base_coin, number);
+    let channel = |number| SharedChannel::new(stage, number);
     let requests: Vec<_> = requests.iter().map(|(number, asks)| (channel(*number), asks)).collect();
+    requests.iter().for_each(|(channel, asks)| name_records(stage, channel, asks));
     let calls =
         requests.iter().flat_map(|(channel, asks)| asks.iter().map(|ask| channel.call(*ask)));
     let calls: Vec<_> = calls.collect();
@@ -145,6 +151,17 @@ async fn call(stage: &Stage, server: Server, requests: &[(u32, Vec<Ask>)]) -> Ve
     let exchanges: Vec<_> = exchanges.collect();
     lock(&stage.history).extend(exchanges.iter().cloned().map(Entry::Exchange));
     exchanges
+}
+
+/// Lets those who follow events tell which record each is about.
+fn name_records(stage: &Stage, channel: &SharedChannel, asks: &[Ask]) {
+    for ask in asks {
+        if let Ask::Submit(record) = *ask {
+            let children = channel.children(record);
+            lock(&stage.records)
+                .extend(children.iter().map(|child| (child.txid(), (channel.number, record))));
+        }
+    }
 }
 
 impl Book {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ferro_check::gateway::history::{Entry, Outcome};
+use ferro_check::gateway::history::Entry;
 use ferro_check::gateway::shared::{Answer, Ask, Exchange, Server};
 use ferro_measure::Percentiles;
 
@@ -13,16 +13,13 @@ pub fn summary(history: &[Entry]) -> String {
     let mut during_us = 0..0;
     for entry in history {
         let (row, took_us) = match entry {
-            Entry::Call(call) => {
-                (format!("reply: {}", label(&call.outcome)), call.answered_us - call.sent_us)
-            }
             Entry::Began { at_us, until_us } => {
                 during_us = *at_us..*until_us;
                 continue;
             }
             Entry::Exchange(exchange) if during_us.contains(&exchange.sent_us) => {
                 let took_s = (exchange.answered_us - exchange.sent_us) as f64 / 1e6;
-                shared_rows(exchange).for_each(|row| rows.entry(row).or_default().push(took_s));
+                call_rows(exchange).for_each(|row| rows.entry(row).or_default().push(took_s));
                 continue;
             }
             Entry::Fault { at_us, until_us, kind, .. } => {
@@ -50,7 +47,7 @@ pub fn summary(history: &[Entry]) -> String {
 
 /// The rows for the calls that a gateway answered. A node's answers and a dead gateway's silence say
 /// nothing of how available the nodes are together.
-fn shared_rows(exchange: &Exchange) -> impl Iterator<Item = String> {
+fn call_rows(exchange: &Exchange) -> impl Iterator<Item = String> {
     exchange.calls.iter().filter_map(|(ask, answer)| {
         let call = match (exchange.server, ask) {
             (Server::Node(_), _) => return None,
@@ -72,17 +69,4 @@ fn shared_rows(exchange: &Exchange) -> impl Iterator<Item = String> {
         };
         Some(format!("{call}: {reply}"))
     })
-}
-
-fn label(outcome: &Outcome) -> &'static str {
-    match outcome {
-        Outcome::Done => "acknowledged",
-        Outcome::Refused(_) => "refused",
-        Outcome::InDoubt(_) => "error -20",
-        Outcome::NotReady => "error -28",
-        Outcome::Silence => "none, from a dead gateway",
-        Outcome::Found(_) | Outcome::NotFound => "a status",
-        Outcome::Unsure => "a status that may be stale",
-        Outcome::Nonsense(_) => "nonsense",
-    }
 }

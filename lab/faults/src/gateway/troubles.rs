@@ -3,10 +3,12 @@
 
 use std::path::Path;
 use std::process::Command;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ferro_check::gateway::history::Entry;
 use ferro_rpc::unix_us;
+use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
@@ -60,13 +62,15 @@ impl Saboteur<'_> {
         };
         while self.stage.has(Part::StaleNode) && self.stage.is_on() {
             sleep(about(self.plan.gap_ms, &mut rng)).await;
+            self.stage.is_nearest_isolated.store(true, Relaxed);
             set_active(false).await;
             sleep(about(MEAN_STALENESS_MS, &mut rng)).await;
             set_active(true).await;
+            self.stage.is_nearest_isolated.store(false, Relaxed);
         }
     }
 
-    /// Backs up one node after another, and gives each some backup of any age.
+    /// Takes backups through a gateway, and restores some of any age. One node has no fault meanwhile.
     async fn restore_backups(
         &self,
         program: &Path,
@@ -77,7 +81,7 @@ impl Saboteur<'_> {
         while self.stage.has(Part::Backups) && self.stage.is_on() {
             sleep(about(2 * self.plan.gap_ms, &mut rng)).await;
             // A node without peers may refuse to answer.
-            let node = rng.random_range(NEAREST + 1..self.stage.nodes.len());
+            let node = (NEAREST + 1..self.stage.nodes.len()).choose(&mut rng).unwrap_or(NEAREST);
             if !lock(&self.busy).insert(node) {
                 continue;
             }
@@ -99,22 +103,16 @@ impl Saboteur<'_> {
         node: usize,
         file: &Path,
     ) -> Result<bool, Error> {
-        let entry = match self.stage.is_group {
-            true => self.gateway.clone(),
-            false => lock(&self.network).nodes()[self.first_node + node].clone(),
-        };
         let mut command = Command::new(program);
         command
-            .args(["packages", name, "--url", &entry.rpc])
-            // Each node that is in no group has an id of its own.
-            .args((name == "restore" && !self.stage.is_group).then_some("--merge"))
+            .args(["packages", name, "--url", &self.gateway.rpc])
             .arg(file)
-            .env("FERRO_AUTH", entry.auth);
+            .env("FERRO_AUTH", &self.gateway.auth);
         let output =
             spawn_blocking(move || command.output()).await.map_err(std::io::Error::from)??;
         let is_done = output.status.success();
         // The faults of the other members may have left a group without a majority.
-        if self.stage.is_group && !is_done {
+        if self.stage.is_group() && !is_done {
             return Ok(false);
         }
         let error = (!is_done).then(|| String::from_utf8_lossy(&output.stderr).trim().to_owned());

@@ -95,7 +95,7 @@ impl Script for Group {
     }
 
     fn finish(&mut self, stage: &mut Stage) {
-        let report = judge(&self.routers.history, stage.network.members().len() / 2 + 1);
+        let report = judge(&self.routers.history);
         if !report.broken().is_empty() {
             stage.violations.push(format!("the group did not answer as one node would\n{report}"));
         }
