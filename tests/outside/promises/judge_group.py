@@ -1,4 +1,4 @@
-"""What only a group promises. `ferro faults --channels` checks that its answers are linearizable."""
+"""What only a group promises. `ferro faults --gateway` checks that its answers are linearizable."""
 from history import History, Report
 from judge_calls import OPEN, Replies
 from judge_pools import TEN_SECONDS

@@ -87,7 +87,7 @@ class Transactions:
             for holder in [call, *self.heirs(call, txid)]
             for name in holder.held
             for line in history.abandons.get(name, ())
-            if line["n"] in history.group(call.n) and (not line["ok"] or line["u"] > call.t or line["stamp"])
+            if line["n"] in history.group(call.n) and (not line["ok"] or line["u"] > call.t)
         ]
         ends = [txid, *(rival for member in world.lineage([txid]) for rival in world.rivals(member))]
         times += [history.buried(block, history.keep(call)) for end in ends for block in world.homes.get(end, ())]
