@@ -183,13 +183,30 @@ fn a_full_pool_evicts_by_chunk_and_the_estimate_follows_the_next_block() {
     assert!(node.holds(&package) && info["bytes"].as_u64() <= Some(200_000));
     node.refuse("mempool min fee not met", [&payment(5, 250)]);
     assert!(estimate(1) > estimate(2) && estimate(2) > estimate(100));
-    assert_eq!(estimate(100), sat(&info["mempoolminfee"]));
+    assert!(estimate(100).abs_diff(sat(&info["mempoolminfee"]) * 102 / 100) <= 1);
 
     let vbytes = u64::from(payment(6, 0).vsize());
     let urgent = payment(6, (estimate(1) * vbytes).div_ceil(1_000));
     node.accept([&urgent]);
     node.mine(1);
     assert_eq!(node.status(&urgent)["state"], "confirmed");
+}
+
+#[test]
+fn a_wallet_that_pays_the_estimate_for_its_weight_is_accepted() {
+    let flags = "--nodes 1 --builders 1 --builder-pool-vbytes 200000 --block-vbytes 50000";
+    let network = Network::start(flags);
+    let node = &network[0];
+    for coin in 0..30 {
+        let filler = TxBuilder::new([Utxo::genesis(10 + coin)]).pad(9_000);
+        node.submit([&filler.fee_sat(if coin < 22 { 200_000 } else { 300_000 }).build()]);
+    }
+    let sat_per_kw = sat(&node.call("estimatesmartfee", json!([100]))["feerate"]) / 4;
+    assert!(sat_per_kw > 5_000, "the pool is full");
+
+    let shape = payment(6, 0);
+    assert!(shape.weight() < 4 * shape.vsize(), "its size is rounded up");
+    node.accept([&payment(6, sat_per_kw * u64::from(shape.weight()) / 1_000)]);
 }
 
 #[test]

@@ -9,11 +9,16 @@ use ferro_chain::{ChainView, TipChange};
 use ferro_linearize::FeeRate;
 use ferro_pool::BlockEvidence;
 use ferro_wire::courier::Report;
+use ferro_wire::gossip::sat_per_kvb;
 
 pub use forecast::{Confidence, estimate_feerate};
 pub(crate) use going::GoingPrice;
 
 use crate::Node;
+
+/// Wallets pay for weight, and pools round each transaction up to whole vbytes. That adds at most 1.25%,
+/// and LDK drops 0.4% more when it converts the feerate.
+const ROUNDING_MARGIN_PERCENT: u64 = 2;
 
 impl Node {
     /// The least feerate that gets a package into the builders' pools and the next block.
@@ -44,7 +49,13 @@ impl Node {
         let estimate =
             estimate_feerate(self.chain.recent_prices(), report, target_blocks, confidence);
         // This node must accept what it recommends, by one way in or the other.
-        estimate.higher(self.pool.entry_price().lower(self.going_price()))
+        let price = estimate.higher(self.pool.entry_price().lower(self.going_price()));
+        // Wallets allow for rounding at the minimum by themselves: they never pay under 253 sat/kW.
+        if price.cmp_rate(self.pool.limits().min_relay_feerate()).is_le() {
+            return price;
+        }
+        let with_margin = sat_per_kvb(price).saturating_mul(100 + ROUNDING_MARGIN_PERCENT) / 100;
+        FeeRate::new(with_margin.cast_signed(), 1_000).higher(price)
     }
 
     /// The median price of the last three blocks, and at least the minimum relay feerate.
