@@ -26,7 +26,7 @@ That wait should leave out a member that is isolated on purpose. The commit c4d8
 | A parked record that was dropped had no `ended` event | E1 | Fixed |
 | A remainder took its ancestor's receipts for its own | S26, E3 | [Fixed](../bugs/remainder-takes-its-ancestor-s-receipt.md) |
 | A group acknowledged a cheaper bump during a reorganization | Linearizability | [Fixed](../bugs/cheaper-bump-passes-after-a-reorganization.md) |
-| A gateway took 26 to 30 s over a batch of about 400 listings, with 60 ms to the leader. That looks like a round trip for each. | The audit of `stale-node` runs | Not traced |
+| A gateway took 26 to 30 s over a batch of about 400 listings, with 60 ms to the leader. | The audit of `stale-node` runs | Traced: the router took every listing for a large one, and gave it a request and a read index of its own |
 
 ## Changed tests that were checked
 

@@ -1,0 +1,26 @@
+# bump-in-doubt-takes-half-effect
+
+- **State:** open
+- **Rank:** 2
+- **Kind:** wrong answer
+- **Found by:** a trial of failovers under load, once, and then a model review of adoption
+- **Cases:** `a_ladder_is_not_open_beside_a_bump_that_was_in_doubt`
+- **Tests:** `a_ladder_is_not_open_beside_a_bump_that_was_in_doubt`
+
+## Known issue
+
+If a package or ladder gets -20 from a group, and then its bump does, both can end up open. Send the bump again.
+
+## How it showed
+
+A ladder was once listed as open beside its own bump, and no output was kept. The case makes that happen every time. It pauses both followers, and sends a ladder
+and then a bump that beats every rung. Each gets -20. Once the followers are back and nothing is parked, a sure listing has the ladder `waiting` and the bump `pooled`.
+No order of those two calls gives that on one node.
+
+## Cause
+
+Neither call was committed when the other began, so they have the same `after`. The ladder was in the leader's log, and is committed first. The parked bump
+[meets a later record](../../crates/node/src/saved/calls/member/parking.rs), which it may not end. The leader leaves it to its router for 1.5 s, but that has given up, so it is adopted
+and ends nothing.
+
+A bump that pays less than the ladder's top rung is dropped instead, as if it had come first.
