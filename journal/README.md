@@ -67,6 +67,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 |---|---|
 | [Submission and return](saved-packages.md) | Disk first and pool second. States are worked out, not stored, and a package wakes when its obstacle goes. |
 | [A store knows that it is incomplete](incomplete-store.md) | A start salvages by itself. A file beside the store finds a loss, and the node then denies nothing. |
+| [Salvage without an operator](salvage-without-an-operator.md) | A running node writes damaged records again from memory, and no unreadable file or old format ends a start. |
 | [A record can be `unknown`](unknown-state.md) | A node that lacks an ancestor says so, and keeps nothing that only helped it guess. |
 | [One look](saved-convergence.md) | One function makes a record what it should be, and all news only says which record. Waiting and settled records live on the disk. |
 | [Model](saved-model.md) | A judge that tries every record and every rung after every step. It finds all the old bugs, and found fourteen in the rewrite. |

@@ -77,6 +77,5 @@ At 12,000 nodes a builder is held to 2,000 unasked heartbeats a second, of about
 ## What is left
 
 - The simulator's own time was not profiled. The likely cause is the signatures that nodes check while they start, before their couriers' links are up.
-- A sole builder with an old disk that names nobody still answers from it.
 - `assumeready` names no height.
 - A node learns that a courier's link has silently died only after 80 s. Gossip brings the heartbeats meanwhile, but an island has none.

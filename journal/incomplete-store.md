@@ -54,8 +54,8 @@ A lone builder was killed and started by turns with a sound store and with one f
 
 ## What is left
 
-- A running node that meets damage stops saving until it is restarted. It could salvage without a restart.
-- A store of e160449 that is damaged before its upgrade is still refused.
+[A later page](salvage-without-an-operator.md) covers running nodes, unreadable files and stores of e160449.
+
 - Nothing deletes the `.damaged` files.
 - A watchtower's 900,000 records would take over ten seconds to salvage. The start reads the log three times, and then works out every ending before it offers anything.
 - If a bump is lost and the note that it has ended its predecessor is not, neither is offered. The mark tells of that, but the predecessor could be revived.

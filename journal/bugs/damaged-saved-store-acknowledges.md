@@ -5,7 +5,7 @@
 - **Kind:** lost data
 - **Found by:** the model review of 33d1d67
 - **Cases:** `store_that_is_known_to_be_damaged_acknowledges_nothing_in_vain`
-- **Tests:** `nothing_is_acknowledged_in_vain_once_cleaning_has_met_damage`, `nothing_is_acknowledged_while_a_record_cannot_be_read`, `damage_while_the_store_is_open_is_neither_read_nor_copied`, `a_node_that_meets_a_damaged_record_says_so_and_the_others_are_salvaged`
+- **Tests:** `nothing_is_acknowledged_in_vain_once_cleaning_has_met_damage`, `nothing_is_given_up_or_acknowledged_in_vain_while_no_record_can_be_read`, `damage_while_the_store_is_open_is_neither_read_nor_copied`, `a_running_node_that_meets_damage_goes_on_saving_and_writes_again_what_it_can`
 
 ## How it showed
 
@@ -24,3 +24,5 @@ At first that held only for a bad checksum. After a bad sector the node stayed h
 ## Cost
 
 Writes wait while one file of at most 64 MiB is copied. One damaged live record stops all saving on that node until it is salvaged.
+
+A start now salvages by itself, so nothing that is written after damage is in vain, and the node [goes on saving](../salvage-without-an-operator.md).

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a check of clients' records against the promises
 - **Cases:** none
-- **Tests:** `a_damaged_record_does_not_end_a_start`, `a_damaged_store_on_a_full_disk_is_offered_as_it_lies`
+- **Tests:** `a_damaged_record_does_not_end_a_start`, `a_damaged_store_on_a_full_disk_is_offered_as_it_lies`, `a_file_that_cannot_be_opened_does_not_end_a_start_and_is_taken_back_later`, `a_store_of_e160449_whose_table_will_not_open_is_salvaged`
 
 ## How it showed
 

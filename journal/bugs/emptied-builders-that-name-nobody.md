@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** `emptied_lone_builder_that_names_nobody`
-- **Tests:** `an_emptied_builder_that_names_nobody_begins_no_chain`, `builders_that_have_all_been_emptied_begin_no_chain`, `a_builder_with_an_old_disk_that_names_nobody_says_that_it_hears_no_other`
+- **Tests:** `an_emptied_builder_that_names_nobody_begins_no_chain`, `builders_that_have_all_been_emptied_begin_no_chain`, `a_builder_with_an_old_disk_that_names_nobody_says_that_it_hears_no_other`, `a_sole_builder_that_names_nobody_lets_its_relays_show_that_its_disk_is_old`
 
 ## How it showed
 
@@ -26,4 +26,4 @@ A relay that names nobody cannot tell whether any builder names it, so the same 
 ## Fix
 
 The operator knows whether the network is new, and says so once with `--new-network`. The mark is kept in `chain/`, so that it is lost with the blocks. A relay waits for a builder's
-[heartbeat](../heartbeats.md), and a builder with an old disk says that it hears no other. A sole builder with an old disk still cannot tell.
+[heartbeat](../heartbeats.md), and a builder with an old disk says that it hears no other. A sole builder [waits for its relays to dial it](../salvage-without-an-operator.md#a-sole-builders-old-disk).

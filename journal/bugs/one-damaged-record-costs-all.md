@@ -5,7 +5,7 @@
 - **Kind:** lost data
 - **Found by:** the model review of 33d1d67
 - **Cases:** `copy_of_saved_taken_under_load_can_be_restored`
-- **Tests:** `a_flipped_bit_or_a_blank_sector_costs_only_the_records_that_it_is_in`, `a_salvage_names_what_is_lost_and_leaves_a_sound_store_alone`, `a_copy_that_was_taken_while_the_store_was_written_is_salvaged`, `a_salvage_looks_for_no_record_inside_one_whose_length_is_right`, `a_note_that_a_salvage_brings_back_does_not_end_a_later_package`, `a_missing_file_costs_only_its_own_records`, `a_salvage_that_is_cut_short_can_be_done_again`, `a_node_that_meets_a_damaged_record_says_so_and_the_others_are_salvaged`
+- **Tests:** `a_flipped_bit_or_a_blank_sector_costs_only_the_records_that_it_is_in`, `a_salvage_names_what_is_lost_and_leaves_a_sound_store_alone`, `a_copy_that_was_taken_while_the_store_was_written_is_salvaged`, `a_salvage_looks_for_no_record_inside_one_whose_length_is_right`, `a_note_that_a_salvage_brings_back_does_not_end_a_later_package`, `a_missing_file_costs_only_its_own_records`, `a_salvage_that_is_cut_short_can_be_done_again`, `a_salvage_by_hand_says_what_it_has_kept`
 
 ## How it showed
 

@@ -64,7 +64,7 @@ async fn serve(
     let has_limit =
         config.node.chain.keep_blocks.is_some() || config.node.chain.keep_bytes.is_some();
     let (storage, mut disk) =
-        Storage::open(&config.node.datadir, has_limit && !config.is_builder())?;
+        Storage::open(&config.node.datadir, has_limit && !config.is_builder(), handle.clone())?;
     disk.is_new_network |= config.is_new_network;
     let mut group_log = None;
     if !config.node.group.members.is_empty() {

@@ -43,15 +43,27 @@ fn open_chain(path: &Path, may_prune: bool) -> Result<DiskChainStore, StoreError
 }
 
 /// Opens the saved store whatever has become of it, and marks it if it may have lost records.
-fn open_saved(path: &Path, identity: &Identity) -> Result<SavedStore, StartError> {
+fn open_saved(
+    path: &Path,
+    identity: &Arc<Identity>,
+    node: NodeHandle,
+) -> Result<SavedStore, StartError> {
     let saved = path.join(SAVED_DIR);
     // Earlier releases kept no such file, but each made the chain's log after the store.
     let had_store = identity.has_seen_log() || path.join(CHAIN_DIR).join("log").exists();
     if had_store && SavedStore::some_file(&saved)?.is_none() {
         identity.mark(Loss::Missing);
     }
-    let store =
-        SavedStore::open_or_salvage(&saved, &[SALVAGE_MARK], || identity.mark(Loss::Damaged))?;
+    if identity.incomplete().is_some()
+        && let Err(error) = SavedStore::recall_unread(&saved)
+    {
+        tracing::warn!(%error, "cannot take back the files that were unreadable");
+    }
+    let (on_damage, shared) = (|| identity.mark(Loss::Damaged), identity.clone());
+    let on_loss = move |keys| {
+        node.request(Request::Input(Input::SavedLost(keys, shared.mark_while_running())))
+    };
+    let store = SavedStore::open_or_salvage(&saved, &[SALVAGE_MARK], on_damage, on_loss)?;
     identity.bind(&store.reader());
     if let Some(mark) = identity.incomplete() {
         tracing::error!("{mark}");
@@ -61,13 +73,17 @@ fn open_saved(path: &Path, identity: &Identity) -> Result<SavedStore, StartError
 
 impl Storage {
     /// Locks the directory until the process ends, and reads what a node starts from.
-    pub(crate) fn open(path: &Path, may_prune: bool) -> Result<(Self, Disk), StartError> {
+    pub(crate) fn open(
+        path: &Path,
+        may_prune: bool,
+        node: NodeHandle,
+    ) -> Result<(Self, Disk), StartError> {
         let dir = Arc::new(DataDir::lock(path)?);
         // Jobs and merges write to the chain until the very end, and only that is sure to come after them all.
         std::mem::forget(dir.clone());
         format::check(&dir)?;
         let identity = Arc::new(Identity::load(dir.clone())?);
-        let saved = open_saved(path, &identity)?;
+        let saved = open_saved(path, &identity, node)?;
         let records = Arc::new(Records {
             reader: saved.reader(),
             spares: saved.spares().to_vec(),
@@ -75,13 +91,21 @@ impl Storage {
             incomplete: identity.incomplete(),
         });
         let chain = Arc::new(open_chain(&path.join(CHAIN_DIR), may_prune)?);
-        let contacts = dir.recall(CONTACTS_FILE).unwrap_or_default();
+        let contacts = dir.recall(CONTACTS_FILE);
+        let (has_had_peers, contacts) = (contacts.is_some(), contacts.unwrap_or_default());
         let contacts = String::from_utf8_lossy(&contacts);
         let contacts = contacts.lines().filter_map(|line| line.parse().ok()).collect();
         let is_new_network = dir.recall(NEW_NETWORK_FILE).is_some();
         Ok((
             Self { saved, identity, dir },
-            Disk { chain, saved: records, log: Default::default(), contacts, is_new_network },
+            Disk {
+                chain,
+                saved: records,
+                log: Default::default(),
+                contacts,
+                has_had_peers,
+                is_new_network,
+            },
         ))
     }
 
@@ -222,7 +246,7 @@ mod tests {
     #[test]
     fn the_lock_outlasts_the_storage_since_a_job_may_still_write() {
         let dir = tempfile::tempdir().unwrap();
-        let (storage, _disk) = Storage::open(dir.path(), false).unwrap();
+        let (storage, _disk) = Storage::open(dir.path(), false, NodeHandle::new().0).unwrap();
         drop(storage);
         assert!(matches!(DataDir::lock(dir.path()), Err(LockError::InUse(_))));
     }
@@ -284,7 +308,7 @@ mod tests {
         let saved = dir.path().join("saved");
         fs::create_dir(&saved).unwrap();
         fs::set_permissions(&saved, Permissions::from_mode(0o755)).unwrap();
-        Storage::open(dir.path(), false).unwrap();
+        Storage::open(dir.path(), false, NodeHandle::new().0).unwrap();
         let files = fs::read_dir(&saved).unwrap().map(|entry| entry.unwrap().path());
         for path in files.chain([saved]) {
             assert_eq!(path.metadata().unwrap().mode() & 0o077, 0, "{path:?}");

@@ -36,10 +36,7 @@ pub struct Args {
     /// Check the settings, print the node's id, and exit
     #[arg(long)]
     check: bool,
-    /// Keep what is intact of damaged saved packages, say what is lost, and exit. A start does that too,
-    /// unless a whole file cannot be read
-    // That case is left to the operator because the disk may only be away, and the next start would
-    // then find every package. See `journal/incomplete-store.md`.
+    /// Keep what is intact of damaged saved packages, say what is lost, and exit. A start does that too
     #[arg(long, conflicts_with = "check")]
     salvage: bool,
     /// The launcher that started this node. The node dies with it

@@ -51,6 +51,8 @@ pub enum Input {
     Written(WriteId, Result<(), StorageError>),
     /// The [`LogWrite`] is synced to disk, or failed.
     LogWritten(Result<(), StorageError>),
+    /// The disk has lost the values of these keys of the saved packages, and now has this mark.
+    SavedLost(Vec<u64>, crate::Incomplete),
 }
 
 /// Something for the driver to do.
@@ -74,8 +76,8 @@ pub enum Output {
     RememberContacts(Vec<Contact>),
     /// Stop, and tell the operator why: the chain's data is damaged, so the tip can never move.
     Stop(StoreError),
-    /// Stop, and start again from the same disk. The node will then fetch the chain anew, because the
-    /// best branch undoes a block that it has pruned.
+    /// Stop, and start again from the same disk: to fetch the chain anew, because the best branch undoes a
+    /// pruned block, or as a member whose saved packages are damaged, to be refilled.
     Restart,
 }
 

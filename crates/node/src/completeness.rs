@@ -20,6 +20,17 @@ impl Node {
         }
     }
 
+    pub(crate) fn handle_saved_loss(&mut self, keys: Vec<u64>, mark: Incomplete) {
+        tracing::error!(?keys, "{mark}");
+        let lost = self.saved.write_again(&keys.into_iter().collect(), &self.chain);
+        if self.group.is_some() {
+            // The others have those records, and a member that starts with the mark is sent them all.
+            self.outputs.push_back(Output::Restart);
+        } else {
+            self.saved.write_off(lost, mark);
+        }
+    }
+
     /// Turns a reply that denies a record into one that does not, if that record may have been lost.
     pub(crate) fn without_denial(&self, output: Output) -> Output {
         match output {

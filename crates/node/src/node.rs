@@ -96,6 +96,8 @@ pub struct Disk {
     pub log: StoredLog,
     /// The contacts that it last asked to have remembered.
     pub contacts: Vec<Contact>,
+    /// Whether it has ever asked for that, even for none. Any peer makes it ask.
+    pub has_had_peers: bool,
     /// Whether the operator has said that the network is new, so that a builder may make its first block.
     pub is_new_network: bool,
 }
@@ -108,6 +110,7 @@ impl Node {
         seed: [u8; 32],
         clock: Clock,
     ) -> Result<Self, DiskError> {
+        let past = (disk.is_new_network, disk.has_had_peers);
         let (mut seeds, saved_settings) = (ChaCha8Rng::from_seed(seed), settings.of_saved());
         let peers = Peers::new(
             settings.peers,
@@ -169,7 +172,7 @@ impl Node {
             arrival_feed,
             monitor,
             fallback_payments: 0,
-            readiness: Readiness::new(disk.is_new_network, seeds.random(), clock.now),
+            readiness: Readiness::new(past, seeds.random(), clock.now),
             held_news: BTreeMap::new(),
             pool_log: PoolLog::new(seeds.random()),
             listener: Listener::new(builder_count, own_position, seeds.random(), clock.now),
@@ -182,8 +185,10 @@ impl Node {
     pub fn handle(&mut self, clock: Clock, input: Input) {
         self.advance_clock(clock);
         self.tick_group();
-        let needs_chain =
-            matches!(input, Input::Written(..) | Input::JobDone(JobOutcome::Verified(_)));
+        let needs_chain = matches!(
+            input,
+            Input::Written(..) | Input::SavedLost(..) | Input::JobDone(JobOutcome::Verified(_))
+        );
         if needs_chain && self.chain.is_between_tips() {
             return self.postponed.push_back(input);
         }
@@ -218,6 +223,7 @@ impl Node {
             Input::Written(id, result) => {
                 self.drive_saved(|saved, cx| saved.handle_written(id, result, cx))
             }
+            Input::SavedLost(keys, mark) => self.handle_saved_loss(keys, mark),
             Input::LogWritten(result) => self.handle_log_written(result),
         }
         self.settle();

@@ -51,6 +51,7 @@ impl Traitor {
             chain: brief.store,
             saved: Arc::new(MemorySaved::default()),
             contacts: Vec::new(),
+            has_had_peers: false,
             is_new_network: false,
         };
         Self {

@@ -153,6 +153,7 @@ impl Network {
             saved: host.storage.saved.clone(),
             log: host.storage.stored_log(),
             contacts: host.storage.contacts.clone(),
+            has_had_peers: !host.storage.contacts.is_empty(),
             is_new_network: !self.emptied.contains(&index),
         };
         let node = Node::new(settings, disk, seed, host.clock()).expect("the disk is undamaged");

@@ -8,6 +8,8 @@ use ferro_store::{DataDir, Note, SavedReader};
 use ferro_wire::{Reader, WireError, Writer};
 
 const FILE: &str = "store";
+/// Has the id once more, and is never changed. With a new id, the node's own backups would be another store's.
+const ID_FILE: &str = "store-id";
 /// Each mark's code is its place here. Append only.
 const LOSSES: [Option<Loss>; 4] =
     [None, Some(Loss::Damaged), Some(Loss::Missing), Some(Loss::Replaced)];
@@ -35,14 +37,14 @@ struct Facts {
 }
 
 impl Identity {
-    /// Reads the file, or draws an id if there is none. If it is damaged, it may have held a mark.
+    /// Reads the file. If that is damaged or has gone, it may have held a mark.
     pub fn load(dir: Arc<DataDir>) -> io::Result<Self> {
         let state = match dir.recall(FILE).and_then(|bytes| Facts::decode(&bytes).ok()) {
             Some(facts) => State { facts, note: dir.open_note(FILE).ok() },
             None => {
-                let mut id = StoreId::default();
-                getrandom::fill(&mut id.0).map_err(|error| io::Error::other(error.to_string()))?;
-                let incomplete = dir.path().join(FILE).try_exists()?.then(|| mark(Loss::Damaged));
+                let id = recall_id(&dir).map_or_else(draw_id, Ok)?;
+                let exists = |name| dir.path().join(name).try_exists().unwrap_or(true);
+                let incomplete = (exists(FILE) || exists(ID_FILE)).then(|| mark(Loss::Damaged));
                 State { facts: Facts { id, log: None, incomplete }, note: None }
             }
         };
@@ -80,6 +82,19 @@ impl Identity {
             }
             facts.log = Some((fingerprint, position));
         });
+        if recall_id(&self.dir) != Some(self.id())
+            && self.state().note.is_some()
+            && let Err(error) = self.dir.remember(ID_FILE, &self.id().0)
+        {
+            tracing::warn!(%error, "cannot keep a second copy of the store's id");
+        }
+    }
+
+    /// Sets the mark, unless there is one. A running node knows what has ended, so this one doubts no ladder.
+    pub fn mark_while_running(&self) -> Incomplete {
+        let mut mark = Incomplete { loss: Loss::Damaged, position: 0 };
+        self.change_durably(|facts| mark = *facts.incomplete.get_or_insert(mark));
+        mark
     }
 
     /// The log has synced this much. The file is not synced, so after a power cut it may be behind, but never ahead.
@@ -108,6 +123,16 @@ impl Identity {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("a panic ends the process")
     }
+}
+
+fn recall_id(dir: &DataDir) -> Option<StoreId> {
+    dir.recall(ID_FILE)?.try_into().ok().map(StoreId)
+}
+
+fn draw_id() -> io::Result<StoreId> {
+    let mut id = StoreId::default();
+    getrandom::fill(&mut id.0).map_err(|error| io::Error::other(error.to_string()))?;
+    Ok(id)
 }
 
 /// Every record is older than it, until a store is bound.

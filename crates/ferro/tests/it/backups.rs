@@ -112,22 +112,16 @@ fn a_node_that_kept_too_few_blocks_starts_over_and_revives_its_records() {
 }
 
 #[test]
-fn a_node_that_meets_a_damaged_record_says_so_and_the_others_are_salvaged() {
+fn a_salvage_by_hand_says_what_it_has_kept() {
     let network = Network::solo();
     let (node, txs) = (&network[0], [0, 1, 2].map(|coin| payment(coin, 1_000)));
     txs.iter().for_each(|tx| _ = node.accept([tx]));
+    node.kill();
     let path = node.entry.datadir.join("saved/0000000000000000.segment");
     let lost = txs[1].bytes();
     let at = fs::read(&path).unwrap().windows(lost.len()).position(|it| it == lost).unwrap();
     File::options().write(true).open(&path).unwrap().write_all_at(b"bad", at as u64).unwrap();
 
-    // This reads every record.
-    _ = node.try_call("listpackages", json!([]));
-    let health = node.http("GET /health", "", "").json();
-    assert_eq!(health["warnings"], json!(["the saved packages are damaged"]));
-    node.refuse("storage-failed", [&payment(3, 1_000)]);
-
-    node.kill();
     let (program, args) = node.entry.command.split_first().unwrap();
     let salvaged = Command::new(program).args(args).arg("--salvage").output().unwrap();
     assert!(String::from_utf8(salvaged.stdout).unwrap().contains("Kept 2 "));

@@ -1,6 +1,7 @@
 //! A node whose saved packages have been damaged, deleted or swapped.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -28,10 +29,10 @@ fn copy_files(from: &Path, to: &Path) {
 
 fn flip_a_bit_of(tx: &Tx, node: &Node) {
     let path = node.entry.datadir.join(SEGMENT);
-    let mut bytes = fs::read(&path).unwrap();
+    let bytes = fs::read(&path).unwrap();
     let at = bytes.windows(tx.bytes().len()).position(|bytes| bytes == tx.bytes()).unwrap();
-    bytes[at] ^= 1;
-    fs::write(path, bytes).unwrap();
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
 }
 
 fn with_three_payments() -> (Network, [Tx; 3]) {
@@ -100,18 +101,87 @@ fn a_damaged_store_on_a_full_disk_is_offered_as_it_lies() {
 
 #[test]
 fn a_node_that_has_lost_its_store_denies_nothing_and_goes_on_saving() {
-    // Earlier releases did not write the file `store`.
+    // Earlier releases did not write the files that identify it.
     for is_upgrade in [false, true] {
         let (network, txs) = with_three_payments();
         let (node, before) = (&network[0], store(&network[0]));
         node.kill();
         fs::remove_dir_all(saved(node)).unwrap();
-        is_upgrade.then(|| fs::remove_file(node.entry.datadir.join("store")).unwrap());
+        for file in ["store", "store-id"].iter().filter(|_| is_upgrade) {
+            fs::remove_file(node.entry.datadir.join(file)).unwrap();
+        }
         node.start();
         node.accept([&txs[1]]);
         assert_mark(node, Some("missing"), &txs[0]);
         assert_eq!(store(node)["id"] == before["id"], !is_upgrade);
     }
+}
+
+#[test]
+fn a_store_keeps_its_id_if_either_copy_is_damaged_or_gone() {
+    let (network, txs) = with_three_payments();
+    let (node, before) = (&network[0], store(&network[0]));
+    let faults: [&dyn Fn(PathBuf); 2] =
+        [&|file| fs::write(file, [7; 50]).unwrap(), &|file| fs::remove_file(file).unwrap()];
+    for fault in faults {
+        for (file, loss) in [("store", Some("damaged")), ("store-id", None)] {
+            node.kill();
+            fault(node.entry.datadir.join(file));
+            node.start();
+            assert_eq!(store(node), json!({"id": before["id"], "incomplete": loss}), "{file}");
+            node.call("markcomplete", json!([]));
+            // The mark is cleared on the disk before any later write ends.
+            node.accept([&txs[0]]);
+        }
+    }
+}
+
+/// Not even root can open a directory as a file.
+#[test]
+fn a_file_that_cannot_be_opened_does_not_end_a_start_and_is_taken_back_later() {
+    let (network, txs) = with_three_payments();
+    let (node, later) = (&network[0], payment(5, 1_000));
+    let (segment, away) = (node.entry.datadir.join(SEGMENT), network.dir().join("away"));
+    for file in [saved(node).join("logged"), segment.clone()] {
+        assert_mark(node, None, &later);
+        node.kill();
+        fs::rename(&file, &away).and_then(|()| fs::create_dir(&file)).unwrap();
+        node.start();
+    }
+    assert_mark(node, Some("damaged"), &txs[0]);
+    node.accept([&later]);
+
+    node.kill();
+    let unread = segment.with_added_extension("unread");
+    fs::remove_dir(&unread).and_then(|()| fs::rename(&away, &unread)).unwrap();
+    node.start();
+    until("every package", || node.holds(&txs) && node.holds([&later]));
+}
+
+/// Memory has the pooled record, but not the confirmed one.
+#[test]
+fn a_running_node_that_meets_damage_goes_on_saving_and_writes_again_what_it_can() {
+    let (network, txs) = with_three_payments();
+    let (node, later, [confirmed, pooled, intact]) = (&network[0], payment(5, 1_000), &txs);
+    node.mine_only([confirmed]);
+    until("the confirmation", || node.status(confirmed)["state"] == "confirmed");
+    flip_a_bit_of(confirmed, node);
+    flip_a_bit_of(pooled, node);
+    // This reads every record.
+    _ = node.try_call("listpackages", json!([]));
+    assert_eq!(node.http_as_stranger("GET /health", "", "").status, 503);
+    node.accept([&later]);
+    until("the damaged file to be left", || {
+        let health = node.http("GET /health", "", "").json();
+        health["warnings"] == json!(["the saved records are incomplete"])
+    });
+    assert_mark(node, Some("damaged"), confirmed);
+    assert_eq!(node.call("listpackages", json!([]))["total"], 3);
+
+    node.kill();
+    node.start();
+    assert_mark(node, Some("damaged"), confirmed);
+    until("every open package", || node.holds([pooled, intact, &later]));
 }
 
 #[test]
@@ -223,4 +293,28 @@ fn a_member_of_a_group_is_refilled_by_the_others() {
             matches!(txs.each_ref().map(state), [Ok(_), Ok(_), Err(CallError::Rpc(error))] if error.code == -5)
         });
     }
+}
+
+#[test]
+fn a_running_member_that_meets_damage_is_refilled_too() {
+    let network = Network::start("--nodes 4 --builders 1 --group 3");
+    let (gateway, txs) = (network.gateway(1.., 2), [0, 1].map(|coin| payment(coin, 1_000)));
+    txs.iter().for_each(|tx| _ = gateway.accept([tx]));
+    network.mine(1);
+    let (member, lost) = (&network[1], &txs[0]);
+    let is_confirmed = || {
+        let status = member.try_call("getpackagestatus", json!([id(lost)]));
+        status.is_ok_and(|status| status["state"] == "confirmed")
+    };
+    let segment = member.entry.datadir.join(SEGMENT);
+    until("the confirmation", is_confirmed);
+    until("the write", || {
+        fs::read(&segment).unwrap().windows(lost.bytes().len()).any(|bytes| bytes == lost.bytes())
+    });
+    flip_a_bit_of(lost, member);
+    until("the refill", || is_confirmed() && !segment.exists());
+    until("the mark to go", || {
+        let info = member.try_call("getstoreinfo", json!([]));
+        info.is_ok_and(|info| info["incomplete"].is_null())
+    });
 }

@@ -143,6 +143,20 @@ fn the_directories_of_e160449_open_whole() {
 }
 
 #[test]
+fn a_store_of_e160449_whose_table_will_not_open_is_salvaged() {
+    let (dir, expected) = unpack("e160449");
+    let table = dir.path().join("relay-1/data/saved/packages.redb");
+    let mut bytes = fs::read(&table).unwrap();
+    bytes[..512].fill(0);
+    fs::write(table, bytes).unwrap();
+    let network = Network::continue_in(dir, FLAGS);
+    check_chain(&network, &expected);
+    assert_eq!(network[1].call("getstoreinfo", json!([]))["incomplete"], "damaged");
+    check_records(&network[1], &expected);
+    check_that_the_open_records_confirm(&network, &expected);
+}
+
+#[test]
 fn the_directories_of_33d1d67_open_whole() {
     opens_whole("33d1d67");
 }

@@ -24,6 +24,8 @@ const SHORT_GRACE: Duration = Duration::from_secs(2);
 const LONG_GRACE: Duration = Duration::from_secs(8);
 /// A node that has woken, and has no evidence after this long, is merely cut off.
 const WAKING_LIMIT: Duration = Duration::from_secs(10);
+/// A node that has long lost a peer dials it again within this time.
+const REDIAL: Duration = Duration::from_secs(12);
 /// A chosen peer cannot vouch for a tip that is this many block intervals old. It cannot forge a newer one.
 const STALE_INTERVALS: u32 = 10;
 
@@ -71,7 +73,8 @@ impl Node {
             && self.readiness.missing.is_none()
             && has_all
             && !self.is_set_back()
-            && !self.may_be_emptied();
+            && !self.may_be_emptied()
+            && !self.awaits_diallers();
         // Those headers are its own, and nobody else can have gone on without them.
         if self.is_set_back() && unserved > 0 && self.other_builders() == 0 {
             return None;
@@ -102,6 +105,18 @@ impl Node {
             && !self.has_started()
             && self.best_height() == 0
             && !self.readiness.is_new_network
+    }
+
+    /// Whether it is a builder with nobody to ask, whose disk its relays may yet show to be old. Their word counts for
+    /// nothing, but the headers that they bring are signed. After a short outage they all dial at once.
+    pub(super) fn awaits_diallers(&self) -> bool {
+        let is_alone = || self.is_builder() && self.peers.roll().is_empty();
+        let is_dialled = || self.peers_words().any(|word| word.tip == Some(self.chain.tip_id()));
+        let wait = || if is_dialled() && self.is_tip_recent() { SHORT_GRACE } else { REDIAL };
+        self.readiness.has_had_peers
+            && !self.has_started()
+            && is_alone()
+            && self.clock.now < self.readiness.began_at + wait()
     }
 
     fn is_tip_recent(&self) -> bool {

@@ -53,6 +53,8 @@ pub enum Unready {
     Starting,
     /// The same at a builder, which has also not seen the tip of this node on its roll.
     Missing(NodeId),
+    /// It is a builder with nobody to ask, and waits for its relays to dial it.
+    Undialled,
     /// It is a builder that has started with no block, and has not been told that the network is new.
     Empty,
     /// It has just started, and knows of blocks that it lacks.
@@ -89,6 +91,8 @@ pub(crate) struct Readiness {
     missing: Option<NodeId>,
     /// Whether the operator has said that an empty chain is all that there is.
     is_new_network: bool,
+    /// Whether any node had linked to it before this start.
+    has_had_peers: bool,
     hearing: Hearing,
     is_behind: bool,
     /// Since when several blocks have waited to be validated, or for the disk.
@@ -103,13 +107,18 @@ pub(crate) struct Readiness {
 }
 
 impl Readiness {
-    pub(crate) fn new(is_new_network: bool, seed: u64, now: Moment) -> Self {
+    pub(crate) fn new(
+        (is_new_network, has_had_peers): (bool, bool),
+        seed: u64,
+        now: Moment,
+    ) -> Self {
         Self {
             doubt: Some(Doubt::Starting),
             began_at: now,
             evidence_since: Moment::NEVER,
             missing: None,
             is_new_network,
+            has_had_peers,
             hearing: Hearing::default(),
             is_behind: false,
             lags_since: Moment::NEVER,
@@ -154,6 +163,7 @@ impl Node {
             }
             Some(Doubt::Starting) if self.is_set_back() => Some(Unready::SetBack),
             Some(Doubt::Starting) if self.may_be_emptied() => Some(Unready::Empty),
+            Some(Doubt::Starting) if self.awaits_diallers() => Some(Unready::Undialled),
             Some(Doubt::Starting) => {
                 Some(state.missing.map_or(Unready::Starting, Unready::Missing))
             }
@@ -281,6 +291,9 @@ impl fmt::Display for Unready {
             Self::Missing(id) => write!(
                 f,
                 "it is starting, and has heard neither from a ready peer nor from {id}. If that node {gone}"
+            ),
+            Self::Undialled => f.write_str(
+                "it is starting, and gives the nodes that dial it a few seconds to show it later blocks",
             ),
             Self::Empty => f.write_str(
                 "it is a builder with no block, and waits for a ready builder or peer to show it the chain. If the network is new, start it once with --new-network",

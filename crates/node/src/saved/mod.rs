@@ -47,6 +47,7 @@ mod limits;
 mod listing;
 mod loader;
 mod log;
+mod loss;
 mod membership;
 mod offer;
 mod order;

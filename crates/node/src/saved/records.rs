@@ -255,7 +255,7 @@ impl Records {
             self.unwritten_from_height().into_iter().chain(undone_height).min();
     }
 
-    fn rewrite(&mut self, slot: RecordSlot, body: &Body) {
+    pub(super) fn rewrite(&mut self, slot: RecordSlot, body: &Body) {
         let bytes = body.encode();
         self.catalog.update(slot, |entry| entry.disk_bytes = bytes.len() as u32);
         self.store.put_later(self.catalog[slot].serial.body_key(), bytes);

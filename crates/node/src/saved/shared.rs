@@ -101,10 +101,15 @@ impl SharedAncestors {
         if !self.kept.contains_key(&tx.txid())
             && self.bytes + u64::from(tx.size()) <= self.max_bytes
         {
-            let mut bytes = Vec::new();
-            bytes.tx(tx);
-            store.put_later(self.next_key, bytes);
+            store.put_later(self.next_key, encode(tx));
             self.insert(self.next_key, tx.clone());
+        }
+    }
+
+    /// Writes those that have these keys once more.
+    pub(super) fn write_again(&self, keys: &BTreeSet<u64>, store: &mut Store) {
+        for kept in self.kept.values().filter(|kept| keys.contains(&kept.key)) {
+            store.put_later(kept.key, encode(&kept.tx));
         }
     }
 
@@ -163,6 +168,12 @@ impl SharedAncestors {
         self.bytes -= u64::from(tx.size());
         Some(key)
     }
+}
+
+fn encode(tx: &Tx) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    bytes.tx(tx);
+    bytes
 }
 
 impl SharedView {

@@ -78,6 +78,8 @@ impl Peers {
         }
         let peer = link.info.peer;
         self.links.insert(link);
+        // Even an empty list tells the next start that there are peers to wait for.
+        self.contacts_changed |= self.stats.greeted == 0 && self.dialer.anchors.is_empty();
         self.stats.greeted += 1;
         Some(peer)
     }

@@ -3,13 +3,19 @@
 use std::fmt::Debug;
 use std::fs::{self, File};
 use std::io;
+use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
+use super::entry::SECTOR_BYTES;
 use crate::dir::{PRIVATE_FILE, create_private_dir};
 
 pub const RESERVE_FILE: &str = "reserve";
+/// Ends the name of a file whose intact records have been copied out.
+pub const DAMAGED: &str = ".damaged";
+/// Ends the name of a segment that gave nothing back. It may yet be whole.
+pub const UNREAD: &str = ".unread";
 
 /// A directory of files. A change to its names may be lost with the power until it is synced.
 pub trait Directory: Debug + Send {
@@ -32,6 +38,21 @@ pub trait Directory: Debug + Send {
     fn has_lost(&self, _name: &str, _file: &dyn DiskFile) -> bool {
         false
     }
+
+    fn has(&self, name: &str) -> io::Result<bool> {
+        Ok(self.names()?.iter().any(|other| other == name))
+    }
+
+    /// For a file that is given up if it will not open.
+    fn open_with_retry(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open(name).or_else(|_| self.open(name))
+    }
+
+    /// Takes a file out of the store, and leaves it to the operator.
+    fn set_aside(&self, name: &str, suffix: &str) -> io::Result<()> {
+        self.rename(name, &format!("{name}{suffix}"))?;
+        self.sync()
+    }
 }
 
 /// An open file. Until it is synced, each 512-byte sector of a write may be lost with the power.
@@ -44,6 +65,20 @@ pub trait DiskFile: Debug + Send + Sync {
     fn identity(&self) -> Option<(u64, u64)> {
         None
     }
+}
+
+/// The first `len` bytes of a file, with zeros for each sector that cannot be read, and how many those are.
+pub fn read_sectors(file: &dyn DiskFile, len: usize) -> (Vec<u8>, usize) {
+    if let Ok(bytes) = file.read(0, len) {
+        return (bytes, 0);
+    }
+    let (mut bytes, mut bad_sectors) = (Vec::new(), 0);
+    for offset in (0..len).step_by(SECTOR_BYTES) {
+        let len = SECTOR_BYTES.min(len - offset);
+        let sector = file.read(offset as u64, len).inspect_err(|_| bad_sectors += 1);
+        bytes.extend(sector.unwrap_or_else(|_| vec![0; len]));
+    }
+    (bytes, bad_sectors)
 }
 
 /// A directory of the operating system.
@@ -70,7 +105,7 @@ impl Directory for OsDirectory {
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let (path, mut options) = (self.path.join(name), File::options());
         match options.read(true).write(true).create(true).mode(PRIVATE_FILE).open(&path) {
-            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+            Err(error) if matches!(error.kind(), ReadOnlyFilesystem | PermissionDenied) => {
                 let file = File::open(&path).map_err(|_| error)?;
                 Ok(Arc::new(OpenedReadOnly { path, file, writable: OnceLock::new() }))
             }

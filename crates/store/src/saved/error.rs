@@ -52,13 +52,6 @@ impl Failure {
         }
     }
 
-    pub fn without_doubt(self) -> Self {
-        match self {
-            Self::InDoubt(error) => Self::Io(error),
-            other => other,
-        }
-    }
-
     pub fn at(self, path: &Path) -> SavedError {
         let (path, detail) = (path.to_owned(), self.detail());
         match self {

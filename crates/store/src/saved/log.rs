@@ -1,17 +1,20 @@
 //! The writing end of the log: commits go on at one end, and old segments come off the other.
 
+mod cleaning;
+
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use super::disk::{Directory, DiskFile};
-use super::entry::{self, Draft, HEAD_BYTES};
+use self::cleaning::Mending;
+use super::disk::{DAMAGED, Directory, DiskFile};
+use super::entry::{Draft, HEAD_BYTES};
 use super::error::Failure;
 use super::index::Index;
 use super::reader::SavedReader;
 use super::replay::replay;
-use super::segment::{GROWTH_BYTES, Segment};
+use super::segment::Segment;
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, strip_checksum};
 
 /// Holds the log's end as of the last acknowledgement. It is not synced with each commit, which
@@ -23,8 +26,6 @@ pub const NOTE_FILE: &str = "logged";
 const NOTE_BYTES: usize = 8 + CHECKSUM_BYTES;
 /// A segment is closed at this fraction of the live bytes, which keeps the open files few.
 const SEGMENTS_PER_STORE: u64 = 32;
-/// The dead bytes that are put up with, as a fraction of the live ones.
-const LIVE_PER_DEAD: u64 = 4;
 /// The least size of a closed segment, and the dead bytes that any store may have.
 pub const SLACK_BYTES: u64 = if cfg!(test) { 32 << 10 } else { 4 << 20 };
 /// A start reads each segment into memory whole.
@@ -56,9 +57,7 @@ pub struct Log {
     torn_bytes: u64,
     /// No live record lies before this position.
     cleaned_to: u64,
-    /// Whether cleaning could not read the oldest segment. A start could not either, so nothing is
-    /// committed until that file is gone.
-    needs_mending: bool,
+    mending: Mending,
 }
 
 impl Log {
@@ -80,7 +79,7 @@ impl Log {
             Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {}
             synced => synced?,
         }
-        let note = dir.open(NOTE_FILE)?;
+        let note = open_note(&*dir)?;
         // A note that is missing, spoiled or unreadable proves nothing.
         let noted = read_note(&*note).unwrap_or_default();
         let acknowledged = noted_end(&noted, newest.secret).unwrap_or(0);
@@ -96,7 +95,7 @@ impl Log {
             end: replayed.end,
             torn_bytes: replayed.torn_bytes,
             cleaned_to: replayed.index.segments[0].start,
-            needs_mending: false,
+            mending: Mending::default(),
             reader: SavedReader::new(path, replayed.index),
         };
         log.note_end();
@@ -115,7 +114,7 @@ impl Log {
         let newest = Segment::create(&*dir, start, secret)?;
         index.segments.push(newest.clone());
         let mut log = Self {
-            note: dir.open(NOTE_FILE)?,
+            note: open_note(&*dir)?,
             tail: Vec::new(),
             noted_end: 0,
             dir,
@@ -126,7 +125,7 @@ impl Log {
             is_newest_recorded: false,
             torn_bytes: 0,
             cleaned_to: 0,
-            needs_mending: false,
+            mending: Mending::default(),
         };
         log.copy_records_before(start)?;
         Ok(log)
@@ -142,8 +141,11 @@ impl Log {
 
     /// Makes and syncs the changes, or leaves no trace of them, or says that it is in doubt.
     pub fn commit(&mut self, draft: Draft) -> Result<(), Failure> {
-        // What is in doubt then is only a copy of what is saved anyway.
-        self.mend().map_err(Failure::without_doubt)?;
+        self.reader.check_writable()?;
+        if matches!(self.mending, Mending::Copying) {
+            // If that fails, a start would salvage this commit.
+            _ = self.leave_oldest();
+        }
         self.append(draft)
     }
 
@@ -154,20 +156,26 @@ impl Log {
 
     /// Fails for good if a copy has been written over the files. They keep their names then, and take writes
     /// as before. But an earlier copy lacks the last entry, and its note is behind.
-    pub fn check_not_overwritten(&self) -> Result<(), Failure> {
+    pub fn check_not_overwritten(&mut self) -> Result<(), Failure> {
         let lacks_tail = match self.newest.read(self.end - self.tail.len() as u64, self.tail.len())
         {
             Ok(bytes) => bytes != self.tail,
             Err(error) => error.kind() == io::ErrorKind::UnexpectedEof,
         };
         let noted = self.note.read(0, NOTE_BYTES).unwrap_or_default();
-        let is_note_old =
-            noted_end(&noted, self.newest.secret).is_some_and(|end| end < self.noted_end);
-        if !lacks_tail && !is_note_old {
-            return Ok(());
+        match noted_end(&noted, self.newest.secret) {
+            Some(end) if end < self.noted_end => {}
+            _ if !lacks_tail => return Ok(()),
+            // The note is ours and current, so this is ordinary damage.
+            Some(_) => {
+                self.reader.suspect(self.end - 1);
+                self.tail.clear();
+                return Ok(());
+            }
+            None => {}
         }
         let detail = "something has written over the files while the node ran".to_owned();
-        self.reader.note_damage(detail.clone());
+        self.reader.refuse_writes(detail.clone());
         Err(Failure::Damaged(detail))
     }
 
@@ -197,67 +205,6 @@ impl Log {
         self.end - self.reader.index().segments[0].start
     }
 
-    /// Whether enough of the log is dead to be worth [cleaning](Self::clean), or some can be sealed.
-    pub fn wants_cleaning(&self) -> bool {
-        let live_bytes = self.reader.index().live_bytes();
-        self.size_bytes() - live_bytes > live_bytes / LIVE_PER_DEAD + SLACK_BYTES
-            || self.can_seal_oldest()
-    }
-
-    /// Sealing frees nothing, so it must not take the room that a nearly full disk has for new records.
-    fn can_seal_oldest(&self) -> bool {
-        let index = self.reader.index();
-        let end = index.segments.get(1).map_or(self.end, |next| next.start);
-        let needed_bytes = 2 * (end - self.cleaned_to + GROWTH_BYTES);
-        !index.segments[0].is_sealed && self.dir.free_bytes().is_ok_and(|it| it >= needed_bytes)
-    }
-
-    /// Goes through about `max_bytes` of the oldest segment and commits its live records again.
-    /// Removes the segment once it has none. Deletions need no copy: nothing older is left.
-    pub fn clean(&mut self, max_bytes: u64) -> Result<(), Failure> {
-        if self.needs_mending || self.reader.is_damaged() {
-            return self.mend();
-        }
-        if self.reader.index().segments.len() == 1 || !self.newest.is_sealed {
-            self.make_room(0).and_then(|()| self.start_segment()).map_err(Failure::Io)?;
-        }
-        let [oldest, next] = [0, 1].map(|at| self.reader.index().segments[at].clone());
-        let mut position = self.cleaned_to.max(oldest.first_entry());
-        let until = next.start.min(position + max_bytes);
-        let mut copies = Draft::new();
-        while position < until {
-            let entry = match oldest.read_entry(position) {
-                Ok(entry) => entry,
-                Err(failure) => {
-                    let (file, cause) = (oldest.name(), failure.detail());
-                    tracing::warn!(file, cause, "moving the saved packages out of a damaged file");
-                    self.needs_mending = true;
-                    return self.mend();
-                }
-            };
-            self.copy_live(position, &entry, &mut copies);
-            position += entry.len() as u64;
-        }
-        if !copies.is_empty() {
-            self.append(copies)?;
-        }
-        self.cleaned_to = position;
-        if position == next.start { self.remove_oldest() } else { Ok(()) }
-    }
-
-    /// Fails unless the next start would accept the log, as far as is known. The index knows each
-    /// live record, and each has its own checksum, so damage to anything else costs nothing.
-    fn mend(&mut self) -> Result<(), Failure> {
-        self.reader.check_sound()?;
-        if self.needs_mending {
-            let next_start = self.reader.index().segments[1].start;
-            self.copy_records_before(next_start)?;
-            self.remove_oldest()?;
-            self.needs_mending = false;
-        }
-        Ok(())
-    }
-
     fn copy_records_before(&mut self, position: u64) -> Result<(), Failure> {
         let (reader, mut copies) = (self.reader.clone(), Draft::new());
         for located in reader.locate_from(0).filter(|it| it.position() < position) {
@@ -271,27 +218,6 @@ impl Log {
         }
         self.cleaned_to = position;
         Ok(())
-    }
-
-    fn remove_oldest(&mut self) -> Result<(), Failure> {
-        // The log says that the file is not needed before it goes, or it would be missed. And
-        // one removal is synced before the next, or a power cut could leave a gap.
-        self.append(Draft::new())?;
-        let name = self.reader.index().segments[0].name();
-        self.dir.remove(&name).and_then(|()| self.dir.sync()).map_err(Failure::Io)?;
-        self.reader.index_mut().segments.remove(0);
-        Ok(())
-    }
-
-    fn copy_live(&self, position: u64, entry: &[u8], copies: &mut Draft) {
-        let index = self.reader.index();
-        for change in entry::changes(entry) {
-            if let Some(checksummed) = change.checksummed
-                && index.is_live(change.key, position + change.offset as u64)
-            {
-                copies.push(change.key, Some(&checksummed[..checksummed.len() - CHECKSUM_BYTES]));
-            }
-        }
     }
 
     /// Makes sure of synced zeros for an entry, and for the blank head that will mark the end.
@@ -360,6 +286,17 @@ impl Drop for Log {
         let _ = self.erase_torn();
         let _ = self.note.sync();
     }
+}
+
+/// The log can do without what a note has held, so one that will not open gives way to a new one.
+fn open_note(dir: &dyn Directory) -> io::Result<Arc<dyn DiskFile>> {
+    dir.open_with_retry(NOTE_FILE).or_else(|error| {
+        if !dir.has(NOTE_FILE)? {
+            return Err(error);
+        }
+        dir.set_aside(NOTE_FILE, DAMAGED).map_err(|_| error)?;
+        dir.open(NOTE_FILE)
+    })
 }
 
 fn read_tail(segment: &Segment, end: u64) -> io::Result<Vec<u8>> {

@@ -82,21 +82,29 @@ impl SavedStore {
     /// Every record is checked. A write that a crash cut short is dropped: nobody was told that it
     /// was saved. Any other loss is [`SavedError::Damaged`].
     pub fn open(path: &Path) -> Result<Self, SavedError> {
-        let open = || Self::start(Opened::Sound(open_log(os_directory(path)?, path)?));
+        let open = || Self::start(Opened::Sound(open_log(os_directory(path)?, path)?), drop);
         open().map_err(|failure| failure.at(path))
     }
 
     /// The same, but a damaged store is [salvaged](Self::salvage). If the disk has no room for that or takes
     /// no write, the intact records are read where they lie, and every write fails.
     ///
-    /// `on_damage` runs before any file is changed.
+    /// `on_damage` runs before any file is changed. If records are found to be lost later, `on_loss` gets their
+    /// keys, on the store's thread. The caller must then write each again, or delete it.
     pub fn open_or_salvage(
         path: &Path,
         marks: &[Record],
-        on_damage: impl FnOnce(),
+        on_damage: impl FnMut(),
+        on_loss: impl Fn(Vec<u64>) + Send + 'static,
     ) -> Result<Self, SavedError> {
         let opened = open_or_salvage_log(|| os_directory(path), path, marks, on_damage);
-        opened.and_then(Self::start).map_err(|failure| failure.at(path))
+        opened.and_then(|opened| Self::start(opened, on_loss)).map_err(|failure| failure.at(path))
+    }
+
+    /// Has the next [salvage](Self::open_or_salvage) take in the files which an earlier one could not read, if
+    /// they can be read now. What has been deleted from them since then comes back.
+    pub fn recall_unread(path: &Path) -> io::Result<()> {
+        salvage::recall_unread(&*os_directory(path)?)
     }
 
     /// One of the files of the store in `path`, if there is one.
@@ -112,7 +120,7 @@ impl SavedStore {
         files.find(|file| file.as_ref().map_or(true, is_of_store)).transpose()
     }
 
-    fn start(opened: Opened) -> Result<Self, Failure> {
+    fn start(opened: Opened, on_loss: impl Fn(Vec<u64>) + Send + 'static) -> Result<Self, Failure> {
         let (reader, kept) = match &opened {
             Opened::Sound(log) => (log.reader().clone(), Spares::read(log.directory())?),
             Opened::InPlace(reader, dir) => (reader.clone(), Spares::read(&**dir)?),
@@ -120,7 +128,7 @@ impl SavedStore {
         let spares = kept.records();
         let (queue, writes) = mpsc::channel();
         let writer = thread::Builder::new().name("saved".into()).spawn(move || match opened {
-            Opened::Sound(log) => run_writer(log, kept, &writes),
+            Opened::Sound(log) => run_writer(log, kept, &writes, on_loss),
             Opened::InPlace(reader, dir) => refuse_writes(&reader, &*dir, kept, &writes),
         })?;
         Ok(Self { reader, spares, queue: Some(queue), writer: Some(writer) })
@@ -190,7 +198,12 @@ impl Drop for SavedStore {
 }
 
 /// Takes turns between a group of writes and a step of cleaning, so that neither starves.
-fn run_writer(mut log: Log, mut spares: Spares, writes: &Receiver<Write>) {
+fn run_writer(
+    mut log: Log,
+    mut spares: Spares,
+    writes: &Receiver<Write>,
+    on_loss: impl Fn(Vec<u64>),
+) {
     let mut clean_from = Instant::now();
     let (mut written_bytes, mut reserve) = (0, Reserve::default());
     let mut sync_note_at: Option<Instant> = None;
@@ -202,7 +215,14 @@ fn run_writer(mut log: Log, mut spares: Spares, writes: &Receiver<Write>) {
         }
         let is_cleaning = log.wants_cleaning() && clean_from <= Instant::now();
         let step_bytes = CLEANING_BYTES.max(written_bytes * CLEANED_PER_WRITTEN);
-        if is_cleaning && let Err(failure) = reserve.lend(&mut log, |log| log.clean(step_bytes)) {
+        let clean = |log: &mut Log| {
+            let lost = log.clean(step_bytes)?;
+            if !lost.is_empty() {
+                on_loss(lost);
+            }
+            Ok(())
+        };
+        if is_cleaning && let Err(failure) = reserve.lend(&mut log, clean) {
             let error = failure.at(log.reader().path());
             tracing::warn!(%error, "cannot give back the space of ended packages for now");
             clean_from = Instant::now() + CLEANING_PAUSE;
@@ -236,7 +256,7 @@ fn refuse_writes(
 ) {
     for write in writes {
         spares.keep(write.spares, dir);
-        (write.done)(reader.check_sound().map_err(|failure| failure.at(reader.path())));
+        (write.done)(reader.check_writable().map_err(|failure| failure.at(reader.path())));
     }
 }
 

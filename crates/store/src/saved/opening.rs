@@ -9,6 +9,7 @@ use super::log::{Log, NOTE_FILE};
 use super::reader::SavedReader;
 use super::salvage::{Remains, Salvaged};
 use super::segment::Segment;
+use super::upgrade::OldRemains;
 use super::{Record, upgrade};
 
 /// What a start has made of a store.
@@ -49,26 +50,39 @@ pub fn salvage_log(
         }
         Err(failure) => failure,
     };
-    let remains = find_remains(&*dir()?, &failure)?;
+    if let Some(remains) = OldRemains::find(&*dir()?)? {
+        on_damage();
+        return remains.rewrite(&*dir()?, path, failure.detail(), marks);
+    }
+    let remains = Remains::find(&*dir()?)?;
     on_damage();
     remains.rewrite(dir()?, path, failure.detail(), marks)
 }
 
-/// Salvages only what is sure to be damage. A disk that is away gives nothing back either, and the next
-/// start may find it whole.
+/// Salvages whatever shows a loss, unless no file gives anything back. Then there is nothing to offer, and the next
+/// start may find the disk whole.
 pub fn open_or_salvage_log(
     dir: impl Fn() -> io::Result<Box<dyn Directory>>,
     path: &Path,
     marks: &[Record],
-    on_damage: impl FnOnce(),
+    mut on_damage: impl FnMut(),
 ) -> Result<Opened, Failure> {
     let failure = match open_log(dir()?, path) {
         Ok(log) => return Ok(Opened::Sound(log)),
         Err(failure) => failure,
     };
-    let remains = find_remains(&*dir()?, &failure)?;
     // A bad sector is an error of the system.
-    if remains.is_away || !matches!(failure, Failure::Damaged(_)) && !remains.shows_damage() {
+    let is_damage = matches!(failure, Failure::Damaged(_));
+    if let Some(remains) = OldRemains::find(&*dir()?)? {
+        if remains.is_away || !is_damage && !remains.has_bad_sectors {
+            return Err(failure);
+        }
+        on_damage();
+        report(remains.rewrite(&*dir()?, path, failure.detail(), marks)?);
+        return open_or_salvage_log(dir, path, marks, on_damage);
+    }
+    let remains = Remains::find(&*dir()?)?;
+    if remains.is_away || !is_damage && !remains.shows_damage() {
         return Err(failure);
     }
     on_damage();
@@ -77,8 +91,7 @@ pub fn open_or_salvage_log(
         return Ok(Opened::InPlace(remains.into_reader(path, cause), dir()?));
     }
     let reopened = remains.rewrite(dir()?, path, cause.clone(), marks).and_then(|salvaged| {
-        let Salvaged { kept, damage } = salvaged;
-        tracing::warn!(kept, ?damage, "salvaged the saved packages. The old files end in .damaged");
+        report(salvaged);
         open_log(dir()?, path)
     });
     reopened.map(Opened::Sound).or_else(|failure| {
@@ -87,10 +100,6 @@ pub fn open_or_salvage_log(
     })
 }
 
-fn find_remains(dir: &dyn Directory, cause: &Failure) -> Result<Remains, Failure> {
-    if dir.names()?.iter().any(|name| name == upgrade::TABLE_FILE) {
-        let detail = format!("a store of the older format cannot be salvaged: {}", cause.detail());
-        return Err(io::Error::other(detail).into());
-    }
-    Remains::find(dir)
+fn report(Salvaged { kept, damage }: Salvaged) {
+    tracing::warn!(kept, ?damage, "salvaged the saved packages. The old files end in .damaged");
 }

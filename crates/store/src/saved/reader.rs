@@ -2,7 +2,8 @@
 
 use std::ops::ControlFlow;
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use ferro_chain::hashing::sha256;
 
@@ -17,15 +18,16 @@ pub struct SavedReader {
     path: Arc<Path>,
     /// Never held across a use of the disk.
     index: Arc<RwLock<Index>>,
-    damage: Arc<OnceLock<String>>,
-    /// The first record that the disk would not give back, until it does.
-    unreadable: Arc<Mutex<Option<Located>>>,
+    /// Why every write fails.
+    refusal: Arc<OnceLock<String>>,
+    /// The position after the last that has failed to read. Cleaning goes on until it has passed that.
+    suspect_to: Arc<AtomicU64>,
 }
 
 impl SavedReader {
     pub(super) fn new(path: &Path, index: Index) -> Self {
-        let (damage, unreadable) = Default::default();
-        Self { path: path.into(), index: Arc::new(RwLock::new(index)), damage, unreadable }
+        let (refusal, suspect_to) = Default::default();
+        Self { path: path.into(), index: Arc::new(RwLock::new(index)), refusal, suspect_to }
     }
 
     /// The record with this key.
@@ -77,19 +79,22 @@ impl SavedReader {
         u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
     }
 
-    /// Whether a record has been found damaged, or cannot be read. The next start must salvage the
-    /// store, so every write fails meanwhile. The other records can still be read.
+    /// Whether it still uses a file that has been found damaged or unreadable. The other records can be read.
     pub fn is_damaged(&self) -> bool {
-        self.damage.get().is_some() || self.unreadable().is_some()
+        self.refusal.get().is_some() || self.has_suspect_segment()
     }
 
-    /// Fails if that is still so. A read that failed is tried again, since the disk may have been away.
-    pub(super) fn check_sound(&self) -> Result<(), Failure> {
-        if let Some(detail) = self.damage.get() {
-            return Err(Failure::Damaged(detail.clone()));
-        }
-        let unreadable = self.unreadable().clone();
-        unreadable.map_or(Ok(()), |located| self.read(&located).map(drop))
+    pub(super) fn has_suspect_segment(&self) -> bool {
+        let suspect_to = self.suspect_to.load(Relaxed);
+        self.index().segments.first().is_some_and(|oldest| oldest.start < suspect_to)
+    }
+
+    pub(super) fn suspect(&self, position: u64) {
+        self.suspect_to.fetch_max(position + 1, Relaxed);
+    }
+
+    pub(super) fn check_writable(&self) -> Result<(), Failure> {
+        self.refusal.get().map_or(Ok(()), |detail| Err(Failure::Damaged(detail.clone())))
     }
 
     /// The records from `key` on. The index is held only while each is found.
@@ -103,25 +108,15 @@ impl SavedReader {
     }
 
     pub(super) fn read(&self, located: &Located) -> Result<Vec<u8>, Failure> {
-        let result = crate::waiting::timed(|| located.read());
-        match &result {
-            Ok(_) => _ = self.unreadable().take_if(|it| it.position() == located.position()),
-            Err(Failure::Damaged(detail)) => self.note_damage(detail.clone()),
-            Err(_) => _ = self.unreadable().get_or_insert_with(|| located.clone()),
-        }
-        result
+        crate::waiting::timed(|| located.read()).inspect_err(|_| self.suspect(located.position()))
     }
 
     /// Makes every write fail from now on.
-    pub(super) fn note_damage(&self, detail: String) {
-        if self.damage.set(detail.clone()).is_ok() {
+    pub(super) fn refuse_writes(&self, detail: String) {
+        if self.refusal.set(detail.clone()).is_ok() {
             let error = Failure::Damaged(detail).at(&self.path);
             tracing::error!(%error, "no more packages can be saved");
         }
-    }
-
-    fn unreadable(&self) -> MutexGuard<'_, Option<Located>> {
-        self.unreadable.lock().expect("nothing panics while it holds this")
     }
 
     pub(super) fn path(&self) -> &Path {

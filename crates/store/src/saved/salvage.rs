@@ -7,13 +7,16 @@ use std::io;
 use std::path::Path;
 
 use super::Record;
-use super::disk::Directory;
+use super::disk::{DAMAGED, Directory, DiskFile, UNREAD};
 use super::entry::{self, Draft, Found, HEAD_BYTES, Head, SECTOR_BYTES, Stored};
 use super::error::Failure;
 use super::index::Index;
 use super::log::{Log, NOTE_FILE, noted_end, read_note};
 use super::reader::SavedReader;
-use super::segment::{GROWTH_BYTES, Segment};
+use super::segment::{GROWTH_BYTES, Segment, name_of};
+
+/// More than any segment holds. No position in a file of unknown size may be used again.
+const UNKNOWN_SIZE_BYTES: u64 = 1 << 36;
 
 /// What a salvage has found.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -29,24 +32,36 @@ pub struct Remains {
     index: Index,
     /// What was wrong with the segments.
     damage: Vec<String>,
-    /// See [`open_segments`].
+    /// See [`find_secrets`].
     unstated_secret: Option<u64>,
-    /// Whether some file gave back no sector at all, as when the disk is only away.
+    /// The segments that gave back nothing at all.
+    unread: Vec<String>,
+    /// Whether no other file did either, as when the disk is only away.
     pub is_away: bool,
 }
 
 impl Remains {
     pub fn find(dir: &dyn Directory) -> Result<Self, Failure> {
-        let (segments, unstated_secret) = open_segments(dir)?;
-        let mut remains =
-            Self { index: Index::default(), damage: Vec::new(), unstated_secret, is_away: false };
+        let (mut opened, mut unread, mut index) = (Vec::new(), Vec::new(), Index::default());
+        for start in Segment::starts(dir)? {
+            match dir.open_with_retry(&name_of(start)) {
+                Ok(file) if is_readable(&*file) => opened.push(Segment::unchecked(start, file)?),
+                _ => {
+                    unread.push(name_of(start));
+                    index.end = start + UNKNOWN_SIZE_BYTES;
+                }
+            }
+        }
+        let note = dir.open(NOTE_FILE).and_then(|note| read_note(&*note));
+        let is_away = opened.is_empty() && note.is_err();
+        let (segments, unstated_secret) = find_secrets(opened, &note.unwrap_or_default())?;
+        let mut remains = Self { index, damage: Vec::new(), unstated_secret, unread, is_away };
         for (at, segment) in segments.iter().enumerate() {
             let next_start = segments.get(at + 1).map(|next| next.start);
             let limit = segment.limit()?.min(next_start.unwrap_or(u64::MAX));
-            let (bytes, bad_sectors) = read_sectors(segment, limit);
+            let (bytes, bad_sectors) = segment.read_sectors(limit);
             let reached = remains.read_segment(segment, &bytes);
             if bad_sectors > 0 {
-                remains.is_away |= bad_sectors == bytes.len().div_ceil(SECTOR_BYTES);
                 let name = segment.name();
                 remains.damage.push(format!("{bad_sectors} sectors of {name} cannot be read"));
             }
@@ -54,8 +69,9 @@ impl Remains {
                 let name = segment.name();
                 remains.damage.push(format!("the writes after those in {name} are missing"));
             }
-            remains.index.end = limit.max(segment.first_entry());
+            remains.index.end = remains.index.end.max(limit).max(segment.first_entry());
         }
+        remains.damage.extend(remains.unread.iter().map(|name| format!("{name} cannot be read")));
         remains.index.segments = segments;
         Ok(remains)
     }
@@ -74,7 +90,7 @@ impl Remains {
     /// Reads the records where they lie. Every write fails for `cause`.
     pub fn into_reader(self, path: &Path, cause: String) -> SavedReader {
         let reader = SavedReader::new(path, self.index);
-        reader.note_damage(cause);
+        reader.refuse_writes(cause);
         reader
     }
 
@@ -86,18 +102,16 @@ impl Remains {
         cause: String,
         marks: &[Record],
     ) -> Result<Salvaged, Failure> {
-        let Self { index, mut damage, unstated_secret, .. } = self;
+        let Self { index, mut damage, unstated_secret, unread, .. } = self;
         let old_names = Vec::from_iter(index.segments.iter().map(Segment::name));
         let start = index.end.next_multiple_of(HEAD_BYTES as u64);
         let mut log = Log::rewrite(dir, path, index, start, unstated_secret)?;
         let (kept, mut draft) = (log.reader().locate_from(0).count(), Draft::new());
         marks.iter().for_each(|(key, bytes)| draft.push(*key, Some(bytes)));
         log.commit(draft)?;
+        unread.iter().try_for_each(|name| log.directory().set_aside(name, UNREAD))?;
         // Oldest first, so that no record outlasts its deletion.
-        for name in old_names {
-            log.directory().rename(&name, &format!("{name}.damaged"))?;
-            log.directory().sync()?;
-        }
+        old_names.iter().try_for_each(|name| log.directory().set_aside(name, DAMAGED))?;
         damage.insert(0, cause);
         damage.dedup();
         Ok(Salvaged { kept, damage })
@@ -136,21 +150,41 @@ impl Remains {
     }
 }
 
-/// Opens them all. What a bad header would have said is taken from the other files, or the records.
+/// Puts back the segments that were set aside as unread, if they can be read now. A salvage must follow.
+pub fn recall_unread(dir: &dyn Directory) -> io::Result<()> {
+    for name in dir.names()? {
+        if let Some(own_name) = name.strip_suffix(UNREAD)
+            && !dir.has(own_name)?
+            && dir.open(&name).is_ok_and(|file| is_readable(&*file))
+        {
+            dir.rename(&name, own_name)?;
+        }
+    }
+    Ok(())
+}
+
+/// Whether it is empty, or gives back any sector.
+fn is_readable(file: &dyn DiskFile) -> bool {
+    let has_sector = |size| (0..size).step_by(SECTOR_BYTES).any(|at| file.read(at, 1).is_ok());
+    file.size().is_ok_and(|size| size == 0 || has_sector(size))
+}
+
+/// What a bad header would have said is taken from the other files, or the records.
 /// Some files may be those of an earlier try, with another secret.
 ///
 /// Also returns a secret that no header states. The new log takes it, since it overwrites the note.
-fn open_segments(dir: &dyn Directory) -> Result<(Vec<Segment>, Option<u64>), Failure> {
-    let opened = Segment::open_unchecked(dir)?;
+fn find_secrets(
+    opened: Vec<(Segment, io::Result<bool>)>,
+    note: &[u8],
+) -> Result<(Vec<Segment>, Option<u64>), Failure> {
     let is_sound = |it: &io::Result<bool>| matches!(it, Ok(true));
     let mut known =
         Vec::from_iter(opened.iter().filter(|it| is_sound(&it.1)).map(|it| it.0.secret));
-    let note = dir.open(NOTE_FILE).and_then(|it| read_note(&*it)).unwrap_or_default();
     let (mut segments, mut unstated) = (Vec::<Segment>::new(), None);
     for (mut segment, header) in opened {
         if !is_sound(&header) {
-            let (bytes, _) = read_sectors(&segment, segment.limit()?);
-            let is_secret = |seal| known.contains(&seal) || noted_end(&note, seal).is_some();
+            let (bytes, _) = segment.read_sectors(segment.limit()?);
+            let is_secret = |seal| known.contains(&seal) || noted_end(note, seal).is_some();
             let before = segments.last().filter(|it| it.is_sealed).map(|it| it.secret);
             let secret =
                 known.iter().copied().find(|it| has_head(&segment, &bytes, *it)).or(before);
@@ -198,20 +232,6 @@ fn last_seal(segment: &Segment, bytes: &[u8]) -> Option<u64> {
         }
     };
     (0..bytes.len()).step_by(HEAD_BYTES).filter_map(entry_at).max().map(|(_, seal)| seal)
-}
-
-/// The file up to `limit`, with zeros for each sector that cannot be read, and how many those are.
-fn read_sectors(segment: &Segment, limit: u64) -> (Vec<u8>, usize) {
-    if let Ok(bytes) = segment.read(segment.start, (limit - segment.start) as usize) {
-        return (bytes, 0);
-    }
-    let (mut bytes, mut bad_sectors) = (Vec::new(), 0);
-    for position in (segment.start..limit).step_by(SECTOR_BYTES) {
-        let len = SECTOR_BYTES.min((limit - position) as usize);
-        let sector = segment.read(position, len).inspect_err(|_| bad_sectors += 1);
-        bytes.extend(sector.unwrap_or_else(|_| vec![0; len]));
-    }
-    (bytes, bad_sectors)
 }
 
 /// Takes the intact records out of damaged entries. Returns their number, and the keys that are seen

@@ -7,7 +7,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::disk::{Directory, DiskFile};
+use super::disk::{Directory, DiskFile, read_sectors};
 use super::entry::{self, Address, Found, HEAD_BYTES, Head};
 use super::error::Failure;
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, strip_checksum};
@@ -51,27 +51,24 @@ impl Segment {
             true => Ok(segment),
             false => Err(Failure::Damaged(format!("{} has a bad header", segment.name()))),
         };
-        Self::open_unchecked(dir)?.into_iter().map(checked).collect()
+        let open = |start| checked(Self::unchecked(start, dir.open(&name_of(start))?)?);
+        Self::starts(dir)?.into_iter().map(open).collect()
     }
 
-    /// The same, each with whether its header is sound. If not, what that says may be wrong.
-    pub fn open_unchecked(dir: &dyn Directory) -> io::Result<Vec<(Self, io::Result<bool>)>> {
-        let open = |start| {
-            let file = dir.open(&name_of(start))?;
-            let header = file.read(0, HEAD_BYTES);
-            let secret = header.as_ref().ok().and_then(|it| it[FORMAT.len()..].first_chunk());
-            let secret = secret.copied().map_or(0, u64::from_le_bytes);
-            let is_sealed = header.as_ref().is_ok_and(|it| it.starts_with(FORMAT));
-            let is_known =
-                is_sealed || header.as_ref().is_ok_and(|it| it.starts_with(UNSEALED_FORMAT));
-            let is_sound = header.map(|header| strip_checksum(&header, start).is_some());
-            if !is_known && matches!(is_sound, Ok(true)) {
-                let name = name_of(start);
-                return Err(io::Error::other(format!("{name} has the format of a later release")));
-            }
-            Ok((Self { start, secret, is_sealed, file }, is_sound))
-        };
-        Self::starts(dir)?.into_iter().map(open).collect()
+    /// The segment in `file`, and whether its header is sound. If not, what that says may be wrong.
+    pub fn unchecked(start: u64, file: Arc<dyn DiskFile>) -> io::Result<(Self, io::Result<bool>)> {
+        let header = file.read(0, HEAD_BYTES);
+        let starts_with = |format| header.as_ref().is_ok_and(|header| header.starts_with(format));
+        let secret = header.as_ref().ok().and_then(|header| header[FORMAT.len()..].first_chunk());
+        let secret = secret.copied().map_or(0, u64::from_le_bytes);
+        let is_sealed = starts_with(FORMAT);
+        let is_known = is_sealed || starts_with(UNSEALED_FORMAT);
+        let is_sound = header.map(|header| strip_checksum(&header, start).is_some());
+        if !is_known && matches!(is_sound, Ok(true)) {
+            let name = name_of(start);
+            return Err(io::Error::other(format!("{name} has the format of a later release")));
+        }
+        Ok((Self { start, secret, is_sealed, file }, is_sound))
     }
 
     /// Removes every segment in `dir`.
@@ -80,7 +77,7 @@ impl Segment {
         dir.sync()
     }
 
-    fn starts(dir: &dyn Directory) -> io::Result<Vec<u64>> {
+    pub fn starts(dir: &dyn Directory) -> io::Result<Vec<u64>> {
         let start_of = |name: &String| {
             let start = u64::from_str_radix(name.strip_suffix(".segment")?, 16).ok();
             start.filter(|start| name_of(*start) == *name)
@@ -115,11 +112,13 @@ impl Segment {
     pub fn read(&self, position: u64, len: usize) -> io::Result<Vec<u8>> {
         self.file.read(position - self.start, len).map_err(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof => error,
-            kind => {
-                let advice = "If that lasts, `ferro node --salvage` keeps the rest";
-                io::Error::new(kind, format!("{} cannot be read: {error}. {advice}", self.name()))
-            }
+            kind => io::Error::new(kind, format!("{} cannot be read: {error}", self.name())),
         })
+    }
+
+    /// [Whatever can be read](read_sectors) up to the position `limit`.
+    pub fn read_sectors(&self, limit: u64) -> (Vec<u8>, usize) {
+        read_sectors(&*self.file, (limit - self.start) as usize)
     }
 
     /// Reads an entry that was committed.
@@ -173,6 +172,6 @@ impl Segment {
     }
 }
 
-fn name_of(start: u64) -> String {
+pub fn name_of(start: u64) -> String {
     format!("{start:016x}.segment")
 }

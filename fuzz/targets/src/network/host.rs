@@ -42,6 +42,7 @@ impl Host {
             chain: store.clone(),
             saved: records.clone(),
             contacts: Vec::new(),
+            has_had_peers: false,
             is_new_network: true,
         };
         Self {
@@ -73,6 +74,7 @@ impl Host {
             chain: self.store.clone(),
             saved,
             contacts,
+            has_had_peers: false,
             is_new_network: true,
         };
         let seed = [clock.now.as_micros() as u8; 32];

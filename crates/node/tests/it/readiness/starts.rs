@@ -1,5 +1,6 @@
 //! Only evidence ends a start.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::{Block, ChainView};
@@ -248,4 +249,27 @@ fn a_builder_with_an_old_disk_that_names_nobody_says_that_it_hears_no_other() {
     rig.restart(0);
     assert_eq!(rig.first_answer(0, 5), Some(5));
     assert!(rig.node(0).freshness().is_stale);
+}
+
+#[test]
+fn a_sole_builder_that_names_nobody_lets_its_relays_show_that_its_disk_is_old() {
+    // After a long outage the relay dials less often.
+    for outage_s in [0, 600] {
+        let mut rig = chain_of(layout(1, 1, &[(1, 0)]), 0);
+        rig.hosts[0].remembers = true;
+        rig.mine(0, 5);
+        rig.run_s(5);
+        rig.kill(0, 0);
+        rig.run_s(outage_s);
+        rig.hosts[0].chain = Arc::default();
+        rig.hosts[0].first_chain = Arc::downgrade(&rig.hosts[0].chain);
+        rig.start(0);
+        rig.show(0, [Block::genesis().header().clone()]);
+        assert_eq!(rig.first_answer(0, 15), Some(5));
+
+        rig.kill(1, 0);
+        rig.run_s(5);
+        rig.restart(0);
+        assert_eq!(rig.first_answer(0, 15), Some(5));
+    }
 }

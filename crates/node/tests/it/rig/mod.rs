@@ -64,6 +64,7 @@ pub struct Host {
     /// What the node last asked to have remembered. A start is given it only if it `remembers`.
     pub contacts: Vec<Contact>,
     pub remembers: bool,
+    has_had_peers: bool,
     /// Events that nobody has taken yet, oldest first.
     pub events: Vec<Event>,
     /// A paused node takes no inputs. They wait for it, and its links stay open.
@@ -97,6 +98,7 @@ impl Rig {
             saved: SavedDisk::default(),
             contacts: Vec::new(),
             remembers: false,
+            has_had_peers: false,
             events: Vec::new(),
             is_paused: false,
             is_chain_hung: false,
@@ -161,6 +163,7 @@ impl Rig {
             log: Default::default(),
             chain: host.chain.clone(),
             saved: host.saved.reader(),
+            has_had_peers: host.remembers && host.has_had_peers,
             contacts,
             is_new_network,
         };
@@ -301,7 +304,9 @@ impl Rig {
                 Output::Event(event) => self.hosts[host].events.push(event),
                 Output::WriteLog(_) => unreachable!("no node here is in a group"),
                 Output::MarkComplete => self.hosts[host].saved.reader().set_loss(None),
-                Output::RememberContacts(contacts) => self.hosts[host].contacts = contacts,
+                Output::RememberContacts(contacts) => {
+                    (self.hosts[host].contacts, self.hosts[host].has_had_peers) = (contacts, true);
+                }
                 Output::Restart => {
                     let pruned_height = self.node(host).chain().pruned_height();
                     assert!(pruned_height > 0, "a node that has every block asks to start over");

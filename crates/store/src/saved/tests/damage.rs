@@ -88,21 +88,39 @@ fn a_segment_from_another_store_is_damage() {
     assert!(fixture.is_refused(files, "a foreign segment"));
 }
 
+/// What a start finds after a power cut, and whether it reports damage.
+fn salvaged(fixture: &Fixture) -> (Vec<Record>, bool) {
+    let (disk, mut is_damaged) = (Disk::holding(fixture.disk.after_power_cut(0)), false);
+    let dir = || Ok(Box::new(disk.clone()) as _);
+    let opened = open_or_salvage_log(dir, Path::new("test"), &[], || is_damaged = true);
+    let Ok(Opened::Sound(log)) = opened else { panic!() };
+    (log.reader().records().unwrap(), is_damaged)
+}
+
 #[test]
 fn damage_while_the_store_is_open_is_neither_read_nor_copied() {
-    let mut fixture = Fixture::new();
-    let name = fixture.disk.after_kill().into_keys().next().unwrap();
-    fixture.disk.open(&name).unwrap().write(200, b"spoiled").unwrap();
-    assert!(matches!(fixture.log.reader().get(0), Err(SavedError::Damaged { .. })));
-    assert_eq!(fixture.log.reader().get(1), Ok(put(1, 700).1));
-    assert!(matches!(fixture.commit(&[put(20, 100)]), Err(Failure::Damaged(_))));
+    // A read meets it, or cleaning does, or the check of the log's last bytes.
+    for (key, is_read, dead_bytes) in [(0, true, 0), (0, false, 100_000), (11, false, 0)] {
+        let mut fixture = Fixture::new();
+        let (name, bytes) = fixture.disk.after_kill().pop_first().unwrap();
+        let at = if key == 0 { 200 } else { used_bytes(&bytes) - 16 };
+        let file = fixture.disk.open(&name).unwrap();
+        file.write(at as u64, b"spoiled").and_then(|()| file.sync()).unwrap();
+        if is_read {
+            assert!(matches!(fixture.log.reader().get(key), Err(SavedError::Damaged { .. })));
+        }
+        assert_eq!(fixture.log.reader().get(1), Ok(put(1, 700).1));
+        fixture.commit(&[put(20, dead_bytes), put(20, 100)]).unwrap();
+        assert_eq!(fixture.clean().unwrap(), [key]);
+        fixture.commit(&[put(21, 100)]).unwrap();
+        assert!(fixture.log.reader().is_damaged());
+        assert!(salvaged(&fixture) == (fixture.with(&[(key, None)]), true));
 
-    let mut fixture = Fixture::new();
-    fixture.disk.open(&name).unwrap().write(200, b"spoiled").unwrap();
-    fixture.commit(&[put(20, 100_000), (20, None)]).unwrap();
-    assert!(matches!(fixture.clean(), Err(Failure::Damaged(_))));
-    assert!(matches!(fixture.commit(&[put(21, 100)]), Err(Failure::Damaged(_))));
-    assert!(fixture.log.reader().is_damaged());
+        fixture.commit(&[(key, put(key, 700).1.filter(|_| is_read))]).unwrap();
+        assert_eq!(fixture.clean().unwrap(), [0; 0]);
+        assert!(!fixture.log.reader().is_damaged());
+        assert!(salvaged(&fixture) == (fixture.with(&[]), false));
+    }
 }
 
 #[test]
@@ -144,14 +162,29 @@ fn nothing_is_acknowledged_in_vain_once_cleaning_has_met_damage() {
 }
 
 #[test]
-fn nothing_is_acknowledged_while_a_record_cannot_be_read() {
+fn nothing_is_given_up_or_acknowledged_in_vain_while_no_record_can_be_read() {
     let mut fixture = Fixture::new();
     fixture.disk.set_unreadable(true);
     assert!(matches!(fixture.log.reader().get(0), Err(SavedError::Io { .. })));
-    assert!(fixture.commit(&[put(20, 100)]).is_err() && fixture.log.reader().is_damaged());
+    for key in 20..24 {
+        _ = fixture.commit(&[put(key, 100)]);
+        assert!(fixture.clean().is_err() && fixture.log.reader().is_damaged());
+        assert!(salvaged(&fixture) == (fixture.with(&[]), false));
+    }
     fixture.disk.set_unreadable(false);
+    fixture.commit(&[put(30, 100)]).unwrap();
+    assert!(fixture.clean().unwrap().is_empty() && !fixture.log.reader().is_damaged());
+    assert!(salvaged(&fixture) == (fixture.with(&[]), false));
+}
+
+#[test]
+fn records_that_stay_unreadable_on_a_disk_that_works_are_reported_as_lost() {
+    let mut fixture = Fixture::new();
+    fixture.disk.spoil_file(fixture.disk.after_kill().keys().next().map(String::as_str));
+    assert!(fixture.log.reader().get(0).is_err() && fixture.clean().is_err());
     fixture.commit(&[put(20, 100)]).unwrap();
-    assert!(!fixture.log.reader().is_damaged());
+    assert_eq!(fixture.clean().unwrap(), Vec::from_iter(0..12));
+    assert_eq!(fixture.log.reader().get(20), Ok(put(20, 100).1));
 }
 
 #[test]

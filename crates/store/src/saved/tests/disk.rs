@@ -37,6 +37,8 @@ struct State {
     has_no_inodes: bool,
     is_read_only: bool,
     is_unreadable: bool,
+    /// The place of one file that cannot be read.
+    unreadable_file: Option<usize>,
     /// The offset of a byte of the reserve's file that cannot be read.
     bad_in_reserve: Option<u64>,
 }
@@ -144,6 +146,11 @@ impl Disk {
 
     pub fn set_unreadable(&self, is_unreadable: bool) {
         self.0.lock().unwrap().is_unreadable = is_unreadable;
+    }
+
+    pub fn spoil_file(&self, name: Option<&str>) {
+        let mut state = self.0.lock().unwrap();
+        state.unreadable_file = name.map(|name| state.names.cached[name]);
     }
 
     pub fn spoil_reserve_at(&self, offset: u64) {
@@ -279,7 +286,7 @@ impl DiskFile for OpenFile {
         let state = self.0.0.lock().unwrap();
         let is_spoilt = state.names.cached.get(RESERVE_FILE) == Some(&self.1)
             && state.bad_in_reserve.is_some_and(|it| (offset..offset + len as u64).contains(&it));
-        if state.is_unreadable || is_spoilt {
+        if state.is_unreadable || state.unreadable_file == Some(self.1) || is_spoilt {
             return Err(io::Error::other("a bad sector"));
         }
         let bytes = state.contents[self.1].cached.get(offset as usize..offset as usize + len);

@@ -31,7 +31,7 @@ fn fail_every_step(
             }
             fixture.disk.fail(step, failures);
             let result = fixture.commit(changes);
-            let cleaned = if result.is_ok() { fixture.clean() } else { Ok(()) };
+            let cleaned = if result.is_ok() { fixture.clean().map(drop) } else { Ok(()) };
             if fixture.disk.failures_left() == failures {
                 assert!(step > 0 && result.is_ok() && cleaned.is_ok());
                 break;
@@ -202,7 +202,7 @@ fn on_a_full_disk(
     let Fixture { disk, log, .. } = Fixture::new();
     disk.set_capacity(3 << 20);
     let (queue, writes) = mpsc::channel();
-    let writer = thread::spawn(move || run_writer(log, Spares::default(), &writes));
+    let writer = thread::spawn(move || run_writer(log, Spares::default(), &writes, drop));
     let write = |changes, spares| {
         let (done, result) = mpsc::channel();
         let done = Box::new(move |it| done.send(it).unwrap());
@@ -311,7 +311,7 @@ fn spares_without_a_name_outlast_restarts_and_lending_until_the_log_takes_their_
             queue.send(Write { changes, spares: Vec::new(), most_spares: 0, done }).unwrap();
         }
         drop(queue);
-        run_writer(Fixture::start(disk.clone()).unwrap().log, spares, &writes);
+        run_writer(Fixture::start(disk.clone()).unwrap().log, spares, &writes, drop);
         assert_eq!(found(), notes(rung));
     }
     let mut spares = Spares::read(&disk).unwrap();
@@ -366,7 +366,7 @@ fn whatever_fills_the_disk_does_not_get_the_reserve_that_was_lent() {
     }
     while log.wants_cleaning() {
         disk.leave_free(0);
-        reserve.lend(&mut log, |log| log.clean(CLEANING_BYTES)).unwrap();
+        reserve.lend(&mut log, |log| log.clean(CLEANING_BYTES).map(drop)).unwrap();
     }
 }
 

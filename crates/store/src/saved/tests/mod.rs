@@ -38,11 +38,13 @@ impl Fixture {
         Ok(())
     }
 
-    fn clean(&mut self) -> Result<(), Failure> {
+    /// Returns the keys that it is told are lost.
+    fn clean(&mut self) -> Result<Vec<u64>, Failure> {
+        let mut lost = Vec::new();
         while self.log.wants_cleaning() {
-            self.log.clean(4_000)?;
+            lost.extend(self.log.clean(4_000)?);
         }
-        Ok(())
+        Ok(lost)
     }
 
     /// The records as they would be after `changes`.

@@ -3,6 +3,7 @@
 use super::*;
 use crate::checksum::append_checksum;
 use crate::saved::log::NOTE_FILE;
+use crate::saved::salvage::recall_unread;
 use crate::saved::segment::Segment;
 
 fn salvage(disk: &Disk) -> Result<Salvaged, Failure> {
@@ -97,6 +98,29 @@ fn a_start_does_not_take_a_disk_that_is_away_for_a_damaged_one() {
     disk.set_unreadable(true);
     assert!(matches!(start(&disk), (Err(Failure::Io(_)), false)));
     assert!(disk.after_kill() == files);
+}
+
+#[test]
+fn a_start_goes_on_without_an_unreadable_file_and_a_later_one_takes_it_back() {
+    let fixture = several_segments();
+    let files = fixture.disk.after_kill();
+    for name in files.keys().filter(|name| *name != NOTE_FILE) {
+        let (disk, mut others) = (Disk::holding(files.clone()), files.clone());
+        others.remove(name);
+        let lost = Vec::from_iter(lost_by(&fixture, others).into_iter().map(|key| (key, None)));
+        disk.spoil_file(Some(name));
+        let (Ok(Opened::Sound(log)), true) = start(&disk) else { panic!("{name}") };
+        assert!(log.reader().records().unwrap() == fixture.with(&lost), "{name}");
+        assert!(log.reader().position() > fixture.log.reader().position());
+        Fixture { disk: disk.clone(), log, saved: BTreeMap::new() }.commit(&[put(99, 9)]).unwrap();
+
+        recall_unread(&disk).unwrap();
+        assert!(matches!(start(&disk), (Ok(Opened::Sound(_)), false)), "{name}");
+        disk.spoil_file(None);
+        recall_unread(&disk).unwrap();
+        let (Ok(Opened::Sound(log)), true) = start(&disk) else { panic!("{name}") };
+        assert!(log.reader().records().unwrap() == fixture.with(&[put(99, 9)]), "{name}");
+    }
 }
 
 #[test]
