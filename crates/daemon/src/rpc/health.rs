@@ -27,7 +27,26 @@ pub(super) struct Health {
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<String>,
     #[serde(flatten)]
+    heights: Option<Heights>,
+    #[serde(flatten)]
     freshness: Option<Freshness>,
+}
+
+/// What an operator must compare before `assumeready`. A node that is starting tells it nowhere else.
+#[derive(Serialize)]
+struct Heights {
+    blocks: u32,
+    headers: u32,
+}
+
+impl Heights {
+    fn of(node: &Node) -> Self {
+        let (chain, tree) = (node.chain(), node.chain().tree());
+        Self {
+            blocks: tree[chain.shown_tip()].height(),
+            headers: tree[chain.best_header()].height(),
+        }
+    }
 }
 
 /// What the node has heard of the builders.
@@ -48,19 +67,22 @@ impl From<ferro_node::Freshness> for Freshness {
 /// 200 if the node is ready and has nothing worse to warn of than few builders; otherwise 503.
 pub(super) async fn report(State(backend): State<Backend>) -> (StatusCode, Json<Health>) {
     let _turn = backend.health_reads.lock().await;
-    let read = |node: &Node| (node.why_not_ready(), with_groups(node), node.freshness());
-    let state = backend.node.read(read).await;
-    let freshness = state.as_ref().ok().map(|(_, _, freshness)| (*freshness).into());
-    let (status, warnings, reason) = match state {
-        Ok((None, warnings, _)) if warnings.iter().all(|it| *it == FEW_BUILDERS) => {
-            ("ok", warnings, None)
-        }
-        Ok((None, warnings, _)) => ("degraded", warnings, None),
-        Ok((Some(why), warnings, _)) => ("starting", warnings, Some(why.to_string())),
-        Err(_) => ("stopping", Vec::new(), None),
+    let (warnings, reason, heights, freshness) = Default::default();
+    let stopping = Health { status: "stopping", warnings, reason, heights, freshness };
+    let health = backend.node.read(health_of).await.unwrap_or(stopping);
+    let code = if health.status == "ok" { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    (code, Json(health))
+}
+
+fn health_of(node: &Node) -> Health {
+    let (reason, warnings) = (node.why_not_ready().map(|why| why.to_string()), with_groups(node));
+    let status = match reason {
+        Some(_) => "starting",
+        None if warnings.iter().all(|warning| warning == FEW_BUILDERS) => "ok",
+        None => "degraded",
     };
-    let code = if status == "ok" { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    (code, Json(Health { status, warnings, reason, freshness }))
+    let heights = reason.is_some().then(|| Heights::of(node));
+    Health { status, warnings, reason, heights, freshness: Some(node.freshness().into()) }
 }
 
 /// What an operator should hear about. `getblockchaininfo` and `getnetworkinfo` show these too.
