@@ -43,7 +43,8 @@ The dialler now hangs up on the wrong responder before its own identity leaves. 
 gets a link to a builder. At 070efa2 the plant was caught in 32 of 32 seeds, and after version 2 in 20 of 24. We did not find why the shorter greeting should matter.
 The silent relays now also dial every builder, which is a stronger attack. Then it was caught in 16 of 16, the three missed seeds among them.
 That was not the whole cause, for `withhold` then missed it in a seed. There the silent relays now have the shortest links to every node, and about 200 packages are late in each of 8 seeds.
-In `everything` that made it worse, with 7 of 8 missed, probably because bumps then fill the silent relay's window first. So that scenario still catches the plant by a race.
+In `everything` that made it worse, with 7 of 8 missed, probably because bumps then fill the silent relay's window first. So that scenario has one more silent relay,
+which is as near but offers only the first version of each rescue. In seeds 1 to 8, 189 to 301 packages are then late, where 10 to 244 were.
 
 **Refusing transactions of 64 bytes disarmed three attacks.** One input and one anchor make exactly that size. Nothing said so: the clue was that the
 simulator's largest orphanage fell from 29 MB to 1 MB. Those attacks now use 65 bytes. Our first guess, that the new wire was to blame, was wrong.

@@ -242,6 +242,9 @@ pub struct Brief {
     pub pool_vbytes: u64,
     /// Whether its [`funding`](super::funding) is confirmed already. If not, it waits for a block.
     pub is_funded: bool,
+    /// Whether a relay offers nothing but the first version of each rescue. One that offers everything and answers
+    /// nothing is soon asked no more, so this is on only where junk would come first. See `journal/wire-2.md`.
+    pub offers_only_rescues: bool,
     /// How long it strikes. After that it only answers.
     pub span: Duration,
     /// Where a relay keeps its chain.
@@ -268,6 +271,7 @@ impl Brief {
             signs_with_ecdsa: false,
             pool_vbytes,
             is_funded: false,
+            offers_only_rescues: false,
             span: Duration::MAX,
             store: Arc::new(MemoryStore::default()),
             seed,

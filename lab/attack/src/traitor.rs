@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use ferro_chain::OutPoint;
 use ferro_node::{Disk, Input, MemorySaved, Node, Output};
 use ferro_relay::LinkAction;
 use ferro_wire::blocks::BlockMessage;
-use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, Package, ShortId};
+use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, Package, Salt, ShortId};
 use ferro_wire::heartbeat::HeartbeatMessage;
 use ferro_wire::peers::{MAX_CONTACTS, PeerMessage};
 use ferro_wire::{Clock, Contact, LinkId, Message, Moment, NodeId};
@@ -35,8 +36,27 @@ pub(super) struct Traitor {
     /// The deliveries that each link is kept waiting for, and until when.
     stalled: BTreeMap<LinkId, (Moment, Vec<Message>)>,
     next_bluff: Moment,
+    /// Present if it offers nothing else.
+    rescues: Option<Rescues>,
     rng: ChaCha8Rng,
     tally: Tally,
+}
+
+/// The first version of each rescue that has been delivered.
+#[derive(Default)]
+struct Rescues {
+    prefixes: BTreeSet<u32>,
+    spent: BTreeSet<OutPoint>,
+}
+
+impl Rescues {
+    fn note(&mut self, package: &Package) {
+        if let Some(child) = package.last().filter(|_| looks_like_a_rescue(package))
+            && child.outpoints().all(|coin| self.spent.insert(coin))
+        {
+            self.prefixes.insert(Salt(0).short_id(child).prefix);
+        }
+    }
 }
 
 impl Traitor {
@@ -61,6 +81,7 @@ impl Traitor {
             open: BTreeSet::new(),
             stalled: BTreeMap::new(),
             next_bluff: if betrayal == Betrayal::Silence { clock.now } else { Moment::NEVER },
+            rescues: brief.offers_only_rescues.then(Rescues::default),
             rng,
             tally: Tally::default(),
         }
@@ -111,6 +132,12 @@ impl Traitor {
                 self.tally.note("links_opened", 1);
             }
             Message::Gossip(GossipMessage::Announce { offers, .. }) => {
+                if let Some(rescues) = &self.rescues {
+                    offers.retain(|offer| rescues.prefixes.contains(&offer.id.prefix));
+                    if offers.is_empty() {
+                        return;
+                    }
+                }
                 self.tally.note("packages_offered", offers.len() as u64);
             }
             Message::Gossip(GossipMessage::Deliver(packages))
@@ -168,6 +195,11 @@ impl Attacker for Traitor {
                 self.tally.note("asked_for_relatives", 1);
                 // The node inside finds nothing under another name, and says so.
                 id.tag = !id.tag;
+            }
+            Input::Message(_, Message::Gossip(GossipMessage::Deliver(packages))) => {
+                if let Some(rescues) = &mut self.rescues {
+                    packages.iter().for_each(|package| rescues.note(package));
+                }
             }
             // What it sent eagerly, it could not offer first and then withhold.
             Input::Message(_, Message::Gossip(GossipMessage::Invite(bytes)))

@@ -82,8 +82,11 @@ impl Scenario {
             Self::Orphans => [flooders, vec![Kind::Parentless; nodes.div_ceil(50)]].concat(),
             Self::Reorg | Self::SuddenReorg => vec![Kind::Bumps],
             Self::Withhold => withholders().collect(),
-            Self::Everything => BUMPERS.into_iter().chain(flooders).chain(withholders()).collect(),
-            Self::Hostile => [Self::Everything.attackers(nodes), CROWDS.to_vec()].concat(),
+            Self::Everything | Self::Hostile => {
+                let more = if self == Self::Hostile { &CROWDS[..] } else { &[Kind::Withhold] };
+                let usual = BUMPERS.into_iter().chain(flooders).chain(withholders());
+                usual.chain(more.iter().copied()).collect()
+            }
             Self::SplitPools => vec![Kind::SplitRelay, Kind::SplitFlush],
             Self::Mischief => {
                 let kinds = <Kind as clap::ValueEnum>::value_variants().iter().copied();

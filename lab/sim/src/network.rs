@@ -212,8 +212,11 @@ impl Network {
     }
 
     fn start_attacker(&mut self, index: usize, kind: Kind, span: Duration) {
-        // Beside a bump loop, one that near would have its window full of bumps before any package came.
-        if kind == Kind::Withhold && self.plan.scenario == Scenario::Withhold {
+        // Beside filler and bumps, one that near would have its window full of those before any rescue came.
+        let offers_only_rescues =
+            self.plan.scenario == Scenario::Everything && self.kind_of(index + 1).is_none();
+        if offers_only_rescues || kind == Kind::Withhold && self.plan.scenario == Scenario::Withhold
+        {
             self.world.bring_near(index);
         }
         let (mut settings, honest) = (self.settings(index), &self.world.contacts()[..self.nodes]);
@@ -237,7 +240,7 @@ impl Network {
         let store = self.stores[index].clone();
         let usual = Brief::new(kind, settings, targets, seed);
         let links_each = usual.links_each.min(MAX_CROWD_LINKS);
-        let brief = Brief { span, store, witnesses, links_each, ..usual };
+        let brief = Brief { span, store, witnesses, links_each, offers_only_rescues, ..usual };
         let host = self.world.host_mut(index);
         host.start(Process::Hostile(recruit(brief, host.clock())));
     }
