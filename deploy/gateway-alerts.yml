@@ -30,10 +30,3 @@ groups:
         labels: { severity: warn }
         annotations:
           summary: "{{ $labels.node }} is down or lacks copies, so one more failure may lose packages."
-
-      - alert: FerroClocksDiffer
-        expr: abs(ferro_gateway_clock_offset_seconds) > 1
-        for: 5m
-        labels: { severity: warn }
-        annotations:
-          summary: "The clock of {{ $labels.node }} differs from the gateway's."

@@ -36,6 +36,8 @@ def call(node, method, *params):
         except bitcoin.rpc.JSONRPCError as error:
             if error.error["code"] not in (-20, -28):
                 raise
+            if "refusal" in error.error.get("data", {}):
+                return error.error["data"]
         except (OSError, HTTPException):
             node.close()
         time.sleep(0.2)
@@ -135,7 +137,7 @@ def main(directory):
     theirs, ours = commitment(0, 10_000), commitment(0, 20_000)
     pin = child(theirs, 1, 8_000)
     assert submit(builder, [theirs, pin]) is None
-    while txid(pin) not in call(node, "getrawmempool"):
+    while call(node, "getmempoolinfo")["size"] < call(builder, "getmempoolinfo")["size"]:
         time.sleep(0.05)
     events = open_stream(ours)
     rescue(node, ours, lambda fee_sat: child(ours, 2, fee_sat), 2_000)

@@ -19,13 +19,12 @@ use tracing::{info, warn};
 
 use crate::config::{Config, DefenceOff};
 use crate::error::StartError;
-use crate::fronting::{Fronting, Writers};
 use crate::group_log::GroupLog;
 use crate::handle::Requests;
 use crate::hosts::{Bans, Hosts, Names, Origin};
 use crate::main_loop::{Exit, MainLoop, read_clock};
 use crate::pace::Pace;
-use crate::rpc::{self, EventLog, Server};
+use crate::rpc::{self, EventLog, NodeIdentity, Server};
 use crate::storage::Storage;
 use crate::workers::Workers;
 use crate::{NodeHandle, logs};
@@ -85,32 +84,17 @@ async fn serve(
     *couriers = couriers_that_fit(*couriers, files, config.is_builder());
     let mut seed = [0; 32];
     getrandom::fill(&mut seed).map_err(|error| io::Error::other(error.to_string()))?;
-    let mut node = Node::new(settings, disk, seed, read_clock(&transport))?;
+    let node = Node::new(settings, disk, seed, read_clock(&transport))?;
     storage.bind_to(config.network.network().id, &node)?;
     if config.is_new_network && config.is_builder() {
         storage.note_new_network(&node);
     }
 
-    let (network, key) = (config.network.network().id, identity.id().0);
+    let (network, id) = (config.network.network().id, identity.id());
     let run = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
-    let writers = Arc::new(Writers::new(storage.dir()));
-    let fronting = Fronting {
-        identity: ferro_rpc::Identity { network, key, run, doubts: 0 },
-        is_member: node.group().is_some(),
-        dir: storage.dir(),
-        writers: writers.clone(),
-        complete_in: Default::default(),
-    };
-    node.share_marks(&writers.recall());
-    if fronting.has_gateway() {
-        info!(
-            "saved ladders will climb once a gateway has refilled this node, or near their deadlines"
-        );
-        node.expect_gateway();
-    }
-
+    let own = NodeIdentity { network, id, run, listen: address, is_member: node.group().is_some() };
     let events = EventLog::default();
-    let rpc = start_rpc(&config, fronting, &handle, &events, hosts.clone())?;
+    let rpc = start_rpc(&config, own, &handle, &events, hosts.clone())?;
 
     info!(id = %identity.id(), %address, is_builder = config.is_builder(), "started");
     let gather = Duration::from_millis(config.node.gather_ms.into());
@@ -125,10 +109,8 @@ async fn serve(
         workers,
     );
     main_loop.run().await;
-    let heard = main_loop.heard();
     let outcome = main_loop.finish();
     drop(rpc);
-    writers.remember(heard, true);
     info!("stopped");
     Ok(outcome?)
 }
@@ -161,7 +143,7 @@ fn listen(config: &Config, identity: &Identity) -> Result<(Transport, SocketAddr
 
 fn start_rpc(
     config: &Config,
-    fronting: Fronting,
+    identity: NodeIdentity,
     node: &NodeHandle,
     events: &EventLog,
     hosts: Arc<Hosts>,
@@ -178,7 +160,7 @@ fn start_rpc(
         listener,
         authenticator,
         node.clone(),
-        fronting,
+        identity,
         events.clone(),
         hosts,
         block_vbytes,

@@ -54,6 +54,11 @@ impl Call {
         params.get(place).or(params.get(name)).or(params["args"].get(place)).cloned()
     }
 
+    /// One field of the argument `options`, which is in this place. Null if it is not given.
+    pub fn option(&self, place: usize, name: &str) -> Value {
+        self.param(place, "options").unwrap_or_default()[name].clone()
+    }
+
     /// Whether its answer would be wrong if the pool lacked an acknowledged change.
     pub fn shows_pool(&self) -> bool {
         match self.method.as_str() {
@@ -66,15 +71,14 @@ impl Call {
 
     /// Whether its answer can take many megabytes, so that it should have a request of its own.
     pub fn may_be_large(&self) -> bool {
-        const LARGE: [&str; 6] = [
-            "getblock",
-            "getblockscripts",
-            "getrawmempool",
-            "getpoolchanges",
-            "gettxspendingprevout",
-            "listpackages",
-        ];
-        LARGE.contains(&self.method.as_str())
+        match self.method.as_str() {
+            "getblock" | "getblockscripts" | "getrawmempool" | "getpoolchanges" => true,
+            "listpackages" => {
+                self.option(0, "txid").is_null() || self.option(0, "snapshot") == true
+            }
+            "gettxspendingprevout" => self.option(1, "return_spending_tx") == true,
+            _ => false,
+        }
     }
 
     /// A `getblocktemplate` without its `longpollid`, and the tip that this names.

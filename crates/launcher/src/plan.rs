@@ -120,8 +120,7 @@ impl Plan {
         };
         plan.check()?;
         let group = plan.members().split_off(plan.nodes() - options.group.unwrap_or(0));
-        let contacts = Vec::from_iter(group.iter().map(|member| plan.contact(member)));
-        group.iter().for_each(|member| plan.make_exception(member.index, group_setting(&contacts)));
+        plan.make_group(&group);
         Ok(plan)
     }
 
@@ -198,6 +197,12 @@ impl Plan {
     /// Gives one node a setting of its own.
     pub fn make_exception(&mut self, node: usize, Override { key, value }: Override) {
         self.exceptions.push(Exception { node, key, value });
+    }
+
+    /// Gives three or five nodes the list that makes them a group.
+    pub fn make_group(&mut self, group: &[Member]) {
+        let contacts = Vec::from_iter(group.iter().map(|member| self.contact(member)));
+        group.iter().for_each(|member| self.make_exception(member.index, group_setting(&contacts)));
     }
 
     /// Sets one node apart.

@@ -22,9 +22,7 @@ use serde_json::value::RawValue;
 
 use crate::auth::{ROLE_HEADER, Role};
 use crate::route::{COMMITTED_HEADER, ROUTE_HEADER, Route};
-use crate::stamp::{SEEN_HEADER, STAMP_HEADER, Stamp};
 use crate::text::{Budget, NO_ROOM};
-use crate::{CLOCK_HEADER, Identity, NODE_HEADER};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Short, so that we close an idle connection before the node does and no call races the close.
@@ -95,39 +93,19 @@ impl Client {
         &self,
         calls: impl IntoIterator<Item = (&'a str, P)>,
     ) -> Result<Vec<Reply>, CallError> {
-        Ok(self.stamped_batch(None, calls).await?.replies)
+        Ok(self.routed_batch(None, calls).await?.replies)
     }
 
-    /// As [`batch`](Self::batch), with the first call's stamp if the node is not to choose it.
-    pub async fn stamped_batch<'a, P: Serialize>(
-        &self,
-        stamp: Option<&Stamp>,
-        calls: impl IntoIterator<Item = (&'a str, P)>,
-    ) -> Result<Replies, CallError> {
-        let mut request = Request::post(self.url.clone());
-        if let Some(Stamp { unix_us, marks }) = stamp {
-            request = request.header(STAMP_HEADER, *unix_us).header(SEEN_HEADER, marks.to_string());
-        }
-        self.post_batch(request, calls).await
-    }
-
-    /// As [`batch`](Self::batch), from a group's router to a member.
+    /// As [`batch`](Self::batch), from a gateway to a node.
     pub async fn routed_batch<'a, P: Serialize>(
         &self,
         route: Option<Route>,
         calls: impl IntoIterator<Item = (&'a str, P)>,
     ) -> Result<Replies, CallError> {
-        let request = Request::post(self.url.clone());
-        let with_route =
-            |request: Builder, route: &Route| request.header(ROUTE_HEADER, route.to_string());
-        self.post_batch(route.iter().fold(request, with_route), calls).await
-    }
-
-    async fn post_batch<'a, P: Serialize>(
-        &self,
-        request: Builder,
-        calls: impl IntoIterator<Item = (&'a str, P)>,
-    ) -> Result<Replies, CallError> {
+        let mut request = Request::post(self.url.clone());
+        if let Some(route) = route {
+            request = request.header(ROUTE_HEADER, route.to_string());
+        }
         let calls = calls.into_iter().enumerate();
         let calls = calls.map(|(id, (method, params))| Call::new(id, method, params));
         let calls = calls.collect::<Result<Vec<_>, _>>()?;
@@ -140,15 +118,9 @@ impl Client {
         if !replies.iter().map(|reply| reply.id).eq((0..calls.len()).map(Some)) {
             return Err(CallError::Malformed("the replies do not match the calls".to_owned()));
         }
-        let header = |name| response.headers().get(name)?.to_str().ok();
-        let clock_us = header(CLOCK_HEADER).and_then(|it| it.parse().ok());
-        let committed = header(COMMITTED_HEADER).and_then(|index| index.parse().ok());
-        Ok(Replies {
-            replies,
-            clock_us,
-            committed,
-            identity: header(NODE_HEADER).and_then(Identity::parse),
-        })
+        let committed = response.headers().get(COMMITTED_HEADER);
+        let committed = committed.and_then(|index| index.to_str().ok()?.parse().ok());
+        Ok(Replies { replies, committed })
     }
 
     /// The node's metrics.
@@ -314,12 +286,8 @@ impl<'a> Call<'a> {
 pub struct Replies {
     /// One for each call, in order.
     pub replies: Vec<Reply>,
-    /// The node's clock, in microseconds since 1970.
-    pub clock_us: Option<u64>,
-    /// If the node is in a group, the highest index that it knows to be committed.
+    /// The highest index that the node knows to be committed. A gateway gives none.
     pub committed: Option<u64>,
-    /// Who answered.
-    pub identity: Option<Identity>,
 }
 
 /// The reply to one call of a batch.

@@ -69,7 +69,7 @@ impl From<StoreError> for RpcError {
     }
 }
 
-/// JSON-RPC's own codes, then Core's, then ours.
+/// JSON-RPC's own codes, then Core's.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, strum::FromRepr)]
 #[repr(i32)]
 #[allow(missing_docs, reason = "docs/rpc.md lists them")]
@@ -95,8 +95,6 @@ pub enum Code {
     NotReady = -28,
     NodeNotConnected = -29,
     InvalidSubnet = -30,
-    /// A stamped call did nothing, because a record that it concerns has a later stamp.
-    LaterStamp = -40,
 }
 
 impl Code {

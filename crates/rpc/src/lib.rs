@@ -13,22 +13,18 @@ pub mod envelope;
 pub mod error;
 pub mod events;
 pub mod files;
-mod identity;
 pub mod requests;
 mod roles;
 pub mod room;
 pub mod route;
 pub mod server;
 mod stalls;
-pub mod stamp;
 mod strangers;
 pub mod text;
 
-pub use identity::Identity;
-
 /// A reply's header that gives the node's clock, in microseconds since 1970.
 pub const CLOCK_HEADER: &str = "ferro-clock";
-/// A reply's header that gives the node's [`Identity`].
+/// A reply's header that gives the node's network, key and run.
 pub const NODE_HEADER: &str = "ferro-node";
 
 /// This machine's clock, in microseconds since 1970.

@@ -1,4 +1,4 @@
-//! What a group's router and its members say to each other, besides a wallet's calls.
+//! What a gateway and its nodes say to each other, besides a wallet's calls. A lone node counts as a leader.
 
 use std::fmt::{self, Display};
 use std::str::FromStr;

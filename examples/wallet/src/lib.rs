@@ -24,7 +24,7 @@ pub fn run(directory: &Path, out: &mut dyn Write) -> Result<()> {
     let (theirs, ours) = (commitment(0, 10_000), commitment(0, 20_000));
     let pin = child(&theirs, 1, 8_000);
     ensure!(builder.submit(&[&theirs, &pin])?.is_none());
-    while node.call("getmempoolentry", json!([pin.compute_txid().to_string()])).is_err() {
+    while node.call("getrawtransaction", json!([pin.compute_txid().to_string()])).is_err() {
         thread::sleep(Duration::from_millis(50));
     }
     let mut events = node.follow(ours.compute_txid());

@@ -140,11 +140,13 @@ impl Node {
             let response = self.prepare(ureq::post(&self.rpc), PATIENCE).send(call.to_string());
             ensure!(!matches!(response, Err(ureq::Error::StatusCode(401))), "wrong password");
             let body = response.and_then(|it| it.into_body().read_to_vec()).unwrap_or_default();
-            if let Ok(mut reply) = serde_json::from_slice::<Value>(&body)
-                && !matches!(reply["error"]["code"].as_i64(), Some(-20 | -28))
-            {
-                ensure!(reply["error"].is_null(), "{method}: {}", reply["error"]);
-                return Ok(reply["result"].take());
+            let mut reply: Value = serde_json::from_slice(&body).unwrap_or_default();
+            match reply["error"]["code"].as_i64() {
+                Some(-20 | -28) if reply["error"]["data"]["refusal"].is_null() => {}
+                Some(-20 | -28) => return Ok(reply["error"]["data"].take()),
+                Some(_) => bail!("{method}: {}", reply["error"]),
+                None if reply.is_null() => {}
+                None => return Ok(reply["result"].take()),
             }
             thread::sleep(PAUSE);
         }

@@ -11,7 +11,6 @@ use ferro_measure::{Answer, Event};
 use ferro_rpc::client::{CallError, RpcError};
 use ferro_workload::{Submission, Workload};
 use serde::Deserialize;
-use serde_json::Value;
 use serde_json::value::RawValue;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -180,20 +179,16 @@ fn read_package(result: PackageResult, txs: &[Tx]) -> Option<Answer> {
     (result.package_msg == "success" && is_whole).then_some(Answer::Accepted)
 }
 
-/// Why a gateway's nodes refused, if all that answered did. A wallet acts on that, and does not
-/// wait for the one that is silent.
-fn refusal_among(data: &Value) -> Option<String> {
-    let nodes = data["nodes"].as_array().filter(|_| data["copies"] == 0)?;
-    let mut refusals = nodes.iter().flat_map(|it| [&it["result"]["refusal"], &it["error"]["data"]]);
-    refusals.find_map(|it| Some(Refusal::deserialize(it).ok()?.reason))
-}
-
 fn read_error(error: &RpcError, is_retry: bool) -> Answer {
     match (error.code, error.data.as_ref().and_then(|data| Refusal::deserialize(data).ok())) {
         (RpcError::WARMING_UP, _) => Answer::None(error.to_string()),
-        // A gateway counts the disks of a call whose outcome it does not know.
+        // A gateway counts the disks of a call whose outcome it does not know. A wallet acts on a quote in that.
         _ if let Some(data) = error.data.as_ref().filter(|data| data["copies"].is_u64()) => {
-            refusal_among(data).map_or_else(|| Answer::None(error.to_string()), Answer::Refused)
+            let refusal = Refusal::deserialize(&data["refusal"]);
+            refusal.map_or_else(
+                |_| Answer::None(error.to_string()),
+                |refusal| Answer::Refused(refusal.reason),
+            )
         }
         (ALREADY_IN_CHAIN, _) if is_retry => Answer::Accepted,
         (_, Some(refusal)) => Answer::Refused(refusal.reason),

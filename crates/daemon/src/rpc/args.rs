@@ -7,8 +7,9 @@ use bitcoin::address::NetworkUnchecked;
 use bitcoin::hashes::Hash;
 use bitcoin::{Address, Network};
 use ferro_chain::{BlockHash, OutPoint, Script, Tx, Txid};
-use ferro_node::{Call, GivenStamp};
+use ferro_node::{Call, Routing};
 use ferro_rpc::auth::Role;
+use ferro_rpc::route::Route;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -23,7 +24,7 @@ pub(super) struct Args<'a> {
     method: Signature,
     values: Vec<Option<&'a RawValue>>,
     /// From the request's header, if it has one.
-    pub stamp: Option<GivenStamp>,
+    pub route: Option<Route>,
     /// Present if the node is in a group.
     pub member: Option<MemberRequest>,
     /// Who calls.
@@ -33,7 +34,7 @@ pub(super) struct Args<'a> {
 impl<'a> Args<'a> {
     pub fn new(method: Signature, params: Option<&'a RawValue>) -> Result<Self, RpcError> {
         let mut args =
-            Self { method, values: Vec::new(), stamp: None, member: None, role: Role::Stranger };
+            Self { method, values: Vec::new(), route: None, member: None, role: Role::Stranger };
         match params {
             Some(params) if params.get().starts_with('[') => args.set_positional(params)?,
             Some(params) => args.set_named(params)?,
@@ -52,14 +53,13 @@ impl<'a> Args<'a> {
         value.map(T::from_arg).transpose().map_err(|error| error.within(name))
     }
 
-    /// Gives a call that saves something the caller's stamp or route, if there is one.
-    pub fn stamped(&self, call: Call) -> Call {
+    /// Gives a submission or an abandonment its caller's role, and its request's route if there is one.
+    pub fn routed(&self, call: Call) -> Call {
         let call = self.in_role(call);
-        if let Some(member) = &self.member {
-            return member.routed(call);
-        }
-        match self.stamp.clone() {
-            Some(stamp) => Call::Stamped(stamp, Box::new(call)),
+        match self.route.filter(|_| self.member.is_some()) {
+            Some(Route { after, is_parked }) => {
+                Call::Routed(Routing { after, is_parked }, Box::new(call))
+            }
             None => call,
         }
     }

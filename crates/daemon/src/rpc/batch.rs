@@ -11,10 +11,10 @@ use std::vec;
 
 use axum::body::Bytes;
 use axum::http::StatusCode;
-use ferro_node::{BatchId, Call, GivenStamp};
+use ferro_node::{BatchId, Call};
 use ferro_rpc::auth::Role;
 use ferro_rpc::room::may_go_on;
-use ferro_rpc::route::Setback;
+use ferro_rpc::route::{Route, Setback};
 use ferro_rpc::text::Budget;
 
 use super::Backend;
@@ -24,7 +24,7 @@ use super::envelope::{Body, Replies, Request};
 use super::error::{Code, RpcError};
 use super::member::{MemberRequest, error_of};
 use super::methods::table;
-use super::plan::{Finish, Outcome, Plan, Read, halted};
+use super::plan::{Finish, Outcome, Plan, Read};
 use super::reply::{Draft, Reply, on_worker};
 
 /// A larger body is decoded on a worker thread, so that it holds up no other connection.
@@ -39,8 +39,8 @@ static BATCHES: AtomicU64 = AtomicU64::new(0);
 #[derive(Clone)]
 pub(super) struct Head {
     pub role: Role,
-    /// That of the first call. Each of the others has one more than the call before it.
-    pub stamp: Option<GivenStamp>,
+    /// Absent if a wallet calls directly.
+    pub route: Option<Route>,
     /// Present if the node is in a group.
     pub member: Option<MemberRequest>,
 }
@@ -52,9 +52,8 @@ pub(super) async fn run(
     head: Head,
     may_wait: bool,
 ) -> (StatusCode, Reply) {
-    let is_writer = head.stamp.as_ref().is_some_and(|it| it.mark.is_some());
-    let member = head.member.clone();
-    let is_routed = member.as_ref().is_some_and(MemberRequest::is_routed);
+    let (member, route) = (head.member.clone(), head.route);
+    let is_routed = route.is_some();
     let (mut replies, plans) = match body.len() {
         ..=INLINE_BODY_BYTES => decode(&body, &head, &backend.budget),
         _ => {
@@ -69,7 +68,7 @@ pub(super) async fn run(
     let waits = caller.as_ref().is_some_and(|caller| caller.waits);
     let has_changes = plans.iter().any(|plan| matches!(plan, Plan::Submit(..)));
     let mut leave_to_run = match member {
-        Some(member) => member.confirm(backend, has_changes).await,
+        Some(member) => member.confirm(backend, route, has_changes).await,
         None => Ok(()),
     };
     let mut plans = plans.into_iter().peekable();
@@ -86,8 +85,6 @@ pub(super) async fn run(
             }
             Plan::Task(task) => vec![task(backend.clone()).await],
         };
-        let is_overruled = |it: &Outcome| it.as_ref().is_err_and(|it| it.code == Code::LaterStamp);
-        let halts = is_writer && outcomes.iter().any(is_overruled);
         let awaits_retry = is_routed && outcomes.iter().any(is_to_be_sent_again);
         for mut outcome in outcomes {
             // A read that is not written might as well not have been run.
@@ -101,11 +98,7 @@ pub(super) async fn run(
             }
         }
         tokio::task::consume_budget().await;
-        leave_to_run = match (halts, awaits_retry) {
-            (true, _) => Err(halted()),
-            (_, true) => Err(error_of(Setback::Halted)),
-            _ => may_go_on(),
-        };
+        leave_to_run = if awaits_retry { Err(error_of(Setback::Halted)) } else { may_go_on() };
     }
     replies.finish()
 }
@@ -118,26 +111,24 @@ fn decode(body: &[u8], head: &Head, budget: &Budget) -> (Draft, Vec<Plan>) {
     let Body { is_batch, calls } = Body::parse(body);
     let (envelopes, plans): (Vec<_>, _) = calls
         .into_iter()
-        .zip(0..)
-        .map(|((envelope, request), position)| {
-            let stamp = head.stamp.as_ref().map(|first| first.after(position));
-            let plan = request.and_then(|request| plan(request, head, stamp));
+        .map(|(envelope, request)| {
+            let plan = request.and_then(|request| plan(request, head));
             (envelope, plan.unwrap_or_else(|error| Plan::settled(Err(error))))
         })
         .unzip();
     (Draft::new(Replies::new(is_batch, envelopes, budget)), plans)
 }
 
-fn plan(request: Request, head: &Head, stamp: Option<GivenStamp>) -> Result<Plan, RpcError> {
+fn plan(request: Request, head: &Head) -> Result<Plan, RpcError> {
     let method = table::find(&request.method).ok_or_else(|| {
         Code::MethodNotFound.because(format!("Method not found: {:.80}", request.method))
     })?;
     head.role.require(method.access, method.name)?;
-    head.member.iter().try_for_each(|member| member.admit(method.name))?;
+    head.member.iter().for_each(|member| member.note(method.name));
     let mut args = Args::new(method.signature(), request.params)?;
     args.role = head.role;
     args.member = head.member.clone();
-    args.stamp = stamp;
+    args.route = head.route;
     (method.plan)(&args)
 }
 

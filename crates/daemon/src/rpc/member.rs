@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use ferro_node::{Call, Reply, Routing};
+use ferro_node::{Call, Reply};
 use ferro_rpc::route::{Route, Setback};
 
 use super::Backend;
@@ -13,18 +13,13 @@ use super::error::{Code, RpcError};
 const RECORD_READS: [&str; 2] = ["getpackagestatus", "listpackages"];
 /// What else a router asks a leader without needing its pool.
 const POOLLESS_READS: [&str; 2] = ["getblockchaininfo", "exportancestor"];
-/// With these, a gateway for nodes that are no group would copy one member's stale records to another.
-const NOT_FOR_MEMBERS: [&str; 4] =
-    ["getpackagedigests", "setrefilled", "notecomplete", "sharemarks"];
 
 /// One request to a member. Clones share it.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct MemberRequest(Arc<Shared>);
 
 #[derive(Default)]
 struct Shared {
-    /// Absent if a wallet calls directly.
-    route: Option<Route>,
     reads_records: AtomicBool,
     may_read_pool: AtomicBool,
     /// Whether the member has all that was committed before the request came.
@@ -32,38 +27,21 @@ struct Shared {
 }
 
 impl MemberRequest {
-    pub fn new(route: Option<Route>) -> Self {
-        Self(Arc::new(Shared { route, ..Shared::default() }))
-    }
-
-    pub fn is_routed(&self) -> bool {
-        self.0.route.is_some()
-    }
-
     /// Notes that the request has a call of `method`.
-    pub fn admit(&self, method: &str) -> Result<(), RpcError> {
-        if NOT_FOR_MEMBERS.contains(&method) {
-            return Err(Code::Misc.because(format!("A group's members have no use for `{method}`")));
-        }
+    pub fn note(&self, method: &str) {
         let reads_records = RECORD_READS.contains(&method);
         self.0.reads_records.fetch_or(reads_records, Relaxed);
         self.0.may_read_pool.fetch_or(!reads_records && !POOLLESS_READS.contains(&method), Relaxed);
-        Ok(())
-    }
-
-    /// Gives a submission or an abandonment the route of its request.
-    pub fn routed(&self, call: Call) -> Call {
-        match self.0.route {
-            Some(Route { after, is_parked }) => {
-                Call::Routed(Routing { after, is_parked }, Box::new(call))
-            }
-            None => call,
-        }
     }
 
     /// Gets one read index for all the calls, if any needs it. A router's reads are not run without.
-    pub async fn confirm(&self, backend: &Backend, has_changes: bool) -> Result<(), RpcError> {
-        let is_required = !has_changes && self.0.route.is_some_and(|route| !route.is_parked);
+    pub async fn confirm(
+        &self,
+        backend: &Backend,
+        route: Option<Route>,
+        has_changes: bool,
+    ) -> Result<(), RpcError> {
+        let is_required = !has_changes && route.is_some_and(|route| !route.is_parked);
         if !is_required && !self.0.reads_records.load(Relaxed) {
             return Ok(());
         }
@@ -80,7 +58,7 @@ impl MemberRequest {
     }
 }
 
-/// The reply, unless it is one that only a member gives.
+/// The reply, unless it is a setback.
 pub(super) fn if_judged(reply: Reply) -> Result<Reply, RpcError> {
     Err(error_of(match reply {
         Reply::NotLeader => Setback::NotLeader,

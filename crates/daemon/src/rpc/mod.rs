@@ -24,6 +24,7 @@ mod events;
 pub mod feed;
 mod health;
 mod http;
+mod identity;
 mod json;
 mod member;
 mod method;
@@ -48,13 +49,13 @@ use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use events::EventLog;
+pub(crate) use identity::NodeIdentity;
 pub use methods::group::{GroupInfo, MemberInfo, MemberRole, NodeInfo, Tip, Trouble};
 pub use methods::table::{access, method_names, parameters};
 pub use methods::{BlockWait, LONG_POLL_LIMIT};
 pub(crate) use server::bind;
 pub use snapshots::Origin;
 
-use crate::fronting::Fronting;
 use crate::hosts::Hosts;
 use crate::{NodeHandle, Stopped};
 
@@ -73,7 +74,7 @@ struct Backend(Arc<Shared>);
 
 struct Shared {
     node: NodeHandle,
-    fronting: Fronting,
+    identity: NodeIdentity,
     events: EventLog,
     hosts: Arc<Hosts>,
     admission: admission::Admission,
@@ -98,7 +99,7 @@ impl Server {
         listener: TcpListener,
         authenticator: Authenticator,
         node: NodeHandle,
-        fronting: Fronting,
+        identity: NodeIdentity,
         events: EventLog,
         hosts: Arc<Hosts>,
         block_vbytes: Option<u64>,
@@ -108,7 +109,7 @@ impl Server {
         let stopping = CancellationToken::new();
         let backend = Backend(Arc::new(Shared {
             node,
-            fronting,
+            identity,
             events,
             hosts,
             admission: admission::Admission::new(),

@@ -6,7 +6,7 @@
 
 use std::ops::ControlFlow;
 
-use ferro_node::{Call, Node, Reply, Stamp, StorageError, Unready};
+use ferro_node::{Call, Node, Reply, StorageError, Unready};
 use ferro_pool::{Entry, Pool, Survey};
 use ferro_rpc::text::Text;
 use futures_util::future::BoxFuture;
@@ -15,7 +15,6 @@ use serde::Serialize;
 use super::error::{Code, RpcError};
 use super::{Backend, member};
 use crate::Gauges;
-use crate::fronting::text_of;
 
 /// An answer with more items than this is written on a worker thread. Handing it over costs about
 /// as much as writing these.
@@ -137,24 +136,8 @@ pub(super) fn if_ready(reply: Reply) -> Result<Reply, RpcError> {
             "The call may or may not have taken effect, which a restart will show: {error}"
         ))),
         Reply::StorageFailed(error) => Err(storage_failed(&error)),
-        Reply::LaterStamp(Stamp(0), marks) if marks.is_empty() => Err(halted()),
-        Reply::LaterStamp(Stamp(stamp), marks) => {
-            let mut data = serde_json::json!({"later_stamp": stamp});
-            if !marks.is_empty() {
-                data["seen"] = text_of(&marks).into();
-            }
-            let message =
-                "This node holds a change that the call has not seen, so it saved nothing";
-            Err(Code::LaterStamp.because(message).with_data(&data))
-        }
         reply => member::if_judged(reply),
     }
-}
-
-/// The error for a call that is behind one which its writer must send again.
-pub(super) fn halted() -> RpcError {
-    let message = "Not run: an earlier call of its batch met a change that it has not seen";
-    Code::LaterStamp.because(message).with_data(&serde_json::json!({"later_stamp": 0}))
 }
 
 pub(super) fn storage_failed(error: &StorageError) -> RpcError {

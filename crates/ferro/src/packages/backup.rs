@@ -9,7 +9,6 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use ferro_daemon::config::text_reader;
 use ferro_daemon::rpc::Origin;
-use ferro_gateway::transfer::{Failures, Port};
 use ferro_rpc::client::{CallError, Client};
 use ferro_rpc::error::Code;
 use serde::Deserialize;
@@ -17,6 +16,7 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 
 use super::origin::Head;
+use super::transfer::{Failures, call_each};
 use super::{list, progress};
 
 /// Few enough for the node to answer within a gateway's patience.
@@ -144,7 +144,7 @@ impl Draft {
             if !self.ancestors.insert(txid.clone()) {
                 continue;
             }
-            let reply = client.call_each("exportancestor", &[[txid]]).await?.remove(0);
+            let reply = call_each(client, "exportancestor", &[[txid]]).await?.remove(0);
             match reply.parse::<Box<RawValue>>() {
                 Ok(ancestor) => self.add(&ancestor)?,
                 // The node lets go of one only once no record needs it.

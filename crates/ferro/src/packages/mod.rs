@@ -6,12 +6,12 @@
 mod backup;
 mod origin;
 mod restore;
+mod transfer;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use ferro_gateway::transfer::Port;
 use ferro_rpc::client::{CallError, Client};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::de::DeserializeOwned;
@@ -58,7 +58,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 /// Calls `listpackages`, and waits a while for a node that is not ready.
 async fn list<T: DeserializeOwned>(client: &Client, options: Value) -> Result<T, CallError> {
-    client.call_each("listpackages", &[[options]]).await?.remove(0).parse()
+    transfer::call_each(client, "listpackages", &[[options]]).await?.remove(0).parse()
 }
 
 fn progress(total: u64) -> ProgressBar {

@@ -9,12 +9,12 @@ use std::path::Path;
 use anyhow::ensure;
 use ferro_daemon::config::text_reader;
 use ferro_daemon::rpc::Origin;
-use ferro_gateway::transfer::{DIGITS_PER_BATCH, Failures, import};
 use ferro_rpc::client::Client;
 use serde::Deserialize;
 use serde_json::json;
 
 use super::origin::{Head, Verdict};
+use super::transfer::{DIGITS_PER_BATCH, Failures, import};
 use super::{list, progress};
 
 /// An entry, or the count at the end.

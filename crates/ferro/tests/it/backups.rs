@@ -1,5 +1,6 @@
-//! Stamps, backups and how long records last, on real nodes.
+//! Backups, and how long records last, on real nodes.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::process::Command;
@@ -7,14 +8,6 @@ use std::process::Command;
 use serde_json::{Value, json};
 
 use crate::harness::*;
-
-fn stamped(node: &Node, stamp: u64, method: &str, params: Value) -> Value {
-    let body = json!({"jsonrpc": "2.0", "id": 0, "method": method, "params": params}).to_string();
-    let headers = format!("Ferro-Stamp: {stamp}\r\nContent-Length: {}\r\n", body.len());
-    let response = node.http("POST /", &headers, &body);
-    assert!(response.header("Ferro-Clock").is_some_and(|clock| clock.parse::<u64>().is_ok()));
-    response.json()
-}
 
 #[test]
 fn a_backup_restores_ladders_and_abandonments_to_an_emptied_node() {
@@ -41,36 +34,28 @@ fn a_backup_restores_ladders_and_abandonments_to_an_emptied_node() {
     let kinds = Value::from_iter(backup.iter().map(|entry| entry["kind"].clone()));
     assert_eq!(kinds, json!(["abandonment", "ladder", "payment", "payment"]));
     assert_eq!(backup[1]["children"], ids(&rungs));
-    let digests = node.call("getpackagedigests", json!([4]));
+    let records = || {
+        let page = node.call("listpackages", json!([{"superseded": true}]));
+        let entries = page["packages"].as_array().unwrap().iter();
+        BTreeSet::from_iter(
+            entries.map(|entry| json!([entry["id"], entry["stamp"], entry["ladder"]]).to_string()),
+        )
+    };
+    let before = records();
 
     node.kill();
     node.wipe();
     node.start_anew();
-    assert_ne!(node.call("getpackagedigests", json!([4])), digests);
+    assert_ne!(records(), before);
     for outcome in ["saved", "known"] {
         for entry in backup.iter().rev() {
             assert_eq!(node.call("importpackage", json!([entry]))["outcome"], outcome);
         }
     }
-    assert_eq!(node.call("getpackagedigests", json!([4])), digests);
+    assert_eq!(records(), before);
     until("the imports to be offered", || node.holds([&rungs[1], &kept]));
     assert!(!node.holds([&abandoned]));
     assert_eq!(node.error("importpackage", json!(["00"])).code, -22);
-}
-
-#[test]
-fn a_stamped_call_that_meets_a_later_stamp_says_so_and_saves_nothing() {
-    let network = Network::solo();
-    let (node, package) = (&network[0], rescue(0, 1, 10_000));
-    let abandoned = stamped(node, 20, "abandonpackage", json!([id(&package[1])]));
-    assert!(abandoned.get("error").is_none(), "{abandoned}");
-    let late = stamped(node, 10, "submitpackage", json!([hexes(&package)]));
-    assert_eq!(late["error"]["code"], -40);
-    assert_eq!(late["error"]["data"], json!({"later_stamp": 20}));
-    assert!(node.pool().is_empty());
-
-    stamped(node, 21, "submitpackage", json!([hexes(&package)]));
-    assert_eq!(node.status(&package[1])["stamp"], 21);
 }
 
 #[test]

@@ -185,12 +185,14 @@ fn a_gateway_is_not_healthy_while_its_nodes_cannot_save() {
 
 #[test]
 fn a_gateways_alerts_fire_as_its_nodes_go_wrong() {
-    if has_promtool() && tools::has("faketime", &["faketime", "-f", "+0", "true"]) {
-        let network = Network::start("--nodes 4 --builders 1");
+    if has_promtool() {
+        let network = Network::start("--nodes 4 --builders 1 --group 3");
         let gateway = network.gateway(1.., 2);
+        crate::gateway::until_healthy(&gateway);
         fire_after(&["FerroCopiesMissing"], &gateway, || network[1].kill());
-        fire_after(&["FerroClocksDiffer"], &gateway, || network[1].spawn_ahead_by(30));
-        fire_after(&["FerroTooFewNodes"], &gateway, || network[2..].iter().for_each(Node::kill));
+        fire_after(&["FerroTooFewNodes", "FerroNoLeader"], &gateway, || {
+            network[2..].iter().for_each(Node::kill)
+        });
         fire_after(&["FerroGatewayDown"], &gateway, || gateway.kill());
     }
 }

@@ -71,7 +71,7 @@ fn a_force_close_confirms_although_it_is_pinned_and_then_cycled() {
 
 #[test]
 fn the_glue_sends_everything_through_a_gateway_that_has_too_few_nodes() {
-    let network = Network::start("--nodes 4 --builders 1");
+    let network = Network::start("--nodes 4 --builders 1 --group 3");
     let gateway = network.gateway(1.., 2);
     let ferro = Ferro::new(gateway.address(), &gateway.entry.auth);
     network[2..].iter().for_each(Node::kill);
@@ -95,7 +95,7 @@ fn the_glue_sends_everything_through_a_gateway_that_has_too_few_nodes() {
     gateway.until_it_is_not_ready();
     assert!(RUNTIME.block_on(ferro.flush()).is_empty());
 
-    network[1..3].iter().for_each(Node::spawn);
+    network[1..].iter().for_each(Node::spawn);
     let mut answered = Vec::new();
     until("both to be saved", || {
         answered.extend(RUNTIME.block_on(ferro.flush()));

@@ -8,7 +8,6 @@ use std::{fs, thread};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use crate::gateway_differences::ever;
 use crate::harness::*;
 
 /// A node's command, run by the test. It is killed when this is dropped.
@@ -184,7 +183,6 @@ fn hang_chain(node: &Node, make_block: impl FnOnce()) {
     assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
     fs::rename(pipe, log).unwrap();
     make_block();
-    let has_warned = ever(|| status() == 503 && node.metric("ferro_chain_store_failing") == 1.);
+    until("the warning", || status() == 503 && node.metric("ferro_chain_store_failing") == 1.);
     node.kill();
-    assert!(has_warned);
 }

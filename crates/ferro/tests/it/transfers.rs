@@ -1,22 +1,19 @@
-//! Backups, restores and refills account for every record, whatever its size and whatever happens to it.
+//! Backups and restores account for every record, whatever its size and whatever happens to it.
 
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::Path;
 use std::process::{Command, Output};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{fs, thread};
 
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_launcher::NodeEntry;
-use ferro_rpc::unix_us;
 use serde_json::json;
 
-use crate::gateway::{health, knows, until_down, until_healthy};
-use crate::gateway_reads::cut_off;
+use crate::gateway::{knows, until_healthy};
 use crate::harness::*;
-use crate::tap::{Gate, Tap, with_edit, with_guard};
+use crate::tap::{Gate, Tap};
 use crate::tools;
 
 /// What only the request for a later page of a backup has.
@@ -44,7 +41,7 @@ fn complaint(verb: &str, node: &NodeEntry, file: &Path) -> String {
 }
 
 fn count(node: &Node) -> u64 {
-    node.call("getpackagedigests", json!([1]))["count"].as_u64().unwrap()
+    node.call("listpackages", json!([{"brief": true, "limit": 1}]))["total"].as_u64().unwrap()
 }
 
 fn empty(node: &Node) {
@@ -59,12 +56,6 @@ fn save_large_records(node: &Node) -> u64 {
         node.accept([&TxBuilder::new([Utxo::genesis(coin)]).pad(90_000).fee_sat(200_000).build()]);
     }
     200
-}
-
-fn save_stamped(node: &Node, stamp: u64, method: &str, params: serde_json::Value) {
-    let stamp = stamp.into();
-    let call = node.client.stamped_batch(Some(&stamp), [(method, params)]);
-    RUNTIME.block_on(call).unwrap().replies.remove(0).parse::<serde_json::Value>().unwrap();
 }
 
 #[test]
@@ -250,51 +241,6 @@ fn a_backup_leaves_a_link_alone() {
     assert!(link.is_symlink());
 }
 
-#[test]
-fn a_source_that_comes_back_empty_half_way_refills_nobody() {
-    let network = Network::start("--nodes 3 --builders 1");
-    let (source, target, tx) = (&network[1], &network[2], payment(0, 500));
-    let (listing, failure) = (Gate::default(), Gate::default());
-    let fails = failure.clone();
-    let other = with_guard(&network[0], move |it| !(fails.is_shut() && it.contains(r#""ids""#)));
-    let entries = [source.entry.clone(), listing.before(target, "in_buckets"), other];
-    let gateway = network.gateway_with_patience(&entries, 2, 4_000);
-    until_healthy(&gateway);
-    gateway.accept([&tx]);
-    network.until_all("every copy", |node| knows(node, &tx));
-    listing.shut();
-    failure.shut();
-    empty(target);
-    until("the listing", || listing.count() > 0);
-    source.kill();
-    until_down(&gateway, 0);
-    source.wipe();
-    source.start();
-    until("the source", || health(&gateway).1["nodes"][0]["up"] == true);
-    listing.open();
-    until("further repairs", || listing.count() > 6);
-    assert!(knows(target, &tx) || health(&gateway).1["nodes"][1]["refilled"] == false);
-    failure.open();
-    until("the refill", || knows(target, &tx));
-}
-
-#[test]
-fn records_are_copied_from_a_node_that_misses_a_probe_during_every_page() {
-    let network = Network::start("--nodes 2 --builders 1");
-    let (busy, tx) = (Gate::default(), payment(0, 500));
-    let starved = with_guard(&network[0], move |request| {
-        if request.contains(r#""ids""#) {
-            busy.shut();
-            thread::sleep(Duration::from_secs(1));
-            busy.open();
-        }
-        !(busy.is_shut() && request.contains("getblockchaininfo"))
-    });
-    network[0].accept([&tx]);
-    let _gateway = network.gateway_to(&[starved, network[1].entry.clone()], 1);
-    until("the copy", || knows(&network[1], &tx));
-}
-
 /// Replaces a ladder by a package, and abandons that. Returns the ladder's rungs.
 fn end_a_ladder_and_its_bump(node: &Node) -> [Tx; 2] {
     let parent = commitment(900);
@@ -313,104 +259,29 @@ fn head_of(node: &Node, kind: &str) -> String {
     entries.find(|it| it["kind"] == kind).unwrap()["record"].as_str().unwrap()[..80].to_owned()
 }
 
-/// An address of `node`, and every request that has gone through it.
-fn overheard(node: &Node) -> (NodeEntry, Arc<Mutex<String>>) {
-    let requests = Arc::<Mutex<String>>::default();
-    let log = requests.clone();
-    let guard = move |request: &str| {
-        log.lock().unwrap().push_str(request);
-        true
-    };
-    (with_guard(node, guard), requests)
-}
-
-#[test]
-fn an_ended_ladder_is_moved_after_the_abandoned_bump_that_ended_it() {
-    let network = Network::start("--nodes 2 --builders 1");
-    let source = &network[0];
-    end_a_ladder_and_its_bump(source);
-    let heads = ["package", "ladder"].map(|kind| head_of(source, kind));
-    // So many ended records take several pages, and all come between the two in a node's own order.
-    for coin in 0..200 {
-        let large = TxBuilder::new([Utxo::genesis(coin)]).pad(90_000).fee_sat(4_000_000).build();
-        source.call("sendrawtransaction", json!([hex(&large), 0]));
-        source.call("abandonpackage", json!([id(&large)]));
-    }
-    let (target, requests) = overheard(&network[1]);
-    let _gateway = network.gateway_to(&[source.entry.clone(), target], 1);
-    until("the refill", || count(&network[1]) == count(source));
-    assert!(heads.map(|head| requests.lock().unwrap().find(&head).unwrap()).is_sorted());
-}
-
-#[test]
-fn a_new_disk_climbs_no_ladder_that_a_stale_source_gives_it_first() {
-    let network = Network::start("--nodes 4 --builders 1");
-    let (stale, new, sound, parent) = (&network[1], &network[2], &network[3], commitment(0));
-    let rungs = [1_000, 900_000].map(|fee_sat| bump(&parent, 1, fee_sat).build());
-    let child = bump(&parent, 1, 5_000).build();
-    let gateway = network.gateway(1.., 3);
-    gateway.call("submitladder", json!([hexes([&parent]), hexes(&rungs), 50]));
-    until("word of the gateway", || stale.entry.datadir.join("gateway").exists());
-    [&gateway, stale].into_iter().for_each(Node::kill);
-    sound.accept([&parent, &child]);
-    until("the bump", || network[0].holds([&child]));
-    empty(new);
-    stale.start();
-    network[0].mine_only([]);
-    until("the block", || new.tip() == network[0].tip());
-
-    let gate = Gate::default();
-    gate.shut();
-    let entries = [stale.entry.clone(), new.entry.clone(), gate.before(sound, "POST")];
-    let _gateway = network.gateway_with_patience(&entries, 2, 10_000);
-    until("the stale copy", || knows(new, &rungs[0]));
-    assert_eq!(new.status(&rungs[0])["txids"], ids([&parent, &rungs[0]]));
-    gate.open();
-    until("the ending", || !knows(new, &rungs[0]));
-    assert!(network[0].holds([&child]));
-}
-
 #[test]
 fn a_replaced_ladder_stays_ended_if_it_is_moved_and_its_bump_is_not() {
-    for is_refill in [false, true] {
-        let network = Network::start("--nodes 2 --builders 1");
-        let (source, target, file) = (&network[0], &network[1], network.dir().join("backup"));
-        let rungs = end_a_ladder_and_its_bump(source);
-        let child = head_of(source, "package");
-        let is_live = if is_refill {
-            // The bump's import is refused, as by a disk that fails once.
-            let entry =
-                with_edit(target, move |request| request.replace(&child, &"0".repeat(child.len())));
-            let gateway = network.gateway_to(&[source.entry.clone(), entry], 1);
-            until("the refill", || health(&gateway).1.to_string().contains("1 records failed"));
-            knows(target, &rungs[0])
-        } else {
-            // Earlier releases wrote ended records too, and the first did not mark them.
-            let page = source.call("listpackages", json!([{"superseded": true}]));
-            let lines =
-                page["packages"].as_array().unwrap().iter().map(|entry| format!("{entry}\n"));
-            fs::write(&file, String::from_iter(lines.filter(|line| !line.contains(&child))))
-                .unwrap();
-            assert!(!packages("restore", &target.entry, &file).status.success());
-            assert_eq!(count(target), 1, "only the abandonment is taken");
-            knows(target, &rungs[0])
-        };
-        assert!(!is_live, "refill: {is_refill}");
-    }
+    let network = Network::start("--nodes 2 --builders 1");
+    let (source, target, file) = (&network[0], &network[1], network.dir().join("backup"));
+    let rungs = end_a_ladder_and_its_bump(source);
+    let child = head_of(source, "package");
+    // Earlier releases wrote ended records too, and the first did not mark them.
+    let page = source.call("listpackages", json!([{"superseded": true}]));
+    let lines = page["packages"].as_array().unwrap().iter().map(|entry| format!("{entry}\n"));
+    fs::write(&file, String::from_iter(lines.filter(|line| !line.contains(&child)))).unwrap();
+    assert!(!packages("restore", &target.entry, &file).status.success());
+    assert_eq!(count(target), 1, "only the abandonment is taken");
+    assert!(!knows(target, &rungs[0]));
 }
 
 #[test]
-fn a_ladder_that_is_restored_to_the_only_node_that_is_up_climbs() {
-    let network = Network::start("--nodes 4 --builders 1");
+fn a_ladder_that_is_restored_to_an_emptied_node_climbs() {
+    let network = Network::start("--nodes 2 --builders 1");
     let (node, file, parent) = (&network[1], network.dir().join("backup"), commitment(0));
     let rungs = [1_000, 9_000].map(|fee_sat| bump(&parent, 1, fee_sat).build());
     node.call("submitladder", json!([hexes([&parent]), hexes(&rungs), 50]));
     succeed("backup", &node.entry, &file);
-    let _gateway = network.gateway(1.., 2);
-    network[2..].iter().for_each(Node::kill);
     empty(node);
-    // Two periods of repair.
-    thread::sleep(Duration::from_secs(1));
     succeed("restore", &node.entry, &file);
     until("the first rung", || node.holds([&rungs[0]]));
     network[0].mine_only([]);
@@ -471,113 +342,18 @@ fn a_restore_names_a_damaged_record_and_saves_the_others() {
 
 #[test]
 fn a_refill_of_large_records_finishes() {
-    let network = Network::start("--nodes 3 --builders 1");
-    let saved = save_large_records(&network[1]);
-    let gateway = network.gateway(1.., 2);
-    until("the refill", || count(&network[2]) == saved);
+    let network = Network::start("--nodes 4 --builders 1 --group 3");
+    let (member, gateway) = (&network[1], network.gateway(1.., 2));
     until_healthy(&gateway);
-}
-
-#[test]
-fn a_refill_goes_on_behind_a_record_that_does_not_fit_and_health_says_why() {
-    let network = Network::start("--nodes 3 --builders 1 --set saved.quota_bytes=20000");
-    let (source, target) = (&network[1], &network[2]);
-    let padded = |coin, vbytes, fee_sat| {
-        TxBuilder::new([Utxo::genesis(coin)]).pad(vbytes).fee_sat(fee_sat).build()
-    };
-    // A payment that is over its share of the quota only once the dearer package is there.
-    let (payment, package): (Tx, Tx) = (padded(0, 14_000, 20_000), padded(1, 4_000, 90_000));
-    source.call("sendrawtransaction", json!([hex(&payment)]));
-    source.accept([&package]);
-    let gateway = network.gateway(1.., 2);
-    until("the refill", || count(target) == 2);
-
-    // A bump is exempt from the quota where it is made.
-    target.kill();
-    let large = padded(1, 40_000, 2_000_000);
-    source.accept([&large]);
-    target.wipe();
-    target.start();
-    let is_told = || health(&gateway).1["warnings"].to_string().contains("imports may use");
-    until("the warning", is_told);
-    until("the rest", || knows(target, &payment));
-}
-
-#[test]
-fn a_stamp_from_the_future_is_copied_and_holds_up_no_other_call() {
-    let network = Network::start("--nodes 3 --builders 1");
-    let (nodes, gateway) = (&network[1..], network.gateway(1.., 2));
+    let saved = save_large_records(&gateway);
+    member.kill();
+    member.wipe();
+    member.start();
+    until("the refill", || {
+        let page = member.try_call("listpackages", json!([{"brief": true}]));
+        page.is_ok_and(|page| page["total"] == saved)
+    });
     until_healthy(&gateway);
-    let [ahead, abandoned, other] = [0, 1, 2].map(|coin| payment(coin, 500));
-    save_stamped(&nodes[0], unix_us() + 3_600_000_000, "submitpackage", json!([[hex(&ahead)]]));
-    until("the copy", || knows(&nodes[1], &ahead));
-    save_stamped(&nodes[0], i64::MAX as u64, "abandonpackage", json!([id(&abandoned)]));
-    [&abandoned, &other].iter().for_each(|tx| _ = gateway.accept([*tx]));
-    assert!(nodes[0].status(&other)["stamp"].as_u64() < Some(unix_us()));
-}
-
-#[test]
-fn a_copy_for_a_node_whose_pool_refuses_ends_what_only_that_node_had() {
-    let network = Network::start("--nodes 3 --builders 1");
-    let (nodes, [old, bumped]) = (&network[1..], [5_000, 9_000].map(|fee| rescue(0, 1, fee)));
-    nodes[1].call("setnetworkactive", json!([false]));
-    nodes[1].accept(&old);
-    // A rival that ends no record, since it spends another coin too.
-    nodes[1].accept(&rescue(0, 2, 50_000));
-    // No repair shows them to the first node in time.
-    let tap = Tap::new(&nodes[1], "getpackagedigests", Duration::from_secs(60));
-    let gateway = network.gateway_to(&[nodes[0].entry.clone(), tap.entry.clone()], 2);
-    gateway.accept(&bumped);
-    assert_eq!([&old, &bumped].map(|it| knows(&nodes[1], &it[1])), [false, true]);
-}
-
-#[test]
-fn a_bump_is_shown_to_a_slower_node_that_may_alone_have_its_package() {
-    let network = Network::start("--nodes 3 --builders 1");
-    let (nodes, [old, bumped]) = (&network[1..], [5_000, 9_000].map(|fee| rescue(0, 1, fee)));
-    nodes[1].accept(&old);
-    // That holds up the bump a little, and a repair several times as long.
-    let tap = Tap::new(&nodes[1], "package", Duration::from_millis(400));
-    let gateway = network.gateway_with_patience(&[nodes[0].entry.clone(), tap.entry], 1, 10_000);
-    until("both nodes", || (0..2).all(|at| health(&gateway).1["nodes"][at]["up"] == true));
-    gateway.accept(&bumped);
-    until_healthy(&gateway);
-    assert!(nodes.iter().all(|node| !knows(node, &old[1]) && knows(node, &bumped[1])));
-}
-
-#[test]
-fn a_copy_that_blocks_have_ended_does_not_keep_out_another_that_they_have_not() {
-    let network = Network::start("--nodes 3 --builders 1");
-    let (abandoned, stamp) = (payment(0, 500), unix_us() + 1_000_000);
-    // Only a node that has the transaction can see its conflict.
-    network[1].accept([&abandoned]);
-    for node in &network[1..] {
-        save_stamped(node, stamp, "abandonpackage", json!([id(&abandoned)]));
-    }
-    network[0].mine_only([&payment(0, 900)]);
-    until("the conflict", || network[1].tip() == network[0].tip());
-    cut_off(&network[1]);
-    network[0].mine(150);
-    until("the burial", || network[2].tip() == network[0].tip());
-    let _gateway = network.gateway(0.., 2);
-    until("the copy", || count(&network[0]) == 1);
-}
-
-#[test]
-fn a_listing_has_an_acknowledged_package_that_the_quickest_nodes_pool_refused() {
-    let network = Network::start("--nodes 3 --builders 1");
-    let package = rescue(0, 1, 5_000);
-    cut_off(&network[2]);
-    // The rival stays in that pool, and a repair puts it in no other.
-    let rival = rescue(0, 2, 50_000);
-    network[2].accept(&rival);
-    network[2].call("abandonpackage", json!([id(&rival[1])]));
-    let taps = [0, 1].map(|at| Tap::new(&network[at], "\"txid\"", Duration::from_secs(2)).entry);
-    let gateway = network.gateway_to(&[&taps[..], &[network[2].entry.clone()]].concat(), 2);
-    until_healthy(&gateway);
-    gateway.accept(&package);
-    let page = gateway.call("listpackages", json!([{"txid": id(&package[1])}]));
-    assert_eq!(page["total"], 1);
 }
 
 /// Has `node` save a child of more undone ancestors than fit in a record, and returns the furthest.

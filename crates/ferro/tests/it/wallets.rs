@@ -56,7 +56,7 @@ fn the_python_example_outlasts_a_gateways_troubles() {
 /// The wallet gets error -20 from a gateway with one node. Then it loses the gateway, which comes
 /// back with no node, and so gives -28. Its package is delivered while it cannot hear of that.
 fn through_a_troubled_gateway(example: fn(&Path) -> String) -> String {
-    let network = Network::start("--nodes 6 --builders 3");
+    let network = Network::start("--nodes 6 --builders 3 --group 3");
     let (gateway, wallets_dir) = (network.gateway(3.., 2), tempfile::tempdir().unwrap());
     let listing = json!([network[0].entry, gateway.entry]).to_string();
     fs::write(wallets_dir.path().join("nodes.json"), listing).unwrap();

@@ -160,7 +160,7 @@ impl Run<'_> {
     }
 
     async fn park(&self) {
-        if !self.calls.iter().any(Call::is_judged) {
+        if !self.calls.iter().any(Call::is_judged) || self.group.view(View::size) == 1 {
             return;
         }
         let began_at = self.books().waiting_since;

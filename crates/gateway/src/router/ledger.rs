@@ -85,7 +85,7 @@ impl Account {
 
     pub fn note_failure(&mut self, member: usize, error: &CallError) {
         self.is_in_doubt |= !was_unsent(error);
-        self.words.insert(member, error.to_string().into());
+        self.words.insert(member, json!({"error": {"message": error.to_string()}}));
     }
 
     /// Takes the leader's answer. It is no verdict unless `is_final`.
@@ -144,20 +144,21 @@ impl Account {
                 _ => self.words.insert(leader, word_of(&outcome)),
             };
         }
-        let words = self.words.into_iter().map(|(member, word)| (group.url(member), word));
-        let nodes = BTreeMap::from_iter(words);
-        if !may_have_landed {
-            let message = "No leader of the group has judged the call, and nothing was saved";
-            return Err(Code::NotReady.because(message).with_data(&json!({"nodes": nodes})));
-        }
         let parked = Vec::from_iter(self.parked_at.iter().map(|member| group.url(*member)));
-        let message = match parked.len() {
-            0 => "The call is not known to be committed, and may yet take effect",
-            _ => "The call is not known to be committed, but it is being sent to the builders",
+        let mut data = json!({"committed": false, "copies": parked.len(), "parked": parked});
+        if let Some(refusal) = lowest_quote(self.words.values()).filter(|_| parked.is_empty()) {
+            data["refusal"] = refusal.clone();
+        }
+        self.words.iter_mut().for_each(|(member, word)| word["node"] = group.url(*member).into());
+        data["nodes"] = self.words.into_values().collect();
+        let doubt = |rest| format!("The call is not known to be committed, {rest}");
+        let error = match (may_have_landed, parked.len()) {
+            (false, _) => Code::NotReady
+                .because(group.excuse("No leader has judged the call, and nothing was saved")),
+            (true, 0) => Code::Database.because(doubt("and may yet take effect")),
+            (true, _) => Code::Database.because(doubt("but it is being sent to the builders")),
         };
-        let data =
-            json!({"committed": false, "copies": parked.len(), "parked": parked, "nodes": nodes});
-        Err(Code::Database.because(message).with_data(&data))
+        Err(error.with_data(&data))
     }
 
     fn may_have_landed(&self) -> bool {
@@ -196,6 +197,13 @@ fn is_success(call: &Call, outcome: &Outcome) -> bool {
         let verdict = || serde_json::from_str::<Verdict>(result.get());
         !call.is_rescue() || verdict().is_ok_and(|verdict| verdict.package_msg == "success")
     })
+}
+
+/// Without it, a wallet that is pinned could not bump until the group had a leader again.
+fn lowest_quote<'a>(words: impl Iterator<Item = &'a Value>) -> Option<&'a Value> {
+    let refusals = words.flat_map(|word| [&word["result"]["refusal"], &word["error"]["data"]]);
+    let quotes = refusals.filter_map(|refusal| Some((refusal["shortfall_sat"].as_u64()?, refusal)));
+    quotes.min_by_key(|(shortfall_sat, _)| *shortfall_sat).map(|(_, refusal)| refusal)
 }
 
 fn refusal_for_fee(error: &RpcError) -> Option<Refusal> {

@@ -9,7 +9,8 @@ use ferro_rpc::text::Budget;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
-use super::view::{Standing, View};
+use super::ungrouped;
+use super::view::{Health, Standing, View};
 use crate::Config;
 use crate::call::{Call, Outcome, acting_for, outcome_of};
 
@@ -88,6 +89,14 @@ impl Group {
     /// The address of the member with this id, or its id if it has never answered.
     pub fn name(&self, id: &str) -> String {
         self.view(|view| view.place_of(id)).map_or(id, |member| self.url(member)).to_owned()
+    }
+
+    /// Why a call cannot be served. It is `usual`, unless the nodes are no group.
+    pub fn excuse(&self, usual: &str) -> String {
+        self.view(|view| match &view.all[..] {
+            [only] if only.health <= Health::Starting => "The node is down, or not ready".into(),
+            _ => ungrouped::advice(self, view).unwrap_or_else(|| usual.into()),
+        })
     }
 
     /// How long a read is left to one member before the next is asked too.

@@ -7,6 +7,7 @@
 //! - `changes` gives submissions and abandonments to the leader. If that takes long, it parks the
 //!   submissions at every member. The `ledger` says what each call has come to.
 //! - `reads` asks the leader, or for the chain any member on the tip.
+//! - `ungrouped` makes a lone node look like a group of one, and tells several what to add.
 //! - `events` merges the members' streams, and `report` serves health and metrics.
 
 mod changes;
@@ -16,6 +17,7 @@ mod members;
 mod monitor;
 mod reads;
 mod report;
+mod ungrouped;
 mod view;
 
 use std::io;
@@ -75,8 +77,9 @@ pub async fn run(config: &Config, listener: TcpListener, front: Arc<Front>) -> i
     // Otherwise the first calls would take members that have yet to be asked for dead.
     _ = timeout(group.patience, group.until(View::has_heard_all)).await;
     tasks.spawn(events::report_gaps(router.clone()));
+    tasks.spawn(monitor::log_advice(router.clone()));
 
-    tracing::info!(address = %config.listen, nodes = group.count(), "started in front of a group");
+    tracing::info!(address = %config.listen, nodes = group.count(), "started");
     let routes = axum::Router::new()
         .route("/events", get(stream))
         .route("/health", get(report::health))

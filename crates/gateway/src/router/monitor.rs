@@ -6,7 +6,7 @@ use std::time::Duration;
 use ferro_daemon::rpc::NodeInfo;
 use tokio::time::{sleep, timeout};
 
-use super::Router;
+use super::{Router, ungrouped};
 
 /// How late the gateway can be to hear of a block.
 const PERIOD: Duration = Duration::from_millis(50);
@@ -19,7 +19,10 @@ pub(super) async fn run(router: Arc<Router>, member: usize) {
         let hurry = group.hurry.notified();
         let client = group.client(member).with_timeout(group.silence());
         match client.call::<NodeInfo>("getgroupinfo", ()).await {
-            Ok(info) => {
+            Ok(mut info) => {
+                if group.count() == 1 && info.group.is_none() {
+                    info.group = Some(ungrouped::group_of_one(&info));
+                }
                 router.front.allow_requests_of(info.max_request_bytes);
                 let was_leader = group.view(|view| view.is_leader(member));
                 group.update(member, |standing| {
@@ -40,5 +43,15 @@ pub(super) async fn run(router: Arc<Router>, member: usize) {
         if since.is_none_or(|since| since.elapsed() > group.silence()) {
             _ = timeout(PERIOD - SHORT_PERIOD, hurry).await;
         }
+    }
+}
+
+/// Logs what to add for as long as the nodes are no group, and again whenever that changes.
+pub(super) async fn log_advice(router: Arc<Router>) {
+    let (group, mut told) = (&router.group, None);
+    loop {
+        group.until(|view| ungrouped::advice(group, view) != told).await;
+        told = group.view(|view| ungrouped::advice(group, view));
+        told.iter().for_each(|advice| tracing::error!("{advice}"));
     }
 }

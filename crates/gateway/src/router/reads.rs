@@ -29,7 +29,7 @@ pub async fn exact(group: &Group, calls: &[Call]) -> Vec<Outcome> {
     }
     let mut outcomes = match ask_leader(group, calls).await {
         Some((_, answers)) => answers.outcomes,
-        None => vec![Err(no_leader()); calls.len()],
+        None => vec![Err(no_leader(group)); calls.len()],
     };
     // A transaction is the same wherever it is found.
     for (call, outcome) in calls.iter().zip(&mut outcomes) {
@@ -57,7 +57,7 @@ pub async fn statuses(group: &Group, calls: &[Call]) -> Vec<Outcome> {
         return outcomes.into_iter().map(label).collect();
     }
     // Each member says itself whether it could be sure, and gives -28 for "unknown" if not.
-    let mut outcomes = vec![Err(no_leader()); calls.len()];
+    let mut outcomes = vec![Err(no_leader(group)); calls.len()];
     for member in group.view(View::best_first) {
         let Ok(Ok(answers)) = timeout(group.silence(), group.send(member, None, calls)).await
         else {
@@ -115,7 +115,7 @@ pub async fn template(group: &Group, call: &Call) -> Outcome {
 /// Gives a call that makes a block to one member after another, until one is a builder. A builder on
 /// another tip would only make a fork.
 pub async fn build(group: &Group, call: &Call) -> Outcome {
-    let mut outcome = Err(no_member());
+    let mut outcome = Err(no_member(group));
     for member in group.view(View::best_first) {
         if timeout(group.silence(), group.until(|view| view.is_on_tip(member))).await.is_err() {
             continue;
@@ -171,7 +171,7 @@ async fn ask_in_turn(
         false => group.send(member, None, calls).await.map(Some),
     };
     let (mut unasked, mut asked) = (members.iter().copied(), FuturesUnordered::new());
-    let (mut outcomes, mut heard) = (vec![Err(no_member()); calls.len()], 0);
+    let (mut outcomes, mut heard) = (vec![Err(no_member(group)); calls.len()], 0);
     while calls.iter().zip(&outcomes).any(|(call, outcome)| may_be_elsewhere(call, outcome)) {
         asked.extend(unasked.next().map(ask));
         let answers = tokio::select! {
@@ -226,7 +226,7 @@ async fn until_tip_leaves(group: &Group, known: BlockHash) {
 }
 
 fn served_tip(group: &Group) -> Result<Tip, RpcError> {
-    group.view(View::served_tip).ok_or_else(no_member)
+    group.view(View::served_tip).ok_or_else(|| no_member(group))
 }
 
 /// Only the member that gave the first page has the snapshot, whether or not it still leads.
@@ -259,10 +259,12 @@ fn with_fields(outcome: Outcome, mut fields: Value) -> Outcome {
     Ok(raw(&status))
 }
 
-fn no_leader() -> RpcError {
-    Code::NotReady.because("The group has no leader, so no member is sure to have every change")
+fn no_leader(group: &Group) -> RpcError {
+    let message = "The group has no leader, so no member is sure to have every change";
+    Code::NotReady.because(group.excuse(message))
 }
 
-fn no_member() -> RpcError {
-    Code::NotReady.because("No node that is up and hears the builders has the best tip")
+fn no_member(group: &Group) -> RpcError {
+    let message = "No node that is up and hears the builders has the best tip";
+    Code::NotReady.because(group.excuse(message))
 }

@@ -77,7 +77,7 @@ fn risks(group: &Group, view: &View) -> Vec<String> {
             .clone()
             .map(|member| format!("{} has no link to the leader", group.name(&member.id))),
     );
-    if unlinked.count() == members.len() / 2 {
+    if members.len() > 1 && unlinked.count() == members.len() / 2 {
         risks.push("restart no other member until then: that would stop all commits".into());
     }
     risks
@@ -85,7 +85,9 @@ fn risks(group: &Group, view: &View) -> Vec<String> {
 
 fn failure(group: &Group, view: &View) -> Option<String> {
     let Some(leader) = view.leader else {
-        return Some("the group has no leader: rescues are sent, but nothing is committed".into());
+        return Some(
+            group.excuse("the group has no leader: rescues are sent, but nothing is committed"),
+        );
     };
     let linked = view.leaders_group()?.members.iter().filter(|member| member.linked).count();
     if linked < group.copies {
@@ -95,7 +97,7 @@ fn failure(group: &Group, view: &View) -> Option<String> {
         ));
     }
     let is_stale = view.all[leader.member].is_stale();
-    is_stale.then(|| "the leader hears no builder, so answers may be stale".into())
+    is_stale.then(|| "no node hears a builder, so answers may be stale".into())
 }
 
 fn is_refilled(member: &Standing) -> bool {

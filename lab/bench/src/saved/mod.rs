@@ -2,12 +2,11 @@
 //!
 //! The node has a relay's pool, which holds about a quarter of 900,000 packages, so most of them are
 //! evicted and wait under the floor. Every reply is checked, and so is every record after a kill
-//! and after a backup has been restored. `group` and `refill` are other runs with the same packages.
+//! and after a backup has been restored. `group` is another run with the same packages.
 
 mod group;
-mod refill;
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use bitcoin::hex::DisplayHex;
@@ -23,7 +22,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
-use serde_json::{Value, json};
+use serde_json::json;
 use tempfile::TempDir;
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -54,14 +53,8 @@ pub struct Options {
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// Instead, fill a group of three through its gateway, and empty one member for the timed part
-    #[arg(long, conflicts_with = "refill")]
-    pub group: bool,
-    /// Instead, time how a gateway refills an empty node from two others, in no group, during the timed part
     #[arg(long)]
-    pub refill: bool,
-    /// With --refill: use the last three nodes of this running network, which have saved nothing
-    #[arg(long, requires = "refill")]
-    pub dir: Option<PathBuf>,
+    pub group: bool,
 }
 
 /// Why the run has no result.
@@ -89,9 +82,6 @@ pub async fn run(
 ) -> Result<(), WatchtowerError> {
     if options.group {
         return group::run(program, options, say).await;
-    }
-    if options.refill {
-        return refill::run(program, options, say).await;
     }
     let directory = TempDir::with_prefix("ferro-").map_err(NetworkError::from)?;
     let shape = ferro_launcher::Options {
@@ -137,10 +127,8 @@ pub async fn run(
     say(format!("  peak memory {} MiB", usage(&network).1));
 
     let start = Instant::now();
-    let digests = tower.digests().await?;
-    say(format!("digests of all records in {:.0} ms", start.elapsed().as_secs_f64() * 1e3));
     let backup = tower.back_up().await?;
-    say(format!("  {} listed after {:.1} s", backup.len(), start.elapsed().as_secs_f64()));
+    say(format!("{} listed in {:.1} s", backup.len(), start.elapsed().as_secs_f64()));
     network.kill(0);
     let saved_directory = Path::new(&network.nodes()[0].datadir).join("saved");
     std::fs::remove_dir_all(saved_directory).map_err(NetworkError::from)?;
@@ -149,7 +137,7 @@ pub async fn run(
     let start = Instant::now();
     tower.restore(&backup).await?;
     say(format!("  and imported into an empty store in {:.1} s", start.elapsed().as_secs_f64()));
-    if tower.digests().await? != digests {
+    if !have_same_records(backup, tower.back_up().await?) {
         return Err(WatchtowerError::Unequal);
     }
     Ok(())
@@ -184,7 +172,7 @@ struct Page {
     next: Option<String>,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
 struct Listed {
     record: String,
 }
@@ -294,10 +282,6 @@ impl Tower {
         Ok(pooled)
     }
 
-    async fn digests(&self) -> Result<Value, CallError> {
-        self.client.call("getpackagedigests", [256]).await
-    }
-
     async fn back_up(&self) -> Result<Vec<Listed>, CallError> {
         let (mut backup, mut after) = (Vec::new(), None);
         loop {
@@ -328,6 +312,12 @@ impl Tower {
         let replies = self.client.batch(calls).await?.into_iter();
         Ok(replies.map(|reply| reply.parse::<Status>().ok().map(|status| status.state)).collect())
     }
+}
+
+fn have_same_records(mut before: Vec<Listed>, mut after: Vec<Listed>) -> bool {
+    before.sort_unstable();
+    after.sort_unstable();
+    before == after
 }
 
 fn accepted(index: usize, Submitted { package_msg }: Submitted) -> Result<(), WatchtowerError> {

@@ -11,7 +11,7 @@ use super::splits::is_split;
 
 /// About this many ordinary relays take the rescues, and are dialled by the split attacks.
 const LISTED_RELAYS: usize = 200;
-/// The gateway has this many nodes, and acknowledges once all but one have saved a call.
+/// The gateway has a group of this many, and acknowledges once all but one have saved a call.
 pub(super) const GATEWAY_NODES: usize = 3;
 
 /// The cast of a plan. Every host works out the same one.
@@ -99,6 +99,7 @@ impl Parts {
         for (place, setting) in self.cast.exceptions() {
             plan.make_exception(self.listed[place].index, setting);
         }
+        plan.make_group(&self.gateway_nodes);
         let (node, bootstrap) = (self.lone().index, self.listed[self.cast.next_hop].index);
         plan.set_lone(Lone { node, bootstrap, is_hidden: cast::has_hiding_place() });
     }

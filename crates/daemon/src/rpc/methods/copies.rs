@@ -1,21 +1,18 @@
-//! Listing, comparing and importing saved records: for backups, and for a gateway that keeps several
-//! nodes alike.
+//! Listing and importing saved records, as backups do.
 
 use std::fmt::Display;
-use std::ops::{ControlFlow, RangeInclusive};
+use std::ops::ControlFlow;
 use std::str::FromStr;
 
 use ferro_chain::Txid;
 use ferro_node::{
-    Ancestor, Call, Digests, Ending, Import, Listed, Listing, Node, PackageId, PackageState, Query,
-    Reply, Snapshot, Stamp, StorageError,
+    Ancestor, Call, Ending, Import, Listed, Listing, Node, PackageId, PackageState, Query, Reply,
+    Snapshot, StorageError,
 };
-use ferro_rpc::Identity;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_with::skip_serializing_none;
 
-use crate::fronting::{marks_of, text_of};
 use crate::rpc::args::{Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id};
@@ -25,7 +22,6 @@ use crate::rpc::plan::{Answer, Plan, long_read, storage_failed, unexpected};
 use crate::rpc::reply::on_worker;
 use crate::rpc::snapshots::{Cursor, Origin};
 
-const MAX_BUCKETS: u32 = 65_536;
 const MAX_PAGE: usize = 10_000;
 const MAX_BRIEF_PAGE: usize = 100_000;
 /// A page ends early once its records take this much, so that large ladders cannot exhaust memory.
@@ -47,14 +43,11 @@ pub(super) const METHODS: &[Method] = &[
              filter: list the open and settled records and the abandonments of one moment, as a backup does. Error -8 \
              after a restart, a minute without a page, or four later snapshots; `store`, on a first page: say whose \
              records they are; `superseded`: \
-             list superseded packages too; `endings`: mark their records, so that a node \
-             that lacks the bump leaves the record out. The rest are filters: `state`, \
-             `txid`, `ids`, and as in `getpackagedigests`, `before_stamp`, `after_stamp`, and \
-             `buckets` with `in_buckets`, a list of bucket numbers",
+             list superseded packages too. The rest are filters: `state`, `txid` and `ids`",
         )],
-        result: "`{packages: [{id, version, stamp, kind, state, feerate, ladder?: {rung, rungs, \
+        result: "`{packages: [{id, stamp, kind, state, feerate, ladder?: {rung, rungs, \
                  deadline_height}, txids?, children?, record?, ancestors?}], next?, total, unreadable?, store?: {id, position, complete}}`. `id` is the same \
-                 on every node, and `version` on those that have the same copy. `kind` is `payment`, `package`, `ladder` or `abandonment`. `state` \
+                 on every node. `kind` is `payment`, `package`, `ladder` or `abandonment`. `state` \
                  is as in `getpackagestatus`, `abandoned` or `superseded`. `feerate` is in sat/vB. `total` counts \
                  this page and those after it. `ancestors` are the txids of undone ones that do not \
                  fit in the record: import each from `exportancestor` before it. `unreadable` has an error for each \
@@ -77,100 +70,14 @@ pub(super) const METHODS: &[Method] = &[
                 takes it now. The order of imports does not matter, and neighbours in a batch share \
                 a sync. Error -22 if it is damaged, and -20 if the disk refuses it or open records \
                 exceed the quota by a quarter.",
-        params: &[
-            Param::required(
-                "package",
-                Kind::Object,
-                "an entry of `listpackages`, or only its `record`",
-            ),
-            Param::optional(
-                "awaited",
-                Kind::Boolean,
-                "false",
-                "fail with -40 where the call that saved it would",
-            ),
-        ],
+        params: &[Param::required(
+            "package",
+            Kind::Object,
+            "an entry of `listpackages`, or only its `record`",
+        )],
         result: "`{outcome}`: `saved`, `known` if this node has that copy or a later one, \
                  `superseded` if it has a later package that ends it, or `buried` if blocks have, or if it is marked by `endings` and nothing here ends it.",
         plan: importpackage,
-    },
-    Method {
-        name: "getpackagedigests",
-        access: Access::Operator,
-        about: "Summarizes the saved records, so that two nodes can be compared without listing \
-                them. A record is in the bucket `id` modulo `buckets`. Two nodes with the same \
-                records in a bucket, in the same versions, have the same digest.",
-        params: &[
-            Param::optional("buckets", Kind::Number, "256", "1 to 65,536"),
-            Param::optional("before_stamp", Kind::Number, "none", "leave out this stamp and later"),
-            Param::optional(
-                "after_stamp",
-                Kind::Number,
-                "none",
-                "but keep what is later than this",
-            ),
-        ],
-        result: "`{count, superseded, digests}`, with one digest in hex for each bucket. `count` \
-                 leaves out the `superseded` packages, and the digests do not.",
-        plan: getpackagedigests,
-    },
-    Method {
-        name: "setrefilled",
-        access: Access::Operator,
-        about: "For gateways: says that the node has been given what it missed while it was down or \
-                paused. A node that has ever had this call climbs no old ladder after a start or a \
-                pause, nor over a rival that the ladder's own wallet has signed, until it has it \
-                again or the ladder's deadline is near.",
-        params: &[
-            Param::required(
-                "node",
-                Kind::Text,
-                "its header `Ferro-Node` from before the refill; error -8 if it has restarted since",
-            ),
-            Param::optional(
-                "done",
-                Kind::Boolean,
-                "true",
-                "false says that a refill begins, whose ladders then wait too",
-            ),
-        ],
-        result: "null.",
-        plan: setrefilled,
-    },
-    Method {
-        name: "notecomplete",
-        access: Access::Operator,
-        about: "For gateways: says or asks in which groups of nodes this one has been compared with so \
-                many others, since its start, that it has every change which it ever acknowledged. It \
-                remembers the last 16 until it stops, for gateways that start later.",
-        params: &[
-            Param::required(
-                "node",
-                Kind::Text,
-                "its header `Ferro-Node`; error -8 if it has restarted since",
-            ),
-            Param::optional(
-                "group",
-                Kind::Number,
-                "none",
-                "a gateway's name for its list of nodes",
-            ),
-        ],
-        result: "The groups for which that has been said.",
-        plan: notecomplete,
-    },
-    Method {
-        name: "sharemarks",
-        access: Access::Operator,
-        about: "For gateways: tells the node how far each writer has got, and asks what it knows of \
-                that. Its own later calls have seen those.",
-        params: &[Param::required(
-            "marks",
-            Kind::Text,
-            "ticks that their writers have given, as in `Ferro-Seen`, the latest first",
-        )],
-        result: "Those that the node has heard of, in the same form.",
-        plan: sharemarks,
     },
 ];
 
@@ -269,78 +176,13 @@ fn importpackage(args: &Args) -> Result<Plan, RpcError> {
         outcome: &'static str,
     }
     let Exported(bytes) = args.required("package")?;
-    let is_awaited = args.optional("awaited")?.unwrap_or(false);
     let call = match Ancestor::decode(&bytes) {
         Some(ancestor) => Call::ImportAncestor(ancestor.map_err(not_a_record)?),
-        None => {
-            let mut import = Import::decode(&bytes).map_err(not_a_record)?;
-            import.is_awaited = is_awaited;
-            Call::Import(Box::new(import))
-        }
+        None => Call::Import(Box::new(Import::decode(&bytes).map_err(not_a_record)?)),
     };
     Ok(Plan::submit(call, |reply| match reply {
         Reply::Imported(outcome) => Answer::of(Imported { outcome: outcome.as_str() }),
         other => Err(unexpected(&other)),
-    }))
-}
-
-fn getpackagedigests(args: &Args) -> Result<Plan, RpcError> {
-    #[derive(Serialize)]
-    struct Summary {
-        count: u64,
-        superseded: u64,
-        digests: Vec<String>,
-    }
-    let buckets = bucket_count(args.optional("buckets")?.unwrap_or(256))?;
-    let left_out = left_out(args.optional("before_stamp")?, args.optional("after_stamp")?);
-    Ok(Plan::sliced(Digests::new(buckets, left_out), |node, mut it| {
-        if !node.digest_saved(&mut it) {
-            return ControlFlow::Continue(it);
-        }
-        ControlFlow::Break(Answer::later(it.digests.len(), move || {
-            let digests = it.digests.iter().map(|digest| format!("{digest:016x}")).collect();
-            Ok(Summary { count: it.count, superseded: it.superseded, digests })
-        }))
-    }))
-}
-
-fn setrefilled(args: &Args) -> Result<Plan, RpcError> {
-    let named = Identity::parse(&args.required::<String>("node")?);
-    let is_done = args.optional("done")?.unwrap_or(true);
-    Ok(Plan::task(move |backend| async move {
-        let Identity { doubts, .. } = this_run(named, backend.fronting.identity)?;
-        let call = if is_done { Call::Refilled { doubts } } else { Call::Refilling };
-        backend.node.call(call).await?;
-        Answer::from_disk(move || {
-            let remembered = backend.fronting.remember_gateway();
-            remembered.map_err(|why| Code::Database.because(format!("storage-failed: {why}")))
-        })
-    }))
-}
-
-fn notecomplete(args: &Args) -> Result<Plan, RpcError> {
-    let named = Identity::parse(&args.required::<String>("node")?);
-    let group = args.optional("group")?;
-    Ok(Plan::task(move |backend| async move {
-        this_run(named, backend.fronting.identity)?;
-        Answer::of(backend.fronting.note_complete(group))
-    }))
-}
-
-fn this_run(named: Option<Identity>, own: Identity) -> Result<Identity, RpcError> {
-    let named = named.filter(|it| it.is_same_run(own));
-    named.ok_or_else(|| Code::InvalidParameter.because("That is not this run of this node"))
-}
-
-fn sharemarks(args: &Args) -> Result<Plan, RpcError> {
-    let marks = marks_of(&args.required::<String>("marks")?);
-    let marks = marks.ok_or_else(|| Code::InvalidParameter.because("Those are no marks"))?;
-    Ok(Plan::task(move |backend| async move {
-        backend.fronting.note_hearsay(&backend.node);
-        match backend.node.call(Call::ShareMarks(marks)).await? {
-            Reply::Marks(heard) => Answer::of(text_of(&heard)),
-            other => Err(unexpected(&other)),
-        }
     }))
 }
 
@@ -353,14 +195,9 @@ struct Options {
     snapshot: bool,
     store: bool,
     superseded: bool,
-    endings: bool,
     state: Option<String>,
     txid: Option<Txid>,
     ids: Option<Vec<String>>,
-    before_stamp: Option<u64>,
-    after_stamp: Option<u64>,
-    buckets: Option<u32>,
-    in_buckets: Option<Vec<usize>>,
 }
 
 impl Options {
@@ -374,23 +211,13 @@ impl Options {
             "abandoned" => Ok(vec![None]),
             name => Ok::<_, RpcError>(vec![Some(package_state(name)?)]),
         });
-        let mut buckets = None;
-        if let Some(numbers) = self.in_buckets {
-            let wanted = buckets.insert(vec![false; bucket_count(self.buckets.unwrap_or(256))?]);
-            for number in numbers {
-                *wanted.get_mut(number).ok_or_else(|| bad("in_buckets"))? = true;
-            }
-        }
         Ok(Query {
-            newest_first: false,
             after: after.transpose()?,
             states: state.transpose()?,
-            left_out: left_out(self.before_stamp.map(Stamp), self.after_stamp.map(Stamp)),
             with_superseded: self.superseded,
-            with_endings: self.endings,
             ids: self.ids.map(|ids| ids.iter().map(id).collect()).transpose()?,
-            buckets,
             txid: self.txid,
+            ..Query::default()
         })
     }
 }
@@ -399,15 +226,6 @@ impl Options {
 pub(in crate::rpc) fn package_state(name: &str) -> Result<PackageState, RpcError> {
     let state = PackageState::ALL.into_iter().find(|state| state.as_str() == name);
     state.ok_or_else(|| Code::InvalidParameter.because("No such state"))
-}
-
-fn left_out(before: Option<Stamp>, after: Option<Stamp>) -> Option<RangeInclusive<Stamp>> {
-    Some(before?..=after.unwrap_or(Stamp(u64::MAX)))
-}
-
-fn bucket_count(count: u32) -> Result<usize, RpcError> {
-    let problem = || Code::InvalidParameter.because(format!("{count} buckets are out of range"));
-    (1..=MAX_BUCKETS).contains(&count).then_some(count as usize).ok_or_else(problem)
 }
 
 #[skip_serializing_none]
@@ -427,7 +245,6 @@ struct Page {
 #[derive(Serialize)]
 struct Entry {
     id: String,
-    version: String,
     stamp: u64,
     kind: &'static str,
     state: &'static str,
@@ -506,7 +323,6 @@ impl Entry {
         };
         Self {
             id: format!("{:016x}", listed.id.0),
-            version: format!("{:016x}", listed.version),
             stamp: listed.stamp.0,
             kind: listed.kind.as_str(),
             state: listed.state.map_or(idle, PackageState::as_str),
@@ -531,13 +347,6 @@ impl FromArg for Options {
     fn from_arg(json: &RawValue) -> Result<Self, RpcError> {
         serde_json::from_str(json.get())
             .map_err(|why| Code::InvalidParameter.because(why.to_string()))
-    }
-}
-
-impl FromArg for Stamp {
-    fn from_arg(json: &RawValue) -> Result<Self, RpcError> {
-        let stamp = serde_json::from_str(json.get()).map(Stamp);
-        stamp.map_err(|_| Code::Type.because("expected microseconds since 1970"))
     }
 }
 

@@ -1,10 +1,12 @@
 //! Where a node stands in its group. A router reads the same types.
 
+use std::net::SocketAddr;
+
 use ferro_chain::BlockHash;
 use ferro_node::{Call, GroupRole, GroupStatus, Node, Reply};
-use ferro_rpc::Identity;
 use serde::{Deserialize, Serialize};
 
+use crate::rpc::NodeIdentity;
 use crate::rpc::error::Code;
 use crate::rpc::health::warnings;
 use crate::rpc::json::block::chainwork;
@@ -17,7 +19,8 @@ pub(super) const METHODS: &[Method] = &[
         access: Access::Read,
         about: "Tells where this node stands in its group, also while it is not ready.",
         params: &[],
-        result: "`{node_id, network, ready, readable, may_be_stale, tip: {hash, height, chainwork}, \
+        result: "`{node_id, listen, run, committed, network, ready, readable, may_be_stale, \
+                 tip: {hash, height, chainwork}, \
                  max_request_bytes, warnings, group: {id, role, term, leader, committed, applied, parked, \
                  fit, awaited, members: [{id, linked, applied}], trouble: {reason, advice}}}`. `group` is \
                  null on a lone node. `role` is `leader`, `follower`, `candidate`, `recovering` while \
@@ -25,7 +28,7 @@ pub(super) const METHODS: &[Method] = &[
                  that it offers and that are not in the log yet.",
         plan: |_| {
             Ok(Plan::task(|backend| async move {
-                let (identity, limit) = (backend.fronting.identity, backend.requests.limit_bytes());
+                let (identity, limit) = (backend.identity, backend.requests.limit_bytes());
                 Answer::of(
                     backend.node.read(move |node| NodeInfo::of(node, identity, limit)).await?,
                 )
@@ -55,6 +58,12 @@ pub(super) const METHODS: &[Method] = &[
 pub struct NodeInfo {
     /// Its key.
     pub node_id: String,
+    /// Where it takes peers.
+    pub listen: SocketAddr,
+    /// Different at every start.
+    pub run: String,
+    /// The highest index that it knows to be committed.
+    pub committed: u64,
     /// The same for all nodes that take the same blocks to be valid.
     pub network: String,
     /// Whether it has caught up with the chain, and so judges and saves.
@@ -137,10 +146,13 @@ pub struct Trouble {
 }
 
 impl NodeInfo {
-    fn of(node: &Node, identity: Identity, max_request_bytes: usize) -> Self {
+    fn of(node: &Node, identity: NodeIdentity, max_request_bytes: usize) -> Self {
         let tip = &node.chain().tree()[node.chain().tip_id()];
         Self {
-            node_id: hex::encode(identity.key),
+            node_id: identity.id.to_string(),
+            listen: identity.listen,
+            run: format!("{:016x}", identity.run),
+            committed: node.committed(),
             network: format!("{:016x}", identity.network),
             ready: node.is_ready(),
             readable: node.why_no_reads().is_none(),

@@ -1,11 +1,9 @@
 //! Asking after saved packages, and giving one up.
 
 use ferro_node::{AbandonError, Call, PackageStatus, Reply};
-use ferro_rpc::stamp::SPREAD;
 use serde::Serialize;
 use serde_json::json;
 use serde_with::skip_serializing_none;
-use tokio::time::{Instant, sleep_until};
 
 use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
@@ -13,7 +11,7 @@ use crate::rpc::health::Freshness;
 use crate::rpc::json::Id;
 use crate::rpc::json::refusal::Refusal;
 use crate::rpc::method::{Access, Kind, Method, Param};
-use crate::rpc::plan::{Answer, Plan, if_ready, unexpected};
+use crate::rpc::plan::{Answer, Plan, unexpected};
 
 const TXID: Param = Param::required("txid", Kind::Text, "any transaction of the package");
 
@@ -41,7 +39,7 @@ pub(super) const METHODS: &[Method] = &[
         about: "Ends every earlier record that has this transaction as a member or a rung, so that \
                 this node no longer brings it back. Pools that hold it keep it, and it may still \
                 confirm: to cancel a payment, confirm a conflict with it. Error -5 if there is no \
-                record and the call has no stamp, and -20 if the disk fails.",
+                record and no gateway sent the call, and -20 if the disk fails.",
         params: &[TXID],
         result: "null.",
         plan: abandonpackage,
@@ -100,25 +98,14 @@ fn getpackagestatus(args: &Args) -> Result<Plan, RpcError> {
 }
 
 fn abandonpackage(args: &Args) -> Result<Plan, RpcError> {
-    let call = args.stamped(Call::Abandon(args.required("txid")?));
-    // Its wallet may have just given the same package to another node, which only a gateway can tell.
-    let heard_at = args.stamp.is_none().then(|| Instant::now() + SPREAD);
-    let finish = |reply| match reply {
+    let call = args.routed(Call::Abandon(args.required("txid")?));
+    Ok(Plan::submit(call, |reply| match reply {
         Reply::Abandoned(Ok(())) => Answer::of(()),
         Reply::Abandoned(Err(error)) => Err(match error {
             AbandonError::Unknown => Code::NotFound.because(error.to_string()),
             AbandonError::Storage(_) => Code::Database.because(error.to_string()),
         }),
         other => Err(unexpected(&other)),
-    };
-    if args.member.is_some() {
-        return Ok(Plan::submit(call, finish));
-    }
-    Ok(Plan::task(move |backend| async move {
-        if let Some(moment) = heard_at.filter(|_| backend.fronting.has_hearsay()) {
-            sleep_until(moment).await;
-        }
-        finish(if_ready(backend.node.call(call).await?)?)
     }))
 }
 

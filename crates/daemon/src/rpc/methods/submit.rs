@@ -131,7 +131,7 @@ fn submitladder(args: &Args) -> Result<Plan, RpcError> {
         children: children.clone(),
         deadline_height: args.required("deadline_height")?,
     };
-    Ok(Plan::submit(args.stamped(Call::Ladder(ladder)), move |reply| match reply {
+    Ok(Plan::submit(args.routed(Call::Ladder(ladder)), move |reply| match reply {
         Reply::Ladder(Ok(LadderVerdict { rung, verdict })) => {
             txs.push(children[rung].clone());
             Answer::later(txs.len(), move || Ok(verdict::Package::new(&txs, &verdict)))
@@ -181,7 +181,7 @@ fn package(args: &Args, name: &str) -> Result<Vec<Tx>, RpcError> {
 fn submission(args: &Args, txs: Vec<Tx>, by_courier: bool) -> Result<Call, RpcError> {
     let max_feerate = fee_cap(args)?;
     check_burns(args, &txs)?;
-    Ok(args.stamped(Call::Submit(Submission { txs, max_feerate, by_courier })))
+    Ok(args.routed(Call::Submit(Submission { txs, max_feerate, by_courier })))
 }
 
 /// Refuses a call that would lose more than its `maxburnamount` in one output.

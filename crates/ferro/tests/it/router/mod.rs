@@ -4,6 +4,7 @@ mod changes;
 mod operating;
 mod reads;
 mod returns;
+mod ungrouped;
 mod upgrade;
 
 use ferro_chain::Tx;

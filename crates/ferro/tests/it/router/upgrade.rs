@@ -53,22 +53,3 @@ fn three_nodes_of_070efa2_become_a_group_with_nothing_lost_even_if_that_is_cut_s
     let is_held = |txid| group.builder().try_call("getmempoolentry", json!([txid])).is_ok();
     until("the builder to hold each on its rung", || open.iter().all(is_held));
 }
-
-#[test]
-fn a_running_gateway_becomes_the_router_when_its_nodes_become_a_group() {
-    let network = Network::start("--nodes 4 --builders 1 --group 3");
-    let (members, tx) = (&network[1..], payment(0, 2_000));
-    for member in members {
-        member.kill();
-        member.wipe();
-        member.spawn_with("--set group.members=[]");
-    }
-    let gateway = network.gateway(1.., 2);
-    crate::gateway::until_healthy(&gateway);
-    gateway.accept([&tx]);
-    members.iter().for_each(Node::kill);
-    members.iter().for_each(Node::start);
-    let group = Group { gateway, network };
-    group.by_rank();
-    assert!(group.has(&tx));
-}

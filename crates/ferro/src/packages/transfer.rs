@@ -1,11 +1,5 @@
-//! How records are moved: from a backup, and from node to node.
-//!
-//! [`list_buckets`] names them, a [`Fetch`] reads them, and [`import`] saves them. Every step is bounded in
-//! bytes, and accounts for every record that it is given. One that fails is counted among the
-//! [`Failures`], and holds up no other. The node that imports a record checks its checksum.
-
-mod fetch;
-mod listing;
+//! The calls of a backup or a restore. Each is bounded in bytes. A record that fails is counted among the
+//! [`Failures`], and holds up no other.
 
 use std::fmt::{self, Display};
 use std::time::Duration;
@@ -13,31 +7,16 @@ use std::time::Duration;
 use ferro_rpc::client::{CallError, Client, Reply};
 use ferro_rpc::error::Code;
 use ferro_rpc::requests::MAX_REQUEST_BYTES;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
-pub use fetch::{Fetch, Fetched, RECORDS_PER_FETCH};
-pub use listing::{Digests, Listed, Window, digests, list_buckets};
-
 /// Records that are imported together, and share a sync. Few enough not to hold up a rescue.
-pub const RECORDS_PER_BATCH: usize = 500;
+const RECORDS_PER_BATCH: usize = 500;
 /// The same in hexadecimal digits. A larger record goes alone.
 pub const DIGITS_PER_BATCH: usize = 4 << 20;
 /// How long a backup or a restore waits for a node that is not ready. A stall of a second causes that.
 const READINESS_PATIENCE: Duration = Duration::from_secs(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-
-/// A node, as a source or a target of records.
-pub trait Port: Sync {
-    /// Calls `method` once for each of `params`, in one batch.
-    fn call_each(
-        &self,
-        method: &str,
-        params: &[impl Serialize + Sync],
-    ) -> impl Future<Output = Result<Vec<Reply>, CallError>> + Send;
-}
 
 /// The records that could not be moved.
 #[derive(Debug, Default)]
@@ -47,29 +26,18 @@ pub struct Failures {
     first_cause: Option<String>,
 }
 
-impl Port for Client {
-    async fn call_each(
-        &self,
-        method: &str,
-        params: &[impl Serialize + Sync],
-    ) -> Result<Vec<Reply>, CallError> {
-        let send =
-            |from: usize| self.batch(Vec::from_iter(params[from..].iter().map(|it| (method, it))));
-        when_ready(READINESS_PATIENCE, send).await
-    }
-}
-
-/// `send` makes a batch's calls from some position on. Those from the first that finds the node not
-/// ready are made again, until `patience` is over.
-pub(crate) async fn when_ready<F: Future<Output = Result<Vec<Reply>, CallError>>>(
-    patience: Duration,
-    send: impl Fn(usize) -> F,
+/// Calls `method` once for each of `params`, in one batch. Those from the first that finds the node not
+/// ready are made again, for a while.
+pub async fn call_each(
+    client: &Client,
+    method: &str,
+    params: &[impl Serialize],
 ) -> Result<Vec<Reply>, CallError> {
-    let (mut replies, deadline) = (Vec::new(), Instant::now() + patience);
-    let is_ready =
-        |it: &Reply| !matches!(it.error(), Some(error) if error.code == Code::NotReady as i32);
+    let (mut replies, deadline) = (Vec::new(), Instant::now() + READINESS_PATIENCE);
+    let is_ready = |reply: &Reply| !matches!(reply.error(), Some(error) if error.code == Code::NotReady as i32);
     loop {
-        let mut new = send(replies.len()).await?;
+        let calls = Vec::from_iter(params[replies.len()..].iter().map(|params| (method, params)));
+        let mut new = client.batch(calls).await?;
         replies.extend(new.drain(..new.iter().take_while(|it| is_ready(it)).count()));
         match new.into_iter().next() {
             None => return Ok(replies),
@@ -85,12 +53,6 @@ impl Failures {
         self.count += 1;
         self.first_cause.get_or_insert_with(|| cause.to_string());
     }
-
-    /// Counts those too.
-    pub fn add(&mut self, others: Self) {
-        self.count += others.count;
-        self.first_cause = self.first_cause.take().or(others.first_cause);
-    }
 }
 
 impl Display for Failures {
@@ -102,7 +64,7 @@ impl Display for Failures {
 
 /// Gives `records` to a node in order, and returns its outcome for each that did not fail.
 pub async fn import(
-    port: &impl Port,
+    client: &Client,
     mut records: &[&str],
     failures: &mut Failures,
 ) -> Result<Vec<Option<String>>, CallError> {
@@ -126,23 +88,10 @@ pub async fn import(
             outcomes.push(None);
             continue;
         }
-        for reply in port.call_each("importpackage", &batch).await? {
+        for reply in call_each(client, "importpackage", &batch).await? {
             let imported = reply.parse::<Imported>().map_err(|error| failures.note(error));
             outcomes.push(imported.ok().map(|it| it.outcome));
         }
     }
     Ok(outcomes)
-}
-
-async fn ask<T: DeserializeOwned>(
-    port: &impl Port,
-    method: &str,
-    params: Value,
-) -> Result<T, CallError> {
-    port.call_each(method, &[params]).await?.remove(0).parse()
-}
-
-/// Reads an id or a version.
-fn from_hex<'de, D: serde::Deserializer<'de>>(json: D) -> Result<u64, D::Error> {
-    u64::from_str_radix(<&str>::deserialize(json)?, 16).map_err(serde::de::Error::custom)
 }
