@@ -1,5 +1,5 @@
 """What only a group promises. `ferro faults --gateway` checks that its answers are linearizable."""
-from history import History, Report
+from history import Call, History, Report
 from judge_calls import OPEN, Replies
 from judge_pools import TEN_SECONDS
 
@@ -40,7 +40,7 @@ def judge_parked(history: History, report: Report, replies: Replies, line: dict)
 
 
 def judge_climbs(history: History, report: Report) -> None:
-    """While most members are down, the rest climb no ladder, except to the top."""
+    """A member that can have no leader climbs no ladder, except to the top."""
     first_seen: dict[tuple[int, str], tuple[dict, str]] = {}
     for line in history.of["status"]:
         for row in line["rows"] if line["n"] in history.backends else ():
@@ -48,13 +48,21 @@ def judge_climbs(history: History, report: Report) -> None:
             if not calls or row["state"] not in OPEN or any(call.n not in history.group(line["n"]) for call in calls):
                 continue
             before, shown = first_seen.get((line["n"], row["id"]), (None, None))
-            if not before or not lacks_a_majority(history, before["t"] - SETTLING_S, line["u"]) or any(call.line["u"] > before["t"] for call in calls):
+            start = before["t"] - SETTLING_S if before else 0
+            is_frozen = lacks_a_majority(history, start, line["u"]) or is_left_with(history, calls[0], line["n"], start, line["u"])
+            if not before or not is_frozen or any(call.line["u"] > before["t"] for call in calls):
                 first_seen[line["n"], row["id"]] = line, row["txs"][-1]
                 continue
             rungs = calls[0].rungs
             report.judge("no-leader-no-climb", row["txs"][-1] in (*rungs[: rungs.index(shown) + 1], rungs[-1]), "climbed",
-                         f"member {line['n']} raised the ladder of {row['id']}, with most members down", before, line, once=row["id"])
+                         f"member {line['n']} raised the ladder of {row['id']}, with no majority in reach", before, line, once=row["id"])
 
 
 def lacks_a_majority(history: History, start: float, end: float) -> bool:
     return 2 * sum(history.timeline.ever("runs", n, start, end) for n in history.backends) < len(history.backends)
+
+
+def is_left_with(history: History, ladder: Call, n: int, start: float, end: float) -> bool:
+    """Whether that member is cut off from the others, which have ended the ladder. Until they have, gossip may bring it their higher rungs."""
+    has_ended = any(line["ok"] and line["u"] < start and line["n"] in history.group(n) for rung in ladder.rungs for line in history.abandons.get(rung, ()))
+    return has_ended and not any(history.timeline.ever("talks", (n, other), start, end) for other in history.backends if other != n)
