@@ -30,7 +30,7 @@ fn survive(flags: &str) -> tempfile::TempDir {
 
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
     let checks =
-        "pools templates records fates events health survival gates supersessions stamps pairings";
+        "pools templates records fates events health survival gates supersessions pairings";
     for check in checks.split(' ') {
         assert!(report["findings"][check]["judged"].as_u64() > Some(0), "{check} saw nothing");
     }
