@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-287 of 323 are fixed, and 8 are physical limits.
+295 of 323 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -48,7 +48,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [unverified-bytes-get-a-node-banned](unverified-bytes-get-a-node-banned.md) | 1 | security, broken promise | fixed |
 | [checksums-accept-foreign-pages](checksums-accept-foreign-pages.md) | 1 | wrong answer | fixed |
 | [copies-ended-apart-come-back-together](copies-ended-apart-come-back-together.md) | 1 | wrong answer | fixed |
-| [cut-off-node-climbs-ended-ladders](cut-off-node-climbs-ended-ladders.md) | 1 | wrong answer | **open** |
+| [cut-off-node-climbs-ended-ladders](cut-off-node-climbs-ended-ladders.md) | 1 | wrong answer | fixed |
 | [cut-off-node-hears-of-no-ending](cut-off-node-hears-of-no-ending.md) | 1 | wrong answer | fixed |
 | [cut-off-node-outbids-its-wallet](cut-off-node-outbids-its-wallet.md) | 1 | wrong answer | fixed |
 | [error-27-saves-a-record](error-27-saves-a-record.md) | 1 | wrong answer | fixed |
@@ -129,8 +129,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [listing-ends-early](listing-ends-early.md) | 2 | wrong answer | fixed |
 | [losing-branch-is-heard](losing-branch-is-heard.md) | 2 | wrong answer | fixed |
 | [near-node-that-refused-answers-first](near-node-that-refused-answers-first.md) | 2 | wrong answer | fixed |
-| [node-on-an-island-hides-a-rival](node-on-an-island-hides-a-rival.md) | 2 | wrong answer | **open** |
-| [node-that-lacks-a-rival-overrules-a-refusal](node-that-lacks-a-rival-overrules-a-refusal.md) | 2 | wrong answer | **open** |
+| [node-on-an-island-hides-a-rival](node-on-an-island-hides-a-rival.md) | 2 | wrong answer | fixed |
+| [node-that-lacks-a-rival-overrules-a-refusal](node-that-lacks-a-rival-overrules-a-refusal.md) | 2 | wrong answer | fixed |
 | [outage-shortens-a-ladders-hold](outage-shortens-a-ladders-hold.md) | 2 | wrong answer | fixed |
 | [own-stamp-goes-back](own-stamp-goes-back.md) | 2 | wrong answer | fixed |
 | [paging-skips-across-nodes](paging-skips-across-nodes.md) | 2 | wrong answer | fixed |
@@ -138,13 +138,13 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [peerless-node-overrules-a-status](peerless-node-overrules-a-status.md) | 2 | wrong answer | fixed |
 | [peerless-node-wins-a-read-by-finding](peerless-node-wins-a-read-by-finding.md) | 2 | wrong answer | fixed |
 | [pool-is-read-while-it-refills](pool-is-read-while-it-refills.md) | 2 | wrong answer | fixed |
-| [pool-that-refused-a-payment-is-read](pool-that-refused-a-payment-is-read.md) | 2 | wrong answer | **open** |
+| [pool-that-refused-a-payment-is-read](pool-that-refused-a-payment-is-read.md) | 2 | wrong answer | fixed |
 | [refused-payment-is-denied](refused-payment-is-denied.md) | 2 | wrong answer | fixed |
 | [remainder-takes-its-ancestor-s-receipt](remainder-takes-its-ancestor-s-receipt.md) | 2 | wrong answer | fixed |
 | [restart-shortens-a-ladders-hold](restart-shortens-a-ladders-hold.md) | 2 | wrong answer | fixed |
 | [restarted-nodes-list-too-little](restarted-nodes-list-too-little.md) | 2 | wrong answer | fixed |
-| [short-bump-is-judged-by-a-node-that-lacks-its-package](short-bump-is-judged-by-a-node-that-lacks-its-package.md) | 2 | wrong answer | **open** |
-| [unseen-package-stays-open](unseen-package-stays-open.md) | 2 | wrong answer | **open** |
+| [short-bump-is-judged-by-a-node-that-lacks-its-package](short-bump-is-judged-by-a-node-that-lacks-its-package.md) | 2 | wrong answer | fixed |
+| [unseen-package-stays-open](unseen-package-stays-open.md) | 2 | wrong answer | fixed |
 | [waiting-stays-the-last-word](waiting-stays-the-last-word.md) | 2 | wrong answer | fixed |
 | [blocked-log-hangs-the-node](blocked-log-hangs-the-node.md) | 2 | crash or hang | fixed |
 | [builders-turns-go-wrong](builders-turns-go-wrong.md) | 2 | crash or hang, broken promise | fixed |
@@ -203,7 +203,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [unchecked-branch-empties-a-pruned-relay](unchecked-branch-empties-a-pruned-relay.md) | 3 | crash or hang, security | **open** |
 | [abandonment-misses-a-package-after-many-restarts](abandonment-misses-a-package-after-many-restarts.md) | 3 | wrong answer | fixed |
 | [backup-replaces-a-link](backup-replaces-a-link.md) | 3 | wrong answer | fixed |
-| [batch-is-run-twice-behind-an-unseen-package](batch-is-run-twice-behind-an-unseen-package.md) | 3 | wrong answer | **open** |
+| [batch-is-run-twice-behind-an-unseen-package](batch-is-run-twice-behind-an-unseen-package.md) | 3 | wrong answer | fixed |
 | [builder-calls-delivered-what-it-lacks](builder-calls-delivered-what-it-lacks.md) | 3 | wrong answer | fixed |
 | [builders-that-meet-only-at-relays](builders-that-meet-only-at-relays.md) | 3 | wrong answer | fixed |
 | [call-that-was-not-run-counts-as-refused](call-that-was-not-run-counts-as-refused.md) | 3 | wrong answer | fixed |
@@ -215,7 +215,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [dearer-record-is-forgotten](dearer-record-is-forgotten.md) | 3 | wrong answer | fixed |
 | [emptied-builders-that-name-nobody](emptied-builders-that-name-nobody.md) | 3 | wrong answer | fixed |
 | [emptied-source-counts-as-a-refill](emptied-source-counts-as-a-refill.md) | 3 | wrong answer | fixed |
-| [forgotten-package-comes-back](forgotten-package-comes-back.md) | 3 | wrong answer | **open** |
+| [forgotten-package-comes-back](forgotten-package-comes-back.md) | 3 | wrong answer | fixed |
 | [gateway-is-healthy-but-cannot-save](gateway-is-healthy-but-cannot-save.md) | 3 | wrong answer | fixed |
 | [gateway-is-silent-in-a-long-gap](gateway-is-silent-in-a-long-gap.md) | 3 | wrong answer | fixed |
 | [hung-chain-disk-is-healthy](hung-chain-disk-is-healthy.md) | 3 | wrong answer | fixed |

@@ -1,15 +1,11 @@
 # batch-is-run-twice-behind-an-unseen-package
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Found by:** a black-box check of the fix for gateway-batch-runs-out-of-order
 - **Cases:** none
-- **Tests:** `calls_that_share_no_coin_keep_their_order_behind_one_that_only_one_node_overrules`
-
-## Known issue
-
-Through a gateway whose nodes are no group, a call can be judged after a later one of its batch, and succeed where it should be refused. Make the nodes a group, or send such calls one at a time.
+- **Tests:** `a_batch_keeps_its_order_behind_calls_that_its_gateway_has_not_heard_of`, `a_call_whose_reply_is_lost_takes_effect_once`
 
 ## Conditions
 
@@ -46,6 +42,7 @@ and `the_rest_of_a_batch_goes_at_once_when_a_node_has_held_up_its_first_part` wi
 
 Related calls share no sync. With nodes 50 ms away, 32 bumps of one payment take 1.1 s in place of 0.15 s. A call behind a cut waits for the part before it, which is 3 s while a needed node hangs. A refused part waits 0.2 s for any node that has just hung, so a black-box check's rescue behind six refused bumps took 1.0 s in place of 0.01 s. A batch of unrelated calls takes as long as before.
 
-## In a group
+## Fix
 
+The gateway's own replication, which all of the above describes, is gone. Several nodes behind a gateway are now [a group](../../docs/replication.md).
 One judge keeps the order, and runs nothing behind a call that must be sent again: `a_batch_keeps_its_order_behind_calls_that_its_gateway_has_not_heard_of`, `a_call_whose_reply_is_lost_takes_effect_once`.

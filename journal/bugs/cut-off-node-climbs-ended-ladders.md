@@ -1,15 +1,11 @@
 # cut-off-node-climbs-ended-ladders
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_ladder_does_not_climb_once_it_has_ended_at_a_node_that_can_tell_nobody`, `a_running_node_that_its_gateway_cannot_reach_climbs_no_ladder_that_has_ended`, `a_gateway_beside_a_node_brings_it_the_news_that_neither_the_wallets_nor_a_builder_can`, `a_node_that_may_lack_an_ending_is_not_released_for_having_waited`
-
-## Known issue
-
-A node that is in no group and is cut off from every gateway can keep raising the fee of a ladder that you have abandoned or replaced. Make the nodes a group, or run a gateway beside each.
+- **Tests:** `a_member_that_has_missed_an_ending_climbs_nothing_while_it_cannot_hear_of_it`
 
 ## Conditions
 
@@ -42,7 +38,7 @@ It is not done unasked, because it takes a route from each node's machine to the
 
 **Doubting a node that has been down.** That cured [a second gateway's release](second-gateway-releases-a-cut-off-node.md) of a node that it had seen down, and [a wait that ran during an outage](outage-shortens-a-ladders-hold.md).
 
-## Why no fix is possible
+## Why no fix was possible without a log
 
 What is left is a node that no news has reached yet by any route that it has, and one whose deadline is near.
 
@@ -60,6 +56,7 @@ The same move is why a node heeds no word unless it has a gateway to ask, and no
 
 The gateway cannot help by withholding its answer: it already gives -20 for the abandonment, and a replacement must not wait for a node that may be dead.
 
-## In a group
+## Fix
 
+The gateway's own replication, which all of the above describes, is gone. Several nodes behind a gateway are now [a group](../../docs/replication.md).
 A member without a leader climbs nothing but the top rung for its deadline, and an abandonment's reply names it: `a_member_that_has_missed_an_ending_climbs_nothing_while_it_cannot_hear_of_it`.

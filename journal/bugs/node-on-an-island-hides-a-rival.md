@@ -1,15 +1,11 @@
 # node-on-an-island-hides-a-rival
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a model review of the fix for peerless-node-overrules-a-status
 - **Cases:** none
-- **Tests:** `the_pool_of_a_node_on_an_island_is_not_read_while_another_has_seen_a_rival`, `an_island_is_not_preferred_to_a_node_that_has_restarted_since_it_saw_a_rival`
-
-## Known issue
-
-A gateway whose nodes are no group can show a package as pooled after a rival has displaced it, if one node hears nothing from the builders. Make the nodes a group, and go by `builders` in the status.
+- **Tests:** `a_member_that_lacks_a_rival_neither_judges_nor_is_read`
 
 ## Conditions
 
@@ -34,6 +30,7 @@ It does nothing for the restart, which is no tie. It was not kept.
 
 Once each side has a rival that the other lacks, no choice of one pool is right. Ranking by when a node last heard from a builder was not built. It would not help a node whose courier is off, as in the tests, or one whose courier works while its gossip does not.
 
-## In a group
+## Fix
 
+The gateway's own replication, which all of the above describes, is gone. Several nodes behind a gateway are now [a group](../../docs/replication.md).
 Only the leader's pool is read, and a member that is cut off does not lead: `a_member_that_lacks_a_rival_neither_judges_nor_is_read`. The leader can be as late to hear of a rival as a lone node is.

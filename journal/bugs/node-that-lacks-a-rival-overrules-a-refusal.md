@@ -1,15 +1,11 @@
 # node-that-lacks-a-rival-overrules-a-refusal
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a model review of the fix for peerless-node-overrules-two-refusals
 - **Cases:** none
-- **Tests:** `a_node_on_an_island_does_not_accept_what_another_refuses_for_a_rival`
-
-## Known issue
-
-A gateway whose nodes are no group can answer `success` in place of a quote, if one node lacks a rival that the others have. Make the nodes a group, and go by `builders` in the status.
+- **Tests:** `a_member_that_lacks_a_rival_neither_judges_nor_is_read`
 
 ## Conditions
 
@@ -26,6 +22,7 @@ A node that accepts has saved the package, so no refusal can be true after that.
 
 It also gave -20 to a good payment, when one node's pool had kept an abandoned rival. The answers do not say which pool is the wrong one. The change was not kept.
 
-## In a group
+## Fix
 
+The gateway's own replication, which all of the above describes, is gone. Several nodes behind a gateway are now [a group](../../docs/replication.md).
 Only the leader judges, and a member that is cut off does not lead: `a_member_that_lacks_a_rival_neither_judges_nor_is_read`. The leader can be as late to hear of a rival as a lone node is.

@@ -1,15 +1,11 @@
 # pool-that-refused-a-payment-is-read
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a model review of the fix for near-node-that-refused-answers-first
 - **Cases:** none
-- **Tests:** `no_payment_is_left_out_when_each_node_has_refused_another`, `a_coin_is_not_called_unspent_by_a_node_that_refused_its_spender`
-
-## Known issue
-
-A gateway whose nodes are no group can leave an acknowledged payment out of `getrawmempool`, or call its coin unspent. Make the nodes a group, or ask `getpackagestatus` before you take a payment to be gone.
+- **Tests:** `every_read_shows_an_acknowledged_payment_as_its_status_does`
 
 ## Conditions
 
@@ -29,6 +25,7 @@ That closed 100 of 100 listings, and 100 of 100 searches for the spender of an u
 
 A new call that finds refused records by coin was not built. It would close fewer searches, but one names many coins, so a single rival would still close all of a watchtower's. A merged listing would hold rivals of each other.
 
-## In a group
+## Fix
 
+The gateway's own replication, which all of the above describes, is gone. Several nodes behind a gateway are now [a group](../../docs/replication.md).
 Statuses and reads of the pool come from one pool, after a read index, and so agree: `every_read_shows_an_acknowledged_payment_as_its_status_does`.

@@ -1,15 +1,11 @@
 # short-bump-is-judged-by-a-node-that-lacks-its-package
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a model review of the code
 - **Cases:** none
-- **Tests:** `a_short_bump_is_not_acknowledged_while_the_only_node_that_has_its_package_is_down`
-
-## Known issue
-
-A gateway whose nodes are no group can acknowledge a bump that pays too little, and end the record of the package before it. Make the nodes a group, or bump again if the status shows that builders refuse it.
+- **Tests:** `a_short_bump_is_refused_by_a_new_leader_and_through_a_new_gateway`
 
 ## Conditions
 
@@ -19,7 +15,7 @@ A gateway can take a bump that pays too little from a node that has yet to get t
 
 It is what remains of [a wider bug](overtaken-call-gets-a-short-bump-acknowledged.md). The node has no conflict in its pool, so it accepts. Of a wallet's two records, the later ends the earlier on every node.
 
-## Why no fix is possible
+## Why no fix was possible without a log
 
 A gateway keeps no packages, so it cannot tell a short bump from a rescue that conflicts with nothing. While the nodes that could tell are silent, it must send both or neither, and it promises to send a rescue as long as any node is up.
 
@@ -27,6 +23,7 @@ It knows nothing of what another gateway has acknowledged. To it, a node that la
 
 Keeping the earlier record whenever some pool refuses the later one would make the nodes' records depend on their pools, and they would never agree.
 
-## In a group
+## Fix
 
+The gateway's own replication, which all of the above describes, is gone. Several nodes behind a gateway are now [a group](../../docs/replication.md).
 A leader has every acknowledged record, and judges a bump against them: `a_short_bump_is_refused_by_a_new_leader_and_through_a_new_gateway`.

@@ -1,15 +1,11 @@
 # unseen-package-stays-open
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_bump_ends_a_package_that_nobody_could_tell_it_of`
-
-## Known issue
-
-Among nodes that are no group, a package or ladder can stay open beside its bump or abandonment, and be offered again or climb. Make the nodes a group, or repeat the bump or abandonment after an outage or a restore.
+- **Tests:** `a_bump_ends_a_package_whose_gateway_and_leader_have_died`, `a_submission_that_arrives_after_its_abandonment_stays_ended`
 
 ## Conditions
 
@@ -36,7 +32,7 @@ Two cures for the bound of 255 runs were built. A node held 300 or 600 packages,
 
 Neither was kept. The same bump sent to the node itself ended them all there, and so did an abandonment of their parent through the gateway.
 
-## Why no fix is possible
+## Why no fix was possible without a log
 
 Let P be on node A, and its bump Q on the others, with no message from A's side to Q's before Q is answered. Either P came first, and should end. Or Q came first, and then the wallet
 sent P again and had it acknowledged by A, which had heard nothing of Q: P must live. That acknowledgement was a direct one, or its second copy was on a disk that has since been swapped.
@@ -50,6 +46,7 @@ So a record of any bounded size fails at some number of writers. The released fo
 
 No further route helps. Each takes time and can be cut, and a backup that lay in a drawer has none.
 
-## In a group
+## Fix
 
+The gateway's own replication, which all of the above describes, is gone. Several nodes behind a gateway are now [a group](../../docs/replication.md).
 A bump ends every acknowledged package that it beats, and a late copy of an ended call is void: `a_bump_ends_a_package_whose_gateway_and_leader_have_died`, `a_submission_that_arrives_after_its_abandonment_stays_ended`. A bump that got -20 must be sent again.
