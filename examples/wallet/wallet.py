@@ -32,12 +32,14 @@ def call(node, method, *params):
     give_up = time.monotonic() + PATIENCE_S
     while time.monotonic() < give_up:
         try:
-            return node.call(method, *params)
-        except bitcoin.rpc.JSONRPCError as error:
-            if error.error["code"] not in (-20, -28):
-                raise
-            if "refusal" in error.error.get("data", {}):
-                return error.error["data"]
+            # Unlike `node.call`, this keeps an error's `data`.
+            [reply] = node._batch([{"id": 0, "method": method, "params": params}])
+            if not (error := reply.get("error")):
+                return reply["result"]
+            if error["code"] not in (-20, -28):
+                raise bitcoin.rpc.JSONRPCError(error)
+            if "refusal" in error.get("data", {}):
+                return error["data"]
         except (OSError, HTTPException):
             node.close()
         time.sleep(0.2)
