@@ -11,6 +11,7 @@ use ferro_rpc::error::Code;
 use ferro_rpc::route::{Route, Setback};
 use futures_util::FutureExt;
 use futures_util::future::join_all;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::ledger::{Account, lagging};
@@ -28,6 +29,8 @@ struct Run<'a> {
     group: &'a Group,
     calls: &'a [Call],
     books: Mutex<Books>,
+    /// Tells that a member has answered a request to park.
+    parking_news: Notify,
 }
 
 struct Books {
@@ -54,7 +57,7 @@ pub async fn make(
         is_with_leader: false,
         is_over: false,
     };
-    let run = Run { group, calls, books: Mutex::new(books) };
+    let run = Run { group, calls, books: Mutex::new(books), parking_news: Notify::new() };
     run.carry_out().await;
     let books = run.books.into_inner().expect("a panic ends the process");
     *waiting_since = books.accounts.iter().any(Account::is_open).then_some(books.waiting_since);
@@ -81,14 +84,18 @@ impl Run<'_> {
         };
         self.books().is_over = true;
         if self.books().accounts.iter().zip(self.calls).any(is_unclear) {
-            _ = timeout(self.group.patience, parking).await;
+            let patience =
+                if self.awaits_child() { self.group.head_start() } else { self.group.patience };
+            _ = timeout(patience, parking).await;
         }
     }
 
     /// Gives the open calls to one leader after another, until they have verdicts or their time is up.
     async fn judge(&self) {
         let (group, mut late_voids, mut may_try) = (self.group, 0, true);
-        while let Some(first) = self.first_open() {
+        while let Some(first) = self.first_open()
+            && !self.awaits_child()
+        {
             let is_late = Instant::now() >= self.deadline();
             match group.view(|view| view.leader).filter(|_| may_try || !is_late) {
                 Some(leader) => {
@@ -100,12 +107,7 @@ impl Run<'_> {
                         sleep(PAUSE).await;
                     }
                 }
-                // The members remember it, and the child that is on its way is the rescue.
-                None if is_late
-                    || matches!(&self.books().accounts[..], [one] if one.awaits_child) =>
-                {
-                    return;
-                }
+                None if is_late => return,
                 None => _ = timeout(PAUSE, group.until(|view| view.leader.is_some())).await,
             }
         }
@@ -121,6 +123,7 @@ impl Run<'_> {
             biased;
             answers = group.send(member, Some(Route { after, is_parked: false }), calls) => answers,
             () = self.until_deposed(leader) => Err(CallError::TimedOut),
+            () = self.until_child_is_awaited() => Err(CallError::TimedOut),
         };
         self.books().is_with_leader = false;
         let Some(outcomes) = self.end_try(member, &places, answers.map(|answers| answers.outcomes))
@@ -159,6 +162,21 @@ impl Run<'_> {
         sleep(self.group.head_start()).await;
     }
 
+    /// Whether the call is a parent that was sent alone, and no leader is at work. The members remember it,
+    /// and the child that its client has yet to send is the rescue.
+    fn awaits_child(&self) -> bool {
+        let has_stalled = |since: Instant| since.elapsed() > self.group.head_start();
+        matches!(&self.books().accounts[..], [one] if one.awaits_child)
+            && self.group.view(View::stalled_since).is_some_and(has_stalled)
+    }
+
+    async fn until_child_is_awaited(&self) {
+        self.parking_news.notified().await;
+        while !self.awaits_child() {
+            sleep(PAUSE).await;
+        }
+    }
+
     async fn park(&self) {
         if !self.calls.iter().any(Call::is_judged) || self.group.view(View::size) == 1 {
             return;
@@ -172,17 +190,15 @@ impl Run<'_> {
         join_all((0..self.group.count()).map(|member| self.park_at(member))).await;
     }
 
-    /// The delay runs from the start of the call, or of the election. But while a leader is working off a
+    /// The delay runs from the start of the call, or of the leader's silence. But while a leader is working off a
     /// queue, to park all that waits in it would only make every member's longer. A lone rescue is in no
     /// such queue.
     fn parking_time(&self, began_at: Instant) -> Instant {
         let is_lone_rescue = matches!(self.calls, [call] if call.is_rescue());
         let is_queued = !is_lone_rescue && self.books().is_with_leader;
-        let since = match self.group.view(|view| view.leaderless_since) {
-            Some(since) => since.min(began_at),
-            None if is_queued => self.group.judged_at().max(began_at),
-            None => began_at,
-        };
+        let since =
+            self.group.view(View::stalled_since).map_or(began_at, |since| since.min(began_at));
+        let since = if is_queued { self.group.judged_at().max(since) } else { since };
         since + self.group.parking_delay()
     }
 
@@ -207,6 +223,7 @@ impl Run<'_> {
             for (place, outcome) in places.into_iter().zip(own) {
                 self.books().accounts[place].note_parking(&self.calls[place], member, outcome);
             }
+            self.parking_news.notify_one();
             let is_over = self.books().is_over;
             if first_due() == Some(first) {
                 late_voids += usize::from(is_over);

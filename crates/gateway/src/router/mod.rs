@@ -72,6 +72,7 @@ pub async fn run(config: &Config, listener: TcpListener, front: Arc<Front>) -> i
     let mut tasks = JoinSet::new();
     for member in 0..group.count() {
         tasks.spawn(monitor::run(router.clone(), member));
+        tasks.spawn(monitor::follow_branches(router.clone(), member));
         tasks.spawn(events::follow(router.clone(), member));
     }
     // Otherwise the first calls would take members that have yet to be asked for dead.

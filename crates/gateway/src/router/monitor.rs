@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ferro_chain::BlockHash;
 use ferro_daemon::rpc::NodeInfo;
-use tokio::time::{sleep, timeout};
+use serde::Deserialize;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Router, ungrouped};
 
@@ -18,6 +20,7 @@ pub(super) async fn run(router: Arc<Router>, member: usize) {
     loop {
         let hurry = group.hurry.notified();
         let client = group.client(member).with_timeout(group.silence());
+        group.note(|view| view.all[member].silent_since = Some(Instant::now()));
         match client.call::<NodeInfo>("getgroupinfo", ()).await {
             Ok(mut info) => {
                 if group.count() == 1 && info.group.is_none() {
@@ -30,7 +33,8 @@ pub(super) async fn run(router: Arc<Router>, member: usize) {
                         tracing::info!(node = group.url(member), "a node is up");
                     }
                     standing.node_id = Some(info.node_id.clone());
-                    (standing.info, standing.error) = (Some(info), None);
+                    (standing.info, standing.error, standing.silent_since) =
+                        (Some(info), None, None);
                 });
                 if !was_leader && group.view(|view| view.is_leader(member)) {
                     tracing::info!(node = group.url(member), "a node leads");
@@ -42,6 +46,29 @@ pub(super) async fn run(router: Arc<Router>, member: usize) {
         let since = group.view(|view| view.leaderless_since);
         if since.is_none_or(|since| since.elapsed() > group.silence()) {
             _ = timeout(PERIOD - SHORT_PERIOD, hurry).await;
+        }
+    }
+}
+
+/// Notes the member's branches whenever its tip has moved, so that the others can answer for it once it is down.
+pub(super) async fn follow_branches(router: Arc<Router>, member: usize) {
+    #[derive(Deserialize)]
+    struct Branch {
+        hash: BlockHash,
+    }
+    let (group, mut known) = (&router.group, None);
+    loop {
+        group.until(|view| view.all[member].tip().is_some_and(|tip| Some(tip) != known)).await;
+        let tip = group.view(|view| view.all[member].tip());
+        group.note(|view| view.all[member].branch_tips.clear());
+        let client = group.client(member).with_timeout(group.silence());
+        match client.call::<Vec<Branch>>("getchaintips", ()).await {
+            Ok(branches) => {
+                let hashes = branches.iter().map(|branch| branch.hash);
+                group.note(|view| view.all[member].branch_tips = hashes.collect());
+                known = tip;
+            }
+            Err(_) => sleep(PERIOD).await,
         }
     }
 }

@@ -25,7 +25,7 @@ const PAUSE: Duration = Duration::from_millis(10);
 pub async fn exact(group: &Group, calls: &[Call]) -> Vec<Outcome> {
     if continues_snapshot(&calls[0]) {
         let members = group.view(View::best_first);
-        return ask_in_turn(group, &members, calls, false).await;
+        return ask_in_turn(group, &members, calls, false).await.0;
     }
     let mut outcomes = match ask_leader(group, calls).await {
         Some((_, answers)) => answers.outcomes,
@@ -86,7 +86,16 @@ pub async fn plain(group: &Group, calls: &[Call]) -> Vec<Outcome> {
         !on_tip(view).is_empty() || view.all.iter().all(|member| member.tip().is_none())
     };
     _ = timeout(group.silence(), group.until(is_settled)).await;
-    ask_in_turn(group, &group.view(on_tip), calls, true).await
+    let (mut outcomes, heard) = ask_in_turn(group, &group.view(on_tip), calls, true).await;
+    for (call, outcome) in calls.iter().zip(&mut outcomes).filter(|_| heard.len() < group.count()) {
+        if is_pruned(outcome)
+            || lacks_block(call, outcome) && !can_answer_for_all(group, &heard).await
+        {
+            let message = "A node that is down or on another tip may have that block";
+            *outcome = Err(Code::NotReady.because(message));
+        }
+    }
+    outcomes
 }
 
 /// `waitfornewblock`. However many clients wait, no member hears of them.
@@ -160,27 +169,28 @@ async fn ask_leader(group: &Group, calls: &[Call]) -> Option<(usize, Answers)> {
 }
 
 /// Asks the first of `members`, and the next if that one is slow or lacks something that another may keep.
+/// Also returns those that have answered.
 async fn ask_in_turn(
     group: &Group,
     members: &[usize],
     calls: &[Call],
     is_of_tip: bool,
-) -> Vec<Outcome> {
+) -> (Vec<Outcome>, Vec<usize>) {
     let ask = async |member| match is_of_tip {
-        true => ask(group, member, None, calls).await,
-        false => group.send(member, None, calls).await.map(Some),
+        true => (member, ask(group, member, None, calls).await),
+        false => (member, group.send(member, None, calls).await.map(Some)),
     };
     let (mut unasked, mut asked) = (members.iter().copied(), FuturesUnordered::new());
-    let (mut outcomes, mut heard) = (vec![Err(no_member(group)); calls.len()], 0);
+    let (mut outcomes, mut heard) = (vec![Err(no_member(group)); calls.len()], Vec::new());
     while calls.iter().zip(&outcomes).any(|(call, outcome)| may_be_elsewhere(call, outcome)) {
         asked.extend(unasked.next().map(ask));
         let answers = tokio::select! {
             answers = asked.next() => answers,
             () = sleep(group.head_start()), if unasked.len() > 0 => continue,
         };
-        let Some(answers) = answers else { break };
+        let Some((member, answers)) = answers else { break };
         let Ok(Some(answers)) = answers else { continue };
-        heard += 1;
+        heard.push(member);
         for ((call, outcome), own) in calls.iter().zip(&mut outcomes).zip(answers.outcomes) {
             let says_less = has_code(&own, Code::NotFound) && is_pruned(outcome);
             if may_be_elsewhere(call, outcome) && !says_less {
@@ -188,13 +198,21 @@ async fn ask_in_turn(
             }
         }
     }
-    for (call, outcome) in calls.iter().zip(&mut outcomes).filter(|_| heard < group.count()) {
-        if is_pruned(outcome) || lacks_block(call, outcome) {
-            let message = "A node that is down or on another tip may have that block";
-            *outcome = Err(Code::NotReady.because(message));
+    (outcomes, heard)
+}
+
+/// Whether the members that were `heard` are a majority, and know every block that the others are known to have had.
+async fn can_answer_for_all(group: &Group, heard: &[usize]) -> bool {
+    let mut headers = Vec::new();
+    for member in (0..group.count()).filter(|member| !heard.contains(member)) {
+        let tips = group.view(|view| view.all[member].branch_tips.clone());
+        if tips.is_empty() {
+            return false;
         }
+        headers.extend(tips.iter().map(|hash| Call::new("getblockheader", json!([hash]))));
     }
-    outcomes
+    2 * heard.len() > group.count()
+        && ask_in_turn(group, heard, &headers, true).await.0.iter().all(Result::is_ok)
 }
 
 /// Makes `calls` between two looks at the tip. `None` if that is behind one that has been shown.
@@ -217,7 +235,15 @@ async fn ask(
         .map(|place| serde_json::from_str::<Tip>(answers.outcomes.remove(place).ok()?.get()).ok());
     // A member that gives no tip gives no other read of the chain either.
     let [Some(after), Some(before)] = tips else { return Ok(Some(answers)) };
-    Ok(group.note(|view| view.show([before, after], floor)).then_some(answers))
+    let may_show = group.note(|view| {
+        // It may die before the monitor has heard of this block.
+        let known = &mut view.all[member].branch_tips;
+        if !known.is_empty() && !known.contains(&after.hash) {
+            known.push(after.hash);
+        }
+        view.show([before, after], floor)
+    });
+    Ok(may_show.then_some(answers))
 }
 
 /// Also ends when no member is on the tip, since the client would otherwise take silence for calm.
@@ -231,8 +257,9 @@ fn served_tip(group: &Group) -> Result<Tip, RpcError> {
 
 /// Only the member that gave the first page has the snapshot, whether or not it still leads.
 fn continues_snapshot(call: &Call) -> bool {
-    let options = (call.method == "listpackages").then(|| call.param(0, "options")).flatten();
-    options.is_some_and(|options| options["snapshot"] == true && options["after"].is_string())
+    call.method == "listpackages"
+        && call.option(0, "snapshot") == true
+        && call.option(0, "after").is_string()
 }
 
 fn may_be_elsewhere(call: &Call, outcome: &Outcome) -> bool {

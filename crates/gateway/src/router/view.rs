@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use ferro_chain::BlockHash;
 use ferro_daemon::rpc::{GroupInfo, MemberRole, NodeInfo, Tip};
 use tokio::time::Instant;
 
@@ -34,6 +35,10 @@ pub struct Standing {
     pub error: Option<String>,
     /// Who last answered at its address.
     pub node_id: Option<String>,
+    /// Since when a probe has been waiting for its answer.
+    pub silent_since: Option<Instant>,
+    /// The ends of all the branches that it is known to have had. Empty until it has said.
+    pub branch_tips: Vec<BlockHash>,
     /// How many times it has gone down.
     pub outages: u64,
     /// Whether its events are being read.
@@ -140,6 +145,11 @@ impl View {
             Reverse((self.is_leader(member), self.all[member].health, applied))
         });
         members
+    }
+
+    /// Since when no leader is known to have been at work.
+    pub fn stalled_since(&self) -> Option<Instant> {
+        self.leaderless_since.or_else(|| self.all[self.leader?.member].silent_since)
     }
 
     pub fn is_leader(&self, member: usize) -> bool {

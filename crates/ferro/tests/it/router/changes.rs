@@ -212,6 +212,27 @@ fn a_parent_is_paired_with_its_child_by_the_next_leader() {
 }
 
 #[test]
+fn a_parent_and_its_child_that_are_sent_singly_do_not_wait_for_a_silent_leader() {
+    let (group, [parent, child]) = (Group::start(), rescue(0, 1, 5_000));
+    // It is silent only to this gateway, so no election ends the wait, and it counts as down only after 50 s.
+    let (gate, members) = (Gate::default(), group.by_rank());
+    let entries =
+        [gate.before(members[0], "POST"), members[1].entry.clone(), members[2].entry.clone()];
+    let gateway = group.network.gateway_with_patience(&entries, 2, 10_000);
+    until("its leader", || health(&gateway).1["status"] == "ok");
+    gate.shut();
+    let doubt = gateway.error("sendrawtransaction", json!([hex(&parent)]));
+    assert!(doubt.code == -20 && doubt.data.unwrap()["refusal"]["shortfall_sat"].is_u64());
+    thread::scope(|scope| {
+        scope.spawn(|| gateway.try_call("sendrawtransaction", json!([hex(&child)])));
+        until("the builder to hold both", || group.builder().holds([&parent, &child]));
+        let is_still_awaited = health(&gateway).1["leader"] == entries[0].rpc;
+        gate.open();
+        assert!(is_still_awaited);
+    });
+}
+
+#[test]
 fn an_abandonment_and_a_larger_copies_name_the_member_that_is_behind() {
     let (group, [first, second]) = (Group::with(3, 3, ""), [0, 1].map(|coin| payment(coin, 2_000)));
     group.save([&first]);

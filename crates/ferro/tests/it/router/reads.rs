@@ -1,6 +1,7 @@
 //! Reads and events show all that has been acknowledged, or say that they cannot.
 
 use std::thread;
+use std::time::Duration;
 
 use ferro_chain::OutPoint;
 use ferro_chain::wallet::Utxo;
@@ -8,6 +9,7 @@ use serde_json::json;
 
 use super::*;
 use crate::gateway::knows;
+use crate::tap::Tap;
 use crate::watching::Events;
 
 #[test]
@@ -89,6 +91,24 @@ fn a_block_that_the_leader_has_pruned_is_read_from_another_member() {
     until("pruning", || leader.try_call("getblock", json!([blocks[0]])).is_err());
     assert_eq!(group.insist("getblock", json!([blocks[0]])).unwrap()["height"], 1);
     assert_eq!(group.insist("getblock", json!([id(&payment(0, 0))])).unwrap_err().code, -5);
+}
+
+#[test]
+fn a_majority_denies_a_block_if_it_has_every_branch_of_the_member_that_is_down() {
+    let group = Group::start();
+    let members = group.by_rank();
+    let tap = Tap::new(members[2], "getchaintips", Duration::ZERO);
+    let entries = [tap.entry.clone(), members[1].entry.clone(), members[0].entry.clone()];
+    let gateway = group.network.gateway_to(&entries, 2);
+    let unknown = json!([id(&payment(0, 0))]);
+    until("a look at its branches", || tap.count() > 0);
+    // This asks every member, and so comes after that look.
+    until("a denial", || gateway.error("getblock", unknown.clone()).code == -5);
+    members[2].kill();
+    until("a denial without it", || gateway.error("getblock", unknown.clone()).code == -5);
+    gateway.kill();
+    gateway.start();
+    assert_eq!(gateway.error("getblock", unknown).code, -28, "this run has never heard from it");
 }
 
 #[test]
