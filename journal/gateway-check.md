@@ -75,4 +75,4 @@ A refill tells `saved` again, and repair closes a difference within a second, so
 
 Copies would hide a node that loses a synced write, since repair gives it back. So the store was tested twice: by the judge of
 `ferro faults`, which asks each node for what that node acknowledged, and behind gateways with all three nodes losing power together.
-[The watchtower](../docs/watchtower.md#three-nodes-measured) has the figures.
+The watchtower has the figures.

@@ -62,4 +62,4 @@ A node that has the ladder and that rung cannot tell this history from the one w
 | The gateway asks for victims to be kept while a node is away | The ladder's call can also just be late, with every node up. |
 
 If the ladder was acknowledged, the case needs a lost disk while another node is away. It also needs a wallet that goes back to a rung of the ladder that it replaced. The most that it can cost is that ladder's top rung.
-`abandonpackage` before replacing a ladder rules it out, as [the guide](../docs/watchtower.md#when-a-node-fails) says.
+`abandonpackage` before replacing a ladder rules it out, as the guide says.

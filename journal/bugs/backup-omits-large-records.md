@@ -17,7 +17,7 @@ A page of a listing ends at 16 MiB, and the backup took each page for whole. The
 
 ## Fix
 
-Backups, restores and refills share [one way of moving records](../../crates/gateway/src/transfer). It asks again for what a page left out, until the node's own count says that nothing remains, and it cuts batches by bytes.
+Backups, restores and refills share one way of moving records. It asks again for what a page left out, until the node's own count says that nothing remains, and it cuts batches by bytes.
 A record that cannot be read or saved is counted, the others go on, and the command fails at the end.
 
 ## Cost

@@ -29,7 +29,7 @@ Four cures were built. Each was given batches through two nodes, with one that o
 | Send each call alone | none wrong | none wrong | 256 unrelated payments took 1.0 s in place of 0.04 s. Each call waits for a node that hangs, and holds up the rescues behind it. |
 | Cut the batch where its calls are related | 1 wrong | 1 wrong | Kept. |
 
-The gateway now [cuts a batch](../../crates/gateway/src/writes/parts.rs) before a submission that double-spends an earlier one or brings its parent, and after 1 MiB. Each part is sent once the last has been answered.
+The gateway now cuts a batch before a submission that double-spends an earlier one or brings its parent, and after 1 MiB. Each part is sent once the last has been answered.
 It cannot see what the pool links: a later call may evict an earlier one's rival through another coin.
 
 With one of two nodes hung, eight bumps and a payment took 24 s in place of 3 s. That would be 13 minutes for 256, and a late rescue is worse than this bug. It rules out sending each call alone.

@@ -19,7 +19,7 @@ A call [ends only what it has seen](clock-ends-an-acknowledged-package.md), and 
 ## Fix
 
 A writer that has given a tick has begun all its calls up to that one, so whoever has heard of the tick is later than those. No clock comes into that.
-Each gateway [trades the last ticks that it knows](../../crates/gateway/src/hearsay.rs) with each node 25 times a second, and once before it serves. A node adds its own, and those
+Each gateway trades the last ticks that it knows with each node 25 times a second, and once before it serves. A node adds its own, and those
 of the calls that reach it, since their gateway may be killed. A call has seen what its writer has heard of. A submission's -20 is held until 0.2 s after it was sent, so that
 the wallet's next call cannot outrun the news.
 

@@ -33,7 +33,7 @@ A gateway is off whenever its wallet's machine is, which is when a ladder is nee
 
 **A link between the nodes.** A gateway keeps nothing and any number may run, so one beside each node is that link. It needs no builder, and carries the ending itself. With the courier off, 20 ladders were abandoned at two of three nodes.
 The third climbed all 20. With a gateway beside each node it climbed none, and had each ending within 0.6 s. Three more gateways cost each idle node 7% of a core in a test build, and each took as much itself.
-The [guide](../../docs/watchtower.md#a-gateway-beside-each-node) now sets that up.
+The guide now sets that up.
 It is not done unasked, because it takes a route from each node's machine to the others' RPC ports, which only the operator can open.
 
 **Doubting a node that has been down.** That cured [a second gateway's release](second-gateway-releases-a-cut-off-node.md) of a node that it had seen down, and [a wait that ran during an outage](outage-shortens-a-ladders-hold.md).

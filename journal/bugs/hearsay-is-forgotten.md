@@ -19,7 +19,7 @@ News of other writers was kept only in memory, and a call named only the latest 
 
 ## Fix
 
-A node that has had such news [writes it](../../crates/daemon/src/fronting.rs) to the file `writers`, once a second while it changes and when it is stopped, and reads that at a start. No call waits for the write. A tick that was given
+A node that has had such news writes it to the file `writers`, once a second while it changes and when it is stopped, and reads that at a start. No call waits for the write. A tick that was given
 stays given, so an old or lost file can only make a call end less.
 
 A call also names every earlier writer whose records some node may lack, up to 128 in all. A gateway stops once its nodes have been whole for a minute. A node forgets such a writer when its gateways no longer name it.

@@ -17,7 +17,7 @@ A record moves in one call, so it [took its shared ancestors along](records-grow
 
 ## Fix
 
-An entry names the ancestors that do not fit. The [one way of moving records](../../crates/gateway/src/transfer/fetch.rs) fetches each with `exportancestor`, once for a page, and
+An entry names the ancestors that do not fit. The one way of moving records fetches each with `exportancestor`, once for a page, and
 `importpackage` takes it like a record. They go first, so a transfer that breaks off leaves no record without them. A node answers once the ancestor is on its disk, and keeps
 it for ten minutes although nothing borrows it yet.
 

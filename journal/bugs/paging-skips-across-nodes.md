@@ -17,7 +17,7 @@ Records are listed by the feerate that their chunk had in the node's own pool wh
 
 ## Fix
 
-The gateway [writes the node's run into `next`](../../crates/gateway/src/paging.rs), and takes later pages only from that. It still keeps no state, so any gateway to the same nodes can go on.
+The gateway writes the node's run into `next`, and takes later pages only from that. It still keeps no state, so any gateway to the same nodes can go on.
 No order that all nodes share is best first, since only a pool knows what a record's relatives pay.
 
 ## Cost

@@ -20,7 +20,7 @@ A gateway stops naming a writer once its nodes have been whole for a minute. It 
 
 ## Fix
 
-Only time up to its [last look](../../crates/gateway/src/stamps.rs) counts, and a second without one is a gap.
+Only time up to its last look counts, and a second without one is a gap.
 
 ## Cost
 

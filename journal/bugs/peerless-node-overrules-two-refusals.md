@@ -18,7 +18,7 @@ That node's pool lacked the rival. It had every record, so it was asked at once.
 
 ## Fix
 
-A node that has no peers, or has come back or found peers in the last 30 s, [lets another rule first](../../crates/gateway/src/writes/rulings.rs), if one on the tip has had peers for longer. It is not given what that one refuses, unless for missing inputs.
+A node that has no peers, or has come back or found peers in the last 30 s, lets another rule first, if one on the tip has had peers for longer. It is not given what that one refuses, unless for missing inputs.
 The black-box check's cases now get the same quotes as without the fault, and none of 688 pinned rescues got `success` in three restarts.
 
 A black-box check of the fix found [one new bug](full-disk-of-the-first-judge-stops-acknowledgements.md), and that it missed a node which starts just after its gateway, as when their machine boots. A node that has failed any probe now counts as having come back.

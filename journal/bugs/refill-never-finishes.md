@@ -17,7 +17,7 @@ A full page made a request that was too large. An imported payment was held to t
 
 ## Fix
 
-A refill uses the [one way of moving records](../../crates/gateway/src/transfer), so no record holds up another. An import may take open records a quarter over the quota, since bumps and reorganizations can do that to its source.
+A refill uses the one way of moving records, so no record holds up another. An import may take open records a quarter over the quota, since bumps and reorganizations can do that to its source.
 A settled one is not held to that quota. `/health` gives the error of a repair that fails.
 
 ## Cost

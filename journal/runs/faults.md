@@ -233,9 +233,9 @@ ample blocks, even ones with scarce. At both commits, two sets of black-box case
 
 Seeds 1 to 20 of the command above, real and on a busy machine, broke no promise in 319,071 calls on 37,626 channels, under 883
 faults of which 134 lost a disk ([raw output](../../results/gateway)).
-They do not rule out [the one way in which an ended ladder can come back](../../docs/watchtower.md#when-a-node-fails).
+They do not rule out the one way in which an ended ladder can come back.
 [The journal](../gateway-check.md) has what the check found at first, and the planted bugs that it does and does not catch.
-The runs on separate machines are in [watchtower.md](../../docs/watchtower.md#three-nodes-measured).
+The runs on separate machines are in watchtower.md.
 
 ## On 16 machines
 

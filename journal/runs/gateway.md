@@ -54,7 +54,7 @@ Test builds with the fixes for [an overtaken call](../bugs/overtaken-call-gets-a
 
 ## Under load
 
-The command in [the watchtower's guide](../../docs/watchtower.md#three-nodes-measured), with a release build of 2ec1c38. [Before](promises.md#the-projects-own-fault-runs), both seeds failed on hundreds of errors -20,
+The command in the watchtower's guide, with a release build of 2ec1c38. [Before](promises.md#the-projects-own-fault-runs), both seeds failed on hundreds of errors -20,
 because the gateway was [slow to see a node again](../bugs/gateway-is-slow-to-see-a-reboot.md).
 
 | Seed | Faults | Slowest rescue | Result |
