@@ -17,9 +17,8 @@ use ferro_wire::{Contact, LinkId, Message, NodeId, WireError};
 use crate::return_job::ReturnJob;
 use crate::storage::{StorageError, Write, WriteId};
 use crate::{
-    AbandonError, Assembly, BadLadder, BatchId, BlockCall, BlockRefusal, Event, GivenStamp, Import,
-    ImportOutcome, LadderSubmission, LadderVerdict, Mark, PackageStatus, Routing, Stamp,
-    Submission,
+    AbandonError, Assembly, BadLadder, BatchId, BlockCall, BlockRefusal, Event, Import,
+    ImportOutcome, LadderSubmission, LadderVerdict, PackageStatus, Routing, Submission,
 };
 
 /// Something that happened.
@@ -103,12 +102,10 @@ pub enum Call {
     PackageStatus(Txid),
     /// Stop saving every package that holds this txid. Pools keep them.
     Abandon(Txid),
-    /// A `Submit`, `Ladder` or `Abandon` with the caller's stamp, in place of the node's own clock.
-    Stamped(GivenStamp, Box<Call>),
     /// A call that saves, and that gets the answer which it would get after the earlier calls of its
     /// batch have had theirs. They may share a sync all the same.
     Batched(BatchId, Box<Call>),
-    /// A `Submit`, `Ladder`, `Abandon` or `Import` from a group's router. A lone node ignores the routing.
+    /// A `Submit`, `Ladder`, `Abandon` or `Import` from a router. A lone node judges it as a leader would.
     Routed(Routing, Box<Call>),
     /// A `Submit`, `Test` or `RememberParent` from a stranger. Its record has a quota of its own, and changes no wallet's.
     FromStranger(Box<Call>),
@@ -122,15 +119,6 @@ pub enum Call {
     SetNetworkActive(bool),
     /// Another node has refused this for its fee. Pair it with its child, but neither judge nor save it.
     RememberParent(Tx),
-    /// A gateway begins a refill. The ladders that it brings do not climb until that is over.
-    Refilling,
-    /// A gateway has given the node all that it missed, so its ladders may climb again.
-    Refilled {
-        /// What [`Node::doubts`](crate::Node::doubts) was before the gateway began.
-        doubts: u64,
-    },
-    /// A gateway has heard of these calls, the latest first. Later unstamped ones have seen them.
-    ShareMarks(Vec<Mark>),
     /// The saved packages have been restored, or their loss is accepted.
     MarkComplete,
     /// Become ready without evidence, as when a builder or a named node is gone for good.
@@ -158,18 +146,13 @@ pub enum Reply {
     /// The call has had no effect, but the disk holds a write of it that it will not give back. If
     /// the node is restarted before the disk recovers, the call may turn out to have succeeded.
     InDoubt(StorageError),
-    /// A stamped call has met records that it has not seen, and had no effect. Here is their highest
-    /// stamp, and if the call has a mark, what they have seen. The calls behind one with a mark in its
-    /// batch get this too, with stamp 0 if they have met nothing themselves.
-    LaterStamp(Stamp, Vec<Mark>),
     /// This member may not judge the call. Nothing was logged or parked.
     NotLeader,
-    /// The log has an entry that bears on the call, and that its router did not know of. Nothing was
-    /// logged or parked.
+    /// A record that its router did not know of bears on the call. Nothing was saved or parked.
     Void {
         /// An index with which the call can be sent again.
         committed: u64,
-        /// Whether that entry would have ended the call, or may have.
+        /// Whether that record would have ended the call, or may have.
         has_ended: bool,
     },
     /// This member has accepted the call alone. It offers the package, and keeps it for the next leader.
@@ -180,8 +163,6 @@ pub enum Reply {
     Behind(Vec<NodeId>),
     /// Whether the member goes on without those that are silent.
     Resumed(Result<(), ResumeError>),
-    /// The last call of each writer that the node has heard of, the latest first.
-    Marks(Vec<Mark>),
     /// A record could not be read, or an import could not be saved. The call had no effect.
     StorageFailed(StorageError),
     /// The verdict on a package. One that was submitted and accepted is on disk.

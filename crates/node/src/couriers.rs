@@ -62,7 +62,7 @@ impl Node {
             (Direction::Outbound, CourierMessage::NoRoom) => {
                 return self.monitor.handle_end(link);
             }
-            (Direction::Outbound, CourierMessage::Ended(it)) => self.saved.handle_ending(it),
+            (Direction::Outbound, CourierMessage::Ended(_)) => {}
             (Direction::Outbound, _) => {}
         }
         for news in self.courier.handle_message(link, message, &mut self.outbox, self.clock.now) {
@@ -87,7 +87,6 @@ impl Node {
         let arrivals_at =
             self.arrival_feed.as_ref().map_or(Moment::NEVER, ArrivalFeed::poll_timeout);
         let sending_at = self.courier.poll_timeout().min(self.monitor.poll_timeout());
-        let sending_at = sending_at.min(self.saved.poll_ending_timeout());
         sending_at.min(self.endpoint.poll_timeout()).min(arrivals_at)
     }
 

@@ -16,7 +16,6 @@ mod completeness;
 mod couriers;
 mod fallback;
 mod following;
-mod fronting;
 mod group;
 mod heartbeats;
 mod links;
@@ -46,11 +45,11 @@ pub use prices::{Confidence, estimate_feerate};
 pub use readiness::{Freshness, HOLD, Unready};
 pub use return_job::ReturnJob;
 pub use saved::{
-    AbandonError, Ancestor, BadLadder, BatchId, Builders, Digests, Ending, Event, EventKind,
-    Export, GivenStamp, Import, ImportOutcome, Incomplete, LadderPosition, LadderSubmission,
-    LadderVerdict, Listed, Listing, LoadError, Loss, Mark, MemorySaved, PackageId, PackageState,
-    PackageStatus, Query, RecordKind, Routing, SALVAGE_MARK, SavedReader, SavedSettings,
-    SavedStats, Snapshot, Stamp, StoreId, Submission,
+    AbandonError, Ancestor, BadLadder, BatchId, Builders, Ending, Event, EventKind, Export, Import,
+    ImportOutcome, Incomplete, LadderPosition, LadderSubmission, LadderVerdict, Listed, Listing,
+    LoadError, Loss, MemorySaved, PackageId, PackageState, PackageStatus, Query, RecordKind,
+    Routing, SALVAGE_MARK, SavedReader, SavedSettings, SavedStats, Snapshot, Stamp, StoreId,
+    Submission,
 };
 pub use settings::{ChainSettings, Settings};
 pub use storage::{StorageError, Write, WriteId};

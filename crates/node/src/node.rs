@@ -300,9 +300,6 @@ impl Node {
 
     fn handle_call(&mut self, id: CallId, call: Call, sequence: Sequence) {
         match call {
-            Call::Stamped(stamp, call) => {
-                self.handle_call(id, *call, Sequence { stamp: Some(stamp), ..sequence })
-            }
             Call::Batched(batch, call) => {
                 self.handle_call(id, *call, Sequence { batch: Some(batch), ..sequence })
             }
@@ -321,18 +318,6 @@ impl Node {
             Call::RememberParent(tx) => {
                 self.saved.remember_parent(tx, sequence.submitter, self.clock.now);
                 self.reply(id, Reply::Done);
-            }
-            Call::Refilling => {
-                self.saved.hold_imports();
-                self.reply(id, Reply::Done);
-            }
-            Call::Refilled { doubts } => {
-                self.saved.release_ladders(doubts);
-                self.reply(id, Reply::Done);
-            }
-            Call::ShareMarks(marks) => {
-                let heard = self.saved.share_marks(&marks);
-                self.reply(id, Reply::Marks(heard));
             }
             Call::MarkComplete => {
                 self.mark_complete();

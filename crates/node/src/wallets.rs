@@ -10,8 +10,7 @@ use crate::saved::{
     Context, Effect, HeardHeights, LocalStatus, Question, Request, Saved, Sequence, Submitter, Test,
 };
 use crate::{
-    Builders, CallId, Digests, Listing, Node, PackageState, PackageStatus, Reply, SavedStats,
-    StorageError,
+    Builders, CallId, Listing, Node, PackageState, PackageStatus, Reply, SavedStats, StorageError,
 };
 
 /// The best saved records that a new gossip peer is offered at once. Pool sync brings it the rest.
@@ -56,11 +55,6 @@ impl Node {
     /// A number that every change of the saved records raises.
     pub fn saved_position(&self) -> u64 {
         self.saved.position()
-    }
-
-    /// Does one slice of `digests`. Returns whether they are complete.
-    pub fn digest_saved(&self, digests: &mut Digests) -> bool {
-        self.saved.digest(digests)
     }
 
     /// An ancestor that an [`Export`](crate::Export) names and does not have.
@@ -160,13 +154,6 @@ impl Node {
         }
         self.saved.handle_chain_saved(self.chain.steps_being_saved().start);
         self.saved.drain_outputs(&mut self.outputs, self.clock.now);
-        if let Some(writers) = self.saved.poll_circle(self.clock.now) {
-            self.courier.set_circle(writers);
-        }
-        // A builder passes this on before it says what a ladder's replacement has done to the ladder.
-        while let Some(ending) = self.saved.poll_ending(self.clock.now) {
-            self.courier.tell(&ending, &mut self.outbox, self.clock.now);
-        }
         while let Some(effect) = self.saved.poll_effect() {
             match effect {
                 Effect::Send(id, contents) => {

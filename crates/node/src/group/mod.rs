@@ -63,9 +63,9 @@ impl Node {
         self.group.as_ref().map(|group| group.member.status())
     }
 
-    /// The highest index of its group's log that it knows to be committed. It is 0 on a lone node.
+    /// The highest index of its group's log that it knows to be committed. A lone node numbers its own records.
     pub fn committed(&self) -> u64 {
-        self.group.as_ref().map_or(0, |group| group.member.committed())
+        self.group.as_ref().map_or(self.saved.highest_index(), |group| group.member.committed())
     }
 
     /// Lets the log see the time, before any input.

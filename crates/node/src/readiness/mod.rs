@@ -205,7 +205,6 @@ impl Node {
         let now = self.clock.now;
         self.in_touch_from = now + 2 * PAUSE;
         self.orders.handle_pause();
-        self.saved.note_absence();
         let can_ask = !self.peers.roll().is_empty() || self.peers.iter().next().is_some();
         if self.has_started() && self.other_builders() > 0 && can_ask {
             self.readiness.doubt = Some(Doubt::Woken(now, self.listener.next_round()));

@@ -10,14 +10,11 @@ use ferro_wire::courier::Priority;
 
 use super::disk::format::{Body, Note, Serial};
 use super::index::SubjectIndex;
-use super::order::{Mark, Order, Stamp, mix};
-use super::record::{PackageId, Record, RecordKind, Submitter};
+use super::record::{PackageId, Record, RecordKind, Stamp, Submitter};
 use super::supersede::{Bid, UNBEATEN_FACTOR, hash_of, outside_coins, successors_kept};
 
 /// A confirmed payment is kept for no more blocks than this: nobody's deadline hangs on it.
 const PAYMENT_KEEP_BLOCKS: u32 = 24;
-/// Stands for the marks of a record that several calls have saved.
-const SEVERAL: Mark = Mark { writer: u64::MAX, tick: u64::MAX };
 const PAGE_SLOTS: usize = if cfg!(test) { 4 } else { 4_096 };
 
 /// Every record's [`Entry`].
@@ -38,6 +35,8 @@ pub(super) struct Catalog {
     /// For each slot, whether its record has been waiting ever since it was first offered.
     is_refused: Vec<bool>,
     stats: SavedStats,
+    /// No record has had a higher one since the start.
+    highest_stamp: Stamp,
     /// Only a group's member has this.
     serials: Option<Serials>,
 }
@@ -59,15 +58,12 @@ pub(super) struct RecordSlot(u32);
 /// Orders records best first.
 pub(super) type Rank = (Reverse<Priority>, RecordSlot);
 
-/// One record, in 88 bytes.
+/// One record, in 72 bytes.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Entry {
     pub(super) serial: Serial,
     pub(super) id: PackageId,
     pub(super) stamp: Stamp,
-    pub(super) mark: Mark,
-    /// A hash of all that it has seen.
-    pub(super) seen: u32,
     /// A hash of the coins that it spends and does not create.
     pub(super) coins: u32,
     pub(super) bid: Bid,
@@ -78,6 +74,8 @@ pub(super) struct Entry {
     pub(super) kind: RecordKind,
     pub(super) submitter: Submitter,
     pub(super) is_remainder: bool,
+    /// Whether a call to this node's group made it. It is then later than any import.
+    pub(super) is_of_group: bool,
     /// Whether a group's member has it from a call that may never be committed.
     pub(super) is_in_doubt: bool,
     /// See [`Note::logged_rung`].
@@ -157,9 +155,6 @@ impl Entry {
             serial,
             id: record.id(),
             stamp: record.stamp,
-            mark: record.order.only_mark().unwrap_or(SEVERAL),
-            seen: record.order.marks().fold(0, |sum, it| mix(mix(sum ^ it.writer) ^ it.tick))
-                as u32,
             coins: hash_of(outside_coins(record)),
             bid: Bid::of(record),
             successors_kept: successors_kept(record),
@@ -168,6 +163,7 @@ impl Entry {
             kind: record.kind(),
             submitter: record.submitter,
             is_remainder: record.is_remainder,
+            is_of_group: record.after.is_some(),
             is_in_doubt: record.after.is_some() && !serial.is_logged() && !record.is_remainder,
             logged_rung: 0,
             state: State::Unjudged,
@@ -194,24 +190,21 @@ impl Entry {
         self.is_abandoned || self.is_superseded
     }
 
-    /// Whether it is listed only for those who copy records.
+    /// Whether it is listed only on request.
     pub(super) fn is_hidden(&self) -> bool {
         self.is_superseded && self.kind != RecordKind::Ladder
     }
 
-    /// The call that saved it, unless several did.
-    pub(super) fn mark(&self) -> Option<Mark> {
-        Some(self.mark).filter(|mark| *mark != SEVERAL)
+    /// Its place among the [committed](Catalog::is_committed) records, if it is one.
+    pub(super) fn index(&self) -> u64 {
+        self.serial.index().unwrap_or(self.serial.0 + 1)
     }
 
-    pub(super) fn is_seen_by(&self, order: &Order) -> bool {
-        self.mark().is_some_and(|mark| order.reaches(mark))
-    }
-
-    /// The same on two nodes unless importing one's copy would change the other's.
-    pub(super) fn version(&self) -> u64 {
-        let flags = u64::from(self.is_abandoned) << 1 | u64::from(self.kind == RecordKind::Package);
-        mix(mix(self.stamp.0) ^ (u64::from(self.seen) << 2 | flags))
+    /// Orders records by their stamps, the earliest first. A remainder comes after its record, and an ended
+    /// copy after a live one.
+    pub(super) fn recency(&self) -> impl Ord + use<> {
+        let is_abandonment = self.kind == RecordKind::Abandonment;
+        (self.stamp, is_abandonment, self.is_remainder, self.id, self.is_idle())
     }
 
     /// Whether it belongs in the pool, as far as is known.
@@ -257,6 +250,7 @@ impl Catalog {
             keep_blocks,
             is_refused: Vec::new(),
             stats: SavedStats::default(),
+            highest_stamp: Stamp::default(),
             serials: is_member.then(Serials::default),
         }
     }
@@ -316,6 +310,19 @@ impl Catalog {
 
     pub(super) fn get(&self, slot: RecordSlot) -> Option<&Entry> {
         self.place(slot).as_ref()
+    }
+
+    pub(super) fn is_of_member(&self) -> bool {
+        self.serials.is_some()
+    }
+
+    /// Whether a record is in the group's log. All of a lone node's count.
+    pub(super) fn is_committed(&self, entry: &Entry) -> bool {
+        entry.serial.is_logged() || !self.is_of_member()
+    }
+
+    pub(super) fn highest_stamp(&self) -> Stamp {
+        self.highest_stamp
     }
 
     /// Where a member has the record with this serial.
@@ -523,6 +530,7 @@ impl Catalog {
     }
 
     fn count(&mut self, entry: &Entry, sign: i64) {
+        self.highest_stamp = self.highest_stamp.max(entry.stamp);
         let stats = &mut self.stats;
         let count = match entry.state {
             _ if !entry.is_wanted() => &mut stats.abandoned,

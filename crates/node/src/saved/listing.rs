@@ -1,23 +1,21 @@
-//! Pages of records, and digests by which to compare two nodes.
+//! Pages of records.
 //!
 //! No index orders all the records, and one would cost every submission something for the sake of a
-//! rare reader. So each of these is a walk over the catalog, in slices. A record that changes
+//! rare reader. So each page is a walk over the catalog, in slices. A record that changes
 //! meanwhile may be counted or not. A page for one txid, or of a catalog that fits a slice, is of one moment.
 
 use std::collections::{BTreeSet, BinaryHeap};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use ferro_chain::{ChainView, Txid};
 use ferro_wire::courier::Priority;
 
-use super::catalog::{Catalog, Entry, RecordSlot};
+use super::catalog::{Entry, RecordSlot};
 use super::disk::SavedReader;
 use super::disk::format::{Body, Note};
 use super::event::Ending;
-use super::order::{Stamp, mix};
 use super::reconciler::Reconciler;
-use super::record::{PackageId, RecordKind, Terms};
+use super::record::{PackageId, RecordKind, Stamp, Terms};
 use super::shared::SharedView;
 use super::status::PackageState;
 use super::transfer::Export;
@@ -38,16 +36,10 @@ pub struct Query {
     pub after: Option<u128>,
     /// Only those in one of these [`Listed::state`]s.
     pub states: Option<Vec<Option<PackageState>>>,
-    /// Not those with these stamps.
-    pub left_out: Option<RangeInclusive<Stamp>>,
     /// Superseded packages too. A superseded ladder is always listed.
     pub with_superseded: bool,
-    /// Whether exports say that they are superseded. Ask for that only if their bumps are moved too.
-    pub with_endings: bool,
     /// Only these.
     pub ids: Option<BTreeSet<PackageId>>,
-    /// Only those whose bucket is true. There are as many buckets as this is long.
-    pub buckets: Option<Vec<bool>>,
     /// Only those that this txid names.
     pub txid: Option<Txid>,
 }
@@ -76,8 +68,6 @@ pub struct Listed {
     pub id: PackageId,
     /// When it was last submitted.
     pub stamp: Stamp,
-    /// The same on two nodes that have the same copy of it.
-    pub version: u64,
     /// Why it is idle, if it is.
     pub ending: Option<Ending>,
     /// Which call made it.
@@ -112,20 +102,6 @@ pub struct LadderPosition {
     pub rungs: usize,
     /// The height to be confirmed by.
     pub deadline_height: u32,
-}
-
-/// A summary of the records in each bucket, while it is being gathered. Two nodes that have the same
-/// records in a bucket, in the same versions, have the same digest for it.
-#[derive(Debug)]
-pub struct Digests {
-    left_out: Option<RangeInclusive<Stamp>>,
-    position: usize,
-    /// One for each bucket.
-    pub digests: Vec<u64>,
-    /// The number of records in all of them, without the superseded packages.
-    pub count: u64,
-    /// The number of those.
-    pub superseded: u64,
 }
 
 impl Listing {
@@ -197,15 +173,8 @@ impl Listing {
         for (cursor, slot) in std::iter::from_fn(|| self.best.pop()).take(SLOTS_PER_SLICE / 2) {
             // The slot may hold another record by now, or none.
             if catalog.get(slot).is_some_and(|entry| self.query.picks(entry)) {
-                let mut listed = Listed::new(
-                    cursor,
-                    slot,
-                    source(catalog[slot].serial.body_key()),
-                    reconciler,
-                    chain,
-                );
-                listed.note.is_superseded &= self.query.with_endings;
-                self.page.push(listed);
+                let source = source(catalog[slot].serial.body_key());
+                self.page.push(Listed::new(cursor, slot, source, reconciler, chain));
             }
         }
         Ok(self.best.is_empty())
@@ -227,12 +196,8 @@ impl Listing {
 
 impl Query {
     fn picks(&self, entry: &Entry) -> bool {
-        let is_in_bucket =
-            |wanted: &Vec<bool>| wanted.get(bucket_of(entry.id, wanted.len())) == Some(&true);
         (self.with_superseded || !entry.is_hidden())
             && !entry.is_in_doubt
-            && !is_left_out(entry, &self.left_out)
-            && self.buckets.as_ref().is_none_or(is_in_bucket)
             && self.ids.as_ref().is_none_or(|ids| ids.contains(&entry.id))
             && self.states.as_ref().is_none_or(|states| states.contains(&state_of(entry)))
     }
@@ -284,7 +249,6 @@ impl Listed {
             cursor: rank_of(entry),
             id,
             stamp,
-            version: entry.version(),
             ending,
             kind,
             state,
@@ -314,29 +278,7 @@ impl Listed {
     }
 }
 
-impl Digests {
-    /// Asks for this many buckets, of the records whose stamps are not `left_out`.
-    pub fn new(buckets: usize, left_out: Option<RangeInclusive<Stamp>>) -> Self {
-        Self { left_out, position: 0, digests: vec![0; buckets.max(1)], count: 0, superseded: 0 }
-    }
-
-    /// Does one slice. Returns whether that was the last.
-    pub(super) fn advance(&mut self, catalog: &Catalog) -> bool {
-        let end = self.position + SLOTS_PER_SLICE;
-        for (_, entry) in catalog.range(self.position..end) {
-            if !is_left_out(entry, &self.left_out) {
-                let bucket = bucket_of(entry.id, self.digests.len());
-                self.digests[bucket] ^= mix(entry.id.0 ^ entry.version());
-                self.count += u64::from(!entry.is_hidden());
-                self.superseded += u64::from(entry.is_hidden());
-            }
-        }
-        self.position = end;
-        end >= catalog.slot_count()
-    }
-}
-
-/// Abandonments come first, so that a node which is being refilled offers nothing that has ended.
+/// Abandonments come first, so that a restore offers nothing that has ended.
 pub(super) fn rank_of(entry: &Entry) -> u128 {
     let class: u128 = match entry.kind {
         RecordKind::Abandonment => 0,
@@ -346,14 +288,6 @@ pub(super) fn rank_of(entry: &Entry) -> u128 {
     class << 96 | u128::from(!entry.priority.0) << 64 | u128::from(entry.id.0)
 }
 
-fn is_left_out(entry: &Entry, stamps: &Option<RangeInclusive<Stamp>>) -> bool {
-    stamps.as_ref().is_some_and(|stamps| stamps.contains(&entry.stamp))
-}
-
 fn state_of(entry: &Entry) -> Option<PackageState> {
     entry.is_wanted().then(|| PackageState::of(entry))
-}
-
-fn bucket_of(id: PackageId, bucket_count: usize) -> usize {
-    id.0.checked_rem(bucket_count as u64).unwrap_or_default() as usize
 }

@@ -13,7 +13,6 @@ use super::disk::format::{APPLIED_KEY, Body, CENSUS_KEY, FIRST_SHARED_KEY, Note,
 use super::disk::legacy::{self, OldRecord};
 use super::event::Ending;
 use super::limits::{MAX_TXS, shed_excess};
-use super::order::Order;
 use super::reconciler::Reconciler;
 use super::records::Records;
 use crate::StorageError;
@@ -44,7 +43,7 @@ struct Loader<'a> {
     slots: Vec<(Serial, RecordSlot)>,
     /// The records that were repeated, each with its repeat.
     replaced: Vec<(Serial, RecordSlot)>,
-    ended: Vec<(RecordSlot, Ending, Order)>,
+    ended: Vec<(RecordSlot, Ending)>,
     /// The ancestors that were taken out of records which an older program let grow too large.
     shed: BTreeMap<Txid, Tx>,
     census: Census,
@@ -188,8 +187,7 @@ impl Loader<'_> {
             Some(self.slots[self.slots.binary_search_by_key(serial, |it| it.0).ok()?].1)
         };
         let ended = body.ends.iter().filter_map(slot_of);
-        self.ended
-            .extend(ended.map(|slot| (slot, Ending::by(entry.kind), body.record.order.clone())));
+        self.ended.extend(ended.map(|slot| (slot, Ending::by(entry.kind))));
         let slot = self.reconciler.add(entry, &Arc::new(body.record), note, None);
         self.replaced.extend(body.replaces.into_iter().map(|old| (old, slot)));
         if self.census.was_settled(entry.serial) {
@@ -218,8 +216,8 @@ impl Loader<'_> {
     fn finish_background_writes(self, chain: &dyn ChainView) {
         let Records { shared, store, .. } = &mut self.reconciler.records;
         self.shed.values().for_each(|tx| shared.keep(tx, store));
-        for (slot, ending, order) in self.ended {
-            self.reconciler.retire_by(slot, (ending, &order), chain);
+        for (slot, ending) in self.ended {
+            self.reconciler.retire(slot, ending, chain);
         }
         for (serial, repeat) in self.replaced {
             let Ok(at) = self.slots.binary_search_by_key(&serial, |(serial, _)| *serial) else {

@@ -13,7 +13,12 @@ impl Saved {
         self.reconciler.records.store.applied()
     }
 
-    /// That of the last whose effects a start would find.
+    /// A call that knows of this index knows of every record that is here.
+    pub(crate) fn highest_index(&self) -> u64 {
+        self.reconciler.records.highest_index()
+    }
+
+    /// That of the last entry whose effects a start would find.
     pub(crate) fn applied_on_disk(&self) -> u64 {
         self.reconciler.records.store.applied_on_disk()
     }

@@ -9,7 +9,7 @@
 //!
 //! | Part | What it owns or does |
 //! |---|---|
-//! | [`order`], [`record`], [`limits`], [`fate`], [`supersede`], [`ancestors`], [`remainder`], [`offer`], [`completeness`] | What a record is, and the rules. No state. |
+//! | [`seen`], [`record`], [`limits`], [`fate`], [`supersede`], [`ancestors`], [`remainder`], [`offer`], [`completeness`] | What a record is, and the rules. No state. |
 //! | [`disk`] | The format, and the writes that nobody waits for. |
 //! | [`index`], [`catalog`], [`visits`], [`cache`] | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | [`shared`] | The large undone ancestors, once for all records. |
@@ -50,7 +50,6 @@ mod log;
 mod loss;
 mod membership;
 mod offer;
-mod order;
 mod pushes;
 mod questions;
 mod rechecker;
@@ -63,6 +62,7 @@ mod retirement;
 mod rivals;
 mod scanner;
 mod schedule;
+mod seen;
 mod settings;
 mod shared;
 mod siblings;
@@ -105,17 +105,15 @@ pub(crate) use context::Context;
 pub use disk::{MemorySaved, SavedReader};
 pub use event::{Ending, Event, EventKind};
 pub(crate) use ladder::base::HeardHeights;
-use ladder::endings::{MAX_SHARING_A_RUNG, ending_of, proves_end};
 pub use ladder::vetting::BadLadder;
-pub use listing::{Digests, LadderPosition, Listed, Listing, Query};
+pub use listing::{LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
 pub(crate) use log::Log;
-pub use order::{GivenStamp, Mark, Stamp};
 use questions::HeldQuestions;
 pub(crate) use questions::Question;
 use reconciler::{Checked, Reconciler};
 pub(crate) use record::Submitter;
-pub use record::{PackageId, RecordKind};
+pub use record::{PackageId, RecordKind, Stamp};
 use records::Records;
 pub(crate) use scanner::Joined;
 use schedule::Schedule;
@@ -164,7 +162,7 @@ impl Saved {
             is_salvaged.then(|| store.delete_later(SALVAGE_MARK.0));
         } else {
             loader::leave_group(&mut reconciler, chain)?;
-            calls::stamped::salvage::end_again(&mut reconciler, chain)?;
+            calls::salvage::end_again(&mut reconciler, chain)?;
         }
         let schedule = Schedule::new(if settings.restore { settings.rechecks_per_s } else { 0 });
         Ok(Self { reconciler, calls, schedule, questions: HeldQuestions::default() })
@@ -244,40 +242,6 @@ impl Saved {
         wakeups::builders_answered(&mut self.reconciler, news, receipts, builder_count, cx);
     }
 
-    /// A builder passes on word that a ladder has ended elsewhere.
-    pub(crate) fn handle_ending(&mut self, ending: &ferro_wire::courier::Ending) {
-        let Reconciler { records, ladders, .. } = &mut self.reconciler;
-        let named = records.catalog.find(Subject::Tx(ending.rung));
-        let open = named.filter(|(slot, it)| it.is_open() && ladders.get(*slot).is_some());
-        for (slot, entry) in Vec::from_iter(open.take(MAX_SHARING_A_RUNG)) {
-            let has_ended = || records.get(slot).is_ok_and(|it| proves_end(&ending.seals, &it));
-            ladders.hold.note_seals(slot, entry.serial, has_ended);
-        }
-    }
-
-    /// The writers that it has lately heard of, if it has a gateway and they have changed. The other nodes behind
-    /// that gateway have heard of the same, and no peer has.
-    pub(crate) fn poll_circle(&mut self, now: Moment) -> Option<Vec<u64>> {
-        self.reconciler.ladders.hold.has_gateway().then(|| self.calls.stamper.poll_circle(now))?
-    }
-
-    /// The next word for the builders of a ladder that has ended here, and that other nodes could still climb.
-    pub(crate) fn poll_ending(&mut self, now: Moment) -> Option<ferro_wire::courier::Ending> {
-        let Reconciler { records, ladders, .. } = &mut self.reconciler;
-        loop {
-            let (slot, shown) = ladders.next_ending(&records.catalog, now)?;
-            if let Some(ending) = records.get(slot).ok().and_then(|it| ending_of(&it, shown)) {
-                return Some(ending);
-            }
-        }
-    }
-
-    pub(crate) fn poll_ending_timeout(&self) -> Moment {
-        let ladders = &self.reconciler.ladders;
-        let circle_at = ladders.hold.has_gateway().then(|| self.calls.stamper.circle_at());
-        ladders.endings.poll_timeout().min(circle_at.unwrap_or(Moment::NEVER))
-    }
-
     /// A neighbour says that `rival` keeps a saved transaction out of another node's pool.
     pub(crate) fn handle_rival(&mut self, loser: Txid, rival: Package, cx: &mut Context<'_>) {
         rivals::answer(&mut self.reconciler, loser, rival, cx);
@@ -286,41 +250,6 @@ impl Saved {
     /// Treats `parent` as if it had just been refused for its fee.
     pub(crate) fn remember_parent(&mut self, parent: Tx, submitter: Submitter, now: Moment) {
         self.calls.pairing(submitter).remember(parent, now);
-    }
-
-    /// Takes the last ticks of the writers that a gateway has heard of, and returns those that it has.
-    pub(crate) fn share_marks(&mut self, marks: &[Mark]) -> Vec<Mark> {
-        self.calls.stamper.share(marks)
-    }
-
-    /// Keeps the ladders that it has now from climbing, until a gateway releases them.
-    pub(crate) fn hold_ladders(&mut self) {
-        self.reconciler.ladders.hold.note_gateway();
-        self.note_absence();
-    }
-
-    /// Does the same for those that it is about to import.
-    pub(crate) fn hold_imports(&mut self) {
-        self.reconciler.ladders.hold.note_refill();
-    }
-
-    /// It has been paused, and may have missed changes as if it had been down.
-    pub(crate) fn note_absence(&mut self) {
-        self.reconciler.ladders.hold.note_absence(self.reconciler.records.next_serial);
-    }
-
-    pub(crate) fn doubts(&self) -> u64 {
-        self.reconciler.ladders.hold.doubts()
-    }
-
-    /// A gateway has given it all that it had missed when it had so many `doubts`.
-    pub(crate) fn release_ladders(&mut self, doubts: u64) {
-        self.reconciler.ladders.hold.note_gateway();
-        for slot in self.reconciler.ladders.hold.answer(doubts) {
-            if self.reconciler.ladders.get(slot).is_some() {
-                self.reconciler.make_due(slot);
-            }
-        }
     }
 
     /// Hands the courier one slice of the records, at their saved rungs. It judges, climbs and ends nothing.
@@ -456,10 +385,6 @@ impl Saved {
 
     pub(crate) fn position(&self) -> u64 {
         self.reconciler.records.store.reader().position()
-    }
-
-    pub(crate) fn digest(&self, digests: &mut Digests) -> bool {
-        digests.advance(&self.reconciler.records.catalog)
     }
 
     pub(crate) fn stats(&self) -> SavedStats {

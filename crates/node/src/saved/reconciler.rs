@@ -22,11 +22,10 @@ use super::completeness::Incomplete;
 use super::context::Context;
 use super::disk::format::Note;
 use super::disk::progress::Progress;
-use super::event::{Ending, Event, EventKind, Events};
+use super::event::{Event, EventKind, Events};
 use super::fate::{Fate, Outlook, RungOutlook};
 use super::ladder::choice::choose;
 use super::ladder::climb::{self, Climb};
-use super::ladder::hold::pooled_spenders;
 use super::ladder::{Alarm, Ladders};
 use super::offer::offer;
 use super::pushes::Pushes;
@@ -175,10 +174,6 @@ impl Reconciler {
                 let state = State::Conflicted { height: at_least_made(height, &judged.record) };
                 self.settle(&judged, state, None, EventKind::Conflicted { height, by }, cx.chain);
                 self.save_survivors(&judged, cx)?;
-                self.abandon_survivors(&judged.record, cx);
-                if self.has_lost_to_a_payment(&judged, cx) {
-                    self.retire(slot, Ending::Abandoned, cx.chain);
-                }
             }
         }
         // A node that is behind the chain may be on a branch that has lost.
@@ -550,12 +545,9 @@ impl Reconciler {
             climb.resume(cx.clock.now);
         }
         climb.catch_up(record, cx);
-        let catalog = &self.records.catalog;
-        let rivals = record.package(climb.shown()).flat_map(|tx| pooled_spenders(tx, cx));
-        self.ladders.hold.note_rivals((slot, record), rivals, catalog, cx);
+        let serial = self.records.catalog[slot].serial;
         if self.ladders.urgency(slot) != Urgency::Pressing
-            && (self.incomplete.is_some_and(|mark| mark.doubts(catalog[slot].serial))
-                || self.ladders.hold.keeps(slot, catalog[slot].serial, cx))
+            && self.incomplete.is_some_and(|mark| mark.doubts(serial))
         {
             // It costs nothing to show a rung that another node has sent.
             let rung = climb::pooled_rung(record, cx).unwrap_or(0).max(climb.shown());

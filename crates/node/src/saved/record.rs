@@ -3,10 +3,11 @@
 use ferro_chain::hashing::sha256;
 use ferro_chain::{ChainView, OutPoint, Tx, Txid};
 use ferro_pool::blockers::Subject;
+use ferro_wire::Clock;
 use ferro_wire::courier::Priority;
 use smallvec::{SmallVec, smallvec};
 
-use super::order::{Order, Stamp};
+use super::seen::Seen;
 
 /// Every review may try every rung. Sixty-four that each pay half as much again span all the coins.
 pub(super) const MAX_RUNGS: usize = 64;
@@ -14,6 +15,11 @@ pub(super) const MAX_RUNGS: usize = 64;
 /// Names a package, a ladder or an abandonment in the same way on every node. A repeat has the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PackageId(pub u64);
+
+/// When a call was made, in microseconds since 1970, or just after the stamps of the related records if
+/// those are higher.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stamp(pub u64);
 
 /// Which call made a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +51,8 @@ pub(crate) enum Submitter {
 #[derive(Clone, Debug)]
 pub(super) struct Record {
     pub(super) stamp: Stamp,
-    pub(super) order: Order,
+    /// Only one from an earlier release has this.
+    pub(super) seen: Option<Seen>,
     /// In a group, the last entry of the log that its call knew of.
     pub(super) after: Option<u64>,
     pub(super) submitter: Submitter,
@@ -92,6 +99,16 @@ pub(super) struct Rung {
     pub(super) priority: Priority,
 }
 
+impl Stamp {
+    pub(super) fn at(clock: Clock) -> Self {
+        Self(clock.unix_ms * 1_000)
+    }
+
+    pub(super) fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
 impl RecordKind {
     /// A stable name.
     pub fn as_str(self) -> &'static str {
@@ -114,7 +131,7 @@ impl Record {
     pub(super) fn new(stamp: Stamp, terms: Terms, members: Box<[Tx]>) -> Self {
         Self {
             stamp,
-            order: Order::bare(stamp),
+            seen: None,
             after: None,
             submitter: Submitter::Wallet,
             terms,
@@ -144,6 +161,11 @@ impl Record {
     /// Whether one of the two calls repeats the other.
     pub(super) fn is_same(&self, other: &Self) -> bool {
         self.identity() == other.identity()
+    }
+
+    /// Whether its call may have known of a record with a lower stamp.
+    pub(super) fn may_follow(&self, earlier: &Self) -> bool {
+        self.seen.as_ref().zip(earlier.seen.as_ref()).is_none_or(|(own, other)| own.covers(other))
     }
 
     /// A ladder's rungs, or nothing.

@@ -73,6 +73,11 @@ impl Records {
         Serial(self.next_serial.0 - 1)
     }
 
+    /// No committed record has a higher [index](Entry::index).
+    pub(super) fn highest_index(&self) -> u64 {
+        if self.catalog.is_of_member() { self.store.applied() } else { self.next_serial.0 }
+    }
+
     /// Writes a new record in the background, and returns its entry.
     pub(super) fn put_later(&mut self, serial: Serial, body: &Body, note: Note) -> Entry {
         let (entry, puts) = body.puts(note, serial);

@@ -1,19 +1,11 @@
 //! How records end: a later call retires one, and blocks bury it.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-
-use ferro_chain::{ChainView, Tx};
-use ferro_pool::blockers::Subject;
+use ferro_chain::ChainView;
 
 use super::catalog::{Entry, RecordSlot, State, Told};
-use super::context::Context;
 use super::event::{Ending, EventKind};
-use super::fate::{Fate, Outlook};
-use super::order::Order;
 use super::reconciler::{Judged, Reconciler};
-use super::record::{Record, RecordKind};
-use super::supersede::supersedes;
+use super::record::Record;
 
 impl Reconciler {
     /// Stops offering and showing a record that is abandoned or superseded. It stays, idle, until
@@ -34,63 +26,6 @@ impl Reconciler {
         self.withdraw(slot);
         self.records.write_note(slot, self.note(slot, chain));
         self.make_due(slot);
-    }
-
-    /// Retires a record that a later one ends, which has this `order`. If that took other endings too, it
-    /// counts as superseded, which is not copied: one of those may be a bump that only this disk has.
-    pub(super) fn retire_by(
-        &mut self,
-        slot: RecordSlot,
-        (ending, order): (Ending, &Order),
-        chain: &dyn ChainView,
-    ) {
-        let is_joint = self.records.catalog[slot].mark().is_none()
-            && self.records.get(slot).is_ok_and(|it| !order.has_seen(&it.order));
-        self.retire(slot, if is_joint { Ending::Superseded } else { ending }, chain);
-    }
-
-    /// Marks as abandoned what a conflicted record has superseded, and the chain has left open. Blocks will
-    /// end the record and not those, and then nothing else would tell another node that they have ended.
-    pub(super) fn abandon_survivors(&mut self, record: &Record, cx: &Context<'_>) {
-        let may_survive = |it: &Entry| {
-            it.is_superseded && !it.is_abandoned && it.state.settled_height().is_none()
-        };
-        for slot in self.spenders(record, may_survive) {
-            let is_survivor = |other: Arc<Record>| {
-                has_ended(record, &other)
-                    && Outlook::of(&other, cx.pool, cx.chain).fate() == Fate::Open
-            };
-            if self.records.get(slot).is_ok_and(is_survivor) {
-                self.retire(slot, Ending::Abandoned, cx.chain);
-            }
-        }
-    }
-
-    /// Whether a record is only superseded, and by a payment that has confirmed. That ends long before it.
-    pub(super) fn has_lost_to_a_payment(
-        &self,
-        Judged { slot, record, .. }: &Judged,
-        cx: &Context<'_>,
-    ) -> bool {
-        let Entry { is_superseded, is_abandoned, .. } = self.records.catalog[*slot];
-        let is_payment = |it: &Entry| it.kind == RecordKind::Payment && !it.is_superseded;
-        let is_winner = |other: Arc<Record>| {
-            has_ended(&other, record)
-                && matches!(Outlook::of(&other, cx.pool, cx.chain).fate(), Fate::Confirmed { .. })
-        };
-        let has_won = |slot| self.records.get(slot).is_ok_and(is_winner);
-        is_superseded && !is_abandoned && self.spenders(record, is_payment).into_iter().any(has_won)
-    }
-
-    /// The wanted ones among the records that spend a coin of this one.
-    fn spenders(
-        &self,
-        record: &Record,
-        is_wanted: impl Fn(&Entry) -> bool,
-    ) -> BTreeSet<RecordSlot> {
-        let coins = record.submitted_txs().flat_map(Tx::outpoints);
-        let filed = coins.flat_map(|coin| self.records.catalog.find(Subject::Coin(coin)));
-        filed.filter(|(_, entry)| is_wanted(entry)).map(|(slot, _)| slot).collect()
     }
 
     /// Ends a record that blocks have buried, and returns whether it has. In a group that takes an entry, unless
@@ -139,14 +74,6 @@ impl Reconciler {
         });
         if let Some(climb) = self.ladders.get(slot) {
             self.ladders.set(slot, climb, false, None);
-            self.ladders.endings.add(slot, self.records.catalog[slot].serial);
         }
     }
-}
-
-/// Whether `later` has a part in the end of a record that is known to be superseded. So the value of a coin
-/// that only that record spends need not be found.
-fn has_ended(later: &Record, earlier: &Record) -> bool {
-    earlier.order.own_marks().any(|mark| later.order.reaches(mark))
-        && supersedes(later, earlier, |_| Some(0))
 }

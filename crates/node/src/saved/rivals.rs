@@ -54,25 +54,17 @@ pub(super) fn answer(
             return;
         }
     }
-    slots.into_iter().for_each(|slot| outbid(reconciler, slot, &rival, &mut elsewhere, cx));
+    slots.into_iter().for_each(|slot| outbid(reconciler, slot, &mut elsewhere, cx));
 }
 
 /// Raises a ladder to the cheapest rung that `elsewhere` would take. A rival that no rung can replace
 /// is ignored, since climbing would only cost more once it is gone.
-fn outbid(
-    reconciler: &mut Reconciler,
-    slot: RecordSlot,
-    rival: &[Tx],
-    elsewhere: &mut Pool,
-    cx: &Context<'_>,
-) {
+fn outbid(reconciler: &mut Reconciler, slot: RecordSlot, elsewhere: &mut Pool, cx: &Context<'_>) {
     let (Some(mut climb), Ok(record)) =
         (reconciler.ladders.get(slot), reconciler.records.get(slot))
     else {
         return;
     };
-    let catalog = &reconciler.records.catalog;
-    reconciler.ladders.hold.note_rivals((slot, &record), rival.iter().cloned(), catalog, cx);
     let outlook = Outlook::of(&record, cx.pool, cx.chain);
     let unchecked = Options { skip_signatures: true, ..Options::default() };
     let gets_in = |rung: &usize| {

@@ -223,12 +223,6 @@ fn bury(max_work: usize, reconciler: &mut Reconciler, cx: &Context<'_>) -> usize
         work += 1 + READ_WORK;
         if reconciler.records.catalog.is_buried(slot, cx.agreed_height) {
             let record = reconciler.records.get(slot).ok();
-            if let Some(record) = &record
-                && matches!(reconciler.records.catalog[slot].state, State::Conflicted { .. })
-            {
-                // A reorganization may have revived one since its last look.
-                reconciler.abandon_survivors(record, cx);
-            }
             reconciler.bury(slot, record.as_deref());
         }
     }

@@ -14,7 +14,6 @@ use std::collections::BTreeSet;
 use ferro_chain::{OutPoint, Tx, Txid};
 
 use super::ancestors::parents;
-use super::order::mix;
 use super::record::{MAX_RUNGS, Record};
 
 /// About what the superseded records with the same outside coins may take, without their witnesses.
@@ -67,7 +66,7 @@ impl Spends {
     }
 }
 
-/// Whether `later` ends `earlier`, if it has seen it. A later ladder pays what its dearest
+/// Whether `later` ends `earlier`. A later ladder pays what its dearest
 /// rung does, and an earlier one what its cheapest does.
 pub(super) fn supersedes(
     later: &Record,
@@ -87,7 +86,7 @@ pub(super) fn margin_sat(
     (earlier, rung): (&Record, usize),
     value_sat: impl Fn(&OutPoint) -> Option<u64>,
 ) -> Option<i128> {
-    if later.is_remainder || later.submitter != earlier.submitter {
+    if later.is_remainder || later.submitter != earlier.submitter || !later.may_follow(earlier) {
         return None;
     }
     let new = new_members(later, earlier);
@@ -155,6 +154,13 @@ pub(super) fn hash_of(coins: impl Iterator<Item = OutPoint>) -> u32 {
         mix(u64::from_le_bytes(*txid.first_chunk().expect("it has 32")) ^ u64::from(coin.vout))
     };
     coins.map(hash).fold(0, u64::wrapping_add) as u32
+}
+
+/// The last step of SplitMix64.
+fn mix(mut word: u64) -> u64 {
+    word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    word ^ word >> 31
 }
 
 /// The members of `later` that `earlier` neither has nor descends from.

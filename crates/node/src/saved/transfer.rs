@@ -1,4 +1,4 @@
-//! A record on its way from one node to another, or to a backup and back.
+//! A record on its way to a backup, or back from one.
 
 use ferro_chain::hashing::sha256;
 use ferro_chain::{Tx, Txid};
@@ -31,9 +31,6 @@ pub struct Export {
 pub struct Import {
     pub(super) body: Body,
     pub(super) note: Note,
-    /// Whether the client of its call still waits. It is then refused as that call would be, if it
-    /// has not seen all that it bears on here.
-    pub is_awaited: bool,
 }
 
 /// An undone ancestor that moves by itself, ahead of the records whose families fit in none.
@@ -73,7 +70,7 @@ impl Import {
         record.is_verified = false;
         // That was an index in another log, or in none.
         record.after = None;
-        Ok(Self { body: Body::new(record, confirmed_ancestors), note, is_awaited: false })
+        Ok(Self { body: Body::new(record, confirmed_ancestors), note })
     }
 }
 

@@ -129,9 +129,6 @@ pub(super) fn builders_answered(
         }
         return;
     };
-    if reconciler.ladders.get(slot).is_some_and(|climb| !climb.is_on_top()) {
-        reconciler.ladders.hold.note_conflicts(slot, &refusal.conflicts, catalog, cx);
-    }
     reconciler.emit(slot, &record, EventKind::BuilderRefused(builder, Box::new(refusal)));
     if let Some(mut climb) = reconciler.ladders.get(slot) {
         let least = climb.least();

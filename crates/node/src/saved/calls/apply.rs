@@ -96,7 +96,7 @@ pub(super) fn apply(
     let (slot, record) = add(entry, own, reconciler, cx);
     for old in ends {
         if let Some(old) = old.slot(&reconciler.records.catalog) {
-            reconciler.retire_by(old, (Ending::by(record.kind()), &record.order), cx.chain);
+            reconciler.retire(old, Ending::by(record.kind()), cx.chain);
         }
     }
     let remainders = saves.map(|(entry, remainder)| add(entry, remainder, reconciler, cx));

@@ -11,21 +11,18 @@ use ferro_wire::Moment;
 use smallvec::SmallVec;
 
 use super::apply::{admit, apply, offer_added, revise_note};
-use super::draft::{Draft, Stop, Then};
-use super::effects::Save;
+use super::draft::{Draft, Then};
+use super::effects::{Save, remainders};
+use super::horizon::Horizon;
 use super::line::Ticket;
 use super::pairing::Paired;
-use super::request::{ImportOutcome, Request};
-use super::stamped::search::{Caller, relations_of};
-use super::stamped::stamping::Stamping;
-use super::stamped::{import, remainders};
-use super::{Calls, Checking, Halt, Step, Waiting, failure_of};
+use super::request::{ImportOutcome, Request, Stop};
+use super::{Calls, Checking, Halt, Step, Waiting, failure_of, import};
 use crate::saved::catalog::Entry;
 use crate::saved::context::Context;
 use crate::saved::reconciler::Reconciler;
-use crate::saved::record::RecordKind;
 use crate::saved::records::Records;
-use crate::{CallId, Reply, StorageError, WriteId};
+use crate::{CallId, Import, Reply, StorageError, WriteId};
 
 /// The most times that a ladder's note is rewritten before the reply, in case the price keeps
 /// moving. After that the reply goes first, and the note follows.
@@ -55,7 +52,7 @@ type Entries = SmallVec<[Entry; 1]>;
 
 /// A call whose records are being written.
 pub(super) struct Saving {
-    call: Waiting<Stamping>,
+    call: Waiting,
     draft: Draft,
     remainders: Vec<Save>,
     entries: Entries,
@@ -69,19 +66,29 @@ pub(super) struct Saving {
 
 impl Saving {
     /// Whether the other records are still as its draft found them.
-    fn still_holds(&mut self, reconciler: &Reconciler, cx: &Context<'_>) -> bool {
+    fn still_holds(
+        &mut self,
+        horizon: &Horizon<'_>,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
+    ) -> bool {
         let seen = std::mem::replace(&mut self.remainders_seen, reconciler.records.remainders_made);
         if !std::mem::take(&mut self.is_early) && seen == self.remainders_seen {
             return true;
         }
-        let is_import = matches!(self.call.request, Request::Import(_));
-        let caller = (!is_import).then_some(self.call.position.caller);
-        let names = |saves: &[Save]| {
-            Vec::from_iter(saves.iter().map(|it| (it.body.record.id(), it.repeats)))
+        let Draft { body, note, relations, .. } = &self.draft;
+        let is_related_alike = match &self.call.request {
+            Request::Import(import) => draft_import(Import::clone(import), reconciler, cx)
+                .is_ok_and(|now| {
+                    (&now.relations, now.note.is_idle()) == (relations, note.is_idle())
+                }),
+            _ => horizon.relations(&body.record, reconciler, cx).is_ok_and(|now| now == *relations),
         };
-        relations_of(&self.draft.body.record, caller, reconciler, cx)
-            .is_ok_and(|(now, obstacles)| now == self.draft.relations && obstacles.is_none())
-            && remainders::of(&self.draft, reconciler, cx)
+        let names = |saves: &[Save]| {
+            Vec::from_iter(saves.iter().map(|save| (save.body.record.id(), save.repeats)))
+        };
+        is_related_alike
+            && remainders(&mut self.draft, usize::MAX, reconciler, cx)
                 .is_ok_and(|now| names(&now) == names(&self.remainders))
     }
 }
@@ -134,7 +141,7 @@ impl Calls {
                 self.doubt(id, &entries, &error, reconciler, cx)
             }
             (Pending::Retract(ticket, saving), Ok(())) => {
-                self.advance([(ticket, Step::Start(saving.call))], reconciler, cx)
+                self.advance([(ticket, Step::Judge(saving.call))], reconciler, cx)
             }
             (Pending::Retract(ticket, saving), Err(error)) => {
                 self.doubt(saving.call.id, &saving.entries, &error, reconciler, cx);
@@ -153,36 +160,33 @@ impl Calls {
     pub(super) fn start(
         &mut self,
         ticket: Ticket,
-        call: Waiting<Stamping>,
+        call: Waiting,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) -> bool {
         let paired = match self.pair_and_verify(&call, reconciler, cx) {
             Ok(paired) => paired,
             Err(check) => {
-                self.checks.push(check, Checking::Call(ticket, Step::Start(call)));
+                self.checks.push(check, Checking::Call(ticket, Step::Judge(call)));
                 return false;
             }
         };
-        let draft = match paired {
-            Paired { request: Request::Import(import), .. } => {
-                import::draft(*import, reconciler, cx)
+        let draft = match (self.line.halt_of(ticket), paired) {
+            (Some(halt), _) => Err(halt.reply().into()),
+            (None, Paired { request: Request::Import(import), .. }) => {
+                draft_import(*import, reconciler, cx)
             }
-            paired => Draft::of(paired, &call.position, reconciler, cx),
-        };
-        let draft = match (draft, self.line.halt_of(ticket)) {
-            // Its writer is shown all that it can be in one round.
-            (Err(Stop::Reply(reply)), _) if matches!(*reply, Reply::LaterStamp(..)) => {
-                Err(Stop::Reply(reply))
+            (None, paired) => {
+                let horizon = self.sequencer.horizon(call.position, reconciler);
+                Draft::of(paired, &horizon, reconciler, cx)
             }
-            (_, Some(halt)) => Err(halt.reply().into()),
-            (draft, None) => draft,
         };
         let reply = match draft.and_then(|draft| self.write(draft, reconciler, cx)) {
             Ok((write, draft, remainders, entries)) => {
-                let is_early = !self.line.is_first(ticket)
-                    || draft.relations.ends_a_part
-                    || !remainders.is_empty();
+                let is_early = !self.line.is_first(ticket) || !remainders.is_empty();
+                for entry in &entries {
+                    self.sequencer.note_index(call.position, entry.index());
+                }
                 let (revisions, remainders_seen) = (0, reconciler.records.remainders_made);
                 let saving = Saving {
                     call,
@@ -198,14 +202,14 @@ impl Calls {
             }
             // An earlier call of its batch may yet take the obstacle away.
             Err(_) if !self.line.is_first(ticket) => {
-                self.line.hold(ticket, Step::Start(call));
+                self.line.hold(ticket, Step::Judge(call));
                 return false;
             }
             Err(stop) => stop.into_reply(&call.request),
         };
-        // A writer will send this call again, and those behind it must not have gone first.
-        if call.position.caller == Caller::Gateway && matches!(reply, Reply::LaterStamp(..)) {
-            self.line.halt_batch(ticket, Halt::Unseen);
+        // Its router will send this call again, and those behind it must not have gone first.
+        if let Reply::Void { committed, .. } = reply {
+            self.line.halt_batch(ticket, Halt::Void { committed });
         }
         self.reply(call.id, reply, cx);
         true
@@ -229,7 +233,8 @@ impl Calls {
             return true;
         }
         // Pairing gives a call members that it has not claimed, so the line may have let a rival by.
-        if !saving.still_holds(reconciler, cx) {
+        let horizon = self.sequencer.horizon(saving.call.position, reconciler);
+        if !saving.still_holds(&horizon, reconciler, cx) {
             self.writing.remove(&saving.entries);
             let write = delete(&saving.entries, reconciler);
             self.direct.pending.push_back((write, Pending::Retract(ticket, saving)));
@@ -260,10 +265,6 @@ impl Calls {
             Err(refusal) => return self.undo(id, *refusal, entries, reconciler, cx),
         };
         let Draft { body, note, relations, then, needs_blocks, .. } = draft;
-        let is_import = matches!(then, Then::Import { .. });
-        if is_import && !note.is_idle() && entries[0].kind == RecordKind::Ladder {
-            reconciler.ladders.hold.note_import(entries[0].serial);
-        }
         let own = Save { body, note, repeats: relations.repeats };
         let saves = entries.iter().copied().zip([own].into_iter().chain(remainders));
         let added = apply(saves, &relations.ends, reconciler, cx);
@@ -314,7 +315,7 @@ impl Calls {
         reconciler: &mut Reconciler,
         cx: &Context<'_>,
     ) -> Result<(WriteId, Draft, Vec<Save>, Entries), Stop> {
-        let remainders = remainders::of(&draft, reconciler, cx)?;
+        let mut remainders = remainders(&mut draft, usize::MAX, reconciler, cx)?;
         let (records, relations) = (&mut reconciler.records, &draft.relations);
         draft.body.replaces = relations.repeats.iter().map(|old| old.serial).collect();
         draft.body.ends = relations.ends.iter().map(|old| old.serial).collect();
@@ -322,7 +323,8 @@ impl Calls {
         self.quota.check((&entry, &draft), &self.writing, records)?;
         records.take_serial();
         let mut entries = Entries::from_buf([entry]);
-        for Save { body, note, .. } in &remainders {
+        for Save { body, note, repeats } in &mut remainders {
+            body.replaces = repeats.iter().map(|old| old.serial).collect();
             let (entry, more) = body.puts(*note, records.take_serial());
             entries.push(entry);
             puts.extend(more);
@@ -361,6 +363,11 @@ impl Calls {
             .for_each(|key| reconciler.records.store.delete_later(key));
         self.reply(id, Reply::InDoubt(StorageError::InDoubt(error.to_string())), cx);
     }
+}
+
+fn draft_import(import: Import, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Draft, Stop> {
+    let survey = import::survey((&import.body.record, import.note), reconciler, cx)?;
+    import::draft(import, &survey, reconciler, cx)
 }
 
 fn delete(entries: &[Entry], reconciler: &mut Reconciler) -> WriteId {

@@ -6,9 +6,10 @@ use ferro_chain::{Tx, Txid};
 use ferro_pool::Standing;
 use ferro_wire::courier::Priority;
 
+use super::horizon::Horizon;
 use super::pairing::Paired;
 use super::relations::Relations;
-use super::request::{AbandonError, LadderSubmission, LadderVerdict, Request, Submission};
+use super::request::{AbandonError, LadderSubmission, LadderVerdict, Request, Stop, Submission};
 use super::unpooled::offer_rivals;
 use crate::saved::ancestors::{find_tx, missing_from, parents, pooled_tx, recently_confirmed};
 use crate::saved::catalog::{RecordSlot, State};
@@ -26,28 +27,11 @@ use crate::saved::siblings::joined_to;
 use crate::saved::status::{kept_out, latest};
 use crate::{Reply, StorageError};
 
-/// Where a call stands among the others.
-pub(super) trait Position {
-    /// A record of the call, with nothing but its members.
-    fn record(&self, terms: Terms, members: Box<[Tx]>) -> Record;
-
-    /// What the call's record repeats and ends. It stops if the caller must learn of some record first.
-    fn relate(
-        &self,
-        record: &mut Record,
-        reconciler: &Reconciler,
-        cx: &Context<'_>,
-    ) -> Result<Relations, Stop>;
-
-    /// Whether a call that was made earlier may still be on its way here.
-    fn may_overtake(&self) -> bool;
-}
-
 /// Who makes a call, and where it stands.
 #[derive(Clone, Copy)]
 struct Origin<'a> {
     submitter: Submitter,
-    position: &'a dyn Position,
+    horizon: &'a Horizon<'a>,
 }
 
 /// A record to write, and what to do when it is on disk.
@@ -70,26 +54,9 @@ pub(super) enum Then {
     Abandon,
     Import {
         is_settled: bool,
+        /// What goes on of it, if a later record supersedes it.
+        parts: Vec<Body>,
     },
-}
-
-/// Why a call needs no write.
-#[derive(Debug)]
-pub(super) enum Stop {
-    Reply(Box<Reply>),
-    Storage(StorageError),
-}
-
-impl From<Reply> for Stop {
-    fn from(reply: Reply) -> Self {
-        Self::Reply(Box::new(reply))
-    }
-}
-
-impl From<StorageError> for Stop {
-    fn from(error: StorageError) -> Self {
-        Self::Storage(error)
-    }
 }
 
 impl Draft {
@@ -114,11 +81,11 @@ impl Draft {
     /// Judges any call but an import, which is another node's verdict already.
     pub fn of(
         Paired { request, ancestors, is_lone, submitter }: Paired,
-        position: &dyn Position,
+        horizon: &Horizon<'_>,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
-        let origin = Origin { submitter, position };
+        let origin = Origin { submitter, horizon };
         let outbid = offer_rivals(&request, submitter, reconciler, cx)?;
         let mut draft = match request {
             Request::Submit(submission) => {
@@ -171,7 +138,7 @@ impl Draft {
         record.is_verified = is_verified;
         client_package.is_verified = has_verified(&record, &client_package.txs);
 
-        let relations = origin.position.relate(&mut record, reconciler, cx)?;
+        let relations = origin.horizon.relate(&mut record, reconciler, cx)?;
         let old = repeated(&relations, reconciler);
         // A confirmed package has no chunk, and needs its priority again if its block is undone.
         let kept = old.map(|old| reconciler.records.catalog[old].priority);
@@ -205,10 +172,10 @@ impl Draft {
             Some((slot, _)) => {
                 let held = reconciler.records.read(*slot)?.record;
                 let held = mended(held, &record, cx);
-                let Record { stamp, order, after, .. } = record;
+                let Record { stamp, seen, after, .. } = record;
                 let ancestors = missing_from(&held, |txid| find_tx(&record.ancestors, txid));
                 let ancestors = [&*held.ancestors, &ancestors].concat().into();
-                record = Record { stamp, order, after, ancestors, is_remainder: false, ..held };
+                record = Record { stamp, seen, after, ancestors, is_remainder: false, ..held };
                 limits::shed_excess(&mut record);
                 if let Terms::Ladder { deadline_height, .. } = &mut record.terms {
                     *deadline_height = ladder.deadline_height;
@@ -220,7 +187,7 @@ impl Draft {
         let (rung, client_package) = first_rung(&record, &mut note, &ladder, &ancestors, cx);
         cx.test_package(&client_package).map_err(|refusal| refused(rung, refusal))?;
         // Last, so that a gateway does not try again a call that is refused in any case.
-        let relations = origin.position.relate(&mut record, reconciler, cx)?;
+        let relations = origin.horizon.relate(&mut record, reconciler, cx)?;
         let (body, needs_blocks) = body_of(record, cx);
         Ok(Self { body, note, relations, then: Then::Climb(ladder, ancestors), needs_blocks })
     }
@@ -232,7 +199,7 @@ impl Draft {
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
         // It is kept even then, if the package may be on its way here.
-        if latest(reconciler, txid, cx)?.is_none() && !origin.position.may_overtake() {
+        if latest(reconciler, txid, cx)?.is_none() && !origin.horizon.is_routed() {
             return Err(Reply::Abandoned(Err(AbandonError::Unknown)).into());
         }
         let terms = Terms::Abandonment { txid: Box::new(txid), height: cx.tip_height() };
@@ -246,7 +213,7 @@ impl Draft {
             });
             record.ancestors = family.into();
         }
-        let relations = origin.position.relate(&mut record, reconciler, cx)?;
+        let relations = origin.horizon.relate(&mut record, reconciler, cx)?;
         let body = Body::new(record, EncodedTxs::default());
         Ok(Self {
             body,
@@ -369,8 +336,8 @@ fn new_record(
     kept_out: &[Tx],
     cx: &Context<'_>,
 ) -> Record {
-    let Origin { submitter, position } = origin;
-    let mut record = Record { submitter, is_verified: true, ..position.record(terms, members) };
+    let Origin { submitter, horizon } = origin;
+    let mut record = Record { submitter, is_verified: true, ..horizon.record(terms, members) };
     let source = |txid: &Txid| pooled_tx(cx.pool, txid).or_else(|| find_tx(kept_out, txid));
     record.ancestors = missing_from(&record, source).into();
     record

@@ -1,13 +1,14 @@
 //! What a call comes to once it is judged: records to save, and records to end.
 
-use ferro_chain::ChainView;
-
+use super::draft::{Draft, Then};
 use super::relations::Handle;
+use super::survey::Survey;
 use crate::StorageError;
-use crate::saved::catalog::RecordSlot;
-use crate::saved::disk::format::{Body, Note};
-use crate::saved::record::Record;
-use crate::saved::records::Records;
+use crate::saved::catalog::Entry;
+use crate::saved::context::Context;
+use crate::saved::disk::format::{Body, Note, Serial};
+use crate::saved::reconciler::Reconciler;
+use crate::saved::record::RecordKind;
 use crate::saved::remainder::Survivors;
 
 /// One record to save.
@@ -25,16 +26,53 @@ impl Save {
     }
 }
 
-/// What goes on of the record in `slot` when `later` supersedes it. Nearly always that is nothing.
-pub(super) fn left_by(
-    later: &Record,
-    slot: RecordSlot,
-    records: &Records,
-    chain: &dyn ChainView,
-) -> Result<Vec<Body>, StorageError> {
-    let survivors = Survivors::of_bump(&*records.get(slot)?, later);
-    if survivors.is_empty() {
-        return Ok(Vec::new());
+/// The [remainders](crate::saved::remainder) that a draft leaves. Nearly always there are none. A record
+/// stays whole, and is not ended, if they would otherwise be more than `most`.
+pub(super) fn remainders(
+    Draft { body, relations, then, .. }: &mut Draft,
+    most: usize,
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<Vec<Save>, StorageError> {
+    let (records, mut saves) = (&reconciler.records, Vec::new());
+    if let Then::Import { parts, .. } = then {
+        save_parts(parts.clone(), &mut saves, reconciler, cx)?;
     }
-    Ok(records.read(slot)?.split(survivors, chain))
+    if body.record.kind() == RecordKind::Abandonment {
+        return Ok(saves);
+    }
+    for old in std::mem::take(&mut relations.ends) {
+        let Some(slot) = old.wanted_slot(&records.catalog) else { continue };
+        let survivors = Survivors::of_bump(&*records.get(slot)?, &body.record);
+        let count = saves.len();
+        if !survivors.is_empty() {
+            save_parts(records.read(slot)?.split(survivors, cx.chain), &mut saves, reconciler, cx)?;
+        }
+        if saves.len() <= most { relations.ends.push(old) } else { saves.truncate(count) }
+    }
+    Ok(saves)
+}
+
+/// Imports come in any order, so a later record may have ended a part already.
+fn save_parts(
+    mut parts: Vec<Body>,
+    saves: &mut Vec<Save>,
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<(), StorageError> {
+    let catalog = &reconciler.records.catalog;
+    while let Some(part) = parts.pop() {
+        let own = Entry::new(Serial(0), &part.record, 0).recency();
+        let survey = Survey::of(&part.record, &|entry| entry.recency() > own, reconciler, cx)?;
+        if survey.copy.is_some_and(|copy| catalog[copy].is_wanted())
+            || saves.iter().any(|other| other.body.record.is_same(&part.record))
+        {
+            continue;
+        }
+        match survey.ending(&part, reconciler, cx)? {
+            Some((_, smaller)) => parts.extend(smaller),
+            None => saves.push(Save::new(part, survey.relations(catalog).repeats)),
+        }
+    }
+    Ok(())
 }

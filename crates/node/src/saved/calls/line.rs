@@ -7,7 +7,7 @@ use ferro_chain::table::ShardedMap;
 use ferro_chain::{Tx, Txid};
 use smallvec::SmallVec;
 
-use crate::{BatchId, Reply, Stamp};
+use crate::{BatchId, Reply};
 
 /// More than the batches that can be under way at once. Nothing says when the last call of one has come.
 const MAX_HALTED: usize = 16_384;
@@ -38,19 +38,14 @@ pub(super) struct Ticket(u64);
 /// Why a call must be sent again, and so the rest of its batch too.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Halt {
-    /// It has met a record that it has not seen.
-    Unseen,
     NotLeader,
-    Void {
-        committed: u64,
-    },
+    Void { committed: u64 },
 }
 
 impl Halt {
     /// The reply to the calls behind it.
     pub(super) fn reply(self) -> Reply {
         match self {
-            Self::Unseen => Reply::LaterStamp(Stamp(0), Vec::new()),
             Self::NotLeader => Reply::NotLeader,
             Self::Void { committed } => Reply::Void { committed, has_ended: false },
         }

@@ -4,22 +4,28 @@
 //! |---|---|
 //! | Wait for related calls | [`mod@line`] |
 //! | Add remembered parents, and verify signatures | [`pairing`], and here |
-//! | Judge, and change nothing | [`draft`], [`unpooled`], [`relations`], [`quota`] |
+//! | Judge, and change nothing | [`draft`] or [`import`], [`unpooled`], [`quota`] |
+//! | Find what it repeats and ends | [`horizon`], [`survey`], [`relations`] |
 //! | Make the [`effects`] durable | [`direct`] on a lone node, and [`member`] in a group |
 //! | Let them change the records | [`mod@apply`] |
+//!
+//! After a [`salvage`], what they have ended is worked out again.
 
 mod apply;
 mod direct;
 mod draft;
 mod effects;
+mod horizon;
+mod import;
 mod line;
 mod member;
 mod pairing;
 mod quota;
 mod relations;
 pub(super) mod request;
+pub(super) mod salvage;
 mod sizes;
-pub(super) mod stamped;
+mod survey;
 mod unpooled;
 
 use std::collections::VecDeque;
@@ -29,19 +35,18 @@ use ferro_pool::{Reason, Refusal, SignatureCheck};
 
 use super::checks::{Checks, Owner};
 use super::context::{ClientPackage, Context};
-use super::order::Stamp;
 use super::reconciler::Reconciler;
 use super::record::Submitter;
 use super::settings::SavedSettings;
 use crate::{CallId, Reply, StorageError};
 use direct::{Direct, Saving};
-use draft::{Stop, ancestors_kept_out};
+use draft::ancestors_kept_out;
+use horizon::{Position, Sequencer};
 use line::{CallQueue, Footprint, Halt, Ticket};
-use member::{Member, Source};
+use member::Member;
 use pairing::{Paired, Pairing};
 use quota::{Quota, Writing};
-use request::{AbandonError, LadderVerdict, Request, Sequence, Test};
-use stamped::stamping::{Stamper, Stamping};
+use request::{AbandonError, LadderVerdict, Request, Sequence, Stop, Test};
 
 /// The calls that have arrived and have not been answered.
 pub(super) struct Calls {
@@ -55,24 +60,24 @@ pub(super) struct Calls {
     pub(super) writing: Writing,
     direct: Direct,
     member: Member,
-    pub(super) stamper: Stamper,
+    sequencer: Sequencer,
 }
 
 /// A call, with what says where it stands among the others.
-struct Waiting<P> {
+struct Waiting {
     id: CallId,
     request: Request,
     submitter: Submitter,
-    position: P,
+    position: Position,
+    /// Whether it is a record that a member has parked, so that nobody waits for an answer.
+    is_adoption: bool,
 }
 
 /// What a call in the line does next.
 enum Step {
-    Start(Waiting<Stamping>),
-    /// Its record is on disk.
+    Judge(Waiting),
+    /// A lone node has its record on disk.
     Finish(Box<Saving>),
-    /// The only step on a group's member.
-    Judge(Waiting<Source>),
 }
 
 /// What waits for signatures to be verified. A call keeps its place in the line meanwhile.
@@ -93,7 +98,7 @@ impl Calls {
             writing: Writing::default(),
             direct: Direct::default(),
             member: Member::new(settings.is_member),
-            stamper: Stamper::new(seed),
+            sequencer: Sequencer::default(),
         }
     }
 
@@ -109,7 +114,7 @@ impl Calls {
         &mut self,
         id: CallId,
         request: Request,
-        Sequence { stamp, batch, routing, submitter }: Sequence,
+        Sequence { batch, routing, submitter }: Sequence,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
@@ -118,20 +123,13 @@ impl Calls {
         }
         let paired = self.pairing(submitter).pair(id, request.clone(), cx.chain, cx.clock.now);
         let mut footprint = self.footprint(&paired.request);
-        let step = if cx.log.is_some() {
-            let position = Source::Client { routing, batch };
-            if position.is_parked() {
-                // Its first try may be stuck in the log, and it must not wait for that.
-                footprint.set_apart();
-            }
-            Step::Judge(Waiting { id, request, submitter, position })
-        } else {
-            // An import has its own place in the order, and is no call of this node.
-            let stamp = stamp.or(matches!(request, Request::Import(_)).then(|| Stamp(0).into()));
-            let position = self.stamper.stamping(stamp, cx);
-            Step::Start(Waiting { id, request, submitter, position })
-        };
-        let ready = self.line.enter(footprint, batch, step);
+        let position = self.sequencer.position(routing, batch, cx.clock);
+        if position.is_parked() && cx.log.is_some() {
+            // Its first try may be stuck in the log, and it must not wait for that.
+            footprint.set_apart();
+        }
+        let call = Waiting { id, request, submitter, position, is_adoption: false };
+        let ready = self.line.enter(footprint, batch, Step::Judge(call));
         self.advance(ready, reconciler, cx);
     }
 
@@ -201,7 +199,7 @@ impl Calls {
         let mut ready = VecDeque::from_iter(ready);
         while let Some((ticket, step)) = ready.pop_front() {
             let is_over = match step {
-                Step::Start(call) => self.start(ticket, call, reconciler, cx),
+                Step::Judge(call) if cx.log.is_none() => self.start(ticket, call, reconciler, cx),
                 Step::Finish(saving) => self.finish(ticket, saving, reconciler, cx),
                 Step::Judge(call) => {
                     self.start_as_member((ticket, call), &mut ready, reconciler, cx)
@@ -234,9 +232,9 @@ impl Calls {
     }
 
     /// A call as the pool is to judge it, or else the signatures that must be verified first.
-    fn pair_and_verify<P>(
+    fn pair_and_verify(
         &mut self,
-        call: &Waiting<P>,
+        call: &Waiting,
         reconciler: &Reconciler,
         cx: &Context<'_>,
     ) -> Result<Paired, SignatureCheck> {

@@ -28,20 +28,11 @@ pub(super) struct Handle {
 /// What saving a record would mean for the others.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(super) struct Relations {
-    /// The record with the same members, whichever is the later.
+    /// The earlier record with the same members.
     pub repeats: Option<Handle>,
     /// The records that it abandons or supersedes. They stay on disk, idle, and go on ending others:
     /// what supersedes a record need not supersede what that record did.
     pub ends: Vec<Handle>,
-    /// Whether it has seen only some of the calls of a record that it would end. Another ending, which
-    /// shares nothing with this one, may be on its way with the rest.
-    pub ends_a_part: bool,
-    /// Whether a later record supersedes it, or several endings have seen its calls between them.
-    pub is_superseded: bool,
-    /// A later record that has a part in that.
-    pub superseded_by: Option<Handle>,
-    /// Whether a later abandonment names one of its members.
-    pub is_abandoned: bool,
 }
 
 impl Handle {

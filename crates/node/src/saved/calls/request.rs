@@ -6,7 +6,7 @@ use ferro_pool::{Accepted, Refusal};
 
 use crate::saved::record::Submitter;
 use crate::saved::transfer::Import;
-use crate::{GivenStamp, StorageError};
+use crate::{Reply, StorageError};
 
 /// Names calls that a client has sent together. The driver chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -15,15 +15,13 @@ pub struct BatchId(pub u64);
 /// Where a call stands among others, if its caller says.
 #[derive(Debug, Default)]
 pub(crate) struct Sequence {
-    /// Without one it is later than all before it. An import brings its own.
-    pub(crate) stamp: Option<GivenStamp>,
     pub(crate) batch: Option<BatchId>,
-    /// Without this, a call to a group's leader has seen its whole log.
+    /// Without this, a call is later than all that is saved.
     pub(crate) routing: Option<Routing>,
     pub(crate) submitter: Submitter,
 }
 
-/// What a group's router says of a call.
+/// What a router says of a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Routing {
     /// The highest committed index that the router knows. The call ends no record of a later entry.
@@ -102,6 +100,25 @@ pub enum ImportOutcome {
     Superseded,
     /// The node's chain settled it so long ago that it has ended.
     Buried,
+}
+
+/// Why a call needs no write.
+#[derive(Debug)]
+pub(super) enum Stop {
+    Reply(Box<Reply>),
+    Storage(StorageError),
+}
+
+impl From<Reply> for Stop {
+    fn from(reply: Reply) -> Self {
+        Self::Reply(Box::new(reply))
+    }
+}
+
+impl From<StorageError> for Stop {
+    fn from(error: StorageError) -> Self {
+        Self::Storage(error)
+    }
 }
 
 impl ImportOutcome {

@@ -13,13 +13,13 @@ use ferro_wire::{Reader, WireError, Writer};
 
 use super::progress::{Progress, read_block, write_block};
 use crate::saved::limits::MAX_TXS;
-use crate::saved::order::{Order, Stamp};
-use crate::saved::record::{MAX_RUNGS, Record, Rung, Submitter, Terms};
+use crate::saved::record::{MAX_RUNGS, Record, Rung, Stamp, Submitter, Terms};
 use crate::saved::remainder::Survivors;
+use crate::saved::seen::Seen;
 
 /// The first byte of every value.
 pub(in crate::saved) const VERSION: u8 = 7;
-/// The version before, which is read as it is. It has no extensions, and each body has an [`Order`].
+/// The version before, which is read as it is. It has no extensions, and each body has a [`Seen`].
 pub(in crate::saved) const ORDERED_VERSION: u8 = 6;
 /// The one before that. Its records have only stamps, and none is superseded.
 const BARE_VERSION: u8 = 5;
@@ -36,7 +36,7 @@ const SKETCHES_FOLLOW: u8 = 0;
 
 /// The tags of a body's extensions. Those that would say the default are left out.
 mod tag {
-    pub const ORDER: u8 = 1;
+    pub const SEEN: u8 = 1;
     pub const AFTER: u8 = 2;
     pub const STRANGER: u8 = 3;
     pub const REMAINDER: u8 = 4;
@@ -148,10 +148,8 @@ impl Body {
         let (mut reader, version) = versioned(bytes)?;
         let (stamp, priority) = (Stamp(reader.u64()?), Priority(reader.u32()?));
         let is_verified = reader.flag()?;
-        let order = match version {
-            ORDERED_VERSION => Order::decode(stamp, &mut reader)?,
-            _ => Order::bare(stamp),
-        };
+        let seen = (version == ORDERED_VERSION).then(|| Seen::read(stamp.0, &mut reader));
+        let seen = seen.transpose()?;
         let terms = read_terms(&mut reader)?;
         let members: Box<[Tx]> = reader.list(MAX_MEMBERS, Reader::tx)?.into();
         let is_well_formed = match &terms {
@@ -166,13 +164,8 @@ impl Body {
         let confirmed_ancestors = EncodedTxs::read(&mut reader)?;
         let mut serials = || reader.list(usize::MAX, |reader| reader.varint().map(Serial));
         let (replaces, ends) = (serials()?, serials()?);
-        let mut record = Record {
-            order,
-            ancestors,
-            priority,
-            is_verified,
-            ..Record::new(stamp, terms, members)
-        };
+        let mut record =
+            Record { seen, ancestors, priority, is_verified, ..Record::new(stamp, terms, members) };
         if version == VERSION {
             read_extensions(&mut record, &mut reader)?;
         }
@@ -270,8 +263,8 @@ fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
             bytes.u8(tag).varint(value.len() as u64).bytes(&value);
         }
     };
-    let Record { stamp, order, after, beaten, .. } = record;
-    extend(tag::ORDER, *order != Order::bare(*stamp), &|value| order.encode(*stamp, value));
+    let Record { seen, after, beaten, .. } = record;
+    extend(tag::SEEN, seen.is_some(), &|value| seen.iter().for_each(|seen| seen.write(value)));
     extend(tag::AFTER, after.is_some(), &|value| _ = value.varint(after.unwrap_or_default()));
     extend(tag::STRANGER, record.submitter == Submitter::Stranger, &|_| {});
     extend(tag::REMAINDER, record.is_remainder, &|_| {});
@@ -284,7 +277,7 @@ fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), W
         let len = reader.varint()? as usize;
         let mut value = Reader::new(reader.bytes(len)?);
         match tag {
-            tag::ORDER => record.order = Order::decode(record.stamp, &mut value)?,
+            tag::SEEN => record.seen = Some(Seen::read(record.stamp.0, &mut value)?),
             tag::AFTER => record.after = Some(value.varint()?),
             tag::STRANGER => record.submitter = Submitter::Stranger,
             tag::REMAINDER => record.is_remainder = true,

@@ -7,8 +7,7 @@ use ferro_wire::{Reader, WireError};
 
 use super::format::{Body, EncodedTxs, Note, Serial};
 use super::progress::{Progress, read_block};
-use crate::saved::order::Stamp;
-use crate::saved::record::{MAX_RUNGS, Record, Rung, Terms};
+use crate::saved::record::{MAX_RUNGS, Record, Rung, Stamp, Terms};
 
 const VERSION: u8 = 4;
 

@@ -2,14 +2,11 @@
 //!
 //! [`climb`] keeps the lowest rung that will do, which blocks, builders, the deadline and copies on
 //! other nodes only ever raise. [`base`] says which blocks are too old to. [`choice`] picks the rung
-//! to show, given that and the pool. A [`hold`] keeps them all still while they may have ended, and
-//! [`endings`] tells the copies on other nodes of those that have.
+//! to show, given that and the pool.
 
 pub(super) mod base;
 pub(super) mod choice;
 pub(super) mod climb;
-pub(super) mod endings;
-pub(super) mod hold;
 pub(super) mod vetting;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,12 +16,10 @@ use ferro_relay::heartbeats::Round;
 use ferro_wire::Moment;
 use ferro_wire::courier::Priority;
 
-use super::catalog::{Catalog, RecordSlot};
+use super::catalog::RecordSlot;
 use super::context::Context;
 use super::work_queue::Urgency;
 use climb::{BLOCKS_ON_TOP, Climb};
-use endings::Endings;
-use hold::Hold;
 
 /// How often the ladders that could still climb are compared with the price of the next block.
 const MARKET_CHECK: Duration = Duration::from_millis(500);
@@ -45,8 +40,6 @@ pub(super) struct Ladders {
     awaiting: BTreeSet<(Round, RecordSlot)>,
     /// The last question that they have answered.
     answered: Round,
-    pub(super) hold: Hold,
-    pub(super) endings: Endings,
 }
 
 #[derive(Debug)]
@@ -154,24 +147,6 @@ impl Ladders {
         self.deadlines.first().map(|(height, _)| *height)
     }
 
-    /// An ended ladder of which it is time to tell the builders, and the rung that it showed. No copy would heed
-    /// that without a gateway, near the deadline, or once the chain has settled it.
-    pub(super) fn next_ending(
-        &mut self,
-        catalog: &Catalog,
-        now: Moment,
-    ) -> Option<(RecordSlot, usize)> {
-        let Self { endings, hold, by_slot, pressing_height, .. } = self;
-        let may_climb = |it: &Ladder| it.climb.deadline_height > *pressing_height;
-        let slot = endings.next(now, |slot, serial| {
-            let entry = catalog.get(slot).filter(|it| it.serial == serial);
-            hold.has_gateway()
-                && entry.is_some_and(|it| it.is_idle() && it.state.settled_height().is_none())
-                && by_slot.get(&slot).is_some_and(may_climb)
-        })?;
-        Some((slot, self.shown(slot)))
-    }
-
     /// Takes the ladders whose alarms the prices set off. Those are at the two ends of the order.
     pub(super) fn check_market(&mut self, cx: &Context<'_>) -> Vec<RecordSlot> {
         self.next_check_at = cx.clock.now + MARKET_CHECK;
@@ -185,14 +160,11 @@ impl Ladders {
         while self.alarms.last().is_some_and(|(alarm, _)| *alarm >= falls) {
             slots.extend(self.alarms.pop_last().map(|(_, slot)| slot));
         }
-        let overdue = std::iter::from_fn(|| self.hold.next_overdue(cx.clock.now));
-        slots.extend(overdue.filter(|slot| self.by_slot.contains_key(slot)));
         slots
     }
 
     /// When [`check_market`](Self::check_market) is next wanted.
     pub(super) fn poll_timeout(&self) -> Moment {
-        let is_idle = self.alarms.is_empty() && !self.hold.is_waiting();
-        if is_idle { Moment::NEVER } else { self.next_check_at }
+        if self.alarms.is_empty() { Moment::NEVER } else { self.next_check_at }
     }
 }

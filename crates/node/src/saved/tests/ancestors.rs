@@ -292,7 +292,7 @@ fn such_a_record_names_the_last_ancestor_that_it_lacks_and_can_be_abandoned() {
     rig.mine(&[&spend(&[coin(599)], 900).build()]);
     let status = rig.with(|saved, cx| saved.status(sweep.txid(), cx)).unwrap().unwrap().status;
     assert_eq!((status.state, status.missing), (Unknown, Some(deposits[599].txid())));
-    rig.answer(Request::Abandon(sweep.txid()), None);
+    rig.answer(Request::Abandon(sweep.txid()));
     assert_eq!((rig.state(&sweep), rig.saved.stats().open_bytes), (None, 0));
 }
 
@@ -420,7 +420,7 @@ fn a_ladder_near_its_deadline_climbs_before_dearer_ones_that_are_far_from_theirs
             children: children.to_vec(),
             deadline_height,
         };
-        rig.answer(Request::Ladder(ladder), None);
+        rig.answer(Request::Ladder(ladder));
         children[1].clone()
     };
     (100..104).for_each(|at| _ = submit(at, [5_000, 50_000], 1_000));

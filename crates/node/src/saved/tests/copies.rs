@@ -1,4 +1,4 @@
-//! Stamps, and records that go from one node to another.
+//! Records that go from one node to another.
 
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -6,19 +6,11 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 use crate::saved::PackageState::{Conflicted, Pooled, Waiting};
-use crate::{Digests, Import, ImportOutcome, LadderSubmission, Listed, Listing, Query, RecordKind};
+use crate::{
+    Import, ImportOutcome, LadderSubmission, Listed, Listing, PackageId, Query, RecordKind,
+};
 
 impl Rig {
-    pub(super) fn stamped(&mut self, stamp: u64, request: Request) -> Reply {
-        self.answer(request, Some(Stamp(stamp).into()))
-    }
-
-    pub(super) fn answer(&mut self, request: Request, stamp: Option<GivenStamp>) -> Reply {
-        let call = self.call_stamped(request, stamp);
-        self.settle();
-        self.replies.remove(&call).unwrap()
-    }
-
     pub(super) fn list(&self, query: Query, count: usize) -> Vec<Listed> {
         let mut listing = Listing::new(query, count);
         while !self.saved.list(&mut listing, &self.chain).unwrap() {}
@@ -27,25 +19,29 @@ impl Rig {
 
     pub(super) fn exports(&self) -> Vec<Vec<u8>> {
         let export = |listed: &Listed| listed.export().unwrap().unwrap().bytes;
-        self.list(Query { with_superseded: true, ..Query::default() }, 100)
+        self.list(Query { with_superseded: true, ..Query::default() }, usize::MAX)
             .iter()
             .map(export)
             .collect()
     }
 
     pub(super) fn import(&mut self, bytes: &[u8]) -> ImportOutcome {
-        let call = self.call(Request::Import(Box::new(Import::decode(bytes).unwrap())));
-        self.settle();
-        let Some(Reply::Imported(outcome)) = self.replies.remove(&call) else {
-            panic!("no outcome")
-        };
+        let reply = self.answer(Request::Import(Box::new(Import::decode(bytes).unwrap())));
+        let Reply::Imported(outcome) = reply else { panic!("{reply:?}") };
         outcome
     }
 
-    pub(super) fn digests(&self) -> Vec<u64> {
-        let mut digests = Digests::new(4, None);
-        while !self.saved.digest(&mut digests) {}
-        digests.digests
+    pub(super) fn import_all(&mut self, exports: &[Vec<u8>]) {
+        exports.iter().for_each(|bytes| _ = self.import(bytes));
+    }
+
+    /// Each record's name and stamp, and whether it is wanted.
+    pub(super) fn summary(&self) -> Vec<(PackageId, Stamp, bool)> {
+        let all = self.list(Query { with_superseded: true, ..Query::default() }, usize::MAX);
+        let mut all =
+            Vec::from_iter(all.iter().map(|one| (one.id, one.stamp, one.state.is_some())));
+        all.sort();
+        all
     }
 }
 
@@ -56,30 +52,6 @@ pub(super) fn rig() -> Rig {
 pub(super) fn package(fee_sat: u64) -> Request {
     let txs = <[Tx; 2]>::from(rescue(fee_sat, 1)).into();
     Request::Submit(Submission { txs, max_feerate: None, by_courier: true })
-}
-
-#[test]
-fn an_abandonment_stops_a_package_that_arrives_late_and_not_one_that_is_later() {
-    let (mut rig, child) = (rig(), rescue(10_000, 1).1);
-    assert!(matches!(rig.stamped(20, Request::Abandon(child.txid())), Reply::Abandoned(Ok(()))));
-    rig.restart();
-    assert!(matches!(rig.stamped(10, package(10_000)), Reply::LaterStamp(Stamp(20), _)));
-    assert!(rig.pool.is_empty() && rig.state(&child).is_none());
-    assert!(matches!(rig.stamped(30, package(10_000)), Reply::Judged(Ok(_))));
-    assert!(matches!(
-        rig.stamped(25, Request::Abandon(child.txid())),
-        Reply::LaterStamp(Stamp(30), _)
-    ));
-    assert_eq!(rig.state(&child), Some(Pooled));
-}
-
-#[test]
-fn a_call_without_a_stamp_is_the_latest_whatever_the_clock_says() {
-    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
-    rig.stamped(1 << 60, package(10_000));
-    rig.submit(&[&parent, &rescue(20_000, 1).1]).unwrap();
-    assert!(rig.state(&child).is_none());
-    assert_eq!(rig.status(parent.txid()).unwrap().stamp, Stamp((1 << 60) + 1));
 }
 
 #[test]
@@ -99,17 +71,17 @@ fn nodes_that_import_the_same_records_in_any_order_end_up_alike() {
         Request::Abandon(bump.txid()),
     ];
     let (mut home, mut exports) = (rig(), Vec::new());
-    for (stamp, request) in (1..).zip(calls) {
-        home.stamped(stamp, request);
+    for request in calls {
+        home.answer(request);
         exports.extend(home.exports());
     }
-    for seed in 0..30 {
-        let mut away = rig();
+    for seed in 0..60 {
+        let mut away = if seed < 30 { rig() } else { Rig::leader() };
         exports.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
         exports.iter().for_each(|bytes| _ = away.import(bytes));
         away.restart();
         away.settle();
-        assert_eq!(away.digests(), home.digests(), "seed {seed}");
+        assert_eq!(away.summary(), home.summary(), "seed {seed}");
         assert_eq!([&first, &bump, &other].map(|tx| away.state(tx)), [None, None, Some(Pooled)]);
         assert!(exports.iter().all(|bytes| away.import(bytes) != ImportOutcome::Saved));
     }
@@ -118,7 +90,7 @@ fn nodes_that_import_the_same_records_in_any_order_end_up_alike() {
 #[test]
 fn an_import_is_saved_although_the_pool_refuses_it() {
     let (mut home, mut away) = (rig(), rig());
-    home.stamped(1, package(10_000));
+    home.answer(package(10_000));
     assert!(away.relay(&[&spend(&[coin(0)], 90_000).build()]));
     assert_eq!(away.import(&home.exports()[0]), ImportOutcome::Saved);
     assert_eq!(away.state(&rescue(10_000, 1).1), Some(Waiting));
@@ -127,7 +99,7 @@ fn an_import_is_saved_although_the_pool_refuses_it() {
 #[test]
 fn an_import_that_is_shown_to_wait_for_its_turn_is_told_to() {
     let (mut home, mut away) = (rig(), rig());
-    home.stamped(1, package(10_000));
+    home.answer(package(10_000));
     away.call(Request::Import(Box::new(Import::decode(&home.exports()[0]).unwrap())));
     away.sync();
     assert_eq!([(); 2].map(|()| away.state(&rescue(10_000, 1).1)), [Some(Waiting); 2]);
@@ -138,7 +110,7 @@ fn an_import_that_is_shown_to_wait_for_its_turn_is_told_to() {
 #[test]
 fn an_imported_record_ends_with_the_same_block_as_its_original() {
     let (mut home, mut away, child) = (rig(), rig(), rescue(10_000, 1).1);
-    home.stamped(1, package(10_000));
+    home.answer(package(10_000));
     let rival = spend(&[coin(0)], 0).build();
     for rig in [&mut home, &mut away] {
         rig.mine(&[&rival]);
@@ -166,7 +138,7 @@ fn a_ladder_stays_ended_in_a_copy_that_lacks_its_conflicted_bump() {
         let (mut source, mut target) = (rig(), rig());
         let (parents, rungs) = (vec![parent.clone()], children.to_vec());
         let ladder = LadderSubmission { parents, children: rungs, deadline_height: 20 };
-        assert!(matches!(source.answer(Request::Ladder(ladder), None), Reply::Ladder(Ok(_))));
+        assert!(matches!(source.answer(Request::Ladder(ladder)), Reply::Ladder(Ok(_))));
         source.submit(&[&parent, &bump]).unwrap();
         source.mine(&block);
         (0..blocks_before).for_each(|_| source.mine(&[]));
@@ -187,7 +159,7 @@ fn a_bumped_payment_stays_ended_in_a_copy_that_lacks_its_confirmed_bump() {
         for tx in [&old, &new] {
             let payment =
                 Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: false };
-            source.answer(Request::Submit(payment), None);
+            source.answer(Request::Submit(payment));
         }
         source.mine(&[&new]);
         (0..blocks_before).for_each(|_| source.mine(&[]));
@@ -200,23 +172,6 @@ fn a_bumped_payment_stays_ended_in_a_copy_that_lacks_its_confirmed_bump() {
         ends.into_iter().flatten().for_each(|it| _ = target.import(it));
         assert_eq!(target.state(&old), None);
     }
-}
-
-#[test]
-fn another_nodes_word_keeps_a_record_out_and_ends_no_copy_that_is_live() {
-    let (mut source, mut empty, mut holder) = (rig(), rig(), rig());
-    source.answer(package(5_000), None);
-    holder.import(&source.exports()[0]);
-    [5_000, 10_000].into_iter().for_each(|fee_sat| _ = source.answer(package(fee_sat), None));
-    let query = Query { with_superseded: true, with_endings: true, ..Query::default() };
-    let marked = source.list(query, 2)[1].export().unwrap().unwrap().bytes;
-    empty.import(&marked);
-    holder.import(&marked);
-    let child = rescue(5_000, 1).1;
-    assert_eq!([empty.state(&child), holder.state(&child)], [None, Some(Pooled)]);
-    // The bump is lost with its disk.
-    empty.import(&holder.exports()[0]);
-    assert_eq!(empty.state(&child), Some(Pooled));
 }
 
 #[test]
@@ -251,7 +206,7 @@ fn pages_have_abandonments_first_and_then_the_best() {
 #[test]
 fn an_export_with_any_bit_changed_is_refused() {
     let mut rig = rig();
-    rig.stamped(1, package(10_000));
+    rig.answer(package(10_000));
     let sound = rig.exports().remove(0);
     for bit in 0..sound.len() * 8 {
         let mut damaged = sound.clone();

@@ -435,33 +435,3 @@ fn a_rung_below_the_least_gives_way_when_the_price_that_it_relied_on_rises() {
     rig.settle();
     assert!(rig.pool.contains(&children[1].txid()), "the first rung lets the second in");
 }
-
-#[test]
-fn a_node_that_was_away_climbs_only_once_it_is_refilled_or_the_deadline_is_near() {
-    let mut rig = with_ladder(Limits::default(), 50);
-    rig.restart();
-    rig.saved.hold_ladders();
-    (0..3).for_each(|_| rig.mine(&[]));
-    rig.hear_quotes(&[1], 1);
-    rig.run_for(Duration::from_secs(60));
-    assert_eq!(rig.rung(), (0, Pooled));
-    rig.saved.release_ladders(rig.saved.doubts());
-    rig.settle();
-    assert!(rig.pool.contains(&rung(1).txid()));
-
-    // Its deadline has passed while it was down.
-    let mut rig = with_ladder(Limits::default(), 3);
-    (0..9).for_each(|_| rig.chain.connect(&[]));
-    rig.restart();
-    rig.saved.hold_ladders();
-    assert_eq!(rig.status(rung(0).txid()).unwrap().txids[1], rung(4).txid());
-}
-
-#[test]
-fn a_node_that_waits_for_its_refill_climbs_the_ladders_that_it_is_given_meanwhile() {
-    let mut rig = Rig::new(Limits::default());
-    rig.saved.hold_ladders();
-    rig.try_ladder(&[rung(0), rung(1)], 50).unwrap().verdict.unwrap();
-    rig.mine(&[]);
-    assert_eq!(rig.rung(), (1, Pooled));
-}

@@ -4,8 +4,8 @@ use ferro_wire::NodeId;
 
 use super::calls::lone;
 use super::*;
+use crate::saved::Log;
 use crate::saved::PackageState::Pooled;
-use crate::saved::{Log, Routing};
 use crate::{EventKind, LadderSubmission};
 
 #[derive(Default)]
@@ -62,7 +62,7 @@ impl Log for TestLog {
 }
 
 impl Rig {
-    fn leader() -> Self {
+    pub(super) fn leader() -> Self {
         let mut rig = Self::new(Limits::default());
         rig.join_new_group();
         rig
@@ -84,7 +84,7 @@ impl Rig {
     }
 
     /// Delivers the notes and commits the entries, until there are no more.
-    fn commit(&mut self) {
+    pub(super) fn commit(&mut self) {
         for _ in 0..4 {
             for note in std::mem::take(&mut self.log().notes) {
                 self.with(|saved, cx| saved.handle_note(NodeId([0; 32]), &note, cx));
@@ -97,14 +97,6 @@ impl Rig {
             self.with(|saved, _| saved.handle_confirmed(token));
             self.run_for(Duration::from_millis(300));
         }
-    }
-
-    fn route(&mut self, request: Request, after: u64, is_parked: bool) -> CallId {
-        self.calls += 1;
-        let (id, routing) = (CallId(self.calls), Some(Routing { after, is_parked }));
-        let sequence = Sequence { routing, ..Sequence::default() };
-        self.with(|saved, cx| saved.handle_request(id, request, sequence, cx));
-        id
     }
 }
 

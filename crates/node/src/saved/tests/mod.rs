@@ -5,16 +5,15 @@
 mod ancestors;
 mod calls;
 mod copies;
-mod holds;
+mod endings;
 mod ladder_guards;
 mod ladders;
+mod late_calls;
 mod members;
 mod old_format;
-mod order;
 mod remainders;
 mod salvage;
 mod scenarios;
-mod writers;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -30,7 +29,7 @@ use ferro_wire::{Clock, Moment};
 use super::ladder::base::Heights;
 use super::scanner::BlockContents;
 use super::{
-    Context, Event, GivenStamp, Joined, MemorySaved, PackageState, PackageStatus, Request, Saved,
+    Context, Event, Joined, MemorySaved, PackageState, PackageStatus, Request, Routing, Saved,
     SavedSettings, Sequence, Stamp, Submission,
 };
 use crate::{CallId, Output, Reply, StorageError, Write};
@@ -41,6 +40,8 @@ struct Rig {
     pool: Pool,
     chain: MemoryView,
     now: Moment,
+    /// How far its wall clock is ahead.
+    skew: Duration,
     settings: SavedSettings,
     /// Present if it plays a relay, which goes by this price and not by its own template.
     going_price: Option<FeeRate>,
@@ -90,6 +91,7 @@ impl Rig {
             pool: Pool::new(limits, Arc::new(StandInVerifier::new(0)), 1),
             chain: MemoryView::new(),
             now: Moment::START,
+            skew: Duration::ZERO,
             settings,
             going_price: None,
             unproven_price: None,
@@ -115,7 +117,7 @@ impl Rig {
     }
 
     fn with<T>(&mut self, act: impl FnOnce(&mut Saved, &mut Context<'_>) -> T) -> T {
-        let clock = Clock { now: self.now, unix_ms: self.now.as_micros() / 1_000 };
+        let clock = Clock { now: self.now, unix_ms: (self.now + self.skew).as_micros() / 1_000 };
         let going_price = self.going_price.unwrap_or(self.pool.next_block_price());
         let mut cx = Context {
             is_builder: self.going_price.is_none(),
@@ -155,16 +157,39 @@ impl Rig {
     }
 
     fn call(&mut self, request: Request) -> CallId {
-        self.call_stamped(request, None)
+        self.call_in(Sequence::default(), request)
     }
 
-    fn call_stamped(&mut self, request: Request, stamp: Option<GivenStamp>) -> CallId {
+    fn call_in(&mut self, sequence: Sequence, request: Request) -> CallId {
         self.calls += 1;
         let id = CallId(self.calls);
-        self.with(|saved, cx| {
-            saved.handle_request(id, request, Sequence { stamp, ..Sequence::default() }, cx)
-        });
+        self.with(|saved, cx| saved.handle_request(id, request, sequence, cx));
         id
+    }
+
+    fn route(&mut self, request: Request, after: u64, is_parked: bool) -> CallId {
+        let routing = Some(Routing { after, is_parked });
+        self.call_in(Sequence { routing, ..Sequence::default() }, request)
+    }
+
+    /// Waits until all is done.
+    fn reply(&mut self, call: CallId) -> Reply {
+        if self.log.is_some() {
+            self.commit()
+        } else {
+            self.settle()
+        }
+        self.replies.remove(&call).unwrap()
+    }
+
+    fn answer(&mut self, request: Request) -> Reply {
+        let call = self.call(request);
+        self.reply(call)
+    }
+
+    fn answer_after(&mut self, after: u64, request: Request) -> Reply {
+        let call = self.route(request, after, false);
+        self.reply(call)
     }
 
     fn send(&mut self, txs: &[&Tx]) -> CallId {

@@ -59,7 +59,7 @@ fn version_5_is_read_from_a_backup_and_from_a_disk() {
     }
     upgraded.restart();
     upgraded.settle();
-    assert_eq!(restored.digests(), upgraded.digests());
+    assert_eq!(restored.summary(), upgraded.summary());
     let stats = upgraded.saved.stats();
     assert_eq!((stats.pooled, stats.abandoned), (2, 2));
 }

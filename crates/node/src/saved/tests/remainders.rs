@@ -26,11 +26,10 @@ impl Rig {
     }
 
     fn submit_as_stranger(&mut self, txs: &[&Tx]) -> Result<Accepted, Refusal> {
-        self.calls += 1;
-        let (id, txs) = (CallId(self.calls), txs.iter().copied().cloned().collect());
+        let txs = txs.iter().copied().cloned().collect();
         let request = Request::Submit(Submission { txs, max_feerate: None, by_courier: false });
         let sequence = Sequence { submitter: Submitter::Stranger, ..Sequence::default() };
-        self.with(|saved, cx| saved.handle_request(id, request, sequence, cx));
+        let id = self.call_in(sequence, request);
         let verdict = self.verdict(id);
         self.settle();
         verdict
@@ -149,7 +148,7 @@ fn imports_leave_the_same_records_in_either_order() {
         let mut copy = Rig::new(Limits::default());
         order.iter().for_each(|export| _ = copy.import(export));
         copy.settle();
-        assert_eq!((copy.state(&claim), copy.digests()), (Some(Pooled), home.digests()));
+        assert_eq!((copy.state(&claim), copy.summary()), (Some(Pooled), home.summary()));
     }
 }
 

@@ -29,7 +29,7 @@ fn check_salvage(calls: impl IntoIterator<Item = Request>, what: &str) {
     }
     let view = |rig: &mut Rig| {
         let live = [1_000, 3_000, 5_000, 7_000].map(|fee_sat| rig.state(&rescue(fee_sat, 1).1));
-        (live.map(|it| it.is_some()), rig.digests())
+        (live.map(|it| it.is_some()), rig.summary())
     };
     let before = view(&mut rig);
     // A copy that was repeated twice is named by no record that is left.
@@ -120,13 +120,13 @@ fn a_start_after_a_salvage_reads_each_record_only_a_few_times_however_many_share
             };
             rig.submit(&[&parent, &child]).unwrap();
         }
-        let before = rig.digests();
+        let before = rig.summary();
         rig.disk = Arc::new(rig.disk.records().into_iter().chain([SALVAGE_MARK]).collect());
         let disk = Arc::new(Counted(rig.disk.clone(), AtomicUsize::new(0)));
         rig.saved = Saved::load(&rig.settings, disk.clone(), &rig.chain, 2).unwrap();
         let reads = disk.1.load(Ordering::Relaxed);
         assert!(reads < 10 * RECORDS as usize, "{reads} reads, is_payout: {is_payout}");
-        assert_eq!(rig.digests(), before);
+        assert_eq!(rig.summary(), before);
     }
 }
 
@@ -158,7 +158,7 @@ fn a_ladder_that_was_saved_after_the_loss_climbs_as_usual_also_after_a_restart()
     let mut rig = rig();
     rig.disk.set_loss(Some(Loss::Missing));
     rig.restart();
-    rig.answer(ladder(), None);
+    rig.answer(ladder());
     rig.restart();
     assert!(rig.saved.incomplete().is_some());
     assert!(rig.relay(&[&rescue(0, 1).0, &rescue(10_000, 2).1]));

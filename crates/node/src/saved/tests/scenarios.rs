@@ -458,7 +458,7 @@ fn keep_out_a_fan(rig: &mut Rig) -> Tx {
     let children =
         Vec::from_iter((0..20).map(|vout| spend(&[Utxo::of(&parent, vout)], 330).build()));
     let txs = [vec![parent.clone()], children.clone()].concat();
-    rig.answer(Request::Submit(Submission { txs, max_feerate: None, by_courier: true }), None);
+    rig.answer(Request::Submit(Submission { txs, max_feerate: None, by_courier: true }));
     assert_eq!(rig.state(&parent), Some(PackageState::Waiting));
     assert!(!rig.pool.contains(&parent.txid()));
     children[19].clone()
@@ -497,7 +497,7 @@ fn a_ladder_on_a_kept_out_fan_pays_only_for_itself() {
     let mut submit = |fees_sat: &[u64]| {
         let children = fees_sat.iter().copied().map(paying).collect();
         let ladder = crate::LadderSubmission { parents: Vec::new(), children, deadline_height: 99 };
-        match rig.answer(Request::Ladder(ladder), None) {
+        match rig.answer(Request::Ladder(ladder)) {
             Reply::Ladder(Ok(answer)) => {
                 answer.verdict.map(|_| answer.rung).map_err(|it| it.shortfall_sat)
             }
@@ -573,7 +573,7 @@ fn a_note_that_a_salvage_brings_back_does_not_end_a_later_package() {
     let mut rig = Rig::new(Limits::default());
     let [old, new] = [0, 1].map(|at| spend(&[coin(at)], 1_000).build());
     rig.submit(&[&old]).unwrap();
-    rig.answer(Request::Abandon(old.txid()), None);
+    rig.answer(Request::Abandon(old.txid()));
     let notes = rig.disk.records().into_iter().filter(|(key, _)| key % 2 == 1);
     let notes = Vec::from_iter(notes.map(|(key, bytes)| (key, Some(bytes))));
     rig.mine(&[&old]);

@@ -1,7 +1,6 @@
 //! A ladder at a relay, among real builders and with real timestamps.
 
 mod counting;
-mod endings;
 pub mod world;
 
 use std::time::Duration;

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use ferro_chain::Tx;
-use ferro_node::{Call, CallId, Import, LadderSubmission, LadderVerdict, Reply, Stamp, Submission};
+use ferro_node::{
+    Call, CallId, Import, LadderSubmission, LadderVerdict, Reply, Routing, Submission,
+};
 use ferro_pool::{Accepted, Refusal, Standing};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -14,8 +16,8 @@ use super::record::{Cause, Presence, Record};
 
 /// How long `sendrawtransaction` remembers what it refused for its fee.
 const PAIRING: Duration = Duration::from_secs(600);
-/// How far the gateways' clocks are from the node's.
-const SKEW_US: u64 = 5_000_000;
+/// A router may lack this many of the latest records.
+const MAX_LAG: u64 = 4;
 
 /// A call that has had no reply yet.
 pub struct Request {
@@ -65,7 +67,6 @@ impl History {
         let Some(backup) = self.backups.choose(&mut self.rng) else { return };
         let import = Import::decode(&backup.bytes).expect("the node listed it");
         let mut record = backup.record.as_imported();
-        self.records.disk.import(&record.sight);
         if let Some(climb) = &mut record.climb {
             climb.allowed = climb.allowed.saturating_add(self.blocks_connected - backup.blocks);
         }
@@ -95,12 +96,10 @@ impl History {
         let valid = record.members().filter(|tx| self.catalog.has_valid_witness(tx));
         let unconfirmed = record.rungs.iter().flat_map(|rung| &rung.unconfirmed);
         record.on_disk = valid.chain(unconfirmed).map(Tx::txid).collect();
-        if self.setup.is_stamped {
-            let skew_us = self.rng.random_range(0..2 * SKEW_US);
-            record.stamp = self.rig.clock().unix_ms * 1_000 + skew_us - SKEW_US;
-            call = Call::Stamped(Stamp(record.stamp).into(), Box::new(call));
-        } else {
-            record.sight = self.records.sight_of_call();
+        if self.setup.is_routed {
+            let after = self.node().committed().saturating_sub(self.rng.random_range(0..MAX_LAG));
+            record.may_be_void = after < self.node().committed();
+            call = Call::Routed(Routing { after, is_parked: false }, Box::new(call));
         }
         self.send(call, Request { record, payment });
     }
@@ -120,11 +119,7 @@ impl History {
         let id = self.rig.call(self.setup.subject(), call);
         self.tell(|it| {
             let how = if record.is_import { "import " } else { "" };
-            let stamp = match it.setup.is_stamped {
-                true => format!(", stamp {}", record.stamp / 1_000 % 10_000_000),
-                false => String::new(),
-            };
-            format!("  call {}: {how}{}{stamp}", id.0 % 1000, record.describe(&it.catalog))
+            format!("  call {}: {how}{}", id.0 % 1000, record.describe(&it.catalog))
         });
         self.unanswered.insert(id, request);
         self.observe();
@@ -144,7 +139,7 @@ impl History {
         {
             self.refused_payments.insert(tx.txid(), (tx, self.rig.now));
         }
-        if !self.setup.is_stamped && !record.is_import {
+        if !record.is_import {
             record.stamp = (self.records.latest_stamp() + 1).max(self.rig.clock().unix_ms * 1_000);
         }
         if let Some(reply) = &reply {

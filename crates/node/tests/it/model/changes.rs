@@ -33,33 +33,16 @@ impl Record {
     pub fn take_repeat(&mut self, mut new: Self) -> bool {
         let version = |it: &Self| (it.stamp, it.presence == Presence::Abandoned);
         // An import without a reply may be of an abandoned record with the same stamp.
-        let mut is_later =
+        let is_later =
             version(&new) > version(self) || !new.is_certain() && new.stamp == self.stamp;
         let is_known = self.is_certain() && !self.is_vague && !self.was_buried;
         if new.is_import {
-            // Copies are merged: a package stays one, and what has not been seen to end stays open.
-            let has_seen = if is_later { new.sees(self) } else { self.sight.has_seen(&new.sight) };
+            // A package stays one when a later payment of it comes.
             let has_ended = [self.presence, new.presence].contains(&Presence::Abandoned);
-            if new.is_payment != self.is_payment {
+            if new.is_payment != self.is_payment && (is_later || !is_known) {
                 self.is_vague |= has_ended || !new.is_certain() || !is_known;
                 (self.is_payment, new.is_payment) = (self.is_vague, self.is_vague);
             }
-            match has_seen {
-                Some(false) if self.presence != new.presence && is_known && new.is_certain() => {
-                    is_later = new.presence == Presence::Saved;
-                    self.stamp = self.stamp.max(new.stamp);
-                    new.stamp = self.stamp;
-                }
-                None | Some(false) if has_ended && self.presence != new.presence => {
-                    self.end(Presence::Unknown);
-                    self.is_vague = true;
-                }
-                _ => {}
-            }
-        }
-        if new.is_import || !new.is_certain() {
-            self.sight.merge(&new.sight, is_known && new.is_certain());
-            new.sight = self.sight.clone();
         }
         let is_known = is_known && !self.is_vague;
         if is_known && !is_later && new.is_import {
@@ -103,24 +86,16 @@ impl Record {
         true
     }
 
-    /// Whether this, which has just come, has seen a record that is there. A call always has.
-    pub fn sees(&self, held: &Self) -> Option<bool> {
-        if self.is_import { self.sight.has_seen(&held.sight) } else { Some(true) }
-    }
-
     /// An abandonment stops every earlier record that has its transaction as a member.
-    pub fn meet_abandonment(&mut self, abandonment: &Self, has_seen: Option<bool>) {
+    pub fn meet_abandonment(&mut self, abandonment: &Self, is_sure: bool) {
         let is_earlier = self.stamp <= abandonment.stamp || self.is_vague;
-        if !self.holds(&abandonment.rungs[0].child().txid())
-            || !is_earlier
-            || has_seen == Some(false)
-        {
+        if !self.holds(&abandonment.rungs[0].child().txid()) || !is_earlier {
             return;
         }
         match (self.presence, abandonment.presence) {
             (Presence::Abandoned, _) => {}
             (_, Presence::InDoubt) => self.end(Presence::InDoubt),
-            (Presence::Saved, Presence::Saved) if has_seen.is_some() && !self.is_vague => {
+            (Presence::Saved, Presence::Saved) if is_sure && !self.is_vague => {
                 self.end(Presence::Abandoned)
             }
             _ => self.end(Presence::Unknown),

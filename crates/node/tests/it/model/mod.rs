@@ -22,7 +22,6 @@ mod record;
 mod records;
 mod search;
 mod setup;
-mod sight;
 mod supersession;
 
 use rand::SeedableRng;

@@ -8,7 +8,6 @@ use ferro_pool::Pool;
 
 use super::catalog::Catalog;
 use super::ledger::Ledger;
-use super::sight::Sight;
 
 /// How long a confirmed `sendrawtransaction` is kept.
 const PAYMENT_BLOCKS: u32 = 24;
@@ -18,7 +17,6 @@ pub struct Record {
     pub name: Name,
     /// Later submissions have higher stamps.
     pub stamp: u64,
-    pub sight: Sight,
     pub presence: Presence,
     /// A plain package has one.
     pub rungs: Vec<Rung>,
@@ -26,6 +24,8 @@ pub struct Record {
     pub is_payment: bool,
     pub is_abandonment: bool,
     pub is_import: bool,
+    /// Whether its router lacked some record when the call was made.
+    pub may_be_void: bool,
     /// Whether the node made it of what was left of another. It then ends none.
     pub is_remainder: bool,
     /// Whether it may not have had time to write that yet.
@@ -170,7 +170,6 @@ impl Record {
             rungs: self.rungs.clone(),
             on_disk: self.on_disk.clone(),
             stamp: self.stamp,
-            sight: self.sight.clone(),
             presence: self.presence,
             is_payment: self.is_payment,
             is_abandonment: self.is_abandonment,

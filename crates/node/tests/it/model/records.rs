@@ -6,7 +6,6 @@ use super::catalog::Catalog;
 use super::duties::Duties;
 use super::ledger::{Ledger, Move};
 use super::record::{Cause, Fate, Noticed, Presence, Record};
-use super::sight::{Disk, Sight};
 use super::supersession;
 
 #[derive(Default)]
@@ -17,7 +16,6 @@ pub struct Records {
     pub abandonments: Vec<Record>,
     /// Whether the node deletes old blocks.
     pub is_pruned: bool,
-    pub disk: Disk,
     pub duties: Duties,
 }
 
@@ -35,13 +33,6 @@ impl Records {
         self.all.iter().chain(&self.abandonments).map(|record| record.stamp).max().unwrap_or(0)
     }
 
-    /// That of a call without a stamp that is made now.
-    pub fn sight_of_call(&mut self) -> Sight {
-        let all = self.all.iter().chain(&self.abandonments);
-        let held = all.filter(|it| it.is_certain() && !it.is_vague && !it.was_buried);
-        self.disk.call(held.map(|it| &it.sight))
-    }
-
     /// Adds a submission or an import, whose outcome is its `presence`.
     pub fn add(&mut self, mut new: Record, catalog: &Catalog) {
         let at = self.all.iter().position(|old| old.name == new.name);
@@ -50,10 +41,9 @@ impl Records {
         }
         self.duties.note_saved(&new);
         for abandonment in &self.abandonments {
-            let has_seen = abandonment.sight.has_seen(&new.sight);
             // Blocks since the last check may have ended it before this call came.
             let may_be_gone = abandonment.was_buried && abandonment.is_certain();
-            new.meet_abandonment(abandonment, has_seen.filter(|it| !(*it && may_be_gone)));
+            new.meet_abandonment(abandonment, !may_be_gone);
         }
         let (at, mut arrived) = (at.unwrap_or(self.all.len()), new.clone());
         match self.all.get_mut(at) {
@@ -85,10 +75,7 @@ impl Records {
     fn supersede(&mut self, mut new: Record, at: usize, catalog: &Catalog) {
         let others = (0..self.all.len()).filter(|other| *other != at);
         for other in others.clone() {
-            let has_seen = self.all[other].sight.has_seen(&new.sight);
-            if let Some(outcome) =
-                outcome(&self.all[other], &new, has_seen, catalog, self.is_pruned)
-            {
+            if let Some(outcome) = outcome(&self.all[other], &new, catalog, self.is_pruned) {
                 // Blocks since the last check may have ended the later one before this call came.
                 let may_be_gone = self.all[other].was_buried && outcome != Presence::InDoubt;
                 let outcome = if may_be_gone { Presence::Unknown } else { outcome };
@@ -97,10 +84,7 @@ impl Records {
             }
         }
         for other in others {
-            let has_seen = new.sees(&self.all[other]);
-            if let Some(outcome) =
-                outcome(&new, &self.all[other], has_seen, catalog, self.is_pruned)
-            {
+            if let Some(outcome) = outcome(&new, &self.all[other], catalog, self.is_pruned) {
                 self.all[other].end(outcome);
             }
         }
@@ -123,8 +107,7 @@ impl Records {
                     self.live_mut().filter(is_its_own).filter(|it| it.presence == Presence::Saved);
                 left.for_each(|it| it.end(Presence::Unknown));
             }
-            self.live_mut()
-                .for_each(|record| record.meet_abandonment(&abandonment, abandonment.sees(record)));
+            self.live_mut().for_each(|record| record.meet_abandonment(&abandonment, true));
             self.abandonments.push(abandonment);
         }
     }
@@ -206,7 +189,6 @@ impl Records {
         self.all.iter_mut().for_each(|record| record.presence = Presence::gone(Cause::Wiped));
         self.abandonments.clear();
         self.duties.clear();
-        self.disk.wipe();
     }
 
     /// These transactions are on their way to the pool, and not as the rungs of a ladder.
@@ -219,7 +201,6 @@ impl Records {
 fn outcome(
     later: &Record,
     earlier: &Record,
-    has_seen: Option<bool>,
     catalog: &Catalog,
     is_pruned: bool,
 ) -> Option<Presence> {
@@ -228,10 +209,9 @@ fn outcome(
         return None;
     }
     match supersession::ends(later, earlier, catalog, is_pruned) {
-        _ if has_seen == Some(false) => None,
         Some(false) => None,
         _ if !later.is_certain() => Some(later.presence),
-        Some(true) if is_order_known && has_seen == Some(true) => {
+        Some(true) if is_order_known => {
             // It stays, idle, if it was there.
             Some(if earlier.is_certain() { Presence::Abandoned } else { earlier.presence })
         }

@@ -29,8 +29,8 @@ pub struct Setup {
     /// How many blocks a confirmed or conflicted record is kept for.
     pub keep_blocks: u32,
     pub quota_bytes: u64,
-    /// Whether calls carry a gateway's stamps, which are out of order.
-    pub is_stamped: bool,
+    /// Whether calls come from a router, which may not know of the latest records.
+    pub is_routed: bool,
     /// Whether the slow pass over waiting records runs. It hides missed wake-ups.
     pub has_rechecks: bool,
     /// The longest that a write takes.
@@ -72,7 +72,7 @@ impl Setup {
             restoration: rng.random_bool(0.3),
             keep_blocks: pick(rng, &[24, 30, 50, 144]),
             quota_bytes: pick(rng, &[4_000, 12_000, 1 << 30, 1 << 30, 1 << 30]),
-            is_stamped: rng.random_bool(0.3),
+            is_routed: rng.random_bool(0.3),
             has_rechecks: rng.random_bool(0.2),
             write_ms: pick(rng, &[0, 5, 300]),
             version_3: pick(rng, &[0.0, 0.3, 0.8]),

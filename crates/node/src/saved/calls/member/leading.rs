@@ -9,21 +9,19 @@ use ferro_chain::Tx;
 use ferro_wire::{Moment, NodeId};
 
 use super::entry::LogEntry;
-use super::survey::Horizon;
-use super::{Member, Source, log};
+use super::{Member, log};
 use crate::saved::calls::apply::admit;
-use crate::saved::calls::draft::{Draft, Stop, Then};
-use crate::saved::calls::effects::left_by;
+use crate::saved::calls::draft::{Draft, Then};
+use crate::saved::calls::effects::remainders;
 use crate::saved::calls::line::{Halt, Ticket};
 use crate::saved::calls::pairing::Paired;
-use crate::saved::calls::request::{ImportOutcome, Request};
+use crate::saved::calls::request::{ImportOutcome, Request, Stop};
 use crate::saved::calls::{Calls, Checking, Step, Waiting};
 use crate::saved::catalog::Entry;
 use crate::saved::context::Context;
-use crate::saved::disk::format::{Body, Note, Serial};
+use crate::saved::disk::format::Serial;
 use crate::saved::reconciler::Reconciler;
-use crate::saved::record::RecordKind;
-use crate::{CallId, Reply, Stamp};
+use crate::{CallId, Reply};
 
 /// How long a call waits for a majority. Its router has parked it long before.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -77,7 +75,7 @@ impl Calls {
     /// Judges a call. Returns whether it has left the line. Otherwise it may have let others go on.
     pub(in crate::saved::calls) fn start_as_member(
         &mut self,
-        (ticket, call): (Ticket, Waiting<Source>),
+        (ticket, call): (Ticket, Waiting),
         ready: &mut impl Extend<(Ticket, Step)>,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
@@ -98,18 +96,17 @@ impl Calls {
         let outcome = match (self.line.halt_of(ticket), paired) {
             (Some(halt), _) => Err(halt.reply().into()),
             (None, None) => Err(Reply::NotLeader.into()),
-            (None, Some(paired)) => self.judge(paired, call.position, reconciler, cx),
+            (None, Some(paired)) => self.judge(paired, &call, reconciler, cx),
         };
         match outcome {
             Ok(Outcome::Blocked) => self.member.blocked.push((ticket, Step::Judge(call))),
             Ok(Outcome::Proposed(index, mut reply)) => {
                 let proposal = self.member.proposals.get_mut(&index).expect("it was just made");
                 proposal.ticket = Some(ticket);
-                if matches!(call.position, Source::Member) {
+                if call.is_adoption {
                     self.member.adoption.note_left_line();
-                }
-                if let Source::Client { batch, .. } = call.position {
-                    batch.inspect(|batch| self.member.note_batched(*batch, index));
+                } else {
+                    self.sequencer.note_index(call.position, index);
                     self.note_reply(call.id, &mut reply, cx);
                     self.member
                         .proposals
@@ -127,14 +124,8 @@ impl Calls {
     }
 
     /// Answers a call that has logged nothing.
-    fn answer(
-        &mut self,
-        ticket: Ticket,
-        call: &Waiting<Source>,
-        mut reply: Reply,
-        cx: &mut Context<'_>,
-    ) {
-        if matches!(call.position, Source::Member) {
+    fn answer(&mut self, ticket: Ticket, call: &Waiting, mut reply: Reply, cx: &mut Context<'_>) {
+        if call.is_adoption {
             return self.member.adoption.note_left_line();
         }
         self.note_reply(call.id, &mut reply, cx);
@@ -155,47 +146,42 @@ impl Calls {
     fn judge(
         &mut self,
         paired: Paired,
-        source: Source,
+        call: &Waiting,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Outcome, Stop> {
-        let (routing, batch) = match source {
-            Source::Client { routing, batch } => (routing, batch),
-            Source::Member => (None, None),
-        };
         let is_for_the_log = matches!(paired.request, Request::Abandon(_) | Request::Import(_));
-        if source.is_parked() && is_for_the_log {
+        if call.position.is_parked() && is_for_the_log {
             return Err(Reply::NotLeader.into());
         }
         let mut draft = match paired {
             Paired { request: Request::Import(import), .. } => {
-                self.adopt(*import, matches!(source, Source::Member), reconciler, cx)?
+                self.adopt(*import, reconciler, cx)?
             }
             paired => {
-                let Member { last_stamp, batched, .. } = &mut self.member;
-                *last_stamp = Stamp((last_stamp.0 + 1).max(cx.clock.unix_ms * 1_000));
-                let applied = reconciler.records.store.applied();
-                let horizon = Horizon { routing, batch, batched, applied, stamp: *last_stamp };
+                let horizon = self.sequencer.horizon(call.position, reconciler);
                 Draft::of(paired, &horizon, reconciler, cx)?
             }
         };
         let touched = draft.relations.ends.iter().chain(&draft.relations.repeats);
         let changing = Vec::from_iter(touched.map(|old| old.serial));
-        if !source.is_parked() && changing.iter().any(|it| reconciler.wishes.changing.contains(it))
+        if !call.position.is_parked()
+            && changing.iter().any(|it| reconciler.wishes.changing.contains(it))
         {
             return Ok(Outcome::Blocked);
         }
         let size = Entry::new(Serial(0), &draft.body.record, draft.body.encode().len());
         // The member that has parked it has let it in already.
-        if !matches!(source, Source::Member) {
+        if !call.is_adoption {
             self.quota.check((&size, &draft), &self.writing, &reconciler.records)?;
         }
-        if source.is_parked() {
+        if call.position.is_parked() {
             self.park_call(draft, reconciler, cx)?;
             return Err(Reply::Parked.into());
         }
-        let (remainders, ends) = remainders_and_ends(&draft, reconciler, cx)?;
-        let remainders = remainders.into_iter().map(|part| (part, Note::default()));
+        let remainders = remainders(&mut draft, Serial::MAX_PER_ENTRY - 1, reconciler, cx)?;
+        let remainders = remainders.into_iter().map(|part| (part.body, part.note));
+        let ends = draft.relations.ends.iter().map(|old| old.serial).collect();
         let reply = admit(&mut draft, reconciler, cx).map_err(Stop::Reply)?;
         let Draft { body, mut note, then, .. } = draft;
         note.logged_rung = note.logged_rung.max(note.progress.shown);
@@ -382,34 +368,4 @@ impl Calls {
             self.replies.push_back((id, reply));
         }
     }
-}
-
-/// What a draft leaves of the records that it ends, and those records. One whose remainders would not fit in
-/// the entry stays whole.
-fn remainders_and_ends(
-    Draft { body, relations, .. }: &Draft,
-    Reconciler { records, .. }: &Reconciler,
-    cx: &Context<'_>,
-) -> Result<(Vec<Body>, Vec<Serial>), Stop> {
-    let (mut remainders, mut ends) = (Vec::<Body>::new(), Vec::new());
-    for old in &relations.ends {
-        let slot =
-            old.slot(&records.catalog).filter(|_| body.record.kind() != RecordKind::Abandonment);
-        let left = slot.map(|slot| left_by(&body.record, slot, records, cx.chain));
-        let left = left.transpose()?.unwrap_or_default();
-        if remainders.len() + left.len() >= Serial::MAX_PER_ENTRY {
-            continue;
-        }
-        ends.push(old.serial);
-        for part in left {
-            let is_live = |slot| {
-                records.catalog[slot].serial.is_logged() && records.catalog[slot].is_wanted()
-            };
-            let is_known =
-                records.copies_of(&part.record)?.into_iter().any(|(slot, _)| is_live(slot))
-                    || remainders.iter().any(|other| other.record.is_same(&part.record));
-            remainders.extend((!is_known).then_some(part));
-        }
-    }
-    Ok((remainders, ends))
 }

@@ -3,7 +3,7 @@
 //!
 //! | Part | What it does |
 //! |---|---|
-//! | [`entry`], [`survey`] | What an entry is, and what the log has that bears on a record. |
+//! | [`entry`] | What an entry is. |
 //! | [`leading`] | Judges calls and notes, and holds their replies. |
 //! | [`applying`] | Changes the records as a committed entry says. |
 //! | [`parking`] | Keeps records beside the log while there is no leader, and has the next one adopt them. |
@@ -14,9 +14,8 @@ mod entry;
 mod leading;
 mod parking;
 mod refilling;
-mod survey;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use ferro_wire::Moment;
 
@@ -25,13 +24,10 @@ use super::{Calls, Step};
 use crate::saved::context::Context;
 use crate::saved::log::Log;
 use crate::saved::reconciler::Reconciler;
-use crate::{BatchId, CallId, Reply, Routing, Stamp};
+use crate::{CallId, Reply};
 use entry::LogEntry;
 use leading::Proposal;
 use parking::Adoption;
-
-/// More entries than can be proposed while one batch is under way.
-const MAX_BATCHED: usize = 1 << 17;
 
 /// What waits for the log. On a lone node that is nothing.
 #[derive(Default)]
@@ -46,10 +42,6 @@ pub(super) struct Member {
     unconfirmed: VecDeque<(u64, Moment, CallId, Reply)>,
     /// Abandonments that wait for every member to apply their entries, until their moments.
     abandoning: VecDeque<(u64, Moment, CallId)>,
-    /// The entries of the latest calls that came in batches, and the same in order.
-    batched: BTreeSet<(BatchId, u64)>,
-    batched_in_order: VecDeque<(BatchId, u64)>,
-    last_stamp: Stamp,
     adoption: Adoption,
     /// What the log said at its last change. A timer cannot ask it.
     has_leader: bool,
@@ -60,34 +52,9 @@ pub(super) struct Member {
     is_stuck: bool,
 }
 
-/// Where a member's call comes from.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Source {
-    Client {
-        routing: Option<Routing>,
-        batch: Option<BatchId>,
-    },
-    /// Another member has parked its record, and nobody waits for an answer.
-    Member,
-}
-
-impl Source {
-    pub(super) fn is_parked(self) -> bool {
-        matches!(self, Self::Client { routing: Some(Routing { is_parked: true, .. }), .. })
-    }
-}
-
 impl Member {
     pub(super) fn new(is_member: bool) -> Self {
         Self { is_starting: is_member, ..Self::default() }
-    }
-
-    fn note_batched(&mut self, batch: BatchId, index: u64) {
-        self.batched.insert((batch, index));
-        self.batched_in_order.push_back((batch, index));
-        if self.batched_in_order.len() > MAX_BATCHED {
-            self.batched_in_order.pop_front().map(|oldest| self.batched.remove(&oldest));
-        }
     }
 }
 

@@ -12,21 +12,21 @@ use ferro_pool::blockers::Subject;
 use ferro_wire::Moment;
 
 use super::entry::LogEntry;
-use super::survey::Survey;
-use super::{Source, log};
+use super::log;
 use crate::saved::calls::apply::{Added, add, admit, offer_added};
-use crate::saved::calls::draft::{Draft, Stop, Then, keep_ancestors, settled_state};
+use crate::saved::calls::draft::{Draft, keep_ancestors};
 use crate::saved::calls::effects::Save;
-use crate::saved::calls::relations::{Handle, Relations};
-use crate::saved::calls::request::{ImportOutcome, Request};
-use crate::saved::calls::{Calls, Step, Waiting};
-use crate::saved::catalog::RecordSlot;
+use crate::saved::calls::horizon::{Position, rise_above_kin};
+use crate::saved::calls::relations::Handle;
+use crate::saved::calls::request::{ImportOutcome, Request, Stop};
+use crate::saved::calls::survey::Survey;
+use crate::saved::calls::{Calls, Step, Waiting, import};
+use crate::saved::catalog::{Entry, RecordSlot};
 use crate::saved::context::Context;
 use crate::saved::disk::format::{Body, Note, Serial};
 use crate::saved::event::Ending;
 use crate::saved::reconciler::Reconciler;
 use crate::saved::record::{PackageId, Record, RecordKind};
-use crate::saved::remainder::Survivors;
 use crate::{CallId, Import, Reply, StorageError};
 
 /// One request has this many records or bytes, and the next follows after the pace: 12,800 a second.
@@ -187,26 +187,26 @@ impl Calls {
             self.member.adoption.in_line += 1;
             body.record.is_verified &= !cx.is_builder;
             let submitter = body.record.submitter;
-            let request = Request::Import(Box::new(Import { body, note, is_awaited: false }));
+            let request = Request::Import(Box::new(Import { body, note }));
             let footprint = self.footprint(&request);
-            let call = Waiting { id: CallId(0), request, submitter, position: Source::Member };
+            let (id, position) = (CallId(0), Position::default());
+            let call = Waiting { id, request, submitter, position, is_adoption: true };
             let ready = self.line.enter(footprint, None, Step::Judge(call));
             self.advance(ready, reconciler, cx);
         }
     }
 
-    /// The leader's draft of a parked or imported record. Its pool has no say: a client may have been told
-    /// that the record is saved.
+    /// The leader's draft of a parked or imported record.
     pub(super) fn adopt(
         &mut self,
-        Import { mut body, note, .. }: Import,
-        is_parked: bool,
+        Import { mut body, note }: Import,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Draft, Stop> {
         let stop = |outcome| Err(Reply::Imported(outcome).into());
-        if note.is_idle() || body.record.kind() == RecordKind::Abandonment {
-            return stop(ImportOutcome::Superseded);
+        if body.record.after.is_none() {
+            let survey = import::survey((&body.record, note), reconciler, cx)?;
+            return import::draft(Import { body, note }, &survey, reconciler, cx);
         }
         let survey = match rule(&body, reconciler, cx)? {
             Ruling::Adopt(survey) => survey,
@@ -216,26 +216,17 @@ impl Calls {
                 return stop(ImportOutcome::Superseded);
             }
         };
-        let is_call = is_parked && body.record.after.is_some() && !body.record.is_remainder;
-        if is_call
-            && survey.meets_later
-            && self.member.adoption.puts_off(body.record.id(), cx.clock.now)
-        {
-            return Err(Reply::Parked.into());
+        if !body.record.is_remainder {
+            let (id, after) = (body.record.id(), body.record.after);
+            if !survey.spares.is_empty() && self.member.adoption.puts_off(id, cx.clock.now) {
+                return Err(Reply::Parked.into());
+            }
+            // The member that stamped it may have lacked some of those.
+            let is_known =
+                |entry: &Entry| entry.serial.is_logged() && entry.serial.index() <= after;
+            rise_above_kin(&mut body.record, is_known, &reconciler.records.catalog);
         }
-        let (state, catalog) =
-            (settled_state(&body.record, &note, cx), &reconciler.records.catalog);
-        if catalog.would_be_buried(body.record.kind(), state, cx.agreed_height) {
-            return stop(ImportOutcome::Buried);
-        }
-        if let Some(copy) = survey.copy {
-            keep_ancestors(&mut body, &reconciler.records.read(copy)?);
-        }
-        let repeats = survey.copy.map(|slot| Handle::of(slot, catalog));
-        let ends = survey.ends.iter().map(|slot| Handle::of(*slot, catalog)).collect();
-        let relations = Relations { repeats, ends, ..Relations::default() };
-        let then = Then::Import { is_settled: state.settled_height().is_some() };
-        Ok(Draft { body, note, relations, then, needs_blocks: false })
+        import::draft(Import { body, note }, &survey, reconciler, cx)
     }
 
     /// Returns a parked record if it is still to be adopted, and otherwise drops it.
@@ -302,37 +293,24 @@ impl Calls {
 /// Every member that has applied the same entries rules alike, so the leader need not answer.
 fn rule(body: &Body, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Ruling, StorageError> {
     let (record, records) = (&body.record, &reconciler.records);
-    let survey = Survey::of_parked(record, reconciler, cx)?;
-    if let Some(copy) = survey.copy.filter(|slot| records.catalog[*slot].is_wanted()) {
+    let survey = match record.after {
+        Some(after) => Survey::of(record, &|entry| entry.index() > after, reconciler, cx)?,
+        None => import::survey((record, Note::default()), reconciler, cx)?,
+    };
+    if let Some(copy) = survey.copy.filter(|slot| !records.catalog[*slot].is_idle()) {
         let terms =
             |record: &Record| (record.kind(), record.deadline_height(), record.is_remainder);
-        let is_news = record.after.is_some()
-            && !record.is_remainder
-            && !survey.is_copy_later
-            && terms(record) != terms(&*records.get(copy)?);
+        // An abandonment from before the group may come between two stamps.
+        let is_news = !survey.is_copy_later
+            && (record.after.is_none()
+                || !record.is_remainder && terms(record) != terms(&*records.get(copy)?));
         return Ok(if is_news { Ruling::Adopt(survey) } else { Ruling::Known });
     }
     // A dearer record may have been abandoned by an entry that the call knew, and this member does not.
-    let has_all = record.after <= Some(records.store.applied());
-    let Some(later) = survey.ended_by else {
-        let is_short = survey.pays_too_little && has_all;
-        return Ok(if is_short {
-            Ruling::Ended(Ending::Superseded, Vec::new())
-        } else {
-            Ruling::Adopt(survey)
-        });
-    };
-    let (is_abandoned, later) = (records.catalog[later].is_abandoned, records.get(later)?);
-    Ok(match later.kind() {
-        RecordKind::Abandonment => Ruling::Ended(Ending::Abandoned, Vec::new()),
-        // The log has whatever was left of its copy.
-        _ if later.is_same(record) => Ruling::Ended(
-            if is_abandoned { Ending::Abandoned } else { Ending::Superseded },
-            Vec::new(),
-        ),
-        _ => Ruling::Ended(
-            Ending::Superseded,
-            body.split(Survivors::of_bump(record, &later), cx.chain),
-        ),
+    let has_all = record.after.is_some_and(|after| after <= records.store.applied());
+    Ok(match survey.ending(body, reconciler, cx)? {
+        Some((ending, parts)) => Ruling::Ended(ending, parts),
+        None if survey.pays_too_little && has_all => Ruling::Ended(Ending::Superseded, Vec::new()),
+        None => Ruling::Adopt(survey),
     })
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ferro_chain::Txid;
-use ferro_node::{Ending, Export, Listed, Listing, PackageState, Query, RecordKind};
+use ferro_node::{Export, Listed, Listing, PackageState, Query, RecordKind};
 use rand::Rng;
 
 use super::Violation;
@@ -72,8 +72,6 @@ impl History {
         let Some(first) = sources.first() else {
             return Err(self.violation("a remainder is part of no record", &record, ""));
         };
-        record.sight = first.sight.clone();
-        sources.iter().for_each(|whole| record.sight.merge(&whole.sight, false));
         record.on_disk.extend(
             first.on_disk.iter().filter(|txid| sources.iter().all(|it| it.on_disk.contains(*txid))),
         );
@@ -97,19 +95,13 @@ impl History {
         let mut kept: Vec<Record> = Vec::new();
         for mut abandonment in std::mem::take(&mut self.records.abandonments) {
             let stamp = stamps.get(&abandonment.name.txids[0]).copied();
-            let least_stamp = if self.setup.is_stamped { abandonment.stamp } else { 0 };
             match (abandonment.presence, stamp) {
                 (Presence::InDoubt, _) => kept.push(abandonment),
-                (Presence::Saved, _) if stamp < Some(least_stamp) => {
+                (Presence::Saved, None) => {
                     return Err(self.violation("an abandonment is lost", &abandonment, ""));
                 }
-                (presence, Some(stamp)) => {
-                    let was_sure = presence == Presence::Saved;
+                (_, Some(stamp)) => {
                     (abandonment.presence, abandonment.stamp) = (Presence::Saved, stamp);
-                    let earlier = kept.iter().filter(|it| it.name == abandonment.name);
-                    earlier.for_each(|it| {
-                        abandonment.sight.merge(&it.sight, it.is_certain() && was_sure)
-                    });
                     kept.retain(|it| {
                         it.name != abandonment.name || it.presence == Presence::InDoubt
                     });
@@ -129,24 +121,13 @@ impl History {
             let export = export(&entry);
             let record = match entry.kind {
                 RecordKind::Abandonment => {
-                    let all = self.records.abandonments.iter();
-                    let sights = all.filter(|it| it.holds(&export.txids[0]));
-                    let sight = sights.map(|it| it.sight.clone()).reduce(|mut all, it| {
-                        all.merge(&it, false);
-                        all
-                    });
-                    let tx = self.catalog.get(&export.txids[0]);
-                    tx.zip(sight).map(|(tx, sight)| Record { sight, ..Record::abandonment(tx) })
+                    self.catalog.get(&export.txids[0]).map(Record::abandonment)
                 }
                 _ => self.records.live().find(|it| it.name == name(&export)).cloned(),
             };
             let record = record.filter(|it| it.is_certain() && !it.is_vague);
             if let Some(mut record) = record.filter(|_| self.rng.random_bool(0.7)) {
                 record.stamp = entry.stamp.0;
-                // Each node works out for itself what is superseded.
-                if entry.ending == Some(Ending::Superseded) {
-                    record.presence = Presence::Saved;
-                }
                 let blocks = self.blocks_connected;
                 self.backups.push(Backup { bytes: export.bytes, record, blocks });
             }
@@ -208,15 +189,14 @@ impl History {
 
     fn check_terms(&self, record: &Record, entry: &Listed) -> Result<(), Violation> {
         let deadline_height = entry.ladder.map(|ladder| ladder.deadline_height);
-        let is_right = (entry.stamp.0 == record.stamp || !self.setup.is_stamped)
-            && (entry.kind == RecordKind::Payment) == record.is_payment
+        let is_right = (entry.kind == RecordKind::Payment) == record.is_payment
             && (entry.state.is_none()
                 || deadline_height == record.climb.map(|it| it.deadline_height));
         if is_right || record.is_vague {
             return Ok(());
         }
         let detail = format!("listed as {:?}, {:?}, {deadline_height:?}", entry.kind, entry.stamp);
-        Err(self.violation("a record has the wrong stamp, kind or deadline", record, &detail))
+        Err(self.violation("a record has the wrong kind or deadline", record, &detail))
     }
 
     pub(super) fn check_state(

@@ -1,6 +1,6 @@
-//! A call is turned away for its stamp or for the quota only when the specification says so.
+//! A call is turned away as void or for the quota only when the specification says so.
 
-use ferro_node::{Reply, Stamp};
+use ferro_node::Reply;
 use ferro_pool::Reason;
 
 use super::Violation;
@@ -21,12 +21,8 @@ impl History {
             return Ok(());
         }
         match (reply, verdict(reply)) {
-            (Reply::LaterStamp(Stamp(later), _), _) => {
-                let mut known = self.records.live().chain(&self.records.abandonments);
-                if *later >= record.stamp && known.any(|it| it.stamp == *later) {
-                    return Ok(());
-                }
-                Err(self.violation("a call is refused for a stamp that is not there", record, ""))
+            (Reply::Void { .. }, _) if !record.may_be_void => {
+                Err(self.violation("a call that knows every record is void", record, ""))
             }
             (_, Some(Ok(_))) => self.check_within_quota(record),
             (_, Some(Err(refusal))) if refusal.reason == Reason::StorageFailed => {

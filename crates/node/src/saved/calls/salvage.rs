@@ -1,7 +1,7 @@
 //! Working out again which records have ended, at the first start after a salvage.
 //!
 //! A note or a deletion may be lost, and then the record looks live. What ended it is still there, and so
-//! is known to every refill and restore, which would therefore change nothing.
+//! is known to every restore, which would therefore change nothing.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,10 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use ferro_chain::{ChainView, OutPoint, Txid};
 use ferro_pool::blockers::Subject;
 
-use super::search::{relations_at_start, relations_to_abandonments};
+use super::relations::{CROWD, remainders_of, value_at_start};
 use crate::StorageError;
-use crate::saved::calls::relations::{CROWD, value_at_start};
-use crate::saved::catalog::RecordSlot;
+use crate::saved::catalog::{Entry, RecordSlot};
 use crate::saved::census::{Census, SALVAGE_MARK};
 use crate::saved::event::Ending;
 use crate::saved::reconciler::Reconciler;
@@ -46,34 +45,33 @@ pub(in crate::saved) fn end_again(
             }
         }
     }
-    // Abandonments go first, since only they find the twins of what they name.
-    for is_abandonment in [true, false] {
-        for (.., slot) in all.iter().copied() {
-            let Some(entry) = reconciler.records.catalog.get(slot) else { continue };
-            if (entry.kind == RecordKind::Abandonment) != is_abandonment || entry.is_idle() {
-                continue;
-            }
-            let record = reconciler.records.get(slot)?;
-            if is_abandonment {
-                let relations = relations_at_start(&record, &reconciler.records, chain)?;
-                let catalog = &reconciler.records.catalog;
-                for old in Vec::from_iter(relations.ends.iter().filter_map(|it| it.slot(catalog))) {
-                    reconciler.retire_by(old, (Ending::Abandoned, &record.order), chain);
-                }
-                continue;
-            }
-            let relations = relations_to_abandonments(&record, &reconciler.records)?;
-            if relations.is_abandoned {
-                reconciler.retire(slot, Ending::Abandoned, chain);
-            } else if relations.is_superseded {
-                reconciler.retire(slot, Ending::Superseded, chain);
-            }
-        }
-    }
-    supersede_again(all.iter().map(|it| it.2), reconciler, chain)?;
+    let all = all.iter().map(|(.., slot)| *slot);
+    abandon_again(all.clone(), reconciler, chain)?;
+    supersede_again(all, reconciler, chain)?;
     // Clients heard of these endings when they happened.
     reconciler.events.drain().for_each(drop);
     reconciler.records.store.delete_later(SALVAGE_MARK.0);
+    Ok(())
+}
+
+fn abandon_again(
+    all: impl Iterator<Item = RecordSlot>,
+    reconciler: &mut Reconciler,
+    chain: &dyn ChainView,
+) -> Result<(), StorageError> {
+    let (records, mut ended) = (&reconciler.records, BTreeSet::new());
+    let all = all.filter_map(|slot| Some((slot, records.catalog.get(slot)?)));
+    for (slot, own) in all.filter(|(_, entry)| entry.kind == RecordKind::Abandonment) {
+        let is_earlier = |entry: &Entry| entry.is_wanted() && entry.recency() < own.recency();
+        let abandonment = records.get(slot)?;
+        for found in abandonment.names().flat_map(|txid| records.named(txid, is_earlier)) {
+            let (slot, holder) = found?;
+            if abandonment.may_follow(&holder) {
+                ended.extend(remainders_of((slot, &holder), records)?.into_iter().chain([slot]));
+            }
+        }
+    }
+    ended.into_iter().for_each(|slot| reconciler.retire(slot, Ending::Abandoned, chain));
     Ok(())
 }
 
@@ -84,7 +82,7 @@ fn supersede_again(
     reconciler: &mut Reconciler,
     chain: &dyn ChainView,
 ) -> Result<(), StorageError> {
-    let (mut spenders, mut partly_ended) = (Spenders::default(), BTreeSet::new());
+    let mut spenders = Spenders::default();
     for slot in all {
         let records = &reconciler.records;
         if records.catalog.get(slot).is_none_or(|it| it.kind == RecordKind::Abandonment) {
@@ -94,26 +92,9 @@ fn supersede_again(
         for rival in spenders.rivals(slot, &record, records)? {
             let records = &reconciler.records;
             let other = records.get(rival)?;
-            if other.order.has_seen(&record.order)
-                || !other.order.own_marks().any(|mark| record.order.reaches(mark))
-                || !supersedes(&record, &other, |coin| value_at_start(coin, records, chain))
-            {
-                continue;
-            }
-            if record.order.has_seen(&other.order) {
+            if supersedes(&record, &other, |coin| value_at_start(coin, records, chain)) {
                 reconciler.retire(rival, Ending::Superseded, chain);
-            } else {
-                partly_ended.insert(rival);
             }
-        }
-    }
-    // Several calls saved these, and other endings may have seen the rest.
-    for slot in partly_ended {
-        let records = &reconciler.records;
-        if !records.catalog[slot].is_idle()
-            && relations_at_start(&*records.get(slot)?, records, chain)?.is_superseded
-        {
-            reconciler.retire(slot, Ending::Superseded, chain);
         }
     }
     Ok(())
@@ -146,7 +127,7 @@ impl Spenders {
             let others = self.0[&coin].iter().filter(|(txid, _)| Some(**txid) != own);
             rivals.extend(others.flat_map(|(_, slots)| slots).filter(|it| {
                 let entry = &records.catalog[**it];
-                entry.is_wanted() && entry.mark().is_none_or(|mark| record.order.reaches(mark))
+                entry.is_wanted() && entry.recency() < records.catalog[slot].recency()
             }));
         }
         Ok(rivals)
