@@ -11,6 +11,9 @@ use crate::saved::{Log, Saved};
 const SLICE_BYTES: usize = 256 << 10;
 /// What any event counts as.
 const EVENT_BYTES: usize = 512;
+/// A member that is catching up may have hundreds of megabytes of committed entries, and applies those without
+/// a leader. It parks only this much of them, in case its disk has failed.
+const MAX_BACKLOG_BYTES: usize = 4 << 20;
 
 impl Node {
     /// Gives the saved packages one slice of what the log has for them.
@@ -119,6 +122,12 @@ impl Log for Group {
     }
 
     fn unapplied(&self) -> Vec<(u64, Vec<u8>)> {
-        self.member.unapplied().map(|(index, entry)| (index, entry.into())).collect()
+        let (all, mut bytes) = (Vec::from_iter(self.member.unapplied()), 0);
+        let left_out = all.iter().rposition(|(index, entry)| {
+            bytes += entry.len();
+            *index <= self.member.committed() && bytes > MAX_BACKLOG_BYTES
+        });
+        let latest = &all[left_out.map_or(0, |last| last + 1)..];
+        latest.iter().map(|(index, entry)| (*index, entry.to_vec())).collect()
     }
 }

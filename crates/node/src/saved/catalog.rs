@@ -180,6 +180,11 @@ impl Entry {
         self.is_wanted() && !self.serial.is_logged() && !self.is_in_doubt && !self.is_remainder
     }
 
+    fn is_like(&self, other: &Self) -> bool {
+        let likeness = |entry: &Self| (entry.is_superseded, entry.coins, entry.submitter);
+        likeness(self) == likeness(other)
+    }
+
     /// Whether it is a package or ladder that a client still wants.
     pub(super) fn is_wanted(&self) -> bool {
         !self.is_idle() && self.kind != RecordKind::Abandonment
@@ -405,8 +410,7 @@ impl Catalog {
     pub(super) fn surplus_beside(&self, slot: RecordSlot, record: &Record) -> Vec<RecordSlot> {
         let coin = outside_coins(record).next().filter(|_| self[slot].is_superseded);
         let filed = coin.into_iter().flat_map(|coin| self.find(Subject::Coin(coin)));
-        let likeness = |entry: &Entry| (entry.is_superseded, entry.coins, entry.submitter);
-        let like = filed.filter(|(_, entry)| likeness(entry) == likeness(&self[slot]));
+        let like = filed.filter(|(_, entry)| entry.is_like(&self[slot]));
         let like: BTreeSet<_> = like.map(|(slot, it)| (it.stamp, it.id, slot)).collect();
         let (mut later, mut surplus) = (Vec::<Bid>::new(), Vec::new());
         for (.., slot) in like.into_iter().rev() {
@@ -418,6 +422,19 @@ impl Catalog {
             }
         }
         surplus
+    }
+
+    /// So many superseded ones among the `later` records may have the outside coins of `record` that the one which
+    /// ended it was [surplus](Self::surplus_beside). The earliest of them then answers for that.
+    pub(super) fn heir_of_forgotten(
+        &self,
+        record: &Record,
+        later: impl Iterator<Item = RecordSlot>,
+    ) -> Option<RecordSlot> {
+        let own = Entry { is_superseded: true, ..Entry::new(Serial(0), record, 0) };
+        let like = Vec::from_iter(later.filter(|slot| self[*slot].is_like(&own)));
+        let is_crowded = |slot: &RecordSlot| like.len() >= self[*slot].successors_kept.into();
+        like.first().copied().filter(|_| like.iter().any(is_crowded))
     }
 
     /// Whether [`next_buried`](Self::next_buried) has anything to look at.

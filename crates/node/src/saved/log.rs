@@ -35,6 +35,7 @@ pub(crate) trait Log {
     /// Sends a note to a member, which may be this one. It may be lost.
     fn send(&mut self, to: NodeId, note: Vec<u8>);
 
-    /// The entries that this member holds and has not applied, with their indices.
+    /// The entries that this member holds and has not applied, with their indices. Of those that it knows to be
+    /// committed, only the latest are given.
     fn unapplied(&self) -> Vec<(u64, Vec<u8>)>;
 }

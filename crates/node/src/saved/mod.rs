@@ -19,7 +19,7 @@
 //! | [`census`] | Who can wait, after a start. |
 //! | [`log`], [`wishes`] | A group's log, and what a member's looks want from it. |
 //! | [`checks`] | Who waits for signatures to be verified. |
-//! | [`reconciler`], [`retirement`], [`survivors`] | One look at one record, and how records end. |
+//! | [`reconciler`], [`retirement`], [`survivors`], [`trimmer`] | One look at one record, and how records end. |
 //! | [`wakeups`], [`loader`], [`status`], [`listing`], [`snapshot`] | News from the rest of the node, a start, and reads. |
 //! | [`questions`] | The statuses that wait for a climb to be written. |
 //! | [`rivals`] | What a ladder does about a rival that only other nodes hold. |
@@ -73,6 +73,7 @@ mod survivors;
 #[cfg(test)]
 mod tests;
 mod transfer;
+mod trimmer;
 mod visits;
 mod wakeups;
 mod wishes;
@@ -164,7 +165,7 @@ impl Saved {
             loader::leave_group(&mut reconciler, chain)?;
             calls::salvage::end_again(&mut reconciler, chain)?;
         }
-        let schedule = Schedule::new(if settings.restore { settings.rechecks_per_s } else { 0 });
+        let schedule = Schedule::new(settings);
         Ok(Self { reconciler, calls, schedule, questions: HeldQuestions::default() })
     }
 

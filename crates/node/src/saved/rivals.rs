@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use ferro_chain::{AcceptAllVerifier, Tx, Txid};
+use ferro_chain::{AcceptAllVerifier, Txid};
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Options, Pool};
 use ferro_relay::courier::connected_parts;

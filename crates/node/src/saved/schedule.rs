@@ -15,6 +15,8 @@ use super::rechecker::Rechecker;
 use super::reconciler::Reconciler;
 use super::records::Records;
 use super::resending::Resending;
+use super::settings::SavedSettings;
+use super::trimmer::Trimmer;
 use super::wakeups;
 
 /// The work of one turn, after which other inputs get theirs: under a millisecond, and at most 64
@@ -26,6 +28,7 @@ const OFFER_WORK: usize = 3;
 /// Shares out the background work.
 pub(super) struct Schedule {
     rechecker: Rechecker,
+    trimmer: Trimmer,
     census: Option<CensusTaker>,
     missed_wakeups: u64,
     /// Whether the last read of a record failed.
@@ -36,9 +39,10 @@ pub(super) struct Schedule {
 }
 
 impl Schedule {
-    pub(super) fn new(rechecks_per_s: u32) -> Self {
+    pub(super) fn new(settings: &SavedSettings) -> Self {
         Self {
-            rechecker: Rechecker::new(rechecks_per_s),
+            rechecker: Rechecker::new(if settings.restore { settings.rechecks_per_s } else { 0 }),
+            trimmer: Trimmer::new(settings.ended_quota_bytes()),
             census: None,
             missed_wakeups: 0,
             is_read_failing: false,
@@ -78,6 +82,7 @@ impl Schedule {
             work += bury(WORK_PER_SLICE.saturating_sub(work), reconciler, cx);
             reconciler.records.sweep_shared(now);
         }
+        self.trimmer.run_slice(reconciler, cx.clock);
         if work == 0 {
             self.resending.run_slice(reconciler, cx);
             self.recheck(reconciler, cx);
@@ -131,7 +136,7 @@ impl Schedule {
             let looks_at =
                 work_queue.poll_timeout(reconciler.can_check()).min(ladders.poll_timeout());
             let rechecks_at = self.rechecker.poll_timeout(may_miss).max(cache.visit_at());
-            looks_at.min(rechecks_at)
+            looks_at.min(rechecks_at).min(self.trimmer.poll_timeout(catalog))
         }
     }
 

@@ -26,6 +26,13 @@ pub struct SavedSettings {
     pub is_member: bool,
 }
 
+impl SavedSettings {
+    /// What abandonments, and the records that calls have ended, may take.
+    pub(super) fn ended_quota_bytes(&self) -> u64 {
+        self.quota_bytes.saturating_mul(2).max(if cfg!(test) { 8 << 10 } else { 64 << 20 })
+    }
+}
+
 impl Default for SavedSettings {
     fn default() -> Self {
         Self {

@@ -76,6 +76,12 @@ pub(super) fn supersedes(
     margin_sat(later, (earlier, 0), value_sat).is_some_and(|margin_sat| margin_sat > 0)
 }
 
+/// Whether every rung of `later` double-spends some transaction that `earlier` has submitted.
+pub(super) fn beats_a_member(later: &Record, earlier: &Record) -> bool {
+    let spends = Spends::of(later);
+    earlier.submitted_txs().any(|tx| spends.covers(tx) && later.find(&tx.txid()).is_none())
+}
+
 /// How much more `later` pays than this rung of `earlier`, if nothing but its fee can keep it from
 /// superseding that.
 ///

@@ -8,14 +8,13 @@ use crate::saved::record::{RecordKind, Submitter};
 use crate::saved::records::Records;
 use crate::saved::settings::SavedSettings;
 
-/// However small the quota, ended records may take this much. Nothing but blocks frees it.
-const LEAST_ENDED_BYTES: u64 = if cfg!(test) { 8 << 10 } else { 64 << 20 };
 /// A node that has no room for a record of this size counts as full. Most rescues are smaller.
 const USUAL_RECORD_BYTES: u64 = 4 << 10;
 
 pub(super) struct Quota {
     wallet_bytes: u64,
     stranger_bytes: u64,
+    ended_bytes: u64,
 }
 
 /// The records that have been let in, and are not yet in the catalog.
@@ -28,7 +27,11 @@ pub(in crate::saved) struct Writing {
 
 impl Quota {
     pub fn new(settings: &SavedSettings) -> Self {
-        Self { wallet_bytes: settings.quota_bytes, stranger_bytes: settings.stranger_quota_bytes }
+        Self {
+            wallet_bytes: settings.quota_bytes,
+            stranger_bytes: settings.stranger_quota_bytes,
+            ended_bytes: settings.ended_quota_bytes(),
+        }
     }
 
     /// Whether a wallet's new rescue would be refused.
@@ -80,12 +83,10 @@ impl Quota {
         if is_wanted && !is_settled {
             fits("open", stats.open_bytes, self.wallet_bytes, share)?;
         }
-        // Ended records are not dropped to make room, since what they ended could then come back. But
-        // they never keep out a rescue.
+        // Ended records never keep out a rescue. The trimmer makes room for those.
         if repeated.is_none() && !(is_wanted && entry.kind.is_by_courier()) {
-            let quota_bytes = self.wallet_bytes.saturating_mul(2).max(LEAST_ENDED_BYTES);
             let share = if is_import { (8, share.1) } else { share };
-            fits("ended", stats.ended_bytes, quota_bytes, share)?;
+            fits("ended", stats.ended_bytes, self.ended_bytes, share)?;
         }
         Ok(())
     }

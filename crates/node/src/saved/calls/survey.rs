@@ -13,7 +13,7 @@ use crate::saved::event::Ending;
 use crate::saved::reconciler::Reconciler;
 use crate::saved::record::{Record, RecordKind};
 use crate::saved::remainder::Survivors;
-use crate::saved::supersede::{margin_sat, supersedes};
+use crate::saved::supersede::{beats_a_member, margin_sat, supersedes};
 
 /// The committed records that bear on one.
 #[derive(Debug, Default)]
@@ -105,9 +105,19 @@ impl Survey {
             return Ok(());
         }
         let later = rivals.filter(|(_, entry)| catalog.is_committed(entry) && is_later(entry));
-        for slot in BTreeSet::from_iter(later.map(|(slot, _)| slot)) {
-            if self.ended_by.is_none() && supersedes(&*records.get(slot)?, record, value_sat) {
-                self.ended_by = Some(slot);
+        // The earliest that ends it says what goes on of it.
+        let later = BTreeSet::from_iter(later.map(|(slot, entry)| (entry.recency(), slot)));
+        for (_, slot) in &later {
+            if self.ended_by.is_none() && supersedes(&*records.get(*slot)?, record, value_sat) {
+                self.ended_by = Some(*slot);
+            }
+        }
+        if self.ended_by.is_none() && self.copy.is_none() && !later.is_empty() {
+            let later = later.iter().map(|(_, slot)| *slot);
+            if let Some(heir) = catalog.heir_of_forgotten(record, later)
+                && beats_a_member(&*records.get(heir)?, record)
+            {
+                self.ended_by = Some(heir);
             }
         }
         for slot in live_rivals(record, catalog) {

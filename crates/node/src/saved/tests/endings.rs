@@ -221,10 +221,38 @@ fn a_record_is_remembered_for_as_long_as_the_later_ones_pay_less() {
 }
 
 #[test]
-#[should_panic(expected = "known bug forgotten-package-comes-back")]
 fn a_package_stays_ended_when_only_forgotten_records_had_ended_it() {
-    let is_back = comes_back_after(5 * MAX_RUNGS as u64, |tick| 9_000 - tick);
-    assert!(!is_back, "known bug forgotten-package-comes-back");
+    assert!(!comes_back_after(5 * MAX_RUNGS as u64, |tick| 9_000 - tick));
+}
+
+#[test]
+fn a_sibling_of_many_forgotten_bumps_is_restored() {
+    let (mut home, mut away, (_, [parent, _], _)) = (rig(), ahead(YEAR), replaced_twice(0));
+    let claim = spend(&[Utxo::of(&parent, 1)], 1_000).build();
+    home.submit(&[&parent, &claim]).unwrap();
+    for bumps in 1..=2 * MAX_RUNGS as u64 {
+        away.submit(&[&parent, &replaced_twice(1_000 * bumps).2]).unwrap();
+    }
+    assert_eq!(away.import(&home.exports()[0]), ImportOutcome::Saved);
+    assert_eq!(away.state(&claim), Some(Pooled));
+}
+
+#[test]
+fn a_loop_of_rescues_and_abandonments_keeps_to_the_quota_and_late_calls_stay_void() {
+    let mut rig = rig();
+    rig.settings.quota_bytes = 10_000;
+    rig.restart();
+    for index in 1..500 {
+        let (known, (request, child)) = (rig.saved.highest_index(), with_fresh_coin(index));
+        assert!(matches!(rig.answer(request.clone()), Reply::Judged(Ok(_))));
+        assert!(matches!(rig.answer(Request::Abandon(child.txid())), Reply::Abandoned(Ok(()))));
+        assert!(matches!(rig.answer_after(known, request), Reply::Void { has_ended: true, .. }));
+    }
+    let disk_bytes: usize = rig.disk.records().values().map(Vec::len).sum();
+    assert!(disk_bytes < 25_000, "{disk_bytes} bytes");
+    rig.restart();
+    rig.settle();
+    assert!(rig.pool.is_empty());
 }
 
 #[test]

@@ -58,12 +58,6 @@ impl Rig {
         }
     }
 
-    /// The liar says this to the courier that it last answered.
-    pub fn say_as_liar(&mut self, message: CourierMessage) {
-        let (end, _) = self.liar.as_ref().and_then(|it| it.answered).expect("it has answered one");
-        self.inbox.push_back((end.0, Input::Message(end.1, message.into())));
-    }
-
     pub(super) fn forge(&mut self, from: usize, to: End, mut message: Message) -> Message {
         let Some(liar) = self.liar.as_mut().filter(|it| it.host == from) else { return message };
         if let Message::Courier(CourierMessage::Receipt(id, _)) = message {
