@@ -104,7 +104,7 @@ impl Horizon<'_> {
         reconciler: &Reconciler,
         cx: &Context<'_>,
     ) -> Result<Relations, Stop> {
-        rise_above_kin(record, |_| true, &reconciler.records.catalog);
+        rise_above_kin(record, &reconciler.records.catalog);
         self.relations(record, reconciler, cx)
     }
 
@@ -119,13 +119,11 @@ impl Horizon<'_> {
         let survey = Survey::of(record, &|entry| self.is_later(entry), reconciler, cx)?;
         // A router that has lost a reply sends the call again, and so meets its own record.
         let is_live = survey.copy.is_some_and(|slot| catalog[slot].is_wanted());
-        let is_parked = self.is_member && self.position.is_parked();
-        // If that record was adopted beside one that it outbids, others may have seen both. So the call is
-        // no longer one change, and can only be in doubt.
+        // If a record that it outbids has been saved since, the call would take effect twice.
         let outbids_any = !survey.spares.is_empty() || !survey.ends.is_empty();
-        let is_split = is_live && survey.is_copy_later && outbids_any && !is_parked;
+        let is_split = is_live && survey.is_copy_later && outbids_any;
         let has_ended = is_split || !is_live && survey.ended_by.is_some();
-        if has_ended || !survey.spares.is_empty() && !is_parked {
+        if has_ended || !survey.spares.is_empty() {
             return Err(Reply::Void { committed: self.highest, has_ended }.into());
         }
         let mut relations = survey.relations(catalog);
@@ -143,19 +141,15 @@ impl Horizon<'_> {
     }
 }
 
-/// Gives a record a higher stamp than the `is_known` ones that share a txid or a coin with it. A status and a
+/// Gives a record a higher stamp than those that share a txid or a coin with it. A status and a
 /// restore go by stamps, and a clock may have been ahead.
-pub(super) fn rise_above_kin(
-    record: &mut Record,
-    is_known: impl Fn(&Entry) -> bool,
-    catalog: &Catalog,
-) {
+pub(super) fn rise_above_kin(record: &mut Record, catalog: &Catalog) {
     if catalog.highest_stamp() < record.stamp {
         return;
     }
     let coins = record.submitted_txs().flat_map(Tx::outpoints).map(Subject::Coin);
     let subjects = record.names().map(Subject::Tx).chain(coins);
-    let kin = subjects.flat_map(|subject| catalog.find(subject)).map(|(_, entry)| entry);
-    let stamps = kin.filter(|entry| is_known(entry)).map(|entry| entry.stamp.next());
+    let kin = subjects.flat_map(|subject| catalog.find(subject));
+    let stamps = kin.map(|(_, entry)| entry.stamp.next());
     record.stamp = stamps.fold(record.stamp, Stamp::max);
 }

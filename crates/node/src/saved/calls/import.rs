@@ -55,7 +55,8 @@ pub(super) fn draft(
         return stop(ImportOutcome::Superseded);
     }
     let (ending, parts) = survey.ending(&body, reconciler, cx)?.unzip();
-    let parts = parts.filter(|_| !note.is_abandoned).unwrap_or_default();
+    // If it had ended when it was listed, its remainders were listed too.
+    let parts = parts.filter(|_| !note.is_idle()).unwrap_or_default();
     if !note.is_idle() {
         note.is_abandoned = ending == Some(Ending::Abandoned);
         note.is_superseded = ending == Some(Ending::Superseded);

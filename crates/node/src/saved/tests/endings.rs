@@ -270,3 +270,42 @@ fn a_newer_import_does_not_put_a_forged_witness_in_the_place_of_a_valid_one() {
         assert!(rig.pool.contains(&child.txid()));
     }
 }
+
+#[test]
+fn a_payment_that_was_saved_and_ended_on_two_disks_stays_ended_in_any_order_and_after_a_salvage() {
+    let payment = |fee_sat| spend(&[coin(0)], fee_sat).build();
+    let abandon = Request::Abandon(payment(1_000).txid());
+    let [first, second] = [5_000, 9_000].map(|fee_sat| lone(&payment(fee_sat)));
+    for endings in [[&first, &second], [&first, &abandon], [&abandon, &second], [&abandon; 2]] {
+        let calls = endings.into_iter().flat_map(|ending| [lone(&payment(1_000)), ending.clone()]);
+        let export = |(second, request)| {
+            let mut rig = ahead(Duration::from_secs(second));
+            rig.answer_after(0, request);
+            rig.exports().remove(0)
+        };
+        let exports = Vec::from_iter((1..).zip(calls).map(export));
+        for order in [[0, 1, 2, 3], [0, 2, 3, 1], [3, 0, 1, 2], [1, 3, 2, 0]] {
+            let mut rig = rig();
+            for at in order {
+                rig.call(Request::Import(Box::new(Import::decode(&exports[at]).unwrap())));
+            }
+            rig.settle();
+            assert_eq!(rig.state(&payment(1_000)), None, "{order:?}");
+            let bodies = rig.disk.records().into_iter().filter(|(key, _)| key % 2 == 0);
+            rig.disk = Arc::new(bodies.chain([crate::SALVAGE_MARK]).collect());
+            rig.restart();
+            assert_eq!(rig.state(&payment(1_000)), None, "{order:?}");
+        }
+    }
+}
+
+#[test]
+fn a_repeat_does_not_lower_its_record_s_stamp() {
+    let (mut rig, parent) = (ahead(YEAR), rescue(0, 1).0.txid());
+    rig.answer(package(10_000));
+    let first = rig.status(parent).unwrap().stamp;
+    rig.skew = Duration::ZERO;
+    rig.restart();
+    rig.answer(package(10_000));
+    assert!(rig.status(parent).unwrap().stamp > first);
+}

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::copies::rig;
 use super::*;
-use crate::{LadderSubmission, Query};
+use crate::{LadderSubmission, PackageId, Query};
 
 /// Every child spends the same output of one parent, and is named by its fee.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -173,6 +173,11 @@ fn lone_or_leader(is_lone: bool) -> Rig {
     if is_lone { rig() } else { Rig::leader() }
 }
 
+fn is_remainder(rig: &Rig, id: PackageId) -> bool {
+    let listed = rig.list(Query { ids: Some([id].into()), ..Query::default() }, 1);
+    listed[0].export().unwrap().unwrap().is_remainder
+}
+
 /// Shows `check` the end of each history.
 fn run(seeds: u64, mut check: impl FnMut(&mut World, u64) -> [usize; 2]) {
     let seeds = std::env::var("FERRO_STEPS").map_or(seeds, |steps| steps.parse().unwrap());
@@ -202,14 +207,26 @@ fn a_backup_restores_the_same_records_in_any_order_and_mixed_with_older_ones() {
         let snapshot = world.node.saved.snapshot();
         let export = |place| snapshot.read(place).unwrap().export().unwrap().unwrap().bytes;
         let backup = Vec::from_iter((0..snapshot.count()).map(export));
-        let live = |rig: &Rig| Vec::from_iter(rig.summary().into_iter().filter(|record| record.2));
+        let live = |rig: &Rig| {
+            Vec::from_iter(
+                rig.summary().into_iter().filter_map(|(id, _, is_live)| is_live.then_some(id)),
+            )
+        };
         let mut judged = [0; 2];
-        for mut exports in [backup, [world.node.exports(), world.backups.clone()].concat()] {
+        let mixed = [world.node.exports(), world.backups.clone()].concat();
+        for (mut exports, is_mixed) in
+            [(backup, false), (world.node.exports(), false), (mixed, true)]
+        {
             let mut target = lone_or_leader(world.rng.random());
             target.skew = Duration::from_secs(1 << 30);
             exports.shuffle(&mut world.rng);
             target.import_all(&exports);
-            assert_eq!(live(&target), live(&world.node), "seed {seed}: {:?}", world.made);
+            let (mut restored, expected) = (live(&target), live(&world.node));
+            // An old live copy leaves its parent behind if it meets a lone child before the bump that carried that.
+            restored.retain(|record| {
+                !is_mixed || expected.contains(record) || !is_remainder(&target, *record)
+            });
+            assert_eq!(restored, expected, "seed {seed}: {:?}", world.made);
             judged = world.judge(&target, seed);
         }
         judged

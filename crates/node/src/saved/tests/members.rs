@@ -200,3 +200,22 @@ fn listeners_hear_of_a_parked_call_s_end_and_not_that_it_is_saved() {
     rig.commit();
     assert_eq!((rig.story(), rig.saved.stats().parked), (vec!["ended"], 0));
 }
+
+#[test]
+fn a_member_that_may_have_missed_an_ending_outbids_nothing_until_it_has_a_leader() {
+    use super::ladders::rung;
+    let (parent, rivals_child) = rescue(10_000, 1);
+    for rival in [None, Some(rivals_child), Some(payment(10_000))] {
+        let mut rig = Rig::leader();
+        let (parents, children) = (vec![parent.clone()], (0..5).map(rung).collect());
+        rig.answer(Request::Ladder(LadderSubmission { parents, children, deadline_height: 50 }));
+        rig.lead(false);
+        assert!(rival.iter().all(|rival| rig.relay(&[rival])));
+        (0..3).for_each(|_| rig.mine(&[]));
+        rig.run_for(Duration::from_secs(60));
+        assert_eq!(rig.rung().0, 0);
+        rig.lead(true);
+        (0..3).for_each(|_| rig.commit());
+        assert!(matches!(rig.rung(), (1.., Pooled)), "{:?}", rig.rung());
+    }
+}

@@ -4,7 +4,7 @@
 //! before it joined. Each is offered and meets its deadline like any record. It ends none, and it goes once
 //! the log has it, or has something later that ends it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ferro_chain::Tx;
@@ -21,12 +21,12 @@ use crate::saved::calls::relations::Handle;
 use crate::saved::calls::request::{ImportOutcome, Request, Stop};
 use crate::saved::calls::survey::Survey;
 use crate::saved::calls::{Calls, Step, Waiting, import};
-use crate::saved::catalog::{Entry, RecordSlot};
+use crate::saved::catalog::RecordSlot;
 use crate::saved::context::Context;
 use crate::saved::disk::format::{Body, Note, Serial};
 use crate::saved::event::Ending;
 use crate::saved::reconciler::Reconciler;
-use crate::saved::record::{PackageId, Record, RecordKind};
+use crate::saved::record::{Record, RecordKind};
 use crate::{CallId, Import, Reply, StorageError};
 
 /// One request has this many records or bytes, and the next follows after the pace: 12,800 a second.
@@ -35,11 +35,6 @@ const BYTES_PER_NOTE: usize = 1 << 20;
 const PACE: Duration = Duration::from_millis(10);
 /// A request may be lost, so a member goes through its parked records again after this long.
 const REST: Duration = Duration::from_millis(250);
-/// Adoption ends no record that the call did not know of. Its router can do better, by sending the call again
-/// while the wallet waits, so it is given this long.
-const ROUTERS_TURN: Duration = Duration::from_millis(1_500);
-/// Most are never adopted, so the leader forgets them all when it has this many.
-const MAX_PUT_OFF: usize = 65_536;
 /// The adoptions that may wait in the leader's line. The others are asked for again.
 const MAX_IN_LINE: usize = 4_096;
 
@@ -51,8 +46,6 @@ pub(super) struct Adoption {
     pub next_at: Moment,
     /// The leader's count of the adoptions that it has yet to judge.
     in_line: usize,
-    /// The records that the leader has left to their routers, and until when.
-    put_off: BTreeMap<PackageId, Moment>,
 }
 
 /// What is to become of a record that is not in the log.
@@ -71,18 +64,6 @@ impl Adoption {
 
     pub fn note_left_line(&mut self) {
         self.in_line -= 1;
-    }
-
-    /// Whether a call that would leave a cheaper record open is still its router's to repeat.
-    fn puts_off(&mut self, id: PackageId, now: Moment) -> bool {
-        if self.put_off.len() >= MAX_PUT_OFF {
-            self.put_off.clear();
-        }
-        let until = *self.put_off.entry(id).or_insert(now + ROUTERS_TURN);
-        if until <= now {
-            self.put_off.remove(&id);
-        }
-        now < until
     }
 }
 
@@ -208,7 +189,7 @@ impl Calls {
             let survey = import::survey((&body.record, note), reconciler, cx)?;
             return import::draft(Import { body, note }, &survey, reconciler, cx);
         }
-        let survey = match rule(&body, reconciler, cx)? {
+        let mut survey = match rule(&body, reconciler, cx)? {
             Ruling::Adopt(survey) => survey,
             Ruling::Known => return stop(ImportOutcome::Known),
             Ruling::Ended(_, parts) => {
@@ -216,15 +197,13 @@ impl Calls {
                 return stop(ImportOutcome::Superseded);
             }
         };
+        // Calls that waited for the same leader could not know of each other, and the dearer comes last.
+        for slot in std::mem::take(&mut survey.spares) {
+            let is_newer = reconciler.records.get(slot)?.after > body.record.after;
+            survey.ends.extend((!is_newer).then_some(slot));
+        }
         if !body.record.is_remainder {
-            let (id, after) = (body.record.id(), body.record.after);
-            if !survey.spares.is_empty() && self.member.adoption.puts_off(id, cx.clock.now) {
-                return Err(Reply::Parked.into());
-            }
-            // The member that stamped it may have lacked some of those.
-            let is_known =
-                |entry: &Entry| entry.serial.is_logged() && entry.serial.index() <= after;
-            rise_above_kin(&mut body.record, is_known, &reconciler.records.catalog);
+            rise_above_kin(&mut body.record, &reconciler.records.catalog);
         }
         import::draft(Import { body, note }, &survey, reconciler, cx)
     }
