@@ -1,15 +1,11 @@
 # bump-in-doubt-takes-half-effect
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a trial of failovers under load, once, and then a model review of adoption
 - **Cases:** `a_ladder_is_not_open_beside_a_bump_that_was_in_doubt`
-- **Tests:** `a_ladder_is_not_open_beside_a_bump_that_was_in_doubt`
-
-## Known issue
-
-If a package or ladder gets -20 from a group, and then its bump does, both can end up open. Send the bump again.
+- **Tests:** `a_ladder_is_not_open_beside_a_bump_that_was_in_doubt`, `of_two_calls_in_doubt_the_dearer_ends_the_other`
 
 ## How it showed
 
@@ -24,3 +20,8 @@ Neither call was committed when the other began, so they have the same `after`. 
 and ends nothing.
 
 A bump that pays less than the ladder's top rung is dropped instead, as if it had come first.
+
+## Fix
+
+An adopted call also ends the cheaper records whose calls knew no more of the log than it did. A member that already has such a record voids the call instead of parking it, so its router sends it again with a higher `after`, and only while the wallet waits.
+The leader no longer puts an adoption off. A cheaper record whose call knew more of the log is newer, and stays.

@@ -5,7 +5,7 @@
 - **Kind:** crash or hang, security
 - **Found by:** the model review of 33d1d67
 - **Cases:** none
-- **Tests:** `ended_records_have_a_quota_and_bumps_and_abandonments_still_fit`
+- **Tests:** `ended_records_have_a_quota_and_bumps_and_abandonments_still_fit`, `a_loop_of_rescues_and_abandonments_keeps_to_the_quota_and_late_calls_stay_void`
 
 ## How it showed
 
@@ -22,4 +22,5 @@ Packages, ladders, bumps, and abandonments of what is saved always fit. Dropping
 
 ## Cost
 
-At first a full quota refused packages too, and so could cost a rescue. Now a wallet that submits and abandons packages in a loop can fill its own node's disk. A stranger cannot.
+At first a full quota refused packages too, and so could cost a rescue. Then a wallet that submitted and abandoned packages in a loop could fill its own node's disk.
+No repair copies records any more, so beyond the quota a node now [forgets](../../crates/node/src/saved/trimmer.rs) ended records that are over a minute old. Only `--merge` can bring back what they had ended.

@@ -1,15 +1,11 @@
 # ladder-outbids-its-parked-bump
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
 - **Found by:** restating the case of a superseded ladder for a group
 - **Cases:** `a_ladder_does_not_outbid_its_own_bump_that_is_in_doubt`
-- **Tests:** `a_ladder_does_not_outbid_its_own_bump_that_is_in_doubt`
-
-## Known issue
-
-If a ladder's bump reaches a group during an election, the ladder can climb over it, and the wallet pays that rung. Abandon a ladder before you replace it.
+- **Tests:** `a_ladder_does_not_outbid_its_own_bump_that_is_in_doubt`, `a_ladder_does_not_outbid_its_parked_bump`
 
 ## How it showed
 
@@ -21,3 +17,7 @@ Under random failovers, 44 of 30,794 bumps that were repeated until they had a v
 ## Cause
 
 A parked bump is pooled, and ends nothing until it is adopted. Its ladder takes it for a rival, and asks for a climb. The next leader logs that first. The bump then pays less than the logged rung, and is dropped.
+
+## Fix
+
+No member asks for a ladder's climb, and no leader logs one, while it has parked a call that would supersede that ladder. For 0.6 s after an election nothing climbs, so that a bump which only one member has parked is adopted first. The deadline still comes before both.

@@ -1,6 +1,7 @@
 //! The records, wherever they are: the catalog, the cache and the disk, kept in step.
 
 use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ferro_chain::{Tx, Txid};
@@ -17,6 +18,7 @@ use super::limits::Size;
 use super::record::Record;
 use super::settings::SavedSettings;
 use super::shared::SharedAncestors;
+use super::supersede::supersedes;
 use crate::StorageError;
 
 /// A record takes in no more ancestors once they would make this much. It borrows the rest.
@@ -167,6 +169,17 @@ impl Records {
             .copies_of(record)?
             .into_iter()
             .min_by_key(|(slot, _)| self.catalog[*slot].is_idle()))
+    }
+
+    /// Whether a member has parked a call that may supersede this record once it is adopted.
+    pub(super) fn has_parked_bump(&self, slot: RecordSlot) -> bool {
+        let record = (self.catalog.stats().parked > 0).then(|| self.get(slot).ok());
+        let Some(record) = record.flatten() else { return false };
+        let coins = record.submitted_txs().flat_map(Tx::outpoints);
+        let rivals = coins.flat_map(|coin| self.catalog.find(Subject::Coin(coin)));
+        let parked = rivals.filter(|(_, entry)| entry.is_in_doubt).map(|(slot, _)| slot);
+        let mut parked = BTreeSet::from_iter(parked).into_iter().flat_map(|slot| self.get(slot));
+        parked.any(|bump| supersedes(&bump, &record, |_| Some(0)))
     }
 
     /// Adds ancestors to a record as far as there is room, and returns it as it is then. They may be

@@ -219,3 +219,29 @@ fn a_member_that_may_have_missed_an_ending_outbids_nothing_until_it_has_a_leader
         assert!(matches!(rig.rung(), (1.., Pooled)), "{:?}", rig.rung());
     }
 }
+
+#[test]
+fn a_ladder_does_not_outbid_its_parked_bump() {
+    let mut rig = Rig::leader();
+    let (parents, children) = (Vec::new(), Vec::from([1_000, 90_000].map(payment)));
+    rig.answer(Request::Ladder(LadderSubmission { parents, children, deadline_height: 50 }));
+    rig.lead(false);
+    rig.route(lone(&payment(9_000)), 1, true);
+    rig.lead(true);
+    // The requests for adoption are lost for a while.
+    rig.settle();
+    rig.log().notes.retain(|note| note.len() < payment(9_000).bytes().len());
+    (0..2).for_each(|_| rig.commit());
+    assert_eq!([1_000, 9_000].map(|fee_sat| rig.state(&payment(fee_sat))), [None, Some(Pooled)]);
+}
+
+#[test]
+fn of_two_calls_in_doubt_the_dearer_ends_the_other() {
+    let mut rig = Rig::leader();
+    rig.route(lone(&payment(500)), 0, false);
+    rig.lead(false);
+    rig.route(lone(&payment(9_000)), 0, true);
+    rig.lead(true);
+    rig.commit();
+    assert_eq!([500, 9_000].map(|fee_sat| rig.state(&payment(fee_sat))), [None, Some(Pooled)]);
+}

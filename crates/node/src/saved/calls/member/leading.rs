@@ -223,19 +223,16 @@ impl Calls {
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
-        let (catalog, shared) = (&reconciler.records.catalog, &reconciler.records.shared);
+        let records = &reconciler.records;
         match LogEntry::decode(note) {
             _ if !log(cx).may_judge() || self.member.is_stalled() => {}
             Ok(LogEntry::Save { records, .. }) => self.queue_adoptions(records, reconciler, cx),
             Ok(LogEntry::Climb(mut climbs)) => {
-                climbs.retain(|(serial, rung)| {
-                    let entry = catalog.slot_of(*serial).map(|slot| &catalog[slot]);
-                    entry.is_some_and(|entry| entry.is_wanted() && entry.logged_rung < *rung)
-                });
+                climbs.retain(|climb| self.member.may_climb(*climb, records, cx.clock.now));
                 (!climbs.is_empty()).then(|| self.propose(LogEntry::Climb(climbs), cx));
             }
             Ok(LogEntry::Share(mut ancestors)) => {
-                ancestors.retain(|tx| shared.get(&tx.txid()).is_none());
+                ancestors.retain(|tx| records.shared.get(&tx.txid()).is_none());
                 (!ancestors.is_empty()).then(|| self.propose(LogEntry::Share(ancestors), cx));
             }
             Ok(LogEntry::Expire(_)) => {}

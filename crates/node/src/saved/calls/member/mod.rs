@@ -16,18 +16,24 @@ mod parking;
 mod refilling;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use ferro_wire::Moment;
 
 use super::line::Ticket;
 use super::{Calls, Step};
 use crate::saved::context::Context;
+use crate::saved::disk::format::Serial;
 use crate::saved::log::Log;
 use crate::saved::reconciler::Reconciler;
+use crate::saved::records::Records;
 use crate::{CallId, Reply};
 use entry::LogEntry;
 use leading::Proposal;
 use parking::Adoption;
+
+/// After an election, the bumps that only some members have parked get this long to end their ladders.
+const ADOPTIONS_FIRST: Duration = Duration::from_millis(600);
 
 /// What waits for the log. On a lone node that is nothing.
 #[derive(Default)]
@@ -46,6 +52,8 @@ pub(super) struct Member {
     /// What the log said at its last change. A timer cannot ask it.
     has_leader: bool,
     may_judge: bool,
+    /// No ladder climbs before this.
+    climbs_from: Moment,
     /// Whether it has yet to look at the log that it started with.
     is_starting: bool,
     /// Whether an entry could not be decoded. Nothing behind it may be applied.
@@ -55,6 +63,15 @@ pub(super) struct Member {
 impl Member {
     pub(super) fn new(is_member: bool) -> Self {
         Self { is_starting: is_member, ..Self::default() }
+    }
+
+    /// A ladder must not outbid its own wallet's bump, which is pooled before it is logged.
+    fn may_climb(&self, (serial, rung): (Serial, u8), records: &Records, now: Moment) -> bool {
+        let slot = records.catalog.slot_of(serial).filter(|_| self.climbs_from <= now);
+        slot.is_some_and(|slot| {
+            let entry = &records.catalog[slot];
+            entry.is_wanted() && entry.logged_rung < rung && !records.has_parked_bump(slot)
+        })
     }
 }
 
@@ -73,6 +90,7 @@ impl Calls {
         let member = &mut self.member;
         (member.has_leader, member.may_judge, member.is_starting) = (has_leader, may_judge, false);
         member.adoption.start_over();
+        member.climbs_from = cx.clock.now + ADOPTIONS_FIRST;
         if !has_leader {
             self.park_unapplied(reconciler, cx);
         }
@@ -94,7 +112,9 @@ impl Calls {
         self.propose_expiry(reconciler, cx);
         self.ask_for_adoption(reconciler, cx);
         if let Some(leader) = log(cx).leader() {
-            let climbs = Vec::from_iter(std::mem::take(&mut reconciler.wishes.climbs));
+            // A ladder asks again for as long as it needs to.
+            let mut climbs = Vec::from_iter(std::mem::take(&mut reconciler.wishes.climbs));
+            climbs.retain(|climb| self.member.may_climb(*climb, &reconciler.records, cx.clock.now));
             if !climbs.is_empty() {
                 log(cx).send(leader, LogEntry::Climb(climbs).encode());
             }
