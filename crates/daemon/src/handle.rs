@@ -22,7 +22,6 @@ pub struct NodeHandle {
     main_thread: Thread,
     turn_gap_us: Arc<AtomicU64>,
     is_told_to_stop: Arc<AtomicBool>,
-    doubts: Arc<AtomicU64>,
     committed: Arc<AtomicU64>,
 }
 
@@ -61,7 +60,6 @@ impl NodeHandle {
                 patient,
                 main_thread,
                 turn_gap_us,
-                doubts: Arc::default(),
                 committed: Arc::default(),
             },
             Requests { prompt, patient: later },
@@ -131,15 +129,6 @@ impl NodeHandle {
 
     pub(crate) fn set_turn_gap(&self, gap: Duration) {
         self.turn_gap_us.store(gap.as_micros() as u64, Relaxed);
-    }
-
-    /// [`Node::doubts`], as of the last input.
-    pub(crate) fn doubts(&self) -> u64 {
-        self.doubts.load(Relaxed)
-    }
-
-    pub(crate) fn set_doubts(&self, doubts: u64) {
-        self.doubts.store(doubts, Relaxed);
     }
 
     /// [`Node::committed`], as of the last input. It covers every reply that has been sent.

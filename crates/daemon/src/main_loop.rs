@@ -24,7 +24,7 @@ use std::time::{Duration, SystemTime};
 
 use cpu_time::ThreadTime;
 use ferro_chain::StoreError;
-use ferro_node::{CallId, Input, Mark, Node, Output, Reply, Write};
+use ferro_node::{CallId, Input, Node, Output, Reply, Write};
 use ferro_relay::LinkAction;
 use ferro_transport::{Event, Transport};
 use ferro_wire::{Clock, Contact, LinkId, Message, Moment};
@@ -144,11 +144,6 @@ impl MainLoop {
         let mut timer = pin!(sleep(Duration::ZERO));
         // Turns bound themselves, so tokio need not ration them.
         unconstrained(poll_fn(|cx| self.poll_turn(cx, timer.as_mut()))).await;
-    }
-
-    /// How far the node has heard that each writer has got.
-    pub(crate) fn heard(&mut self) -> Vec<Mark> {
-        self.node.share_marks(&[])
     }
 
     /// Hangs up on peers and callers, and waits for the writes that are under way.
@@ -435,7 +430,6 @@ impl MainLoop {
 
     fn feed(&mut self, input: Input) {
         self.node.handle(read_clock(&self.transport), input);
-        self.handle.set_doubts(self.node.doubts());
         self.handle.set_committed(self.node.committed());
         self.carry_out();
     }

@@ -24,7 +24,7 @@ impl Lane {
             Call::Submit(submission) if !submission.by_courier => Self::Payments,
             // A refill must not take the places of rescues.
             Call::Import(_) | Call::ImportAncestor(_) => Self::Payments,
-            Call::Stamped(_, call) | Call::Routed(_, call) => Self::of(call),
+            Call::Routed(_, call) => Self::of(call),
             // Nor must strangers.
             Call::FromStranger(_) => Self::Payments,
             _ => Self::Packages,

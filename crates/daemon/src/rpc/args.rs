@@ -56,7 +56,7 @@ impl<'a> Args<'a> {
     /// Gives a submission or an abandonment its caller's role, and its request's route if there is one.
     pub fn routed(&self, call: Call) -> Call {
         let call = self.in_role(call);
-        match self.route.filter(|_| self.member.is_some()) {
+        match self.route {
             Some(Route { after, is_parked }) => {
                 Call::Routed(Routing { after, is_parked }, Box::new(call))
             }
