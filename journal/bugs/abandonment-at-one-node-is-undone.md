@@ -5,7 +5,7 @@
 - **Kind:** wrong answer, broken promise
 - **Found by:** the independent promise check
 - **Cases:** none
-- **Tests:** `a_package_that_is_abandoned_at_a_node_stays_so_beside_an_earlier_copy_and_not_a_later`, `an_abandonment_at_one_node_ends_the_copy_that_another_was_given_before`
+- **Tests:** `a_backup_restores_the_same_records_in_any_order_and_mixed_with_older_ones`, `an_abandonment_at_one_node_ends_the_copy_that_another_was_given_before`
 
 ## How it showed
 

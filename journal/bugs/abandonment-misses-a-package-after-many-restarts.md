@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a black-box check of saved packages
 - **Cases:** none
-- **Tests:** `an_abandonment_ends_a_package_beside_one_that_many_writers_have_repeated`, `the_packages_of_more_writers_than_a_call_can_name_take_one_direct_abandonment_or_two_others`, `an_abandonment_ends_the_packages_of_more_writers_than_one_call_can_name`
+- **Tests:** `one_abandonment_ends_the_packages_of_any_number_of_runs`, `an_abandonment_ends_the_packages_of_more_writers_than_one_call_can_name`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_payment_that_two_gateways_replaced_apart_stays_ended`, `endings_count_together_in_any_order_and_only_once_each_call_has_one`, `endings_that_arrive_at_once_count_together_and_no_export_says_so`, `a_payment_that_three_gateways_saved_apart_is_live_only_while_one_of_them_wants_it`
+- **Tests:** `a_payment_that_was_saved_and_ended_on_two_disks_stays_ended_in_any_order_and_after_a_salvage`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_node_that_is_cut_off_from_its_gateway_hears_of_an_abandonment_through_a_builder`, `a_ladder_that_has_ended_at_another_node_waits_for_its_gateway_and_only_once`, `a_replacement_that_anybody_could_have_made_is_not_outbid_by_the_ladder_that_it_ends`, `word_of_an_ending_reaches_a_node_whose_links_were_down_and_that_missed_a_repeat`, `word_of_an_ending_does_not_keep_a_ladder_from_its_deadline`, `word_of_an_ending_does_not_hold_a_later_submission_of_the_same_ladder`, `only_a_copy_of_the_same_submission_or_a_later_one_can_hold_a_ladder_behind_a_gateway`, `strangers_cannot_flood_a_courier_with_endings_through_a_builder`
+- **Tests:** `a_node_that_is_cut_off_from_its_gateway_hears_of_an_abandonment_through_a_builder`, `a_member_that_may_have_missed_an_ending_outbids_nothing_until_it_has_a_leader`, `a_member_that_has_missed_an_ending_climbs_nothing_while_it_cannot_hear_of_it`, `without_a_leader_an_uncommitted_ladder_climbs_only_for_its_deadline`, `strangers_cannot_flood_a_courier_with_endings_through_a_builder`
 
 This is a part of [cut-off-node-climbs-ended-ladders](cut-off-node-climbs-ended-ladders.md), which stays open.
 

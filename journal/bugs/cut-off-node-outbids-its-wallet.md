@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_node_that_is_cut_off_from_its_gateway_does_not_outbid_the_replacement_of_a_ladder`, `a_ladder_outbids_its_own_wallet_once_the_gateway_has_found_that_it_has_not_ended`, `a_ladder_outbids_its_own_wallet_only_on_its_gateways_word_or_near_its_deadline`, `a_builder_may_name_the_replacement_before_gossip_brings_it`, `neither_a_stranger_nor_a_builder_can_stop_a_ladder_whose_gateway_is_gone`, `a_replacement_is_known_by_any_rungs_key_if_it_leaves_no_rung_standing`
+- **Tests:** `a_node_that_is_cut_off_from_its_gateway_does_not_outbid_the_replacement_of_a_ladder`, `a_ladder_outbids_its_own_wallet_once_the_gateway_has_found_that_it_has_not_ended`, `a_member_that_may_have_missed_an_ending_outbids_nothing_until_it_has_a_leader`
 
 ## How it showed
 

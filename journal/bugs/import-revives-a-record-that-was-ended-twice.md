@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_payment_that_was_abandoned_once_and_replaced_once_stays_ended`, `seeds_that_once_failed_pass`
+- **Tests:** `a_payment_that_was_saved_and_ended_on_two_disks_stays_ended_in_any_order_and_after_a_salvage`, `seeds_that_once_failed_pass`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_call_that_has_risen_too_little_gets_above_a_package_that_two_gateways_saved`
+- **Tests:** `a_call_is_the_latest_after_the_clock_was_set_back`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** the model review of 33d1d67
 - **Cases:** `status_is_of_the_newest_package_after_the_clock_was_set_back`
-- **Tests:** `a_status_is_of_the_newest_package_after_the_clock_was_set_back`
+- **Tests:** `a_call_is_the_latest_after_the_clock_was_set_back`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** the gateway's wide fault test
 - **Cases:** none
-- **Tests:** `a_repeat_that_has_risen_too_little_does_not_lower_its_records_stamp`, `a_call_that_has_risen_too_little_still_gives_its_parent_its_status`
+- **Tests:** `a_repeat_does_not_lower_its_record_s_stamp`, `a_call_is_the_latest_after_the_clock_was_set_back`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer, broken promise
 - **Found by:** the model review of 33d1d67
 - **Cases:** `a_replaced_payment_does_not_come_back_from_a_node_that_was_away`, `a_replaced_payment_does_not_come_back_from_a_backup`, `restore_brings_back_nothing_that_was_replaced_since`, `the_order_of_imports_decides_which_records_live`, `a_superseded_ladder_does_not_come_back_through_a_gateway`
-- **Tests:** `a_payment_stays_replaced_however_often_its_replacement_is_bumped`, `a_package_is_not_lost_with_a_bump_that_was_on_one_disk`, `whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_back`
+- **Tests:** `a_payment_stays_replaced_however_often_its_replacement_is_bumped`, `a_backup_restores_the_same_records_in_any_order_and_mixed_with_older_ones`, `whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_back`
 
 ## How it showed
 

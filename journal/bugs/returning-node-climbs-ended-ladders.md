@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** the model review of 33d1d67
 - **Cases:** none
-- **Tests:** `a_restarted_node_climbs_no_ladder_that_has_ended_meanwhile`, `a_paused_node_climbs_no_ladder_that_has_ended_meanwhile`, `a_node_climbs_again_once_its_gateway_has_refilled_it`, `a_node_that_was_away_climbs_only_once_it_is_refilled_or_the_deadline_is_near`
+- **Tests:** `a_restarted_node_climbs_no_ladder_that_has_ended_meanwhile`, `a_paused_node_climbs_no_ladder_that_has_ended_meanwhile`, `a_node_climbs_again_once_its_gateway_has_refilled_it`, `a_member_that_may_have_missed_an_ending_outbids_nothing_until_it_has_a_leader`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a black-box check of the fix for salvage-revives-a-ladder-for-good
 - **Cases:** none
-- **Tests:** `a_start_after_a_salvage_reads_each_record_only_a_few_times_however_many_share_a_coin`, `endings_count_together_after_a_salvage_that_has_lost_every_note`
+- **Tests:** `a_start_after_a_salvage_reads_each_record_only_a_few_times_however_many_share_a_coin`, `a_payment_that_was_saved_and_ended_on_two_disks_stays_ended_in_any_order_and_after_a_salvage`
 
 ## How it showed
 

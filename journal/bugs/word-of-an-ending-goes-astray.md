@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a model review of the fixes
 - **Cases:** none
-- **Tests:** `word_of_an_ending_reaches_a_ladder_that_no_builder_holds`, `a_stranger_who_watches_the_rung_does_not_keep_word_of_its_ending_out`, `a_ladder_that_was_restored_behind_another_gateway_outlives_its_abandonment_at_the_first`, `strangers_cannot_flood_a_courier_with_endings_through_a_builder`
+- **Tests:** `a_member_that_has_missed_an_ending_climbs_nothing_while_it_cannot_hear_of_it`, `strangers_cannot_flood_a_courier_with_endings_through_a_builder`
 
 This is a part of [cut-off-node-climbs-ended-ladders](cut-off-node-climbs-ended-ladders.md), which stays open.
 

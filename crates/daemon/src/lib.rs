@@ -15,12 +15,10 @@ pub mod config;
 mod error;
 mod gauges;
 mod group_log;
-#[allow(dead_code, reason = "`doubts` goes with the node's stamps")]
 mod handle;
 mod holding;
 mod hosts;
 mod logs;
-#[allow(dead_code, reason = "`heard` goes with the node's stamps")]
 mod main_loop;
 mod pace;
 mod restart;
