@@ -34,11 +34,27 @@ Ended records and abandonments are forgotten by each member alone. They are neve
   Among such records the stamps now decide.
 - A parked record went without an event, although its member had told of its displacement. It now tells `ended`, and still not `saved`.
 
+## A lone node, and imports
+
+Once the old gateway had gone, a lone node took the leader's rule, with one more than a record's serial as its index. A start never goes below the store's position, so indices rise over restarts.
+Marks, writers, digests, holds and the word through builders went, and a catalog entry shrank from 88 bytes to 72.
+
+An import has no index. What should order it?
+
+| Option | Verdict |
+|---|---|
+| Keep a version vector for imports alone | Exact, and it is the mechanism that was to go. |
+| An import ends only other imports | No clock matters. But a directory that was put back from an old copy would keep what a newer backup has abandoned. |
+| **Stamps** | Chosen. A call rises above the related records that its node has, so within one store's history they are exact whatever its clock does. |
+
+Between unrelated stores they are as good as the clocks. Only an ending without a dearer replacement can lose anything, so one that is over ten minutes ahead spares the records that are not. Records of 070efa2 keep their
+vectors, as a second condition. An ended record is imported too, idle: the rule for superseding is not transitive, so without it the order of imports mattered.
+
+Random histories found one order that still matters. An old live copy that meets a lone child before the bump which carried its parent leaves that parent as a remainder. It takes two backups, and ends nothing.
+
+Two wrong answers of the group were found meanwhile, [a bump that took half effect](bugs/bump-in-doubt-takes-half-effect.md) and [a ladder that outbid its parked bump](bugs/ladder-outbids-its-parked-bump.md). The first cure removed the wait of 1.5 s above.
+
 ## What is left
 
-- A node that is in no group still orders its calls by what they have seen, in `calls/stamped`. When the old gateway goes, a lone node can use the
-  group's `survey` with its own serials as indices, and that folder, `order.rs`, `ladder/hold.rs` and `ladder/endings.rs` can go.
 - Abandonments from before the group are not adopted. One that a node had missed at the upgrade does not stop that node's copy.
 - Each member hands each package to the builders, as each node behind the old gateway did. Nothing on this path has been tuned.
-- With `FERRO_STEPS=41000`, the old scheme's test of two gateways fails at seed 40556, with or without remainders. A payment that two unacknowledged calls saved stays open on one
-  node of three after a repair. It goes with that scheme.

@@ -114,7 +114,6 @@ with all five processes and the load on four cores of a busy machine, and one di
 - A leader gives no read of its pool while any record waits for its first offer, and no sure read at all while another member still has records from before the group. After a restart or an upgrade with
   900,000 records that lasts many seconds, and fitness does not count it.
 - If a member that has such old records goes silent before the leader has adopted them, the others deny those that only it has.
-- A member that loses its leader parks all that it has not applied. One that is catching up can have hundreds of megabytes of that.
 - If `resumegroup` is given for a disk that *is* old, and the silent member returns with commits that the group has lost, nothing notices that their records differ. Empty such a member before it starts.
 - The simulated routers send no batches, and the simulated channels have no partial conflicts and no upgrade. Only real processes are checked for those.
 - The simulator does not run the daemon's pacing, and members far apart have been tried only there, with one of them up to 265 ms away.

@@ -17,7 +17,7 @@ An abandonment with a stamp 8 s ahead reached one node. A package that was ackno
 
 ## Fix
 
-*Later* means [has seen](../../crates/node/src/saved/order.rs). Each run of a gateway or a node is a writer with a random id and rising ticks, and a record keeps the highest tick that its call knew of each writer.
+*Later* means has seen. Each run of a gateway or a node is a writer with a random id and rising ticks, and a record keeps the highest tick that its call knew of each writer.
 A node answers -40 with what a call has not seen, and the gateway adds that to those calls alone, while their client waits. A copy for a node whose pool refused gets the same check.
 Repeats that have not seen each other are merged into one record, which ends only once all of them have been seen. A repair leaves out only the stamps around the present.
 

@@ -19,7 +19,7 @@ Only the gateway carried news of an ending.
 
 ## Fix
 
-A node behind a gateway [tells the builders](../../crates/node/src/saved/ladder/endings.rs) of each ladder that ends, and names the rung that it showed. A builder passes the word to
+A node behind a gateway tells the builders of each ladder that ends, and names the rung that it showed. A builder passes the word to
 [the other nodes behind that gateway](word-of-an-ending-goes-astray.md). They hold the ladder as after a pause: until their gateway has compared them, or the deadline is near. Nothing is ended on that word. A builder does not keep it, so the
 node repeats it, ever more seldom, until the chain settles the ladder.
 

@@ -19,7 +19,7 @@ A node doubted its ladders only after [a start or a pause](returning-node-climbs
 ## Fix
 
 A rival that double-spends every rung, spends a key's coin of one of them, and brings in no other confirmed coin, is the wallet's own. If a node behind a gateway has no record of such a
-rival, it [holds that ladder](../../crates/node/src/saved/ladder/hold.rs) as after a pause: until the gateway has compared it with the others, or the deadline is near.
+rival, it holds that ladder as after a pause: until the gateway has compared it with the others, or the deadline is near.
 No stranger can make such a rival. A script, an anchor, a parent's input and a signature that does not cover the whole transaction all count for nothing.
 At first the coin had to be in every rung, which missed the replacement of a ladder whose rungs are paid from different coins.
 

@@ -11,7 +11,7 @@ use ferro_pool::blockers::Subject;
 use ferro_wire::Clock;
 
 use super::relations::{Handle, Relations};
-use super::request::Stop;
+use super::stop::Stop;
 use super::survey::Survey;
 use crate::saved::catalog::{Catalog, Entry};
 use crate::saved::context::Context;

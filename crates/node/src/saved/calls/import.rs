@@ -5,7 +5,8 @@
 //! idle, and ends what its call did. So the order of imports does not matter.
 
 use super::draft::{Draft, Then, imported_progress, keep_ancestors, settled_state};
-use super::request::{ImportOutcome, Stop};
+use super::request::ImportOutcome;
+use super::stop::Stop;
 use super::survey::Survey;
 use crate::saved::catalog::Entry;
 use crate::saved::context::Context;

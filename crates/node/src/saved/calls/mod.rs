@@ -25,6 +25,7 @@ mod relations;
 pub(super) mod request;
 pub(super) mod salvage;
 mod sizes;
+mod stop;
 mod survey;
 mod unpooled;
 
@@ -46,7 +47,8 @@ use line::{CallQueue, Footprint, Halt, Ticket};
 use member::Member;
 use pairing::{Paired, Pairing};
 use quota::{Quota, Writing};
-use request::{AbandonError, LadderVerdict, Request, Sequence, Stop, Test};
+use request::{AbandonError, LadderVerdict, Request, Sequence, Test};
+use stop::Stop;
 
 /// The calls that have arrived and have not been answered.
 pub(super) struct Calls {

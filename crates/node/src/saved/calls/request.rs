@@ -4,9 +4,9 @@ use ferro_chain::{Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Refusal};
 
+use crate::StorageError;
 use crate::saved::record::Submitter;
 use crate::saved::transfer::Import;
-use crate::{Reply, StorageError};
 
 /// Names calls that a client has sent together. The driver chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -100,25 +100,6 @@ pub enum ImportOutcome {
     Superseded,
     /// The node's chain settled it so long ago that it has ended.
     Buried,
-}
-
-/// Why a call needs no write.
-#[derive(Debug)]
-pub(super) enum Stop {
-    Reply(Box<Reply>),
-    Storage(StorageError),
-}
-
-impl From<Reply> for Stop {
-    fn from(reply: Reply) -> Self {
-        Self::Reply(Box::new(reply))
-    }
-}
-
-impl From<StorageError> for Stop {
-    fn from(error: StorageError) -> Self {
-        Self::Storage(error)
-    }
 }
 
 impl ImportOutcome {
