@@ -51,6 +51,24 @@ With one of three dead, a member that restarts gets only one answer, and nothing
 and the dead one may have committed what the third lacks. Only an operator can know that the disk is not old. `resumegroup` takes that word, and
 refuses it where it is plainly wrong: if the disk was empty, or if the other member remembers this one reporting more.
 
+The word can still be wrong, and the silent member can return with commits that the group has lost. Raft cannot see that: the resumed two may use the same
+indices and the same term again. So a resumption writes an *absence* for each silent member into a [roster](../crates/group/src/roster.rs), which every greeting carries and every disk keeps.
+It names the best last entry that those present had. The returning member takes no part until it has compared its log with that.
+
+| If it has more | Verdict |
+|---|---|
+| Refuse it, and have the operator empty it | That loses acknowledged records which still exist. |
+| Merge all its records by their stamps | It is stale, so it would bring back whatever the group has ended and since forgotten. |
+| **Hand in only what came after the last shared commit** | Chosen. Each such record keeps its place: after the shared entries, and before all that the group has done since. The member then drops its log and is refilled. |
+
+The first version noted each record's old serial as one that it replaces. The test lost a record to that, since the resumed group had used the serial again.
+
+### Records from before the group
+
+They are parked and adopted. At first only the open ones were, so a node that had missed an abandonment brought its package back. Now abandonments and ended records are adopted too.
+A member's word that it still had some was forgotten half a second after it went silent, and the others then denied them. That word is now in the roster too, and a member counts as having some until it says otherwise.
+Until all have said so, no read is sure and no such ladder climbs. Waiting only for a majority was not enough: a lone node may be joined by two empty ones.
+
 ## Snapshots
 
 A snapshot is not of one moment. The leader reads its records in order of key while it goes on applying entries, and takes those that entries up to
@@ -111,9 +129,7 @@ with all five processes and the load on four cores of a busy machine, and one di
 
 ## What is left
 
-- A leader gives no read of its pool while any record waits for its first offer, and no sure read at all while another member still has records from before the group. After a restart or an upgrade with
-  900,000 records that lasts many seconds, and fitness does not count it.
-- If a member that has such old records goes silent before the leader has adopted them, the others deny those that only it has.
-- If `resumegroup` is given for a disk that *is* old, and the silent member returns with commits that the group has lost, nothing notices that their records differ. Empty such a member before it starts.
-- The simulated routers send no batches, and the simulated channels have no partial conflicts and no upgrade. Only real processes are checked for those.
+- No read is sure while any member has records from before the group. They are adopted at 12,800 a second, ended ones included.
+- Between a wrong `resumegroup` and the silent member's return, the group denies what it has lost. A climb that it has lost is not handed in.
+- The simulated channels have no partial conflicts, no upgrade and no resumption. Other tests check those.
 - The simulator does not run the daemon's pacing, and members far apart have been tried only there, with one of them up to 265 ms away.

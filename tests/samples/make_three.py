@@ -1,8 +1,9 @@
 """Has a released program run three nodes behind its gateway, and keeps their directories: see README.md.
 
-    python3 -B tests/samples/make_three.py PROGRAM RELEASE
+    python3 -B tests/samples/make_three.py PROGRAM RELEASE three|lagging
 """
 
+import contextlib
 import json
 import os
 import sys
@@ -54,17 +55,43 @@ def play(builder: Node, nodes: list[Node], gateway: Node) -> dict[str, list[Tx]]
     }
 
 
-def main(program: str, release: str) -> None:
+def play_lagging(builder: Node, nodes: list[Node], gateway: Node) -> dict[str, list[Tx]]:
+    """The first node misses every ending."""
+    abandoned, sent_again, bumped, bumped_and_abandoned = (rescue(channel, 2_000) for channel in range(4))
+    for package in (abandoned, sent_again, bumped, bumped_and_abandoned):
+        gateway.accept(*package)
+    rungs = [rescue(4, fee)[1] for fee in (2_000, 8_000, 32_000)]
+    gateway.submitladder([rescue(4, 0)[0].hex], [rung.hex for rung in rungs], DEADLINE_HEIGHT)
+    until(lambda: knows(nodes[0], rungs[0]) and builder.holds(rungs[0]), "the copies")
+    nodes[0].kill()
+
+    gateway.accept(*(bump := rescue(2, 9_000)))
+    gateway.accept(*(abandoned_bump := rescue(3, 9_000)))
+    for child in (abandoned[1], sent_again[1], abandoned_bump[1], rungs[0]):
+        with contextlib.suppress(RpcError):  # It names the node that is down.
+            gateway.abandonpackage(child.txid)
+        assert not any(knows(node, child) for node in nodes[1:])
+    gateway.accept(*sent_again)
+    nodes[1].kill()
+    return {
+        "open": [bump[1], sent_again[1]],
+        "confirmed": [],
+        "ended": [abandoned[1], bumped[1], bumped_and_abandoned[1], abandoned_bump[1], rungs[0]],
+    }
+
+
+def main(program: str, release: str, story: str) -> None:
     os.environ["FERRO"] = program
     network = Network(nodes=4)
     with network as (builder, *nodes):
         with Gateway(nodes, copies=2) as gateway:
-            expected = {state: [tx.txid for tx in txs] for state, txs in play(builder, nodes, gateway).items()}
+            played = {"three": play, "lagging": play_lagging}[story](builder, nodes, gateway)
+            expected = {state: [tx.txid for tx in txs] for state, txs in played.items()}
         builder.kill()
         nodes[2].kill()
         (network.dir / "expected.json").write_text(json.dumps(expected, indent=1))
         homes = [f"{node.entry['name']}/{name}" for node in (builder, *nodes) for name in ("node.key", "data")]
-        with tarfile.open(HERE / f"{release}-three.tar.gz", "w:gz") as archive:
+        with tarfile.open(HERE / f"{release}-{story}.tar.gz", "w:gz") as archive:
             for name in ("expected.json", "network.toml", *homes):
                 archive.add(network.dir / name, name, filter=anonymous)
 

@@ -469,6 +469,7 @@ impl MainLoop {
                 }
                 Output::MarkComplete => self.storage.mark_complete(),
                 Output::Event(event) => self.events.push(event.into()),
+                Output::EventsMissed => self.events.lose_all(),
                 Output::RememberContacts(contacts) => self.storage.remember(contacts),
                 Output::Stop(damage) => {
                     self.exit = Err(damage);

@@ -73,6 +73,15 @@ pub enum Event {
     Piece(Bytes),
     /// That was the last piece. The state has now reached this index.
     Refilled(u64),
+    /// The others went on without this member, and may have lost what it has after `committed`. Their log
+    /// ended at `last`. Keep that beside the log, with the [unapplied](crate::Member::unapplied) entries, and
+    /// set the state's index back to 0.
+    Diverged {
+        /// Up to here the two logs are the same.
+        committed: u64,
+        /// Their entries after this one are later than all of this member's.
+        last: u64,
+    },
 }
 
 /// Names the next piece of a snapshot.

@@ -9,9 +9,10 @@ use crate::log::{Header, Log};
 use crate::message::{
     read_entry, read_group, read_position, write_entry, write_group, write_position,
 };
+use crate::roster::Roster;
 
 pub(crate) const HEADER_KEY: u64 = 0;
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// What a member finds in the log's store when it starts.
 #[derive(Debug, Default)]
@@ -61,7 +62,7 @@ pub(crate) fn encode_header(header: &Header) -> Vec<u8> {
         .varint(header.term)
         .u64(header.vote)
         .varint(header.commit);
-    write_position(&mut bytes, header.base);
+    header.roster.write(write_position(&mut bytes, header.base));
     bytes
 }
 
@@ -75,6 +76,7 @@ fn read_header(reader: &mut Reader<'_>) -> Result<Header, WireError> {
         vote: reader.u64()?,
         commit: reader.varint()?,
         base: read_position(reader)?,
+        roster: Roster::read(reader)?,
     })
 }
 

@@ -14,6 +14,8 @@ pub struct Fitness {
     pub is_ready: bool,
     /// It hears from the network outside the group.
     pub hears_outside: bool,
+    /// No backlog of records waits to be offered to its pool, so that can be read.
+    pub has_offered: bool,
     /// Its tip's work.
     pub work: u64,
 }
@@ -30,10 +32,13 @@ pub(crate) enum Merit {
     Level,
     /// It hears from outside.
     Fit,
+    /// Its pool can be read.
+    Settled,
 }
 
 impl Merit {
-    pub const ALL: [Self; 5] = [Self::Unable, Self::Able, Self::Ready, Self::Level, Self::Fit];
+    pub const ALL: [Self; 6] =
+        [Self::Unable, Self::Able, Self::Ready, Self::Level, Self::Fit, Self::Settled];
 }
 
 /// This member's fitness, and how long it has been behind another's work.
@@ -55,7 +60,8 @@ impl Appraisal {
 
     pub fn merit(&self, is_able: bool, now: Moment) -> Merit {
         let is_level = self.lag.is_none_or(|(_, since)| now < since + LAG_ALLOWED);
-        let steps = [is_able, self.fitness.is_ready, is_level, self.fitness.hears_outside];
+        let Fitness { is_ready, hears_outside, has_offered, .. } = self.fitness;
+        let steps = [is_able, is_ready, is_level, hears_outside, has_offered];
         Merit::ALL[steps.iter().take_while(|is_met| **is_met).count()]
     }
 }

@@ -8,6 +8,7 @@
 //! | `log`, `disk`, `writer` | The entries in memory, their stored form, and the one write that is under way. |
 //! | `message`, `sessions` | What members say, and how they discard the votes and acknowledgements of a run that is over. |
 //! | `recovery` | What a member must learn from the others before it votes or stands. |
+//! | `roster` | Which members may have what the log lacks. |
 //! | `refill` | The snapshot, in pieces, for a member that the log no longer reaches. |
 //! | `reads` | Confirmation that what is applied is all that was committed. |
 //! | `fitness` | Who should lead. |
@@ -29,6 +30,7 @@ mod message;
 mod reads;
 mod recovery;
 mod refill;
+mod roster;
 mod sessions;
 mod status;
 #[cfg(test)]

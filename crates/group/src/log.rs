@@ -6,6 +6,7 @@ use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use crate::GroupId;
+use crate::roster::Roster;
 
 /// An entry's place in the log. Of two logs, the one whose last entry is greater is the better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +31,7 @@ pub(crate) struct Header {
     pub commit: u64,
     /// The last entry that has been dropped.
     pub base: Position,
+    pub roster: Roster,
 }
 
 #[derive(Debug, Default)]

@@ -7,6 +7,7 @@ use raft::eraftpb::{Entry, Message as RaftMessage, MessageType};
 use crate::GroupId;
 use crate::fitness::Merit;
 use crate::log::Position;
+use crate::roster::Roster;
 
 /// No entry, note or piece is longer.
 pub(crate) const MAX_BODY_BYTES: usize = 64 << 20;
@@ -30,7 +31,7 @@ const RAFT_KINDS: [MessageType; 11] = [
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Message {
-    Hello(Hello),
+    Hello(Box<Hello>),
     /// With the sender's epoch, and the receiver's challenge as the sender knows it.
     Raft {
         epoch: u64,
@@ -46,7 +47,8 @@ pub(crate) enum Message {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Hello {
     /// Stands for the sender's list of members.
-    pub roster: u64,
+    pub members: u64,
+    pub roster: Roster,
     pub group: Option<GroupId>,
     pub run: u64,
     pub epoch: u64,
@@ -71,8 +73,7 @@ pub(crate) struct Report {
     pub is_whole: bool,
     /// Its log is no use to its state, which needs a snapshot.
     pub lacks_state: bool,
-    /// Its state has something that clients were told is saved, and that the log lacks.
-    pub has_unlogged: bool,
+    pub has_leader: bool,
     pub can_write_log: bool,
     pub merit: Merit,
     pub work: u64,
@@ -122,7 +123,7 @@ impl Message {
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
         let mut reader = Reader::new(bytes);
         let message = match reader.u8()? {
-            0 => Self::Hello(Hello::read(&mut reader)?),
+            0 => Self::Hello(Box::new(Hello::read(&mut reader)?)),
             1 => Self::Raft {
                 epoch: reader.u64()?,
                 echo: reader.u64()?,
@@ -157,26 +158,27 @@ impl Hello {
             applied,
             is_whole,
             lacks_state,
-            has_unlogged,
+            has_leader,
             can_write_log,
             merit,
             work,
         } = self.report;
-        write_group(bytes.u64(self.roster), self.group);
+        write_group(self.roster.write(bytes.u64(self.members)), self.group);
         bytes.u64(self.run).u64(self.epoch).u64(self.challenge).u64(self.your_run);
         write_position(bytes.u64(self.refused_run).flag(self.has_recovered), self.your_last);
         write_position(bytes.varint(term), last)
             .varint(applied)
             .flag(is_whole)
             .flag(lacks_state)
-            .flag(has_unlogged)
+            .flag(has_leader)
             .flag(can_write_log);
         bytes.u8(merit as u8).varint(work)
     }
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         Ok(Self {
-            roster: reader.u64()?,
+            members: reader.u64()?,
+            roster: Roster::read(reader)?,
             group: read_group(reader)?,
             run: reader.u64()?,
             epoch: reader.u64()?,
@@ -191,7 +193,7 @@ impl Hello {
                 applied: reader.varint()?,
                 is_whole: reader.flag()?,
                 lacks_state: reader.flag()?,
-                has_unlogged: reader.flag()?,
+                has_leader: reader.flag()?,
                 can_write_log: reader.flag()?,
                 merit: *Merit::ALL
                     .get(usize::from(reader.u8()?))

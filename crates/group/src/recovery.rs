@@ -22,6 +22,11 @@ pub enum ResumeError {
     /// It lacks no answer.
     #[error("this member waits for nobody: run this on the member that was restarted")]
     NotWaiting,
+    /// The others are working, so the silent member is silent only to this one.
+    #[error(
+        "the group has a leader, so it has not stopped: mend this member's links to the others"
+    )]
+    HasLeader,
     /// It would have no majority even so.
     #[error("too few members can be reached to make a majority: start another one")]
     NoMajority,
@@ -80,13 +85,13 @@ impl Recovery {
     }
 
     /// Takes the operator's word that this disk, whose log ends at `last`, is not old. The answers of those
-    /// who are there then suffice. Returns the term to take.
+    /// who are there then suffice. Returns the term to take, and the floor.
     pub fn resume(
         &mut self,
         sessions: &Sessions,
         last: Position,
         now: Moment,
-    ) -> Result<u64, ResumeError> {
+    ) -> Result<(u64, Position), ResumeError> {
         let present = || sessions.others.iter().filter(|other| other.report_at(now).is_some());
         let answers = || present().filter_map(|other| other.answer);
         let knows_better =
@@ -99,10 +104,12 @@ impl Recovery {
             return Err(ResumeError::EmptyDisk);
         } else if let Some(other) = knows_better {
             return Err(ResumeError::OldDisk(other.id));
+        } else if answers().any(|answer| answer.has_leader) {
+            return Err(ResumeError::HasLeader);
         }
         let (term, floor) = best_of(answers());
         self.floor = Some(floor);
-        Ok(term)
+        Ok((term, floor))
     }
 }
 

@@ -19,9 +19,9 @@ use ferro_wire::{Moment, NodeId};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::GroupId;
-use crate::log::Position;
+use crate::log::{Header, Position};
 use crate::message::{Hello, Report};
+use crate::roster::Roster;
 
 /// How often a member says where it stands, if nothing has changed.
 const HELLO_EVERY: Duration = Duration::from_millis(100);
@@ -34,13 +34,17 @@ pub(crate) struct Sessions {
     pub run: u64,
     pub epoch: u64,
     challenge: u64,
-    roster: u64,
+    /// Stands for the list of members.
+    members: u64,
+    /// This member's place in the roster.
+    pub seat: usize,
 }
 
 /// Another member.
 #[derive(Debug)]
 pub(crate) struct Other {
     pub id: NodeId,
+    pub seat: usize,
     /// The last that it said.
     pub hello: Option<Hello>,
     /// Its last answer to this run.
@@ -75,8 +79,9 @@ pub(crate) fn raft_id(id: NodeId) -> u64 {
 
 impl Sessions {
     pub fn new(me: NodeId, members: &[NodeId], random: &mut ChaCha8Rng) -> Self {
-        let other = |id| Other {
+        let other = |(seat, id)| Other {
             id,
+            seat,
             hello: None,
             answer: None,
             stranger_until: Moment::START,
@@ -86,11 +91,18 @@ impl Sessions {
             greet_at: Moment::START,
         };
         Self {
-            others: members.iter().copied().filter(|id| *id != me).map(other).collect(),
+            others: members
+                .iter()
+                .copied()
+                .enumerate()
+                .filter(|(_, id)| *id != me)
+                .map(other)
+                .collect(),
             run: random.random(),
             epoch: random.random(),
             challenge: random.random(),
-            roster: members.iter().fold(0, |sum, id| raft_id(*id).wrapping_add(sum)),
+            seat: members.partition_point(|id| *id < me),
+            members: members.iter().fold(0, |sum, id| raft_id(*id).wrapping_add(sum)),
         }
     }
 
@@ -118,23 +130,49 @@ impl Sessions {
         self.others.len().div_ceil(2) + 1
     }
 
-    pub fn handle_hello(
+    /// Notes whether a greeting is from a member of this very group, and returns that.
+    pub fn check_group(
         &mut self,
-        (from, hello): (NodeId, Hello),
-        group: Option<GroupId>,
-        random: &mut ChaCha8Rng,
+        from: NodeId,
+        hello: &Hello,
+        header: &Header,
         now: Moment,
-    ) -> Changes {
+    ) -> bool {
         let Some(other) = self.others.iter_mut().find(|other| other.id == from) else {
-            return Changes::default();
+            return false;
         };
-        let is_other_group = group.zip(hello.group).is_some_and(|(ours, theirs)| ours != theirs);
-        let is_stranger = hello.roster != self.roster || is_other_group;
+        let is_other_group =
+            header.group.zip(hello.group).is_some_and(|(ours, theirs)| ours != theirs);
+        let is_stranger = hello.members != self.members || is_other_group;
         other.stranger_until = if is_stranger { now + SILENT_AFTER } else { Moment::START };
         if is_stranger {
             (other.hello, other.answer) = (None, None);
-            return Changes::default();
         }
+        !is_stranger
+    }
+
+    /// Nothing counts that was said to or by a member whose log may differ from the group's.
+    pub fn forget_unsettled(&mut self, roster: &Roster) {
+        for other in &mut self.others {
+            if [self.seat, other.seat].iter().any(|seat| roster.0[*seat].unsettled().is_some()) {
+                (other.hello, other.answer) = (None, None);
+            }
+        }
+    }
+
+    pub fn handle_hello(
+        &mut self,
+        (from, hello): (NodeId, Hello),
+        roster: &Roster,
+        random: &mut ChaCha8Rng,
+        now: Moment,
+    ) -> Changes {
+        let has_settled = |other: &&mut Other| {
+            let own = hello.roster.0[other.seat];
+            own.unsettled().is_none() && own.absence >= roster.0[other.seat].absence
+        };
+        let other = self.others.iter_mut().find(|other| other.id == from);
+        let Some(other) = other.filter(has_settled) else { return Changes::default() };
         if hello.has_recovered && other.hello.is_some_and(|known| known.run != hello.run) {
             (other.refused_run, other.greet_at) = (hello.run, Moment::START);
             return Changes::default();
@@ -186,17 +224,18 @@ impl Sessions {
 
     pub fn poll_hello(
         &mut self,
-        group: Option<GroupId>,
+        &Header { group, roster, .. }: &Header,
         (report, has_recovered): (Report, bool),
         now: Moment,
     ) -> Option<(NodeId, Hello)> {
         let other = self.others.iter_mut().find(|other| other.greet_at <= now)?;
         other.greet_at = now + HELLO_EVERY;
-        let Self { roster, run, epoch, challenge, .. } = *self;
+        let Self { members, run, epoch, challenge, .. } = *self;
         let your_run = other.hello.map_or(0, |hello| hello.run);
         Some((
             other.id,
             Hello {
+                members,
                 roster,
                 group,
                 run,
@@ -213,6 +252,11 @@ impl Sessions {
 }
 
 impl Other {
+    /// Its answer to this run, unless it has gone silent.
+    pub fn answer_at(&self, now: Moment) -> Option<Report> {
+        self.report_at(now).and(self.answer)
+    }
+
     /// What it last said, unless it has gone silent.
     pub fn report_at(&self, now: Moment) -> Option<Report> {
         self.hello.filter(|_| now < self.heard_until).map(|hello| hello.report)

@@ -57,7 +57,7 @@ pub struct MemberStatus {
     pub applied: Option<u64>,
 }
 
-/// Something that keeps a member or its group from committing.
+/// Something that keeps a member or its group from committing, or from being sure of an answer.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GroupTrouble {
     /// Enough members are there, and yet none leads.
@@ -75,6 +75,8 @@ pub enum GroupTrouble {
     DiskFailing,
     /// That member lists other members, or has another group's disk.
     Stranger(NodeId),
+    /// That member is silent, and may have records that the log lacks.
+    Incomplete(NodeId),
 }
 
 impl GroupTrouble {
@@ -86,6 +88,7 @@ impl GroupTrouble {
             Self::Stalled { .. } => "group-stalled",
             Self::DiskFailing => "group-disk-failing",
             Self::Stranger(_) => "group-stranger",
+            Self::Incomplete(_) => "group-incomplete",
         }
     }
 }
@@ -108,6 +111,10 @@ impl fmt::Display for GroupTrouble {
             Self::DiskFailing => {
                 write!(f, "this member cannot write to its disk, so it takes no part in commits")
             }
+            Self::Incomplete(id) => write!(
+                f,
+                "no read is sure, because member {id} is silent and has not handed in its own records: start it, or an empty node with its key"
+            ),
             Self::Stranger(id) => write!(
                 f,
                 "member {id} has another list in [group], or the data directory of another group"

@@ -30,6 +30,8 @@ pub(crate) struct Writer {
     /// The highest key that the disk may have.
     highest_key: u64,
     dropped: Vec<Range<u64>>,
+    /// The keys of a log that has been given up. They must go in the same write as its header.
+    given_up: Vec<Range<u64>>,
     next: Batch,
     writing: Option<Writing>,
     /// When to try again, if the last write failed.
@@ -59,7 +61,16 @@ impl Writer {
     pub fn new(log: &Log, dropped: Vec<Range<u64>>) -> Self {
         let (term, last) = (log.header.term, log.last());
         let next = Batch::default();
-        Self { term, last, highest_key: last.index, dropped, next, writing: None, retry_at: None }
+        Self {
+            term,
+            last,
+            highest_key: last.index,
+            dropped,
+            given_up: Vec::new(),
+            next,
+            writing: None,
+            retry_at: None,
+        }
     }
 
     pub fn is_failing(&self, now: Moment) -> bool {
@@ -79,6 +90,17 @@ impl Writer {
     pub fn note_dropped(&mut self, indices: Range<u64>) {
         self.dropped.extend(Some(indices).filter(|indices| !indices.is_empty()));
         self.note_header();
+    }
+
+    /// Gives up all of `log` for an empty one, unless a write is under way. Returns whether it has.
+    pub fn start_over(&mut self, log: &Log) -> bool {
+        if self.writing.is_none() {
+            self.given_up.append(&mut self.dropped);
+            self.given_up.push(log.header.base.index + 1..self.highest_key + 1);
+            (self.last, self.highest_key, self.next) = Default::default();
+            self.note_header();
+        }
+        self.writing.is_none()
     }
 
     /// Keeps `messages` until all that has been noted is on disk.
@@ -101,7 +123,12 @@ impl Writer {
         let last = log.last();
         let entries = log.after(from - 1).map(|entry| (entry.index, Some(encode_entry(entry))));
         let deleted = self.take_dropped();
-        let gone = deleted.iter().cloned().flatten().chain(last.index + 1..=self.highest_key);
+        let gone = deleted
+            .iter()
+            .chain(&self.given_up)
+            .cloned()
+            .flatten()
+            .chain(last.index + 1..=self.highest_key);
         let mut changes = vec![(HEADER_KEY, Some(encode_header(&log.header)))];
         changes.extend(gone.map(|key| (key, None)).chain(entries));
         self.highest_key = self.highest_key.max(last.index);
@@ -116,6 +143,7 @@ impl Writer {
         if is_synced {
             (self.term, self.last, self.highest_key) = (term, last, last.index);
             self.retry_at = None;
+            self.given_up.clear();
             return Some(batch);
         }
         // Its messages are dropped. By the time of the next try they would be stale.

@@ -71,6 +71,8 @@ pub enum Output {
     MarkComplete,
     /// Tell whoever listens what happened to a saved package.
     Event(Event),
+    /// Tell them that records have changed without events, as they do in a refill.
+    EventsMissed,
     /// Keep these contacts for the next start. Losing them only costs time.
     RememberContacts(Vec<Contact>),
     /// Stop, and tell the operator why: the chain's data is damaged, so the tip can never move.

@@ -104,6 +104,14 @@ impl<E: Logged> EventLog<E> {
         });
     }
 
+    /// Tells every client that it has missed events, since something has happened that no event tells.
+    pub fn lose_all(&self) {
+        self.0.send_modify(|log| {
+            log.events.clear();
+            (log.bytes, log.last_id) = (0, log.last_id + 1);
+        });
+    }
+
     /// Answers a request with these `headers` until `stopping` is cancelled.
     pub fn stream(
         &self,

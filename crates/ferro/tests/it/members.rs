@@ -57,6 +57,13 @@ fn has(member: &Node, child: &Tx) -> bool {
     member.try_call("getpackagestatus", json!([id(child)])).is_ok()
 }
 
+fn status_error(member: &Node, child: &Tx) -> Option<i32> {
+    match member.try_call("getpackagestatus", json!([id(child)])) {
+        Err(CallError::Rpc(error)) => Some(error.code),
+        _ => None,
+    }
+}
+
 fn until_it_has<'a>(member: &Node, packages: impl IntoIterator<Item = &'a [Tx; 2]>) {
     until("the member to catch up", || {
         matches!(info(member)["role"].as_str(), Some("follower" | "leader"))
@@ -98,6 +105,70 @@ fn three_say_that_they_have_stalled_and_the_operator_ends_it() {
     until("health", || health(survivor).0 == 200);
     dead.start();
     members.iter().for_each(|member| until_it_has(member, [&before, &after]));
+}
+
+#[test]
+fn what_a_group_that_was_resumed_on_an_old_disk_has_lost_comes_back_with_the_silent_member() {
+    let network = group_of(3);
+    let members = &network[1..];
+    let [lagging, rolled_back, silent] = members else { panic!("there are three") };
+    let [kept, abandoned, sent_again] = [1, 2, 3].map(|number| save(members, number));
+    members.iter().for_each(|member| until_it_has(member, [&sent_again]));
+    rolled_back.kill();
+    let old_disk = rolled_back.entry.datadir.with_extension("old");
+    copy(&rolled_back.entry.datadir, &old_disk);
+    rolled_back.start();
+    until_it_has(rolled_back, [&kept]);
+
+    lagging.kill();
+    let [lost, lost_and_abandoned] = [4, 5].map(|number| save(members, number));
+    abandon(members, &abandoned[1]);
+    abandon(members, &sent_again[1]);
+    members[1..].iter().for_each(Node::kill);
+    rolled_back.wipe();
+    fs::rename(old_disk, &rolled_back.entry.datadir).unwrap();
+    members[..2].iter().for_each(Node::start);
+    for member in &members[..2] {
+        until("the resumption", || member.try_call("resumegroup", json!([])).is_ok());
+    }
+    let [_, later] = [3, 6].map(|number| save(members, number));
+    save(members, 5);
+    abandon(members, &lost_and_abandoned[1]);
+
+    silent.start();
+    until("its records to be logged", || {
+        has(lagging, &lost[1]) && members.iter().all(|member| info(member)["parked"] == 0)
+    });
+    for member in members {
+        for [_, child] in [&abandoned, &lost_and_abandoned] {
+            until("a sure denial", || status_error(member, child) == Some(-5));
+        }
+        until_it_has(member, [&kept, &sent_again, &lost, &later]);
+    }
+}
+
+#[test]
+fn nobody_denies_the_records_of_a_member_that_has_yet_to_hand_them_in() {
+    let network = Network::start("--nodes 6 --builders 1 --group 5");
+    let (veteran, others, [parent, child]) = (&network[1], &network[2..], rescue(0, 1, 5_000));
+    network[1..].iter().for_each(Node::kill);
+    network[1..].iter().for_each(Node::wipe);
+    veteran.spawn_with("--set group.members=[]");
+    let package = json!([hexes([&parent, &child])]);
+    until("the lone node to save it", || {
+        veteran.try_call("submitpackage", package.clone()).is_ok()
+    });
+    veteran.kill();
+
+    others.iter().for_each(Node::start);
+    save(others, 1);
+    for member in others {
+        until("the trouble to show", || info(member)["trouble"]["reason"] == "group-incomplete");
+        assert_eq!(status_error(member, &child), Some(-28));
+    }
+    veteran.start();
+    until("a sure denial", || status_error(&others[0], &payment(9, 1_000)) == Some(-5));
+    assert!(has(&others[0], &child));
 }
 
 #[test]

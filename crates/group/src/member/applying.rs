@@ -20,6 +20,9 @@ impl Member {
         if std::mem::take(&mut self.leadership.is_untold) {
             return Some(Event::LeaderChanged);
         }
+        if self.seat().unsettled().is_some() {
+            return self.poll_divergence();
+        }
         if let Some(token) = self.reads.poll_confirmed(self.state.applied) {
             self.state
                 .catches_up_at

@@ -4,6 +4,7 @@ mod applying;
 mod leading;
 mod receiving;
 mod reporting;
+mod returning;
 mod storing;
 
 use std::collections::VecDeque;
@@ -69,7 +70,8 @@ struct State {
     applied: u64,
     applied_on_disk: u64,
     can_apply: bool,
-    has_unlogged: bool,
+    /// It has been told to keep beside the log what the group may have lost.
+    has_diverged: bool,
     /// The token that must be confirmed before it has caught up.
     catches_up_at: Option<u64>,
 }
@@ -90,25 +92,13 @@ impl Member {
         let writer = Writer::new(&log, dropped);
         let (base, last) = (log.header.base.index, log.last().index);
         log.header.commit = log.header.commit.min(last).max(base);
-        let config = Config {
-            id: raft_id(me),
-            election_tick: ELECTION_TICKS,
-            heartbeat_tick: HEARTBEAT_TICKS,
-            max_election_tick: NEVER_TICKS + 1,
-            max_size_per_msg: APPEND_BYTES,
-            max_inflight_msgs: APPENDS_IN_FLIGHT,
-            check_quorum: true,
-            pre_vote: true,
-            ..Config::default()
-        };
-        let logger = slog::Logger::root(slog::Discard, slog::o!());
         let (mut random, mut reads) = (ChaCha8Rng::from_seed(seed), Reads::default());
         Self {
             me,
             limits,
             now,
             next_tick: now,
-            raft: RawNode::new(&config, log, &logger).expect("the configuration is valid"),
+            raft: raft_of(me, log),
             recovery: Recovery::new(writer.last),
             writer,
             sessions: Sessions::new(me, &members, &mut random),
@@ -117,7 +107,7 @@ impl Member {
                 applied,
                 applied_on_disk: applied,
                 can_apply: true,
-                has_unlogged: false,
+                has_diverged: false,
                 catches_up_at: Some(reads.issue()),
             },
             reads,
@@ -177,9 +167,9 @@ impl Member {
         let standing = (self.report(), self.recovery.has_recovered());
         // A greeting goes first, since what follows may need its numbers.
         if let Some((to, hello)) =
-            self.sessions.poll_hello(self.log().header.group, standing, self.now)
+            self.sessions.poll_hello(&self.raft.store().header, standing, self.now)
         {
-            return Some(Output::Send(to, Message::Hello(hello).encode()));
+            return Some(Output::Send(to, Message::Hello(Box::new(hello)).encode()));
         }
         let write = self.writer.poll_write(self.raft.store(), self.now).map(Output::Write);
         write.or_else(|| {
@@ -224,4 +214,20 @@ impl Member {
     fn can_write(&self) -> bool {
         self.state.can_apply && !self.writer.is_failing(self.now)
     }
+}
+
+fn raft_of(me: NodeId, log: Log) -> RawNode<Log> {
+    let config = Config {
+        id: raft_id(me),
+        election_tick: ELECTION_TICKS,
+        heartbeat_tick: HEARTBEAT_TICKS,
+        max_election_tick: NEVER_TICKS + 1,
+        max_size_per_msg: APPEND_BYTES,
+        max_inflight_msgs: APPENDS_IN_FLIGHT,
+        check_quorum: true,
+        pre_vote: true,
+        ..Config::default()
+    };
+    let logger = slog::Logger::root(slog::Discard, slog::o!());
+    RawNode::new(&config, log, &logger).expect("the configuration is valid")
 }

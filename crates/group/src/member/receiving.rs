@@ -5,7 +5,6 @@ use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{ProgressState, StateRole};
 
 use super::Member;
-use crate::ResumeError;
 use crate::log::Position;
 use crate::message::{Hello, Message};
 use crate::recovery::Recovery;
@@ -16,7 +15,7 @@ impl Member {
     pub fn handle_message(&mut self, from: NodeId, bytes: &[u8]) -> Result<(), WireError> {
         let is_greeted = self.sessions.get(from).is_some_and(|other| other.hello.is_some());
         match Message::decode(bytes)? {
-            Message::Hello(hello) => self.handle_hello(from, hello),
+            Message::Hello(hello) => self.handle_hello(from, *hello),
             _ if !is_greeted => {}
             Message::Raft { epoch, echo, message } => {
                 let is_current = self.sessions.is_current(from, epoch, echo);
@@ -51,20 +50,21 @@ impl Member {
         }
     }
 
-    /// Takes the operator's word that this member's disk is not old, and goes on without those that are silent.
-    pub fn resume(&mut self) -> Result<(), ResumeError> {
-        let term = self.recovery.resume(&self.sessions, self.writer.last, self.now)?;
-        tracing::warn!("going on without the silent members, on the operator's word");
-        self.take_term(term);
-        Ok(())
-    }
-
     fn handle_hello(&mut self, from: NodeId, hello: Hello) {
-        if hello.refused_run == self.sessions.run {
-            self.recover_again(from);
+        if !self.sessions.check_group(from, &hello, &self.raft.store().header, self.now) {
+            return;
         }
-        let group = self.log().header.group;
-        let changes = self.sessions.handle_hello((from, hello), group, &mut self.random, self.now);
+        self.merge_roster(&hello.roster);
+        if self.seat().unsettled().is_some() {
+            return;
+        }
+        // Another run under this key may have voted or acknowledged since this one recovered.
+        if hello.refused_run == self.sessions.run {
+            tracing::warn!(witness = %from, "a member knows another run under this key: if two nodes have it, stop one");
+            self.begin_run();
+        }
+        let roster = &self.raft.store().header.roster;
+        let changes = self.sessions.handle_hello((from, hello), roster, &mut self.random, self.now);
         self.has_progress |= changes.has_progressed;
         if changes.has_restarted {
             self.end_refills_with(from);
@@ -80,19 +80,19 @@ impl Member {
         }
     }
 
-    /// Another run under this key may have voted or acknowledged since this one recovered.
-    fn recover_again(&mut self, witness: NodeId) {
-        tracing::warn!(%witness, "a member knows another run under this key: if two nodes have it, stop one");
+    /// Recovers again, as after a restart.
+    pub(super) fn begin_run(&mut self) {
         self.sessions.begin_run(&mut self.random);
         self.recovery = Recovery::new(self.writer.last);
         let term = self.term();
         self.raft.raft.become_follower(term, raft::INVALID_ID);
         self.raft.raft.msgs.clear();
+        self.incoming = None;
         self.state.catches_up_at = Some(self.reads.issue());
     }
 
     /// An earlier run may have voted in `term`, so this one votes for nobody else in it.
-    fn take_term(&mut self, term: u64) {
+    pub(super) fn take_term(&mut self, term: u64) {
         let (term, raft) = (term.max(1), &mut self.raft.raft);
         if term > raft.term {
             raft.become_follower(term, raft::INVALID_ID);

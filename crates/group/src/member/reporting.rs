@@ -9,6 +9,7 @@ use super::Member;
 use crate::fitness::Merit;
 use crate::log::Position;
 use crate::message::Report;
+use crate::sessions::Other;
 use crate::{GroupRole, GroupStatus, GroupTrouble, MemberStatus};
 
 /// An election is no trouble, unless it takes this long.
@@ -29,16 +30,6 @@ impl Member {
     pub fn behind(&self, index: u64) -> Vec<NodeId> {
         let behind = self.members().into_iter().filter(|member| member.applied < Some(index));
         behind.map(|member| member.id).collect()
-    }
-
-    /// Says whether the state has something that clients were told is saved, and that the log lacks.
-    pub fn set_unlogged(&mut self, has_unlogged: bool) {
-        self.state.has_unlogged = has_unlogged;
-    }
-
-    /// Whether another member that is there has [such a thing](Self::set_unlogged). If so, this state may lack it.
-    pub fn do_others_have_more(&self) -> bool {
-        self.sessions.heard(self.now).any(|(_, report)| report.has_unlogged)
     }
 
     /// Where it stands.
@@ -62,7 +53,7 @@ impl Member {
             leader: self.leader(),
             committed: self.committed(),
             applied: self.state.applied,
-            is_fit: self.merit() == Merit::Fit,
+            is_fit: self.merit() >= Merit::Fit,
             awaited: awaited.map(|other| other.id).collect(),
             members: self.members(),
             trouble: self.trouble(),
@@ -79,7 +70,7 @@ impl Member {
             applied,
             is_whole: self.is_whole(),
             lacks_state: self.lacks_state(),
-            has_unlogged: self.state.has_unlogged,
+            has_leader: self.leader().is_some(),
             can_write_log: !self.writer.is_failing(self.now),
             merit: self.merit(),
             work: self.appraisal.fitness.work,
@@ -110,7 +101,11 @@ impl Member {
         } else if self.writer.is_failing(self.now) {
             return Some(GroupTrouble::DiskFailing);
         } else if self.now < self.leadership.led_at + LEADERLESS_ALLOWED {
-            return None;
+            let roster = &self.log().header.roster;
+            let is_missed =
+                |other: &&Other| roster.0[other.seat].has_unlogged() && !self.is_linked(other.id);
+            let missed = self.sessions.others.iter().find(is_missed);
+            return self.leader().and(missed).map(|other| GroupTrouble::Incomplete(other.id));
         }
         let present =
             Vec::from_iter(self.sessions.heard(self.now).chain([(self.me, self.report())]));

@@ -6,7 +6,8 @@ use ferro_wire::{Moment, NodeId, Reader, Writer};
 
 use crate::{Fitness, LogLimits, LogWrite, Member, PieceRequest, Settings, StoredLog};
 
-pub const FIT: Fitness = Fitness { is_ready: true, hears_outside: true, work: 1 };
+pub const FIT: Fitness =
+    Fitness { is_ready: true, hears_outside: true, has_offered: true, work: 1 };
 const RECORDS_PER_PIECE: usize = 3;
 
 /// Each entry saves a record under its index, and may end an earlier one.
@@ -26,6 +27,7 @@ pub struct Machine {
     pub id: NodeId,
     pub disk: Disk,
     pub is_disk_full: bool,
+    pub has_unlogged: bool,
     pub paused_until: Moment,
     pub runs: u64,
     pub process: Option<Process>,
@@ -93,6 +95,7 @@ impl Machine {
             id,
             disk: Disk::default(),
             is_disk_full: false,
+            has_unlogged: false,
             paused_until: Moment::START,
             runs: 0,
             process: None,

@@ -69,6 +69,76 @@ fn a_member_whose_disk_is_empty_or_known_to_be_old_will_not_resume() {
     world.heal_and_check();
 }
 
+/// With odd seeds the lost commits are of a term which the resumed group uses again.
+#[test]
+fn a_member_that_returns_with_commits_which_a_resumed_group_has_lost_hands_them_in() {
+    for seed in 0..60 {
+        let (mut world, mut at) = working(3, seed);
+        at.rotate_left(seed as usize % 2);
+        let [silent, rolled_back, lagging] = at[..] else { unreachable!() };
+        let (old_disk, truth) = (world.machines[rolled_back].disk.clone(), world.truth.clone());
+        world.kill(lagging);
+        (0..=seed % 40).for_each(|_| assert!(world.commits_within(3 * SECOND)));
+        world.run_for(SECOND);
+        world.kill(silent);
+        world.kill(rolled_back);
+        let lost = world.truth.records.split_off(&(truth.applied + 1));
+        world.chosen.truncate(truth.applied as usize);
+        (world.truth, world.leaders, world.mail) = (truth, Default::default(), Default::default());
+        restart(&mut world, rolled_back, Some(old_disk));
+        world.start(lagging);
+        // The second time, the logs have parted already.
+        for _ in 0..2 {
+            world.run_for(SECOND);
+            for member in [rolled_back, lagging] {
+                assert_eq!(world.member(member).resume(), Ok(()));
+            }
+            (0..=seed % 7).for_each(|_| assert!(world.commits_within(3 * SECOND)));
+            [rolled_back, lagging].into_iter().for_each(|member| restart(&mut world, member, None));
+        }
+
+        let diverged_disk = world.machines[silent].disk.clone();
+        world.start(silent);
+        world.run_for(SECOND / 200 * (seed % 12) as u32);
+        world.kill(silent);
+        world.heal_and_check();
+        let is_handed_in = |value: &u64| world.handed_in.contains(&value.to_le_bytes().to_vec());
+        assert!(!lost.is_empty() && lost.values().all(is_handed_in), "{seed}");
+        restart(&mut world, silent, Some(diverged_disk));
+        world.heal_and_check();
+    }
+}
+
+#[test]
+fn a_member_is_not_resumed_while_the_others_have_a_leader() {
+    let (mut world, at) = working(3, 14);
+    world.cuts.extend([(at[1], at[2]), (at[2], at[1])]);
+    restart(&mut world, at[1], None);
+    world.run_for(SECOND);
+    assert_eq!(world.member(at[1]).resume(), Err(ResumeError::HasLeader));
+}
+
+#[test]
+fn a_silent_member_s_unlogged_records_are_remembered_through_restarts_and_empty_disks() {
+    let mut world = World::new(5, 15);
+    world.machines[0].has_unlogged = true;
+    assert!(world.commits_within(3 * SECOND));
+    world.kill(0);
+    let incomplete = Some(GroupTrouble::Incomplete(world.machines[0].id));
+    for trouble in [incomplete, None] {
+        (1..5).for_each(|at| restart(&mut world, at, (at == 1).then(Disk::default)));
+        world.run_for(3 * SECOND);
+        for at in 1..5 {
+            assert_eq!(world.member(at).status().trouble, trouble);
+            assert_eq!(world.member(at).is_log_complete(), trouble.is_none());
+        }
+        world.machines[0].has_unlogged = false;
+        world.start(0);
+        world.run_for(SECOND);
+        world.kill(0);
+    }
+}
+
 #[test]
 fn an_empty_node_with_the_dead_members_key_ends_the_stall() {
     let (mut world, at) = working(3, 3);
@@ -173,6 +243,14 @@ fn a_leader_that_is_unfit_or_cannot_write_hands_over() {
         assert!(!world.member(at[0]).status().is_fit);
         assert!(world.commits_within(SECOND));
     }
+}
+
+#[test]
+fn a_leader_that_has_yet_to_offer_its_records_hands_over() {
+    let (mut world, at) = working(3, 16);
+    world.member(at[0]).set_fitness(Fitness { has_offered: false, ..FIT });
+    world.run_for(SECOND);
+    assert!(world.judge().is_some_and(|judge| judge != at[0]));
 }
 
 #[test]

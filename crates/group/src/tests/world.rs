@@ -30,6 +30,8 @@ pub struct World {
     pub chosen: Vec<Bytes>,
     pub truth: State,
     pub pieces: u64,
+    /// The values that members have kept beside the log, because it may have lost them.
+    pub handed_in: Vec<Vec<u8>>,
     pub trace: DefaultHasher,
     pub mail: BTreeMap<(Moment, u64), (usize, usize, Vec<u8>)>,
     pub letters: u64,
@@ -63,6 +65,7 @@ impl World {
             chosen: Vec::new(),
             truth: State::default(),
             pieces: 0,
+            handed_in: Vec::new(),
             trace: DefaultHasher::new(),
             mail: BTreeMap::new(),
             letters: 0,
@@ -170,6 +173,7 @@ impl World {
         }
         let can_apply =
             !machine.is_disk_full || process.state.applied < machine.disk.state.applied + 5;
+        process.member.set_unlogged(machine.has_unlogged);
         process.member.set_state(machine.disk.state.applied, can_apply);
         self.settle(at);
     }
@@ -228,6 +232,12 @@ impl World {
                 state.apply_piece(&piece);
             }
             Event::Refilled(index) => state.applied = index,
+            Event::Diverged { committed, .. } => {
+                member.unapplied().for_each(|(_, entry)| self.handed_in.push(entry[..8].to_vec()));
+                let later = state.records.split_off(&(committed + 1));
+                self.handed_in.extend(later.values().map(|value| value.to_le_bytes().to_vec()));
+                *state = State::default();
+            }
             Event::LeaderChanged | Event::Progress | Event::Note(..) => {}
         }
     }

@@ -4,8 +4,8 @@ use ferro_group::Event;
 use ferro_wire::NodeId;
 
 use super::Group;
-use crate::Node;
 use crate::saved::{Log, Saved};
+use crate::{Node, Output};
 
 /// A member that catches up has much to apply, and does this much before other inputs get a turn.
 const SLICE_BYTES: usize = 256 << 10;
@@ -55,7 +55,18 @@ impl Node {
                 self.saved.handle_confirmed(token);
                 self.group.iter_mut().for_each(|group| group.barriers.handle_confirmed(token));
             }
-            Event::Refilled(index) => self.saved.finish_snapshot(index),
+            Event::Refilled(index) => {
+                self.saved.finish_snapshot(index);
+                self.outputs.push_back(Output::EventsMissed);
+            }
+            Event::Diverged { committed, last } => {
+                // Nobody is left to say which of these were committed.
+                let unapplied = self.group.iter().flat_map(|group| group.member.unapplied());
+                for (index, entry) in Vec::from_iter(unapplied) {
+                    self.handle_log_event(Event::Apply(index, entry));
+                }
+                self.drive_saved(|saved, cx| saved.handle_divergence(committed, last, cx));
+            }
             Event::Apply(index, entry) => {
                 self.drive_saved(|saved, cx| saved.apply(index, &entry, cx));
                 return entry.len();
@@ -99,6 +110,10 @@ impl Log for Group {
 
     fn is_caught_up(&self) -> bool {
         self.member.is_caught_up()
+    }
+
+    fn is_complete(&self) -> bool {
+        self.member.is_log_complete()
     }
 
     fn propose(&mut self, entry: Vec<u8>) -> Option<u64> {

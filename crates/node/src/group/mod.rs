@@ -31,6 +31,8 @@ pub(crate) struct Group {
     /// The saved packages have more to be fed, and are only giving other inputs a turn.
     has_backlog: bool,
     is_log_failing: bool,
+    /// Whether all its records have been offered since it last caught up. A later backlog is every member's.
+    has_offered: bool,
     /// What an incomplete store had applied when it caught up.
     whole_at: Option<u64>,
 }
@@ -52,6 +54,7 @@ impl Group {
             barriers: Barriers::default(),
             has_backlog: false,
             is_log_failing: false,
+            has_offered: false,
             whole_at: None,
         })
     }
@@ -76,10 +79,11 @@ impl Node {
             return;
         };
         let fitness = is_due.then(|| self.fitness());
-        let Some(Group { member, links, .. }) = &mut self.group else { return };
+        let Some(Group { member, links, has_offered, .. }) = &mut self.group else { return };
         member.handle_timeout(self.clock.now);
         if let Some(fitness) = fitness {
-            member.set_fitness(fitness);
+            *has_offered = member.is_caught_up() && (*has_offered || fitness.has_offered);
+            member.set_fitness(Fitness { has_offered: *has_offered, ..fitness });
             links.handle_timeout(self.peers.is_active(), member, &mut self.outbox, self.clock.now);
         }
     }
@@ -136,9 +140,9 @@ impl Node {
     pub(crate) fn handle_read_barrier(&mut self, id: CallId, reads_pool: bool) {
         match &mut self.group {
             None => self.reply(id, Reply::Done),
-            // While a group is being formed, a package that was acknowledged may be at one member only.
+            // While a group is being formed, a package or its ending may be at one member only.
             Some(Group { member, .. })
-                if member.leader().is_none() || member.do_others_have_more() =>
+                if member.leader().is_none() || !member.is_log_complete() =>
             {
                 self.reply(id, Reply::NotLeader);
             }
@@ -176,6 +180,11 @@ impl Node {
 
     fn fitness(&self) -> Fitness {
         let work = self.chain.tree()[self.chain.tip_id()].chainwork();
-        Fitness { is_ready: self.is_ready(), hears_outside: !self.is_stale(), work }
+        Fitness {
+            is_ready: self.is_ready(),
+            hears_outside: !self.is_stale(),
+            has_offered: self.saved.has_offered(),
+            work,
+        }
     }
 }

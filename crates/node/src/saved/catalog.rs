@@ -45,7 +45,7 @@ pub(super) struct Catalog {
 #[derive(Debug, Default)]
 struct Serials {
     slots: BTreeMap<Serial, RecordSlot>,
-    /// The wanted records that are not in the log.
+    /// See [`Entry::is_parked`].
     parked: BTreeSet<Serial>,
     /// How many of those it had saved before it joined.
     from_before: usize,
@@ -176,8 +176,14 @@ impl Entry {
         }
     }
 
-    fn is_from_before(&self) -> bool {
-        self.is_wanted() && !self.serial.is_logged() && !self.is_in_doubt && !self.is_remainder
+    /// Whether a member has it from outside its group's log, where clients may have been told of it.
+    pub(super) fn is_from_before(&self) -> bool {
+        !self.serial.is_logged() && !self.is_of_group
+    }
+
+    /// Whether a member is to have it adopted. An ending from before may be one that another member missed.
+    pub(super) fn is_parked(&self) -> bool {
+        self.is_from_before() || !self.serial.is_logged() && self.is_wanted()
     }
 
     fn is_like(&self, other: &Self) -> bool {
@@ -490,7 +496,7 @@ impl Catalog {
         }
         if let Some(new) = new {
             slots.insert(new.serial, slot);
-            parked.extend((new.is_wanted() && !new.serial.is_logged()).then_some(new.serial));
+            parked.extend(new.is_parked().then_some(new.serial));
         }
         self.stats.parked = parked.len() as u64;
     }

@@ -96,14 +96,29 @@ pub(super) fn leave_group(
         return Ok(());
     }
     let all = reconciler.records.catalog.range(0..usize::MAX).map(|(slot, it)| (it.serial, slot));
-    for (old, slot) in BTreeMap::from_iter(all) {
-        let (note, mut body) = (reconciler.note(slot, chain), reconciler.records.read(slot)?);
-        (body.record.after, body.replaces, body.ends) = (None, vec![old], Vec::new());
-        let serial = reconciler.records.take_serial();
-        let entry = reconciler.records.put_later(serial, &body, note);
-        reconciler.add(entry, &Arc::new(body.record), note, Some(slot));
+    for slot in BTreeMap::from_iter(all).into_values() {
+        make_own(slot, 0, reconciler, chain)?;
     }
     reconciler.records.store.delete_later(APPLIED_KEY);
+    Ok(())
+}
+
+/// Takes a record out of its group's log, as if this node had saved it alone.
+pub(super) fn make_own(
+    slot: RecordSlot,
+    lost_after: u64,
+    reconciler: &mut Reconciler,
+    chain: &dyn ChainView,
+) -> Result<(), StorageError> {
+    let (note, mut body) = (reconciler.note(slot, chain), reconciler.records.read(slot)?);
+    (body.record.after, body.record.lost_after) = (None, lost_after);
+    // A member writes all or nothing, and its group may use the old serial again.
+    let catalog = &reconciler.records.catalog;
+    let old = (!catalog.is_of_member()).then_some(catalog[slot].serial);
+    (body.replaces, body.ends) = (Vec::from_iter(old), Vec::new());
+    let serial = reconciler.records.take_serial();
+    let entry = reconciler.records.put_later(serial, &body, note);
+    reconciler.add(entry, &Arc::new(body.record), note, Some(slot));
     Ok(())
 }
 

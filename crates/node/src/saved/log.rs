@@ -19,6 +19,9 @@ pub(crate) trait Log {
     /// Whether it has recovered, and has applied what was committed when it met a leader.
     fn is_caught_up(&self) -> bool;
 
+    /// Whether no member has records of its own that the log has yet to adopt.
+    fn is_complete(&self) -> bool;
+
     /// Appends an entry, and returns its index. `None` if nothing was logged.
     fn propose(&mut self, entry: Vec<u8>) -> Option<u64>;
 

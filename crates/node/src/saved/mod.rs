@@ -25,7 +25,7 @@
 //! | [`rivals`] | What a ladder does about a rival that only other nodes hold. |
 //! | [`schedule`] | The background work, a slice at a time. |
 //! | [`calls`] | Submitting, abandoning and importing. |
-//! | [`membership`] | What a group's log tells its member. |
+//! | [`membership`], [`divergence`] | What a group's log tells its member. |
 //!
 //! Only a start and a listing walk over all the records, because a watchtower has a million of them.
 
@@ -39,6 +39,7 @@ mod checks;
 mod completeness;
 mod context;
 mod disk;
+mod divergence;
 mod event;
 mod fate;
 mod index;

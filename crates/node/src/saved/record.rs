@@ -55,6 +55,8 @@ pub(super) struct Record {
     pub(super) seen: Option<Seen>,
     /// In a group, the last entry of the log that its call knew of.
     pub(super) after: Option<u64>,
+    /// If its entry was [lost](super::divergence), the last one of the log that came before it. Otherwise 0.
+    pub(super) lost_after: u64,
     pub(super) submitter: Submitter,
     pub(super) terms: Terms,
     /// What was submitted, in the order given, apart from a ladder's children.
@@ -133,6 +135,7 @@ impl Record {
             stamp,
             seen: None,
             after: None,
+            lost_after: 0,
             submitter: Submitter::Wallet,
             terms,
             members,

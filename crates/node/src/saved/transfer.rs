@@ -69,7 +69,7 @@ impl Import {
         // A block template must never rest on another node's word.
         record.is_verified = false;
         // That was an index in another log, or in none.
-        record.after = None;
+        (record.after, record.lost_after) = (None, 0);
         Ok(Self { body: Body::new(record, confirmed_ancestors), note })
     }
 }

@@ -38,8 +38,10 @@ impl Wishes {
         cx: &Context<'_>,
     ) -> usize {
         let highest = known.max(entry.logged_rung.into());
-        let can_ask =
-            cx.log.as_ref().is_some_and(|log| log.leader().is_some() && log.is_caught_up());
+        // The ending of a ladder from before the group may be at a member that has yet to hand it in.
+        let can_ask = cx.log.as_ref().is_some_and(|log| {
+            log.leader().is_some() && log.is_caught_up() && (entry.is_of_group || log.is_complete())
+        });
         if wanted > highest && can_ask && entry.serial.is_logged() {
             self.climbs.insert(entry.serial, wanted as u8);
         }

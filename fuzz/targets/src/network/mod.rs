@@ -156,7 +156,9 @@ impl World {
                 Output::Job(job) => self.hosts[index].jobs.push(job),
                 Output::Write(write) => self.hosts[index].writes.push_back(write),
                 Output::Event(event) => self.hosts[index].take_event(&event),
-                Output::WriteLog(_) => unreachable!("no node here is in a group"),
+                Output::WriteLog(_) | Output::EventsMissed => {
+                    unreachable!("no node here is in a group")
+                }
                 Output::MarkComplete => self.hosts[index].records.set_loss(None),
                 Output::RememberContacts(contacts) => self.hosts[index].contacts = contacts,
                 // Only a mishap restarts a node.

@@ -20,8 +20,16 @@ struct Expected {
 
 #[test]
 fn three_nodes_of_070efa2_become_a_group_with_nothing_lost_even_if_that_is_cut_short() {
+    upgrade("tests/samples/070efa2-three.tar.gz");
+}
+
+#[test]
+fn a_node_of_070efa2_that_missed_endings_brings_nothing_back() {
+    upgrade("tests/samples/070efa2-lagging.tar.gz");
+}
+
+fn upgrade(archive: &str) {
     let dir = TempDir::new().unwrap();
-    let archive = "tests/samples/070efa2-three.tar.gz";
     tools::output(tools::command("tar").args(["-xzf", archive, "-C"]).arg(dir.path()));
     let expected = fs::read(dir.path().join("expected.json")).unwrap();
     let Expected { open, confirmed, ended } = serde_json::from_slice(&expected).unwrap();

@@ -176,7 +176,8 @@ impl Draft {
                 let Record { stamp, seen, after, .. } = record;
                 let ancestors = missing_from(&held, |txid| find_tx(&record.ancestors, txid));
                 let ancestors = [&*held.ancestors, &ancestors].concat().into();
-                record = Record { stamp, seen, after, ancestors, is_remainder: false, ..held };
+                let (lost_after, is_remainder) = (0, false);
+                record = Record { stamp, seen, after, lost_after, ancestors, is_remainder, ..held };
                 limits::shed_excess(&mut record);
                 if let Terms::Ladder { deadline_height, .. } = &mut record.terms {
                     *deadline_height = ladder.deadline_height;

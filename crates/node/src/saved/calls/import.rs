@@ -8,7 +8,7 @@ use super::draft::{Draft, Then, imported_progress, keep_ancestors, settled_state
 use super::request::ImportOutcome;
 use super::stop::Stop;
 use super::survey::Survey;
-use crate::saved::catalog::Entry;
+use crate::saved::catalog::{Catalog, Entry};
 use crate::saved::context::Context;
 use crate::saved::disk::format::{Note, Serial};
 use crate::saved::event::Ending;
@@ -21,18 +21,46 @@ use crate::{Reply, StorageError};
 /// A stamp that is this far ahead of our clock, ten minutes, comes from a clock that disagrees with ours.
 const MAX_SKEW_US: u64 = 600_000_000;
 
-/// Which records came before and after one that has no index.
+/// Which records came before and after one from a backup.
 pub(super) fn survey(
     (record, note): (&Record, Note),
     reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<Survey, StorageError> {
+    survey_trusting((record, note), Stamp(Stamp::at(cx.clock).0 + MAX_SKEW_US), reconciler, cx)
+}
+
+/// The same for a member's own. It and its leader must rule alike, so their clocks have no say.
+pub(super) fn survey_own(
+    import: (&Record, Note),
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<Survey, StorageError> {
+    survey_trusting(import, Stamp(u64::MAX), reconciler, cx)
+}
+
+fn survey_trusting(
+    (record, note): (&Record, Note),
+    highest: Stamp,
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<Survey, StorageError> {
     let own = Entry { is_superseded: note.is_idle(), ..Entry::new(Serial(0), record, 0) };
-    let is_ahead = |entry: &Entry| entry.stamp.0 > Stamp::at(cx.clock).0 + MAX_SKEW_US;
+    let is_ahead = |entry: &Entry| entry.stamp > highest;
     // A bump leaves something dearer in the place of what it ends. Any other ending would lose that.
     let is_suspect = !own.is_wanted() && is_ahead(&own);
-    let is_later = |entry: &Entry| {
-        entry.is_of_group || entry.recency() >= own.recency() || is_suspect && !is_ahead(entry)
+    // A live copy outlasts an ended one that had not seen its call.
+    let catalog = &reconciler.records.catalog;
+    let unseen = reconciler.records.copies_of(record)?.into_iter().find(|(slot, copy)| {
+        let (ended, live) = if own.is_idle() { (record, &**copy) } else { (&**copy, record) };
+        catalog[*slot].is_idle() != own.is_idle() && !ended.may_follow(live)
+    });
+    let is_later = |entry: &Entry| match &unseen {
+        _ if entry.index() <= record.lost_after => false,
+        Some((slot, _)) if catalog[*slot].serial == entry.serial => own.is_idle(),
+        _ => {
+            entry.is_of_group || entry.recency() >= own.recency() || is_suspect && !is_ahead(entry)
+        }
     };
     Survey::of(record, &is_later, reconciler, cx)
 }
@@ -46,14 +74,8 @@ pub(super) fn draft(
 ) -> Result<Draft, Stop> {
     let (records, catalog) = (&reconciler.records, &reconciler.records.catalog);
     let stop = |outcome| Err(Reply::Imported(outcome).into());
-    if let Some(copy) = survey.copy.filter(|_| survey.is_copy_later) {
-        let is_hidden = catalog[copy].is_hidden();
-        return stop(if is_hidden { ImportOutcome::Superseded } else { ImportOutcome::Known });
-    }
-    // It would end that record in the next restore.
-    let is_below = |slot: &_| catalog[*slot].stamp <= body.record.stamp;
-    if body.record.kind() == RecordKind::Abandonment && survey.spares.iter().any(is_below) {
-        return stop(ImportOutcome::Superseded);
+    if let Some(outcome) = needless(&body.record, survey, catalog) {
+        return stop(outcome);
     }
     let (ending, parts) = survey.ending(&body, reconciler, cx)?.unzip();
     // If it had ended when it was listed, its remainders were listed too.
@@ -81,6 +103,22 @@ pub(super) fn draft(
     let mut draft = Draft { body, note, relations, then, needs_blocks: false };
     draft.note.progress = imported_progress(note, draft.repeated(reconciler), reconciler);
     Ok(draft)
+}
+
+/// The outcome, if the records that are here leave no place for this one.
+pub(super) fn needless(
+    record: &Record,
+    survey: &Survey,
+    catalog: &Catalog,
+) -> Option<ImportOutcome> {
+    if let Some(copy) = survey.copy.filter(|_| survey.is_copy_later) {
+        let is_hidden = catalog[copy].is_hidden();
+        return Some(if is_hidden { ImportOutcome::Superseded } else { ImportOutcome::Known });
+    }
+    // It would end that record in the next restore.
+    let is_below = |slot: &_| catalog[*slot].stamp <= record.stamp;
+    (record.kind() == RecordKind::Abandonment && survey.spares.iter().any(is_below))
+        .then_some(ImportOutcome::Superseded)
 }
 
 /// Gives an import the witnesses of `own` that are known to be valid. A forged one in their place would

@@ -41,6 +41,7 @@ mod tag {
     pub const STRANGER: u8 = 3;
     pub const REMAINDER: u8 = 4;
     pub const BEATEN: u8 = 5;
+    pub const LOST_AFTER: u8 = 6;
 }
 
 /// Numbers the records of one node, in the order of their writes. Those of a group's log come above all
@@ -263,12 +264,13 @@ fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
             bytes.u8(tag).varint(value.len() as u64).bytes(&value);
         }
     };
-    let Record { seen, after, beaten, .. } = record;
+    let Record { seen, after, lost_after, beaten, .. } = record;
     extend(tag::SEEN, seen.is_some(), &|value| seen.iter().for_each(|seen| seen.write(value)));
     extend(tag::AFTER, after.is_some(), &|value| _ = value.varint(after.unwrap_or_default()));
     extend(tag::STRANGER, record.submitter == Submitter::Stranger, &|_| {});
     extend(tag::REMAINDER, record.is_remainder, &|_| {});
     extend(tag::BEATEN, !beaten.is_empty(), &|value| _ = value.list(beaten, Writer::txid));
+    extend(tag::LOST_AFTER, *lost_after > 0, &|value| _ = value.varint(*lost_after));
     bytes.u8(0);
 }
 
@@ -279,6 +281,7 @@ fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), W
         match tag {
             tag::SEEN => record.seen = Some(Seen::read(record.stamp.0, &mut value)?),
             tag::AFTER => record.after = Some(value.varint()?),
+            tag::LOST_AFTER => record.lost_after = value.varint()?,
             tag::STRANGER => record.submitter = Submitter::Stranger,
             tag::REMAINDER => record.is_remainder = true,
             tag::BEATEN => record.beaten = value.list(MAX_TXS, Reader::txid)?.into(),

@@ -11,6 +11,7 @@ use crate::{EventKind, LadderSubmission};
 #[derive(Default)]
 pub(super) struct TestLog {
     is_leading: bool,
+    awaits_records: bool,
     entries: Vec<Vec<u8>>,
     applied: usize,
     notes: Vec<Vec<u8>>,
@@ -32,6 +33,10 @@ impl Log for TestLog {
 
     fn is_caught_up(&self) -> bool {
         true
+    }
+
+    fn is_complete(&self) -> bool {
+        !self.awaits_records
     }
 
     fn propose(&mut self, entry: Vec<u8>) -> Option<u64> {
@@ -83,16 +88,37 @@ impl Rig {
         self.with(Saved::handle_leader_change);
     }
 
+    /// Has this leader adopt what `member` has of its own, which restarts halfway.
+    fn adopt_from(&mut self, member: &mut Self) {
+        for round in 0..4 {
+            member.log().entries.clone_from(&self.log().entries);
+            member.apply_entries();
+            member.run_for(Duration::from_millis(300));
+            let notes = std::mem::take(&mut member.log().notes);
+            if round == 0 {
+                member.restart();
+            } else {
+                self.log().notes.extend(notes);
+                self.commit();
+            }
+        }
+        assert!(!member.saved.has_unlogged());
+    }
+
+    fn apply_entries(&mut self) {
+        while let Some((index, entry)) = self.log().unapplied().into_iter().next() {
+            self.log().applied += 1;
+            self.with(|saved, cx| saved.apply(index, &entry, cx));
+        }
+    }
+
     /// Delivers the notes and commits the entries, until there are no more.
     pub(super) fn commit(&mut self) {
         for _ in 0..4 {
             for note in std::mem::take(&mut self.log().notes) {
                 self.with(|saved, cx| saved.handle_note(NodeId([0; 32]), &note, cx));
             }
-            while let Some((index, entry)) = self.log().unapplied().into_iter().next() {
-                self.log().applied += 1;
-                self.with(|saved, cx| saved.apply(index, &entry, cx));
-            }
+            self.apply_entries();
             let token = self.log().tokens;
             self.with(|saved, _| saved.handle_confirmed(token));
             self.run_for(Duration::from_millis(300));
@@ -170,6 +196,88 @@ fn records_from_before_the_group_end_each_other_in_whatever_order_they_are_adopt
             rig.commit();
         }
         assert_eq!([500, 5_000].map(|fee_sat| rig.state(&payment(fee_sat))), [None, Some(Pooled)]);
+    }
+}
+
+/// Each node has missed more of the calls than the next.
+#[test]
+fn endings_from_before_the_group_hold_whichever_member_is_adopted_first() {
+    let tx = |number, fee_sat| spend(&[coin(number)], fee_sat).build();
+    let [abandoned, sent_again, bumped, kept] = [0, 1, 2, 3].map(|number| tx(number, 500));
+    let (bump, abandon) = (tx(2, 5_000), |tx: &Tx| Request::Abandon(tx.txid()));
+    let calls = [
+        Vec::from([&abandoned, &sent_again, &bumped, &kept].map(lone)),
+        vec![abandon(&abandoned), abandon(&sent_again), lone(&bump)],
+        vec![lone(&sent_again), abandon(&bump)],
+    ];
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let mut leader = Rig::leader();
+        let mut members = order.map(|last| {
+            let mut member = Rig::new(Limits::default());
+            for call in calls[..=last].concat() {
+                member.call(call);
+                member.settle();
+            }
+            member.join_new_group();
+            leader.adopt_from(&mut member);
+            member
+        });
+        members.iter_mut().for_each(|member| leader.adopt_from(member));
+        for rig in members.iter_mut().chain([&mut leader]) {
+            let states = [&abandoned, &bumped, &bump, &sent_again, &kept].map(|tx| rig.state(tx));
+            assert_eq!(states, [None, None, None, Some(Pooled), Some(Pooled)], "{order:?}");
+        }
+    }
+}
+
+#[test]
+fn a_ladder_from_before_the_group_climbs_only_once_every_member_has_handed_in_its_records() {
+    let (mut rig, children) = (Rig::new(Limits::default()), [1_000, 4_000].map(payment));
+    let ladder =
+        LadderSubmission { parents: Vec::new(), children: children.to_vec(), deadline_height: 99 };
+    rig.call(Request::Ladder(ladder));
+    rig.settle();
+    rig.join_new_group();
+    for (awaits_records, rung) in [(true, 0), (false, 1)] {
+        rig.log().awaits_records = awaits_records;
+        for _ in 0..2 {
+            rig.commit();
+            rig.mine(&[]);
+        }
+        rig.commit();
+        assert!(rig.pool.contains(&children[rung].txid()));
+    }
+}
+
+#[test]
+fn lost_entries_come_after_the_shared_ones_and_before_the_resumed_group_s() {
+    let tx = |number, fee_sat| spend(&[coin(number)], fee_sat).build();
+    let [abandoned, sent_again, bumped, lost, ended_later] = [0, 1, 2, 3, 4].map(|n| tx(n, 500));
+    let (bump, abandon) = (tx(2, 5_000), |tx: &Tx| Request::Abandon(tx.txid()));
+    let run = |rig: &mut Rig, calls: Vec<Request>| {
+        for call in calls {
+            rig.route(call, rig.saved.applied(), false);
+            rig.commit();
+        }
+    };
+    let (mut silent, mut resumed) = (Rig::leader(), Rig::leader());
+    run(&mut silent, [&abandoned, &sent_again, &bumped].map(lone).into());
+    resumed.log().entries.clone_from(&silent.log().entries);
+    resumed.commit();
+    let endings = [abandon(&abandoned), abandon(&sent_again)];
+    run(&mut silent, [[lone(&ended_later), lone(&bump)], endings].concat());
+    silent.send(&[&lost]);
+    run(&mut resumed, vec![lone(&sent_again), abandon(&ended_later)]);
+
+    silent.lead(false);
+    silent.apply_entries();
+    silent.with(|saved, cx| saved.handle_divergence(1, 3, cx));
+    silent.settle();
+    silent.join_new_group();
+    resumed.adopt_from(&mut silent);
+    for rig in [&mut resumed, &mut silent] {
+        assert_eq!([&abandoned, &bumped, &ended_later].map(|tx| rig.state(tx)), [None; 3]);
+        assert_eq!([&sent_again, &bump, &lost].map(|tx| rig.state(tx)), [Some(Pooled); 3]);
     }
 }
 

@@ -302,7 +302,9 @@ impl Rig {
                 Output::Job(job) => self.run_job(host, job),
                 Output::Write(write) => self.hosts[host].saved.push(write, self.now),
                 Output::Event(event) => self.hosts[host].events.push(event),
-                Output::WriteLog(_) => unreachable!("no node here is in a group"),
+                Output::WriteLog(_) | Output::EventsMissed => {
+                    unreachable!("no node here is in a group")
+                }
                 Output::MarkComplete => self.hosts[host].saved.reader().set_loss(None),
                 Output::RememberContacts(contacts) => {
                     (self.hosts[host].contacts, self.hosts[host].has_had_peers) = (contacts, true);

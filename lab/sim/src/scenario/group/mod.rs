@@ -131,6 +131,12 @@ impl Group {
                 self.rescues.push(channel);
                 Ask::Submit(0)
             }
+            10..20 if sent + 1 < RECORDS => {
+                let second =
+                    if roll < 16 { Ask::Submit(sent + 1) } else { Ask::Abandon(Some(sent)) };
+                let (router, now) = (stage.rng.random_range(0..ROUTERS), stage.network.world.now());
+                return self.routers.begin_batch(router, channel, [Ask::Submit(sent), second], now);
+            }
             10..40 => Ask::Submit(sent),
             40..55 => Ask::Submit(recent.unwrap_or(0)),
             55..67 => Ask::Abandon(name),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferro_check::gateway::history::Entry;
 use ferro_check::gateway::shared::{Answer, Ask, Exchange, Server};
-use ferro_node::{Call, CallId, GroupRole, LadderVerdict, Node, Reply, Routing};
+use ferro_node::{BatchId, Call, CallId, GroupRole, LadderVerdict, Node, Reply, Routing};
 use ferro_wire::Moment;
 use rand::seq::IteratorRandom;
 
@@ -39,6 +39,8 @@ struct Job {
     router: usize,
     channel: usize,
     ask: Ask,
+    /// Its first try goes in this batch.
+    batch: Option<BatchId>,
     began: Moment,
     after: u64,
     next_try: Moment,
@@ -80,6 +82,7 @@ impl Routers {
             router,
             channel,
             ask,
+            batch: None,
             began: now,
             after: 0,
             next_try: now,
@@ -90,6 +93,20 @@ impl Routers {
             refusal: None,
         };
         self.jobs.insert(self.jobs_begun, job);
+    }
+
+    pub(super) fn begin_batch(
+        &mut self,
+        router: usize,
+        channel: usize,
+        asks: [Ask; 2],
+        now: Moment,
+    ) {
+        let batch = Some(BatchId(self.jobs_begun));
+        for ask in asks {
+            self.begin(router, channel, ask, now);
+            self.jobs.entry(self.jobs_begun).and_modify(|job| job.batch = batch);
+        }
     }
 
     pub(super) fn step(&mut self, stage: &mut Stage) {
@@ -150,6 +167,10 @@ impl Routers {
         let call = match self.channels[job.channel].call(job.ask).filter(|_| job.is_change()) {
             Some(call) => Call::Routed(routing, Box::new(call)),
             None => Call::ReadBarrier,
+        };
+        let call = match job.batch.take_if(|_| !attempt.is_parked) {
+            Some(batch) => Call::Batched(batch, Box::new(call)),
+            None => call,
         };
         job.tries_under_way += 1;
         self.tries.insert(stage.call(member, call), attempt);

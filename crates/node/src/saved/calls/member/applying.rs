@@ -105,6 +105,11 @@ fn save_one(
     // A copy that cannot be read is as good as gone.
     let mut copies = reconciler.records.copies_of(&body.record).unwrap_or_default();
     let catalog = &reconciler.records.catalog;
+    // A member's own copy may be of a later call, or know of an ending. Its review decides that.
+    copies.retain(|(slot, _)| {
+        let own = &catalog[*slot];
+        !own.is_from_before() || own.stamp == body.record.stamp && own.is_idle() <= note.is_idle()
+    });
     let later = copies.extract_if(.., |(slot, _)| catalog[*slot].serial.index() >= serial.index());
     let is_here = later.count() > 0;
     copies.sort_by_key(|(slot, _)| (catalog[*slot].is_wanted(), catalog[*slot].serial.index()));

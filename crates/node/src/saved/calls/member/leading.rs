@@ -157,7 +157,7 @@ impl Calls {
         }
         let mut draft = match paired {
             Paired { request: Request::Import(import), .. } => {
-                self.adopt(*import, reconciler, cx)?
+                self.adopt(*import, call.is_adoption, reconciler, cx)?
             }
             paired => {
                 let horizon = self.sequencer.horizon(call.position, reconciler);

@@ -95,6 +95,7 @@ impl Calls {
             for (nth, (mut body, note)) in records.into_iter().enumerate().take(count) {
                 body.record.is_verified &= !cx.is_builder;
                 if body.record.kind() != RecordKind::Abandonment
+                    && !note.is_idle()
                     && !ended.contains(&Serial::logged(index, nth))
                     && let Ok(Ruling::Adopt(_)) = rule(&body, reconciler, cx)
                     && let Err(error) = self.park(body, note, reconciler, cx)
@@ -119,7 +120,7 @@ impl Calls {
         }
         let coins = logged.submitted_txs().flat_map(Tx::outpoints).map(Subject::Coin);
         let kin = logged.names().map(Subject::Tx).chain(coins).flat_map(|it| catalog.find(it));
-        let parked = kin.filter(|(_, entry)| !entry.serial.is_logged() && entry.is_wanted());
+        let parked = kin.filter(|(_, entry)| entry.is_parked());
         for serial in BTreeSet::from_iter(parked.map(|(_, entry)| entry.serial)) {
             self.review(serial, reconciler, cx);
         }
@@ -182,12 +183,14 @@ impl Calls {
     pub(super) fn adopt(
         &mut self,
         Import { mut body, note }: Import,
+        is_parked: bool,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Draft, Stop> {
         let stop = |outcome| Err(Reply::Imported(outcome).into());
         if body.record.after.is_none() {
-            let survey = import::survey((&body.record, note), reconciler, cx)?;
+            let survey = if is_parked { import::survey_own } else { import::survey };
+            let survey = survey((&body.record, note), reconciler, cx)?;
             return import::draft(Import { body, note }, &survey, reconciler, cx);
         }
         let mut survey = match rule(&body, reconciler, cx)? {
@@ -219,8 +222,20 @@ impl Calls {
         let slot = reconciler.records.catalog.slot_of(serial)?;
         let (body, record) =
             (reconciler.records.read(slot).ok()?, reconciler.records.get(slot).ok()?);
-        match rule(&body, reconciler, cx).ok()? {
-            Ruling::Adopt(_) => return Some((slot, body)),
+        let ruling = match body.record.after {
+            Some(_) => rule(&body, reconciler, cx),
+            None => rule_own(&body, reconciler.note(slot, cx.chain), reconciler, cx),
+        };
+        match ruling.ok()? {
+            Ruling::Adopt(survey) => {
+                if reconciler.records.catalog[slot].is_wanted()
+                    && let Some((ending, parts)) = survey.ending(&body, reconciler, cx).ok()?
+                {
+                    reconciler.retire(slot, ending, cx.chain);
+                    self.park_all(parts, reconciler, cx).ok()?;
+                }
+                return Some((slot, body));
+            }
             Ruling::Known => reconciler.forget(slot, Some(&record)),
             Ruling::Ended(ending, parts) => {
                 reconciler.end(slot, Some(&record), ending);
@@ -273,24 +288,34 @@ impl Calls {
 /// Every member that has applied the same entries rules alike, so the leader need not answer.
 fn rule(body: &Body, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Ruling, StorageError> {
     let (record, records) = (&body.record, &reconciler.records);
-    let survey = match record.after {
-        Some(after) => Survey::of(record, &|entry| entry.index() > after, reconciler, cx)?,
-        None => import::survey((record, Note::default()), reconciler, cx)?,
-    };
+    let Some(after) = record.after else { return rule_own(body, Note::default(), reconciler, cx) };
+    let survey = Survey::of(record, &|entry| entry.index() > after, reconciler, cx)?;
     if let Some(copy) = survey.copy.filter(|slot| !records.catalog[*slot].is_idle()) {
         let terms =
             |record: &Record| (record.kind(), record.deadline_height(), record.is_remainder);
-        // An abandonment from before the group may come between two stamps.
         let is_news = !survey.is_copy_later
-            && (record.after.is_none()
-                || !record.is_remainder && terms(record) != terms(&*records.get(copy)?));
+            && !record.is_remainder
+            && terms(record) != terms(&*records.get(copy)?);
         return Ok(if is_news { Ruling::Adopt(survey) } else { Ruling::Known });
     }
     // A dearer record may have been abandoned by an entry that the call knew, and this member does not.
-    let has_all = record.after.is_some_and(|after| after <= records.store.applied());
+    let has_all = after <= records.store.applied();
     Ok(match survey.ending(body, reconciler, cx)? {
         Some((ending, parts)) => Ruling::Ended(ending, parts),
         None if survey.pays_too_little && has_all => Ruling::Ended(Ending::Superseded, Vec::new()),
         None => Ruling::Adopt(survey),
     })
+}
+
+/// A record from outside the log is adopted even if it has ended, since it may end others.
+fn rule_own(
+    body: &Body,
+    note: Note,
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<Ruling, StorageError> {
+    let survey = import::survey_own((&body.record, note), reconciler, cx)?;
+    let is_needless =
+        import::needless(&body.record, &survey, &reconciler.records.catalog).is_some();
+    Ok(if is_needless { Ruling::Known } else { Ruling::Adopt(survey) })
 }
