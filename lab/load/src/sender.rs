@@ -83,7 +83,7 @@ async fn see_through(run: Arc<Run>, submission: Submission) {
             _ => {}
         }
         sleep(WALLET_PATIENCE).await;
-        let is_unsaved = matches!(answer, Answer::None(_) | Answer::Refused(_));
+        let is_unsaved = answer.is_inconclusive() || matches!(answer, Answer::Refused(_));
         if is_unsaved || liveness.has_changed().unwrap_or(true) {
             node = running_node(&run, node);
             liveness = run.nodes[node].running.subscribe();
@@ -181,15 +181,11 @@ fn read_package(result: PackageResult, txs: &[Tx]) -> Option<Answer> {
 
 fn read_error(error: &RpcError, is_retry: bool) -> Answer {
     match (error.code, error.data.as_ref().and_then(|data| Refusal::deserialize(data).ok())) {
-        (RpcError::WARMING_UP, _) => Answer::None(error.to_string()),
-        // A gateway counts the disks of a call whose outcome it does not know. A wallet acts on a quote in that.
-        _ if let Some(data) = error.data.as_ref().filter(|data| data["copies"].is_u64()) => {
-            let refusal = Refusal::deserialize(&data["refusal"]);
-            refusal.map_or_else(
-                |_| Answer::None(error.to_string()),
-                |refusal| Answer::Refused(refusal.reason),
-            )
+        // Only a gateway counts disks.
+        _ if error.data.as_ref().is_some_and(|data| data["copies"].is_u64()) => {
+            Answer::Undecided(error.to_string())
         }
+        (RpcError::WARMING_UP, _) => Answer::None(error.to_string()),
         (ALREADY_IN_CHAIN, _) if is_retry => Answer::Accepted,
         (_, Some(refusal)) => Answer::Refused(refusal.reason),
         (_, None) => Answer::Nonsense(error.to_string()),

@@ -115,8 +115,17 @@ pub enum Answer {
     Refused(String),
     /// The node was dead, starting or silent. It may have taken them all the same.
     None(String),
+    /// A gateway had no verdict from its nodes, which may have taken them all the same.
+    Undecided(String),
     /// The reply was neither an acknowledgement nor a refusal with a reason.
     Nonsense(String),
+}
+
+impl Answer {
+    /// Whether a wallet would send the call again.
+    pub fn is_inconclusive(&self) -> bool {
+        matches!(self, Self::None(_) | Self::Undecided(_))
+    }
 }
 
 /// A block, as far as it is checked.

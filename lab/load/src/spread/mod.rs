@@ -275,7 +275,7 @@ async fn insist(
     loop {
         let node = sender::running_node(run, home);
         let (answer, reply) = sender::call(run, node, package, is_retry).await;
-        if !matches!(answer, Answer::None(_)) || run.now_us() > package.scheduled_us + GIVE_UP_US {
+        if !answer.is_inconclusive() || run.now_us() > package.scheduled_us + GIVE_UP_US {
             return (node, answer, reply);
         }
         is_retry = true;
