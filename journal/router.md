@@ -11,7 +11,10 @@ is what a wallet may be told when the leader does not answer, and how a rescue l
 |---|---|---|
 | Who forwards to the leader? | The gateway. A member that does not lead answers -28. | Members could forward over their links. That needs a second encoding of every call and verdict, and a wallet would still need several addresses. |
 | How does it learn the leader? | It asks each member every 50 ms, and every 10 ms during an election. It reads typed fields. | A stream of changes would be 10 ms quicker, and would need a heartbeat of its own. |
-| Which kind of gateway is this? | It becomes the router when a node's reply shows that it is a member. | A setting could disagree with the nodes. Members refuse stamps and digests, so an older gateway cannot copy a stale record among them. |
+| How is a lone node served? | The monitor rewrites its answer into that of a group of one, whose log begins anew at each start. | A branch for it in each of leader, health, copies and events. |
+| What does a pinned wallet hear without a leader? | -28, with the members' lowest quote as `data.refusal`. | The refusal itself, which would also reach clients that drop `data`, as python-bitcoinlib's `call` does. But a member that lacks a committed change may refuse wrongly. |
+| How long does a lone parent wait? | Until a member has refused it for its fee, while the leader owes the monitor an answer. | Until the election, as at first. Its child then left 0.3 s late. |
+| When is a block unknown while a member is down? | If a majority says so, and has the end of every branch that the member had. | Never, as at first. Or on a majority's word alone, which denies a stale block that a client was shown. |
 | May a retry raise `after`? | Only on a void, and never if an earlier try may have landed and a later entry would have ended it. | The first design raised it at every try. A package that was saved, abandoned by another client and retried would then take effect twice. Never raising it would strand a bump behind its own adopted predecessor. |
 | When is a call parked? | A lone rescue after 100 ms. Payments and batches only once the leader has given nobody a verdict for 100 ms. | Parking all that waits for 100 ms triples the load just when the leader has a queue. That was reasoned, and not measured. |
 | Is a refusal -20 once parking has begun? | Only if a member has parked the call, or has not answered. | Always is simpler, but any slow refusal would become a doubt. |
@@ -19,7 +22,8 @@ is what a wallet may be told when the leader does not answer, and how a rescue l
 
 ## What failed
 
-- **A batch of 30 MB got -20 for all of its 38 calls**, with no fault: it went to the leader whole, and took over a second. Calls now go a megabyte at a time.
+- **A batch of 30 MB got -20 for all of its 38 calls**, with no fault: it went to the leader whole, and took over a second. Calls now go a megabyte at a time, and five such batches were then acknowledged whole at the default patience.
+- **The example wallets hung behind a group without a leader**, once their test had a group. They sent a refused package again for ever, since -28 tells nothing. That led to `data.refusal`.
 - **A member without a leader listed its old records** with no warning. That is -28 now, unless the caller asks to be told that they may be incomplete, as a backup does.
 - **Statuses took 1.7 s and were unsure, for six seconds after an election.** The first guess was that parked payments had flooded the members, but their counts were back at zero within a second.
   The new leader had just restarted, and every read waited until its pool had been offered 150,000 records. Now only reads of the pool do.
@@ -47,7 +51,7 @@ on a machine at a load of 40 to 85. So the times say how the two compare under o
 
 An earlier run of a group, at a load of 140 and beside a build, had 0.31 s for rescues and 1.6 s for the wallets' acknowledgements.
 
-The wallets' calls are timed with the whole batch that they were in. The load's own check counts a -20 as a wrong answer if the call should have been refused, which happened up to 8 times a run, and up to 14 with 070efa2.
+The wallets' calls are timed with the whole batch that they were in.
 
 `ferro bench-saved --group` saved 6,900 packages a second through a gateway, twice, against a goal of 20,000. Its five processes and its client shared those four cores. Each package cost 121 µs of CPU at the leader, 94 at each follower,
 62 at the gateway and 48 at the builder. So four cores cannot pass 9,500, and 20,000 would take 2.4 cores at the leader alone. On 14 cores of a quiet machine, one run at a2f9858 saved 14,900 a second, at 102 µs each at the leader, and refilled 900,000 records in 7.3 s.
@@ -55,9 +59,4 @@ What holds it there has not been traced.
 
 ## What is left
 
-- The router serves only groups. One node, and several that are no group, still get the old scheme. Before that goes, a lone node needs `after`, or an abandonment cannot end a submission that is still on its way. The router then needs to take such a node for a leader, and to print the `[group]` list for several.
-- To go with the old scheme: all of `gateway/src` but `call`, `config`, `front`, `events`, `router` and `transfer`'s `import`; `daemon/src/fronting.rs` but its identity; `bench-saved --refill`; the first half of `docs/watchtower.md`.
-- The old scheme's tests of its eight wrong answers, of batches, returns, pairing, tips, pruned blocks and events are restated in `tests/it/router`. Those of losing branches, hung disks, rebooted machines and wrong clocks are not: only the fault runs do that to a group.
 - The rate of batches, and the acknowledgements of ordinary traffic after a failover, need a run with cores for each process.
-- A parent that is sent alone while the leader is paused waits for the election, and its child behind it.
-- An unknown block is still -28 while any member is down.
