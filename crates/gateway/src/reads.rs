@@ -14,9 +14,9 @@ use futures_util::stream::FuturesUnordered;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::members::{Answers, Group, was_unsent};
-use super::view::View;
 use crate::call::{Call, Outcome, has_code, raw};
+use crate::members::{Answers, Group, was_unsent};
+use crate::view::View;
 
 /// Between two tries at a member that cannot answer yet.
 const PAUSE: Duration = Duration::from_millis(10);

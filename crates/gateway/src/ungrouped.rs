@@ -6,8 +6,8 @@ use axum::http::Uri;
 use ferro_daemon::config::GROUP_SIZES;
 use ferro_daemon::rpc::{GroupInfo, MemberInfo, MemberRole, NodeInfo};
 
-use super::members::Group;
-use super::view::View;
+use crate::members::Group;
+use crate::view::View;
 
 /// Stands for a member that has not answered, or has yet to be made.
 const BLANK: &str = "ID@HOST:PORT";

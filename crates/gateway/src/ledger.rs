@@ -11,9 +11,9 @@ use ferro_rpc::route::Setback;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::members::{Group, was_unsent};
-use super::view::View;
 use crate::call::{Call, Outcome};
+use crate::members::{Group, was_unsent};
+use crate::view::View;
 
 /// The errors that depend on the call alone, so that any member's is the group's.
 const MISTAKES: [Code; 3] = [Code::Type, Code::Undecodable, Code::InvalidParams];

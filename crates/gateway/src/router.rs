@@ -1,24 +1,4 @@
-//! The gateway in front of a group. The members share one log, so it only has to find their leader.
-//!
-//! It keeps one number, the highest index that it knows to be committed, and nothing on disk.
-//!
-//! - `monitor` keeps asking each of the `members` where it stands. The `view` says what follows: who
-//!   leads, which tip answers come from, and whose events count.
-//! - `changes` gives submissions and abandonments to the leader. If that takes long, it parks the
-//!   submissions at every member. The `ledger` says what each call has come to.
-//! - `reads` asks the leader, or for the chain any member on the tip.
-//! - `ungrouped` makes a lone node look like a group of one, and tells several what to add.
-//! - `events` merges the members' streams, and `report` serves health and metrics.
-
-mod changes;
-mod events;
-mod ledger;
-mod members;
-mod monitor;
-mod reads;
-mod report;
-mod ungrouped;
-mod view;
+//! Starts the gateway's tasks, and says which part carries out each call.
 
 use std::io;
 use std::sync::Arc;
@@ -33,27 +13,28 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use crate::Config;
 use crate::call::{Call, Outcome};
-use crate::events::Events;
+use crate::events::{Events, streams};
 use crate::front::{Carrier, Front};
-use members::Group;
-use view::View;
+use crate::members::Group;
+use crate::view::View;
+use crate::{Config, changes, monitor, reads, report};
 
 /// Neighbouring changes in a client's batch go to the leader together, and share a sync there.
 const CHANGES_AT_ONCE: usize = 256;
 /// Neighbouring reads go to one member together, and share a read index.
 const READS_AT_ONCE: usize = 64;
 
-struct Router {
-    group: Arc<Group>,
-    events: Events,
-    front: Arc<Front>,
+/// What all the tasks share.
+pub struct Router {
+    pub group: Arc<Group>,
+    pub events: Events,
+    pub front: Arc<Front>,
 }
 
 /// How a call is carried out.
 #[derive(Clone, Copy, PartialEq)]
-enum Kind {
+pub enum Kind {
     Change,
     Status,
     /// A read of the pool or of the records, which only a leader is sure of.
@@ -73,11 +54,11 @@ pub async fn run(config: &Config, listener: TcpListener, front: Arc<Front>) -> i
     for member in 0..group.count() {
         tasks.spawn(monitor::run(router.clone(), member));
         tasks.spawn(monitor::follow_branches(router.clone(), member));
-        tasks.spawn(events::follow(router.clone(), member));
+        tasks.spawn(streams::follow(router.clone(), member));
     }
     // Otherwise the first calls would take members that have yet to be asked for dead.
     _ = timeout(group.patience, group.until(View::has_heard_all)).await;
-    tasks.spawn(events::report_gaps(router.clone()));
+    tasks.spawn(streams::report_gaps(router.clone()));
     tasks.spawn(monitor::log_advice(router.clone()));
 
     tracing::info!(address = %config.listen, nodes = group.count(), "started");

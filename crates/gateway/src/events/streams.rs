@@ -7,13 +7,13 @@ use ferro_rpc::client::CallError;
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
-use super::Router;
-use super::view::{Health, View};
+use crate::router::Router;
+use crate::view::{Health, View};
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 
 /// Reads one member's events whenever it is up.
-pub(super) async fn follow(router: Arc<Router>, member: usize) {
+pub async fn follow(router: Arc<Router>, member: usize) {
     let group = &router.group;
     loop {
         group.until(|view| view.all[member].is_up()).await;
@@ -68,7 +68,7 @@ fn has_block(view: &View, member: usize, height: u64) -> bool {
 }
 
 /// Tells clients whenever they may have missed an event.
-pub(super) async fn report_gaps(router: Arc<Router>) {
+pub async fn report_gaps(router: Arc<Router>) {
     let mut known = router.group.view(|view| view.gaps);
     loop {
         router.group.until(|view| view.gaps != known).await;

@@ -10,13 +10,13 @@ use axum::response::{IntoResponse, Response};
 use prometheus::{Gauge, GaugeVec, Opts, Registry, TextEncoder};
 use serde_json::{Value, json};
 
-use super::Router;
-use super::members::Group;
-use super::view::{Health, Standing, View};
+use crate::members::Group;
+use crate::router::Router;
+use crate::view::{Health, Standing, View};
 
 /// 503 if submissions cannot be acknowledged, or are judged without word of the builders. Otherwise 200,
 /// with warnings if something needs mending.
-pub(super) async fn health(State(router): State<Arc<Router>>) -> (StatusCode, Json<Value>) {
+pub async fn health(State(router): State<Arc<Router>>) -> (StatusCode, Json<Value>) {
     let (group, view) = (&router.group, router.group.view(View::clone));
     let members = || view.all.iter().enumerate().map(|(at, member)| (group.url(at), member));
     let mut warnings = Vec::from_iter(members().flat_map(|(url, member)| troubles(url, member)));
@@ -123,7 +123,7 @@ const GAUGES: [(&str, &str, Figure); 4] = [
         |view, at| missing(view, &view.all[at]) as f64),
 ];
 
-pub(super) async fn metrics(State(router): State<Arc<Router>>) -> Response {
+pub async fn metrics(State(router): State<Arc<Router>>) -> Response {
     match page(&router) {
         Ok(text) => ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response(),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),

@@ -9,10 +9,10 @@ use ferro_rpc::text::Budget;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
-use super::ungrouped;
-use super::view::{Health, Standing, View};
 use crate::Config;
 use crate::call::{Call, Outcome, acting_for, outcome_of};
+use crate::ungrouped;
+use crate::view::{Health, Standing, View};
 
 /// The requests of each [`Lane`] that may be under way at one member, each on a connection of its own.
 /// Stops a flood of calls from using up the member's connections.

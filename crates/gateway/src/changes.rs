@@ -14,10 +14,10 @@ use futures_util::future::join_all;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::ledger::{Account, lagging};
-use super::members::Group;
-use super::view::{Leader, View};
 use crate::call::{Call, Outcome};
+use crate::ledger::{Account, lagging};
+use crate::members::Group;
+use crate::view::{Leader, View};
 
 /// Between two tries that a member has turned away.
 const PAUSE: Duration = Duration::from_millis(10);

@@ -8,14 +8,15 @@ use ferro_daemon::rpc::NodeInfo;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Router, ungrouped};
+use crate::router::Router;
+use crate::ungrouped;
 
 /// How late the gateway can be to hear of a block.
 const PERIOD: Duration = Duration::from_millis(50);
 /// The same for a new leader, or when a call is waiting for news.
 const SHORT_PERIOD: Duration = Duration::from_millis(10);
 
-pub(super) async fn run(router: Arc<Router>, member: usize) {
+pub async fn run(router: Arc<Router>, member: usize) {
     let group = &router.group;
     loop {
         let hurry = group.hurry.notified();
@@ -51,7 +52,7 @@ pub(super) async fn run(router: Arc<Router>, member: usize) {
 }
 
 /// Notes the member's branches whenever its tip has moved, so that the others can answer for it once it is down.
-pub(super) async fn follow_branches(router: Arc<Router>, member: usize) {
+pub async fn follow_branches(router: Arc<Router>, member: usize) {
     #[derive(Deserialize)]
     struct Branch {
         hash: BlockHash,
@@ -74,7 +75,7 @@ pub(super) async fn follow_branches(router: Arc<Router>, member: usize) {
 }
 
 /// Logs what to add for as long as the nodes are no group, and again whenever that changes.
-pub(super) async fn log_advice(router: Arc<Router>) {
+pub async fn log_advice(router: Arc<Router>) {
     let (group, mut told) = (&router.group, None);
     loop {
         group.until(|view| ungrouped::advice(group, view) != told).await;
