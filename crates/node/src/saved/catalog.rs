@@ -74,6 +74,7 @@ pub(super) struct Entry {
     pub(super) kind: RecordKind,
     pub(super) submitter: Submitter,
     pub(super) is_remainder: bool,
+    pub(super) was_armed: bool,
     /// Whether a call to this node's group made it. It is then later than any import.
     pub(super) is_of_group: bool,
     /// Whether a group's member has it from a call that may never be committed.
@@ -139,6 +140,8 @@ pub struct SavedStats {
     pub parked: u64,
     /// The size on disk of the pooled and waiting records, which is what the quota limits.
     pub open_bytes: u64,
+    /// The same for those that were armed, which count toward the quota of armed records instead.
+    pub fired_bytes: u64,
     /// The same for abandoned and superseded records and abandonments, which have a quota of their own.
     pub ended_bytes: u64,
     /// The size on disk of strangers' records in any state. They count toward neither of those.
@@ -163,6 +166,7 @@ impl Entry {
             kind: record.kind(),
             submitter: record.submitter,
             is_remainder: record.is_remainder,
+            was_armed: record.fuse.is_some(),
             is_of_group: record.after.is_some(),
             is_in_doubt: record.after.is_some() && !serial.is_logged() && !record.is_remainder,
             logged_rung: 0,
@@ -575,7 +579,8 @@ impl Catalog {
         }
         // Most unjudged records turn out to be settled, and must not use up the quota meanwhile.
         if entry.is_open() && entry.state != State::Unjudged {
-            stats.open_bytes = stats.open_bytes.strict_add_signed(bytes);
+            let sum = if entry.was_armed { &mut stats.fired_bytes } else { &mut stats.open_bytes };
+            *sum = sum.strict_add_signed(bytes);
         }
     }
 }

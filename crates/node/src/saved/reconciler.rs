@@ -541,6 +541,10 @@ impl Reconciler {
         cx: &mut Context<'_>,
     ) -> Blockers {
         let Some(mut climb) = self.ladders.get(slot) else { return Blockers::default() };
+        if let Some(height) = record.fuse.as_ref().and_then(|fuse| fuse.deadline_height(cx.chain)) {
+            climb.deadline_height = height;
+            self.set_climb(slot, climb, None, cx.chain);
+        }
         if !is_new && self.records.catalog[slot].state == State::Unjudged {
             climb.resume(cx.clock.now);
         }

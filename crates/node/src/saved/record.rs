@@ -2,6 +2,7 @@
 
 use ferro_chain::hashing::sha256;
 use ferro_chain::{ChainView, OutPoint, Tx, Txid};
+use ferro_linearize::FeeRate;
 use ferro_pool::blockers::Subject;
 use ferro_wire::Clock;
 use ferro_wire::courier::Priority;
@@ -68,6 +69,8 @@ pub(super) struct Record {
     pub(super) beaten: Box<[Txid]>,
     /// Whether it is [what is left](super::remainder) of a record. It then ends no other.
     pub(super) is_remainder: bool,
+    /// Present if it was armed. It then ends no other, since it may be invalid.
+    pub(super) fuse: Option<Box<Fuse>>,
     /// The feerate of its worst chunk when it was saved. For a ladder, that of its dearest rung.
     pub(super) priority: Priority,
     /// Whether this node has checked every witness in it, or taken it from a block.
@@ -99,6 +102,33 @@ pub(super) struct Rung {
     pub(super) child: Tx,
     /// The feerate of the child with its unconfirmed ancestors, when it was saved.
     pub(super) priority: Priority,
+}
+
+/// What the deadline of an armed ladder is counted from. That of a package is empty.
+#[derive(Clone, Debug)]
+pub(super) struct Fuse {
+    /// Those that were missing when it was armed.
+    pub(super) parents: Box<[Txid]>,
+    pub(super) blocks: u32,
+}
+
+impl Fuse {
+    /// A parent that is not in the chain counts as being in the next block. `None` if there is no parent.
+    pub(super) fn deadline_height(&self, chain: &dyn ChainView) -> Option<u32> {
+        let height = |txid| chain.confirmed_height(txid).unwrap_or(chain.tip().height + 1);
+        Some(self.parents.iter().map(height).max()?.saturating_add(self.blocks))
+    }
+}
+
+impl Terms {
+    /// Those of a ladder whose rungs have no priorities yet, or of a package if there are no children.
+    pub(super) fn of_children(children: &[Tx], deadline_height: u32) -> Self {
+        let rung = |child: &Tx| Rung { child: child.clone(), priority: Priority::default() };
+        match children {
+            [] => Self::Package,
+            _ => Self::Ladder { rungs: children.iter().map(rung).collect(), deadline_height },
+        }
+    }
 }
 
 impl Stamp {
@@ -142,6 +172,7 @@ impl Record {
             ancestors: Box::default(),
             beaten: Box::default(),
             is_remainder: false,
+            fuse: None,
             priority: Priority::default(),
             is_verified: false,
         }
@@ -192,6 +223,14 @@ impl Record {
 
     pub(super) fn priority_of(&self, rung: usize) -> Priority {
         self.rungs().get(rung).map_or(self.priority, |rung| rung.priority)
+    }
+
+    /// Takes one for each rung.
+    pub(super) fn set_priorities(&mut self, priorities: &[Priority]) {
+        if let Terms::Ladder { rungs, .. } = &mut self.terms {
+            rungs.iter_mut().zip(priorities).for_each(|(rung, priority)| rung.priority = *priority);
+        }
+        self.priority = priorities.iter().copied().max().unwrap_or_default();
     }
 
     /// The submitted transactions of one rung.
@@ -249,6 +288,11 @@ impl Record {
         };
         let inputs_sat = tx.outpoints().try_fold(0, |sum, it| value_sat(it)?.checked_add(sum))?;
         tx.outputs().try_fold(inputs_sat, |left: u64, output| left.checked_sub(output.value_sat))
+    }
+
+    /// The same, with its size. An unknown fee counts as none.
+    pub(super) fn feerate(&self, tx: &Tx, chain: &dyn ChainView) -> FeeRate {
+        FeeRate::new(self.fee_sat(tx, chain).unwrap_or_default().cast_signed(), tx.vsize())
     }
 
     fn abandoned_txid(&self) -> Option<Txid> {

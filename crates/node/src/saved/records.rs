@@ -41,8 +41,8 @@ pub(super) struct Records {
     pub(super) shared: SharedAncestors,
     /// That of the next record which this node saves by itself.
     pub(super) next_serial: Serial,
-    /// How many [remainders](super::remainder) have been saved since the start.
-    pub(super) remainders_made: u64,
+    /// How many [remainders](super::remainder) and fired records have been saved since the start.
+    pub(super) made_without_calls: u64,
     /// Records grow only while all of them take less than this. It is half of the quota, and shared
     /// ancestors get a quarter, so no reorganization takes the last quarter from new packages.
     growth_limit_bytes: u64,
@@ -59,7 +59,7 @@ impl Records {
             store: Store::new(reader),
             shared: SharedAncestors::new(shared_bytes),
             next_serial: Serial(0),
-            remainders_made: 0,
+            made_without_calls: 0,
             growth_limit_bytes: (settings.quota_bytes / 2).max(MIN_ROOM_BYTES),
             taken_from_height: None,
         }

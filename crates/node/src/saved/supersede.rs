@@ -92,7 +92,8 @@ pub(super) fn margin_sat(
     (earlier, rung): (&Record, usize),
     value_sat: impl Fn(&OutPoint) -> Option<u64>,
 ) -> Option<i128> {
-    if later.is_remainder || later.submitter != earlier.submitter || !later.may_follow(earlier) {
+    let ends_none = later.is_remainder || later.fuse.is_some();
+    if ends_none || later.submitter != earlier.submitter || !later.may_follow(earlier) {
         return None;
     }
     let new = new_members(later, earlier);

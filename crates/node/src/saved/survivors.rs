@@ -46,7 +46,7 @@ impl Reconciler {
             let remainder = Arc::new(body.record);
             let new = self.add(entry, &remainder, Note::default(), older);
             self.tell_of_saving(new, &remainder, cx);
-            self.records.remainders_made += 1;
+            self.records.made_without_calls += 1;
         }
         Ok(())
     }

@@ -101,7 +101,7 @@ pub(super) fn apply(
     }
     let remainders = saves.map(|(entry, remainder)| add(entry, remainder, reconciler, cx));
     let added: Added = [(slot, record)].into_iter().chain(remainders).collect();
-    reconciler.records.remainders_made += added.len() as u64 - 1;
+    reconciler.records.made_without_calls += added.len() as u64 - 1;
     added
 }
 

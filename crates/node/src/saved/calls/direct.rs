@@ -61,8 +61,8 @@ pub(super) struct Saving {
     revisions: u8,
     /// Whether it was drafted while others that bear on it may have been under way.
     is_early: bool,
-    /// See [`Records::remainders_made`]. The line knows nothing of those.
-    remainders_seen: u64,
+    /// See [`Records::made_without_calls`]. The line knows nothing of those.
+    made_before: u64,
 }
 
 impl Saving {
@@ -73,8 +73,8 @@ impl Saving {
         reconciler: &Reconciler,
         cx: &Context<'_>,
     ) -> bool {
-        let seen = std::mem::replace(&mut self.remainders_seen, reconciler.records.remainders_made);
-        if !std::mem::take(&mut self.is_early) && seen == self.remainders_seen {
+        let seen = std::mem::replace(&mut self.made_before, reconciler.records.made_without_calls);
+        if !std::mem::take(&mut self.is_early) && seen == self.made_before {
             return true;
         }
         let Draft { body, note, relations, .. } = &self.draft;
@@ -188,16 +188,9 @@ impl Calls {
                 for entry in &entries {
                     self.sequencer.note_index(call.position, entry.index());
                 }
-                let (revisions, remainders_seen) = (0, reconciler.records.remainders_made);
-                let saving = Saving {
-                    call,
-                    draft,
-                    remainders,
-                    entries,
-                    revisions,
-                    is_early,
-                    remainders_seen,
-                };
+                let (revisions, made_before) = (0, reconciler.records.made_without_calls);
+                let saving =
+                    Saving { call, draft, remainders, entries, revisions, is_early, made_before };
                 self.direct.pending.push_back((write, Pending::Save(ticket, Box::new(saving))));
                 return false;
             }

@@ -178,6 +178,7 @@ impl Draft {
                 let ancestors = [&*held.ancestors, &ancestors].concat().into();
                 let (lost_after, is_remainder) = (0, false);
                 record = Record { stamp, seen, after, lost_after, ancestors, is_remainder, ..held };
+                record.fuse = None;
                 limits::shed_excess(&mut record);
                 if let Terms::Ladder { deadline_height, .. } = &mut record.terms {
                     *deadline_height = ladder.deadline_height;
@@ -397,11 +398,7 @@ fn vet_rungs(
         return Err(Reply::Ladder(answer).into());
     }
     let priorities = vet(record, &outlook, cx.pool.limits(), cx.chain);
-    let priorities = priorities.map_err(|bad| Reply::Ladder(Err(bad)))?;
-    if let Terms::Ladder { rungs, .. } = &mut record.terms {
-        rungs.iter_mut().zip(&priorities).for_each(|(rung, priority)| rung.priority = *priority);
-    }
-    record.priority = priorities.into_iter().max().unwrap_or_default();
+    record.set_priorities(&priorities.map_err(|bad| Reply::Ladder(Err(bad)))?);
     Ok(())
 }
 
@@ -428,7 +425,7 @@ fn has_verified(record: &Record, txs: &[Tx]) -> bool {
     record.is_verified && txs.iter().all(|tx| record.find(&tx.txid()) == Some(tx))
 }
 
-fn body_of(record: Record, cx: &Context<'_>) -> (Body, bool) {
+pub(super) fn body_of(record: Record, cx: &Context<'_>) -> (Body, bool) {
     let (whole, is_partial) = recently_confirmed(&record, cx.chain);
     (Body::new(record, EncodedTxs::new(&whole)), is_partial)
 }

@@ -63,8 +63,12 @@ impl Sequencer {
         batch: Option<BatchId>,
         clock: Clock,
     ) -> Position {
+        Position { routing, batch, stamp: self.stamp(clock) }
+    }
+
+    pub fn stamp(&mut self, clock: Clock) -> Stamp {
         self.last_stamp = self.last_stamp.next().max(Stamp::at(clock));
-        Position { routing, batch, stamp: self.last_stamp }
+        self.last_stamp
     }
 
     /// The call at `position` is saving a record with this index.

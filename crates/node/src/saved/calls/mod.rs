@@ -9,12 +9,14 @@
 //! | Make the [`effects`] durable | [`direct`] on a lone node, and [`member`] in a group |
 //! | Let them change the records | [`mod@apply`] |
 //!
-//! After a [`salvage`], what they have ended is worked out again.
+//! After a [`salvage`], what they have ended is worked out again. [`firing`] saves a record without a call.
 
 mod apply;
 mod direct;
 mod draft;
 mod effects;
+#[allow(dead_code, reason = "armed records are about to call it")]
+pub(super) mod firing;
 mod horizon;
 mod import;
 mod line;

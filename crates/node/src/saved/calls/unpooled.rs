@@ -5,14 +5,13 @@
 
 use ferro_chain::Tx;
 use ferro_pool::{Reason, Refusal};
-use ferro_wire::courier::Priority;
 
 use super::relations::{live_rivals, spenders, value_now};
 use super::request::Request;
 use crate::saved::catalog::{Entry, RecordSlot, State};
 use crate::saved::context::Context;
 use crate::saved::reconciler::Reconciler;
-use crate::saved::record::{Record, Rung, Submitter, Terms};
+use crate::saved::record::{Record, Submitter, Terms};
 use crate::saved::supersede::margin_sat;
 use crate::{Stamp, StorageError};
 
@@ -40,11 +39,7 @@ pub(super) fn offer_rivals(
     {
         return Ok(None);
     }
-    let rung = |child: &Tx| Rung { child: child.clone(), priority: Priority::default() };
-    let terms = match children {
-        [] => Terms::Package,
-        _ => Terms::Ladder { rungs: children.iter().map(rung).collect(), deadline_height: 0 },
-    };
+    let terms = Terms::of_children(children, 0);
     let bump = Record { submitter, ..Record::new(Stamp::default(), terms, members.into()) };
     let rivals = live_rivals(&bump, catalog);
     let late = rivals.iter().filter(|slot| is_late(&catalog[**slot], cx));

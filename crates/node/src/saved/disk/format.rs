@@ -13,7 +13,7 @@ use ferro_wire::{Reader, WireError, Writer};
 
 use super::progress::{Progress, read_block, write_block};
 use crate::saved::limits::MAX_TXS;
-use crate::saved::record::{MAX_RUNGS, Record, Rung, Stamp, Submitter, Terms};
+use crate::saved::record::{Fuse, MAX_RUNGS, Record, Rung, Stamp, Submitter, Terms};
 use crate::saved::remainder::Survivors;
 use crate::saved::seen::Seen;
 
@@ -42,6 +42,7 @@ mod tag {
     pub const REMAINDER: u8 = 4;
     pub const BEATEN: u8 = 5;
     pub const LOST_AFTER: u8 = 6;
+    pub const FUSE: u8 = 7;
 }
 
 /// Numbers the records of one node, in the order of their writes. Those of a group's log come above all
@@ -271,6 +272,11 @@ fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
     extend(tag::REMAINDER, record.is_remainder, &|_| {});
     extend(tag::BEATEN, !beaten.is_empty(), &|value| _ = value.list(beaten, Writer::txid));
     extend(tag::LOST_AFTER, *lost_after > 0, &|value| _ = value.varint(*lost_after));
+    if let Some(fuse) = &record.fuse {
+        extend(tag::FUSE, true, &|value| {
+            _ = value.list(&fuse.parents, Writer::txid).u32(fuse.blocks)
+        });
+    }
     bytes.u8(0);
 }
 
@@ -285,6 +291,10 @@ fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), W
             tag::STRANGER => record.submitter = Submitter::Stranger,
             tag::REMAINDER => record.is_remainder = true,
             tag::BEATEN => record.beaten = value.list(MAX_TXS, Reader::txid)?.into(),
+            tag::FUSE => {
+                let parents = value.list(usize::MAX, Reader::txid)?.into();
+                record.fuse = Some(Box::new(Fuse { parents, blocks: value.u32()? }));
+            }
             _ => return Err(WireError::Invalid("extension of a record")),
         }
         value.finish()?;

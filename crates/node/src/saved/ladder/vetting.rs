@@ -46,9 +46,7 @@ pub(in crate::saved) fn vet(
     limits: &Limits,
     chain: &dyn ChainView,
 ) -> Result<Vec<Priority>, BadLadder> {
-    let feerate = |tx: &Tx| {
-        FeeRate::new(record.fee_sat(tx, chain).unwrap_or_default().cast_signed(), tx.vsize())
-    };
+    let feerate = |tx: &Tx| record.feerate(tx, chain);
     let mut steps: Vec<Step<'_>> = Vec::new();
     for (later, (rung, outlook)) in record.rungs().iter().zip(&outlook.rungs).enumerate() {
         let others = outlook.unconfirmed.iter().filter(|tx| **tx != rung.child);

@@ -83,7 +83,7 @@ impl Rig {
         self.log.as_mut().expect("it is a member")
     }
 
-    fn lead(&mut self, is_leading: bool) {
+    pub(super) fn lead(&mut self, is_leading: bool) {
         self.log().is_leading = is_leading;
         self.with(Saved::handle_leader_change);
     }

@@ -6,6 +6,7 @@ mod ancestors;
 mod calls;
 mod copies;
 mod endings;
+mod firing;
 mod ladder_guards;
 mod ladders;
 mod late_calls;
