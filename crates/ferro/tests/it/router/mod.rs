@@ -1,6 +1,8 @@
 //! `ferro gateway` in front of a group: calls, faults, and what the client sees.
 
+mod branches;
 mod changes;
+mod machines;
 mod operating;
 mod reads;
 mod returns;
