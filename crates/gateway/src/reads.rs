@@ -101,9 +101,12 @@ pub async fn plain(group: &Group, calls: &[Call]) -> Vec<Outcome> {
 /// `waitfornewblock`. However many clients wait, no member hears of them.
 pub async fn next_block(group: &Group, call: &Call) -> Outcome {
     let BlockWait { patience, known } = BlockWait::parse(call.params.as_deref())?;
-    let known = known.map_or_else(|| served_tip(group).map(|tip| tip.hash), Ok)?;
+    let known = match known {
+        Some(known) => known,
+        None => served_tip(group).await?.hash,
+    };
     long_poll(patience, until_tip_leaves(group, known)).await;
-    let tip = served_tip(group)?;
+    let tip = served_tip(group).await?;
     group.note(|view| view.show([tip; 2], tip.chainwork));
     Ok(raw(&json!({"hash": tip.hash, "height": tip.height})))
 }
@@ -248,10 +251,13 @@ async fn ask(
 
 /// Also ends when no member is on the tip, since the client would otherwise take silence for calm.
 async fn until_tip_leaves(group: &Group, known: BlockHash) {
-    group.until(|view| view.served_tip().is_none_or(|tip| tip.hash != known)).await;
+    while served_tip(group).await.is_ok_and(|tip| tip.hash == known) {
+        group.until(|view| view.served_tip().is_none_or(|tip| tip.hash != known)).await;
+    }
 }
 
-fn served_tip(group: &Group) -> Result<Tip, RpcError> {
+async fn served_tip(group: &Group) -> Result<Tip, RpcError> {
+    _ = timeout(group.silence(), group.until(|view| !view.is_tip_outdated())).await;
     group.view(View::served_tip).ok_or_else(|| no_member(group))
 }
 

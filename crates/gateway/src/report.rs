@@ -56,7 +56,8 @@ fn troubles(url: &str, member: &Standing) -> Vec<String> {
         }
         Health::Starting => "is catching up with the chain",
         Health::Recovering => "is catching up with the group's log",
-        Health::Adrift if warnings.is_empty() => "knows no leader, or is not on the best tip",
+        Health::OffTip => "is not on the best tip",
+        Health::Adrift if warnings.is_empty() => "knows no leader",
         _ => return warnings,
     };
     warnings.insert(0, format!("{url} {state}"));

@@ -19,7 +19,9 @@ pub enum Health {
     Starting,
     /// It may lack committed entries, and knows it.
     Recovering,
-    /// It knows no leader, cannot apply entries, hears no builder or stays off the best tip.
+    /// It stays off the best tip.
+    OffTip,
+    /// It knows no leader, cannot apply entries, or hears no builder.
     Adrift,
     /// It follows a leader, or is one.
     InStep,
@@ -132,9 +134,15 @@ impl View {
         self.tip.is_some() && self.all[member].tip() == self.tip
     }
 
-    /// The gateway's tip, unless no member that is up has it.
+    /// The gateway's tip, unless it is outdated or no member that is up has it.
     pub fn served_tip(&self) -> Option<Tip> {
-        self.tip.filter(|_| (0..self.all.len()).any(|member| self.is_on_tip(member)))
+        let is_held = (0..self.all.len()).any(|member| self.is_on_tip(member));
+        self.tip.filter(|_| is_held && !self.is_tip_outdated())
+    }
+
+    /// Whether an answer has shown more work than the probes have found so far.
+    pub fn is_tip_outdated(&self) -> bool {
+        self.tip.is_some_and(|tip| tip.chainwork < self.shown_work)
     }
 
     /// The members that are up: the leader first, and then the healthiest and furthest.
@@ -224,8 +232,9 @@ impl View {
                 (Some(info), _) if !info.ready => Health::Starting,
                 (Some(info), Some(group)) => match group.role {
                     MemberRole::Recovering | MemberRole::CatchingUp => Health::Recovering,
+                    _ if lags => Health::OffTip,
                     _ if group.leader.is_none() || group.trouble.is_some() => Health::Adrift,
-                    _ if info.may_be_stale || lags => Health::Adrift,
+                    _ if info.may_be_stale => Health::Adrift,
                     _ => Health::InStep,
                 },
             };

@@ -120,6 +120,7 @@ fn a_member_on_an_old_tip_tells_of_no_displacement_and_judges_nothing() {
     assert_eq!(group.gateway.status(&paid)["confirmations"], 6);
 
     let [builder, behind] = split.losers();
+    group.until_warned(&format!("{} is not on the best tip", behind.entry.rpc));
     split.winners().into_iter().for_each(cut_off);
     split.losers().into_iter().for_each(reconnect);
     builder.accept([&payment(1, 9_000)]);

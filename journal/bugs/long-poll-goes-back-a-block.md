@@ -1,0 +1,20 @@
+# long-poll-goes-back-a-block
+
+- **State:** fixed
+- **Rank:** 3
+- **Kind:** wrong answer
+- **Found by:** restating the old gateway's tests for a group
+- **Cases:** none
+- **Tests:** `a_lost_branch_neither_moves_the_tip_on_a_tie_nor_confirms_a_payment`
+
+## How it showed
+
+A client read a new block's hash through a gateway, and at once passed it to `waitfornewblock`. That returned the block before it.
+
+## Cause
+
+A read takes its tip from the member that answers. A long poll took it from the last probe, which was older.
+
+## Fix
+
+A long poll waits for a probe that has as much work as any answer has shown.
