@@ -181,13 +181,18 @@ impl View {
     }
 
     /// Notes that a client is to see an answer from between these two tips, and returns true, unless
-    /// that has less work than `floor`, which had been shown when its call began.
+    /// that has less work than `floor`, which had been shown when its call began, or is on a rival branch.
     pub fn show(&mut self, [before, after]: [Tip; 2], floor: [u8; 32]) -> bool {
-        let may_show = before.chainwork >= floor;
+        let may_show = before.chainwork >= floor && !self.is_tied_with(before);
         if may_show {
             self.shown_work = self.shown_work.max(after.chainwork);
         }
         may_show
+    }
+
+    /// Whether `other` has just as much work as the gateway's tip, and is another block.
+    fn is_tied_with(&self, other: Tip) -> bool {
+        self.served_tip().is_some_and(|tip| tip != other && tip.chainwork == other.chainwork)
     }
 
     pub fn shown_work(&self) -> [u8; 32] {
@@ -261,9 +266,13 @@ impl View {
     /// Returns whether the tip has moved.
     fn choose_tip(&mut self, now: Instant) -> bool {
         let tips = self.all.iter().enumerate().filter_map(|(at, member)| Some((at, member.tip()?)));
+        // On a tie a leader must last before it is followed, since it may have been deposed.
+        let leads = |at: usize, tip| {
+            self.is_leader(at) && (!self.is_tied_with(tip) || self.all[at].health == Health::OffTip)
+        };
         let best = tips
             .filter(|(_, tip)| tip.chainwork >= self.shown_work)
-            .max_by_key(|&(at, tip)| (self.is_leader(at), tip.chainwork, Some(tip) == self.tip));
+            .max_by_key(|&(at, tip)| (leads(at, tip), tip.chainwork, Some(tip) == self.tip));
         let tip = best.map(|(_, tip)| tip).or(self.tip);
         for member in &mut self.all {
             // One that is ahead of the leader has only been quicker.
