@@ -17,7 +17,7 @@ A read takes its tip from the member that answers. A long poll took it from the 
 
 ## Fix
 
-A long poll waits for a probe that has as much work as any answer has shown.
+A read that finds more work moves the gateway's tip at once, and a probe that began earlier does not move it back.
 
 The same test then showed the tip moving to a block of equal work, which only a leader had that was cut off and did not know it yet. On a tie the gateway now keeps its tip,
 and reads no rival branch, unless the leader stays there for longer than a member may lag.

@@ -22,6 +22,7 @@ pub async fn run(router: Arc<Router>, member: usize) {
         let hurry = group.hurry.notified();
         let client = group.client(member).with_timeout(group.silence());
         group.note(|view| view.all[member].silent_since = Some(Instant::now()));
+        group.note(|view| view.all[member].read_tip = None);
         match client.call::<NodeInfo>("getgroupinfo", ()).await {
             Ok(mut info) => {
                 if group.count() == 1 && info.group.is_none() {
@@ -33,6 +34,7 @@ pub async fn run(router: Arc<Router>, member: usize) {
                     if standing.info.is_none() {
                         tracing::info!(node = group.url(member), "a node is up");
                     }
+                    info.tip = standing.read_tip.unwrap_or(info.tip);
                     standing.node_id = Some(info.node_id.clone());
                     (standing.info, standing.error, standing.silent_since) =
                         (Some(info), None, None);

@@ -101,12 +101,9 @@ pub async fn plain(group: &Group, calls: &[Call]) -> Vec<Outcome> {
 /// `waitfornewblock`. However many clients wait, no member hears of them.
 pub async fn next_block(group: &Group, call: &Call) -> Outcome {
     let BlockWait { patience, known } = BlockWait::parse(call.params.as_deref())?;
-    let known = match known {
-        Some(known) => known,
-        None => served_tip(group).await?.hash,
-    };
+    let known = known.map_or_else(|| served_tip(group).map(|tip| tip.hash), Ok)?;
     long_poll(patience, until_tip_leaves(group, known)).await;
-    let tip = served_tip(group).await?;
+    let tip = served_tip(group)?;
     group.note(|view| view.show([tip; 2], tip.chainwork));
     Ok(raw(&json!({"hash": tip.hash, "height": tip.height})))
 }
@@ -238,6 +235,9 @@ async fn ask(
         .map(|place| serde_json::from_str::<Tip>(answers.outcomes.remove(place).ok()?.get()).ok());
     // A member that gives no tip gives no other read of the chain either.
     let [Some(after), Some(before)] = tips else { return Ok(Some(answers)) };
+    if after.chainwork > floor {
+        group.update(member, |standing| standing.note_read(after));
+    }
     let may_show = group.note(|view| {
         // It may die before the monitor has heard of this block.
         let known = &mut view.all[member].branch_tips;
@@ -251,13 +251,10 @@ async fn ask(
 
 /// Also ends when no member is on the tip, since the client would otherwise take silence for calm.
 async fn until_tip_leaves(group: &Group, known: BlockHash) {
-    while served_tip(group).await.is_ok_and(|tip| tip.hash == known) {
-        group.until(|view| view.served_tip().is_none_or(|tip| tip.hash != known)).await;
-    }
+    group.until(|view| view.served_tip().is_none_or(|tip| tip.hash != known)).await;
 }
 
-async fn served_tip(group: &Group) -> Result<Tip, RpcError> {
-    _ = timeout(group.silence(), group.until(|view| !view.is_tip_outdated())).await;
+fn served_tip(group: &Group) -> Result<Tip, RpcError> {
     group.view(View::served_tip).ok_or_else(|| no_member(group))
 }
 

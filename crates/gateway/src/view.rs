@@ -33,6 +33,8 @@ pub struct Standing {
     pub health: Health,
     /// Its last answer, while it answers.
     pub info: Option<NodeInfo>,
+    /// A tip with more work than that, which a read has found since the last probe began.
+    pub read_tip: Option<Tip>,
     /// Why it does not, once it has been asked.
     pub error: Option<String>,
     /// Who last answered at its address.
@@ -92,6 +94,13 @@ impl Standing {
         self.info.as_ref().filter(|info| self.is_up() && info.readable).map(|info| info.tip)
     }
 
+    /// Takes the tip from which it has answered a read, since a client may act on that before the next probe.
+    pub fn note_read(&mut self, tip: Tip) {
+        if let Some(info) = self.info.as_mut().filter(|info| info.tip.chainwork < tip.chainwork) {
+            (info.tip, self.read_tip) = (tip, Some(tip));
+        }
+    }
+
     pub fn is_stale(&self) -> bool {
         self.info.as_ref().is_some_and(|info| info.ready && info.may_be_stale)
     }
@@ -134,15 +143,9 @@ impl View {
         self.tip.is_some() && self.all[member].tip() == self.tip
     }
 
-    /// The gateway's tip, unless it is outdated or no member that is up has it.
+    /// The gateway's tip, unless no member that is up has it.
     pub fn served_tip(&self) -> Option<Tip> {
-        let is_held = (0..self.all.len()).any(|member| self.is_on_tip(member));
-        self.tip.filter(|_| is_held && !self.is_tip_outdated())
-    }
-
-    /// Whether an answer has shown more work than the probes have found so far.
-    pub fn is_tip_outdated(&self) -> bool {
-        self.tip.is_some_and(|tip| tip.chainwork < self.shown_work)
+        self.tip.filter(|_| (0..self.all.len()).any(|member| self.is_on_tip(member)))
     }
 
     /// The members that are up: the leader first, and then the healthiest and furthest.

@@ -394,7 +394,6 @@ impl Node {
     }
 
     /// The same under a wall clock that is fast. `faketime` would run it as a child, out of reach.
-    #[allow(dead_code, reason = "a test of the router is about to use it")]
     pub fn spawn_ahead_by(&self, seconds: u32) {
         let mut faketime = crate::tools::command("faketime");
         let library =

@@ -33,7 +33,6 @@ mod rescue;
 mod restarts;
 mod router;
 mod samples;
-#[allow(dead_code, reason = "tests of the router are about to use the rest")]
 mod tap;
 mod tools;
 mod transfers;

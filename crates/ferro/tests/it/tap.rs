@@ -1,5 +1,5 @@
-//! A second address of a node, at which a test can count calls, make some of them late, lose its
-//! connections, or put the node's clock wrong.
+//! A second address of a node, at which a test can count calls, make some of them late, or lose its
+//! connections.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ferro_launcher::NodeEntry;
 
-use crate::harness::{Node, PATIENCE};
+use crate::harness::Node;
 
 pub struct Tap {
     pub entry: NodeEntry,
@@ -37,7 +37,7 @@ impl Tap {
             }
         };
         let machine = Arc::<Machine>::default();
-        Self { entry: forward(node, machine.clone(), hold, |_| {}), count, machine }
+        Self { entry: forward(node, machine.clone(), hold), count, machine }
     }
 
     pub fn reboot(&self) {
@@ -52,28 +52,6 @@ impl Tap {
     pub fn count(&self) -> usize {
         self.count.load(Relaxed)
     }
-}
-
-/// An address at which `node` neither gives nor takes a record, and answers all else.
-pub fn with_hung_disk(node: &Node) -> NodeEntry {
-    let hold = |request: &mut [u8]| {
-        let request = String::from_utf8_lossy(request);
-        if request.contains(r#""ids""#) || request.contains("importpackage") {
-            thread::sleep(4 * PATIENCE);
-        }
-    };
-    forward(node, Arc::default(), hold, |_| {})
-}
-
-/// An address at which the clock of `node` is centuries ahead.
-pub fn with_wrong_clock(node: &Node) -> NodeEntry {
-    const HEADER: &[u8] = b"Ferro-Clock: ";
-    let raise_first_digit = |reply: &mut [u8]| {
-        if let Some(at) = reply.windows(HEADER.len() + 1).position(|it| it.starts_with(HEADER)) {
-            reply[at + HEADER.len()] = b'9';
-        }
-    };
-    forward(node, Arc::default(), |_| {}, raise_first_digit)
 }
 
 /// An address at which `guard` sees each whole request first, and says whether it goes on to `node`.
@@ -154,7 +132,6 @@ fn forward(
     node: &Node,
     machine: Arc<Machine>,
     on_request: impl Fn(&mut [u8]) + Clone + Send + 'static,
-    on_reply: fn(&mut [u8]),
 ) -> NodeEntry {
     let (listener, address) = (TcpListener::bind("127.0.0.1:0").unwrap(), node.address());
     let rpc = format!("http://{}", listener.local_addr().unwrap());
@@ -170,11 +147,7 @@ fn forward(
                 on_request(bytes);
                 is_known
             };
-            let on_reply = move |bytes: &mut [u8]| {
-                on_reply(bytes);
-                true
-            };
-            thread::spawn(move || pass(&source, &sink, on_reply));
+            thread::spawn(move || pass(&source, &sink, |_| true));
             thread::spawn(move || pass(&near, &far, on_request));
         }
     });
