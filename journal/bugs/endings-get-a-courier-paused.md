@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a model review of the fixes
 - **Cases:** none
-- **Tests:** `endings_do_not_get_a_courier_paused_in_a_flood`
+- **Tests:** `a_blocks_questions_do_not_get_a_courier_paused_in_a_flood`
 
 ## How it showed
 
@@ -17,7 +17,7 @@ Endings went at 20 a second until the builder said to slow down, beside repeats 
 
 ## Fix
 
-A builder answers an ending like a check, and a sender [counts it among its repeats](../../crates/relay/src/courier/route/asides.rs). One that cannot go yet waits, where it used to be dropped.
+A builder answers an ending like a check, and a sender counts it among its repeats. One that cannot go yet waits, where it used to be dropped.
 
 ## Cost
 

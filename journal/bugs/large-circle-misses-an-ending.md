@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a model review of the fix for word-of-an-ending-goes-astray
 - **Cases:** none
-- **Tests:** `a_member_that_has_missed_an_ending_climbs_nothing_while_it_cannot_hear_of_it`, `endings_do_not_get_a_courier_paused_in_a_flood`
+- **Tests:** `a_member_that_has_missed_an_ending_climbs_nothing_while_it_cannot_hear_of_it`
 
 ## How it showed
 

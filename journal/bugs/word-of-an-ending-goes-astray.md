@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a model review of the fixes
 - **Cases:** none
-- **Tests:** `a_member_that_has_missed_an_ending_climbs_nothing_while_it_cannot_hear_of_it`, `strangers_cannot_flood_a_courier_with_endings_through_a_builder`
+- **Tests:** `a_member_that_has_missed_an_ending_climbs_nothing_while_it_cannot_hear_of_it`
 
 This is a part of [cut-off-node-climbs-ended-ladders](cut-off-node-climbs-ended-ladders.md), which stays open.
 
@@ -23,7 +23,7 @@ A builder passed the word to the first 16 who watched a spender of the ladder's 
 ## Fix
 
 The nodes behind a gateway have a secret in common already: the writers that they have [heard of](bump-misses-a-package-in-doubt.md). Each hashes its latest 16 with a builder's key, and gives that builder the
-[names](../../crates/relay/src/courier/circles.rs). The builder passes an ending to the links that share a name with its sender's. Its pool and its watches have no part in that, and the ration is gone.
+names. The builder passes an ending to the links that share a name with its sender's. Its pool and its watches have no part in that, and the ration is gone.
 
 Each link has its own room for names, so strangers can fill nothing. A builder that gives the names away spoils only what it could withhold. A restore carries no hearsay, so a ladder's new nodes hear nothing from its old ones.
 The seals are checked as before.

@@ -62,7 +62,6 @@ impl Node {
             (Direction::Outbound, CourierMessage::NoRoom) => {
                 return self.monitor.handle_end(link);
             }
-            (Direction::Outbound, CourierMessage::Ended(_)) => {}
             (Direction::Outbound, _) => {}
         }
         for news in self.courier.handle_message(link, message, &mut self.outbox, self.clock.now) {

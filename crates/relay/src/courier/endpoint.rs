@@ -4,12 +4,9 @@ use std::collections::BTreeMap;
 
 use ferro_chain::{ChainView, Tx, Txid};
 use ferro_pool::{Change, Pool, Reason, Refusal};
-use ferro_wire::courier::{
-    Answer, Checked, CourierMessage, Ending, MAX_CIRCLE_NAMES, ParcelId, Question,
-};
+use ferro_wire::courier::{Answer, Checked, CourierMessage, ParcelId, Question};
 use ferro_wire::{LinkId, Moment};
 
-use super::circles::Circles;
 use super::watches::{MAX_TXIDS, Watches};
 use crate::intake::{Arrival, Intake, Origin, Outcome, Verdict, receiving_ops};
 use crate::parts::{childless, connected_parts};
@@ -21,8 +18,6 @@ const REQUEST_OPS: u64 = 600;
 const TXID_OPS: u64 = 100;
 /// Looking for one in the pool alone.
 const NAME_OPS: u64 = 20;
-/// Filing a circle's names, or finding its links.
-const CIRCLE_OPS: u64 = NAME_OPS * MAX_CIRCLE_NAMES as u64;
 
 /// The rest of the node, as the endpoint sees it for the length of one call.
 pub struct EndpointContext<'a> {
@@ -48,7 +43,6 @@ pub struct Endpoint {
     offers: BTreeMap<u64, OpenOffer>,
     tokens: u64,
     watches: Watches,
-    circles: Circles,
     reorganizations: u64,
     stats: EndpointStats,
 }
@@ -79,9 +73,9 @@ pub struct EndpointStats {
 impl Endpoint {
     /// An endpoint that nobody has come to yet. `seed` must be secret.
     pub fn new(seed: u64) -> Self {
-        let (offers, circles, stats) = Default::default();
+        let (offers, stats) = Default::default();
         let watches = Watches::new(seed);
-        Self { offers, tokens: 0, watches, circles, reorganizations: 0, stats }
+        Self { offers, tokens: 0, watches, reorganizations: 0, stats }
     }
 
     /// Tells a sender that has dialled us where our count of lapses starts.
@@ -110,12 +104,6 @@ impl Endpoint {
         match message {
             CourierMessage::Offer(id, txs) if cx.is_ready => self.submit(link, id, &txs, cx),
             CourierMessage::Check(questions) => self.answer_check(link, &questions, cx),
-            CourierMessage::Circle(names) => {
-                self.circles.join(link, names);
-                self.send_checked(link, 0, cx.outbox);
-                Self::charge(link, CIRCLE_OPS, cx);
-            }
-            CourierMessage::Ended(ending) => self.pass_on(link, &ending, cx),
             // A pool that is behind the chain would refuse good packages and hold spent ones.
             CourierMessage::Offer(id, txs) => self.postpone(link, id, receiving_ops(&txs), cx),
             _ => cx.outbox.close(link, CloseReason::Misbehaved("an answer from a sender")),
@@ -163,7 +151,6 @@ impl Endpoint {
     /// A link is gone, whether or not it was ours.
     pub fn handle_peer_down(&mut self, link: LinkId) {
         self.watches.remove_sender(link);
-        self.circles.leave(link);
     }
 
     /// Notes whose last answer this change has put out of date.
@@ -265,15 +252,6 @@ impl Endpoint {
         }
         self.send_checked(link, held, cx.outbox);
         Self::charge(link, ops, cx);
-    }
-
-    /// Nothing is kept.
-    fn pass_on(&self, from: LinkId, ending: &Ending, cx: &mut EndpointContext<'_>) {
-        let others = self.circles.others(from);
-        others.iter().for_each(|link| cx.outbox.send(*link, CourierMessage::Ended(ending.clone())));
-        // Any warning goes first, since the answer lets the next ending go.
-        Self::charge(from, CIRCLE_OPS + TXID_OPS * others.len() as u64, cx);
-        self.send_checked(from, 0, cx.outbox);
     }
 
     fn send_checked(&self, link: LinkId, held: u16, outbox: &mut Outbox) {

@@ -17,7 +17,6 @@
 mod answers;
 mod arrival_feed;
 mod backlog;
-mod circles;
 mod dialer;
 mod endpoint;
 mod monitor;

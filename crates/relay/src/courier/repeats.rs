@@ -57,11 +57,6 @@ impl Repeats {
         self.resume_at
     }
 
-    /// Whether the builder has ever asked us to slow down.
-    pub(super) fn has_been_slowed(&self) -> bool {
-        self.resume_at > Moment::START
-    }
-
     /// Whether a new parcel would reach the builder sooner on a new link.
     pub(super) fn is_link_stuck(&self, now: Moment) -> bool {
         self.unread_until > now + LONGEST_PAUSE || self.stuck_at() <= now

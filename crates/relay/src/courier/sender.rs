@@ -5,14 +5,13 @@ use std::time::Duration;
 
 use ferro_chain::Txid;
 use ferro_pool::Refusal;
-use ferro_wire::courier::{BuilderSet, CourierMessage, Ending, MAX_PARCEL_TXS, ParcelId, Priority};
+use ferro_wire::courier::{BuilderSet, CourierMessage, MAX_PARCEL_TXS, ParcelId, Priority};
 use ferro_wire::heartbeat::BuilderStatus;
 use ferro_wire::{Contact, LinkId, MAX_MESSAGE_BYTES, Moment, NodeId};
 use rand::rngs::SmallRng;
 use rand::seq::{IteratorRandom, index};
 use rand::{Rng, SeedableRng};
 
-use super::circles::names_at;
 use super::dialer::{Dialer, Need};
 use super::parcel::Parcel;
 use super::prefixes::Prefixes;
@@ -42,8 +41,6 @@ pub struct Courier {
     /// The parcels that have confirmed and are still kept, oldest first, with when each goes.
     confirmed: VecDeque<(ParcelId, Moment)>,
     confirmed_bytes: u64,
-    /// What the nodes behind its gateway have in common.
-    secrets: Vec<u64>,
     warm_for: Duration,
     /// Present while links are kept without any parcel.
     warm_until: Option<Moment>,
@@ -106,7 +103,6 @@ impl Courier {
             free_places: Vec::new(),
             confirmed: VecDeque::new(),
             confirmed_bytes: 0,
-            secrets: Vec::new(),
             warm_for,
             warm_until: settings.warm_from_start.then_some(now + warm_for),
             is_active: true,
@@ -182,24 +178,6 @@ impl Courier {
         self.free_places.push(parcel.place);
         if self.parcels.is_empty() {
             self.next_timeout = Moment::START;
-        }
-    }
-
-    /// From now on it shares endings with the nodes that have one of these secrets.
-    pub fn set_circle(&mut self, secrets: Vec<u64>) {
-        for route in &mut self.routes {
-            route.asides.set_names(names_at(route.dialer.contact.id, &secrets));
-        }
-        (self.secrets, self.next_timeout) = (secrets, Moment::START);
-    }
-
-    /// Tells its circle of a ladder's end, through each builder that knows the message.
-    pub fn tell(&mut self, ending: &Ending, outbox: &mut Outbox, now: Moment) {
-        for index in 0..self.routes.len() {
-            if self.routes[index].fellows.is_some() {
-                self.routes[index].asides.push(ending.clone());
-                self.drive(index, outbox, now);
-            }
         }
     }
 
@@ -322,11 +300,10 @@ impl Courier {
             CourierMessage::Summary(summary) => {
                 self.routes[index].handle_summary(&summary, &self.prefixes, &at);
             }
-            // The delivery monitor reads the first, and the ladders the second.
-            CourierMessage::NoRoom | CourierMessage::Ended(_) => {}
+            // The delivery monitor reads it.
+            CourierMessage::NoRoom => {}
             CourierMessage::Offer(..)
             | CourierMessage::Check(_)
-            | CourierMessage::Circle(_)
             | CourierMessage::Listen
             | CourierMessage::WantArrivals(_) => {
                 outbox.close(link, CloseReason::Misbehaved("a builder sent a parcel"));
@@ -473,9 +450,7 @@ impl Courier {
             let route = |(it, _): &(Contact, _)| {
                 let dialer = Dialer::new(*it, self.builders.len(), now, &mut self.rng);
                 let period = self.rng.random_range(PERIODS[0]..PERIODS[1]);
-                let mut route = Route::new(dialer, period, now);
-                route.asides.set_names(names_at(it.id, &self.secrets));
-                route
+                Route::new(dialer, period, now)
             };
             self.routes = self.builders.iter().map(route).collect();
         }

@@ -2,7 +2,6 @@
 
 mod builder_set;
 mod check;
-mod ending;
 mod parcel_id;
 mod report;
 mod summary;
@@ -15,7 +14,6 @@ use ferro_pool::{Reason, Refusal};
 
 pub use self::builder_set::{BuilderSet, builder_bit};
 pub use self::check::{Checked, MAX_NAMES, MAX_QUESTIONS, Name, Question, start_of};
-pub use self::ending::{Ending, MAX_CIRCLE_NAMES, MAX_SEALS, Seal};
 pub use self::parcel_id::{ParcelId, Priority};
 pub use self::report::{BuildersTip, Report};
 pub use self::summary::{MAX_TXS, Summary};
@@ -54,10 +52,6 @@ pub enum CourierMessage {
     Check(Vec<Question>),
     /// The answer to the oldest `Check`. The first on each link answers none: it starts the count of lapses.
     Checked(Checked),
-    /// These are the names of my circle. It counts as an empty `Check`.
-    Circle(Vec<u64>),
-    /// From a sender, it counts as the same, and is for the rest of its circle. From a builder, it is theirs.
-    Ended(Ending),
 }
 
 /// What a builder says about a package.
@@ -139,8 +133,6 @@ impl CourierMessage {
             9 => Self::Check(reader.list(MAX_QUESTIONS, Question::read)?),
             10 => Self::Checked(Checked { held: reader.u16()?, lapses: reader.varint()? }),
             12 => Self::Listen,
-            13 => Self::Ended(Ending::read(reader)?),
-            14 => Self::Circle(reader.list(MAX_CIRCLE_NAMES, Reader::u64)?),
             15 => Self::SlowDown(Duration::from_millis(reader.u32()?.into())),
             16 => Self::Paused(Duration::from_millis(reader.u32()?.into())),
             kind => return Err(WireError::UnknownKind(kind)),
@@ -156,8 +148,6 @@ impl CourierMessage {
             Self::Check(questions) => writer.u8(9).list(questions, Question::write),
             Self::Checked(Checked { held, lapses }) => writer.u8(10).u16(*held).varint(*lapses),
             Self::Listen => writer.u8(12),
-            Self::Ended(ending) => ending.write(writer.u8(13)),
-            Self::Circle(names) => writer.u8(14).list(names, |writer, it| writer.u64(*it)),
             Self::Receipt(id, answer) => answer.write(id.write(writer.u8(2))),
             Self::Notice(id) => id.write(writer.u8(3)),
             Self::SlowDown(span) => write_span(writer.u8(15), *span),

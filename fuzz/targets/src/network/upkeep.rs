@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use ferro_chain::{BuilderKey, GENESIS_TXID, Plea, Tx};
+use ferro_chain::{BuilderKey, Plea, Tx};
 use ferro_linearize::{Band, FeeRate};
 use ferro_wire::Message;
 use ferro_wire::blocks::BlockMessage;
 use ferro_wire::courier::{
-    BuildersTip, Checked, CourierMessage, Ending, ParcelId, Priority, Question, Report, Seal,
-    Summary,
+    BuildersTip, Checked, CourierMessage, ParcelId, Priority, Question, Report, Summary,
 };
 use ferro_wire::gossip::GossipMessage;
 use ferro_wire::heartbeat::{BuilderStatus, Heartbeat, HeartbeatMessage, Nonce, Proof};
@@ -36,9 +35,7 @@ impl World {
     /// Answers one of them.
     pub(super) fn answer_upkeep(&self, said: &Message, choices: &mut Choices) -> Option<Message> {
         Some(match said {
-            Message::Courier(
-                CourierMessage::Check(_) | CourierMessage::Circle(_) | CourierMessage::Ended(_),
-            ) => checked(choices).into(),
+            Message::Courier(CourierMessage::Check(_)) => checked(choices).into(),
             Message::Courier(CourierMessage::Listen | CourierMessage::WantArrivals(true)) => {
                 self.summary(choices).into()
             }
@@ -120,8 +117,6 @@ impl World {
         let question =
             |choices: &mut Choices| Question::new(parcel(choices), &self.wallet.old(choices));
         match choices.below(7) {
-            6 => CourierMessage::Circle(choices.list(17, |it| it.below(4) as u64)),
-            5 => self.ending(choices),
             0 | 1 => CourierMessage::WantArrivals(choices.flag()),
             2 => CourierMessage::Listen,
             _ => CourierMessage::Check(choices.list(17, question).into_iter().flatten().collect()),
@@ -131,15 +126,9 @@ impl World {
     fn builders_message(&self, choices: &mut Choices) -> CourierMessage {
         match choices.below(6) {
             5 => CourierMessage::NoRoom,
-            4 => self.ending(choices),
             0 => checked(choices),
             _ => self.summary(choices),
         }
-    }
-
-    fn ending(&self, choices: &mut Choices) -> CourierMessage {
-        let rung = self.wallet.old(choices).last().map_or(*GENESIS_TXID, Tx::txid);
-        CourierMessage::Ended(Ending { rung, seals: seals(choices).into() })
     }
 
     fn summary(&self, choices: &mut Choices) -> CourierMessage {
@@ -162,8 +151,4 @@ fn checked(choices: &mut Choices) -> CourierMessage {
 
 fn parcel(choices: &mut Choices) -> ParcelId {
     ParcelId { priority: Priority(choices.number() as u32), serial: choices.number() }
-}
-
-fn seals(choices: &mut Choices) -> Vec<Seal> {
-    choices.list(9, |choices| Seal { tick: choices.number(), code: [choices.byte(); 16] })
 }

@@ -1,6 +1,5 @@
 //! What one builder has been sent, and what it is to be sent next.
 
-mod asides;
 mod requests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,7 +18,6 @@ use super::rounds::Rounds;
 use super::turns::Turns;
 use crate::budget::Budget;
 use crate::{CloseReason, Outbox};
-use asides::Asides;
 
 /// Unanswered requests allowed for new parcels: 2,000 a second on the longest path fit. The bounds
 /// keep a builder that does not read from filling our send buffer.
@@ -61,7 +59,6 @@ pub(super) struct Route {
     pub(super) answers: Answers,
     pub(super) rounds: Rounds,
     pub(super) repeats: Repeats,
-    pub(super) asides: Asides,
     /// The floor that it last reported, on any link.
     pub(super) floor: Option<Priority>,
     /// The builders that it has a gossip link to, once it has said on this link that it is ready.
@@ -83,7 +80,7 @@ pub(super) struct Route {
     waste: Budget,
     asking: Budget,
     offers: BTreeMap<ParcelId, Request>,
-    /// The checks that have no answer yet, oldest first. A repeat that names no parcel is an aside.
+    /// The checks that have no answer yet, oldest first.
     checks: VecDeque<(Vec<ParcelId>, Request)>,
     in_flight_bytes: u64,
     owes_since: Moment,
@@ -124,7 +121,6 @@ impl Route {
             answers: Answers::default(),
             rounds: Rounds::new(period),
             repeats: Repeats::default(),
-            asides: Asides::default(),
             floor: None,
             fellows: None,
             fresh: BTreeSet::new(),
@@ -202,7 +198,6 @@ impl Route {
         self.backlog.handle_link_down();
         self.in_flight_bytes = 0;
         self.repeats.handle_link_down();
-        self.asides.handle_link_down();
     }
 
     /// Notes the answer to an offer, and returns whether it says something new. One to no offer is
@@ -253,8 +248,6 @@ impl Route {
         };
         if request.repeat.is_none() {
             self.backlog.note_probe_answered();
-        } else if ids.is_empty() {
-            self.asides.note_answer();
         }
         let mut news = Vec::new();
         for (bit, id) in ids.into_iter().enumerate() {
@@ -316,10 +309,6 @@ impl Route {
         if self.in_flight() > 0 && at.now - self.owes_since >= PATIENCE {
             return at.outbox.close(link, CloseReason::Unwanted("the builder does not answer"));
         }
-        // A builder passes an ending on before it says what a ladder's replacement has done to the ladder.
-        while self.may_send_aside() && at.now >= self.repeats.resume_at() {
-            self.send_aside(link, at);
-        }
         self.send_new(link, at);
         if !self.resting.is_empty() && at.now >= self.rest_ends_at {
             self.rest_ends_at = at.now + REST;
@@ -350,7 +339,7 @@ impl Route {
                 break;
             }
         }
-        if !self.has_repeats() && self.checks.len() == self.asides.unanswered() {
+        if !self.has_repeats() && self.checks.is_empty() {
             self.repeats.end_run();
         }
     }
@@ -366,7 +355,6 @@ impl Route {
             (true, self.backlog.tests_at()),
             (self.is_stuck, self.dialer.may_replace_at()),
             (!self.resting.is_empty(), self.rest_ends_at),
-            (self.may_send_aside(), self.repeats.resume_at()),
             (has_room && !self.again.is_empty(), self.offers_resume_at()),
             (has_room && self.rounds.has_due(self.may_walk()), self.checks_resume_at()),
         ];
@@ -418,12 +406,6 @@ impl Route {
         let waits =
             self.has_new_parcel() && self.repeats.unanswered() >= self.backlog.room_for_repeats();
         !waits && self.has_room(WINDOW_FOR_REPEATS) && self.repeats.has_room()
-    }
-
-    fn may_send_aside(&self) -> bool {
-        // In a large circle, two cost more than a flooded builder forgives in the longest wait.
-        let is_dear = self.repeats.has_been_slowed() && self.asides.unanswered() > 0;
-        self.asides.is_due() && !is_dear && self.fellows.is_some() && self.has_room_for_repeat()
     }
 
     fn offers_resume_at(&self) -> Moment {

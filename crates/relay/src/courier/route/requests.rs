@@ -114,12 +114,6 @@ impl Route {
         at.outbox.send(link, CourierMessage::Check(questions));
     }
 
-    pub(super) fn send_aside(&mut self, link: LinkId, at: &mut RouteContext<'_>) {
-        let request = self.begin_request(check_cost_bytes(NAMES_PER_CHECK), true, false, at.now);
-        self.checks.push_back((Vec::new(), request));
-        at.outbox.send(link, self.asides.take());
-    }
-
     fn begin_request(
         &mut self,
         bytes: u64,

@@ -13,7 +13,7 @@ use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{MemoryView, StandInVerifier, Tx};
 use ferro_pool::{Limits, Options, Pool, Reason};
 use ferro_wire::courier::{
-    BuilderSet, CourierMessage, Ending, ParcelId, Priority, Question, Report, Seal, Summary,
+    BuilderSet, CourierMessage, ParcelId, Priority, Question, Report, Summary,
 };
 use ferro_wire::heartbeat::BuilderStatus;
 use ferro_wire::{Clock, Contact, LinkId, Message, Moment, NodeId, Purpose};
