@@ -17,7 +17,7 @@ Asking a builder about a payment shows where it came from, so the node reads sum
 
 ## Fix
 
-A node now [hears from every builder](../../crates/relay/src/courier/sources.rs). It reads the summaries of each that has under 128 subscribers, and insists on three.
+A node now [hears from every builder](../../crates/delivery/src/sources.rs). It reads the summaries of each that has under 128 subscribers, and insists on three.
 Each builder also says, in 16 bytes and only when that changes, which builders it has a gossip link to. Nobody can come between two builders on such a link, and gossip must keep promise 3 over it.
 So a builder counts as lacking a payment unless it has shown it, or has links to two that have. Its own summaries overrule its links. The payment then goes by courier.
 A node that keeps no links warm dials just the builders that its three do not name. Nothing that a node sends for all this depends on its payments.

@@ -1,6 +1,6 @@
 //! Both ends of the courier: this node's packages going out, and a builder's endpoint.
 
-use ferro_relay::courier::{ArrivalFeed, Courier, Endpoint, EndpointContext};
+use ferro_delivery::{ArrivalFeed, Courier, Endpoint, EndpointContext};
 use ferro_relay::intake::Origin;
 use ferro_relay::{Direction, Peer};
 use ferro_wire::Moment;

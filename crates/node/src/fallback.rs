@@ -1,7 +1,7 @@
 //! A payment goes by courier after all, unless the builders show that gossip has brought it to them.
 
 use ferro_chain::Tx;
-use ferro_relay::courier::Contents;
+use ferro_delivery::Contents;
 use ferro_wire::courier::{ParcelId, Priority};
 
 use crate::Node;

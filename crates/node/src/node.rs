@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use ferro_chain::{Chain, ChainStore, ChainView, NextTip, Retention, StandInVerifier, StoreError};
+use ferro_delivery::{ArrivalFeed, Courier, DeliveryMonitor, Endpoint, News};
 use ferro_group::StoredLog;
 use ferro_pool::{Limits, Pool};
 use ferro_relay::blocks::Blocks;
-use ferro_relay::courier::{ArrivalFeed, Courier, DeliveryMonitor, Endpoint, News};
 use ferro_relay::forks::Forks;
 use ferro_relay::gossip::Gossip;
 use ferro_relay::heartbeats::{Beacon, Listener};

@@ -2,8 +2,8 @@
 
 use ferro_chain::ChainParams;
 use ferro_pool::Limits;
+use ferro_relay::gossip;
 use ferro_relay::peers::{self, Membership};
-use ferro_relay::{courier, gossip};
 use serde::Deserialize;
 
 use crate::{GroupSettings, SavedSettings};
@@ -28,7 +28,7 @@ pub struct Settings {
     /// How it looks after its wallets' packages.
     pub saved: SavedSettings,
     /// How it takes them to the builders, and as a builder takes them in.
-    pub courier: courier::Settings,
+    pub courier: ferro_delivery::Settings,
     /// The nodes with which it shares its saved packages.
     pub group: GroupSettings,
 }

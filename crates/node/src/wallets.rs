@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ferro_chain::{BlockHash, ChainView, Tx, Txid};
-use ferro_relay::courier::BuilderRefusal;
+use ferro_delivery::BuilderRefusal;
 use ferro_wire::LinkId;
 
 use crate::saved::{

@@ -7,7 +7,7 @@ use ferro_wire::Moment;
 /// An allowance that refills at a steady rate. The cost of a thing is often known only once it has
 /// been paid, so spending always succeeds, and the caller acts on the [`debt`](Self::debt).
 #[derive(Clone, Debug)]
-pub(crate) struct Budget {
+pub struct Budget {
     per_second: u64,
     burst: u64,
     /// Spent and not yet refilled, in millionths, so that short spans refill exactly.
@@ -17,18 +17,19 @@ pub(crate) struct Budget {
 
 impl Budget {
     /// A full budget.
-    pub(crate) fn new(per_second: u64, burst: u64, now: Moment) -> Self {
+    pub fn new(per_second: u64, burst: u64, now: Moment) -> Self {
         Self { per_second, burst, spent_micro: 0, as_of: now }
     }
 
-    pub(crate) fn spend(&mut self, amount: u64, now: Moment) {
+    /// Spends, even if that leaves a debt.
+    pub fn spend(&mut self, amount: u64, now: Moment) {
         self.spent_micro =
             self.spent_micro_at(now).saturating_add(amount.saturating_mul(1_000_000));
         self.as_of = now;
     }
 
     /// Spends only if that leaves no debt.
-    pub(crate) fn try_spend(&mut self, amount: u64, now: Moment) -> bool {
+    pub fn try_spend(&mut self, amount: u64, now: Moment) -> bool {
         self.spend(amount, now);
         let is_covered = self.spent_micro <= self.burst * 1_000_000;
         if !is_covered {
@@ -38,22 +39,22 @@ impl Budget {
     }
 
     /// Gives back `amount`, up to a full budget.
-    pub(crate) fn refund(&mut self, amount: u64) {
+    pub fn refund(&mut self, amount: u64) {
         self.spent_micro = self.spent_micro.saturating_sub(amount.saturating_mul(1_000_000));
     }
 
     /// What can be spent without debt.
-    pub(crate) fn left(&self, now: Moment) -> u64 {
+    pub fn left(&self, now: Moment) -> u64 {
         self.burst.saturating_sub(self.spent_micro_at(now) / 1_000_000)
     }
 
     /// When the budget is out of debt.
-    pub(crate) fn solvent_at(&self) -> Moment {
+    pub fn solvent_at(&self) -> Moment {
         self.as_of + self.debt()
     }
 
     /// How long after the last [`spend`](Self::spend) the budget is out of debt.
-    pub(crate) fn debt(&self) -> Duration {
+    pub fn debt(&self) -> Duration {
         let over = self.spent_micro.saturating_sub(self.burst * 1_000_000);
         Duration::from_micros(over / self.per_second)
     }

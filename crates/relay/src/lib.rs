@@ -1,11 +1,10 @@
-//! The peer protocol, without sockets: links, gossip, blocks and the courier.
+//! The peer protocol, without sockets: links, gossip, blocks and heartbeats.
 //!
-//! The protocol has five parts. Each is a state machine with a family of messages of its own:
+//! The protocol has four parts. Each is a state machine with a family of messages of its own:
 //!
 //! - [`peers`] finds other nodes, and opens, greets and closes links.
 //! - [`gossip`] spreads packages from pool to pool.
 //! - [`blocks`] spreads blocks and catches up with the chain.
-//! - [`courier`] takes a node's own packages straight to the builders, and brings back receipts.
 //! - [`heartbeats`] brings the builders' word of their tips and prices.
 //!
 //! Every package that they receive is judged by one [`intake`], and so is what [`forks`] reads from
@@ -18,7 +17,6 @@
 
 pub mod blocks;
 mod budget;
-pub mod courier;
 pub mod forks;
 mod generations;
 pub mod gossip;
@@ -30,6 +28,9 @@ mod parts;
 pub mod peers;
 mod waiters;
 
+pub use budget::Budget;
 pub use generations::Generations;
 pub use link::{CloseReason, Direction, Peer};
 pub use outbox::{CONNECT_AGAIN, LinkAction, Outbox};
+pub use parts::{childless, connected_parts};
+pub use waiters::Waiters;

@@ -18,7 +18,7 @@ pub fn connected_parts(txs: &[Tx]) -> Vec<Vec<Tx>> {
 }
 
 /// The transactions that no other spends from. Whoever holds these holds the whole package.
-pub(crate) fn childless(txs: &[Tx]) -> Vec<Txid> {
+pub fn childless(txs: &[Tx]) -> Vec<Txid> {
     let mut txids: Vec<_> = txs.iter().map(|tx| Some(tx.txid())).collect();
     for (parent, _) in spends(txs) {
         txids[parent] = None;

@@ -8,33 +8,36 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Waiters, each filed under a few keyed hashes. `E` says what happened to a key.
 #[derive(Debug)]
-pub(crate) struct Waiters<W, E> {
+pub struct Waiters<W, E> {
     /// `None` is never stored. It is where the range of a key starts.
     by_key: BTreeSet<(u64, Option<W>)>,
     marked: BTreeMap<u64, E>,
 }
 
 impl<W: Copy + Ord, E: Copy> Waiters<W, E> {
-    pub(crate) fn insert(&mut self, waiter: W, keys: &[u64]) {
+    /// Files a waiter under each key.
+    pub fn insert(&mut self, waiter: W, keys: &[u64]) {
         self.by_key.extend(keys.iter().map(|key| (*key, Some(waiter))));
     }
 
-    pub(crate) fn remove(&mut self, waiter: W, keys: &[u64]) {
+    /// Undoes that.
+    pub fn remove(&mut self, waiter: W, keys: &[u64]) {
         keys.iter().for_each(|key| _ = self.by_key.remove(&(*key, Some(waiter))));
     }
 
     /// How many filings there are.
-    pub(crate) fn len(&self) -> usize {
+    pub fn len(&self) -> usize {
         self.by_key.len()
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
+    /// Whether nobody waits.
+    pub fn is_empty(&self) -> bool {
         self.by_key.is_empty()
     }
 
     /// Notes that something happened to a key, and says whether anyone waits for it. Of several events, the
     /// first is kept.
-    pub(crate) fn mark(&mut self, key: u64, event: E) -> bool {
+    pub fn mark(&mut self, key: u64, event: E) -> bool {
         let is_awaited = self.first(key).is_some();
         if is_awaited {
             self.marked.entry(key).or_insert(event);
@@ -42,12 +45,13 @@ impl<W: Copy + Ord, E: Copy> Waiters<W, E> {
         is_awaited
     }
 
-    pub(crate) fn is_marked(&self) -> bool {
+    /// Whether some waiters are yet to be woken.
+    pub fn is_marked(&self) -> bool {
         !self.marked.is_empty()
     }
 
     /// Takes a waiter off a key that has been marked. Its other keys stay.
-    pub(crate) fn next_woken(&mut self) -> Option<(W, E)> {
+    pub fn next_woken(&mut self) -> Option<(W, E)> {
         loop {
             let (&key, &event) = self.marked.first_key_value()?;
             let waiter = self.first(key);

@@ -7,8 +7,8 @@ use std::path::{self, Path, PathBuf};
 use ferro_chain::MIN_KEEP_BLOCKS;
 use ferro_node::{ChainSettings, SavedSettings};
 use ferro_pool::Limits;
+use ferro_relay::gossip;
 use ferro_relay::peers::{self, MAX_ADDED, MAX_OUTBOUND};
-use ferro_relay::{courier, gossip};
 use ferro_rpc::auth::{Auth, Authenticator, Role};
 use serde::Deserialize;
 
@@ -53,7 +53,7 @@ pub struct NodeFile {
     /// How it looks after its wallets' packages.
     pub saved: SavedSettings,
     /// How it takes them to the builders, and as a builder takes them in.
-    pub courier: courier::Settings,
+    pub courier: ferro_delivery::Settings,
 }
 
 /// The `[rpc]` section.
@@ -165,7 +165,7 @@ impl Default for NodeFile {
             pool: Limits::default(),
             gossip: gossip::Settings::default(),
             saved: SavedSettings::default(),
-            courier: courier::Settings::default(),
+            courier: ferro_delivery::Settings::default(),
         }
     }
 }

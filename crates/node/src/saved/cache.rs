@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use ferro_chain::Tx;
 use ferro_chain::table::ShardedMap;
-use ferro_relay::courier::{Contents, connected_parts};
+use ferro_delivery::Contents;
+use ferro_relay::connected_parts;
 use ferro_wire::Moment;
 use ferro_wire::courier::{ParcelId, Priority};
 

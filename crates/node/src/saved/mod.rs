@@ -84,9 +84,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ferro_chain::{BlockReader, ChainView, Tx, Txid, UndoneTxs};
+use ferro_delivery::{News, Receipts};
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, SignatureCheck};
-use ferro_relay::courier::{News, Receipts};
 use ferro_relay::heartbeats::Round;
 use ferro_wire::gossip::Package;
 use ferro_wire::{Clock, Moment};

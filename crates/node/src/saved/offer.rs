@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ferro_chain::{Tx, Txid};
 use ferro_pool::blockers::Blockers;
 use ferro_pool::{Reason, Refusal};
-use ferro_relay::courier::connected_parts;
+use ferro_relay::connected_parts;
 
 use super::ancestors::parents;
 use super::context::Context;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use ferro_chain::{ChainView, Tx, Txid};
 use ferro_linearize::FeeRate;
-use ferro_relay::courier::connected_parts;
+use ferro_relay::connected_parts;
 
 use super::ancestors::{missing_from, parents};
 use super::fate::Outlook;

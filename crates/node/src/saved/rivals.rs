@@ -10,7 +10,7 @@ use std::sync::Arc;
 use ferro_chain::{AcceptAllVerifier, Txid};
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Options, Pool};
-use ferro_relay::courier::connected_parts;
+use ferro_relay::connected_parts;
 use ferro_wire::gossip::Package;
 
 use super::catalog::RecordSlot;

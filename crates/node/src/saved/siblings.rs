@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ferro_chain::{ChainView, Tx};
 use ferro_pool::Pool;
 use ferro_pool::blockers::Subject;
-use ferro_relay::courier::connected_parts;
+use ferro_relay::connected_parts;
 
 use super::catalog::{Entry, State};
 use super::fate::RungOutlook;

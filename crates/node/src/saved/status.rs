@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use ferro_chain::{ChainView, Tx, Txid};
+use ferro_delivery::{BuilderRefusal, heavier_twin};
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Pool, Refusal};
-use ferro_relay::courier::BuilderRefusal;
-use ferro_relay::courier::{connected_parts, heavier_twin};
+use ferro_relay::connected_parts;
 use ferro_wire::courier::ParcelId;
 
 use super::catalog::{Entry, State, Told};

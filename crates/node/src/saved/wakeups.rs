@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use ferro_chain::{OutPoint, Tx, UndoneTxs};
+use ferro_delivery::{News, Receipts};
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, RemoveCause};
-use ferro_relay::courier::{News, Receipts};
 use ferro_wire::Moment;
 use smallvec::SmallVec;
 

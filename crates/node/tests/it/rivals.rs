@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_node::{Call, LadderSubmission};
-use ferro_relay::courier::connected_parts;
+use ferro_relay::connected_parts;
 
 use crate::rig::{Rig, contact, network};
 

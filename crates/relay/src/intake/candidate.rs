@@ -116,7 +116,7 @@ impl Candidate {
 }
 
 /// What it took to read, decrypt and hash these transactions.
-pub(crate) fn receiving_ops(txs: &[Tx]) -> u64 {
+pub fn receiving_ops(txs: &[Tx]) -> u64 {
     txs.iter().map(|tx| DECODE_TX_OPS + u64::from(tx.size()) / BYTES_PER_OP).sum()
 }
 

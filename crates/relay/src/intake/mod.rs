@@ -35,7 +35,7 @@ use ferro_linearize::FeeRate;
 use ferro_pool::{Change, Pool, Reason, RemoveCause, SignatureCheck};
 use ferro_wire::{Clock, LinkId, Moment, Purpose};
 
-pub(crate) use self::candidate::receiving_ops;
+pub use self::candidate::receiving_ops;
 use self::candidate::{Candidate, MAIN_LOOP_WEIGHT, checking_ops};
 use self::meter::{Class, Meter, NANOS_PER_OP, SIGNATURE_OPS};
 use self::orphanage::{Event, Orphanage};

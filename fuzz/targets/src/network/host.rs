@@ -9,7 +9,6 @@ use ferro_node::{
     Settings, StorageError, Write,
 };
 use ferro_pool::Limits;
-use ferro_relay::courier;
 use ferro_relay::peers::{self, Membership, Network};
 use ferro_wire::{Clock, Contact, NodeId};
 
@@ -167,6 +166,6 @@ fn settings(index: usize, variant: u8) -> Settings {
         pool,
         gossip: Default::default(),
         saved: Default::default(),
-        courier: courier::Settings { enabled: !has(7), ..Default::default() },
+        courier: ferro_delivery::Settings { enabled: !has(7), ..Default::default() },
     }
 }

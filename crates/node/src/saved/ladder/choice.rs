@@ -3,7 +3,7 @@
 use ferro_chain::Tx;
 use ferro_linearize::FeeRate;
 use ferro_pool::blockers::Blockers;
-use ferro_relay::courier::connected_parts;
+use ferro_relay::connected_parts;
 
 use super::Alarm;
 use super::climb::Climb;

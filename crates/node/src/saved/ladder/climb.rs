@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use ferro_chain::BlockHash;
+use ferro_delivery::Receipts;
 use ferro_pool::Refusal;
-use ferro_relay::courier::Receipts;
 use ferro_relay::heartbeats::Round;
 use ferro_wire::Moment;
 

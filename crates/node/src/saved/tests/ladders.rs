@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use ferro_delivery::{News, Receipts};
 use ferro_pool::Reason;
-use ferro_relay::courier::{News, Receipts};
 use ferro_wire::NodeId;
 
 use super::*;

@@ -1,7 +1,7 @@
 //! Strangers and counterparties that try to turn a builder's defences against an honest courier.
 
 use super::*;
-use crate::intake::Origin;
+use ferro_relay::intake::Origin;
 
 const CROWD: std::ops::Range<u64> = 1_000_000..1_015_000;
 

@@ -16,8 +16,8 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
 use super::arrival_feed::HISTORY;
-use crate::budget::Budget;
-use crate::{CloseReason, Outbox};
+use ferro_relay::Budget;
+use ferro_relay::{CloseReason, Outbox};
 
 /// The builders whose summaries a node insists on.
 pub(super) const SOURCES: usize = 3;

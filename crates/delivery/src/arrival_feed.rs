@@ -14,7 +14,7 @@ use ferro_wire::{Fingerprint, LinkId, Message, Moment, prefix_of};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::Outbox;
+use ferro_relay::Outbox;
 
 /// The time that one summary covers.
 pub(super) const PERIOD: Duration = Duration::from_secs(1);

@@ -19,8 +19,8 @@ use ferro_wire::heartbeat::BuilderStatus;
 use ferro_wire::{Clock, Contact, LinkId, Message, Moment, NodeId, Purpose};
 
 use super::*;
-use crate::intake::{Context, Intake};
-use crate::{Direction, LinkAction, Outbox, Peer};
+use ferro_relay::intake::{Context, Intake};
+use ferro_relay::{Direction, LinkAction, Outbox, Peer};
 
 const ONE_WAY: Duration = Duration::from_millis(50);
 const FIRST: ParcelId = ParcelId { priority: Priority(0), serial: 0 };

@@ -16,8 +16,8 @@ use super::prefixes::Prefixes;
 use super::repeats::{Repeat, Repeats};
 use super::rounds::Rounds;
 use super::turns::Turns;
-use crate::budget::Budget;
-use crate::{CloseReason, Outbox};
+use ferro_relay::Budget;
+use ferro_relay::{CloseReason, Outbox};
 
 /// Unanswered requests allowed for new parcels: 2,000 a second on the longest path fit. The bounds
 /// keep a builder that does not read from filling our send buffer.

@@ -8,8 +8,8 @@ use ferro_pool::{Change, RemoveCause};
 use ferro_wire::LinkId;
 use ferro_wire::courier::{ParcelId, start_of};
 
-use crate::Generations;
-use crate::waiters::Waiters;
+use ferro_relay::Generations;
+use ferro_relay::Waiters;
 
 /// Watches cost a sender little, so they are capped, at some tens of MiB in all. Past the cap a sender
 /// with few can still add some, or whoever came first would leave none for anyone else.

@@ -23,9 +23,9 @@ use super::arrival_feed::PERIOD;
 use super::prefixes::Prefixes;
 use super::sources::{SOURCES, Sources};
 use super::{BuilderLink, Contents};
-use crate::Outbox;
-use crate::budget::Budget;
-use crate::parts::childless;
+use ferro_relay::Budget;
+use ferro_relay::Outbox;
+use ferro_relay::childless;
 
 /// How long gossip gets for a new payment, summaries included. The courier takes under two seconds more.
 const PATIENCE: Duration = Duration::from_secs(8);

@@ -8,9 +8,9 @@ use ferro_wire::courier::{Answer, Checked, CourierMessage, ParcelId, Question};
 use ferro_wire::{LinkId, Moment};
 
 use super::watches::{MAX_TXIDS, Watches};
-use crate::intake::{Arrival, Intake, Origin, Outcome, Verdict, receiving_ops};
-use crate::parts::{childless, connected_parts};
-use crate::{CloseReason, Outbox};
+use ferro_relay::intake::{Arrival, Intake, Origin, Outcome, Verdict, receiving_ops};
+use ferro_relay::{CloseReason, Outbox};
+use ferro_relay::{childless, connected_parts};
 
 /// Reading a request and writing its receipt, in the intake's operations.
 const REQUEST_OPS: u64 = 600;

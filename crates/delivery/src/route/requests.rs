@@ -4,7 +4,7 @@ use ferro_wire::courier::{CourierMessage, MAX_QUESTIONS, ParcelId, Question};
 use ferro_wire::{LinkId, Moment};
 
 use super::{Request, Route, RouteContext, WINDOW, WINDOW_FOR_REPEATS};
-use crate::courier::parcel::{Parcel, check_cost_bytes};
+use crate::parcel::{Parcel, check_cost_bytes};
 
 /// A check takes no more parcels once it names this many transactions. Four such checks fit the least
 /// waste that any builder tolerates.

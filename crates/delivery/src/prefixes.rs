@@ -6,7 +6,7 @@ use ferro_wire::courier::ParcelId;
 use ferro_wire::prefix_of;
 
 use super::Contents;
-use crate::parts::childless;
+use ferro_relay::childless;
 
 /// Each parcel, under the txid prefixes of its childless transactions. A pool never drops a parent and
 /// keeps its child.

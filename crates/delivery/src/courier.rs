@@ -19,8 +19,8 @@ use super::rounds::{PERIODS, RENEWED};
 use super::route::{CourierStats, Route, RouteContext};
 use super::sources::SOURCES;
 use super::{BuilderLink, Contents, Lost, Settings};
-use crate::parts::childless;
-use crate::{CloseReason, Outbox};
+use ferro_relay::childless;
+use ferro_relay::{CloseReason, Outbox};
 
 /// How long a parcel that has confirmed is kept for a builder that has not answered.
 const CONFIRMED_KEPT_FOR: Duration = Duration::from_secs(300);

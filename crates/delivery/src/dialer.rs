@@ -7,7 +7,7 @@ use std::time::Duration;
 use ferro_wire::{Contact, LinkId, Moment};
 use rand::Rng;
 
-use crate::{CONNECT_AGAIN, CloseReason, Outbox};
+use ferro_relay::{CONNECT_AGAIN, CloseReason, Outbox};
 
 const FIRST_WAIT: Duration = Duration::from_millis(100);
 /// The longest wait between dials while there is a parcel to deliver, and while there is none.

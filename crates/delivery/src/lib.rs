@@ -2,7 +2,7 @@
 //!
 //! The [`Courier`] holds the node's *parcels*, and one *route* to each builder that publishes an
 //! address. A new parcel leaves on every route at once. At the other end the builder's [`Endpoint`]
-//! hands it to the [`intake`](crate::intake) and says what happened. That answer is the receipt: the link proves who
+//! hands it to the [`intake`](ferro_relay::intake) and says what happened. That answer is the receipt: the link proves who
 //! gave it, so it needs no signature.
 //!
 //! No answer is believed for long. Every few seconds a *round* has each builder *check* the parcels,
@@ -17,6 +17,7 @@
 mod answers;
 mod arrival_feed;
 mod backlog;
+mod courier;
 mod dialer;
 mod endpoint;
 mod monitor;
@@ -25,20 +26,18 @@ mod prefixes;
 mod repeats;
 mod rounds;
 mod route;
-mod sender;
 mod sources;
 #[cfg(test)]
 mod tests;
 mod turns;
 mod watches;
 
-pub use crate::parts::connected_parts;
 pub use arrival_feed::ArrivalFeed;
+pub use courier::{BuilderRefusal, Courier, News, Receipts};
 pub use endpoint::{Endpoint, EndpointContext, EndpointStats, heavier_twin};
 pub use monitor::{DeliveryMonitor, Lost};
 pub use parcel::Contents;
 pub use route::CourierStats;
-pub use sender::{BuilderRefusal, Courier, News, Receipts};
 pub use sources::BuilderLink;
 
 /// Choices about the courier.
