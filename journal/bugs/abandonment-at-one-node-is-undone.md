@@ -5,7 +5,7 @@
 - **Kind:** wrong answer, broken promise
 - **Found by:** the independent promise check
 - **Cases:** none
-- **Tests:** `a_backup_restores_the_same_records_in_any_order_and_mixed_with_older_ones`, `an_abandonment_at_one_node_ends_the_copy_that_another_was_given_before`
+- **Tests:** `a_backup_restores_the_same_records_in_any_order_and_mixed_with_older_ones`, `a_wallet_that_calls_a_member_itself_gets_a_right_answer_or_a_clear_error`, `an_abandonment_and_a_larger_copies_name_the_member_that_is_behind`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a black-box check of saved packages
 - **Cases:** none
-- **Tests:** `one_abandonment_ends_the_packages_of_any_number_of_runs`, `an_abandonment_ends_the_packages_of_more_writers_than_one_call_can_name`
+- **Tests:** `one_abandonment_ends_the_packages_of_any_number_of_runs`, `an_abandonment_and_a_larger_copies_name_the_member_that_is_behind`, `a_group_is_linearizable_and_the_judge_would_notice_if_not`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_bump_ends_a_package_that_an_earlier_gateway_left_in_doubt_on_another_node`, `a_call_is_in_doubt_no_sooner_than_other_gateways_can_have_heard_of_it`, `a_call_has_seen_what_was_heard_while_a_node_may_lack_it`, `a_call_is_the_latest_after_the_clock_was_set_back`, `whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_back`
+- **Tests:** `a_call_is_the_latest_after_the_clock_was_set_back`, `whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_back`, `a_bump_ends_a_package_whose_gateway_and_leader_have_died`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a model review of the fixes
 - **Cases:** none
-- **Tests:** `a_node_that_did_not_run_a_change_has_missed_it`
+- **Tests:** `every_read_shows_an_acknowledged_payment_as_its_status_does`
 
 ## How it showed
 

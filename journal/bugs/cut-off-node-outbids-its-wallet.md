@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_node_that_is_cut_off_from_its_gateway_does_not_outbid_the_replacement_of_a_ladder`, `a_ladder_outbids_its_own_wallet_once_the_gateway_has_found_that_it_has_not_ended`, `a_member_that_may_have_missed_an_ending_outbids_nothing_until_it_has_a_leader`
+- **Tests:** `a_member_that_may_have_missed_an_ending_outbids_nothing_until_it_has_a_leader`, `a_member_that_has_missed_an_ending_climbs_nothing_while_it_cannot_hear_of_it`
 
 ## How it showed
 

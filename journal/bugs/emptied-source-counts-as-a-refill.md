@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a model review of the fixes
 - **Cases:** none
-- **Tests:** `a_source_that_comes_back_empty_half_way_refills_nobody`
+- **Tests:** `members_that_lack_a_record_do_not_answer_in_the_place_of_its_hung_holder`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a black-box check of the clients and connectors
 - **Cases:** none
-- **Tests:** `a_gap_is_told_when_the_tip_moves_to_nodes_that_never_had_the_last`, `a_confirmation_that_was_told_is_not_taken_back_by_a_read`, `the_tip_jumps_when_the_only_node_on_it_falls_silent_and_then_goes_down`
+- **Tests:** `a_listener_is_not_left_with_a_confirmation_that_only_a_lost_member_had`, `a_confirmation_that_was_shown_is_not_taken_back_by_a_read`
 
 ## How it showed
 

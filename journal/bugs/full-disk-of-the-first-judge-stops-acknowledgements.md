@@ -4,8 +4,8 @@
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a black-box check of the fix for peerless-node-overrules-two-refusals
-- **Cases:** none
-- **Tests:** `nodes_without_peers_acknowledge_what_the_one_with_peers_cannot_save`
+- **Cases:** `a_full_disk_at_the_leader_stops_no_bump_and_revives_nothing_in_the_events`
+- **Tests:** `a_group_answers_as_one_node_while_its_members_fail`
 
 ## How it showed
 

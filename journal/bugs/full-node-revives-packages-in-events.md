@@ -4,8 +4,8 @@
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a check of clients' records against the promises
-- **Cases:** none
-- **Tests:** `a_node_that_cannot_save_what_it_lacks_is_not_heard`, `a_node_whose_repair_hangs_on_its_disk_is_stuck`
+- **Cases:** `a_full_disk_at_the_leader_stops_no_bump_and_revives_nothing_in_the_events`
+- **Tests:** `a_node_that_has_yet_to_hear_of_an_ending_does_not_revive_the_package`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a black-box check of the clients and connectors
 - **Cases:** none
-- **Tests:** `a_batch_keeps_its_order_when_some_of_its_calls_must_be_sent_again`, `a_batch_may_have_to_be_sent_again_for_each_of_its_calls`, `a_child_that_waits_for_a_repair_does_not_come_after_the_rest_of_its_batch`
+- **Tests:** `a_batch_keeps_its_order_behind_calls_that_its_gateway_has_not_heard_of`
 
 ## How it showed
 

@@ -4,8 +4,8 @@
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a test or a model review of the fixes; which was not recorded
-- **Cases:** none
-- **Tests:** `a_node_of_another_network_is_not_believed_for_being_the_only_one_up`
+- **Cases:** `a_node_of_another_network_is_not_read_for_being_the_only_one_up`
+- **Tests:** `a_node_of_another_group_or_of_none_counts_as_down`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a black-box check of the clients and connectors
 - **Cases:** none
-- **Tests:** `a_stale_block_that_only_one_node_of_three_has_is_found`, `a_block_that_two_nodes_have_pruned_is_read_from_the_third`, `a_block_is_not_denied_while_its_only_holder_is_still_on_it`
+- **Tests:** `a_block_is_not_denied_while_its_only_holder_is_still_on_it_or_down`, `a_block_that_the_leader_has_pruned_is_read_from_another_member`
 
 ## How it showed
 

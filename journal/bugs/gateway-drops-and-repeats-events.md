@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** the model review of 33d1d67
 - **Cases:** `the_last_event_is_not_taken_for_an_echo`, `copying_stops_while_a_node_is_on_an_old_tip`
-- **Tests:** `what_follows_a_nodes_own_news_is_no_echo`, `a_record_that_blocks_have_ended_is_not_told_again_for_a_node_on_an_old_tip`, `a_copy_that_blocks_have_ended_does_not_keep_out_another_that_they_have_not`
+- **Tests:** `what_follows_a_nodes_own_news_is_no_echo`, `events_are_told_once_and_go_on_when_the_leader_dies`
 
 ## How it showed
 

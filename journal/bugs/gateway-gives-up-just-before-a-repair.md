@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_child_waits_for_the_repair_that_brings_its_parent_to_the_node_on_the_tip`
+- **Tests:** `a_parent_is_paired_with_its_child_by_the_next_leader`
 
 ## How it showed
 

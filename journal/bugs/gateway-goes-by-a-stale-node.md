@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** the model review of 33d1d67
 - **Cases:** `reads_come_from_the_best_tip_when_the_nearest_node_is_cut_off`, `not_found_on_the_best_tip_is_not_overruled_by_a_node_on_a_lost_branch`, `a_tie_does_not_make_the_tip_go_back_and_forth`, `a_stale_node_does_not_get_a_double_spend_acknowledged`
-- **Tests:** `a_node_that_is_behind_is_not_read_however_near_it_is`, `a_lost_branch_neither_moves_the_tip_on_a_tie_nor_confirms_a_payment`, `a_node_that_is_behind_holds_copies_but_judges_nothing`, `a_lost_branch_tells_of_no_confirmation`, `a_parent_is_paired_with_its_child_by_a_node_that_was_behind_when_it_came`, `a_child_is_not_refused_for_an_acknowledged_parent_that_the_node_on_the_tip_lacks`, `the_tip_is_the_first_with_most_work_and_falls_back_only_if_it_was_never_shown`
+- **Tests:** `a_lost_branch_neither_moves_the_tip_on_a_tie_nor_confirms_a_payment`, `a_lost_branch_tells_of_no_confirmation`, `a_parent_is_paired_with_its_child_by_the_next_leader`, `reads_of_a_group_do_not_go_back_to_less_work`, `a_member_on_an_old_tip_tells_of_no_displacement_and_judges_nothing`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** security
 - **Found by:** the model review of 33d1d67
 - **Cases:** `gateways_health_does_not_show_a_password`
-- **Tests:** `a_password_in_a_nodes_address_is_refused_and_not_repeated`
+- **Tests:** `gateways_health_does_not_show_a_password`
 
 ## How it showed
 

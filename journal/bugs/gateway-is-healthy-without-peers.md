@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a black-box check of the clients and connectors
 - **Cases:** none
-- **Tests:** `a_gateway_warns_when_none_of_its_nodes_has_a_peer`
+- **Tests:** `a_gateway_is_not_healthy_while_its_nodes_cannot_save`
 
 ## How it showed
 

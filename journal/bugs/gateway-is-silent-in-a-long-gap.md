@@ -4,8 +4,8 @@
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Found by:** the gateway's wide fault test
-- **Cases:** none
-- **Tests:** `a_gap_in_the_events_is_told_for_as_long_as_a_refill_keeps_it_open`, `nodes_on_an_old_tip_do_not_cover_for_the_one_that_has_the_blocks`
+- **Cases:** `a_package_or_a_gap_is_told_during_a_refill`
+- **Tests:** `a_listener_is_not_left_with_a_confirmation_that_only_a_lost_member_had`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_node_whose_machine_has_rebooted_is_not_tried_on_each_old_connection`
+- **Tests:** `a_member_whose_machine_has_rebooted_is_not_tried_on_each_old_connection`
 
 ## How it showed
 

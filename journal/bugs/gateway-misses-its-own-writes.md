@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** the model review of 33d1d67
 - **Cases:** `a_batch_at_a_gateway_reads_its_own_writes`, `a_batch_at_a_gateway_reads_after_its_long_poll`
-- **Tests:** `a_read_waits_for_a_node_that_has_what_was_acknowledged`, `long_polls_reach_no_node_and_later_calls_of_a_batch_wait_for_them`, `a_node_owes_until_it_answers_or_a_later_repair_ends`, `a_node_that_objects_to_a_change_after_its_acknowledgement_has_missed_it`, `a_listing_has_an_acknowledged_package_that_the_quickest_nodes_pool_refused`
+- **Tests:** `every_read_shows_an_acknowledged_payment_as_its_status_does`
 
 ## How it showed
 

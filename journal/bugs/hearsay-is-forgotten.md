@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_bump_ends_a_package_that_its_node_heard_of_before_a_restart`, `a_bump_ends_a_package_that_a_hundred_other_writers_have_followed`, `a_call_names_many_writers_only_until_every_node_has_had_their_records`, `whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_back`, `a_node_that_is_stopped_keeps_the_news_of_its_last_second`
+- **Tests:** `whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_back`, `a_bump_ends_a_package_whose_gateway_and_leader_have_died`
 
 This is a part of [unseen-package-stays-open](unseen-package-stays-open.md), which stays open.
 

@@ -5,7 +5,7 @@
 - **Kind:** lost data
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `ancestors_that_fit_in_no_record_move_ahead_of_it`, `a_backup_has_the_undone_ancestors_that_fit_in_no_record`, `a_backup_through_a_gateway_has_the_ancestors_too`, `a_record_stays_behind_if_one_of_its_ancestors_did_not_move`, `a_second_restore_brings_the_ancestors_that_the_first_could_not`
+- **Tests:** `ancestors_that_fit_in_no_record_move_ahead_of_it`, `a_backup_has_the_undone_ancestors_that_fit_in_no_record`, `a_backup_through_a_gateway_has_the_ancestors_too`, `a_second_restore_brings_the_ancestors_that_the_first_could_not`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_refill_does_not_wait_for_a_source_whose_disk_hangs`, `a_record_that_only_a_hung_disk_has_holds_up_no_refill_and_no_later_repair`
+- **Tests:** `a_record_that_only_a_hung_leader_has_holds_up_no_refill_and_no_later_change`
 
 ## How it showed
 

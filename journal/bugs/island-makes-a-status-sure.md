@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a model review of the fix for peerless-node-overrules-a-status
 - **Cases:** none
-- **Tests:** `a_node_on_an_island_does_not_overrule_one_that_has_seen_a_rival`
+- **Tests:** `a_member_that_lacks_a_rival_neither_judges_nor_is_read`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** crash or hang, broken promise
 - **Found by:** the model review of 33d1d67
 - **Cases:** `long_polls_do_not_stop_a_rescue`
-- **Tests:** `long_polls_reach_no_node_and_later_calls_of_a_batch_wait_for_them`, `only_a_request_with_a_package_takes_a_place_from_rescues`
+- **Tests:** `a_long_poll_gives_up_its_room_and_work_does_not`
 
 ## How it showed
 

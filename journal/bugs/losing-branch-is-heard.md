@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a black-box check of the clients and connectors
 - **Cases:** none
-- **Tests:** `a_node_on_a_losing_branch_tells_of_no_displacement`
+- **Tests:** `a_member_on_an_old_tip_tells_of_no_displacement_and_judges_nothing`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a model review of the fixes
 - **Cases:** none
-- **Tests:** `records_are_copied_from_a_node_that_misses_a_probe_during_every_page`
+- **Tests:** `a_group_is_linearizable_and_the_judge_would_notice_if_not`
 
 ## How it showed
 

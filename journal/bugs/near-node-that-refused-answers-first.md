@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a black-box check of the gateway's clients
 - **Cases:** none
-- **Tests:** `a_far_pool_that_has_a_payment_is_waited_for_though_a_near_one_that_refused_it_answers`, `a_block_that_one_node_has_pruned_is_read_from_another`, `a_node_is_not_read_first_for_having_heard_of_no_rival`, `a_record_that_a_full_pool_has_evicted_counts_as_refused`
+- **Tests:** `a_record_that_a_full_pool_has_evicted_counts_as_refused`, `every_read_shows_an_acknowledged_payment_as_its_status_does`
 
 ## How it showed
 

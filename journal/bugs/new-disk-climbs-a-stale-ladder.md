@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a black-box check of the operator's tools
 - **Cases:** none
-- **Tests:** `a_new_disk_climbs_no_ladder_that_a_stale_source_gives_it_first`, `a_member_that_may_have_missed_an_ending_outbids_nothing_until_it_has_a_leader`, `a_ladder_that_is_restored_to_the_only_node_that_is_up_climbs`, `two_restarted_nodes_do_not_release_each_other_while_the_one_with_the_ending_is_late`, `a_node_that_its_comparison_finds_unsound_is_not_released_by_it`
+- **Tests:** `a_member_that_may_have_missed_an_ending_outbids_nothing_until_it_has_a_leader`, `a_member_that_has_missed_an_ending_climbs_nothing_while_it_cannot_hear_of_it`, `a_ladder_that_is_restored_to_an_emptied_node_climbs`
 
 ## How it showed
 

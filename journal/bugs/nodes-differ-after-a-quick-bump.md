@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** the promise check
 - **Cases:** none
-- **Tests:** `the_nodes_agree_on_packages_that_were_soon_bumped_at_one_of_them`
+- **Tests:** `a_wallet_that_calls_a_member_itself_gets_a_right_answer_or_a_clear_error`, `a_group_is_linearizable_and_the_judge_would_notice_if_not`
 
 ## How it showed
 

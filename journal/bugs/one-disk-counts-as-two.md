@@ -5,7 +5,7 @@
 - **Kind:** lost data, wrong answer
 - **Found by:** the model review of 33d1d67
 - **Cases:** `one_node_under_two_names_is_not_two_copies`, `a_node_of_another_network_is_not_read`
-- **Tests:** `a_node_with_two_addresses_is_one_copy`, `a_node_of_another_network_is_neither_read_nor_given_packages`, `a_stranger_that_answers_first_is_outvoted_and_its_chain_is_forgotten`
+- **Tests:** `a_node_of_another_group_or_of_none_counts_as_down`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a model review of an earlier fix
 - **Cases:** none
-- **Tests:** `a_doubt_that_a_node_brings_back_from_an_outage_is_not_answered_by_an_older_wait`, `a_node_that_restarts_during_its_wait_begins_the_next_once_it_has_caught_up`
+- **Tests:** `a_member_that_has_missed_an_ending_climbs_nothing_while_it_cannot_hear_of_it`
 
 ## How it showed
 

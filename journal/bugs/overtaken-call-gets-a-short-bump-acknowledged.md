@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a black-box check of the clients and connectors
 - **Cases:** none
-- **Tests:** `a_short_bump_that_overtakes_its_package_on_the_way_to_one_node_is_refused`, `a_short_bump_is_refused_though_one_node_has_missed_its_package`, `a_short_bump_is_refused_by_a_gateway_that_has_yet_to_compare_its_nodes`
+- **Tests:** `a_short_bump_is_refused_by_a_new_leader_and_through_a_new_gateway`
 
 ## How it showed
 

@@ -4,8 +4,8 @@
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a black-box check of the gateway's clients
-- **Cases:** none
-- **Tests:** `a_listing_stays_with_one_node_although_another_would_answer_sooner`
+- **Cases:** `pages_have_each_record_once_although_the_leader_changes`
+- **Tests:** `pages_have_each_record_once_although_the_leader_changes`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a model review of the fixes
 - **Cases:** none
-- **Tests:** `a_gateway_that_was_paused_does_not_take_its_nodes_to_have_been_whole`
+- **Tests:** `a_bump_ends_a_package_whose_gateway_and_leader_have_died`
 
 This is a part of [unseen-package-stays-open](unseen-package-stays-open.md), which stays open.
 

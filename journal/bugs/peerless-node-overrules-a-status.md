@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a black-box check of the gateway's clients
 - **Cases:** none
-- **Tests:** `a_node_without_peers_does_not_overrule_those_that_have_seen_a_rival`
+- **Tests:** `a_member_that_lacks_a_rival_neither_judges_nor_is_read`
 
 ## How it showed
 

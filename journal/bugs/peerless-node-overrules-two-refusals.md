@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a black-box check of the clients and connectors
 - **Cases:** none
-- **Tests:** `a_node_without_peers_does_not_accept_what_another_refuses_for_a_rival`, `a_node_that_has_just_restarted_does_not_accept_what_another_refuses_for_a_rival`, `nor_does_one_that_starts_just_after_its_gateway`
+- **Tests:** `a_member_that_lacks_a_rival_neither_judges_nor_is_read`
 
 ## How it showed
 

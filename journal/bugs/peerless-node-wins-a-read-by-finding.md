@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a black-box check of the clients and connectors
 - **Cases:** none
-- **Tests:** `a_node_without_peers_does_not_win_a_read_by_finding_what_a_rival_has_displaced`
+- **Tests:** `a_member_that_lacks_a_rival_neither_judges_nor_is_read`
 
 ## How it showed
 

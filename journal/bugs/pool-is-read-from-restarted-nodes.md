@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a model review of the fixes
 - **Cases:** none
-- **Tests:** `no_pool_is_read_while_no_node_that_is_up_has_what_was_acknowledged`, `a_gateway_that_starts_later_reads_no_pool_from_those_nodes_either`, `a_gateway_that_starts_while_one_node_is_down_reads_the_pool_of_those_that_kept_running`, `a_node_that_is_complete_for_a_gateway_with_fewer_nodes_is_not_so_for_ours`
+- **Tests:** `without_a_leader_nothing_is_denied_and_the_chain_is_still_read`
 
 ## How it showed
 

@@ -4,8 +4,8 @@
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a black-box check of the gateway's clients
-- **Cases:** none
-- **Tests:** `a_pool_is_not_read_while_its_node_is_offering_its_records_again`
+- **Cases:** `no_pool_is_read_while_its_node_offers_its_records_again`
+- **Tests:** `every_read_shows_an_acknowledged_payment_as_its_status_does`
 
 ## How it showed
 

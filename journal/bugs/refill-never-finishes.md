@@ -5,7 +5,7 @@
 - **Kind:** lost data, broken promise
 - **Found by:** the model review of 33d1d67
 - **Cases:** `a_refill_of_large_records_finishes`, `a_refill_finishes_when_payments_fill_their_share_of_the_quota`
-- **Tests:** `a_refill_of_large_records_finishes`, `a_refill_goes_on_behind_a_record_that_does_not_fit_and_health_says_why`
+- **Tests:** `a_refill_of_large_records_finishes`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a black-box check of the operator's tools
 - **Cases:** none
-- **Tests:** `an_ended_ladder_is_moved_after_the_abandoned_bump_that_ended_it`, `a_replaced_ladder_stays_ended_if_it_is_moved_and_its_bump_is_not`, `a_backup_restores_the_same_records_in_any_order_and_mixed_with_older_ones`
+- **Tests:** `a_replaced_ladder_stays_ended_if_it_is_moved_and_its_bump_is_not`, `a_backup_restores_the_same_records_in_any_order_and_mixed_with_older_ones`
 
 ## How it showed
 

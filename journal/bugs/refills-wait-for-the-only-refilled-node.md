@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `nodes_are_refilled_while_the_disk_of_the_only_refilled_one_hangs`, `the_only_refilled_node_is_waited_for_if_it_is_merely_slow`
+- **Tests:** `a_record_that_only_a_hung_leader_has_holds_up_no_refill_and_no_later_change`
 
 ## How it showed
 

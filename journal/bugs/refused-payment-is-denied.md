@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a model review of the fix for near-node-that-refused-answers-first
 - **Cases:** none
-- **Tests:** `a_payment_is_not_denied_while_only_a_node_that_refused_it_is_up`, `only_the_reads_of_a_refused_payment_are_closed_and_only_while_another_pool_may_hold_it`
+- **Tests:** `every_read_shows_an_acknowledged_payment_as_its_status_does`
 
 ## How it showed
 

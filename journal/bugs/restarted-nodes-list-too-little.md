@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a model review of the fixes
 - **Cases:** none
-- **Tests:** `nodes_that_were_refilled_without_a_hung_one_do_not_answer_in_its_place`, `nothing_is_listed_while_no_node_that_is_up_has_what_was_acknowledged`, `a_node_that_missed_a_change_is_not_taken_to_have_it_from_an_emptied_one`
+- **Tests:** `members_that_lack_a_record_do_not_answer_in_the_place_of_its_hung_holder`, `without_a_leader_nothing_is_denied_and_the_chain_is_still_read`
 
 ## How it showed
 

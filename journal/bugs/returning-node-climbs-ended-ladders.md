@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** the model review of 33d1d67
 - **Cases:** none
-- **Tests:** `a_restarted_node_climbs_no_ladder_that_has_ended_meanwhile`, `a_paused_node_climbs_no_ladder_that_has_ended_meanwhile`, `a_node_climbs_again_once_its_gateway_has_refilled_it`, `a_member_that_may_have_missed_an_ending_outbids_nothing_until_it_has_a_leader`
+- **Tests:** `a_member_that_may_have_missed_an_ending_outbids_nothing_until_it_has_a_leader`, `a_member_that_has_missed_an_ending_climbs_nothing_while_it_cannot_hear_of_it`, `a_ladder_climbs_once_for_the_whole_group_and_goes_on_without_a_gateway_or_its_first_leader`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a black-box check of the fix for new-disk-climbs-a-stale-ladder
 - **Cases:** none
-- **Tests:** `a_gateway_that_did_not_carry_an_ending_does_not_release_a_node_by_an_emptied_one`, `nodes_that_were_only_paused_together_climb_and_are_read_while_the_third_is_down`
+- **Tests:** `a_member_that_has_missed_an_ending_climbs_nothing_while_it_cannot_hear_of_it`
 
 ## How it showed
 

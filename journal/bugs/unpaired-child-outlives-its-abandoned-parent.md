@@ -4,8 +4,8 @@
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Found by:** a test or a model review of the fixes; which was not recorded
-- **Cases:** none
-- **Tests:** `a_paired_parent_is_abandoned_with_its_child_though_a_node_had_forgotten_it`, `a_parent_is_paired_with_its_child_by_the_next_leader`
+- **Cases:** `a_paired_parent_is_abandoned_with_its_child_across_a_restart`
+- **Tests:** `a_parent_is_paired_with_its_child_by_the_next_leader`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** the model review of 33d1d67
 - **Cases:** `a_status_is_not_that_of_a_replaced_package`, `two_emptied_nodes_do_not_vouch_for_each_other`
-- **Tests:** `a_record_that_only_a_full_disk_holds_is_not_called_sure`, `two_emptied_nodes_do_not_make_each_other_sure`
+- **Tests:** `without_a_leader_nothing_is_denied_and_the_chain_is_still_read`
 
 ## How it showed
 
