@@ -28,6 +28,7 @@ impl Node {
             self.outputs.push_back(Output::Restart);
         } else {
             self.saved.write_off(lost, mark);
+            self.outputs.push_back(Output::EventsMissed);
         }
     }
 
