@@ -139,6 +139,7 @@ fn fetch(relay: &mut End, pool: &Pool, block: Block, stages: &mut Stages) -> usi
     while relay.chain.best_block() == best {
         stages.time("peer: serve", || {
             peer.receive(now, 0, &mut relay.outbox);
+            peer.drive(now, 0, Blocks::advance);
             while let Some(job) = peer.blocks.poll_job(&peer.chain, || None) {
                 peer.drive(now, 0, |blocks, context| blocks.finish(job.run(), context));
             }
