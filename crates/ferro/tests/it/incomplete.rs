@@ -12,6 +12,7 @@ use ferro_store::DataDir;
 use serde_json::{Value, json};
 
 use crate::harness::*;
+use crate::watching::Events;
 
 const SEGMENT: &str = "saved/0000000000000000.segment";
 
@@ -165,6 +166,7 @@ fn a_running_node_that_meets_damage_goes_on_saving_and_writes_again_what_it_can(
     let (node, later, [confirmed, pooled, intact]) = (&network[0], payment(5, 1_000), &txs);
     node.mine_only([confirmed]);
     until("the confirmation", || node.status(confirmed)["state"] == "confirmed");
+    let mut events = Events::open(node, "", None);
     flip_a_bit_of(confirmed, node);
     flip_a_bit_of(pooled, node);
     // This reads every record.
@@ -177,6 +179,7 @@ fn a_running_node_that_meets_damage_goes_on_saving_and_writes_again_what_it_can(
     });
     assert_mark(node, Some("damaged"), confirmed);
     assert_eq!(node.call("listpackages", json!([]))["total"], 3);
+    events.next("missed");
 
     node.kill();
     node.start();
