@@ -39,29 +39,42 @@ impl Echoes {
     /// Whether clients have yet to hear of this event.
     pub fn note(&mut self, node: usize, event: &Value, now: Instant) -> bool {
         self.forget_old(now);
-        let (hash, bit) = (self.hasher.hash_one(event), 1 << node);
-        let key = match event["event"].as_str() {
-            // These change no state, and nodes hear them in any order. Each is a story of its own.
-            Some("delivered" | "builder-refused") => hash,
-            _ => self.hasher.hash_one(event.get("children").unwrap_or(&event["txids"])),
-        };
-        let story = self.stories.entry(key).or_default();
-        let echoed = story.iter().position(|it| it.hash == hash && it.past & bit == 0);
-        if echoed.is_none() {
-            let is_stale = story.iter().any(|it| it.is_ending && it.past & bit == 0);
-            // The ending may die with its node, so what blocks and ladders do is told all the same.
-            if is_stale
-                && matches!(event["event"].as_str(), Some("displaced" | "waiting" | "restored"))
-            {
-                return false;
-            }
-            let is_ending = event["event"] == "ended" && event["reason"] != "buried";
-            story.push_back(Entry { hash, past: 0, is_ending });
-            self.by_age.push_back((now, key));
+        if self.pass(node, event) {
+            return false;
         }
-        let place = echoed.map_or(story.len(), |at| at + 1);
-        story.iter_mut().take(place).for_each(|it| it.past |= bit);
-        echoed.is_none()
+        let ((key, hash), bit) = (self.hashes(event), 1 << node);
+        let story = self.stories.entry(key).or_default();
+        let is_stale = story.iter().any(|entry| entry.is_ending && entry.past & bit == 0);
+        // The ending may die with its node, so what blocks and ladders do is told all the same.
+        if is_stale && matches!(event["event"].as_str(), Some("displaced" | "waiting" | "restored"))
+        {
+            return false;
+        }
+        let is_ending = event["event"] == "ended" && event["reason"] != "buried";
+        story.push_back(Entry { hash, past: 0, is_ending });
+        story.iter_mut().for_each(|entry| entry.past |= bit);
+        self.by_age.push_back((now, key));
+        true
+    }
+
+    /// Moves `node` past this event if it is an echo, and returns whether it is.
+    pub fn pass(&mut self, node: usize, event: &Value) -> bool {
+        let ((key, hash), bit) = (self.hashes(event), 1 << node);
+        let Some(story) = self.stories.get_mut(&key) else { return false };
+        let place = story.iter().position(|entry| entry.hash == hash && entry.past & bit == 0);
+        let Some(place) = place else { return false };
+        story.range_mut(..=place).for_each(|entry| entry.past |= bit);
+        true
+    }
+
+    /// The hash of the event's story, and its own.
+    fn hashes(&self, event: &Value) -> (u64, u64) {
+        let hash = self.hasher.hash_one(event);
+        match event["event"].as_str() {
+            // These change no state, and nodes hear them in any order. Each is a story of its own.
+            Some("delivered" | "builder-refused") => (hash, hash),
+            _ => (self.hasher.hash_one(event.get("children").unwrap_or(&event["txids"])), hash),
+        }
     }
 
     /// Notes that `node` has only now begun to be heard, so nothing that it tells is an echo yet.
@@ -117,6 +130,18 @@ mod tests {
         let told = [(2, "saved"), (0, "saved"), (2, "waiting"), (0, "restored")];
         let news = told.map(|(node, name)| echoes.note(node, &event(name), now));
         assert_eq!(news, [true, false, true, true]);
+    }
+
+    #[test]
+    fn a_node_that_was_not_heard_for_a_moment_keeps_its_place() {
+        let (mut echoes, now) = (Echoes::default(), Instant::now());
+        assert!(echoes.note(0, &event("saved"), now) && echoes.pass(1, &event("saved")));
+        assert!(!echoes.pass(1, &event("waiting")));
+        let told = [(0, "confirmed"), (1, "confirmed"), (1, "saved")];
+        assert_eq!(
+            told.map(|(node, name)| echoes.note(node, &event(name), now)),
+            [true, false, true]
+        );
     }
 
     #[test]

@@ -33,14 +33,18 @@ pub struct Told {
 
 impl Events {
     /// Passes on an event of the node in this place, unless another has told it.
-    pub fn tell(&self, node: usize, url: &str, mut event: Value) {
-        // Nodes get a block at different moments, and that must not make two events of one.
-        event.as_object_mut().map(|fields| fields.remove("ahead_of"));
+    pub fn tell(&self, node: usize, url: &str, event: Value) {
+        let mut event = comparable(event);
         let mut echoes = self.echoes();
         if echoes.note(node, &event, Instant::now()) {
             event["node"] = url.into();
             self.log.push(Told::new(&event));
         }
+    }
+
+    /// Takes an event of a node that is not heard, which only moves that node past what has been told.
+    pub fn skip(&self, node: usize, event: Value) {
+        self.echoes().pass(node, &comparable(event));
     }
 
     /// Notes that `node` has only now begun to be heard.
@@ -55,6 +59,12 @@ impl Events {
     fn echoes(&self) -> MutexGuard<'_, Echoes> {
         self.echoes.lock().expect("nothing panics while it holds this")
     }
+}
+
+/// Nodes get a block at different moments, and that must not make two events of one.
+fn comparable(mut event: Value) -> Value {
+    event.as_object_mut().map(|fields| fields.remove("ahead_of"));
+    event
 }
 
 impl Told {

@@ -18,7 +18,10 @@ pub async fn follow(router: Arc<Router>, member: usize) {
     loop {
         group.until(|view| view.all[member].is_up()).await;
         // What happened meanwhile is not asked for: others have told it, or `report_gaps` has.
-        _ = group.while_up(member, read_stream(&router, member)).await;
+        tokio::select! {
+            _ = group.while_up(member, read_stream(&router, member)) => {}
+            () = rejoin_once_caught_up(&router, member) => {}
+        }
         group.update(member, |standing| standing.is_streaming = false);
         group.hurry.notify_waiters();
         sleep(RECONNECT_PAUSE).await;
@@ -30,7 +33,6 @@ async fn read_stream(router: &Router, member: usize) -> Result<(), CallError> {
     let mut stream = group.client(member).events(None).await?;
     router.events.join(member);
     group.update(member, |standing| standing.is_streaming = true);
-    let mut was_heard = true;
     loop {
         let (_, event): (_, Value) = stream.next().await?;
         let height = event["height"].as_u64();
@@ -47,19 +49,23 @@ async fn read_stream(router: &Router, member: usize) -> Result<(), CallError> {
                 }
             }
         }
-        let (is_heard, health) =
-            group.view(|view| (view.is_heard(member), view.all[member].health));
-        // One that has been catching up has skipped some of what the others told.
-        if health == Health::InStep && !was_heard {
-            router.events.join(member);
-        }
-        was_heard = is_heard;
-        if is_heard {
+        if group.view(|view| view.is_heard(member)) {
             if height.is_some() {
                 group.note(|view| view.tip.map(|tip| view.show([tip; 2], tip.chainwork)));
             }
             router.events.tell(member, group.url(member), event);
+        } else {
+            router.events.skip(member, event);
         }
+    }
+}
+
+/// A member that has been catching up has skipped some of what the others told.
+async fn rejoin_once_caught_up(router: &Router, member: usize) {
+    loop {
+        router.group.until(|view| view.all[member].health <= Health::Recovering).await;
+        router.group.until(|view| view.all[member].health > Health::Recovering).await;
+        router.events.join(member);
     }
 }
 
