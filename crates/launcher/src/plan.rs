@@ -205,6 +205,12 @@ impl Plan {
         group.iter().for_each(|member| self.make_exception(member.index, group_setting(&contacts)));
     }
 
+    /// Whether a node is in a group, so that wallets cannot count on it to take their calls.
+    pub fn is_in_group(&self, node: usize) -> bool {
+        let key = group_setting(&[]).key;
+        self.exceptions.iter().any(|exception| exception.node == node && exception.key == key)
+    }
+
     /// Sets one node apart.
     pub fn set_lone(&mut self, lone: Lone) {
         self.lone = Some(lone);

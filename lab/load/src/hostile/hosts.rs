@@ -26,7 +26,6 @@ use super::attackers::{Arsenal, AttackReport, Attackers};
 use super::blocks::Miner;
 use super::class::Class;
 use super::lookout::Lookout;
-use super::parts::GATEWAY_NODES;
 pub use super::parts::Parts;
 use super::reorganization::{self, Reorganization};
 use super::report::{Gates, Phases, Report, Row};
@@ -324,7 +323,7 @@ impl Role<'_> {
         let Listing { directory, nodes } = self.list("gateway", &self.parts.gateway_nodes)?;
         let program = current_exe().map_err(LoadError::Attacker)?;
         Ok(block_in_place(|| {
-            Gateway::start(&program, directory.path(), &nodes, GATEWAY_NODES - 1)
+            Gateway::start(&program, directory.path(), &nodes, nodes.len() / 2 + 1)
         })?)
     }
 

@@ -47,10 +47,7 @@ impl Parts {
 
         // A wallet of the benchmark never turns to another node, so its own must keep its power.
         let relays = relays.iter().copied().filter(|node| !plan.lacks_courier(node.index));
-        let (safe, doomed): (Vec<_>, Vec<_>) = relays.partition(is_safe);
-        // An odd step goes round the regions.
-        listed.extend(safe.iter().step_by((safe.len() / LISTED_RELAYS) | 1));
-        listed.extend(wallets);
+        let (mut safe, doomed): (Vec<_>, Vec<_>) = relays.partition(is_safe);
         let mut seen = BTreeSet::new();
         let firsts = safe.iter().filter(|node| seen.insert(node.host));
         let others = safe.iter().rev().take(GATEWAY_NODES - 1);
@@ -60,6 +57,14 @@ impl Parts {
                 gateway_nodes.push(*node);
             }
         }
+        // Members take no other wallet's calls. Without relays to spare, the gateway has a lone node.
+        match safe.len() >= 2 * GATEWAY_NODES {
+            true => safe.retain(|node| !gateway_nodes.contains(node)),
+            false => gateway_nodes.truncate(1),
+        }
+        // An odd step goes round the regions.
+        listed.extend(safe.iter().step_by((safe.len() / LISTED_RELAYS) | 1));
+        listed.extend(wallets);
 
         let problem = if wallets.len() != LATECOMERS {
             "a plan with attackers needs four wallets' nodes: give some hosts `wallets=N`"
@@ -99,7 +104,9 @@ impl Parts {
         for (place, setting) in self.cast.exceptions() {
             plan.make_exception(self.listed[place].index, setting);
         }
-        plan.make_group(&self.gateway_nodes);
+        if self.gateway_nodes.len() > 1 {
+            plan.make_group(&self.gateway_nodes);
+        }
         let (node, bootstrap) = (self.lone().index, self.listed[self.cast.next_hop].index);
         plan.set_lone(Lone { node, bootstrap, is_hidden: cast::has_hiding_place() });
     }

@@ -134,13 +134,13 @@ impl Script {
     ) -> Result<Option<Workload>, LoadError> {
         let cold: HashSet<_> = timed.iter().filter(|it| it.cold).map(|it| it.entry_node).collect();
         let entries = entry_nodes(plan);
-        let is_used = |node| entries.contains(&node) && !cold.contains(&node);
+        let is_used = |node| entries.binary_search(&node).is_ok() && !cold.contains(&node);
         let places = plan.share(host).into_iter().enumerate();
         let own: Vec<_> = places.filter(|(_, node)| is_used(node.index)).map(|it| it.0).collect();
         if own.is_empty() {
             return Ok(None);
         }
-        let all = entry_nodes(plan).filter(|node| is_used(*node)).count();
+        let all = entries.iter().filter(|node| is_used(**node)).count();
         let part = Part::Untimed { host, share: own.len() as f64 / all as f64, from: joined };
 
         // An earlier attempt spent under its share of the coins for the time that has passed.
@@ -174,14 +174,14 @@ impl Script {
 }
 
 /// Wallets use the ordinary relays, if there are any.
-fn entry_nodes(plan: &Plan) -> Range<usize> {
+fn entry_nodes(plan: &Plan) -> Vec<usize> {
     let end = plan.nodes() - plan.wallets();
-    plan.builders() % end..end
+    (plan.builders() % end..end).filter(|node| !plan.is_in_group(*node)).collect()
 }
 
 fn terrain(plan: &Plan) -> Result<Terrain, LoadError> {
     Ok(Terrain {
-        entry_nodes: entry_nodes(plan).collect(),
+        entry_nodes: entry_nodes(plan),
         block_vbytes: plan.block_vbytes(),
         block_interval: plan.block_interval(),
         pool_vbytes: plan.pool_vbytes(true)?.min(plan.pool_vbytes(false)?),
