@@ -95,6 +95,9 @@ impl Group {
     pub fn excuse(&self, usual: &str) -> String {
         self.view(|view| match &view.all[..] {
             [only] if only.health <= Health::Starting => "The node is down, or not ready".into(),
+            [_] if view.size() == 1 => {
+                "The node lacks a block, or is offering its records to its pool".into()
+            }
             _ => ungrouped::advice(self, view).unwrap_or_else(|| usual.into()),
         })
     }

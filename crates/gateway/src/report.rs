@@ -54,6 +54,7 @@ fn troubles(url: &str, member: &Standing) -> Vec<String> {
         Health::Foreign => {
             "counts as down: its `[group]` or its network file differs from the others'"
         }
+        Health::Unconfirmed => "is not read until half of the gateway's nodes have named its group",
         Health::Starting => "is catching up with the chain",
         Health::Recovering => "is catching up with the group's log",
         Health::OffTip => "is not on the best tip",

@@ -15,6 +15,8 @@ pub enum Health {
     Down,
     /// It is in no group, or not in that of most of the others. Nothing is sent to it.
     Foreign,
+    /// Under half of the addresses have ever named its group, so it may be a stranger. It only parks calls.
+    Unconfirmed,
     /// It has yet to catch up with the chain.
     Starting,
     /// It may lack committed entries, and knows it.
@@ -47,6 +49,8 @@ pub struct Standing {
     pub outages: u64,
     /// Whether its events are being read.
     pub is_streaming: bool,
+    /// The network and the members that it last named.
+    membership: Option<(String, Vec<String>)>,
     /// Since when it has been on another tip than the gateway's.
     off_tip_since: Option<Instant>,
     /// Whether its events have counted ever since it was on the gateway's tip.
@@ -89,9 +93,14 @@ impl Standing {
         self.health > Health::Foreign
     }
 
+    /// Whether its answers may be passed on.
+    pub fn is_trusted(&self) -> bool {
+        self.health > Health::Unconfirmed
+    }
+
     /// Its tip, if it gives reads of the chain.
     pub fn tip(&self) -> Option<Tip> {
-        self.info.as_ref().filter(|info| self.is_up() && info.readable).map(|info| info.tip)
+        self.info.as_ref().filter(|info| self.is_trusted() && info.readable).map(|info| info.tip)
     }
 
     /// Takes the tip from which it has answered a read, since a client may act on that before the next probe.
@@ -103,12 +112,6 @@ impl Standing {
 
     pub fn is_stale(&self) -> bool {
         self.info.as_ref().is_some_and(|info| info.ready && info.may_be_stale)
-    }
-
-    /// What all the members of one group have in common.
-    fn circle(&self) -> Option<(&str, Vec<&str>)> {
-        let ids = self.group()?.members.iter().map(|member| member.id.as_str());
-        Some((&self.info.as_ref()?.network, ids.collect()))
     }
 }
 
@@ -150,7 +153,8 @@ impl View {
 
     /// The members that are up: the leader first, and then the healthiest and furthest.
     pub fn best_first(&self) -> Vec<usize> {
-        let mut members = Vec::from_iter((0..self.all.len()).filter(|at| self.all[*at].is_up()));
+        let mut members =
+            Vec::from_iter((0..self.all.len()).filter(|at| self.all[*at].is_trusted()));
         members.sort_by_key(|&member| {
             let applied = self.all[member].group().map(|group| group.applied);
             Reverse((self.is_leader(member), self.all[member].health, applied))
@@ -227,16 +231,23 @@ impl View {
     }
 
     fn judge_health(&mut self, now: Instant) {
-        let circles = Vec::from_iter(self.all.iter().map(Standing::circle));
-        let is_ours = Vec::from_iter(circles.iter().map(|circle| {
-            let votes = circles.iter().filter(|other| *other == circle).count();
-            circle.is_some() && 2 * votes > circles.iter().flatten().count()
-        }));
-        for (member, is_ours) in self.all.iter_mut().zip(is_ours) {
+        for member in &mut self.all {
+            let Some(info) = &member.info else { continue };
+            let ids =
+                |group: &GroupInfo| group.members.iter().map(|member| member.id.clone()).collect();
+            member.membership = info.group.as_ref().map(|group| (info.network.clone(), ids(group)));
+        }
+        let named = Vec::from_iter(self.all.iter().filter_map(|member| member.membership.clone()));
+        let addresses = self.all.len();
+        for member in &mut self.all {
+            let votes =
+                named.iter().filter(|other| Some(*other) == member.membership.as_ref()).count();
+            let is_ours = 2 * votes > named.len();
             let lags = member.off_tip_since.is_some_and(|since| now > since + self.lag);
             member.health = match (&member.info, member.group().filter(|_| is_ours)) {
                 (None, _) => Health::Down,
                 (_, None) => Health::Foreign,
+                _ if 2 * votes < addresses => Health::Unconfirmed,
                 (Some(info), _) if !info.ready => Health::Starting,
                 (Some(info), Some(group)) => match group.role {
                     MemberRole::Recovering | MemberRole::CatchingUp => Health::Recovering,
@@ -251,7 +262,7 @@ impl View {
 
     /// One that has been deposed may not know it yet, but its successor has a higher term.
     fn choose_leader(&mut self, now: Instant) {
-        let up = self.all.iter().enumerate().filter(|(_, member)| member.is_up());
+        let up = self.all.iter().enumerate().filter(|(_, member)| member.is_trusted());
         let groups = Vec::from_iter(up.filter_map(|(at, member)| Some((at, member.group()?))));
         let leading = groups.iter().filter(|(_, group)| group.role == MemberRole::Leader);
         let best = leading.max_by_key(|(at, group)| (group.term, self.is_leader(*at)));

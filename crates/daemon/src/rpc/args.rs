@@ -25,7 +25,7 @@ pub(super) struct Args<'a> {
     values: Vec<Option<&'a RawValue>>,
     /// From the request's header, if it has one.
     pub route: Option<Route>,
-    /// Present if the node is in a group.
+    /// Present if the node is in a group, or the request has a route.
     pub member: Option<MemberRequest>,
     /// Who calls.
     pub role: Role,

@@ -41,7 +41,7 @@ pub(super) struct Head {
     pub role: Role,
     /// Absent if a wallet calls directly.
     pub route: Option<Route>,
-    /// Present if the node is in a group.
+    /// Present if the node is in a group, or the request has a route.
     pub member: Option<MemberRequest>,
 }
 

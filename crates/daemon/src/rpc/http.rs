@@ -54,5 +54,5 @@ fn read_head(headers: &HeaderMap, role: Role, is_member: bool) -> Result<Head, &
     if !is_member && route.is_some_and(|route| route.is_parked) {
         return Err("Only members park calls, and this node has no [group]\n");
     }
-    Ok(Head { role, route, member: is_member.then(MemberRequest::default) })
+    Ok(Head { role, route, member: (is_member || route.is_some()).then(MemberRequest::default) })
 }

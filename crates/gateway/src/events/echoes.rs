@@ -17,6 +17,9 @@ use serde_json::Value;
 const ECHO_TIME: Duration = Duration::from_secs(10);
 /// Stops a refill, or a block that confirms everything, from exhausting memory.
 const MAX_REMEMBERED: usize = 1 << 18;
+/// An ending may die with its node, so what blocks and ladders do is told all the same.
+const VOIDED_BY_ENDING: [&str; 5] =
+    ["displaced", "waiting", "restored", "delivered", "builder-refused"];
 
 /// Recent events, and which nodes are past each.
 #[derive(Default)]
@@ -43,13 +46,12 @@ impl Echoes {
             return false;
         }
         let ((key, hash), bit) = (self.hashes(event), 1 << node);
-        let story = self.stories.entry(key).or_default();
-        let is_stale = story.iter().any(|entry| entry.is_ending && entry.past & bit == 0);
-        // The ending may die with its node, so what blocks and ladders do is told all the same.
-        if is_stale && matches!(event["event"].as_str(), Some("displaced" | "waiting" | "restored"))
-        {
+        let mut told = self.stories.get(&self.package_hash(event)).into_iter().flatten();
+        let is_stale = told.any(|entry| entry.is_ending && entry.past & bit == 0);
+        if is_stale && VOIDED_BY_ENDING.iter().any(|name| event["event"] == *name) {
             return false;
         }
+        let story = self.stories.entry(key).or_default();
         let is_ending = event["event"] == "ended" && event["reason"] != "buried";
         story.push_back(Entry { hash, past: 0, is_ending });
         story.iter_mut().for_each(|entry| entry.past |= bit);
@@ -73,8 +75,12 @@ impl Echoes {
         match event["event"].as_str() {
             // These change no state, and nodes hear them in any order. Each is a story of its own.
             Some("delivered" | "builder-refused") => (hash, hash),
-            _ => (self.hasher.hash_one(event.get("children").unwrap_or(&event["txids"])), hash),
+            _ => (self.package_hash(event), hash),
         }
+    }
+
+    fn package_hash(&self, event: &Value) -> u64 {
+        self.hasher.hash_one(event.get("children").unwrap_or(&event["txids"]))
     }
 
     /// Notes that `node` has only now begun to be heard, so nothing that it tells is an echo yet.
@@ -125,6 +131,7 @@ mod tests {
         let told = [(0, "ended"), (2, "displaced"), (1, "ended"), (2, "waiting")];
         let news = told.map(|(node, name)| echoes.note(node, &event(name), now));
         assert_eq!(news, [true, false, false, false]);
+        assert!(!echoes.note(2, &event("builder-refused"), now));
 
         // It may be the first to save the package anew, without ever telling that ending.
         let told = [(2, "saved"), (0, "saved"), (2, "waiting"), (0, "restored")];

@@ -139,6 +139,7 @@ impl Node {
 
     pub(crate) fn handle_read_barrier(&mut self, id: CallId, reads_pool: bool) {
         match &mut self.group {
+            None if reads_pool && !self.saved.has_offered() => self.reply(id, Reply::NotLeader),
             None => self.reply(id, Reply::Done),
             // While a group is being formed, a package or its ending may be at one member only.
             Some(Group { member, .. })
