@@ -136,8 +136,9 @@ impl Node {
             Vec::from_iter(others.map(|it| (*it, builder_bit(&me.network.builders, it.id))));
         let courier = &settings.courier;
         let (builder_count, own_position) = (chain.params().builders.len(), orders.builder_index());
+        let epoch = seeds.random::<u64>() >> 2;
         let beacon =
-            orders.key().map(|key| Beacon::new(key.clone(), chain.tip().into(), clock.now));
+            orders.key().map(|key| Beacon::new(key.clone(), epoch, chain.tip().into(), clock.now));
         let minimum = pool.limits().min_relay_feerate();
         let keeps_watch = courier.enabled && courier.when_gossip_fails;
         let watched = if keeps_watch { builders.len() } else { 0 };

@@ -78,8 +78,8 @@ pub struct BuilderStatus {
 pub struct Heartbeat {
     /// The builder's position in [`ChainParams::builders`].
     pub builder: u16,
-    /// Counts what the builder has signed since it started.
-    pub serial: u64,
+    /// The builder's own time, in milliseconds from a number that it draws at each start.
+    pub stamp: u64,
     /// What it says.
     pub status: BuilderStatus,
     /// The root of the nonces that it answers.
@@ -90,8 +90,8 @@ pub struct Heartbeat {
 
 impl Heartbeat {
     /// Signs one.
-    pub fn new(key: &BuilderKey, serial: u64, status: BuilderStatus, root: Nonce) -> Self {
-        let unsigned = Self { builder: key.index(), serial, status, root, signature: [0; 64] };
+    pub fn new(key: &BuilderKey, stamp: u64, status: BuilderStatus, root: Nonce) -> Self {
+        let unsigned = Self { builder: key.index(), stamp, status, root, signature: [0; 64] };
         Self { signature: key.sign_bytes(&unsigned.signed_bytes()), ..unsigned }
     }
 
@@ -107,13 +107,13 @@ impl Heartbeat {
     }
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        let (builder, serial, is_ready) = (reader.u16()?, reader.varint()?, reader.flag()?);
+        let (builder, stamp, is_ready) = (reader.u16()?, reader.varint()?, reader.flag()?);
         let hash = BlockHash::from_byte_array(reader.array()?);
         let tip = BuildersTip { hash, height: reader.u32()? };
         let report = read_report(reader)?;
         let fellows = BuilderSet::from_le_bytes(reader.array()?);
         let status = BuilderStatus { is_ready, tip, report, fellows };
-        Ok(Self { builder, serial, status, root: read_nonce(reader)?, signature: reader.array()? })
+        Ok(Self { builder, stamp, status, root: read_nonce(reader)?, signature: reader.array()? })
     }
 
     fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
@@ -122,7 +122,7 @@ impl Heartbeat {
 
     fn write_unsigned<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
         let BuilderStatus { is_ready, tip, report, fellows } = &self.status;
-        writer.u16(self.builder).varint(self.serial).flag(*is_ready);
+        writer.u16(self.builder).varint(self.stamp).flag(*is_ready);
         writer.bytes(tip.hash.as_ref()).u32(tip.height);
         write_report(writer, report).bytes(&fellows.to_le_bytes()).bytes(&self.root.0)
     }

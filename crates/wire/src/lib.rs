@@ -5,6 +5,7 @@
 //! The names of nodes and links are here as well, with the time that a state machine is told.
 
 pub mod blocks;
+pub mod carry;
 mod codec;
 pub mod courier;
 mod fingerprint;

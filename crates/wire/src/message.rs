@@ -1,6 +1,7 @@
 //! A message starts with one byte for its family and one for its kind. The transport frames it.
 
 use crate::blocks::BlockMessage;
+use crate::carry::{CarryMessage, Request};
 use crate::codec::{ByteCounter, Compactor};
 use crate::courier::{Answer, CourierMessage};
 use crate::gossip::GossipMessage;
@@ -27,6 +28,8 @@ pub enum Message {
     Heartbeat(HeartbeatMessage),
     /// What the members of a group say to each other.
     Group(GroupMessage),
+    /// Parcels that others carry to the builders, and signed answers.
+    Carry(CarryMessage),
 }
 
 impl Message {
@@ -44,6 +47,7 @@ impl Message {
             3 => Self::Courier(CourierMessage::read(&mut reader)?),
             4 => Self::Heartbeat(HeartbeatMessage::read(&mut reader)?),
             5 => Self::Group(GroupMessage::read(&mut reader)?),
+            6 => Self::Carry(CarryMessage::read(&mut reader)?),
             _ => return Err(WireError::UnknownKind(family)),
         };
         reader.finish()?;
@@ -85,12 +89,19 @@ impl Message {
         match self {
             Self::Block(message) => message.lane(),
             Self::Group(message) => message.lane(),
-            Self::Peer(_) | Self::Gossip(_) | Self::Courier(_) | Self::Heartbeat(_) => Lane::Urgent,
+            Self::Peer(_)
+            | Self::Gossip(_)
+            | Self::Courier(_)
+            | Self::Heartbeat(_)
+            | Self::Carry(_) => Lane::Urgent,
         }
     }
 
     /// Whether this is a wallet's package on its quickest way to a builder.
     pub fn is_express(&self) -> bool {
+        if let Self::Carry(CarryMessage::Request(request)) = self {
+            return request.is_urgent;
+        }
         matches!(
             self,
             Self::Courier(CourierMessage::Offer(..))
@@ -112,6 +123,7 @@ impl Message {
         match self {
             Self::Gossip(message) => message.write(Compactor::new(writer).u8(COMPACT | 1)),
             Self::Courier(message) => message.write(Compactor::new(writer).u8(COMPACT | 3)),
+            Self::Carry(message) => message.write(Compactor::new(writer).u8(COMPACT | 6)),
             Self::Peer(_) | Self::Block(_) | Self::Heartbeat(_) | Self::Group(_) => {
                 self.write(writer)
             }
@@ -126,6 +138,7 @@ impl Message {
             Self::Courier(message) => message.write(writer.u8(3)),
             Self::Heartbeat(message) => message.write(writer.u8(4)),
             Self::Group(message) => message.write(writer.u8(5)),
+            Self::Carry(message) => message.write(writer.u8(6)),
         }
     }
 }
@@ -163,5 +176,17 @@ impl From<HeartbeatMessage> for Message {
 impl From<GroupMessage> for Message {
     fn from(message: GroupMessage) -> Self {
         Self::Group(message)
+    }
+}
+
+impl From<CarryMessage> for Message {
+    fn from(message: CarryMessage) -> Self {
+        Self::Carry(message)
+    }
+}
+
+impl From<Request> for Message {
+    fn from(request: Request) -> Self {
+        Self::Carry(CarryMessage::Request(Box::new(request)))
     }
 }

@@ -30,7 +30,8 @@ const BEATS_PER_LOOK: usize = 200;
 #[derive(Debug)]
 pub struct Beacon {
     key: BuilderKey,
-    serial: u64,
+    /// The stamp of [`Moment::START`].
+    epoch: u64,
     /// Every link that has asked, with its nonce while that has no answer. The caps on links bound it.
     listeners: BTreeMap<LinkId, Option<Nonce>>,
     /// Those that have none, oldest first.
@@ -51,10 +52,10 @@ pub struct Beacon {
 
 impl Beacon {
     /// For a builder that is starting.
-    pub fn new(key: BuilderKey, tip: BuildersTip, now: Moment) -> Self {
+    pub fn new(key: BuilderKey, epoch: u64, tip: BuildersTip, now: Moment) -> Self {
         Self {
             key,
-            serial: 0,
+            epoch,
             listeners: BTreeMap::new(),
             unanswered: VecDeque::new(),
             signatures: Budget::new(SIGNATURES.0, SIGNATURES.1, now),
@@ -111,7 +112,7 @@ impl Beacon {
         }
         if !self.unanswered.is_empty() && self.signatures.solvent_at() <= now {
             self.signatures.spend(1, now);
-            self.answer(pool, outbox);
+            self.answer(pool, outbox, now);
         }
     }
 
@@ -139,7 +140,7 @@ impl Beacon {
             }
             self.told = Some((status, now));
         }
-        let heartbeat = self.sign(pool, Nonce::default());
+        let heartbeat = self.sign(pool, Nonce::default(), now);
         let start = self.rest.take().unwrap_or(Bound::Unbounded);
         let mut links = self.listeners.range((start, Bound::Unbounded));
         for (link, _) in links.by_ref().take(BEATS_PER_LOOK).filter(|(_, nonce)| nonce.is_none()) {
@@ -148,7 +149,7 @@ impl Beacon {
         self.rest = links.next().map(|(link, _)| Bound::Included(*link));
     }
 
-    fn answer(&mut self, pool: &Pool, outbox: &mut Outbox) {
+    fn answer(&mut self, pool: &Pool, outbox: &mut Outbox, now: Moment) {
         let links = std::iter::from_fn(|| self.unanswered.pop_front());
         let asks = links.filter_map(|link| Some((link, self.listeners.get_mut(&link)?.take()?)));
         let (links, nonces): (Vec<_>, Vec<_>) = asks.take(ANSWERS_PER_SIGNATURE).unzip();
@@ -156,7 +157,7 @@ impl Beacon {
             return;
         }
         let tree = Tree::new(nonces.clone());
-        let heartbeat = self.sign(pool, tree.root());
+        let heartbeat = self.sign(pool, tree.root(), now);
         for (leaf, (link, nonce)) in links.into_iter().zip(nonces).enumerate() {
             let proof = Proof { nonce, path: tree.path(leaf).collect() };
             outbox.send(link, HeartbeatMessage::Answer(heartbeat.clone(), proof));
@@ -164,10 +165,14 @@ impl Beacon {
     }
 
     /// Everybody is told the same prices, so that one comparison shows whether they are out of date.
-    fn sign(&mut self, pool: &Pool, root: Nonce) -> Arc<Heartbeat> {
+    fn sign(&self, pool: &Pool, root: Nonce, now: Moment) -> Arc<Heartbeat> {
         let report = self.told.map_or_else(|| Report::of(pool), |(told, _)| told.report);
-        self.serial += 1;
-        Arc::new(Heartbeat::new(&self.key, self.serial, self.status(report), root))
+        Arc::new(Heartbeat::new(
+            &self.key,
+            self.epoch + now.as_micros() / 1_000,
+            self.status(report),
+            root,
+        ))
     }
 
     fn status(&self, report: Report) -> BuilderStatus {

@@ -262,8 +262,7 @@ impl Listener {
         };
         let Some((round, at)) = newness else { return false };
         let is_news = builder.words.last().is_none_or(|last| {
-            round > last.round
-                || is_direct && round == last.round && heartbeat.serial >= last.serial
+            round > last.round || is_direct && round == last.round && heartbeat.stamp >= last.stamp
         });
         let is_wanted = question.as_ref().is_some_and(|(it, _)| it.is_wanted(heartbeat.builder));
         if let Some((question, proof)) = question.filter(|_| is_wanted || is_news && !is_direct) {
@@ -278,7 +277,7 @@ impl Listener {
         }
         let had_route = builder.routes(cx.now).any(|route| route == link);
         builder.source = Some(link);
-        builder.words.add(Word { status: heartbeat.status, round, at, serial: heartbeat.serial });
+        builder.words.add(Word { status: heartbeat.status, round, at, stamp: heartbeat.stamp });
         if !had_route {
             self.look_at = Moment::START;
         }

@@ -24,6 +24,7 @@ pub use beacon::Beacon;
 use ferro_wire::courier::BuilderSet;
 pub use listener::{Context, Listener};
 pub use rounds::Round;
+pub use tree::Tree;
 pub use words::{Word, Words};
 
 /// How often a builder is heard, if nothing changes.

@@ -33,7 +33,7 @@ fn nonce_of(link: LinkId) -> Nonce {
 impl Builder {
     fn asked_by(listeners: u64) -> Self {
         let (key, now) = (BuilderKey::new(&SECRET, &params()).unwrap(), Moment::START);
-        let mut beacon = Beacon::new(key, MemoryView::new().tip().into(), now);
+        let mut beacon = Beacon::new(key, 0, MemoryView::new().tip().into(), now);
         (0..listeners).map(LinkId).for_each(|link| beacon.handle_ask(link, nonce_of(link)));
         let limits = Limits { block_vbytes: 1_000, ..Limits::default() };
         Self { beacon, pool: Pool::new(limits, Arc::new(AcceptAllVerifier), 1), now }
@@ -68,15 +68,15 @@ impl Builder {
 
 #[test]
 fn a_few_signatures_answer_thousands_of_questions() {
-    let (mut answered, mut serials) = (BTreeSet::new(), BTreeSet::new());
+    let (mut answered, mut signatures) = (BTreeSet::new(), BTreeSet::new());
     for (link, message) in Builder::asked_by(12_001).run_ms(3_000) {
         if let HeartbeatMessage::Answer(heartbeat, proof) = message {
             assert_eq!((proof.nonce, proof.root()), (nonce_of(link), heartbeat.root));
-            assert!(!serials.insert(heartbeat.serial) || heartbeat.is_genuine(&params()));
+            assert!(!signatures.insert(heartbeat.signature) || heartbeat.is_genuine(&params()));
             assert!(answered.insert(link));
         }
     }
-    assert_eq!((answered.len(), serials.len()), (12_001, 121));
+    assert_eq!((answered.len(), signatures.len()), (12_001, 121));
 }
 
 #[test]

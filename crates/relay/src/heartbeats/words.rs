@@ -19,7 +19,8 @@ pub struct Word {
     pub round: Round,
     /// When that question was asked, or when it came unasked from the builder itself.
     pub at: Moment,
-    pub(super) serial: u64,
+    /// The builder's own time then.
+    pub stamp: u64,
 }
 
 impl Word {

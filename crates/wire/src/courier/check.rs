@@ -24,8 +24,8 @@ pub struct Question {
 /// The start of a txid, which is too long to forge, and the most vbytes that its transaction may have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Name {
-    start: u64,
-    vsize: u32,
+    pub(crate) start: u64,
+    pub(crate) vsize: u32,
 }
 
 /// The answer to a check.

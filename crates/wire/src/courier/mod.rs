@@ -9,7 +9,7 @@ mod summary;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::{Tx, Txid};
+use ferro_chain::Tx;
 use ferro_pool::{Reason, Refusal};
 
 pub use self::builder_set::{BuilderSet, builder_bit};
@@ -66,35 +66,16 @@ pub enum Answer {
 }
 
 impl Answer {
-    /// The part of a refusal that travels.
+    /// The answer for a package that the pool has refused.
     pub fn refused(refusal: &Refusal) -> Self {
-        let detail = &refusal.detail[..refusal.detail.floor_char_boundary(MAX_DETAIL_BYTES)];
-        let conflicts = refusal.conflicts.iter().take(MAX_CONFLICTS).copied().collect();
-        Self::from_parts(refusal.reason, detail, conflicts, refusal.shortfall_sat)
-    }
-
-    fn from_parts(
-        reason: Reason,
-        detail: &str,
-        conflicts: Vec<Txid>,
-        shortfall_sat: Option<u64>,
-    ) -> Self {
-        let refusal = Refusal::new(reason, detail.to_owned());
-        Self::Refused(Box::new(Refusal { conflicts, shortfall_sat, ..refusal }))
+        Self::Refused(abridged(refusal))
     }
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         match reader.u8()? {
             0 => Ok(Self::Holding),
-            2 => {
-                let reason = Reason::from_code(reader.u8()?).ok_or(WireError::Invalid("reason"))?;
-                let shortfall_sat = Some(reader.varint()?).filter(|sat| *sat > 0);
-                let conflicts = reader.list(MAX_CONFLICTS, Reader::txid)?;
-                let detail = reader.list(MAX_DETAIL_BYTES, Reader::u8)?;
-                let detail = str::from_utf8(&detail).map_err(|_| WireError::Invalid("text"))?;
-                Ok(Self::from_parts(reason, detail, conflicts, shortfall_sat))
-            }
             1 => Ok(Self::Later),
+            2 => read_refusal(reader).map(Self::Refused),
             _ => Err(WireError::Invalid("answer")),
         }
     }
@@ -102,29 +83,47 @@ impl Answer {
     fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
         match self {
             Self::Holding => writer.u8(0),
-            Self::Refused(refusal) => writer
-                .u8(2)
-                .u8(refusal.reason.code())
-                .varint(refusal.shortfall_sat.unwrap_or(0))
-                .list(&refusal.conflicts, Writer::txid)
-                .varint(refusal.detail.len() as u64)
-                .bytes(refusal.detail.as_bytes()),
             Self::Later => writer.u8(1),
+            Self::Refused(refusal) => write_refusal(writer.u8(2), refusal),
         }
     }
+}
+
+/// The part of a refusal that travels.
+fn abridged(refusal: &Refusal) -> Box<Refusal> {
+    let detail = &refusal.detail[..refusal.detail.floor_char_boundary(MAX_DETAIL_BYTES)];
+    let conflicts = refusal.conflicts.iter().take(MAX_CONFLICTS).copied().collect();
+    let plain = Refusal::new(refusal.reason, detail.to_owned());
+    Box::new(Refusal { conflicts, shortfall_sat: refusal.shortfall_sat, ..plain })
+}
+
+pub(crate) fn read_refusal(reader: &mut Reader<'_>) -> Result<Box<Refusal>, WireError> {
+    let reason = Reason::from_code(reader.u8()?).ok_or(WireError::Invalid("reason"))?;
+    let shortfall_sat = Some(reader.varint()?).filter(|sat| *sat > 0);
+    let conflicts = reader.list(MAX_CONFLICTS, Reader::txid)?;
+    let detail = String::from_utf8(reader.list(MAX_DETAIL_BYTES, Reader::u8)?);
+    let detail = detail.map_err(|_| WireError::Invalid("text"))?;
+    Ok(Box::new(Refusal { conflicts, shortfall_sat, ..Refusal::new(reason, detail) }))
+}
+
+pub(crate) fn write_refusal<'w, W: Writer>(writer: &'w mut W, refusal: &Refusal) -> &'w mut W {
+    writer
+        .u8(refusal.reason.code())
+        .varint(refusal.shortfall_sat.unwrap_or(0))
+        .list(&refusal.conflicts, Writer::txid)
+        .varint(refusal.detail.len() as u64)
+        .bytes(refusal.detail.as_bytes())
+}
+
+pub(crate) fn read_parcel(reader: &mut Reader<'_>) -> Result<Arc<[Tx]>, WireError> {
+    let txs = reader.list(MAX_PARCEL_TXS, Reader::tx)?;
+    if txs.is_empty() { Err(WireError::Invalid("empty package")) } else { Ok(txs.into()) }
 }
 
 impl CourierMessage {
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         Ok(match reader.u8()? {
-            0 => {
-                let id = ParcelId::read(reader)?;
-                let txs = reader.list(MAX_PARCEL_TXS, Reader::tx)?;
-                if txs.is_empty() {
-                    return Err(WireError::Invalid("empty package"));
-                }
-                Self::Offer(id, txs.into())
-            }
+            0 => Self::Offer(ParcelId::read(reader)?, read_parcel(reader)?),
             2 => Self::Receipt(ParcelId::read(reader)?, Answer::read(reader)?),
             3 => Self::Notice(ParcelId::read(reader)?),
             5 => Self::NoRoom,

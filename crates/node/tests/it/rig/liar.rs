@@ -77,7 +77,7 @@ impl Rig {
                         (builder_key(from, &self.hosts[from].settings.params), heartbeat.status);
                     status.report.next_block = price;
                     *heartbeat =
-                        Arc::new(Heartbeat::new(&key, heartbeat.serial, status, heartbeat.root));
+                        Arc::new(Heartbeat::new(&key, heartbeat.stamp, status, heartbeat.root));
                 }
             }
             (Message::Courier(CourierMessage::Receipt(_, answer)), Some(refusal)) => {
