@@ -20,7 +20,8 @@
 //! 3. `admission::proposal` copies the clusters that it touches onto a stage, adds the package
 //!    there, and marks its conflicts.
 //! 4. `admission::fees` linearizes the stage and applies the floor and the replacement rules. A
-//!    quote repeats this step with other fees; a dry run ends here.
+//!    quote repeats this step with other fees; a dry run ends here. If real signatures are still to be
+//!    verified, the verdict waits for them in `admission::pending`.
 //! 5. `commit` swaps the staged clusters in, writes the [`Change`] log, and hands what was displaced
 //!    to `restoration`, from where it returns by way of step 1.
 //!

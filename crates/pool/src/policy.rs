@@ -41,10 +41,15 @@ pub(crate) fn check_spends(
     chain: &dyn ChainView,
     tip: &Tip,
 ) -> Result<u64, Refusal> {
-    let fee_sat = rules::check_maturity(spent, tip)
+    rules::check_maturity(spent, tip)
         .and_then(|()| rules::check_sequences(tx, spent, tip, |at| chain.median_time_at(at)))
-        .and_then(|()| rules::fee_sat(tx, spent))
         .map_err(|error| Refusal::invalid(tx, error))?;
+    check_fee(tx, spent)
+}
+
+/// Those of them that no block can change. Returns the fee.
+pub(crate) fn check_fee(tx: &Tx, spent: &[Coin]) -> Result<u64, Refusal> {
+    let fee_sat = rules::fee_sat(tx, spent).map_err(|error| Refusal::invalid(tx, error))?;
     match (fee_sat > 0).then(|| ephemeral_dust(tx)).flatten() {
         Some(vout) => Err(dust_refusal(tx, vout, "which only P2A may be if there is a fee")),
         None => Ok(fee_sat),

@@ -6,7 +6,6 @@ use smallvec::SmallVec;
 
 use super::fees::new_fee_sat;
 use super::inputs::Resolved;
-use super::package::Package;
 use super::proposal::Proposal;
 use crate::Pool;
 
@@ -76,7 +75,7 @@ impl Accepted {
     /// Describes a solved proposal that is not yet committed. There is none if nothing is new.
     pub(super) fn new(
         pool: &Pool,
-        package: &Package,
+        txs: &[Tx],
         resolved: &Resolved,
         proposal: Option<&Proposal>,
     ) -> Self {
@@ -87,7 +86,7 @@ impl Accepted {
             chunk_feerate: None,
             chunk_mates: TxSet::EMPTY,
         };
-        let members = package.txs.iter().map(skipped).collect();
+        let members = txs.iter().map(skipped).collect();
         let mut accepted = Self { members, replaced: Vec::new(), replacement: None };
         for twin in &resolved.pooled {
             let pooled = pool.tx_at(twin.slot);

@@ -78,7 +78,8 @@ impl Pool {
     ) -> Result<PassedAtPrice, Refusal> {
         let package = Package::new(txs, &self.limits)?;
         let plan = self.judge(&package, chain, options, Outlook::uncapped(self.vbytes(), price))?;
-        let members = Accepted::new(self, &package, &plan.resolved, plan.proposal.as_ref()).members;
+        let members =
+            Accepted::new(self, package.txs, &plan.resolved, plan.proposal.as_ref()).members;
         let judged = |&position: &usize| match members[position].standing {
             Standing::Added | Standing::Swapped | Standing::Pooled => Some(txs[position].clone()),
             Standing::OtherWtxid(_) => self.twin_of(&txs[position]).cloned(),
@@ -131,7 +132,8 @@ impl Pool {
         let outlook = Outlook::uncapped(self.vbytes(), going_price);
         match self.judge(&package, chain, options, outlook) {
             Ok(plan) => {
-                let judged = Accepted::new(self, &package, &plan.resolved, plan.proposal.as_ref());
+                let judged =
+                    Accepted::new(self, package.txs, &plan.resolved, plan.proposal.as_ref());
                 let accepted = Accepted { replaced: Vec::new(), replacement: None, ..judged };
                 Ok(BidAccepted::new(accepted, bid, Some(refusal)))
             }

@@ -5,6 +5,7 @@ mod fees;
 mod going_price;
 mod inputs;
 mod package;
+mod pending;
 mod proposal;
 mod reach;
 mod signatures;
@@ -58,6 +59,12 @@ pub struct Options {
     pub sender: Sender,
 }
 
+impl Options {
+    fn are_signatures_first(self) -> bool {
+        self.quote && self.sender == Sender::Local
+    }
+}
+
 /// A package that has passed.
 struct Plan<'a> {
     resolved: Resolved<'a>,
@@ -87,7 +94,7 @@ impl Pool {
     ) -> Result<Accepted, Refusal> {
         let package = Package::new(txs, &self.limits)?;
         let plan = self.judge(&package, chain, options, self.present())?;
-        Ok(Accepted::new(self, &package, &plan.resolved, plan.proposal.as_ref()))
+        Ok(Accepted::new(self, txs, &plan.resolved, plan.proposal.as_ref()))
     }
 
     /// The fee of each transaction of a package, or 0 for one that is confirmed. It may be one that
@@ -131,16 +138,25 @@ impl Pool {
         cause: AddCause,
     ) -> Result<Accepted, Refusal> {
         let package = Package::new(txs, &self.limits)?;
-        let Plan { mut resolved, proposal, needs_drain } =
-            self.judge(&package, chain, options, self.present())?;
-        let accepted = Accepted::new(self, &package, &resolved, proposal.as_ref());
-        let Some(mut proposal) = proposal else { return Ok(accepted) };
+        let plan = self.judge(&package, chain, options, self.present())?;
+        Ok(self.carry_out(txs, plan, (options.unix_s, chain.tip().height), cause))
+    }
+
+    fn carry_out(
+        &mut self,
+        txs: &[Tx],
+        Plan { mut resolved, proposal, needs_drain }: Plan,
+        (unix_s, height): (u64, u32),
+        cause: AddCause,
+    ) -> Accepted {
+        let accepted = Accepted::new(self, txs, &resolved, proposal.as_ref());
+        let Some(mut proposal) = proposal else { return accepted };
         if needs_drain {
             self.drain();
             self.restage(&mut resolved, &mut proposal);
         }
         let cause = if resolved.newcomers.is_empty() { AddCause::Unpaid } else { cause };
-        self.commit(&resolved, proposal, options.unix_s, chain.tip().height, cause);
+        self.commit(&resolved, proposal, unix_s, height, cause);
         match accepted.replacement {
             Some(Replacement { fee_gain_sat, bytes }) => {
                 self.stats.replacements += 1;
@@ -151,7 +167,7 @@ impl Pool {
             }
             None => self.drain(),
         }
-        Ok(accepted)
+        accepted
     }
 
     /// Copies a proposal afresh from the pool that a drain has left, with the same swaps and the same
@@ -172,6 +188,29 @@ impl Pool {
         options: Options,
         outlook: Outlook,
     ) -> Result<Plan<'a>, Refusal> {
+        let plan = self.plan(package, chain, options, outlook)?;
+        self.check_last_witnesses(&plan, options).map(|()| plan)
+    }
+
+    /// The step that [`plan`](Self::plan) leaves out.
+    fn check_last_witnesses(&self, plan: &Plan, options: Options) -> Result<(), Refusal> {
+        let is_done = options.skip_signatures
+            || options.are_signatures_first()
+            || plan.resolved.newcomers.is_empty();
+        match &plan.proposal {
+            Some(proposal) if !is_done => self.check_witnesses(&plan.resolved, proposal.swaps),
+            _ => Ok(()),
+        }
+    }
+
+    /// Applies every rule, but not to signatures that come last.
+    fn plan<'a>(
+        &mut self,
+        package: &Package<'a>,
+        chain: &dyn ChainView,
+        options: Options,
+        outlook: Outlook,
+    ) -> Result<Plan<'a>, Refusal> {
         let resolved = self.resolver(chain, outlook).resolve(package, options.swaps_unpaid)?;
         let needs_drain = outlook.horizon.is_some();
         if resolved.newcomers.is_empty() {
@@ -181,8 +220,7 @@ impl Pool {
         if options.sender != Sender::Local {
             self.limit_reach(&resolved)?;
         }
-        let are_signatures_first = options.quote && options.sender == Sender::Local;
-        if are_signatures_first && !options.skip_signatures {
+        if options.are_signatures_first() && !options.skip_signatures {
             self.check_witnesses(&resolved, resolved.lighter.len())?;
         }
         self.optimize_for(package, &resolved);
@@ -195,7 +233,7 @@ impl Pool {
             && outlook.vbytes > self.limits.max_vbytes
             && proposals.iter().any(|way| way.is_replacement() && way.pool_vbytes > ceiling_vbytes)
         {
-            return self.judge(package, chain, options, self.drained());
+            return self.plan(package, chain, options, self.drained());
         }
 
         if let Some(max) = options.max_feerate {
@@ -212,9 +250,6 @@ impl Pool {
             Some(new.position) == payer && policy::ephemeral_dust(new.tx).is_none()
         });
         let chosen = self.choose(&mut proposals, outlook, payer.zip(Some(quote_ops)))?;
-        if !are_signatures_first && !options.skip_signatures {
-            self.check_witnesses(&resolved, proposals[chosen].swaps)?;
-        }
         Ok(Plan { resolved, proposal: Some(proposals.swap_remove(chosen)), needs_drain })
     }
 

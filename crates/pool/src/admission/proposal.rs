@@ -26,6 +26,8 @@ pub struct Proposal {
     pub price_of_return_sat: u64,
     /// The size of the pool afterwards, before any eviction.
     pub pool_vbytes: u64,
+    /// By how much that is more than before.
+    pub growth_vbytes: i64,
 }
 
 impl Proposal {
@@ -66,6 +68,7 @@ impl Proposal {
                 0
             },
             pool_vbytes: (outlook.vbytes + added_vbytes).saturating_sub(freed_vbytes),
+            growth_vbytes: added_vbytes.cast_signed() - freed_vbytes.cast_signed(),
             stage,
         })
     }

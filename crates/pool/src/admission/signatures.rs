@@ -2,7 +2,7 @@
 //!
 //! A package that needs one which has not been verified gets [`Reason::Unverified`]. Its submitter
 //! takes a [`SignatureCheck`] to another thread, gives the result to [`Pool::note_verified`], and
-//! submits again. An outpoint's value and script never change, so an answer holds for a wtxid
+//! submits again, unless the verdict [has waited](super::pending). An outpoint's value and script never change, so an answer holds for a wtxid
 //! whatever happens to the pool or the chain meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,12 +10,15 @@ use std::fmt;
 use std::sync::Arc;
 
 use ferro_chain::hashing::KeyedHasher;
-use ferro_chain::{ChainView, Coin, OutPoint, SpendError, Tx, Txid, Verifier, Wtxid, rules};
+use ferro_chain::{ChainView, Coin, OutPoint, SpendError, Tx, Txid, Verifier, Wtxid};
 use ferro_linearize::TxSet;
+use hashbrown::HashMap;
 use smallvec::SmallVec;
 
 use super::inputs::Resolved;
-use super::work::{BYTES_PER_HASH_OP, CHEAP_WITNESS_OPS, COIN_OPS};
+use super::package::Package;
+use super::pending::PendingVerdict;
+use super::work::{BYTES_PER_HASH_OP, CHEAP_WITNESS_OPS, COIN_OPS, OUTPUT_OPS, TX_OPS};
 use crate::{Pool, Reason, Refusal, policy};
 
 /// The answers in one of the cache's two generations. It bounds what a flood of forgeries can
@@ -23,6 +26,8 @@ use crate::{Pool, Reason, Refusal, policy};
 const GENERATION_ANSWERS: usize = 16_384;
 
 type Answer = Result<(), SpendError>;
+/// A transaction, and the coins that it spends.
+type Spend = (Tx, SmallVec<[Coin; 2]>);
 
 /// The pool's only access to the verifier. It checks cheap signatures itself, and for costly ones
 /// only looks up earlier answers.
@@ -30,27 +35,34 @@ pub(crate) struct SignatureCache {
     verifier: Arc<dyn Verifier>,
     hasher: KeyedHasher,
     /// The newer, then the older.
-    generations: [BTreeMap<Wtxid, Answer>; 2],
+    generations: [HashMap<Wtxid, Answer, KeyedHasher>; 2],
 }
 
 /// Signatures to verify, on any thread.
 pub struct SignatureCheck {
     verifier: Arc<dyn Verifier>,
-    spends: Vec<(Tx, SmallVec<[Coin; 2]>)>,
+    spends: Vec<Spend>,
+    pub(super) verdict: Option<Box<PendingVerdict>>,
     /// Secret, and decides where to start.
     lot: u64,
 }
 
 /// What a [`SignatureCheck`] found.
-#[derive(Debug)]
 pub struct Verified {
-    answers: SmallVec<[(Wtxid, Answer); 2]>,
+    answers: SmallVec<[Answer; 2]>,
     signatures: usize,
+    /// The answers are for the first of its spends. It is freed by the thread that made it, which costs far less.
+    pub(super) check: SignatureCheck,
 }
 
 impl SignatureCache {
     pub fn new(verifier: Arc<dyn Verifier>, seed: u64) -> Self {
-        Self { verifier, hasher: KeyedHasher::new(seed), generations: Default::default() }
+        let hasher = KeyedHasher::new(seed);
+        Self {
+            verifier,
+            generations: [(); 2].map(|()| HashMap::with_hasher(hasher.clone())),
+            hasher,
+        }
     }
 
     fn get(&self, tx: &Tx) -> Option<Answer> {
@@ -59,7 +71,8 @@ impl SignatureCache {
 
     fn insert(&mut self, wtxid: Wtxid, answer: Answer) {
         if self.generations[0].len() >= GENERATION_ANSWERS {
-            self.generations[1] = std::mem::take(&mut self.generations[0]);
+            self.generations.swap(0, 1);
+            self.generations[0].clear();
         }
         self.generations[0].insert(wtxid, answer);
     }
@@ -74,7 +87,7 @@ impl SignatureCheck {
     /// Does the work, up to the first signature that is not valid. It starts at a secret place, so a
     /// forgery costs half of its signatures on average, wherever the bad one is.
     pub fn run(mut self) -> Verified {
-        let mut verified = Verified { answers: SmallVec::new(), signatures: 0 };
+        let (mut answers, mut signatures) = (SmallVec::new(), 0);
         let first_tx = self.lot as u32 as usize % self.spends.len();
         self.spends.rotate_left(first_tx);
         for (tx, spent) in &self.spends {
@@ -82,14 +95,14 @@ impl SignatureCheck {
             let first = (self.lot >> 32) as usize % inputs;
             let answer = self.verifier.verify_from(tx, spent, first);
             let reached = |error: SpendError| (error.input as usize + inputs - first) % inputs + 1;
-            verified.answers.push((tx.wtxid(), answer));
-            verified.signatures +=
+            answers.push(answer);
+            signatures +=
                 costly.min(answer.map_or_else(reached, |()| inputs) * costly.div_ceil(inputs));
             if answer.is_err() {
                 break;
             }
         }
-        verified
+        Verified { answers, signatures, check: self }
     }
 }
 
@@ -103,6 +116,16 @@ impl Verified {
     /// How many costly signatures were really verified.
     pub fn signatures(&self) -> usize {
         self.signatures
+    }
+
+    pub(super) fn is_valid(&self) -> bool {
+        self.answers.iter().all(Result::is_ok)
+    }
+}
+
+impl fmt::Debug for Verified {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Verified").field(&self.check).field(&self.answers).finish()
     }
 }
 
@@ -132,7 +155,36 @@ impl Pool {
 
     /// Remembers what a [`SignatureCheck`] found, for the next submission of those transactions.
     pub fn note_verified(&mut self, verified: &Verified) {
-        verified.answers.iter().for_each(|&(wtxid, answer)| self.signatures.insert(wtxid, answer));
+        for ((tx, _), answer) in verified.check.spends.iter().zip(&verified.answers) {
+            self.signatures.insert(tx.wtxid(), *answer);
+        }
+    }
+
+    /// Checks that a package could be valid somewhere: each member is confirmed or pooled, or else has its coins
+    /// and valid witnesses. Conflicts, fees, locks and the sizes of clusters do not count.
+    pub fn prove(&self, txs: &[Tx], chain: &dyn ChainView) -> Result<(), Refusal> {
+        Package::new(txs, &self.limits)?;
+        self.meter(TX_OPS * txs.len() as u64);
+        let (relatives, mut unverified) = (by_txid(txs), TxSet::EMPTY);
+        for (position, tx) in txs.iter().enumerate().filter(|(_, tx)| self.twin_of(tx).is_none()) {
+            let Some(coins) = self.coins_of(tx, &relatives, chain) else {
+                match chain.confirmed_height(&tx.txid()) {
+                    Some(_) => continue,
+                    None => {
+                        return Err(Refusal::of(
+                            tx,
+                            Reason::MissingInputs,
+                            "a coin is unknown or spent",
+                        ));
+                    }
+                }
+            };
+            self.meter(OUTPUT_OPS * tx.output_count() as u64);
+            policy::check_timeless(tx, &self.limits)?;
+            policy::check_fee(tx, &coins)?;
+            self.check_witness((position, tx), &coins, &mut unverified)?;
+        }
+        refuse_if_any(unverified)
     }
 
     /// Those of `txs` that may be sent to another node, because none could blame the sender for them.
@@ -143,8 +195,7 @@ impl Pool {
         let relatives = if txs.iter().any(needs_coins) { by_txid(txs) } else { BTreeMap::new() };
         let is_proven = |tx: &Tx| {
             self.coins_of(tx, &relatives, chain).is_some_and(|coins| {
-                let may_pay = |fee_sat| fee_sat == 0 || policy::ephemeral_dust(tx).is_none();
-                rules::fee_sat(tx, &coins).is_ok_and(may_pay)
+                policy::check_fee(tx, &coins).is_ok()
                     && (has_verified || self.witness_answer(tx, &coins) == Some(Ok(())))
             })
         };
@@ -180,16 +231,22 @@ impl Pool {
         let twins = resolved.lighter[..swaps].iter().filter(|twin| self.is_unverified(twin.tx));
         let mut unverified: TxSet = twins.map(|twin| twin.position).collect();
         for new in &resolved.newcomers {
-            match self.witness_answer(new.tx, &new.sources.coins) {
-                Some(Ok(())) => {}
-                Some(Err(error)) => return Err(Refusal::of(new.tx, Reason::ScriptFailed, error)),
-                None => unverified.insert(new.position),
-            }
+            self.check_witness((new.position, new.tx), &new.sources.coins, &mut unverified)?;
         }
-        if unverified.is_empty() {
+        refuse_if_any(unverified)
+    }
+
+    fn check_witness(
+        &self,
+        (position, tx): (usize, &Tx),
+        spent: &[Coin],
+        unverified: &mut TxSet,
+    ) -> Result<(), Refusal> {
+        let Some(answer) = self.witness_answer(tx, spent) else {
+            unverified.insert(position);
             return Ok(());
-        }
-        Err(Refusal { unverified, ..Refusal::new(Reason::Unverified, "") })
+        };
+        answer.map_err(|error| Refusal::of(tx, Reason::ScriptFailed, error))
     }
 
     fn is_unverified(&self, tx: &Tx) -> bool {
@@ -231,11 +288,21 @@ impl Pool {
         wanted.peek()?;
         let relatives = by_txid(relatives);
         let spend = |tx: &Tx| Some((tx.clone(), self.coins_of(tx, &relatives, chain)?));
-        let spends: Vec<_> = wanted.filter_map(spend).collect();
+        self.check_of_spends(wanted.filter_map(spend).collect())
+    }
+
+    pub(super) fn check_of_spends(&self, spends: Vec<Spend>) -> Option<SignatureCheck> {
         let wtxids: SmallVec<[Wtxid; 2]> = spends.iter().map(|(tx, _)| tx.wtxid()).collect();
         let (verifier, lot) =
             (self.signatures.verifier.clone(), self.signatures.hasher.hash(&wtxids[..]));
-        (!spends.is_empty()).then_some(SignatureCheck { verifier, spends, lot })
+        (!spends.is_empty()).then_some(SignatureCheck { verifier, spends, verdict: None, lot })
+    }
+}
+
+fn refuse_if_any(unverified: TxSet) -> Result<(), Refusal> {
+    match unverified.is_empty() {
+        true => Ok(()),
+        false => Err(Refusal { unverified, ..Refusal::new(Reason::Unverified, "") }),
     }
 }
 

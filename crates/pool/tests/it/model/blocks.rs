@@ -24,7 +24,7 @@ impl Run {
         let rng = &mut self.traffic.rng;
         let depth = *[0, 0, 0, 1, 1, 2, 3, 6].choose(rng).unwrap();
         // Most of a relay's blocks come from builders who hold nothing of its pool.
-        let is_passed_over = self.role == Role::Relay && rng.random_bool(0.7);
+        let is_passed_over = self.role != Role::Builder && rng.random_bool(0.7);
         let depth =
             if is_passed_over { 0 } else { depth.min(self.chain.tip().height - LOWEST_TIP) };
         // A shorter branch stands for `invalidateblock`.
@@ -119,7 +119,7 @@ impl Run {
         }
         self.audit();
         self.restore(true);
-        if self.role == Role::Relay {
+        if self.role != Role::Builder {
             self.drop_passed_over();
             self.restore(false);
         }
@@ -187,7 +187,7 @@ impl Run {
         }
         let (prices, chunks) =
             (tally.prices(self.model.limits.block_vbytes), block_chunks(&entries));
-        if self.role == Role::Relay {
+        if self.role != Role::Builder {
             self.witness(prices, &chunks);
         }
         self.pool.note_block_price(prices.price);

@@ -14,6 +14,7 @@ mod chain;
 mod floods;
 mod ledger;
 mod passed_over;
+mod pending;
 mod restoration;
 mod rules;
 mod submissions;
@@ -22,8 +23,8 @@ mod traffic;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ferro_chain::StandInVerifier;
-use ferro_pool::{Limits, Pool};
+use ferro_chain::Tx;
+use ferro_pool::{Limits, Pool, SignatureCheck};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -31,6 +32,7 @@ use rand::{Rng, SeedableRng};
 use chain::Chain;
 use ledger::{Ledger, Rate};
 use passed_over::Evidence;
+use pending::SometimesCostly;
 use restoration::DisplacedPackages;
 use rules::Model;
 use traffic::Traffic;
@@ -121,11 +123,18 @@ fn so_does_a_pool_that_drops_what_blocks_pass_over() {
     play_histories(Role::Relay, RELAY_MUST_REACH);
 }
 
+#[test]
+fn so_do_verdicts_that_have_waited_for_their_signatures() {
+    play_histories(Role::SlowRelay, pending::MUST_REACH);
+}
+
 /// Only a relay takes blocks as evidence of junk.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
     Builder,
     Relay,
+    /// A relay at which other packages and blocks come while signatures are verified.
+    SlowRelay,
 }
 
 fn play_histories(role: Role, must_reach: &[&str]) {
@@ -163,6 +172,9 @@ struct Run {
     role: Role,
     step: usize,
     pool: Pool,
+    verifier: Arc<SometimesCostly>,
+    /// The packages whose signatures are being verified.
+    pending: Vec<(Vec<Tx>, SignatureCheck)>,
     model: Model,
     packages: DisplacedPackages,
     chain: Chain,
@@ -180,11 +192,14 @@ impl Run {
             chain.connect(vec![traffic.coinbase(&chain)], 60);
         }
         let floor = Rate { fee: limits.min_relay_sat_per_vbyte.times(1_000).into(), size: 1_000 };
+        let verifier = Arc::new(SometimesCostly::default());
         Self {
             seed,
             role,
             step: 0,
-            pool: Pool::new(limits.clone(), Arc::new(StandInVerifier::default()), seed),
+            pool: Pool::new(limits.clone(), verifier.clone(), seed),
+            verifier,
+            pending: Vec::new(),
             model: Model {
                 limits,
                 ledger: Ledger::default(),
@@ -205,6 +220,8 @@ impl Run {
             self.step = step;
             if self.traffic.rng.random_ratio(1, steps_per_block) {
                 self.move_tip();
+            } else if self.role == Role::SlowRelay && self.traffic.chance(0.6) {
+                self.verify_slowly();
             } else if let Some(package) = self.something_dropped() {
                 self.offer(package);
             } else {

@@ -89,7 +89,7 @@ impl Run {
         }
     }
 
-    fn submit(&mut self, package: &[Tx]) -> Result<Accepted, Refusal> {
+    pub fn submit(&mut self, package: &[Tx]) -> Result<Accepted, Refusal> {
         let verdicts = self.model.judge(package, &self.chain);
         let unquoted = self.pool.test(package, &self.chain, Options::default());
         let before = (self.pool.totals(), self.model.ranking.clone());
@@ -184,7 +184,7 @@ impl Run {
 }
 
 /// The verdict that the pool's answer agrees with. There must be one.
-fn matching<'a>(
+pub fn matching<'a>(
     verdicts: &'a [Verdict],
     package: &[Tx],
     answer: &Result<Accepted, Refusal>,
