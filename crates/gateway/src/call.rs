@@ -31,7 +31,9 @@ impl Call {
 
     /// Whether it saves or ends a record.
     pub fn is_change(&self) -> bool {
-        self.is_judged() || ["abandonpackage", "importpackage"].contains(&self.method.as_str())
+        self.is_judged()
+            || ["abandonpackage", "importpackage", "watchoutpoints", "unwatchoutpoints"]
+                .contains(&self.method.as_str())
     }
 
     /// Whether it is a change that a node accepts or refuses by its tip and its pool.
@@ -72,7 +74,9 @@ impl Call {
     /// Whether its answer can take many megabytes, so that it should have a request of its own.
     pub fn may_be_large(&self) -> bool {
         match self.method.as_str() {
-            "getblock" | "getblockscripts" | "getrawmempool" | "getpoolchanges" => true,
+            "listspends" | "getblock" | "getblockscripts" | "getrawmempool" | "getpoolchanges" => {
+                true
+            }
             "listpackages" => {
                 self.option(0, "txid").is_null() || self.option(0, "snapshot") == true
             }

@@ -18,7 +18,8 @@ use crate::return_job::ReturnJob;
 use crate::storage::{StorageError, Write, WriteId};
 use crate::{
     AbandonError, Assembly, BadLadder, BatchId, BlockCall, BlockRefusal, Event, Import,
-    ImportOutcome, LadderSubmission, LadderVerdict, PackageStatus, Routing, Submission,
+    ImportOutcome, LadderSubmission, LadderVerdict, PackageStatus, Routing, SearchJob,
+    SearchOutcome, Submission, TooManyWatched, WatchChange,
 };
 
 /// Something that happened.
@@ -115,6 +116,8 @@ pub enum Call {
     Import(Box<Import>),
     /// Save an ancestor that the next imports will need.
     ImportAncestor(crate::Ancestor),
+    /// Watch some outpoints, or cease to.
+    Watch(WatchChange),
     /// Make, add or rule out a block.
     Block(BlockCall),
     /// Turn gossip and the courier on or off, until the next restart.
@@ -177,6 +180,8 @@ pub enum Reply {
     Abandoned(Result<(), AbandonError>),
     /// What became of an import.
     Imported(ImportOutcome),
+    /// The change is on disk, and so many outpoints are watched.
+    Watching(Result<usize, TooManyWatched>),
     /// The block that was made or added, or why not.
     Block(Result<Arc<Block>, BlockRefusal>),
     /// Whether the command about peers was carried out.
@@ -200,6 +205,8 @@ pub enum Job {
     Verify(intake::SignatureJob),
     /// Find what only a rival branch has confirmed.
     Fork(ForkJob),
+    /// Find what spent some watched outpoints.
+    Search(SearchJob),
 }
 
 impl Job {
@@ -212,6 +219,7 @@ impl Job {
             Self::Assemble(job) => job.tx_count(),
             Self::Verify(job) => job.signatures() as u64,
             Self::Fork(job) => job.tx_count(),
+            Self::Search(job) => job.tx_count(),
         }
     }
 
@@ -224,6 +232,7 @@ impl Job {
             Self::Assemble(job) => JobOutcome::Assembled(job.run()),
             Self::Verify(job) => JobOutcome::Verified(job.run()),
             Self::Fork(job) => JobOutcome::Fork(job.run()),
+            Self::Search(job) => JobOutcome::Searched(job.run()),
         }
     }
 }
@@ -257,4 +266,6 @@ pub enum JobOutcome {
     Verified(intake::SignatureOutcome),
     /// Of a [`Job::Fork`].
     Fork(ForkOutcome),
+    /// Of a [`Job::Search`].
+    Searched(SearchOutcome),
 }

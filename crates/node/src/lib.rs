@@ -31,6 +31,7 @@ mod saved;
 mod settings;
 mod storage;
 mod wallets;
+mod watching;
 
 pub use api::{Call, CallId, Input, Job, JobOutcome, Output, Reply, Urgency};
 pub use building::{Assembly, BlockCall, BlockRefusal};
@@ -45,11 +46,12 @@ pub use prices::{Confidence, estimate_feerate};
 pub use readiness::{Freshness, HOLD, Unready};
 pub use return_job::ReturnJob;
 pub use saved::{
-    AbandonError, Ancestor, BadLadder, BatchId, Builders, Ending, Event, EventKind, Export, Import,
-    ImportOutcome, Incomplete, LadderPosition, LadderSubmission, LadderVerdict, Listed, Listing,
-    LoadError, Loss, MemorySaved, PackageId, PackageState, PackageStatus, Query, RecordKind,
-    Routing, SALVAGE_MARK, SavedReader, SavedSettings, SavedStats, Snapshot, Stamp, StoreId,
-    Submission,
+    AbandonError, Ancestor, BadLadder, BatchId, BlockId, Builders, Ending, Event, EventKind,
+    Export, Import, ImportOutcome, Incomplete, LadderPosition, LadderSubmission, LadderVerdict,
+    Listed, Listing, LoadError, Loss, MemorySaved, PackageId, PackageState, PackageStatus, Query,
+    RecordKind, Routing, SALVAGE_MARK, SavedReader, SavedSettings, SavedStats, SearchJob,
+    SearchOutcome, Snapshot, Spend, SpendCursor, SpendPage, SpendState, Spender, Stamp, StoreId,
+    Submission, TooManyWatched, WatchChange, WatchExport,
 };
 pub use settings::{ChainSettings, Settings};
 pub use storage::{StorageError, Write, WriteId};

@@ -178,6 +178,7 @@ impl Node {
             pool_log: PoolLog::new(seeds.random()),
             listener: Listener::new(builder_count, own_position, seeds.random(), clock.now),
         };
+        node.saved.start_watching(node.saved.applied().max(node.committed()), &node.chain);
         node.follow();
         Ok(node)
     }
@@ -221,6 +222,7 @@ impl Node {
             Input::JobDone(JobOutcome::Fork(outcome)) => {
                 self.forks.handle_read(outcome, &mut self.intake, &self.pool);
             }
+            Input::JobDone(JobOutcome::Searched(outcome)) => self.saved.handle_searched(outcome),
             Input::Written(id, result) => {
                 self.drive_saved(|saved, cx| saved.handle_written(id, result, cx))
             }
@@ -292,6 +294,7 @@ impl Node {
         }
         self.handle_pool_timeout();
         if is_in_step {
+            self.advance_watching();
             self.drive_saved(Saved::handle_timeout);
             self.carry_while_starting();
         }
@@ -338,6 +341,7 @@ impl Node {
                 let outcome = self.peers.handle_command(&mut self.outbox, command);
                 self.reply(id, Reply::Peers(outcome));
             }
+            Call::Watch(change) => self.saved.handle_watch(id, change, sequence.routing),
             _ if let Some(why) = self.why_not_ready() => self.reply(id, Reply::NotReady(why)),
             Call::Submit(it) => self.handle_request(id, Request::Submit(it), sequence),
             Call::Ladder(it) => self.handle_request(id, Request::Ladder(it), sequence),

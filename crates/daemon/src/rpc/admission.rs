@@ -16,6 +16,9 @@ const PLACES: usize = 1_024;
 pub(super) enum Lane {
     Payments,
     Packages,
+    Watches,
+    /// Neighbours of one lane are handed over together, and these must not overtake those before them.
+    Unwatches,
 }
 
 impl Lane {
@@ -27,18 +30,20 @@ impl Lane {
             Call::Routed(_, call) => Self::of(call),
             // Nor must strangers.
             Call::FromStranger(_) => Self::Payments,
+            Call::Watch(change) if change.is_removal() => Self::Unwatches,
+            Call::Watch(_) => Self::Watches,
             _ => Self::Packages,
         }
     }
 }
 
 pub(super) struct Admission {
-    lanes: [Semaphore; 2],
+    lanes: [Semaphore; 4],
 }
 
 impl Admission {
     pub(super) fn new() -> Self {
-        Self { lanes: [Semaphore::new(PLACES), Semaphore::new(PLACES)] }
+        Self { lanes: std::array::from_fn(|_| Semaphore::new(PLACES)) }
     }
 
     /// Waits, first come first served, for `count` places. Keep them until the replies have come.

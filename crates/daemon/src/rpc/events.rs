@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 
 use super::Backend;
 use super::json::refusal::Refusal;
+use super::json::spend::Spend;
 
 /// The node's latest events. The main loop appends to it.
 pub type EventLog = events::EventLog<Logged>;
@@ -63,6 +64,10 @@ impl events::Logged for Logged {
             Self::Other(event) => event,
         };
         let (name, data) = (event.kind.as_str().to_owned(), all_but_rivals(&event).to_string());
+        if let (EventKind::Spend(_), [tx]) = (&event.kind, event.kind.rivals()) {
+            let pieces = whole(r#"{"spendingtx":""#.into()).chain(in_hex(tx.clone()));
+            return (name, Box::new(pieces.chain(whole(format!("\",{}", &data[1..])))));
+        }
         if !matches!(event.kind, EventKind::Displaced { .. } | EventKind::Conflicted { .. }) {
             return (name, whole(data));
         }
@@ -116,6 +121,11 @@ fn all_but_rivals(event: &Event) -> Value {
             json!({"builder": builder.to_string(), "refusal": Refusal::from(&**refusal)})
         }
         EventKind::Ended(ending) => json!({"reason": ending.as_str()}),
+        EventKind::Spend(spend) => {
+            let mut data = json!(Spend::new(spend, false));
+            data["state"] = json!(spend.state.as_str());
+            data
+        }
     };
     data["event"] = json!(event.kind.as_str());
     data["txids"] = json!(*event.txids);

@@ -10,7 +10,7 @@ use super::Backend;
 use super::error::{Code, RpcError};
 
 /// The reads of saved records, which are sure only after a read index.
-const RECORD_READS: [&str; 2] = ["getpackagestatus", "listpackages"];
+const RECORD_READS: [&str; 3] = ["getpackagestatus", "listpackages", "listspends"];
 /// What else a router asks a leader without needing its pool.
 const POOLLESS_READS: [&str; 2] = ["getblockchaininfo", "exportancestor"];
 

@@ -9,6 +9,7 @@ use ferro_wire::NodeId;
 
 use super::catalog::RecordSlot;
 use super::record::RecordKind;
+use super::watch::Spend;
 
 /// Something happened to a saved package.
 ///
@@ -77,6 +78,8 @@ pub enum EventKind {
     BuilderRefused(NodeId, Box<Refusal>),
     /// It is no longer saved.
     Ended(Ending),
+    /// A watched outpoint is spent, or no longer is. The txids are its own and its spender's.
+    Spend(Box<Spend>),
 }
 
 impl EventKind {
@@ -84,6 +87,9 @@ impl EventKind {
     pub fn rivals(&self) -> &[Tx] {
         match self {
             Self::Displaced { by, .. } | Self::Conflicted { by, .. } => by,
+            Self::Spend(spend) => {
+                spend.spender.as_ref().map_or(&[], |spender| spender.tx.as_slice())
+            }
             _ => &[],
         }
     }
@@ -103,6 +109,7 @@ impl EventKind {
             Self::Delivered => "delivered",
             Self::BuilderRefused(..) => "builder-refused",
             Self::Ended(_) => "ended",
+            Self::Spend(_) => "spend",
         }
     }
 }

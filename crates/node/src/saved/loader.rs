@@ -15,6 +15,7 @@ use super::event::Ending;
 use super::limits::{MAX_TXS, shed_excess};
 use super::reconciler::Reconciler;
 use super::records::Records;
+use super::watch::{self, Watcher};
 use crate::StorageError;
 
 /// Saved records that cannot be read. The node refuses to start rather than skip one.
@@ -33,6 +34,12 @@ pub enum LoadError {
         /// What is wrong with it.
         cause: WireError,
     },
+    /// A lone node's watches are not in the log of the group that it is to join.
+    #[error(
+        "this node watches outpoints, and cannot bring them into a group: take a backup without \
+         [group], start the member with an empty data directory, and restore to the group"
+    )]
+    WatchesFromBefore,
 }
 
 struct Loader<'a> {
@@ -58,6 +65,7 @@ enum Unfinished {
 /// Returns the first serial that is free.
 pub(super) fn load(
     reconciler: &mut Reconciler,
+    watcher: &mut Watcher,
     chain: &dyn ChainView,
 ) -> Result<Serial, LoadError> {
     let reader = reconciler.records.store.reader().clone();
@@ -76,7 +84,11 @@ pub(super) fn load(
             next_serial = Serial(Serial::of_key(key).0 + 1);
         }
         if result.is_ok() {
-            result = loader.take(key, bytes).map_err(|cause| LoadError::Damaged { key, cause });
+            let taken = match watch::KEYS.contains(&key) {
+                true => watcher.load(key, bytes, &mut loader.reconciler.records.store),
+                false => loader.take(key, bytes),
+            };
+            result = taken.map_err(|cause| LoadError::Damaged { key, cause });
         }
     })?;
     loader.finish_last();

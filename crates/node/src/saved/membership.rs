@@ -5,6 +5,7 @@ use ferro_wire::NodeId;
 use super::Saved;
 use super::calls::Calls;
 use super::context::Context;
+use super::watch::CURSORS_END;
 use crate::StorageError;
 
 impl Saved {
@@ -39,11 +40,16 @@ impl Saved {
 
     /// Takes the next committed entry.
     pub(crate) fn apply(&mut self, index: u64, entry: &[u8], cx: &mut Context<'_>) {
-        self.calls.apply((index, entry), &mut self.reconciler, cx);
+        let is_watchers = self.give_to_watcher(entry, cx);
+        self.calls.apply((index, if is_watchers { &[] } else { entry }), &mut self.reconciler, cx);
+        self.watcher.handle_applied(index, entry);
     }
 
     pub(crate) fn handle_leader_change(&mut self, cx: &mut Context<'_>) {
         self.calls.handle_leader_change(&mut self.reconciler, cx);
+        if cx.log.as_ref().is_some_and(|log| !log.is_leading()) {
+            self.watcher.handle_deposed();
+        }
     }
 
     /// This token has come back from [`Log::confirm`](super::Log::confirm), and so have all before it.
@@ -68,17 +74,33 @@ impl Saved {
         cursor: u64,
         cx: &Context<'_>,
     ) -> Result<(Vec<u8>, Option<u64>), StorageError> {
+        if cursor < CURSORS_END {
+            return self.watcher.piece(cursor, &self.reconciler.records.store);
+        }
         Calls::piece((upto, cursor), &self.reconciler, cx)
     }
 
     pub(crate) fn apply_piece(&mut self, piece: &[u8], cx: &mut Context<'_>) {
-        self.calls.apply_piece(piece, &mut self.reconciler, cx);
+        if !self.give_to_watcher(piece, cx) {
+            self.calls.apply_piece(piece, &mut self.reconciler, cx);
+        }
     }
 
     /// The last piece has come.
     pub(crate) fn finish_snapshot(&mut self, upto: u64) {
         if self.calls.can_apply() {
             self.reconciler.records.store.set_applied(upto);
+            self.watcher.handle_refilled(upto);
         }
+    }
+
+    /// Returns whether an entry or a piece is the watcher's.
+    fn give_to_watcher(&mut self, bytes: &[u8], cx: &Context<'_>) -> bool {
+        let applied = self.watcher.apply(bytes, &mut self.reconciler.records.store, cx.chain);
+        if let Some(Err(error)) = &applied {
+            tracing::error!(%error, "the group's watches cannot be applied; restart or upgrade this node");
+            self.calls.stop_applying();
+        }
+        applied.is_some()
     }
 }

@@ -25,7 +25,8 @@
 //! | [`rivals`] | What a ladder does about a rival that only other nodes hold. |
 //! | [`schedule`] | The background work, a slice at a time. |
 //! | [`calls`] | Submitting, abandoning and importing. |
-//! | [`membership`], [`divergence`] | What a group's log tells its member. |
+//! | [`watch`] | Watched outpoints and armed packages. Only the loader and the snapshot use it before this. |
+//! | [`membership`], [`divergence`], [`watching`] | What a group's log tells its member, and what is asked of the watcher. |
 //!
 //! Only a start and a listing walk over all the records, because a watchtower has a million of them.
 
@@ -77,6 +78,8 @@ mod transfer;
 mod trimmer;
 mod visits;
 mod wakeups;
+mod watch;
+mod watching;
 mod wishes;
 mod work_queue;
 
@@ -104,6 +107,7 @@ pub use census::SALVAGE_MARK;
 use checks::{Checks, Owner};
 pub use completeness::{Incomplete, Loss, StoreId};
 pub(crate) use context::Context;
+use disk::format::APPLIED_KEY;
 pub use disk::{MemorySaved, SavedReader};
 pub use event::{Ending, Event, EventKind};
 pub(crate) use ladder::base::HeardHeights;
@@ -124,6 +128,12 @@ pub use snapshot::Snapshot;
 pub(crate) use status::LocalStatus;
 pub use status::{Builders, PackageState, PackageStatus};
 pub use transfer::{Ancestor, Export, Import};
+pub(crate) use watch::Sight;
+use watch::Watcher;
+pub use watch::{
+    BlockId, SearchJob, SearchOutcome, Spend, SpendCursor, SpendPage, SpendState, Spender,
+    TooManyWatched, WatchChange, WatchExport,
+};
 use work_queue::WorkQueue;
 
 /// Every saved package of one node.
@@ -132,6 +142,7 @@ pub(crate) struct Saved {
     calls: Calls,
     schedule: Schedule,
     questions: HeldQuestions,
+    watcher: Watcher,
 }
 
 impl Saved {
@@ -155,11 +166,15 @@ impl Saved {
             restores: settings.restore,
         };
         reconciler.ladders.set_height(chain.tip().height);
-        reconciler.records.next_serial = loader::load(&mut reconciler, chain)?;
+        let mut watcher = Watcher::new(settings, &reconciler.records.store, seed);
+        reconciler.records.next_serial = loader::load(&mut reconciler, &mut watcher, chain)?;
         let calls = Calls::new(settings, seed);
         if settings.is_member {
             let store = &mut reconciler.records.store;
             let is_salvaged = Census::is_salvage_mark(store)?;
+            if watcher.count() > 0 && !is_salvaged && store.get(APPLIED_KEY)?.is_none() {
+                return Err(LoadError::WatchesFromBefore);
+            }
             store.join_group(!is_salvaged && reconciler.incomplete.is_none())?;
             is_salvaged.then(|| store.delete_later(SALVAGE_MARK.0));
         } else {
@@ -167,7 +182,7 @@ impl Saved {
             calls::salvage::end_again(&mut reconciler, chain)?;
         }
         let schedule = Schedule::new(settings);
-        Ok(Self { reconciler, calls, schedule, questions: HeldQuestions::default() })
+        Ok(Self { reconciler, calls, schedule, questions: HeldQuestions::default(), watcher })
     }
 
     /// Takes a call.
@@ -201,12 +216,19 @@ impl Saved {
         result: Result<(), StorageError>,
         cx: &mut Context<'_>,
     ) {
-        if self.reconciler.records.store.handle_written(id, &result, cx.clock) {
+        let store = &mut self.reconciler.records.store;
+        let is_awaited = store.handle_written(id, &result, cx.clock);
+        if self.watcher.awaits(id) {
+            self.watcher.handle_written(result, store, cx.chain);
+        } else if is_awaited {
             self.calls.handle_written(id, result, &mut self.reconciler, cx);
         }
     }
 
     pub(crate) fn handle_pool_change(&mut self, change: &Change, pool: &Pool, now: Moment) {
+        if let Change::Added { tx, .. } = change {
+            self.watcher.handle_pooled(tx, &self.reconciler.records.store);
+        }
         if !self.reconciler.records.catalog.is_empty() {
             wakeups::pool_changed(&mut self.reconciler, change, pool, now);
         }
@@ -220,6 +242,7 @@ impl Saved {
         cx: &Context<'_>,
     ) {
         self.reconciler.ladders.set_height(cx.reached_height());
+        self.watcher.handle_tip_change(cx.tip_height() - connected.len() as u32, cx.chain);
         // The block scanner must hear if a block that it holds is undone.
         if !self.reconciler.records.catalog.is_empty() || !self.reconciler.scanner.is_idle() {
             wakeups::tip_changed(&mut self.reconciler, undone, connected, cx);
@@ -269,6 +292,7 @@ impl Saved {
         if cx.log.is_some() {
             self.calls.handle_timeout(&mut self.reconciler, cx);
         }
+        self.watcher.advance_calls(&mut self.reconciler.records, cx);
         self.reconciler.records.store.start_background_writes(cx.clock.now);
         self.schedule.run_slice(&mut self.reconciler, cx);
     }
@@ -281,6 +305,7 @@ impl Saved {
     pub(crate) fn poll_timeout(&self, is_ready: bool, agreed_height: u32) -> Moment {
         let writes_at =
             self.reconciler.records.store.poll_timeout().min(self.questions.poll_timeout());
+        let writes_at = writes_at.min(self.watcher.poll_timeout(is_ready));
         writes_at.min(self.calls.poll_timeout(&self.reconciler)).min(self.schedule.poll_timeout(
             &self.reconciler,
             is_ready,
@@ -299,6 +324,7 @@ impl Saved {
         let store = &mut self.reconciler.records.store;
         outputs.extend(std::iter::from_fn(|| store.poll_write(ladders, now)).map(Output::Write));
         outputs.extend(self.reconciler.events.drain().map(Output::Event));
+        self.watcher.drain_outputs(outputs);
         let replies = std::iter::from_fn(|| self.calls.poll_reply());
         outputs.extend(replies.map(|(id, reply)| Output::Reply(id, reply)));
     }
@@ -382,7 +408,7 @@ impl Saved {
     }
 
     pub(crate) fn snapshot(&self) -> Snapshot {
-        Snapshot::of(&self.reconciler.records)
+        Snapshot::of(&self.reconciler.records, self.watcher.snapshot())
     }
 
     pub(crate) fn position(&self) -> u64 {
@@ -436,9 +462,11 @@ impl Saved {
         self.reconciler.ladders.nearest_deadline()
     }
 
-    /// The lowest block whose undoing could revive a record, leaving confirmed payments aside.
+    /// The lowest block whose undoing could revive a record, leaving confirmed payments aside, or that
+    /// the watcher has yet to read.
     pub(crate) fn lowest_revivable_height(&self, tip_height: u32) -> Option<u32> {
-        self.reconciler.records.catalog.lowest_revivable_height(tip_height)
+        let revivable = self.reconciler.records.catalog.lowest_revivable_height(tip_height);
+        revivable.into_iter().chain([self.watcher.first_unread_height()]).min()
     }
 
     /// The lowest undone block that may yet be read, in this run or after a kill.

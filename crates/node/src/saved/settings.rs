@@ -13,6 +13,8 @@ pub struct SavedSettings {
     pub quota_bytes: u64,
     /// The most disk that strangers' records may take, beside that.
     pub stranger_quota_bytes: u64,
+    /// The most outpoints that wallets may watch.
+    pub max_watched: u32,
     /// How many waiting records and ladders are tried each second although nothing has woken them.
     pub rechecks_per_s: u32,
     /// Whether every payment is saved as a package. The courier's settings say so.
@@ -40,6 +42,7 @@ impl Default for SavedSettings {
             keep_blocks: 144,
             quota_bytes: 8 << 30,
             stranger_quota_bytes: 1 << 30,
+            max_watched: 10_000_000,
             rechecks_per_s: 256,
             couriers_all: false,
             is_member: false,

@@ -12,6 +12,7 @@ use super::disk::format::{Body, Note};
 use super::listing::{Listed, rank_of};
 use super::records::Records;
 use super::shared::SharedView;
+use super::watch::{WatchExport, WatchSnapshot};
 use crate::StorageError;
 
 /// Every record that had not ended at one moment, and the abandonments.
@@ -22,16 +23,18 @@ pub struct Snapshot {
     unwritten: BTreeMap<u64, Arc<[u8]>>,
     disk: Arc<dyn SavedReader>,
     shared: SharedView,
+    watches: WatchSnapshot,
 }
 
 impl Snapshot {
-    pub(super) fn of(records: &Records) -> Self {
+    pub(super) fn of(records: &Records, watches: WatchSnapshot) -> Self {
         let entries = records.catalog.range(0..usize::MAX).map(|(_, entry)| *entry);
         Self {
             entries: entries.filter(|entry| !entry.is_idle()).collect(),
             unwritten: records.store.all_unwritten().clone(),
             disk: records.store.reader().frozen(),
             shared: records.shared.view(),
+            watches,
         }
     }
 
@@ -43,7 +46,12 @@ impl Snapshot {
 
     /// How many records there are.
     pub fn count(&self) -> usize {
-        self.entries.len()
+        self.entries.len() + self.watches.count()
+    }
+
+    /// Reads the watched outpoints in this place, unless it is a package's. They come last.
+    pub fn read_watches(&self, place: usize) -> Option<Result<WatchExport, StorageError>> {
+        Some(self.watches.read(place.checked_sub(self.entries.len())?, |key| self.find(key)))
     }
 
     /// Reads the record in this place, as a restart at that moment would have found it.
@@ -60,10 +68,14 @@ impl Snapshot {
     }
 
     fn get(&self, key: u64) -> Result<Vec<u8>, StorageError> {
+        self.find(key)?
+            .ok_or_else(|| StorageError::Failed(format!("the saved record {key} is missing")))
+    }
+
+    fn find(&self, key: u64) -> Result<Option<Vec<u8>>, StorageError> {
         match self.unwritten.get(&key) {
-            Some(bytes) => Ok(bytes.to_vec()),
-            None => (self.disk.get(key)?)
-                .ok_or_else(|| StorageError::Failed(format!("the saved record {key} is missing"))),
+            Some(bytes) => Ok(Some(bytes.to_vec())),
+            None => self.disk.get(key),
         }
     }
 }

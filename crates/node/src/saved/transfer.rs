@@ -103,6 +103,16 @@ fn checked(bytes: &[u8]) -> Result<&[u8], WireError> {
     if reader.varint().and_then(|_| reader.u8())? < ORDERED_VERSION {
         return Ok(bytes);
     }
+    unsealed(bytes)
+}
+
+/// `bytes`, and then their checksum.
+pub(super) fn sealed(mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.extend(checksum(&bytes));
+    bytes
+}
+
+pub(super) fn unsealed(bytes: &[u8]) -> Result<&[u8], WireError> {
     let parts = bytes.split_last_chunk().filter(|(rest, sum)| checksum(rest) == **sum);
     parts.map(|(rest, _)| rest).ok_or(WireError::Invalid("checksum"))
 }

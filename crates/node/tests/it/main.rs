@@ -18,3 +18,4 @@ mod rivals;
 mod rulings;
 mod signatures;
 mod slow_disk;
+mod watching;

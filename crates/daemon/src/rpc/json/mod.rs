@@ -3,6 +3,7 @@
 pub(super) mod block;
 pub(super) mod entry;
 pub(super) mod refusal;
+pub(super) mod spend;
 pub(super) mod template;
 pub(super) mod transaction;
 pub(super) mod verdict;

@@ -7,12 +7,13 @@ use std::str::FromStr;
 use ferro_chain::Txid;
 use ferro_node::{
     Ancestor, Call, Ending, Import, Listed, Listing, Node, PackageId, PackageState, Query, Reply,
-    Snapshot, StorageError,
+    Snapshot, StorageError, WatchChange, WatchExport,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_with::skip_serializing_none;
 
+use super::watching::watched_count;
 use crate::rpc::args::{Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id};
@@ -51,7 +52,8 @@ pub(super) const METHODS: &[Method] = &[
                  is as in `getpackagestatus`, `abandoned` or `superseded`. `feerate` is in sat/vB. `total` counts \
                  this page and those after it. `ancestors` are the txids of undone ones that do not \
                  fit in the record: import each from `exportancestor` before it. `unreadable` has an error for each \
-                 record of a snapshot that the disk does not give back. A member that has no leader gives \
+                 record of a snapshot that the disk does not give back. A snapshot ends with records of the kind \
+                 `watches`, each of so many `outpoints`. A member that has no leader gives \
                  -28, unless `store` is asked for, whose `complete` is then false.",
         plan: listpackages,
     },
@@ -178,10 +180,16 @@ fn importpackage(args: &Args) -> Result<Plan, RpcError> {
     let Exported(bytes) = args.required("package")?;
     let call = match Ancestor::decode(&bytes) {
         Some(ancestor) => Call::ImportAncestor(ancestor.map_err(not_a_record)?),
+        None if let Some(change) = WatchChange::import(&bytes) => {
+            Call::Watch(change.map_err(not_a_record)?)
+        }
         None => Call::Import(Box::new(Import::decode(&bytes).map_err(not_a_record)?)),
     };
     Ok(Plan::submit(call, |reply| match reply {
         Reply::Imported(outcome) => Answer::of(Imported { outcome: outcome.as_str() }),
+        Reply::Watching(_) => {
+            watched_count(reply).and_then(|_| Answer::of(Imported { outcome: "saved" }))
+        }
         other => Err(unexpected(&other)),
     }))
 }
@@ -242,7 +250,7 @@ struct Page {
 }
 
 #[skip_serializing_none]
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 struct Entry {
     id: String,
     stamp: u64,
@@ -254,6 +262,7 @@ struct Entry {
     children: Option<Vec<Id>>,
     record: Option<Hex<Vec<u8>>>,
     ancestors: Option<Vec<Id>>,
+    outpoints: Option<usize>,
 }
 
 #[derive(Serialize)]
@@ -286,12 +295,33 @@ impl Page {
             && places.start < start.place + limit
             && let Some(place) = places.next()
         {
-            if let Err(error) = snapshot.read(place).and_then(|listed| page.add(&listed, is_brief))
-            {
+            let added = match snapshot.read_watches(place) {
+                Some(export) => export.map(|export| page.add_watches(place, export, is_brief)),
+                None => snapshot.read(place).and_then(|listed| page.add(&listed, is_brief)),
+            };
+            if let Err(error) = added {
                 page.unreadable.push(error.to_string());
             }
         }
         Self { next: places.next().map(|place| start.at(place).to_string()), ..page }
+    }
+
+    fn add_watches(
+        &mut self,
+        place: usize,
+        WatchExport { count, bytes }: WatchExport,
+        is_brief: bool,
+    ) {
+        self.bytes += bytes.len();
+        let (id, record) = (format!("{place:016x}"), (!is_brief).then_some(Hex(bytes)));
+        self.packages.push(Entry {
+            id,
+            kind: "watches",
+            state: "watched",
+            outpoints: Some(count),
+            record,
+            ..Entry::default()
+        });
     }
 
     fn is_full(&self) -> bool {
@@ -332,6 +362,7 @@ impl Entry {
             children: None,
             record: None,
             ancestors: None,
+            outpoints: None,
         }
     }
 }

@@ -16,6 +16,7 @@ pub(super) mod saved;
 mod spends;
 mod submit;
 pub(super) mod table;
+mod watching;
 
 pub use building::LONG_POLL_LIMIT;
 pub use chain::BlockWait;
@@ -25,6 +26,7 @@ use super::method::Group;
 pub(super) const GROUPS: &[Group] = &[
     Group { title: "Submitting", methods: submit::METHODS },
     Group { title: "Saved packages", methods: saved::METHODS },
+    Group { title: "Watching", methods: watching::METHODS },
     Group { title: "Backups and copies", methods: copies::METHODS },
     Group { title: "Groups", methods: group::METHODS },
     Group { title: "The pool", methods: pool::METHODS },

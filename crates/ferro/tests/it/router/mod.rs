@@ -6,6 +6,7 @@ mod machines;
 mod operating;
 mod reads;
 mod returns;
+mod spends;
 mod ungrouped;
 mod upgrade;
 

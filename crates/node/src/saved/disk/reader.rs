@@ -16,7 +16,7 @@ pub trait SavedReader: Debug + Send + Sync {
     /// The value under `key`.
     fn get(&self, key: u64) -> Result<Option<Vec<u8>>, StorageError>;
 
-    /// Shows `visit` every key and value, in the order of the keys.
+    /// Shows `visit` every key and value, in the order of the keys. It may read others meanwhile.
     fn scan(&self, visit: &mut dyn FnMut(u64, &[u8])) -> Result<(), StorageError>;
 
     /// A reader of the same keys and values, which no later write changes.
@@ -97,7 +97,7 @@ impl SavedReader for MemorySaved {
     }
 
     fn scan(&self, visit: &mut dyn FnMut(u64, &[u8])) -> Result<(), StorageError> {
-        lock(&self.records).iter().for_each(|(key, bytes)| visit(*key, bytes));
+        self.records().iter().for_each(|(key, bytes)| visit(*key, bytes));
         Ok(())
     }
 

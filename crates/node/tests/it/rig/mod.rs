@@ -10,7 +10,10 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ferro_chain::{MemoryStore, StoreError};
-use ferro_node::{Call, CallId, Disk, Event, Input, Job, Node, Output, Reply, Settings, Urgency};
+use ferro_node::{
+    Call, CallId, Disk, Event, Input, Job, MemorySaved, Node, Output, Reply, Settings, StoredLog,
+    Urgency,
+};
 use ferro_relay::{CloseReason, LinkAction};
 use ferro_wire::courier::CourierMessage;
 use ferro_wire::gossip::{GossipMessage, Package};
@@ -61,6 +64,8 @@ pub struct Host {
     /// The store that it had when the network was new. The operator's word of that is lost with it.
     pub first_chain: Weak<MemoryStore>,
     pub saved: SavedDisk,
+    /// A member's copy of its group's log.
+    pub log: MemorySaved,
     /// What the node last asked to have remembered. A start is given it only if it `remembers`.
     pub contacts: Vec<Contact>,
     pub remembers: bool,
@@ -96,6 +101,7 @@ impl Rig {
             chain: Arc::default(),
             first_chain: Weak::new(),
             saved: SavedDisk::default(),
+            log: MemorySaved::default(),
             contacts: Vec::new(),
             remembers: false,
             has_had_peers: false,
@@ -159,8 +165,13 @@ impl Rig {
         let (clock, host) = (self.clock_of(index), &mut self.hosts[index]);
         let contacts = if host.remembers { host.contacts.clone() } else { Vec::new() };
         let is_new_network = host.first_chain.ptr_eq(&Arc::downgrade(&host.chain));
+        let mut log = StoredLog::default();
+        host.log
+            .records()
+            .iter()
+            .for_each(|(key, bytes)| log.take(*key, bytes).expect("a sound log"));
         let disk = Disk {
-            log: Default::default(),
+            log,
             chain: host.chain.clone(),
             saved: host.saved.reader(),
             has_had_peers: host.remembers && host.has_had_peers,
@@ -302,9 +313,11 @@ impl Rig {
                 Output::Job(job) => self.run_job(host, job),
                 Output::Write(write) => self.hosts[host].saved.push(write, self.now),
                 Output::Event(event) => self.hosts[host].events.push(event),
-                Output::WriteLog(_) | Output::EventsMissed => {
-                    unreachable!("no node here is in a group")
+                Output::WriteLog(write) => {
+                    self.hosts[host].log.apply(write.changes);
+                    self.inbox.push_back((host, Input::LogWritten(Ok(()))));
                 }
+                Output::EventsMissed => {}
                 Output::MarkComplete => self.hosts[host].saved.reader().set_loss(None),
                 Output::RememberContacts(contacts) => {
                     (self.hosts[host].contacts, self.hosts[host].has_had_peers) = (contacts, true);

@@ -80,6 +80,10 @@ impl Calls {
         !self.member.is_stuck
     }
 
+    pub(in crate::saved) fn stop_applying(&mut self) {
+        self.member.is_stuck = true;
+    }
+
     /// The leader, or what this member may do, has changed.
     pub(in crate::saved) fn handle_leader_change(
         &mut self,

@@ -1,0 +1,111 @@
+//! The places of rows, and sets of them at a bit each.
+
+/// A row's place. It is the same on every member, and is used again, so the store's keys stay dense.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Slot(pub u32);
+
+impl Slot {
+    /// No row has it.
+    pub const END: Self = Self(u32::MAX);
+}
+
+const WORD_BITS: u32 = u64::BITS;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct SlotSet {
+    words: Vec<u64>,
+    len: usize,
+    /// No word before this one has a member.
+    first_word: usize,
+}
+
+impl SlotSet {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    pub fn contains(&self, slot: Slot) -> bool {
+        let (word, bit) = place(slot);
+        self.words.get(word).is_some_and(|word| word & bit != 0)
+    }
+
+    pub fn insert(&mut self, slot: Slot) {
+        let (word, bit) = place(slot);
+        self.len += usize::from(!self.contains(slot));
+        self.words.resize(self.words.len().max(word + 1), 0);
+        self.words[word] |= bit;
+        self.first_word = self.first_word.min(word);
+    }
+
+    pub fn remove(&mut self, slot: Slot) {
+        if self.contains(slot) {
+            let (word, bit) = place(slot);
+            self.words[word] &= !bit;
+            self.len -= 1;
+        }
+    }
+
+    pub fn pop_first(&mut self) -> Option<Slot> {
+        let start = Slot(self.first_word as u32 * WORD_BITS);
+        let first = self.members_from(start).take(self.len).next()?;
+        self.remove(first);
+        self.first_word = place(first).0;
+        Some(first)
+    }
+
+    pub fn members_from(&self, start: Slot) -> impl Iterator<Item = Slot> {
+        let words = self.words.iter().copied().enumerate().skip(place(start).0);
+        words.flat_map(members).filter(move |slot| *slot >= start)
+    }
+
+    /// The slots that it lacks, lowest first and without end.
+    pub fn gaps(&self) -> impl Iterator<Item = Slot> {
+        let words = self.words.iter().map(|word| !word).chain(std::iter::repeat(u64::MAX));
+        words.enumerate().flat_map(members)
+    }
+}
+
+fn place(Slot(slot): Slot) -> (usize, u64) {
+    ((slot / WORD_BITS) as usize, 1 << (slot % WORD_BITS))
+}
+
+fn members((index, mut word): (usize, u64)) -> impl Iterator<Item = Slot> {
+    std::iter::from_fn(move || {
+        let bit = (word != 0).then(|| word.trailing_zeros())?;
+        word &= word - 1;
+        Some(Slot(index as u32 * WORD_BITS + bit))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use ferro_chain::hashing::KeyedHasher;
+
+    use super::*;
+
+    #[test]
+    fn it_agrees_with_a_btree() {
+        let (mut set, mut model) = (SlotSet::default(), BTreeSet::new());
+        for step in 0..20_000u64 {
+            let draw = KeyedHasher::new(1).hash(&step);
+            let slot = Slot((draw >> 8) as u32 % 300);
+            match draw % 5 {
+                0 => assert_eq!(set.pop_first(), model.pop_first()),
+                1 => _ = (set.remove(slot), model.remove(&slot)),
+                _ => _ = (set.insert(slot), model.insert(slot)),
+            }
+            assert_eq!(set.len(), model.len());
+            assert!(set.members_from(slot).eq(model.range(slot..).copied()));
+            assert_eq!(
+                set.gaps().nth(2),
+                (0..).map(Slot).filter(|gap| !model.contains(gap)).nth(2)
+            );
+        }
+    }
+}
