@@ -112,8 +112,9 @@ impl Storage {
     /// Refuses a directory that was used on another network, unless `node` found nothing in it.
     pub(crate) fn bind_to(&self, network_id: u64, node: &Node) -> Result<(), StartError> {
         let id = network_id.to_le_bytes();
-        let is_empty =
-            node.chain().best_header() == HeaderId::GENESIS && node.saved_stats().bytes == 0;
+        let is_empty = node.chain().best_header() == HeaderId::GENESIS
+            && node.saved_stats().bytes == 0
+            && node.watch_stats() == Default::default();
         match self.dir.recall(NETWORK_FILE) {
             Some(known) if known == id => {}
             Some(_) if !is_empty => return Err(StartError::OtherNetwork(self.dir.path().into())),

@@ -32,8 +32,16 @@ impl Call {
     /// Whether it saves or ends a record.
     pub fn is_change(&self) -> bool {
         self.is_judged()
-            || ["abandonpackage", "importpackage", "watchoutpoints", "unwatchoutpoints"]
-                .contains(&self.method.as_str())
+            || [
+                "abandonpackage",
+                "importpackage",
+                "watchoutpoints",
+                "unwatchoutpoints",
+                "armpackage",
+                "armladder",
+                "abandonarmed",
+            ]
+            .contains(&self.method.as_str())
     }
 
     /// Whether it is a change that a node accepts or refuses by its tip and its pool.

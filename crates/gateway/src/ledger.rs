@@ -194,8 +194,8 @@ fn is_success(call: &Call, outcome: &Outcome) -> bool {
         package_msg: &'a str,
     }
     outcome.as_ref().is_ok_and(|result| {
-        let verdict = || serde_json::from_str::<Verdict>(result.get());
-        !call.is_rescue() || verdict().is_ok_and(|verdict| verdict.package_msg == "success")
+        let verdict = serde_json::from_str::<Verdict>(result.get());
+        verdict.map_or(!call.is_rescue(), |verdict| verdict.package_msg == "success")
     })
 }
 

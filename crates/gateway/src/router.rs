@@ -87,7 +87,7 @@ impl Carrier for Router {
         let kind = match method {
             _ if call.is_change() => Kind::Change,
             "getpackagestatus" => Kind::Status,
-            "listpackages" | "listspends" | "exportancestor" => Kind::Exact,
+            "listpackages" | "listspends" | "listarmed" | "exportancestor" => Kind::Exact,
             "getblocktemplate" => Kind::Template,
             "waitfornewblock" => Kind::BlockWait,
             "submitblock" | "generatetoaddress" | "generateblock" => Kind::Building,

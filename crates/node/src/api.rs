@@ -17,9 +17,9 @@ use ferro_wire::{Contact, LinkId, Message, NodeId, WireError};
 use crate::return_job::ReturnJob;
 use crate::storage::{StorageError, Write, WriteId};
 use crate::{
-    AbandonError, Assembly, BadLadder, BatchId, BlockCall, BlockRefusal, Event, Import,
+    AbandonError, Arming, Assembly, BadLadder, BatchId, BlockCall, BlockRefusal, Event, Import,
     ImportOutcome, LadderSubmission, LadderVerdict, PackageStatus, Routing, SearchJob,
-    SearchOutcome, Submission, TooManyWatched, WatchChange,
+    SearchOutcome, Submission, WatchChange, WatchLimit,
 };
 
 /// Something that happened.
@@ -118,6 +118,9 @@ pub enum Call {
     ImportAncestor(crate::Ancestor),
     /// Watch some outpoints, or cease to.
     Watch(WatchChange),
+    /// Save a package or a ladder until its time has come. It is refused as a submission is, and else
+    /// answered as a `Watch`.
+    Arm(Arming),
     /// Make, add or rule out a block.
     Block(BlockCall),
     /// Turn gossip and the courier on or off, until the next restart.
@@ -181,7 +184,7 @@ pub enum Reply {
     /// What became of an import.
     Imported(ImportOutcome),
     /// The change is on disk, and so many outpoints are watched.
-    Watching(Result<usize, TooManyWatched>),
+    Watching(Result<usize, WatchLimit>),
     /// The block that was made or added, or why not.
     Block(Result<Arc<Block>, BlockRefusal>),
     /// Whether the command about peers was carried out.

@@ -1,5 +1,6 @@
 //! What a node does differently while its saved packages are [incomplete](Incomplete).
 
+use crate::saved::Saved;
 use crate::{AbandonError, Incomplete, Node, Output, Reply, StoreId};
 
 impl Node {
@@ -22,8 +23,9 @@ impl Node {
 
     pub(crate) fn handle_saved_loss(&mut self, keys: Vec<u64>, mark: Incomplete) {
         tracing::error!(?keys, "{mark}");
+        let needs_start = self.group.is_some() || keys.iter().any(Saved::is_watchers);
         let lost = self.saved.write_again(&keys.into_iter().collect(), &self.chain);
-        if self.group.is_some() {
+        if needs_start {
             // The others have those records, and a member that starts with the mark is sent them all.
             self.outputs.push_back(Output::Restart);
         } else {

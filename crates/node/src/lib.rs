@@ -46,12 +46,12 @@ pub use prices::{Confidence, estimate_feerate};
 pub use readiness::{Freshness, HOLD, Unready};
 pub use return_job::ReturnJob;
 pub use saved::{
-    AbandonError, Ancestor, BadLadder, BatchId, BlockId, Builders, Ending, Event, EventKind,
-    Export, Import, ImportOutcome, Incomplete, LadderPosition, LadderSubmission, LadderVerdict,
-    Listed, Listing, LoadError, Loss, MemorySaved, PackageId, PackageState, PackageStatus, Query,
-    RecordKind, Routing, SALVAGE_MARK, SavedReader, SavedSettings, SavedStats, SearchJob,
-    SearchOutcome, Snapshot, Spend, SpendCursor, SpendPage, SpendState, Spender, Stamp, StoreId,
-    Submission, TooManyWatched, WatchChange, WatchExport,
+    AbandonError, Ancestor, Armed, Arming, BadLadder, BatchId, BlockId, Builders, Ending, Event,
+    EventKind, Export, Import, ImportOutcome, Incomplete, LadderPosition, LadderSubmission,
+    LadderVerdict, Listed, Listing, LoadError, Loss, MemorySaved, PackageId, PackageState,
+    PackageStatus, Query, RecordKind, Routing, SALVAGE_MARK, SavedReader, SavedSettings,
+    SavedStats, SearchJob, SearchOutcome, Snapshot, Spend, SpendCursor, SpendPage, SpendState,
+    Spender, Stamp, StoreId, Submission, WatchChange, WatchExport, WatchLimit, WatchStats,
 };
 pub use settings::{ChainSettings, Settings};
 pub use storage::{StorageError, Write, WriteId};

@@ -178,7 +178,7 @@ impl Node {
             pool_log: PoolLog::new(seeds.random()),
             listener: Listener::new(builder_count, own_position, seeds.random(), clock.now),
         };
-        node.saved.start_watching(node.saved.applied().max(node.committed()), &node.chain);
+        node.saved.start_watching(&node.chain);
         node.follow();
         Ok(node)
     }
@@ -350,6 +350,7 @@ impl Node {
             Call::ImportAncestor(it) => {
                 self.drive_saved(|saved, cx| saved.import_ancestor(id, it, cx))
             }
+            Call::Arm(arming) => self.handle_arming(id, arming, sequence.routing),
             Call::Test { txs, max_feerate } => {
                 self.handle_test(id, Test { txs, max_feerate, submitter: sequence.submitter })
             }

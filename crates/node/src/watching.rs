@@ -1,12 +1,27 @@
-//! What local wallets ask the node to watch.
+//! What local wallets ask the node to watch, and to keep armed.
+
+use ferro_chain::OutPoint;
 
 use crate::saved::Sight;
-use crate::{Node, Output, SpendCursor, SpendPage};
+use crate::{
+    Armed, Arming, CallId, Node, Output, Routing, SpendCursor, SpendPage, StorageError,
+    WatchChange, WatchStats,
+};
 
 impl Node {
-    /// How many outpoints are watched.
-    pub fn watched_count(&self) -> usize {
-        self.saved.watched_count()
+    /// How much is watched and armed.
+    pub fn watch_stats(&self) -> WatchStats {
+        self.saved.watch_stats()
+    }
+
+    /// At most `limit` of the armed records that name `funding`, and the `start` of the next page.
+    pub fn armed_of(
+        &self,
+        funding: OutPoint,
+        start: u32,
+        limit: usize,
+    ) -> Result<(Vec<Armed>, Option<u32>), StorageError> {
+        self.saved.armed_of(funding, (start, limit))
     }
 
     /// At most `limit` of the spends that `cursor` does not cover. `None` while the node has yet to look.
@@ -15,7 +30,18 @@ impl Node {
         is_in_step.then(|| self.saved.spends((cursor, limit), &self.chain, &self.pool))?
     }
 
+    pub(crate) fn handle_arming(&mut self, id: CallId, arming: Arming, routing: Option<Routing>) {
+        match arming.vet(&self.pool, &self.chain) {
+            Ok(armed) => self.saved.handle_watch(id, WatchChange::arm(armed), routing),
+            Err(refusal) => self.reply(id, *refusal),
+        }
+    }
+
     pub(crate) fn advance_watching(&mut self) {
+        // A justice must not wait for its links to be dialled.
+        if self.watch_stats().armed > 0 {
+            self.courier.keep_warm(self.clock.now);
+        }
         let (is_ready, now) = (self.tends_records(), self.clock.now);
         let sight = Sight { chain: &self.chain, pool: &self.pool, is_ready, now };
         self.outputs.extend(self.saved.advance_scan(&sight).map(Output::Job));

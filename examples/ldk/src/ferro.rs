@@ -1,5 +1,6 @@
 //! LDK's view of a ferro node: a source of blocks, a fee estimator and a broadcaster.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
@@ -22,6 +23,18 @@ pub struct Ferro {
     next_block_sat_per_kw: AtomicU32,
     /// LDK broadcasts while it holds its own locks, so packages wait here for [`Self::flush`].
     outbox: Mutex<Vec<Vec<Transaction>>>,
+    unarmed: Mutex<VecDeque<Justice>>,
+}
+
+/// What punishes one revoked commitment.
+#[derive(Clone, Debug)]
+pub struct Justice {
+    /// The channel's funding output.
+    pub funding: OutPoint,
+    /// Alternative spends of the cheat's output, cheapest first.
+    pub rungs: Vec<Transaction>,
+    /// One of them must confirm within so many blocks of the cheat.
+    pub blocks: u16,
 }
 
 /// A package that was submitted, and what ferro said.
@@ -52,6 +65,7 @@ impl Ferro {
             rpc: Arc::new(RpcClient::new(&BASE64_STANDARD.encode(credentials), endpoint)),
             next_block_sat_per_kw: FEERATE_FLOOR_SATS_PER_KW.into(),
             outbox: Mutex::default(),
+            unarmed: Mutex::default(),
         }
     }
 
@@ -107,6 +121,37 @@ impl Ferro {
             self.outbox.lock().unwrap().retain(|queued| queued != txs);
         }
         submissions
+    }
+
+    /// Queues a justice for [`Self::flush_justice`].
+    pub fn arm(&self, justice: Justice) {
+        self.unarmed.lock().unwrap().push_back(justice);
+    }
+
+    /// Arms what is queued. Once this has succeeded, the node can go offline. What fails is tried again.
+    pub async fn flush_justice(&self) -> anyhow::Result<()> {
+        let next = || self.unarmed.lock().unwrap().front().cloned();
+        while let Some(Justice { funding, rungs, blocks }) = next() {
+            let rungs = Value::from_iter(rungs.iter().map(serialize_hex));
+            let params = [
+                json!([]),
+                rungs,
+                json!(blocks),
+                json!({"txid": funding.txid, "vout": funding.vout}),
+            ];
+            let reply: Value = self.rpc.call_method("armladder", &params).await?;
+            anyhow::ensure!(
+                reply["package_msg"] != "storage-failed",
+                "ferro cannot save a justice"
+            );
+            self.unarmed.lock().unwrap().pop_front();
+            anyhow::ensure!(
+                reply["package_msg"] == "success",
+                "a justice is refused: {}",
+                reply["refusal"]
+            );
+        }
+        Ok(())
     }
 
     /// An error leaves it open whether the package was saved.

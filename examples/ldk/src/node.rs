@@ -26,7 +26,7 @@ use lightning_block_sync::{BlockSource, SpvClient, UnboundedCache, init};
 use lightning_net_tokio::SocketDescriptor;
 use tokio::net::TcpListener;
 
-use crate::{Bumper, Ferro, Store, Submission, Sweeper, Wallet};
+use crate::{Bumper, Ferro, Store, Submission, Sweeper, Tower, Wallet};
 
 type ChainMonitor = chainmonitor::ChainMonitor<
     InMemorySigner,
@@ -84,7 +84,7 @@ impl LightningNode {
             ferro.clone(),
             log.clone(),
             ferro.clone(),
-            Arc::new(Store::new(dir)),
+            Arc::new(Store::new(dir, Tower::new(ferro.clone(), wallet.script()))),
             keys.clone(),
             keys.get_peer_storage_key(),
         ));
@@ -182,7 +182,8 @@ impl LightningNode {
         let submissions = self.ferro.flush().await;
         submissions.iter().for_each(|submission| self.sweeper.note(submission));
         submissions.iter().for_each(|submission| self.bumper.outbid(submission));
-        estimated.and(followed).and(confirmed).map(|()| submissions)
+        let armed = self.ferro.flush_justice().await;
+        estimated.and(followed).and(confirmed).and(armed).map(|()| submissions)
     }
 
     async fn follow_chain(&mut self) -> anyhow::Result<()> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bitcoin::hex::DisplayHex;
 use ferro_chain::wallet::FAUCET_ADDRESS;
-use ferro_chain::{BlockHash, Tx, Txid};
+use ferro_chain::{BlockHash, OutPoint, Tx, Txid};
 use ferro_launcher::NodeEntry;
 use ferro_measure::Block;
 use ferro_rpc::client::{CallError, Client};
@@ -109,6 +109,21 @@ impl Actor {
     ) -> Result<Option<Refusal>, CallError> {
         let params = (hex(std::slice::from_ref(parent)), hex(rungs), deadline_height);
         Ok(self.client.call::<Verdict>("submitladder", params).await?.refusal)
+    }
+
+    /// Has the node watch `funding`, and keep `justice` until its parent has spent that.
+    pub async fn arm(&self, justice: &Tx, funding: OutPoint) -> Result<(), StoryError> {
+        let funding = serde_json::json!({"txid": funding.txid, "vout": funding.vout});
+        self.client.call::<IgnoredAny>("watchoutpoints", [[&funding]]).await?;
+        let verdict: Verdict =
+            self.client.call("armpackage", (hex(std::slice::from_ref(justice)), funding)).await?;
+        verdict.refusal.map_or(Ok(()), |refusal| Err(StoryError::Refused(refusal.reason)))
+    }
+
+    /// What spends the first watched outpoint that is spent.
+    pub async fn first_spender(&self) -> Result<Option<Txid>, CallError> {
+        let listing: serde_json::Value = self.client.call("listspends", ()).await?;
+        Ok(Txid::deserialize(&listing["spends"][0]["spendingtxid"]).ok())
     }
 
     /// Abandons the saved package that holds `tx`.

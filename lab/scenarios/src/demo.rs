@@ -1,4 +1,4 @@
-//! A narrated tour: a rescue, a pin and a replacement cycle, on a small network under traffic.
+//! A narrated tour: a rescue, a pin, a replacement cycle and a cheat, on a small network under traffic.
 
 use std::error::Error;
 use std::fmt::Display;
@@ -21,7 +21,7 @@ const NODES: usize = 12;
 const BUILDERS: usize = 4;
 const TX_PER_S: f64 = 200.0;
 /// With the ten seconds that it is then given to settle, the traffic lasts as long as the story.
-const TRAFFIC: Duration = Duration::from_secs(15);
+const TRAFFIC: Duration = Duration::from_secs(22);
 /// Time to read a line.
 const PAUSE: Duration = Duration::from_millis(1_000);
 const FEE_SAT: u64 = 6_000;
@@ -77,7 +77,8 @@ impl Story {
         self.plain_rescue().await?;
         let channel = Channel::new(3, Utxo::genesis(2), Utxo::genesis(3));
         let fee_sat = self.pin(&channel).await?;
-        self.cycle(&channel, fee_sat).await
+        self.cycle(&channel, fee_sat).await?;
+        self.cheat().await
     }
 
     async fn plain_rescue(&self) -> Result<(), StoryError> {
@@ -132,6 +133,32 @@ impl Story {
         let receipts = self.receipts(&child, start).await?;
         say("Alice", format!("does nothing, and her package comes back. {receipts}")).await;
         self.confirm(&child).await
+    }
+
+    async fn cheat(&self) -> Result<(), StoryError> {
+        heading("4. A cheat").await;
+        let funding = Utxo::genesis(4);
+        let revoked = TxBuilder::new([funding.clone()]).fee_sat(FEE_SAT).build();
+        let justice = TxBuilder::new([Utxo::of(&revoked, 0)]).fee_sat(FEE_SAT).build();
+        self.alice.arm(&justice, funding.outpoint).await?;
+        say("Alice", "signs the justice for a state that Mallory has revoked, and goes offline.")
+            .await;
+        let state = self.alice.status(&justice).await?.state;
+        say("the node", format!("keeps it \"{state}\", and shows it to nobody.")).await;
+
+        say("Mallory", "has a builder confirm that state, which no pool has seen.").await;
+        let start = Instant::now();
+        self.builder.mine_exactly(std::slice::from_ref(&revoked)).await?;
+        let receipts = self.receipts(&justice, start).await?;
+        say("the node", format!("sends the justice by itself. {receipts}")).await;
+        self.confirm(&justice).await?;
+        until("the cheat to be listed", async || {
+            Ok(self.alice.first_spender().await? == Some(revoked.txid()))
+        })
+        .await?;
+        say("Alice", "comes back, finds the cheat in `listspends`, and has the whole channel.")
+            .await;
+        Ok(())
     }
 
     async fn deliver(&self, rescue: &[Tx; 2]) -> Result<(), StoryError> {

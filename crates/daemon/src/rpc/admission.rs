@@ -31,7 +31,7 @@ impl Lane {
             // Nor must strangers.
             Call::FromStranger(_) => Self::Payments,
             Call::Watch(change) if change.is_removal() => Self::Unwatches,
-            Call::Watch(_) => Self::Watches,
+            Call::Watch(_) | Call::Arm(_) => Self::Watches,
             _ => Self::Packages,
         }
     }

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use ferro_node::{Call, Reply};
+use ferro_node::{Call, Node, Reply};
 use ferro_rpc::route::{Route, Setback};
 
 use super::Backend;
 use super::error::{Code, RpcError};
 
 /// The reads of saved records, which are sure only after a read index.
-const RECORD_READS: [&str; 3] = ["getpackagestatus", "listpackages", "listspends"];
+const RECORD_READS: [&str; 4] = ["getpackagestatus", "listarmed", "listpackages", "listspends"];
 /// What else a router asks a leader without needing its pool.
 const POOLLESS_READS: [&str; 2] = ["getblockchaininfo", "exportancestor"];
 
@@ -56,6 +56,17 @@ impl MemberRequest {
     pub fn may_be_stale(&self) -> bool {
         !self.0.is_confirmed.load(Relaxed)
     }
+}
+
+/// Fails if a listing could lack something that a client was told is saved.
+pub(super) fn require_all_records(
+    node: &Node,
+    member: Option<&MemberRequest>,
+) -> Result<(), RpcError> {
+    if member.is_some_and(MemberRequest::may_be_stale) {
+        return Err(Code::NotReady.because("Without a leader, this member may lack some changes"));
+    }
+    node.incomplete().map_or(Ok(()), |mark| Err(Code::NotReady.because(mark.to_string())))
 }
 
 /// The reply, unless it is a setback.

@@ -166,6 +166,11 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
         saved.open_bytes as f64);
     page.add("ferro_saved_stranger_bytes",
         "The disk that strangers' records take, of saved.stranger_quota_bytes.", saved.stranger_bytes as f64);
+    let watching = node.watch_stats();
+    page.add("ferro_watched_outpoints", "Watched outpoints, of saved.max_watched.", watching.watched as f64);
+    page.add("ferro_armed_records", "Armed packages and ladders.", watching.armed as f64);
+    page.add("ferro_armed_bytes", "The disk that armed records take, of saved.armed_quota_bytes.",
+        watching.armed_bytes as f64);
     page.add("ferro_saved_missed_wakeups_total",
         "Saved packages that only the background pass brought back.", saved.missed_wakeups as f64);
     let blocks_left = |deadline| f64::from(deadline) - f64::from(tip.height());

@@ -4,6 +4,7 @@ mod attack;
 mod bench;
 mod bench_electrum;
 mod bench_saved;
+mod bench_watch;
 mod check;
 mod demo;
 mod faults;
@@ -20,7 +21,7 @@ use std::process::ExitCode;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Watch a rescue survive a pin and a replacement cycle, on a small network
+    /// Watch a rescue survive a pin and a replacement cycle, and a cheat be punished
     Demo(demo::Args),
     /// Send traffic and rescues to a running network, and measure rescue time
     Load(load::Args),
@@ -35,6 +36,8 @@ pub enum Command {
     BenchSaved(bench_saved::Args),
     /// Measure an Electrum server with 10,000 wallets, on full blocks
     BenchElectrum(bench_electrum::Args),
+    /// Measure a group that watches 900,000 channels, and punishes cheats
+    BenchWatch(bench_watch::Args),
     /// Act out every known attack on a rescue, with and without its defence
     Scenarios(scenarios::Args),
     /// Kill, pause, damage and cut off nodes under load, and judge what their clients saw
@@ -54,6 +57,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Throughput(args) => throughput::run(args),
         Command::BenchSaved(args) => bench_saved::run(args),
         Command::BenchElectrum(args) => bench_electrum::run(args),
+        Command::BenchWatch(args) => bench_watch::run(args),
         Command::Scenarios(args) => scenarios::run(args),
         Command::Faults(args) => faults::run(args),
         Command::Check(args) => check::run(args),

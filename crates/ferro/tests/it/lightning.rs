@@ -216,6 +216,9 @@ fn a_revoked_commitment_is_punished() {
 
     let revoked = commitment_of(&mallory);
     pay(&mut mallory, &mut bob, 90_000_000);
+    // Otherwise ferro would get there before LDK.
+    let funding = revoked.outpoint(0).unwrap();
+    bobs_node.call("abandonarmed", json!([{"txid": funding.txid, "vout": funding.vout}]));
     let theft = [bump(&revoked, 100, 2_000).build(), revoked];
     mallorys_node.accept(&theft);
     until("the theft to reach the builder", || network[0].holds(&theft));
@@ -230,6 +233,32 @@ fn a_revoked_commitment_is_punished() {
     collect(&network, &mut bob);
     let gained_sat = (bob.wallet.balance() - before).to_sat();
     assert!(gained_sat > CHANNEL_SAT - 1_000, "{gained_sat}");
+}
+
+#[test]
+fn a_cheat_is_punished_while_its_victim_is_stopped() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let (builder, bobs_node) = (&network[0], &network[2]);
+    let (mut mallory, mut bob) = open_channel(&network, &network[1], bobs_node);
+    let (revoked, payout) = (commitment_of(&mallory), bob.wallet.script());
+    pay(&mut mallory, &mut bob, 90_000_000);
+    let funding = revoked.outpoint(0).unwrap();
+    let listing =
+        bobs_node.call("listarmed", json!([{"txid": funding.txid, "vout": funding.vout}]));
+    assert_eq!(listing["armed"].as_array().unwrap().len(), 2, "one for each revoked state");
+    assert_eq!(listing["armed"][0]["missing"], ids([&revoked]));
+
+    // Bob is gone for good, and even his ferro node is down when Mallory cheats.
+    drop(bob);
+    bobs_node.kill();
+    builder.mine_only([&revoked]);
+    bobs_node.start();
+    until("the justice to reach the builder", || !builder.pool().is_empty());
+    let block = builder.call("getblock", json!([builder.mine(1)[0], 2]));
+    let justice = &block["tx"][1];
+    assert_eq!(justice["vin"][0]["txid"], id(&revoked));
+    assert_eq!(justice["vout"][0]["scriptPubKey"]["hex"], payout.to_hex_string());
+    assert!(sat(&justice["vout"][0]["value"]) > CHANNEL_SAT - 1_000, "{justice}");
 }
 
 /// Starts a Lightning node on each ferro node. The first funds a channel to the second.

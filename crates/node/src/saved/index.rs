@@ -42,10 +42,15 @@ impl SubjectIndex {
 
     /// What [`find`](Self::find) gives for each of `subjects`, without waiting for memory at each.
     pub(super) fn find_all(&self, subjects: impl Iterator<Item = Subject>) -> Vec<u32> {
+        self.find_places(subjects).into_iter().map(|(_, slot)| slot).collect()
+    }
+
+    /// The same, each with the place of its subject.
+    pub(super) fn find_places(&self, subjects: impl Iterator<Item = Subject>) -> Vec<(usize, u32)> {
         let (mut tags, mut found) = (Vec::new(), Vec::new());
         subjects.for_each(|subject| tags.push(self.tag(subject)));
-        for tag in prefetch::ahead(&tags, |tag| self.table.prefetch(*tag)) {
-            found.extend(self.filed_under(*tag));
+        for (place, tag) in prefetch::ahead(&tags, |tag| self.table.prefetch(*tag)).enumerate() {
+            found.extend(self.filed_under(*tag).map(|slot| (place, slot)));
         }
         found
     }
@@ -63,7 +68,8 @@ impl SubjectIndex {
         words
     }
 
-    fn tag(&self, subject: Subject) -> u64 {
+    /// The upper half of a word.
+    pub(super) fn tag(&self, subject: Subject) -> u64 {
         self.hasher.hash(&subject) & !SLOT_BITS
     }
 }

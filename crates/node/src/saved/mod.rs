@@ -131,9 +131,10 @@ pub use transfer::{Ancestor, Export, Import};
 pub(crate) use watch::Sight;
 use watch::Watcher;
 pub use watch::{
-    BlockId, SearchJob, SearchOutcome, Spend, SpendCursor, SpendPage, SpendState, Spender,
-    TooManyWatched, WatchChange, WatchExport,
+    Armed, Arming, BlockId, SearchJob, SearchOutcome, Spend, SpendCursor, SpendPage, SpendState,
+    Spender, WatchChange, WatchExport, WatchLimit, WatchStats,
 };
+use watching::Disarming;
 use work_queue::WorkQueue;
 
 /// Every saved package of one node.
@@ -143,6 +144,7 @@ pub(crate) struct Saved {
     schedule: Schedule,
     questions: HeldQuestions,
     watcher: Watcher,
+    disarming: Disarming,
 }
 
 impl Saved {
@@ -172,7 +174,10 @@ impl Saved {
         if settings.is_member {
             let store = &mut reconciler.records.store;
             let is_salvaged = Census::is_salvage_mark(store)?;
-            if watcher.count() > 0 && !is_salvaged && store.get(APPLIED_KEY)?.is_none() {
+            if watcher.stats() != WatchStats::default()
+                && !is_salvaged
+                && store.get(APPLIED_KEY)?.is_none()
+            {
                 return Err(LoadError::WatchesFromBefore);
             }
             store.join_group(!is_salvaged && reconciler.incomplete.is_none())?;
@@ -181,8 +186,15 @@ impl Saved {
             loader::leave_group(&mut reconciler, chain)?;
             calls::salvage::end_again(&mut reconciler, chain)?;
         }
-        let schedule = Schedule::new(settings);
-        Ok(Self { reconciler, calls, schedule, questions: HeldQuestions::default(), watcher })
+        let (questions, disarming) = Default::default();
+        Ok(Self {
+            reconciler,
+            calls,
+            schedule: Schedule::new(settings),
+            questions,
+            watcher,
+            disarming,
+        })
     }
 
     /// Takes a call.
@@ -193,7 +205,10 @@ impl Saved {
         sequence: Sequence,
         cx: &mut Context<'_>,
     ) {
-        self.calls.handle_request(id, request, sequence, &mut self.reconciler, cx);
+        match request {
+            Request::Abandon(txid) if self.may_be_armed(txid) => self.disarm(id, txid, sequence),
+            _ => self.calls.handle_request(id, request, sequence, &mut self.reconciler, cx),
+        }
     }
 
     pub(crate) fn import_ancestor(
@@ -292,7 +307,8 @@ impl Saved {
         if cx.log.is_some() {
             self.calls.handle_timeout(&mut self.reconciler, cx);
         }
-        self.watcher.advance_calls(&mut self.reconciler.records, cx);
+        self.abandon_disarmed(cx);
+        self.watcher.handle_timeout(&mut self.calls, &mut self.reconciler, cx);
         self.reconciler.records.store.start_background_writes(cx.clock.now);
         self.schedule.run_slice(&mut self.reconciler, cx);
     }
@@ -305,7 +321,8 @@ impl Saved {
     pub(crate) fn poll_timeout(&self, is_ready: bool, agreed_height: u32) -> Moment {
         let writes_at =
             self.reconciler.records.store.poll_timeout().min(self.questions.poll_timeout());
-        let writes_at = writes_at.min(self.watcher.poll_timeout(is_ready));
+        let writes_at =
+            writes_at.min(self.watcher.poll_timeout(is_ready)).min(self.disarming.poll_timeout());
         writes_at.min(self.calls.poll_timeout(&self.reconciler)).min(self.schedule.poll_timeout(
             &self.reconciler,
             is_ready,
@@ -324,8 +341,11 @@ impl Saved {
         let store = &mut self.reconciler.records.store;
         outputs.extend(std::iter::from_fn(|| store.poll_write(ladders, now)).map(Output::Write));
         outputs.extend(self.reconciler.events.drain().map(Output::Event));
-        self.watcher.drain_outputs(outputs);
+        outputs.extend(self.watcher.drain_events().map(Output::Event));
         let replies = std::iter::from_fn(|| self.calls.poll_reply());
+        let replies = replies
+            .chain(self.watcher.drain_replies())
+            .filter_map(|reply| self.disarming.pass_on(reply));
         outputs.extend(replies.map(|(id, reply)| Output::Reply(id, reply)));
     }
 
@@ -361,7 +381,10 @@ impl Saved {
         txid: Txid,
         cx: &mut Context<'_>,
     ) -> Result<Option<LocalStatus>, StorageError> {
-        status::status(&mut self.reconciler, txid, cx)
+        match status::status(&mut self.reconciler, txid, cx)? {
+            None => self.armed_status(txid),
+            status => Ok(status),
+        }
     }
 
     /// Keeps a question while the climb in its `answer` is being written, and returns whether it has.

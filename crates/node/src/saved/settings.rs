@@ -15,6 +15,8 @@ pub struct SavedSettings {
     pub stranger_quota_bytes: u64,
     /// The most outpoints that wallets may watch.
     pub max_watched: u32,
+    /// The most disk that armed records may take, beside all others.
+    pub armed_quota_bytes: u64,
     /// How many waiting records and ladders are tried each second although nothing has woken them.
     pub rechecks_per_s: u32,
     /// Whether every payment is saved as a package. The courier's settings say so.
@@ -43,6 +45,7 @@ impl Default for SavedSettings {
             quota_bytes: 8 << 30,
             stranger_quota_bytes: 1 << 30,
             max_watched: 10_000_000,
+            armed_quota_bytes: 32 << 30,
             rechecks_per_s: 256,
             couriers_all: false,
             is_member: false,

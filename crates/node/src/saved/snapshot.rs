@@ -42,6 +42,7 @@ impl Snapshot {
     /// for the main loop.
     pub fn sort(&mut self) {
         self.entries.sort_by_cached_key(rank_of);
+        self.watches.sort();
     }
 
     /// How many records there are.

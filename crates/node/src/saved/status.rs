@@ -66,10 +66,12 @@ pub enum PackageState {
     Confirmed,
     /// A conflict of it, or of an ancestor, is in the chain.
     Conflicted,
+    /// It sleeps until its parents exist and its locks have ended.
+    Armed,
 }
 
 impl PackageState {
-    /// Every state.
+    /// Every state that a listing has.
     pub const ALL: [Self; 5] =
         [Self::Pooled, Self::Waiting, Self::Unknown, Self::Confirmed, Self::Conflicted];
 
@@ -81,6 +83,7 @@ impl PackageState {
             Self::Unknown => "unknown",
             Self::Confirmed => "confirmed",
             Self::Conflicted => "conflicted",
+            Self::Armed => "armed",
         }
     }
 

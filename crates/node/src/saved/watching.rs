@@ -1,16 +1,50 @@
 //! What the rest of the node asks of the [`Watcher`](super::watch::Watcher), which shares the packages' store.
 
-use ferro_chain::Chain;
-use ferro_pool::Pool;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::Saved;
-use super::watch::{SearchOutcome, Sight, SpendCursor, SpendPage, WatchChange};
-use crate::{CallId, Job, Routing};
+use ferro_chain::{Chain, OutPoint, Txid};
+use ferro_pool::Pool;
+use ferro_wire::Moment;
+
+use super::watch::{
+    Armed, KEYS, SearchOutcome, Sight, SpendCursor, SpendPage, WatchChange, WatchStats,
+    after_some_effect,
+};
+use super::{
+    Builders, Context, LocalStatus, PackageState, PackageStatus, Request, Saved, Sequence,
+};
+use crate::{CallId, Job, Reply, Routing, StorageError};
+
+/// Abandonments of armed records. Each ends the rows, and then any record that a member has fired meanwhile.
+/// The RPC server bounds them.
+#[derive(Default)]
+pub(super) struct Disarming {
+    at_rows: BTreeMap<CallId, (Txid, Sequence)>,
+    between: Vec<(CallId, (Txid, Sequence))>,
+    at_records: BTreeSet<CallId>,
+}
+
+impl Disarming {
+    /// Takes any reply, and returns what its client is to get now.
+    pub fn pass_on(&mut self, (id, reply): (CallId, Reply)) -> Option<(CallId, Reply)> {
+        match (self.at_rows.remove(&id), reply) {
+            (Some(call), Reply::Watching(Ok(_))) => {
+                self.between.push((id, call));
+                None
+            }
+            (_, reply) if self.at_records.remove(&id) => Some((id, after_some_effect(reply))),
+            (_, reply) => Some((id, reply)),
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Moment {
+        if self.between.is_empty() { Moment::NEVER } else { Moment::START }
+    }
+}
 
 impl Saved {
-    /// `index` is that of the last change that the disk shows.
-    pub(crate) fn start_watching(&mut self, index: u64, chain: &Chain) {
-        self.watcher.start(index, &mut self.reconciler.records.store, chain);
+    pub(crate) fn start_watching(&mut self, chain: &Chain) {
+        self.watcher.start(self.highest_index(), &mut self.reconciler.records.store, chain);
     }
 
     pub(crate) fn handle_watch(
@@ -30,8 +64,61 @@ impl Saved {
         self.watcher.advance_scan(&mut self.reconciler.records.store, sight)
     }
 
-    pub(crate) fn watched_count(&self) -> usize {
-        self.watcher.count()
+    pub(crate) fn watch_stats(&self) -> WatchStats {
+        self.watcher.stats()
+    }
+
+    /// Only a start can make the watcher's index fit a disk that has lost some of its keys.
+    pub(crate) fn is_watchers(key: &u64) -> bool {
+        KEYS.contains(key)
+    }
+
+    pub(crate) fn armed_of(
+        &self,
+        funding: OutPoint,
+        page: (u32, usize),
+    ) -> Result<(Vec<Armed>, Option<u32>), StorageError> {
+        self.watcher.channel(funding, page, &self.reconciler.records.store)
+    }
+
+    pub(super) fn may_be_armed(&self, txid: Txid) -> bool {
+        self.watcher.armed_with(txid, &self.reconciler.records.store) != Ok(None)
+    }
+
+    pub(super) fn disarm(&mut self, id: CallId, txid: Txid, sequence: Sequence) {
+        self.watcher.handle_call(id, WatchChange::disarm(txid), sequence.routing);
+        self.disarming.at_rows.insert(id, (txid, sequence));
+    }
+
+    pub(super) fn abandon_disarmed(&mut self, cx: &mut Context<'_>) {
+        for (id, (txid, mut sequence)) in std::mem::take(&mut self.disarming.between) {
+            self.disarming.at_records.insert(id);
+            // With a route, it is saved although it finds no record.
+            let after = self.highest_index();
+            sequence.routing.get_or_insert(Routing { after, is_parked: false });
+            self.calls.handle_request(
+                id,
+                Request::Abandon(txid),
+                sequence,
+                &mut self.reconciler,
+                cx,
+            );
+        }
+    }
+
+    pub(super) fn armed_status(&self, txid: Txid) -> Result<Option<LocalStatus>, StorageError> {
+        Ok(self.watcher.armed_with(txid, &self.reconciler.records.store)?.map(|(armed, stamp)| {
+            let status = PackageStatus {
+                state: PackageState::Armed,
+                txids: armed.shown_txids().into(),
+                stamp,
+                confirmations: 0,
+                refusal: None,
+                missing: None,
+                builders: Builders::default(),
+            };
+            LocalStatus { status, parcel: None, own_refusal: None, note_key: None }
+        }))
     }
 
     pub(crate) fn spends(

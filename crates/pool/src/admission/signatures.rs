@@ -32,7 +32,7 @@ type Spend = (Tx, SmallVec<[Coin; 2]>);
 /// The pool's only access to the verifier. It checks cheap signatures itself, and for costly ones
 /// only looks up earlier answers.
 pub(crate) struct SignatureCache {
-    verifier: Arc<dyn Verifier>,
+    pub(super) verifier: Arc<dyn Verifier>,
     hasher: KeyedHasher,
     /// The newer, then the older.
     generations: [HashMap<Wtxid, Answer, KeyedHasher>; 2],
@@ -260,7 +260,7 @@ impl Pool {
     }
 
     /// The coins that `tx` spends, if they are among `relatives`, in the pool or in the chain.
-    fn coins_of(
+    pub(super) fn coins_of(
         &self,
         tx: &Tx,
         relatives: &BTreeMap<Txid, &Tx>,
@@ -306,6 +306,6 @@ fn refuse_if_any(unverified: TxSet) -> Result<(), Refusal> {
     }
 }
 
-fn by_txid(txs: &[Tx]) -> BTreeMap<Txid, &Tx> {
+pub(super) fn by_txid(txs: &[Tx]) -> BTreeMap<Txid, &Tx> {
     txs.iter().map(|tx| (tx.txid(), tx)).collect()
 }

@@ -41,6 +41,22 @@ struct Replacement {
 }
 
 impl Package {
+    /// What is armed has no fees yet.
+    pub fn armed(txs: &[Tx]) -> Self {
+        let result = |tx: &Tx| {
+            let admitted = Some(Admitted { other_wtxid: None, vsize: tx.vsize(), fees: None });
+            (tx.wtxid().into(), TxResult { txid: tx.txid().into(), admitted, error: None })
+        };
+        let results = txs.iter().map(result).collect();
+        Self {
+            package_msg: "success",
+            results,
+            replaced: Vec::new(),
+            replacement: None,
+            refusal: None,
+        }
+    }
+
     pub fn new(txs: &[Tx], verdict: &Verdict) -> Self {
         let accepted = verdict.as_ref().ok();
         let refusal = verdict.as_ref().err().map(Refusal::from);

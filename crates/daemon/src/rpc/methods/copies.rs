@@ -53,7 +53,7 @@ pub(super) const METHODS: &[Method] = &[
                  this page and those after it. `ancestors` are the txids of undone ones that do not \
                  fit in the record: import each from `exportancestor` before it. `unreadable` has an error for each \
                  record of a snapshot that the disk does not give back. A snapshot ends with records of the kind \
-                 `watches`, each of so many `outpoints`. A member that has no leader gives \
+                 `watches`, each of so many `outpoints`, and then those that are `armed`. No other listing has either. A member that has no leader gives \
                  -28, unless `store` is asked for, whose `complete` is then false.",
         plan: listpackages,
     },
@@ -306,21 +306,24 @@ impl Page {
         Self { next: places.next().map(|place| start.at(place).to_string()), ..page }
     }
 
-    fn add_watches(
-        &mut self,
-        place: usize,
-        WatchExport { count, bytes }: WatchExport,
-        is_brief: bool,
-    ) {
+    fn add_watches(&mut self, place: usize, export: WatchExport, is_brief: bool) {
+        let WatchExport { outpoints, armed, bytes } = export;
         self.bytes += bytes.len();
-        let (id, record) = (format!("{place:016x}"), (!is_brief).then_some(Hex(bytes)));
-        self.packages.push(Entry {
-            id,
-            kind: "watches",
-            state: "watched",
-            outpoints: Some(count),
-            record,
+        let entry = Entry {
+            id: format!("{place:016x}"),
+            record: (!is_brief).then_some(Hex(bytes)),
             ..Entry::default()
+        };
+        self.packages.push(match armed {
+            None => {
+                Entry { kind: "watches", state: "watched", outpoints: Some(outpoints), ..entry }
+            }
+            Some(armed) => Entry {
+                kind: if armed.ladder.is_some() { "ladder" } else { "package" },
+                state: "armed",
+                txids: Some(armed.shown_txids().iter().copied().map(Id::from).collect()),
+                ..entry
+            },
         });
     }
 

@@ -1,5 +1,6 @@
 //! The methods, by group. Each file opens with its rows of the method table.
 
+mod arming;
 mod building;
 mod chain;
 mod control;
@@ -27,6 +28,7 @@ pub(super) const GROUPS: &[Group] = &[
     Group { title: "Submitting", methods: submit::METHODS },
     Group { title: "Saved packages", methods: saved::METHODS },
     Group { title: "Watching", methods: watching::METHODS },
+    Group { title: "Arming", methods: arming::METHODS },
     Group { title: "Backups and copies", methods: copies::METHODS },
     Group { title: "Groups", methods: group::METHODS },
     Group { title: "The pool", methods: pool::METHODS },

@@ -20,7 +20,7 @@ const MAXFEERATE: Param = Param::optional(
     "0.10",
     "refuse a transaction that by itself pays more coins for 1,000 vbytes; 0 turns the cap off",
 );
-const MAXBURNAMOUNT: Param = Param::optional(
+pub(super) const MAXBURNAMOUNT: Param = Param::optional(
     "maxburnamount",
     Kind::Amount,
     "0",
@@ -170,7 +170,7 @@ fn testmempoolaccept(args: &Args) -> Result<Plan, RpcError> {
 }
 
 /// A list that is too long is the pool's to refuse, with its reason.
-fn package(args: &Args, name: &str) -> Result<Vec<Tx>, RpcError> {
+pub(super) fn package(args: &Args, name: &str) -> Result<Vec<Tx>, RpcError> {
     let txs: Vec<Tx> = args.required(name)?;
     if txs.is_empty() {
         return Err(Code::InvalidParameter.because("the list is empty").within(name));
@@ -185,7 +185,10 @@ fn submission(args: &Args, txs: Vec<Tx>, by_courier: bool) -> Result<Call, RpcEr
 }
 
 /// Refuses a call that would lose more than its `maxburnamount` in one output.
-fn check_burns<'a>(args: &Args, txs: impl IntoIterator<Item = &'a Tx>) -> Result<(), RpcError> {
+pub(super) fn check_burns<'a>(
+    args: &Args,
+    txs: impl IntoIterator<Item = &'a Tx>,
+) -> Result<(), RpcError> {
     let Coins(max_burn_sat) = args.optional("maxburnamount")?.unwrap_or(Coins(0));
     let burns =
         |output: Output| output.value_sat > max_burn_sat && ScriptKind::of(output.script).burns();

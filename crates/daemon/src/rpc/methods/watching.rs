@@ -16,6 +16,7 @@ use crate::rpc::error::{Code, RpcError};
 use crate::rpc::health::Freshness;
 use crate::rpc::json::spend::Spend;
 use crate::rpc::json::{Hex, Lazy};
+use crate::rpc::member::{MemberRequest, require_all_records};
 use crate::rpc::method::{Access, Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan, long_read, storage_failed, unexpected};
 
@@ -119,12 +120,7 @@ fn listspends(args: &Args) -> Result<Plan, RpcError> {
         return Err(Code::InvalidParameter.because(format!("limit {limit} is out of range")));
     }
     Ok(Plan::task(move |backend| async move {
-        if member.is_some_and(|member| member.may_be_stale()) {
-            return Err(
-                Code::NotReady.because("Without a leader, this member may lack some outpoints")
-            );
-        }
-        let (page, freshness) = await_page(&backend, cursor, limit).await?;
+        let (page, freshness) = await_page(&backend, member, cursor, limit).await?;
         Answer::from_disk(move || {
             let (cursor, more, undone_above) =
                 (Hex(page.cursor.to_bytes()), page.cursor.has_more(), page.undone_above);
@@ -138,16 +134,17 @@ fn listspends(args: &Args) -> Result<Plan, RpcError> {
 
 async fn await_page(
     backend: &Backend,
+    member: Option<MemberRequest>,
     cursor: Option<SpendCursor>,
     limit: usize,
 ) -> Result<(SpendPage, Freshness), RpcError> {
-    let look = move |node: &Node| match node.incomplete() {
-        Some(mark) => Err(Code::NotReady.because(mark.to_string())),
-        None => Ok((node.spends(cursor, limit), node.freshness().into())),
+    let look = move |node: &Node| {
+        require_all_records(node, member.as_ref())?;
+        Ok((node.spends(cursor, limit), node.freshness().into()))
     };
     let started = Instant::now();
     loop {
-        match long_read(backend, look).await? {
+        match long_read(backend, look.clone()).await? {
             (Some(page), freshness)
                 if !page.is_searching || started.elapsed() > SEARCH_PATIENCE =>
             {

@@ -20,6 +20,13 @@ fn told(listing: &Value) -> Value {
     spends.map(|spend| json!([spend["vout"], spend["spendingtxid"], spend["blockhash"]])).collect()
 }
 
+/// Backs up node 1, or restores that backup.
+pub(super) fn transfer(command: &str, network: &Network) {
+    let mut run = Command::new(FERRO);
+    run.args(["packages", command, "--node", "1", "--dir"]).arg(network.dir());
+    assert!(run.arg(network.dir().join("backup")).status().unwrap().success());
+}
+
 #[track_caller]
 fn expect_spend(events: &mut Events, state: &str, tx: &Tx) {
     let event = events.next("spend");
@@ -108,18 +115,12 @@ fn a_pruned_relay_keeps_what_it_saw_in_backups_and_admits_what_it_did_not_see() 
     assert_eq!(relay.error("watchoutpoints", outpoints([5_000, 5_001])).code, -20);
     assert_eq!(relay.call("watchoutpoints", outpoints([0, 5_000]))["watched"], 2_000);
 
-    let file = network.dir().join("backup");
-    let transfer = |command: &str| {
-        let mut run = Command::new(FERRO);
-        run.args(["packages", command, "--node", "1", "--dir"]).arg(network.dir()).arg(&file);
-        assert!(run.status().unwrap().success());
-    };
-    transfer("backup");
+    transfer("backup", &network);
     relay.kill();
     std::fs::remove_dir_all(relay.entry.datadir.join("saved")).unwrap();
     relay.start();
     assert_eq!(relay.error("listspends", json!([])).code, -28);
-    transfer("restore");
+    transfer("restore", &network);
 
     let mut listing = Value::Null;
     until("the search to end", || {

@@ -15,7 +15,6 @@ mod apply;
 mod direct;
 mod draft;
 mod effects;
-#[allow(dead_code, reason = "armed records are about to call it")]
 pub(super) mod firing;
 mod horizon;
 mod import;

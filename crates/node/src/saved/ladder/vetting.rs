@@ -2,13 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use ferro_chain::{ChainView, OutPoint, Tx};
+use ferro_chain::{ChainView, OutPoint, Tx, rules};
 use ferro_linearize::{FeeRate, compare_diagrams};
 use ferro_pool::{Limits, Refusal};
 use ferro_wire::courier::Priority;
 
 use crate::saved::fate::Outlook;
 use crate::saved::record::{MAX_RUNGS, Record};
+
+const TOO_LITTLE_FEE: &str = "it does not add enough fee to pay for its own bytes";
 
 /// Why some children are not a ladder.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -75,6 +77,22 @@ pub(in crate::saved) fn vet_confirmed(record: &Record) -> Result<(), BadLadder> 
     Ok(())
 }
 
+/// What can be checked before the coins exist. Children with the same inputs differ in fee as in outputs.
+pub(in crate::saved) fn vet_unfunded(children: &[Tx], limits: &Limits) -> Result<(), BadLadder> {
+    let paid_out_sat = |tx| rules::output_total_sat(tx).unwrap_or_default();
+    for (later, child) in children.iter().enumerate() {
+        let relay_sat = limits.incremental_sat_per_byte.times(child.size().into());
+        for (earlier, lower) in children[..later].iter().enumerate() {
+            let is_short = child.outpoints().eq(lower.outpoints())
+                && paid_out_sat(child) + relay_sat > paid_out_sat(lower);
+            check_double_spends(child, lower)
+                .and(if is_short { Err(TOO_LITTLE_FEE) } else { Ok(()) })
+                .map_err(|why| BadLadder::NoReplacement { earlier, later, why })?;
+        }
+    }
+    Ok(())
+}
+
 /// Version 3 siblings evict each other only until their parent confirms. Then both could.
 fn check_double_spends(tx: &Tx, lower: &Tx) -> Result<(), &'static str> {
     if tx.txid() == lower.txid() {
@@ -91,7 +109,7 @@ impl Step<'_> {
         check_double_spends(self.tx, lower.tx)?;
         let relay_sat = limits.incremental_sat_per_byte.times(self.tx.size().into()).cast_signed();
         if self.child.fee - lower.child.fee < relay_sat {
-            return Err("it does not add enough fee to pay for its own bytes");
+            return Err(TOO_LITTLE_FEE);
         }
         match compare_diagrams(self.chunks(), lower.chunks()) {
             Some(std::cmp::Ordering::Greater) => Ok(()),

@@ -3,54 +3,38 @@
 //! One change is under way at a time, and takes all the calls that fit. So each is judged against a table that
 //! has every change before it. A long call goes in parts, with other work in between.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ferro_chain::{DiskAllowance, OutPoint};
-use ferro_pool::blockers::Subject;
 use ferro_wire::Moment;
 
+use super::codec::Codec;
+use super::draft::{Draft, Quota, WatchChange};
 use super::entry::{Entry, Removals};
-use super::row::{Codec, Finding, Head, Row};
+use super::row::Row;
 use super::slots::Slot;
 use super::table::Table;
 use crate::saved::context::Context;
 use crate::saved::disk::Store;
 use crate::saved::records::Records;
-use crate::{CallId, Reply, Routing, SavedSettings, StorageError, WriteId};
+use crate::{AbandonError, CallId, Reply, Routing, SavedSettings, StorageError, WriteId};
 
-/// About 2 ms of the main loop, at each member.
-const ROWS_PER_ENTRY: usize = 2_048;
 /// How long a call waits for a majority.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// Serials keep up with the clock, so that a disk which is rolled back does not use one twice.
-const SERIALS_PER_MS: u64 = 1 << 12;
-
-/// A change of what is watched.
-#[derive(Clone, Debug)]
-pub struct WatchChange {
-    pub(super) is_removal: bool,
-    /// Each with what a backup knows of its spend.
-    pub(super) outpoints: VecDeque<(OutPoint, Option<Finding>)>,
-}
-
-/// A call would take the number of watched outpoints over the limit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this node watches at most {0} outpoints: unwatch some, or raise saved.max_watched")]
-pub struct TooManyWatched(pub u32);
 
 pub(super) struct Changes {
     /// The RPC server bounds these.
     waiting: VecDeque<Waiting>,
     under_way: Option<UnderWay>,
     pub replies: Vec<(CallId, Reply)>,
-    max_watched: u32,
+    quota: Quota,
     /// For a table that has none yet.
     fresh_id: u64,
 }
 
 struct Waiting {
-    id: CallId,
+    /// Absent if the node ends rows by itself.
+    id: Option<CallId>,
     after: Option<u64>,
     /// What is left of it.
     change: WatchChange,
@@ -72,44 +56,21 @@ enum Way {
 /// An entry, and the rows that it [replaces](Entry::replaced).
 pub(super) struct Judged(pub Entry, pub BTreeMap<Slot, Row>);
 
-/// An entry that calls are being added to. They all add, or all remove.
-struct Draft<'a, Gaps> {
-    entry: Entry,
-    table: &'a Table,
-    store: &'a Store,
-    gaps: Gaps,
-    named: BTreeSet<OutPoint>,
-}
-
-impl WatchChange {
-    /// Watches those of `outpoints` that are not watched yet.
-    pub fn watch(outpoints: impl IntoIterator<Item = OutPoint>) -> Self {
-        Self {
-            is_removal: false,
-            outpoints: outpoints.into_iter().map(|outpoint| (outpoint, None)).collect(),
-        }
-    }
-
-    /// Forgets those that are, and their spends.
-    pub fn unwatch(outpoints: impl IntoIterator<Item = OutPoint>) -> Self {
-        Self { is_removal: true, ..Self::watch(outpoints) }
-    }
-
-    /// Whether it takes rows out. The order of calls matters only if they differ in this.
-    pub fn is_removal(&self) -> bool {
-        self.is_removal
-    }
-}
-
 impl Changes {
     pub fn new(settings: &SavedSettings, seed: u64) -> Self {
         let (waiting, under_way, replies) = Default::default();
-        Self { waiting, under_way, replies, max_watched: settings.max_watched, fresh_id: seed | 1 }
+        Self { waiting, under_way, replies, quota: Quota::of(settings), fresh_id: seed | 1 }
     }
 
-    pub fn push(&mut self, id: CallId, change: WatchChange, routing: Option<Routing>) {
+    pub fn push(&mut self, id: Option<CallId>, change: WatchChange, routing: Option<Routing>) {
         let after = routing.map(|routing| routing.after);
         self.waiting.push_back(Waiting { id, after, change, is_begun: false });
+    }
+
+    /// Whether rows that the node has ended by itself are still on their way out.
+    pub fn has_own_change(&self) -> bool {
+        let under_way = self.under_way.iter().flat_map(|change| &change.calls);
+        under_way.chain(&self.waiting).any(|call| call.id.is_none())
     }
 
     pub fn poll_timeout(&self) -> Moment {
@@ -136,17 +97,18 @@ impl Changes {
         if let Some(UnderWay { way: Way::Logged { until, .. }, calls }) = &mut self.under_way
             && *until <= cx.clock.now
         {
-            self.replies.extend(calls.drain(..).map(|call| (call.id, Reply::Undecided)));
+            self.replies.extend(calls.drain(..).filter_map(|call| call.fail(Reply::Undecided)));
             may_judge = false;
         }
         if !may_judge {
-            self.replies.extend(self.waiting.drain(..).map(|call| call.fail(Reply::NotLeader)));
+            self.replies
+                .extend(self.waiting.drain(..).filter_map(|call| call.fail(Reply::NotLeader)));
         }
         if self.under_way.is_some() || self.waiting.is_empty() {
             return;
         }
-        let judged_at =
-            if cx.log.is_some() { records.store.applied() } else { records.next_serial.0 };
+        self.quota.fired_bytes = records.stats().fired_bytes;
+        let judged_at = records.highest_index();
         let (entry, calls) = self.draft((table, removals, &records.store), judged_at, cx);
         if calls.is_empty() {
             return;
@@ -227,124 +189,49 @@ impl Changes {
         judged_at: u64,
         cx: &Context<'_>,
     ) -> (Entry, Vec<Waiting>) {
-        let id = if table.head.id == 0 { self.fresh_id } else { table.head.id };
-        let head =
-            Head { id, last_serial: table.head.last_serial.max(cx.clock.unix_ms * SERIALS_PER_MS) };
-        let entry = Entry { head, judged_at, ..Entry::default() };
-        let mut draft =
-            Draft { entry, table, store, gaps: table.slots.gaps(), named: BTreeSet::new() };
-        let (mut calls, mut room, allowance) =
-            (Vec::new(), ROWS_PER_ENTRY, DiskAllowance::new(cx.chain));
-        let is_removal = self.waiting[0].change.is_removal;
+        let mut draft = Draft::new((table, removals, store), (judged_at, self.fresh_id), cx);
+        let mut calls = Vec::<Waiting>::new();
         while let Some(mut call) =
-            self.waiting.pop_front_if(|call| room > 0 && call.change.is_removal == is_removal)
+            self.waiting.pop_front_if(|call| draft.has_room_for(&call.change))
         {
-            let mut outcome = if call.is_begun {
-                Ok(())
-            } else {
-                draft.check_quota(&call.change, self.max_watched)
-            };
-            let rows_before = draft.entry.rows.len();
-            while let Some(item) =
-                call.change.outpoints.pop_front_if(|_| room > 0 && outcome.is_ok())
-            {
-                outcome = draft.take(item, (is_removal, call.after), removals);
-                room = if allowance.is_left(cx.chain) { room - 1 } else { 0 };
+            let quota = (!call.is_begun).then_some(self.quota);
+            match draft.add(&mut call.change, call.after, quota) {
+                Ok(()) => calls.push(call),
+                Err(reply) => self.replies.extend(call.fail(*reply)),
             }
-            if let Err(reply) = outcome {
-                draft.entry.rows.truncate(rows_before);
-                let is_kept = |slot: &Slot| {
-                    table.slots.contains(*slot) || draft.entry.rows.iter().any(|row| row.0 == *slot)
-                };
-                draft.entry.findings.retain(|(slot, _)| is_kept(slot));
-                self.replies.push(call.fail(*reply));
-                break;
-            }
-            calls.push(call);
         }
         (draft.entry, calls)
     }
 
     fn succeed(&mut self, mut calls: Vec<Waiting>, table: &Table) {
-        if let Some(long) = calls.pop_if(|call| !call.change.outpoints.is_empty()) {
+        if let Some(long) = calls.pop_if(|call| !call.change.steps.is_empty()) {
             self.waiting.push_front(Waiting { is_begun: true, ..long });
         }
         self.replies.extend(
-            calls.into_iter().map(|call| (call.id, Reply::Watching(Ok(table.slots.len())))),
+            calls
+                .into_iter()
+                .filter_map(|call| Some((call.id?, Reply::Watching(Ok(table.watched_count()))))),
         );
     }
 
     fn fail(&mut self, calls: Vec<Waiting>, reply: impl Fn() -> Reply) {
-        self.replies.extend(calls.into_iter().map(|call| call.fail(reply())));
+        self.replies.extend(calls.into_iter().filter_map(|call| call.fail(reply())));
     }
 }
 
 impl Waiting {
-    /// A reply that promises no effect does not fit a call that has had some.
-    fn fail(self, reply: Reply) -> (CallId, Reply) {
-        let reply = match reply {
-            Reply::StorageFailed(error) if self.is_begun => Reply::InDoubt(error),
-            Reply::NotLeader | Reply::Void { .. } if self.is_begun => Reply::Undecided,
-            reply => reply,
-        };
-        (self.id, reply)
+    fn fail(self, reply: Reply) -> Option<(CallId, Reply)> {
+        Some((self.id?, if self.is_begun { after_some_effect(reply) } else { reply }))
     }
 }
 
-impl<Gaps: Iterator<Item = Slot>> Draft<'_, Gaps> {
-    /// It goes by the index alone, so a call may take the table over the limit by a thousandth of its length.
-    fn check_quota(&self, change: &WatchChange, max_watched: u32) -> Result<(), Box<Reply>> {
-        let room =
-            (max_watched as usize).saturating_sub(self.table.slots.len() + self.entry.rows.len());
-        if change.is_removal || change.outpoints.len() <= room {
-            return Ok(());
+/// A reply that promises no effect does not fit a call that has had some.
+pub(in crate::saved) fn after_some_effect(reply: Reply) -> Reply {
+    match reply {
+        Reply::StorageFailed(error) | Reply::Abandoned(Err(AbandonError::Storage(error))) => {
+            Reply::InDoubt(error)
         }
-        let is_known = |coin: &OutPoint| {
-            self.named.contains(coin)
-                || self.table.index.find(Subject::Coin(*coin)).next().is_some()
-        };
-        let mut new = BTreeSet::new();
-        let is_over = change
-            .outpoints
-            .iter()
-            .any(|(coin, _)| !is_known(coin) && new.insert(coin) && new.len() > room);
-        if is_over {
-            Err(Box::new(Reply::Watching(Err(TooManyWatched(max_watched)))))
-        } else {
-            Ok(())
-        }
-    }
-
-    fn take(
-        &mut self,
-        (outpoint, finding): (OutPoint, Option<Finding>),
-        (is_removal, after): (bool, Option<u64>),
-        removals: &Removals,
-    ) -> Result<(), Box<Reply>> {
-        let Entry { head, judged_at, rows, findings, .. } = &mut self.entry;
-        if !self.named.insert(outpoint) {
-            return Ok(());
-        }
-        let mut known = self.table.find(outpoint, self.store).map_err(Reply::StorageFailed)?;
-        let is_overtaken = |after| match is_removal {
-            true => known.iter().any(|(_, row)| after <= row.judged_at),
-            false => known.is_empty() && removals.may_be_later(&outpoint, after),
-        };
-        if after.filter(|after| after < judged_at).is_some_and(is_overtaken) {
-            return Err(Box::new(Reply::Void { committed: *judged_at, has_ended: true }));
-        }
-        if is_removal {
-            rows.extend(known.iter().map(|(slot, _)| (*slot, None)));
-            return Ok(());
-        }
-        let (slot, Row { serial, .. }) = known.pop().unwrap_or_else(|| {
-            head.last_serial += 1;
-            let slot = self.gaps.next().expect("there is no end of them");
-            let row = Row { serial: head.last_serial, judged_at: *judged_at, outpoint };
-            rows.push((slot, Some(row.clone())));
-            (slot, row)
-        });
-        findings.extend(finding.map(|finding| (slot, Finding { serial, ..finding })));
-        Ok(())
+        Reply::NotLeader | Reply::Void { .. } => Reply::Undecided,
+        reply => reply,
     }
 }

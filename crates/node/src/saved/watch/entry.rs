@@ -7,10 +7,11 @@ use std::ops::Range;
 
 use ferro_chain::{ChainView, OutPoint};
 
-use super::row::{Codec, Finding, Head, Key, Row, codec_of_fields};
+use super::codec::{Codec, codec_of_fields};
+use super::row::{Finding, Head, Key, Row};
 use super::scan::Scan;
 use super::slots::Slot;
-use super::table::{Table, read};
+use super::table::{Table, missing, read};
 use crate::StorageError;
 use crate::saved::disk::Store;
 
@@ -31,7 +32,7 @@ pub(super) struct Entry {
 
 codec_of_fields!(Entry: head, judged_at, rows, findings, span);
 
-/// The outpoints that were lately removed, so that a late copy of the call which added one does nothing.
+/// The ids of the rows that were lately removed, so that a late copy of the call which added one does nothing.
 #[derive(Default)]
 pub(super) struct Removals {
     judged_at: BTreeMap<OutPoint, u64>,
@@ -49,7 +50,6 @@ impl Entry {
                 piece.span.1 = slot;
                 break;
             }
-            let missing = || StorageError::Failed("a watched outpoint is missing".into());
             let row: Row = read(Key::Row(slot), store)?.ok_or_else(missing)?;
             // The receiver may have blocks that this member lacks.
             if table.findings.get(&row.serial).is_some_and(|found| found.has_spender) {
@@ -105,7 +105,7 @@ impl Entry {
         for (slot, row) in replaced {
             table.remove(slot, &row, store);
             scan.forget(row.serial);
-            removals.insert(row.outpoint, self.judged_at);
+            removals.insert(row.item.id(), self.judged_at);
         }
         for (slot, row) in &self.rows {
             row.iter().for_each(|row| table.insert(*slot, row, store));
@@ -125,17 +125,16 @@ impl Entry {
 }
 
 impl Removals {
-    /// Whether a call that has seen the log up to `after` may have missed a removal of this outpoint.
-    pub fn may_be_later(&self, outpoint: &OutPoint, after: u64) -> bool {
-        after < self.horizon
-            || self.judged_at.get(outpoint).is_some_and(|judged_at| after <= *judged_at)
+    /// Whether a call that has seen the log up to `after` may have missed a removal of this id.
+    pub fn may_be_later(&self, id: &OutPoint, after: u64) -> bool {
+        after < self.horizon || self.judged_at.get(id).is_some_and(|judged_at| after <= *judged_at)
     }
 
-    fn insert(&mut self, outpoint: OutPoint, judged_at: u64) {
+    fn insert(&mut self, id: OutPoint, judged_at: u64) {
         if self.judged_at.len() == MAX_REMEMBERED {
             self.judged_at.clear();
             self.horizon = self.horizon.max(judged_at + 1);
         }
-        self.judged_at.insert(outpoint, judged_at);
+        self.judged_at.insert(id, judged_at);
     }
 }

@@ -1,18 +1,18 @@
-//! The table in a backup: a record for each thousand slots, which `importpackage` takes like any other.
+//! The table in a backup, as records that `importpackage` takes like any other: one for each armed row, and one
+//! for each thousand outpoints.
 
-use std::collections::VecDeque;
-
-use ferro_chain::OutPoint;
 use ferro_wire::WireError;
 
-use super::changes::WatchChange;
-use super::row::{Codec, Finding, Key, Row, VERSION};
+use super::armed::Armed;
+use super::codec::{Codec, VERSION};
+use super::draft::{Step, WatchChange};
+use super::row::{Finding, Item, Key, Row};
 use super::slots::{Slot, SlotSet};
-use super::table::decode;
+use super::table::{Table, decode, missing};
 use crate::StorageError;
 use crate::saved::transfer::{sealed, unsealed};
 
-const SLOTS_PER_RECORD: u32 = 1_024;
+const WATCHES_PER_RECORD: usize = 1_024;
 /// It looks like the export of a package of no length.
 const START: [u8; 2] = [0, VERSION];
 /// A record must fit in a request. Beyond this it has only the txids of spenders.
@@ -22,25 +22,30 @@ const MAX_SPENDER_BYTES: usize = 8 << 20;
 #[derive(Debug)]
 pub(in crate::saved) struct WatchSnapshot {
     slots: SlotSet,
-    /// Where each record begins.
+    armed: SlotSet,
+    /// Where each record begins, once it is sorted.
     starts: Vec<Slot>,
 }
 
-/// Some watched outpoints, with their spends.
+/// Some watched outpoints with their spends, or an armed record.
 #[derive(Debug)]
 pub struct WatchExport {
     /// How many outpoints there are.
-    pub count: usize,
+    pub outpoints: usize,
+    /// The record.
+    pub armed: Option<Armed>,
     /// What [`WatchChange::import`] takes.
     pub bytes: Vec<u8>,
 }
 
 impl WatchSnapshot {
-    pub(super) fn of(slots: &SlotSet) -> Self {
-        let first_from = |start| slots.members_from(Slot(start)).next();
-        let starts =
-            std::iter::successors(first_from(0), |last| first_from(last.0 + SLOTS_PER_RECORD));
-        Self { starts: starts.collect(), slots: slots.clone() }
+    pub(super) fn of(table: &Table) -> Self {
+        Self { slots: table.slots.clone(), armed: table.armed.clone(), starts: Vec::new() }
+    }
+
+    pub fn sort(&mut self) {
+        let watches = self.watches_from(Slot(0)).step_by(WATCHES_PER_RECORD);
+        self.starts = watches.chain(self.armed.members_from(Slot(0))).collect();
     }
 
     pub fn count(&self) -> usize {
@@ -54,12 +59,14 @@ impl WatchSnapshot {
         get: impl Fn(u64) -> Result<Option<Vec<u8>>, StorageError>,
     ) -> Result<WatchExport, StorageError> {
         let (start, mut items, mut spender_bytes) = (self.starts[place], Vec::new(), 0);
-        for slot in
-            self.slots.members_from(start).take_while(|slot| slot.0 < start.0 + SLOTS_PER_RECORD)
-        {
-            let row: Option<Row> = decode(get(Key::Row(slot).number())?.as_deref())?;
-            let row =
-                row.ok_or_else(|| StorageError::Failed("a watched outpoint is missing".into()))?;
+        let is_armed = self.armed.contains(start);
+        let slots = if is_armed {
+            vec![start]
+        } else {
+            self.watches_from(start).take(WATCHES_PER_RECORD).collect()
+        };
+        for slot in slots {
+            let row: Row = decode(get(Key::Row(slot).number())?.as_deref())?.ok_or_else(missing)?;
             let finding: Option<Finding> = decode(get(Key::Finding(slot).number())?.as_deref())?;
             let mut finding =
                 finding.filter(|finding| finding.serial == row.serial && finding.spender.is_some());
@@ -67,20 +74,30 @@ impl WatchSnapshot {
                 spender_bytes += spender.tx.as_ref().map_or(0, |tx| tx.bytes().len());
                 spender.tx.take_if(|_| spender_bytes > MAX_SPENDER_BYTES);
             }
-            items.push((row.outpoint, finding));
+            items.push((row.item, finding));
         }
-        Ok(WatchExport {
-            count: items.len(),
-            bytes: sealed([&START[..1], &items.encode()].concat()),
-        })
+        let (armed, bytes) =
+            (items[0].0.armed().cloned(), sealed([&START[..1], &items.encode()].concat()));
+        Ok(WatchExport { outpoints: items.len() - usize::from(is_armed), armed, bytes })
+    }
+
+    fn watches_from(&self, start: Slot) -> impl Iterator<Item = Slot> {
+        self.slots.members_from(start).filter(|slot| !self.armed.contains(*slot))
     }
 }
 
 impl WatchChange {
     /// `None` if these are not the bytes of a [`WatchExport`].
     pub fn import(bytes: &[u8]) -> Option<Result<Self, WireError>> {
-        let read = || Vec::<(OutPoint, Option<Finding>)>::decode(&unsealed(bytes)?[1..]);
-        let change = |outpoints| Self { is_removal: false, outpoints: VecDeque::from(outpoints) };
-        bytes.starts_with(&START).then(|| read().map(change))
+        bytes.starts_with(&START).then(|| {
+            let items = Vec::<(Item, Option<Finding>)>::decode(&unsealed(bytes)?[1..])?;
+            items
+                .iter()
+                .filter_map(|(item, _)| item.armed())
+                .try_for_each(|armed| armed.open().map(drop))?;
+            Ok(Self::of(
+                items.into_iter().map(|(item, finding)| Step::Add(item, finding.map(Box::new))),
+            ))
+        })
     }
 }

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use ferro_chain::{Chain, ChainView};
 use ferro_pool::Pool;
 
-use super::row::{BlockId, Codec, Finding, Key, Mark, Row, Spender, codec_of_fields};
+use super::codec::{Codec, codec_of_fields};
+use super::row::{BlockId, Finding, Key, Mark, Row, Spender};
 use super::scan::Scan;
 use super::slots::Slot;
 use super::spend::{Spend, SpendState};
@@ -129,7 +130,7 @@ impl SpendPage {
                     let both = row
                         .zip(finding)
                         .filter(|(row, finding)| [row.serial, finding.serial] == [serial; 2]);
-                    both.map(|(row, finding)| Spend::found(row.outpoint, finding))
+                    both.and_then(|(row, finding)| Some(Spend::found(row.item.watched()?, finding)))
                 }
             });
         }

@@ -1,17 +1,21 @@
-//! Outpoints that wallets watch, and their spends.
+//! Outpoints that wallets watch, and packages that they have armed.
 //!
 //! There are millions, and nearly all sleep for good. So they are not in the catalog, but are rows of a table
 //! of their own, in the same store and the same log. Each part uses only those listed before it.
 //!
 //! | Part | What it owns or does |
 //! |---|---|
-//! | [`slots`], [`row`], [`spend`] | What a row and a finding are, and their bytes. |
+//! | [`slots`], [`codec`], [`armed`], [`row`], [`spend`] | What a row and a finding are, and their bytes. |
 //! | [`table`] | An index of the rows, and the findings. |
-//! | [`search`], [`scan`] | Finding spends: in old blocks, and in the pool and new blocks. |
+//! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
 //! | [`listing`] | The spends since a cursor. |
-//! | [`entry`], [`changes`], [`export`] | Adding and removing rows, refills and backups. |
+//! | [`entry`], [`draft`], [`changes`], [`export`] | Adding and removing rows, refills and backups. |
+//! | [`waking`] | Firing and ending armed rows. |
 
+mod armed;
 mod changes;
+mod codec;
+mod draft;
 mod entry;
 mod export;
 mod listing;
@@ -21,42 +25,60 @@ mod search;
 mod slots;
 mod spend;
 mod table;
-
-use std::collections::VecDeque;
+mod waking;
 
 use ferro_chain::hashing::KeyedHasher;
-use ferro_chain::{Chain, ChainView, Tx};
+use ferro_chain::{Chain, ChainView, OutPoint, Tx, Txid};
 use ferro_pool::Pool;
 use ferro_wire::{Moment, WireError};
 
+use super::calls::Calls;
 use super::context::Context;
 use super::disk::Store;
-use super::records::Records;
-use crate::{CallId, Event, EventKind, Job, Output, Routing, SavedSettings, StorageError, WriteId};
+use super::reconciler::Reconciler;
+use crate::{
+    CallId, Event, EventKind, Job, Reply, Routing, SavedSettings, Stamp, StorageError, WriteId,
+};
+pub use armed::{Armed, Arming};
+pub(super) use changes::after_some_effect;
 use changes::{Changes, Judged};
-pub use changes::{TooManyWatched, WatchChange};
+use codec::{Codec, VERSION};
+pub use draft::{WatchChange, WatchLimit};
 use entry::{Entry, Removals};
 pub use export::WatchExport;
 pub(super) use export::WatchSnapshot;
 pub use listing::{SpendCursor, SpendPage};
 pub(super) use row::KEYS;
 pub use row::{BlockId, Spender};
-use row::{Codec, Key, VERSION};
+use row::{Key, Row};
 use scan::Scan;
 pub(crate) use scan::Sight;
 pub use search::{SearchJob, SearchOutcome};
 use slots::Slot;
 pub use spend::{Spend, SpendState};
 use table::Table;
+use waking::{Parts, Waking};
 
 /// A refill's cursors below this are slots. The packages' serials are all above it.
 pub(super) const CURSORS_END: u64 = Slot::END.0 as u64;
+
+/// How much is watched and armed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WatchStats {
+    /// The outpoints.
+    pub watched: usize,
+    /// The records.
+    pub armed: usize,
+    /// What those take of their quota.
+    pub armed_bytes: u64,
+}
 
 pub(super) struct Watcher {
     table: Table,
     scan: Scan,
     removals: Removals,
     changes: Changes,
+    waking: Waking,
 }
 
 impl Watcher {
@@ -65,7 +87,13 @@ impl Watcher {
         let mark = table::read(Key::Mark, store).ok().flatten();
         let changes = Changes::new(settings, KeyedHasher::new(seed).hash("the table's id"));
         let (scan, removals) = Default::default();
-        Self { table: Table { mark, ..Table::new(seed) }, scan, removals, changes }
+        Self {
+            table: Table::new(mark, seed),
+            scan,
+            removals,
+            changes,
+            waking: Waking::new(settings.keep_blocks),
+        }
     }
 
     /// Takes the value of one of its [`KEYS`], at a start.
@@ -76,18 +104,52 @@ impl Watcher {
     /// All is loaded, and shows the changes up to `index`.
     pub fn start(&mut self, index: u64, store: &mut Store, chain: &Chain) {
         self.removals.horizon = index;
+        self.table.finish_loading();
         if store.reader().incomplete().is_some() {
             self.table.doubt_all(store);
         }
         self.scan.start(&mut self.table, store, chain);
     }
 
-    pub fn count(&self) -> usize {
-        self.table.slots.len()
+    pub fn stats(&self) -> WatchStats {
+        let Table { armed, armed_bytes, .. } = &self.table;
+        WatchStats {
+            watched: self.table.watched_count(),
+            armed: armed.len(),
+            armed_bytes: *armed_bytes,
+        }
+    }
+
+    /// The latest armed record that holds `txid`, and when it was armed.
+    pub fn armed_with(
+        &self,
+        txid: Txid,
+        store: &Store,
+    ) -> Result<Option<(Armed, Stamp)>, StorageError> {
+        let rows = self.table.holding(txid, store)?.into_iter().map(|(_, row)| row);
+        Ok(rows
+            .max_by_key(|row| row.serial)
+            .and_then(|row| Some((row.item.armed()?.clone(), draft::stamp_of(row.serial)))))
+    }
+
+    /// At most `limit` of a funding outpoint's armed records from `start` on, and where the rest start.
+    pub fn channel(
+        &self,
+        funding: OutPoint,
+        (start, limit): (u32, usize),
+        store: &Store,
+    ) -> Result<(Vec<Armed>, Option<u32>), StorageError> {
+        let (mut slots, mut page) = (self.table.channel(funding, Slot(start)), Vec::new());
+        for slot in slots.by_ref().take(limit) {
+            let armed = table::read::<Row>(Key::Row(slot), store)?
+                .and_then(|row| row.item.armed().cloned());
+            page.extend(armed.filter(|armed| armed.funding == Some(funding)));
+        }
+        Ok((page, slots.next().map(|slot| slot.0)))
     }
 
     pub fn handle_call(&mut self, id: CallId, change: WatchChange, routing: Option<Routing>) {
-        self.changes.push(id, change, routing);
+        self.changes.push(Some(id), change, routing);
     }
 
     pub fn awaits(&self, write: WriteId) -> bool {
@@ -101,7 +163,7 @@ impl Watcher {
         store: &mut Store,
         chain: &dyn ChainView,
     ) {
-        let Self { table, scan, removals, changes } = self;
+        let Self { table, scan, removals, changes, .. } = self;
         changes.handle_written(result, |Judged(entry, replaced)| {
             entry.apply(replaced, (table, scan, removals), store, chain);
             table
@@ -155,7 +217,7 @@ impl Watcher {
     }
 
     pub fn snapshot(&self) -> WatchSnapshot {
-        WatchSnapshot::of(&self.table.slots)
+        WatchSnapshot::of(&self.table)
     }
 
     pub fn handle_pooled(&mut self, tx: &Tx, store: &Store) {
@@ -165,7 +227,8 @@ impl Watcher {
     }
 
     pub fn handle_tip_change(&mut self, fork_height: u32, chain: &dyn ChainView) {
-        self.scan.handle_tip_change(fork_height, &mut self.table, chain);
+        let is_reorganization = self.scan.handle_tip_change(fork_height, &mut self.table, chain);
+        self.waking.handle_tip_change(is_reorganization, &mut self.table, chain);
     }
 
     pub fn handle_searched(&mut self, outcome: SearchOutcome) {
@@ -188,11 +251,33 @@ impl Watcher {
     }
 
     pub fn poll_timeout(&self, is_ready: bool) -> Moment {
-        self.changes.poll_timeout().min(self.scan.poll_timeout(&self.table, is_ready))
+        let waking_at =
+            if is_ready { self.waking.poll_timeout(&self.table) } else { Moment::NEVER };
+        self.changes
+            .poll_timeout()
+            .min(waking_at)
+            .min(self.scan.poll_timeout(&self.table, is_ready))
     }
 
-    pub fn advance_calls(&mut self, records: &mut Records, cx: &mut Context<'_>) {
-        self.changes.advance(&self.table, &self.removals, records, cx);
+    /// Fires what is due, and begins the next change.
+    pub fn handle_timeout(
+        &mut self,
+        calls: &mut Calls,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) {
+        if cx.is_ready {
+            let parts =
+                &mut Parts { table: &mut self.table, scan: &mut self.scan, calls, reconciler };
+            self.waking.run_slice(parts, cx);
+            let may_end = || {
+                cx.log.as_ref().is_none_or(|log| log.may_judge()) && !self.changes.has_own_change()
+            };
+            if let Some(ended) = self.waking.poll_ended(may_end, parts, cx) {
+                self.changes.push(None, ended, None);
+            }
+        }
+        self.changes.advance(&self.table, &self.removals, &mut reconciler.records, cx);
     }
 
     /// Does one slice of the scan. It may have a job to give.
@@ -202,12 +287,15 @@ impl Watcher {
         self.scan.search.poll_job(sight.chain).map(Job::Search)
     }
 
-    pub fn drain_outputs(&mut self, outputs: &mut VecDeque<Output>) {
-        outputs.extend(self.scan.spends.drain(..).map(|spend| {
+    pub fn drain_events(&mut self) -> impl Iterator<Item = Event> {
+        self.scan.spends.drain(..).map(|spend| {
             let spender = spend.spender.iter().map(|spender| spender.txid);
             let txids = [spend.outpoint.txid].into_iter().chain(spender).collect();
-            Output::Event(Event { txids, children: None, kind: EventKind::Spend(Box::new(spend)) })
-        }));
-        outputs.extend(self.changes.replies.drain(..).map(|(id, reply)| Output::Reply(id, reply)));
+            Event { txids, children: None, kind: EventKind::Spend(Box::new(spend)) }
+        })
+    }
+
+    pub fn drain_replies(&mut self) -> impl Iterator<Item = (CallId, Reply)> {
+        self.changes.replies.drain(..)
     }
 }

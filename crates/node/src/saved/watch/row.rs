@@ -3,14 +3,15 @@
 use std::ops::Range;
 
 use ferro_chain::{BlockHash, ChainView, OutPoint, Tx, Txid};
+use ferro_pool::blockers::Subject;
 use ferro_wire::{Reader, WireError, Writer};
 
+use super::armed::Armed;
+use super::codec::{Codec, codec_of_fields};
 use super::slots::Slot;
 
 /// The table's part of the store. A lone node writes in order of key, so the mark follows the findings.
 pub(in crate::saved) const KEYS: Range<u64> = 1 << 62..1 << 63;
-/// The first byte of each value, entry of the log and piece of a refill. No package's has it.
-pub(super) const VERSION: u8 = 0x80;
 /// A spender is kept with each outpoint that it spends, unless all those copies could take more than this.
 const MAX_COPIES_BYTES: usize = 256 << 10;
 
@@ -29,7 +30,13 @@ pub(super) struct Row {
     pub serial: u64,
     /// The index that the log had reached when its call was judged.
     pub judged_at: u64,
-    pub outpoint: OutPoint,
+    pub item: Item,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Item {
+    Watch(OutPoint),
+    Armed(Box<Armed>),
 }
 
 /// What every change of the rows also writes.
@@ -57,6 +64,9 @@ pub(super) struct Mark {
 }
 
 /// That a block spends a row's outpoint. It stays true if the block is undone, so findings need no order.
+///
+/// An armed row has one only so that each start looks at it. Its block is the first that is known to have the
+/// funding spent, or else the genesis block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Finding {
     /// That of its row.
@@ -73,27 +83,6 @@ pub struct Spender {
     pub txid: Txid,
     /// Absent if it was too large to keep.
     pub tx: Option<Tx>,
-}
-
-pub(super) trait Codec: Sized {
-    fn write<'a>(&self, bytes: &'a mut Vec<u8>) -> &'a mut Vec<u8>;
-
-    fn read(reader: &mut Reader<'_>) -> Result<Self, WireError>;
-
-    fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(64);
-        self.write(bytes.u8(VERSION));
-        bytes
-    }
-
-    fn decode(bytes: &[u8]) -> Result<Self, WireError> {
-        let mut reader = Reader::new(bytes);
-        if reader.u8()? != VERSION {
-            return Err(WireError::Invalid("version"));
-        }
-        let value = Self::read(&mut reader)?;
-        reader.finish().map(|()| value)
-    }
 }
 
 impl Key {
@@ -114,6 +103,31 @@ impl Key {
     }
 }
 
+impl Item {
+    pub fn watched(&self) -> Option<OutPoint> {
+        if let Self::Watch(outpoint) = self { Some(*outpoint) } else { None }
+    }
+
+    pub fn armed(&self) -> Option<&Armed> {
+        if let Self::Armed(armed) = self { Some(armed) } else { None }
+    }
+
+    /// No two rows have the same.
+    pub fn id(&self) -> OutPoint {
+        match self {
+            Self::Watch(outpoint) => *outpoint,
+            Self::Armed(armed) => OutPoint::new(armed.id(), u32::MAX),
+        }
+    }
+
+    /// What the index has it under.
+    pub fn subjects(&self) -> impl Iterator<Item = Subject> {
+        let txids =
+            self.armed().into_iter().flat_map(|armed| armed.txids.iter().chain(&armed.awaited));
+        txids.copied().map(Subject::Tx).chain(self.watched().map(Subject::Coin))
+    }
+}
+
 impl BlockId {
     pub(super) fn at(height: u32, chain: &dyn ChainView) -> Self {
         Self { height, hash: chain.hash_at(height).expect("it is not above the tip") }
@@ -130,15 +144,18 @@ impl Spender {
     }
 }
 
-impl Codec for Row {
+impl Codec for Item {
     fn write<'a>(&self, bytes: &'a mut Vec<u8>) -> &'a mut Vec<u8> {
-        self.outpoint.write(bytes.u64(self.serial).varint(self.judged_at).u8(0))
+        match self {
+            Self::Watch(outpoint) => outpoint.write(bytes.u8(0)),
+            Self::Armed(armed) => armed.write(bytes.u8(1)),
+        }
     }
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        let (serial, judged_at) = (reader.u64()?, reader.varint()?);
         match reader.u8()? {
-            0 => Ok(Self { serial, judged_at, outpoint: Codec::read(reader)? }),
+            0 => Codec::read(reader).map(Self::Watch),
+            1 => Codec::read(reader).map(|armed| Self::Armed(Box::new(armed))),
             _ => Err(WireError::Invalid("kind of row")),
         }
     }
@@ -161,79 +178,9 @@ impl Codec for Spender {
     }
 }
 
-/// Encodes a struct as its fields, in this order.
-macro_rules! codec_of_fields {
-    ($name:ident: $($field:ident),+) => {
-        impl $crate::saved::watch::row::Codec for $name {
-            fn write<'a>(&self, bytes: &'a mut Vec<u8>) -> &'a mut Vec<u8> {
-                $(self.$field.write(bytes);)+
-                bytes
-            }
-
-            fn read(reader: &mut ferro_wire::Reader<'_>) -> Result<Self, ferro_wire::WireError> {
-                Ok(Self { $($field: Codec::read(reader)?),+ })
-            }
-        }
-    };
-}
-pub(super) use codec_of_fields;
-
-codec_of_fields!(OutPoint: txid, vout);
 codec_of_fields!(Head: id, last_serial);
 codec_of_fields!(BlockId: height, hash);
 codec_of_fields!(Mark: block, serial);
 codec_of_fields!(Finding: serial, block, spender);
 
-/// Encodes a type by one method of the wire's writer, and one expression of its reader.
-macro_rules! codec_of_wire {
-    ($name:ty, |$bytes:ident, $value:ident| $write:expr, |$reader:ident| $read:expr) => {
-        impl Codec for $name {
-            fn write<'a>(&self, $bytes: &'a mut Vec<u8>) -> &'a mut Vec<u8> {
-                let $value = self;
-                $write
-            }
-
-            fn read($reader: &mut Reader<'_>) -> Result<Self, WireError> {
-                $read
-            }
-        }
-    };
-}
-
-codec_of_wire!(u32, |bytes, number| bytes.u32(*number), |reader| reader.u32());
-codec_of_wire!(u64, |bytes, number| bytes.u64(*number), |reader| reader.u64());
-codec_of_wire!(Slot, |bytes, slot| bytes.u32(slot.0), |reader| reader.u32().map(Slot));
-codec_of_wire!(Txid, |bytes, txid| bytes.txid(txid), |reader| reader.txid());
-codec_of_wire!(BlockHash, |bytes, hash| bytes.bytes(hash.as_ref()), |reader| {
-    reader.txid().map(|hash| BlockHash::from_raw_hash(hash.to_raw_hash()))
-});
-
-impl<T: Codec> Codec for Option<T> {
-    fn write<'a>(&self, bytes: &'a mut Vec<u8>) -> &'a mut Vec<u8> {
-        self.iter().fold(bytes.flag(self.is_some()), |bytes, value| value.write(bytes))
-    }
-
-    fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        reader.flag()?.then(|| T::read(reader)).transpose()
-    }
-}
-
-impl<T: Codec> Codec for Vec<T> {
-    fn write<'a>(&self, bytes: &'a mut Vec<u8>) -> &'a mut Vec<u8> {
-        bytes.list(self, |bytes, item| item.write(bytes))
-    }
-
-    fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        reader.list(usize::MAX, T::read)
-    }
-}
-
-impl<A: Codec, B: Codec> Codec for (A, B) {
-    fn write<'a>(&self, bytes: &'a mut Vec<u8>) -> &'a mut Vec<u8> {
-        self.1.write(self.0.write(bytes))
-    }
-
-    fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        Ok((A::read(reader)?, B::read(reader)?))
-    }
-}
+codec_of_fields!(Row: serial, judged_at, item);

@@ -12,15 +12,15 @@ use ferro_pool::Pool;
 use ferro_pool::blockers::Subject;
 use ferro_wire::Moment;
 
-use super::row::{BlockId, Finding, Key, Mark, Row, Spender};
+use super::row::{BlockId, Finding, Item, Key, Mark, Row, Spender};
 use super::search::{Search, SearchOutcome, Sought};
 use super::slots::Slot;
 use super::spend::{Spend, SpendState};
-use super::table::{Table, read};
+use super::table::{CHANNEL, Table, read};
 use crate::saved::disk::Store;
 
-/// Each is about a millisecond, if it is read from the disk's cache.
-const TXS_PER_SLICE: u32 = 1_024;
+/// Each is about a millisecond. The second is for a block that is read from the disk's cache.
+const TXS_PER_SLICE: [u32; 2] = [8_192, 1_024];
 const ROWS_PER_SLICE: usize = 256;
 /// How long a row that the disk would not give back is left alone.
 const RETRY: Duration = Duration::from_secs(1);
@@ -47,6 +47,8 @@ pub(super) struct Scan {
     pub search: Search,
     /// What the search has found, until it is recorded.
     searched: Vec<(Sought, Option<Finding>)>,
+    /// The blocks that have just spent fundings, until those channels have been checked.
+    pub closings: BTreeMap<OutPoint, BlockId>,
     unreadable: Vec<Slot>,
     retry_at: Moment,
     pub spends: Vec<Spend>,
@@ -71,13 +73,13 @@ impl Scan {
         }
     }
 
-    /// The chain has kept its blocks up to `fork_height`.
+    /// The chain has kept its blocks up to `fork_height`. Returns whether it had more.
     pub fn handle_tip_change(
         &mut self,
         fork_height: u32,
         table: &mut Table,
         chain: &dyn ChainView,
-    ) {
+    ) -> bool {
         let is_reorganization = fork_height < self.tip_height;
         self.tip_height = chain.tip().height;
         if table.slots.is_empty() {
@@ -91,21 +93,25 @@ impl Scan {
                 }
             }
             self.search.clear();
+            self.closings.retain(|_, block| block.height <= fork_height);
             let doubted = std::mem::take(&mut self.searching).into_values();
             doubted.for_each(|sought| table.unchecked.insert(sought.slot));
         }
+        is_reorganization
     }
 
     pub fn handle_pooled(&mut self, tx: &Tx, table: &mut Table, store: &Store) {
+        wake_children(std::slice::from_ref(tx), table);
         for outpoint in tx.outpoints() {
-            for slot in Vec::from_iter(table.index.find(Subject::Coin(outpoint)).map(Slot)) {
+            let slots = table.index.find(Subject::Coin(outpoint)).map(Slot);
+            for slot in slots.filter(|slot| *slot != CHANNEL) {
                 // Listeners must hear that a spend is undone before they hear that it is back in the pool.
                 if !self.undone.is_empty() {
                     table.unchecked.insert(slot);
-                } else if let Some(row) =
-                    self.row(slot, store).filter(|row| row.outpoint == outpoint)
+                } else if let Some(watch) =
+                    self.watch(slot, store).filter(|(_, watched)| *watched == outpoint)
                 {
-                    self.tell_pooled(&row, tx);
+                    self.tell_pooled(watch, tx);
                 }
             }
         }
@@ -145,7 +151,7 @@ impl Scan {
     pub fn run_slice(&mut self, table: &mut Table, store: &mut Store, sight: &Sight<'_>) {
         if self.retry_at <= sight.now {
             self.retry_at = sight.now + RETRY;
-            self.unreadable.drain(..).for_each(|slot| table.unchecked.insert(slot));
+            self.unreadable.drain(..).for_each(|slot| table.doubt(slot));
         }
         let allowance = DiskAllowance::new(sight.chain);
         for _ in (0..ROWS_PER_SLICE).take_while(|_| allowance.is_left(sight.chain)) {
@@ -167,7 +173,8 @@ impl Scan {
     /// Lets the next start go on from here, if that would miss nothing.
     pub fn save_mark(&self, table: &mut Table, store: &mut Store, chain: &Chain) {
         // A start that did not know the mark's block would have to check every row.
-        if self.is_complete(table) && chain.steps_being_saved().is_empty() {
+        let has_checked_armed = table.unchecked_armed.is_empty() && table.woken.is_empty();
+        if self.is_complete(table) && has_checked_armed && chain.steps_being_saved().is_empty() {
             let mark = self.covered(table, chain);
             table.set_mark((!table.slots.is_empty()).then_some(mark), store);
         }
@@ -184,9 +191,13 @@ impl Scan {
         let (chain, height) = (sight.chain, table.scanned_height + 1);
         let reader = chain.active_at(height).and_then(|id| chain.reader(id));
         let count = reader.as_ref().map_or(0, |reader| reader.tx_count());
-        let (start, end) = (self.position.min(count), count.min(self.position + TXS_PER_SLICE));
+        let body = reader.as_ref().and_then(|reader| reader.in_memory());
+        let (start, end) = (
+            self.position.min(count),
+            count.min(self.position + TXS_PER_SLICE[usize::from(body.is_none())]),
+        );
         let (block, stored);
-        let txs = match reader.as_ref().and_then(|reader| reader.in_memory()) {
+        let txs = match body {
             Some(body) => Some(&body.txs()[start as usize..end as usize]),
             None => {
                 stored = reader.as_ref().and_then(|reader| reader.transactions(start..end).ok());
@@ -213,31 +224,36 @@ impl Scan {
         chain: &Chain,
     ) {
         let coins = prefetch::without_witnesses(txs).flat_map(Tx::outpoints);
-        let slots = table.index.find_all(coins.map(Subject::Coin)).into_iter().map(Slot);
-        let rows =
-            slots.filter_map(|slot| self.row(slot, store).map(|row| ((row.outpoint, slot), row)));
-        let rows = BTreeMap::from_iter(rows);
-        for tx in txs.iter().take_while(|_| !rows.is_empty()) {
-            for coin in tx.outpoints() {
-                for ((_, slot), row) in rows.range((coin, Slot(0))..=(coin, Slot(u32::MAX))) {
-                    let finding =
-                        Finding { serial: row.serial, block, spender: Some(Spender::of(tx)) };
-                    self.record((*slot, coin), finding, table, store, chain);
-                }
+        let spenders = txs.iter().flat_map(|tx| std::iter::repeat_n(tx, tx.input_count()));
+        let (coins, spenders) = (Vec::from_iter(coins), Vec::from_iter(spenders));
+        for (place, slot) in table.index.find_places(coins.iter().copied().map(Subject::Coin)) {
+            let (slot, coin) = (Slot(slot), coins[place]);
+            if slot == CHANNEL {
+                self.closings.insert(coin, block);
+                Vec::from_iter(table.channel(coin, Slot(0)))
+                    .into_iter()
+                    .for_each(|slot| table.doubt(slot));
+            } else if let Some((serial, _)) =
+                self.watch(slot, store).filter(|(_, watched)| *watched == coin)
+            {
+                let finding =
+                    Finding { serial, block, spender: Some(Spender::of(spenders[place])) };
+                self.record((slot, coin), finding, table, store, chain);
             }
         }
+        wake_children(txs, table);
     }
 
     /// Asks the coins and the pool about a row, with the scan at the tip.
     fn check(&mut self, slot: Slot, table: &mut Table, store: &mut Store, sight: &Sight<'_>) {
         let Sight { chain, pool, .. } = *sight;
-        let Some(row @ Row { serial, outpoint, .. }) = self.row(slot, store) else { return };
+        let Some((serial, outpoint)) = self.watch(slot, store) else { return };
         if let Some(found) =
             table.findings.get_mut(&serial).filter(|found| found.block.is_in(chain))
         {
             found.is_active = true;
         } else if let Some(tx) = pool.spender(&outpoint).and_then(|key| pool.tx(key)) {
-            self.tell_pooled(&row, tx);
+            self.tell_pooled((serial, outpoint), tx);
         } else if chain.coin(&outpoint).is_none() && !self.searching.contains_key(&serial) {
             let genesis = (outpoint.txid == *GENESIS_TXID).then_some(1);
             let Some(made_at) = genesis.or_else(|| chain.confirmed_height(&outpoint.txid)) else {
@@ -280,7 +296,7 @@ impl Scan {
         }
     }
 
-    fn tell_pooled(&mut self, &Row { serial, outpoint, .. }: &Row, tx: &Tx) {
+    fn tell_pooled(&mut self, (serial, outpoint): (u64, OutPoint), tx: &Tx) {
         self.pooled.insert(serial, outpoint);
         self.spends.push(Spend {
             outpoint,
@@ -290,7 +306,7 @@ impl Scan {
     }
 
     fn tell_undone(&mut self, slot: Slot, table: &mut Table, store: &Store) {
-        if let Some(Row { outpoint, serial, .. }) = self.row(slot, store) {
+        if let Some((serial, outpoint)) = self.watch(slot, store) {
             table.unchecked.insert(slot);
             let finding = read::<Finding>(Key::Finding(slot), store).ok().flatten();
             if let Some(Finding { block, spender, .. }) =
@@ -301,8 +317,23 @@ impl Scan {
         }
     }
 
+    /// The serial and the outpoint of a row that watches one.
+    fn watch(&mut self, slot: Slot, store: &Store) -> Option<(u64, OutPoint)> {
+        let Row { serial, item: Item::Watch(outpoint), .. } = self.row(slot, store)? else {
+            return None;
+        };
+        Some((serial, outpoint))
+    }
+
     /// One that cannot be read keeps the scan from being complete, until it has been checked.
-    fn row(&mut self, slot: Slot, store: &Store) -> Option<Row> {
+    pub fn row(&mut self, slot: Slot, store: &Store) -> Option<Row> {
         read(Key::Row(slot), store).inspect_err(|_| self.unreadable.push(slot)).ok()?
     }
+}
+
+fn wake_children(txs: &[Tx], table: &mut Table) {
+    let parents = txs.iter().take_while(|_| !table.armed.is_empty());
+    let slots =
+        table.index.find_all(parents.map(|tx| Subject::Tx(tx.txid()))).into_iter().map(Slot);
+    slots.filter(|slot| table.armed.contains(*slot)).for_each(|slot| table.woken.insert(slot));
 }

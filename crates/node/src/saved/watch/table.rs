@@ -1,25 +1,44 @@
 //! The rows and their findings: on the disk, with just enough in memory to find them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ferro_chain::{ChainView, OutPoint};
+use ferro_chain::{ChainView, OutPoint, Txid};
 use ferro_pool::blockers::Subject;
 use ferro_wire::WireError;
 
-use super::row::{BlockId, Codec, Finding, Head, Key, Mark, Row};
+use super::codec::Codec;
+use super::row::{BlockId, Finding, Head, Item, Key, Mark, Row};
 use super::slots::{Slot, SlotSet};
 use crate::StorageError;
 use crate::saved::disk::Store;
 use crate::saved::index::SubjectIndex;
 
+/// Stands in the index for all the armed rows of a funding outpoint. A busy channel has too many for one tag.
+pub(super) const CHANNEL: Slot = Slot(Slot::END.0 - 1);
+
 pub(super) struct Table {
     pub head: Head,
     pub slots: SlotSet,
     pub index: SubjectIndex,
-    /// By the serials of their rows.
+    /// Those of the slots that hold armed records, and the disk that those take.
+    pub armed: SlotSet,
+    pub armed_bytes: u64,
+    /// For each that has a funding outpoint, that outpoint's tag and then its slot.
+    by_funding: BTreeSet<u64>,
+    /// The same during a start, since a tree is quicker to build at once, and smaller then.
+    loaded_fundings: Vec<u64>,
+    /// Those of watched outpoints, by the serials of their rows.
     pub findings: BTreeMap<u64, Found>,
     /// The rows of which the coins have yet to be asked. Any other's spend is found by the scan.
     pub unchecked: SlotSet,
+    /// The same for armed rows, which no listing waits for.
+    pub unchecked_armed: SlotSet,
+    /// Armed rows whose parents may just have come. They go before all else.
+    pub woken: SlotSet,
+    /// Those that have fired in this run.
+    pub fired: SlotSet,
+    /// Those, and the ones whose fundings have been spent for long enough.
+    pub ending: SlotSet,
     /// What the next start may rely on.
     pub mark: Option<Mark>,
     /// The scan has read the active chain up to here.
@@ -37,14 +56,24 @@ pub(super) struct Found {
 }
 
 impl Table {
-    pub fn new(seed: u64) -> Self {
-        let (head, slots, findings, unchecked, mark, scanned_height) = Default::default();
+    pub fn new(mark: Option<Mark>, seed: u64) -> Self {
+        let (head, slots, armed, armed_bytes, by_funding, loaded_fundings) = Default::default();
+        let (findings, unchecked, unchecked_armed, woken, fired, ending, scanned_height) =
+            Default::default();
         Self {
             head,
             slots,
             index: SubjectIndex::new(seed),
+            armed,
+            armed_bytes,
+            by_funding,
+            loaded_fundings,
             findings,
             unchecked,
+            unchecked_armed,
+            woken,
+            fired,
+            ending,
             mark,
             scanned_height,
         }
@@ -53,7 +82,11 @@ impl Table {
     /// Takes one value of the store, at a start.
     pub fn load(&mut self, key: u64, bytes: &[u8], store: &mut Store) -> Result<(), WireError> {
         match Key::of(key)? {
-            Key::Row(slot) => self.add(slot, &Row::decode(bytes)?),
+            Key::Row(slot) => {
+                let word = self.add(slot, &Row::decode(bytes)?);
+                self.loaded_fundings.extend(word);
+            }
+            Key::Finding(slot) if self.armed.contains(slot) => self.unchecked_armed.insert(slot),
             Key::Finding(slot) => {
                 let finding = Finding::decode(bytes)?;
                 match read::<Row>(Key::Row(slot), store) {
@@ -69,33 +102,73 @@ impl Table {
         Ok(())
     }
 
-    /// The rows of an outpoint. Only a salvage leaves more than one.
+    pub fn watched_count(&self) -> usize {
+        self.slots.len() - self.armed.len()
+    }
+
+    pub fn finish_loading(&mut self) {
+        self.loaded_fundings.sort_unstable();
+        self.by_funding = std::mem::take(&mut self.loaded_fundings).into_iter().collect();
+    }
+
+    /// The rows that the index has under `subject`, and that `is_wanted` accepts.
     pub fn find(
         &self,
-        outpoint: OutPoint,
+        subject: Subject,
+        is_wanted: impl Fn(&Item) -> bool,
         store: &Store,
     ) -> Result<Vec<(Slot, Row)>, StorageError> {
         let mut rows = Vec::new();
-        for slot in self.index.find(Subject::Coin(outpoint)).map(Slot) {
+        for slot in self.index.find(subject).map(Slot).filter(|slot| *slot != CHANNEL) {
             let row = read::<Row>(Key::Row(slot), store)?;
-            rows.extend(row.filter(|row| row.outpoint == outpoint).map(|row| (slot, row)));
+            rows.extend(row.filter(|row| is_wanted(&row.item)).map(|row| (slot, row)));
         }
         Ok(rows)
+    }
+
+    /// The armed rows that hold this transaction.
+    pub fn holding(&self, txid: Txid, store: &Store) -> Result<Vec<(Slot, Row)>, StorageError> {
+        let holds = |item: &Item| item.armed().is_some_and(|armed| armed.txids.contains(&txid));
+        self.find(Subject::Tx(txid), holds, store)
+    }
+
+    /// The slots from `start` on of the rows that name `funding`, and perhaps those of another.
+    pub fn channel(&self, funding: OutPoint, start: Slot) -> impl Iterator<Item = Slot> {
+        let [first, last] = [start, Slot::END].map(|slot| self.funding_word(funding, slot));
+        self.by_funding.range(first..=last).map(|word| Slot(*word as u32))
+    }
+
+    /// Has the coins asked about a row again.
+    pub fn doubt(&mut self, slot: Slot) {
+        match self.armed.contains(slot) {
+            true => self.unchecked_armed.insert(slot),
+            false => self.unchecked.insert(slot),
+        }
     }
 
     /// Takes a row for a free slot. The caller writes it.
     pub fn insert(&mut self, slot: Slot, row: &Row, store: &mut Store) {
         // A refill brings rows that are older than some which have been checked.
         self.lower_mark(row.serial - 1, store);
-        self.add(slot, row);
+        let word = self.add(slot, row);
+        self.by_funding.extend(word);
     }
 
     /// Forgets a row. The caller deletes it.
     pub fn remove(&mut self, slot: Slot, row: &Row, store: &mut Store) {
-        self.slots.remove(slot);
-        self.unchecked.remove(slot);
-        self.index.remove([Subject::Coin(row.outpoint)].into_iter(), slot.0);
-        if self.findings.remove(&row.serial).is_some() {
+        let Self { slots, armed, unchecked, unchecked_armed, woken, fired, ending, .. } = self;
+        [slots, armed, unchecked, unchecked_armed, woken, fired, ending]
+            .into_iter()
+            .for_each(|set| set.remove(slot));
+        self.index.remove(row.item.subjects(), slot.0);
+        let armed = row.item.armed().inspect(|armed| self.armed_bytes -= armed.disk_bytes());
+        if let Some(funding) = armed.and_then(|armed| armed.funding) {
+            self.by_funding.remove(&self.funding_word(funding, slot));
+            if self.channel(funding, Slot(0)).next().is_none() {
+                self.index.remove([Subject::Coin(funding)].into_iter(), CHANNEL.0);
+            }
+        }
+        if self.findings.remove(&row.serial).is_some() || armed.is_some() {
             store.delete_later(Key::Finding(slot).number());
         }
     }
@@ -125,7 +198,7 @@ impl Table {
 
     /// Some blocks cannot be read, so no row's absence from the findings means anything.
     pub fn doubt_all(&mut self, store: &mut Store) {
-        self.unchecked = self.slots.clone();
+        self.slots.clone().members_from(Slot(0)).for_each(|slot| self.doubt(slot));
         self.lower_mark(0, store);
     }
 
@@ -145,13 +218,27 @@ impl Table {
         );
     }
 
-    fn add(&mut self, slot: Slot, row: &Row) {
+    /// Returns its word for `by_funding`.
+    fn add(&mut self, slot: Slot, row: &Row) -> Option<u64> {
         self.slots.insert(slot);
-        self.index.insert([Subject::Coin(row.outpoint)].into_iter(), slot.0);
+        self.index.insert(row.item.subjects(), slot.0);
         self.head.last_serial = self.head.last_serial.max(row.serial);
-        if self.mark.is_none_or(|mark| row.serial > mark.serial) {
-            self.unchecked.insert(slot);
+        if let Some(armed) = row.item.armed() {
+            self.armed.insert(slot);
+            self.armed_bytes += armed.disk_bytes();
         }
+        if self.mark.is_none_or(|mark| row.serial > mark.serial) {
+            self.doubt(slot);
+        }
+        let funding = row.item.armed()?.funding?;
+        if !self.index.find(Subject::Coin(funding)).any(|slot| slot == CHANNEL.0) {
+            self.index.insert([Subject::Coin(funding)].into_iter(), CHANNEL.0);
+        }
+        Some(self.funding_word(funding, slot))
+    }
+
+    fn funding_word(&self, funding: OutPoint, slot: Slot) -> u64 {
+        self.index.tag(Subject::Coin(funding)) | u64::from(slot.0)
     }
 }
 
@@ -166,6 +253,11 @@ pub(super) fn read<T: Codec>(key: Key, store: &Store) -> Result<Option<T>, Stora
 }
 
 pub(super) fn decode<T: Codec>(bytes: Option<&[u8]>) -> Result<Option<T>, StorageError> {
-    let damaged = |why| StorageError::Failed(format!("a watched outpoint is damaged: {why}"));
+    let damaged =
+        |why| StorageError::Failed(format!("a watched or armed record is damaged: {why}"));
     bytes.map(T::decode).transpose().map_err(damaged)
+}
+
+pub(super) fn missing() -> StorageError {
+    StorageError::Failed("a watched or armed record is missing".into())
 }

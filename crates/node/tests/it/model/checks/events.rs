@@ -1,7 +1,7 @@
 //! Every change of a record's state is told to those who listen.
 
 use ferro_chain::Tx;
-use ferro_node::PackageState::{Confirmed, Conflicted, Pooled, Unknown, Waiting};
+use ferro_node::PackageState::{Armed, Confirmed, Conflicted, Pooled, Unknown, Waiting};
 
 use super::Violation;
 use crate::model::catalog::conflict;
@@ -55,6 +55,7 @@ impl History {
             (_, Waiting) => [&["displaced", "waiting"], &[]],
             (_, Unknown) => [&["unknown"], &[]],
             (_, Pooled) => [&["restored", "climbed", "revived"], &[]],
+            (_, Armed) => unreachable!("the model arms nothing"),
         }
     }
 }

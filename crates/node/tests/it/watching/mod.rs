@@ -1,6 +1,8 @@
 //! A wallet that follows its outpoints by cursor alone must end up knowing what the chain has spent, whatever
 //! happens to its nodes.
 
+mod arming;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -30,6 +32,7 @@ struct World {
     heard: BTreeMap<OutPoint, Option<(Txid, u32)>>,
     prunes: bool,
     awaits_search: bool,
+    channels: Vec<arming::Channel>,
 }
 
 #[test]
@@ -54,6 +57,7 @@ impl World {
         let (mut settings, prunes) = (network(1, size, 100_000, true), seed % 2 == 1);
         for relay in &mut settings[1..] {
             relay.chain.keep_blocks = prunes.then_some(24);
+            relay.saved.keep_blocks = arming::KEEP_BLOCKS;
             let limits =
                 LogLimits { compaction_entries: 4, absent_bytes: 512, ..LogLimits::default() };
             let members = (1..=size).filter(|_| size > 1).map(contact).collect();
@@ -61,7 +65,7 @@ impl World {
         }
         let mut rig = Rig::new(settings, seed);
         rig.hosts.iter_mut().for_each(|host| host.saved.delay = Duration::from_millis(3));
-        let (blocks, nonce, watched, cursor, heard, awaits_search) = Default::default();
+        let (blocks, nonce, watched, cursor, heard, awaits_search, channels) = Default::default();
         Self {
             rig,
             rng: ChaCha8Rng::seed_from_u64(seed),
@@ -72,18 +76,23 @@ impl World {
             heard,
             prunes,
             awaits_search,
+            channels,
         }
     }
 
     fn run(mut self) {
         (1..self.rig.hosts.len()).for_each(|host| self.until_sure(host));
-        for _ in 0..80 {
-            match self.rng.random_range(0..12) {
+        for _ in 0..120 {
+            match self.rng.random_range(0..19) {
                 0..3 => self.change(false),
                 3 => self.change(true),
                 4..7 => self.mine(),
                 7 => self.reorganize(),
                 8..10 => self.crash(),
+                10..13 => self.arm(),
+                13 | 14 => self.close(true),
+                15 => self.close(false),
+                16 => self.abandon(),
                 _ => self.catch_up(),
             }
             for _ in 0..self.rng.random_range(0..40) {
@@ -91,6 +100,9 @@ impl World {
             }
         }
         self.catch_up();
+        self.check_channels(true);
+        (0..arming::KEEP_BLOCKS).for_each(|_| self.mine());
+        self.check_channels(false);
         assert!(!self.heard.is_empty());
     }
 
@@ -190,6 +202,9 @@ impl World {
     fn crash(&mut self) {
         let (host, is_group) = (self.any_relay(), self.rig.hosts.len() > 2);
         self.rig.kill(host, self.rng.random_range(0..3));
+        if self.rng.random() {
+            self.close(true);
+        }
         match self.rng.random_range(0..6) {
             0 => self.mine(),
             1 => self.reorganize(),

@@ -1,0 +1,157 @@
+//! Leaving packages with the node before their time.
+
+use ferro_chain::{Tx, Txid};
+use ferro_node::{Armed, Arming, Call, Reply, WatchChange};
+use ferro_pool::{Reason, Refusal};
+use serde::Serialize;
+use serde_with::skip_serializing_none;
+
+use super::submit::{MAXBURNAMOUNT, check_burns, package};
+use super::watching::watched_count;
+use crate::rpc::args::Args;
+use crate::rpc::error::{Code, RpcError};
+use crate::rpc::json::{Id, verdict};
+use crate::rpc::member::require_all_records;
+use crate::rpc::method::{Access, Kind, Method, Param};
+use crate::rpc::plan::{Answer, Plan, long_look, storage_failed, unexpected};
+
+/// Each is one read of the disk, on the main loop.
+const PAGE: usize = 1_000;
+
+const FUNDING: Param = Param::optional(
+    "funding",
+    Kind::Object,
+    "none",
+    "`{txid, vout}` of the output that the missing parent spends. The record ends once a spend of that \
+     is `saved.keep_blocks` deep, if its parent is still missing",
+);
+const CHANNEL: Param = Param::required("funding", Kind::Object, "`{txid, vout}`");
+
+pub(super) const METHODS: &[Method] = &[
+    Method {
+        name: "armpackage",
+        access: Access::Wallet,
+        about: "Saves a package whose parent is missing or whose lock has not ended, and shows it to \
+                nobody. Its state is `armed`. Once its parents are pooled or confirmed and its locks \
+                have ended, it becomes a saved package by itself, whatever the quota. It is refused \
+                only for what no later block can change, and with `storage-failed` beyond \
+                `saved.armed_quota_bytes`. No fee cap applies.",
+        params: &[
+            Param::required("package", Kind::Array, "as in `submitpackage`"),
+            FUNDING,
+            MAXBURNAMOUNT,
+        ],
+        result: "that of `submitpackage`, without `fees`.",
+        plan: |args| arm(args, package(args, "package")?, None),
+    },
+    Method {
+        name: "armladder",
+        access: Access::Wallet,
+        about: "Does the same for a ladder. Its first rung decides when it fires.",
+        params: &[
+            Param::required("parents", Kind::Array, "in hex, without the one that it waits for"),
+            Param::required("children", Kind::Array, "1 to 64, in hex, cheapest first"),
+            Param::required(
+                "blocks",
+                Kind::Number,
+                "its deadline, counted from the block that has the missing parent",
+            ),
+            FUNDING,
+            MAXBURNAMOUNT,
+        ],
+        result: "that of `armpackage`, for the first rung.",
+        plan: |args| {
+            let ladder = (package(args, "children")?, args.required("blocks")?);
+            arm(args, args.required("parents")?, Some(ladder))
+        },
+    },
+    Method {
+        name: "listarmed",
+        access: Access::Wallet,
+        about: "Lists a channel's records that are still armed, 1,000 at a time.",
+        params: &[
+            CHANNEL,
+            Param::optional("after", Kind::Number, "0", "the `next` of the page before"),
+        ],
+        result: "`{armed: [{txids, missing, children?, blocks?}], next?}`. `missing` are the parents that \
+                 were missing when it was armed.",
+        plan: listarmed,
+    },
+    Method {
+        name: "abandonarmed",
+        access: Access::Wallet,
+        about: "Ends those records. Any that have fired go on: `abandonpackage` ends one by its txid, \
+                fired or not.",
+        params: &[CHANNEL],
+        result: "null.",
+        plan: |args| {
+            let call = Call::Watch(WatchChange::disarm_channel(args.required("funding")?));
+            Ok(Plan::submit(args.routed(call), |reply| {
+                watched_count(reply).and_then(|_| Answer::of(()))
+            }))
+        },
+    },
+];
+
+fn arm(args: &Args, txs: Vec<Tx>, ladder: Option<(Vec<Tx>, u32)>) -> Result<Plan, RpcError> {
+    let all = || txs.iter().chain(ladder.iter().flat_map(|(children, _)| children));
+    check_burns(args, all())?;
+    let shown = Vec::from_iter(all().take(txs.len() + 1).cloned());
+    let arming = Arming { txs, ladder, funding: args.optional("funding")? };
+    Ok(Plan::submit(args.routed(Call::Arm(arming)), move |reply| {
+        let verdict = match reply {
+            Reply::Watching(Ok(_)) => return Answer::of(verdict::Package::armed(&shown)),
+            Reply::Watching(Err(limit)) => {
+                Err(Refusal::new(Reason::StorageFailed, limit.to_string()))
+            }
+            Reply::Judged(verdict) => verdict,
+            Reply::Ladder(Err(error)) => {
+                return Err(Code::InvalidParameter.because(error.to_string()));
+            }
+            other => return Err(unexpected(&other)),
+        };
+        Answer::of(verdict::Package::new(&shown, &verdict))
+    }))
+}
+
+#[skip_serializing_none]
+#[derive(Serialize)]
+struct Listed {
+    txids: Vec<Id>,
+    missing: Vec<Id>,
+    children: Option<Vec<Id>>,
+    blocks: Option<u32>,
+}
+
+fn listarmed(args: &Args) -> Result<Plan, RpcError> {
+    #[skip_serializing_none]
+    #[derive(Serialize)]
+    struct Page {
+        armed: Vec<Listed>,
+        next: Option<u32>,
+    }
+    let (funding, start) = (args.required("funding")?, args.optional("after")?.unwrap_or(0));
+    let member = args.member.clone();
+    Ok(Plan::task(move |backend| async move {
+        let (armed, next) = long_look(&backend, move |node| {
+            require_all_records(node, member.as_ref())?;
+            node.armed_of(funding, start, PAGE).map_err(|error| storage_failed(&error))
+        })
+        .await?;
+        Answer::later(armed.len(), move || {
+            Ok(Page { armed: armed.iter().map(Listed::of).collect(), next })
+        })
+    }))
+}
+
+impl Listed {
+    fn of(armed: &Armed) -> Self {
+        let ids = |txids: &[Txid]| txids.iter().copied().map(Id::from).collect();
+        Self {
+            txids: ids(armed.shown_txids()),
+            missing: ids(&armed.awaited),
+            children: armed.ladder.map(|_| ids(armed.child_txids())),
+            blocks: armed.ladder.map(|(_, blocks)| blocks),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Armed packages: what a wallet is told, and what the builders get while it is away.
+
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{GENESIS_TXID, Tx};
+use serde_json::{Value, json};
+
+use super::Group;
+use super::spends::transfer;
+use crate::harness::*;
+
+fn funding(coin: u32) -> Value {
+    json!({"txid": *GENESIS_TXID, "vout": coin})
+}
+
+/// A revoked state of the channel on this coin, and its justice.
+fn revoked(coin: u32, number: u64) -> [Tx; 2] {
+    let cheat = payment(coin, 1_000 + number);
+    let justice = child_of(&cheat, 0, 5_000);
+    [cheat, justice]
+}
+
+fn arm(node: &Node, justice: &Tx, coin: u32) -> Value {
+    node.call("armpackage", json!([hexes([justice]), funding(coin)]))["package_msg"].take()
+}
+
+fn armed_count(node: &Node, coin: u32) -> usize {
+    node.call("listarmed", json!([funding(coin)]))["armed"].as_array().unwrap().len()
+}
+
+#[test]
+fn a_sole_survivor_with_no_quota_punishes_a_cheat() {
+    let network = Network::start("--nodes 4 --builders 1 --group 3 --set saved.quota_bytes=1");
+    let group = Group { gateway: network.gateway(1.., 2), network };
+    let [[cheat, justice], [pardoned, mercy]] = [revoked(0, 0), revoked(1, 0)];
+    for (coin, tx) in (0..).zip([&justice, &mercy]) {
+        assert_eq!(
+            group.insist("armpackage", json!([hexes([tx]), funding(coin)])).unwrap()["package_msg"],
+            "success"
+        );
+    }
+    assert_eq!(group.insist("getpackagestatus", json!([id(&justice)])).unwrap()["state"], "armed");
+    group.insist("abandonarmed", json!([funding(1)])).unwrap();
+    assert!(!group.has(&mercy));
+    let members = group.by_rank();
+    until("every member to have one", || {
+        members.iter().all(|member| {
+            member.try_call("listspends", json!([])).is_ok()
+                && member.metric("ferro_armed_records") == 1.0
+        })
+    });
+
+    members[..2].iter().for_each(|member| member.kill());
+    group.builder().mine_only([&pardoned, &cheat]);
+    until("the justice", || group.builder().holds([&justice]));
+
+    members[..2].iter().for_each(|member| member.spawn());
+    until("it to be an ordinary record", || members[2].metric("ferro_armed_records") == 0.0);
+    assert!(group.has(&justice));
+    assert_eq!(group.builder().pool(), [justice.txid()]);
+}
+
+#[test]
+fn a_channels_records_are_restored_listed_and_ended_together() {
+    let network = Network::start("--nodes 2 --builders 1 --set saved.keep_blocks=6");
+    let (builder, node) = (&network[0], &network[1]);
+    for (coin, number) in (0..3).flat_map(|coin| (0..4).map(move |number| (coin, number % 3))) {
+        assert_eq!(arm(node, &revoked(coin, number)[1], coin), "success");
+    }
+    transfer("backup", &network);
+    node.kill();
+    node.wipe();
+    node.start();
+    transfer("restore", &network);
+    node.call("abandonarmed", json!([funding(0)]));
+    assert_eq!([0, 1, 2].map(|coin| armed_count(node, coin)), [0, 3, 3]);
+
+    let [cheat, justice] = revoked(1, 2);
+    builder.accept([&cheat]);
+    until("the justice", || builder.holds([&justice]) && armed_count(node, 1) == 2);
+    network.mine(6);
+    assert_eq!(node.status(&revoked(1, 0)[1])["state"], "armed");
+    network.mine(1);
+    until("the other states to end", || armed_count(node, 1) == 0);
+    node.call("abandonpackage", ids([&revoked(2, 0)[1]]));
+    assert_eq!(armed_count(node, 2), 2);
+}
+
+#[test]
+fn what_can_never_be_valid_is_refused_and_so_is_what_is_over_the_quota() {
+    let network = Network::start("--nodes 1 --set saved.armed_quota_bytes=500");
+    let (node, [cheat, justice]) = (&network[0], revoked(0, 0));
+    node.mine_only([&payment(9, 500)]);
+    let spending = |coins: &[Utxo]| TxBuilder::new(coins.to_vec()).fee_sat(5_000);
+    for (tx, reason) in [
+        (spending(&[Utxo::of(&cheat, 0)]).version(4), "version"),
+        (spending(&[Utxo::of(&cheat, 0), Utxo::genesis(9)]), "bad-txns-inputs-missingorspent"),
+        (
+            spending(&[Utxo::genesis(1)]).lock_time(99).bad_signature(),
+            "mempool-script-verify-flag-failed",
+        ),
+    ] {
+        assert_eq!(arm(node, &tx.build(), 0), reason);
+    }
+    let falling = hexes([&justice, &child_of(&cheat, 0, 4_000)]);
+    assert_eq!(node.error("armladder", json!([[], falling, 10])).code, -8);
+
+    assert_eq!(
+        [&justice, &revoked(0, 1)[1], &justice].map(|tx| arm(node, tx, 0)),
+        ["success", "storage-failed", "success"]
+    );
+    node.accept(&rescue(2, 3, 5_000));
+}

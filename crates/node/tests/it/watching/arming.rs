@@ -1,0 +1,147 @@
+//! The same wallet's armed justice must reach the builder once its time has come, and never if it was abandoned.
+
+use ferro_chain::Tx;
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_node::PackageState::{Armed, Pooled, Waiting};
+use ferro_node::{AbandonError, Arming, Call, Reply, WatchChange};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use super::{BUILDER, World};
+
+pub(super) const KEEP_BLOCKS: u32 = 10;
+const FIRST_FUNDING: u32 = 100_000;
+
+#[derive(Clone)]
+pub(super) struct Channel {
+    cheat: Tx,
+    honest_close: Tx,
+    rungs: Vec<Tx>,
+    /// The justice's relative lock, and its lock time.
+    delay: u32,
+    lock_height: u32,
+    /// Whether either spend has ever been in a block.
+    is_closed: bool,
+    is_abandoned: bool,
+}
+
+impl World {
+    pub(super) fn arm(&mut self) {
+        let funding = Utxo::genesis(FIRST_FUNDING + self.channels.len() as u32);
+        let [cheat, honest_close] = [1_000, 2_000]
+            .map(|fee_sat| TxBuilder::new([funding.clone()]).fee_sat(fee_sat).build());
+        let [delay, ahead] = [(); 2].map(|()| self.rng.random_range(0..12u32).saturating_sub(7));
+        let lock_height = if ahead > 0 { self.blocks.len() as u32 + 2 * ahead } else { 0 };
+        let justice = |fee_sat| {
+            TxBuilder::new([Utxo::of(&cheat, 0)])
+                .fee_sat(fee_sat)
+                .sequence(delay)
+                .lock_time(lock_height)
+                .build()
+        };
+        let rungs = Vec::from_iter(
+            [3_000, 9_000].into_iter().take(self.rng.random_range(1..3)).map(justice),
+        );
+        let (txs, ladder) = if rungs.len() == 1 {
+            (rungs.clone(), None)
+        } else {
+            (Vec::new(), Some((rungs.clone(), 6)))
+        };
+        let arming = Arming { txs, ladder, funding: Some(funding.outpoint) };
+        self.channels.push(Channel {
+            cheat,
+            honest_close,
+            rungs,
+            delay,
+            lock_height,
+            is_closed: false,
+            is_abandoned: false,
+        });
+        // The cheat may come first.
+        if self.rng.random_bool(0.2) {
+            self.close(true);
+        }
+        self.until_done(|| Call::Arm(arming.clone()));
+    }
+
+    pub(super) fn close(&mut self, is_cheat: bool) {
+        let Some(channel) = self.any_open() else { return };
+        channel.is_closed = true;
+        let spend = if is_cheat { channel.cheat.clone() } else { channel.honest_close.clone() };
+        self.mine_only(vec![spend]);
+    }
+
+    pub(super) fn abandon(&mut self) {
+        let by_txid = self.rng.random();
+        let Some(channel) = self.any_open() else { return };
+        channel.is_abandoned = true;
+        let (txid, funding) =
+            (channel.rungs.last().unwrap().txid(), channel.cheat.outpoint(0).unwrap());
+        self.until_done(|| {
+            if by_txid {
+                Call::Abandon(txid)
+            } else {
+                Call::Watch(WatchChange::disarm_channel(funding))
+            }
+        });
+        (1..self.rig.hosts.len()).for_each(|host| self.until_sure(host));
+    }
+
+    /// Confirms again the cheats that a reorganization has undone, in place of the honest closes too.
+    /// A node that has not read the block of a close counts from when it learned of it, and `may_end_late`.
+    pub(super) fn check_channels(&mut self, may_end_late: bool) {
+        let spends = self.spends();
+        let is_undone = |channel: &&Channel| {
+            channel.is_closed && !spends.contains_key(&channel.cheat.outpoint(0).unwrap())
+        };
+        self.mine_only(
+            self.channels.iter().filter(is_undone).map(|channel| channel.cheat.clone()).collect(),
+        );
+
+        let (spends, tip) = (self.spends(), self.blocks.len() as u32);
+        for Channel { cheat, rungs, delay, lock_height, is_abandoned, .. } in self.channels.clone()
+        {
+            let allowed = match spends.get(&cheat.outpoint(0).unwrap()) {
+                _ if is_abandoned => [None; 2],
+                None => [Some(Armed); 2],
+                Some(&(txid, height)) if txid != cheat.txid() => [false, may_end_late]
+                    .map(|is_late| (is_late || tip < height + KEEP_BLOCKS).then_some(Armed)),
+                Some((_, height)) if height + delay <= tip + 1 && lock_height <= tip => {
+                    [Some(Pooled); 2]
+                }
+                // It may have fired on a branch where the cheat was older.
+                Some(_) => [Some(Armed), Some(Waiting)],
+            };
+            println!("the justice of {} should be {allowed:?}", cheat.txid());
+            self.insist(|world| {
+                let host = world.any_relay();
+                let Reply::PackageStatus(status) =
+                    world.call(host, Call::PackageStatus(rungs[0].txid()))
+                else {
+                    return None;
+                };
+                let (state, pool) =
+                    (status.map(|status| status.state), world.rig.node(BUILDER).pool());
+                let is_held = rungs.iter().any(|rung| pool.contains(&rung.txid()));
+                (allowed.contains(&state) && is_held == (state == Some(Pooled))).then_some(())
+            });
+        }
+    }
+
+    fn any_open(&mut self) -> Option<&mut Channel> {
+        self.channels.iter_mut().filter(|channel| !channel.is_closed).choose(&mut self.rng)
+    }
+
+    fn until_done(&mut self, call: impl Fn() -> Call) {
+        self.insist(|world| {
+            let host = world.any_relay();
+            match world.call(host, call()) {
+                Reply::NotLeader | Reply::NotReady(_) | Reply::Undecided | Reply::Behind(_) => None,
+                Reply::Watching(Ok(_)) | Reply::Abandoned(Ok(()) | Err(AbandonError::Unknown)) => {
+                    Some(())
+                }
+                other => panic!("{other:?}"),
+            }
+        });
+    }
+}

@@ -1,0 +1,53 @@
+//! What can be judged of a package before its parents exist, or its locks have ended.
+
+use ferro_chain::{ChainView, GENESIS_TXID, OutPoint, Tx, Txid, rules};
+
+use super::package::Package;
+use super::signatures::by_txid;
+use super::truc;
+use crate::{Pool, Reason, Refusal, policy};
+
+/// A fifth of a millisecond. A transaction with more is verified only when its time has come.
+const MAX_COSTLY_SIGNATURES: usize = 4;
+
+impl Pool {
+    /// Refuses a package that no later block can make acceptable.
+    pub fn vet(&self, txs: &[Tx], chain: &dyn ChainView) -> Result<(), Refusal> {
+        Package::new(txs, &self.limits)?;
+        let is_confirmed =
+            |txid: Txid| txid == *GENESIS_TXID || chain.confirmed_height(&txid).is_some();
+        let mut members = by_txid(txs);
+        members.retain(|txid, _| !is_confirmed(*txid));
+        for &tx in members.values() {
+            policy::check_timeless(tx, &self.limits)?;
+            let is_truc = |tx: &Tx| tx.version() == truc::VERSION;
+            let mut parents = tx.outpoints().filter_map(|coin| members.get(&coin.txid));
+            if parents.any(|parent| is_truc(parent) != is_truc(tx))
+                || is_truc(tx) && tx.vsize() > self.limits.truc_vbytes
+            {
+                let detail = "version 3 must be small, and have relatives only of version 3";
+                return Err(Refusal::of(tx, Reason::TrucViolation, detail));
+            }
+            let is_gone = |coin: &OutPoint| match members.get(&coin.txid) {
+                Some(parent) => parent.output(coin.vout).is_none(),
+                None => is_confirmed(coin.txid) && chain.coin(coin).is_none(),
+            };
+            if let Some(coin) = tx.outpoints().find(is_gone) {
+                return Err(Refusal::of(
+                    tx,
+                    Reason::MissingInputs,
+                    format!("{coin} is spent, or is no output"),
+                ));
+            }
+            let Some(coins) = self.coins_of(tx, &members, chain) else { continue };
+            rules::fee_sat(tx, &coins).map_err(|error| Refusal::invalid(tx, error))?;
+            let verifier = &self.signatures.verifier;
+            if verifier.costly_signatures(tx) <= MAX_COSTLY_SIGNATURES {
+                verifier
+                    .verify(tx, &coins)
+                    .map_err(|error| Refusal::of(tx, Reason::ScriptFailed, error))?;
+            }
+        }
+        Ok(())
+    }
+}
