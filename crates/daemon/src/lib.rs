@@ -23,6 +23,7 @@ mod main_loop;
 mod pace;
 mod restart;
 pub mod rpc;
+mod stages;
 mod start;
 mod storage;
 mod workers;

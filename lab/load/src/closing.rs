@@ -9,7 +9,7 @@ use ferro_measure::{Event, Ledger, PROMISED_S, Report, Usage};
 use ferro_rpc::client::CallError;
 use futures_util::future::join_all;
 use serde::Deserialize;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::monitor::MONITOR_PERIOD;
 use super::{Node, Run};
@@ -54,6 +54,17 @@ pub(super) async fn close(run: &Run, mine: bool, start_meters: Vec<Option<Meter>
         _ = record_pool(run, builder).await;
     }
     judge(run).await
+}
+
+/// Reads what the nodes have spent, and where the ordinary traffic ended up.
+pub(super) async fn take_stock(run: &Run, meters: Vec<Option<Meter>>) -> Report {
+    let patience = Duration::from_secs(5);
+    _ = timeout(patience, await_agreement(run)).await;
+    record_usage(run, meters).await;
+    let pools = run.running_builders().map(|builder| record_pool(run, builder));
+    _ = timeout(2 * patience, join_all(pools)).await;
+    let polling_gap = run.watchlist().polling_gap();
+    run.recorder.read(move |ledger| ledger.report_under_attack(polling_gap)).await
 }
 
 /// A block may come at any time, so the tips are compared and judged in one step.

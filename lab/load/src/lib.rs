@@ -8,14 +8,18 @@
 //! - `recorder` feeds the events to the ledger and the history file, on a thread of its own.
 //! - `closing` sees the deadlines out after the traffic ends, and reads the costs and final pools.
 //!
-//! [`spread`] makes of the same parts a run on many hosts, and [`hostile`] one under every attack.
+//! [`spread`] makes of the same parts a run on many hosts, [`hostile`] one under every attack, and [`rush`] one
+//! with herds or outages. Those two time their rescues with the `lookout`, and report their `stages`.
 
 mod closing;
 pub mod hostile;
+mod lookout;
 mod monitor;
 mod recorder;
+pub mod rush;
 mod sender;
 pub mod spread;
+mod stages;
 mod survey;
 mod watcher;
 

@@ -26,6 +26,7 @@ use super::member::{MemberRequest, error_of};
 use super::methods::table;
 use super::plan::{Finish, Outcome, Plan, Read};
 use super::reply::{Draft, Reply, on_worker};
+use crate::stages::{self, Stage};
 
 /// A larger body is decoded on a worker thread, so that it holds up no other connection.
 const INLINE_BODY_BYTES: usize = 128 << 10;
@@ -52,6 +53,7 @@ pub(super) async fn run(
     head: Head,
     may_wait: bool,
 ) -> (StatusCode, Reply) {
+    let read_at = Instant::now();
     let (member, route) = (head.member.clone(), head.route);
     let is_routed = route.is_some();
     let (mut replies, plans) = match body.len() {
@@ -81,7 +83,7 @@ pub(super) async fn run(
         let outcomes = match first {
             Plan::Read(read) => read_together(backend, read, &mut plans).await,
             Plan::Submit(call, finish) => {
-                submit_together(backend, (call, finish), &mut plans, waits).await
+                submit_together(backend, (call, finish), &mut plans, waits, read_at).await
             }
             Plan::Task(task) => vec![task(backend.clone()).await],
         };
@@ -151,6 +153,7 @@ async fn submit_together(
     (call, finish): (Call, Finish),
     plans: &mut Plans,
     may_wait: bool,
+    read_at: Instant,
 ) -> Vec<Outcome> {
     let started = Instant::now();
     let lane = Lane::of(&call);
@@ -162,6 +165,7 @@ async fn submit_together(
         calls.push((call, finish));
     }
     let _places = backend.admission.enter(lane, calls.len()).await;
+    let admitted_at = Instant::now();
     let batch = (calls.len() > 1).then(|| BatchId(BATCHES.fetch_add(1, Relaxed)));
     let in_order = |call| match batch {
         Some(batch) => Call::Batched(batch, Box::new(call)),
@@ -176,6 +180,10 @@ async fn submit_together(
     for (reply, finish) in pending.into_iter().rev() {
         let reply =
             reply.await.inspect(|reply| backend.submissions.record(reply, started.elapsed()));
+        if lane == Lane::Packages {
+            stages::observe(Stage::Admission, admitted_at - read_at);
+            stages::observe(Stage::Saving, admitted_at.elapsed());
+        }
         outcomes.push(reply.map_err(RpcError::from).and_then(finish));
     }
     outcomes.reverse();

@@ -320,6 +320,7 @@ impl Page {
         let registry = Registry::new();
         registry.register(Box::new(submissions.results.clone()))?;
         registry.register(Box::new(submissions.latency.clone()))?;
+        registry.register(Box::new(crate::stages::HISTOGRAM.clone()))?;
         self.families
             .into_iter()
             .try_for_each(|family| registry.register(family.into_collector()?))?;

@@ -1,4 +1,4 @@
-//! `ferro bench`: the calm benchmark, and the way to the hostile one.
+//! `ferro bench`: the calm benchmark, and the way to the harder ones.
 //! Versions are compared by it, so its defaults must not change.
 
 use std::path::PathBuf;
@@ -6,7 +6,8 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::{ArgAction, value_parser};
-use ferro_launcher::{NodeEntry, Override, ScratchNetwork};
+use ferro_launcher::{NodeEntry, Override, ScratchNetwork, cores};
+use ferro_load::rush;
 use ferro_transport::Latency;
 use tokio::time::{sleep, timeout};
 
@@ -21,6 +22,8 @@ const SCARCE_VBYTES: u64 = 700_000;
 /// With scarce blocks a relay's pool takes this much for each transaction a second and minute
 /// between blocks, and a builder's twice that. They then fill in a quarter and half an interval.
 const SCARCE_POOL_VBYTES: u64 = 3_000;
+const OTHER_LOADS: [&str; 7] =
+    ["hostile", "scarce", "rescues", "mass_exit", "attacks", "reorg", "pins"];
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -56,6 +59,18 @@ pub struct Args {
     storms: Storms,
     #[command(flatten)]
     hostile: Hostile,
+    /// So many channels close with each block, at four operators, with bumps and sweeps
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=200_000))]
+    #[arg(conflicts_with_all = OTHER_LOADS, conflicts_with = "outages")]
+    herd: Option<u32>,
+    /// Rescues at nodes that have just started or woken, and while a quarter of all nodes vanish
+    #[arg(long, conflicts_with_all = OTHER_LOADS, conflicts_with = "blocks")]
+    outages: bool,
+    /// Give the builders and the measuring process cores to themselves
+    // It shows what the design takes when no builder waits for a core, and is off because versions are compared
+    // on a crowded machine. Turn it on to tell a queue in the node from one in the kernel (`journal/harder-loads.md`).
+    #[arg(long, conflicts_with = "outages")]
+    own_cores: bool,
     /// Record what was sent and what came back
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -79,7 +94,22 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let shape = network_shape(&args, options.profile.tx_per_s as u64);
     let program = args.program.map_or_else(std::env::current_exe, Ok)?;
     if args.hostile.is_chosen() {
-        return args.hostile.run(program, shape, options, &args.output);
+        return args.hostile.run(program, shape, options, args.own_cores, &args.output);
+    }
+    let herd = args.herd.map(|closes| rush::Kind::Herd { closes, blocks: args.blocks });
+    if let Some(kind) = herd.or(args.outages.then_some(rush::Kind::Outages)) {
+        anyhow::ensure!(shape.nodes >= shape.builders + 4, "--herd and --outages need 4 relays");
+        let options = rush::Options {
+            kind,
+            program,
+            network: shape,
+            traffic: options,
+            has_own_cores: args.own_cores,
+        };
+        return until_interrupted(async {
+            let report = rush::run(&options).await?;
+            args.output.conclude(&report, report.passed())
+        });
     }
     until_interrupted(async {
         eprintln!(
@@ -92,6 +122,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         );
         let slots = shape.outbound;
         let mut network = ScratchNetwork::start(&program, shape).await?;
+        if args.own_cores {
+            cores::set_apart(network.nodes())?;
+        }
         // Every run meets its blocks at the same moments: five sixths into each interval.
         eprintln!("Waiting for a block, to start in step with the schedule");
         let first_block =

@@ -50,6 +50,7 @@ impl Hostile {
         program: PathBuf,
         network: ferro_launcher::Options,
         traffic: ferro_load::Options,
+        has_own_cores: bool,
         output: &Output,
     ) -> anyhow::Result<ExitCode> {
         anyhow::ensure!(
@@ -69,6 +70,7 @@ impl Hostile {
             node_program: program,
             attacker_program: std::env::current_exe()?,
             attacker_cores,
+            has_own_cores,
             network,
             traffic,
             span: Duration::from_secs(self.seconds.into()),

@@ -51,6 +51,18 @@ fn the_electrum_benchmark_gets_right_answers() {
 }
 
 #[test]
+fn every_class_of_a_herd_and_of_outages_arrives() {
+    let small = "--nodes 8 --builders 4 --block-interval 3 --rate 20 --json";
+    for load in ["--herd 60 --blocks 2", "--outages"] {
+        let scratch = tempfile::tempdir().unwrap();
+        let output = start(scratch.path(), &format!("bench {load} {small}")).wait_with_output();
+        let report: Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+        assert!((0..3).all(|class| report["rows"][class]["p50_s"].is_number()), "{report}");
+        assert!(report["node_stages"]["saving"]["count"].as_f64() >= Some(100.), "{report}");
+    }
+}
+
+#[test]
 fn the_benchmark_passes_with_full_pools() {
     let small = "--nodes 4 --builders 2 --blocks 2 --block-interval 5 --rate 500 --rescues 5";
     let report: Value = run_tidily(&format!("bench --scarce --json {small}")).parse().unwrap();

@@ -19,7 +19,7 @@ const STEP_SAT: u64 = 1_000;
 /// The wallets' coins count up from here, and the attacker's down from the last.
 const FIRST_COIN: u32 = 1 << 30;
 
-pub(super) struct Channel {
+pub(crate) struct Channel {
     number: u32,
     path: Path,
     /// Added to the commitment's witness.
@@ -27,7 +27,7 @@ pub(super) struct Channel {
 }
 
 impl Channel {
-    pub(super) fn new(number: u32, path: Path) -> Self {
+    pub(crate) fn new(number: u32, path: Path) -> Self {
         Self { number, path, filler_bytes: 0 }
     }
 
@@ -38,7 +38,7 @@ impl Channel {
     }
 
     /// The commitment and its child, at the usual feerate.
-    pub(super) fn rescue(&self) -> [Tx; 2] {
+    pub(crate) fn rescue(&self) -> [Tx; 2] {
         let parent_vbytes = u64::from(self.commitment(2).vsize());
         let parent_sat = if self.path == Path::Raw { OWN_WAY_RATE * parent_vbytes } else { 0 };
         self.close(parent_sat, RESCUE_RATE * (parent_vbytes + CHILD_VBYTES) - parent_sat)
@@ -46,7 +46,7 @@ impl Channel {
 
     /// The same for a given fee. A commitment that travels alone must win alone, so it pays that
     /// fee itself, and its child pays the usual feerate on top.
-    pub(super) fn rescue_paying(&self, fee_sat: u64) -> [Tx; 2] {
+    pub(crate) fn rescue_paying(&self, fee_sat: u64) -> [Tx; 2] {
         match self.path {
             Path::Raw => self.close(fee_sat, RESCUE_RATE * CHILD_VBYTES),
             Path::Courier | Path::Gossip => self.close(0, fee_sat),

@@ -25,13 +25,13 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::attackers::{Arsenal, AttackReport, Attackers};
 use super::blocks::Miner;
 use super::class::Class;
-use super::lookout::Lookout;
 pub use super::parts::Parts;
 use super::reorganization::{self, Reorganization};
 use super::report::{Gates, Phases, Report, Row};
 use super::rescues::{BEFORE_BLOCK, Wallets};
 use super::splits::{self, Splits};
 use super::{ATTACKS, Bench, FLOODS_FOLLOW, HEAD_START, Listing, OVERTIME, fill, is_flood};
+use crate::lookout::Lookout;
 use crate::recorder::Recorder;
 use crate::{LoadError, Node, Run, monitor, starting_tip};
 
@@ -141,6 +141,8 @@ pub fn report(
         whole
     };
     rescues.map(|it| Report {
+        has_own_cores: false,
+        node_stages: crate::stages::NodeStages::default(),
         hosts,
         is_full_size: scale_percent == 100 && it.reorganization.is_some(),
         attacker_cores: 0,

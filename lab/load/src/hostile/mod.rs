@@ -17,7 +17,6 @@ mod channel;
 mod class;
 mod fill;
 pub mod hosts;
-mod lookout;
 mod parts;
 mod probe;
 mod reorganization;
@@ -33,22 +32,25 @@ use std::time::Duration;
 
 use ferro_attack::Kind;
 use ferro_attack::reorg::Undone;
-use ferro_launcher::{Directory, NodeEntry, ScratchNetwork};
+use ferro_launcher::{Directory, NodeEntry, ScratchNetwork, cores};
 use ferro_measure::PROMISED_S;
 use ferro_workload::{Profile, Terrain};
-use futures_util::future::join_all;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::attackers::{Arsenal, Attackers};
 use self::blocks::Miner;
 use self::cast::Cast;
+pub(crate) use self::channel::Channel;
 use self::class::Class;
-use self::lookout::Lookout;
+pub(crate) use self::class::Path;
 use self::probe::Probes;
 pub use self::report::Report;
 use self::report::{Gates, Phases, Row};
+pub(crate) use self::rescues::hex_all;
 use self::rescues::{BEFORE_BLOCK, Wallets};
+use super::lookout::Lookout;
+use super::stages::NodeStages;
 use super::watcher::POLL_PERIOD;
 use super::{Begun, LoadError, Run, closing, sender};
 
@@ -98,6 +100,8 @@ pub struct Options {
     pub attacker_program: PathBuf,
     /// The cores that the attackers have to themselves. If there are none, they share everyone's.
     pub attacker_cores: Vec<usize>,
+    /// Whether the builders and this process get cores to themselves too. The benchmark gives them none.
+    pub has_own_cores: bool,
     /// The network at full scale. Its blocks are made on request, whatever this says.
     pub network: ferro_launcher::Options,
     /// The ordinary traffic. Its duration and its rescues are not used.
@@ -152,6 +156,9 @@ struct Bench<'a> {
 pub async fn run(options: &Options) -> Result<Report, LoadError> {
     let mut phases = Phases::begin();
     let (network, cast) = Cast::assemble(options).await?;
+    if options.has_own_cores {
+        cores::set_apart(network.nodes())?;
+    }
     phases.end("network");
     let (directory, nodes) = (network.directory().clone(), network.nodes().to_vec());
     let listing = Listing { directory, nodes };
@@ -184,7 +191,8 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
     bench.run.is_cut_short.store(true, Ordering::Relaxed);
     let settled = timeout(Duration::from_secs_f64(PROMISED_S), traffic.join_all());
     _ = tokio::join!(attackers.stop(), settled);
-    let ordinary = take_stock(&bench.run, meters).await;
+    let node_stages = NodeStages::scrape(&bench.run).await;
+    let ordinary = closing::take_stock(&bench.run, meters).await;
     bench.phases.end("costs");
 
     let splits = splits::run(&mut bench, &mut attackers).await?;
@@ -197,6 +205,7 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
         hosts: 1,
         is_full_size: cast::is_full_size(options),
         attacker_cores: options.attacker_cores.len(),
+        has_own_cores: options.has_own_cores,
         signature_extra_hashes: cast.signature_extra_hashes,
         pools_filled_percent,
         lone_links,
@@ -208,6 +217,7 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
         reorganization,
         splits,
         victims,
+        node_stages,
         ordinary,
         phases: bench.phases,
     })
@@ -254,15 +264,4 @@ async fn begin_traffic(
     };
     let traffic = super::Options { profile, alone: false, ..options.traffic.clone() };
     super::begin(network.directory(), &traffic, terrain).await
-}
-
-/// Reads what the nodes have spent, and where the ordinary traffic ended up.
-async fn take_stock(run: &Run, meters: Vec<Option<closing::Meter>>) -> ferro_measure::Report {
-    let patience = Duration::from_secs(5);
-    _ = timeout(patience, closing::await_agreement(run)).await;
-    closing::record_usage(run, meters).await;
-    let pools = run.running_builders().map(|builder| closing::record_pool(run, builder));
-    _ = timeout(2 * patience, join_all(pools)).await;
-    let polling_gap = run.watchlist().polling_gap();
-    run.recorder.read(move |ledger| ledger.report_under_attack(polling_gap)).await
 }

@@ -12,6 +12,7 @@ use super::probe::Victim;
 use super::reorganization::Reorganization;
 use super::rescues::Outcome;
 use super::splits::Splits;
+use crate::stages::{NodeStages, Stages};
 
 /// Pools that were emptier than this at the start do not count as filled.
 const FILLED_PERCENT: f64 = 90.0;
@@ -24,6 +25,8 @@ pub struct Report {
     /// Whether this was the benchmark itself, and not a smaller or partial run.
     pub(super) is_full_size: bool,
     pub(super) attacker_cores: usize,
+    /// Whether the builders and the measuring process had cores to themselves.
+    pub(super) has_own_cores: bool,
     /// What the victims added to each check of a simulated signature.
     pub(super) signature_extra_hashes: u32,
     /// The emptiest relay's and the emptiest builder's, at the start.
@@ -41,6 +44,7 @@ pub struct Report {
     pub(super) reorganization: Option<Reorganization>,
     pub(super) splits: Splits,
     pub(super) victims: Vec<Victim>,
+    pub(super) node_stages: NodeStages,
     /// The ordinary traffic and the costs, up to the split attacks.
     pub(super) ordinary: ferro_measure::Report,
     pub(super) phases: Phases,
@@ -54,6 +58,8 @@ pub(super) struct Row {
     #[serde(flatten)]
     pub(super) time: Percentiles,
     pub(super) late: usize,
+    /// Cycled rescues have none.
+    pub(super) stages: Option<Stages>,
     /// For cycled rescues, the whole time for which they were gone.
     pub(super) absence: Option<Percentiles>,
 }
@@ -117,7 +123,9 @@ impl Row {
                 class,
                 path,
                 time: own.clone().map(|it| it.time_s).collect(),
-                late: own.filter(|it| it.time_s > PROMISED_S).count(),
+                late: own.clone().filter(|it| it.time_s > PROMISED_S).count(),
+                stages: (class != Class::Cycled)
+                    .then(|| Stages::of(own.clone().filter_map(|outcome| outcome.timeline))),
                 absence: (absence.count > 0).then_some(absence),
             }
         };

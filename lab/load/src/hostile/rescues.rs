@@ -1,6 +1,7 @@
 //! The wallets: each plays one rescue of one class, together with its channel partner's moves.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -11,19 +12,22 @@ use ferro_chain::{Tx, Txid};
 use ferro_launcher::NodeEntry;
 use ferro_measure::Ledger;
 use ferro_rpc::client::{CallError, RpcError};
+use futures_util::FutureExt;
+use futures_util::future::FusedFuture;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::attackers::Informer;
 use super::cast::Cast;
 use super::channel::{Channel, OUTBID_SAT, PIN_SAT};
 use super::class::{Class, Path};
-use super::lookout::{Lookout, PATIENCE};
 use crate::Run;
+use crate::lookout::{Lookout, PATIENCE};
 use crate::sender::{ALREADY_IN_CHAIN, WALLET_PATIENCE};
+use crate::stages::Timeline;
 
 /// One block that was already being made, one that a dead builder skips, and the one that counts.
 pub(super) const DEADLINE_BLOCKS: u32 = 3;
@@ -63,6 +67,10 @@ pub(super) struct Outcome {
     pub(super) due: Instant,
     /// Infinite if it was refused, or did not arrive, as it cannot once a rival has confirmed.
     pub(super) time_s: f64,
+    /// A cycled rescue has none, since it comes back by itself.
+    pub(super) timeline: Option<Timeline>,
+    /// When its node had answered, if it did.
+    acknowledged_at: Option<Instant>,
     /// For a cycled rescue, the whole time for which it was gone.
     pub(super) absence_s: Option<f64>,
     pub(super) refusal: Option<String>,
@@ -238,9 +246,12 @@ impl Rescue {
         let packages: Vec<&[Tx]> = children.chunks(1).collect();
         let watch = self.shared.lookout.watch(self.number.into(), self.due, &packages);
         let hostile = (self.class == Class::Reorg).then(|| self.shared.cast.reorganizer());
-        let (outcome, time_s) =
-            self.outcome(children, submission, watch.arrival(self.due, hostile)).await;
-        Outcome { time_s: time_s.unwrap_or(f64::INFINITY), ..outcome }
+        let arrival = watch.arrival(self.due, hostile.as_slice());
+        let (outcome, timeline) = self.outcome(children, submission, arrival).await;
+        let mut timeline = timeline.unwrap_or(Timeline::NEVER);
+        timeline.acknowledged_s =
+            outcome.acknowledged_at.map_or(f64::INFINITY, |at| (at - self.due).as_secs_f64());
+        Outcome { time_s: timeline.arrived_s, timeline: Some(timeline), ..outcome }
     }
 
     /// Runs a submission beside its measurement, which has no result if the node refuses.
@@ -250,11 +261,21 @@ impl Rescue {
         submission: impl Future<Output = Result<(), String>>,
         measurement: impl Future<Output = T>,
     ) -> (Outcome, Option<T>) {
+        let mut acknowledged_at = None;
         let measured = async {
-            tokio::select! {
-                Err(reason) = submission => Err(reason),
-                measured = measurement => Ok(measured),
+            let mut submission = pin!(
+                async { submission.await.inspect(|()| acknowledged_at = Some(Instant::now())) }
+                    .fuse()
+            );
+            let measured = tokio::select! {
+                Err(reason) = &mut submission => return Err(reason),
+                measured = measurement => measured,
+            };
+            // The builders can have it before its wallet has the reply.
+            if !submission.is_terminated() {
+                _ = timeout_at(self.due + PATIENCE, submission).await;
             }
+            Ok(measured)
         };
         let (height, measured) =
             tokio::join!(self.shared.run.recorder.read(Ledger::height), measured);
@@ -265,6 +286,8 @@ impl Rescue {
             path: self.path,
             due: self.due,
             time_s: f64::INFINITY,
+            timeline: None,
+            acknowledged_at,
             absence_s: None,
             refusal: measured.as_ref().err().cloned(),
             children: children.iter().map(Tx::txid).collect(),
@@ -323,6 +346,6 @@ fn hex(tx: &Tx) -> String {
     tx.bytes().to_lower_hex_string()
 }
 
-fn hex_all(txs: &[Tx]) -> Vec<String> {
+pub(crate) fn hex_all(txs: &[Tx]) -> Vec<String> {
     txs.iter().map(hex).collect()
 }

@@ -9,10 +9,12 @@ use ferro_measure::{Costs, Percentiles, Traffic};
 use super::attackers::AttackReport;
 use super::class::{Class, Path};
 use super::report::{Report, Row};
+use crate::stages::Stages;
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         self.write_details(f)?;
+        self.write_stages(f)?;
         writeln!(f)?;
         if !self.victims.is_empty() {
             self.write_victims(f)?;
@@ -63,6 +65,16 @@ impl Report {
         writeln!(f, "seconds: {}", join(phases))
     }
 
+    fn write_stages(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{:<34}{}", "p50/p99 s", Stages::HEADING)?;
+        for Row { class, path, stages, .. } in &self.rows {
+            if let Some(stages) = stages {
+                writeln!(f, "{:<14}{:<20}{stages}", class.label(), path.label())?;
+            }
+        }
+        writeln!(f, "{}", self.node_stages)
+    }
+
     fn write_victims(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "node: CPU ms of longest turn (of longest wait), growth, read, cores")?;
         for it in &self.victims {
@@ -102,6 +114,12 @@ impl Report {
                 line(" whole absence", Path::ALL.map(|path| absence(path).unwrap_or_default()))?;
             }
         }
+        let acknowledged = |path| {
+            let stages =
+                self.rows.iter().filter(|row| row.path == path).filter_map(|row| row.stages);
+            short(stages.map(|stages| stages.acknowledgement.p99_s).fold(f64::NAN, f64::max))
+        };
+        line("p99 to reply", Path::ALL.map(acknowledged))?;
         line("p99 pre-block", worst_by_path(&self.rows_before_block))
     }
 
@@ -152,6 +170,7 @@ impl Report {
         let [courier, gossip, raw] = worst_by_path(&self.rows);
         let overall = Row::worst(&self.rows, &Path::ALL).map_or(f64::NAN, |row| row.time.p99_s);
         let size = match (self.hosts, self.is_full_size) {
+            (1, true) if self.has_own_cores => " (own cores)".to_owned(),
             (1, true) => String::new(),
             (1, false) => " (reduced)".to_owned(),
             (hosts, true) => format!(" (on {hosts} hosts)"),

@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, timeout_at};
 
 use crate::Run;
+use crate::stages::Timeline;
 use crate::watcher::{BuilderView, Watched};
 
 /// A rescue that has not arrived after this long counts as never arriving.
@@ -107,22 +108,47 @@ impl Lookout {
 }
 
 impl Watch {
-    /// The seconds from `due` until 95% of the builders hold any of the packages at once. A builder
-    /// that is `hostile` is left out.
-    pub(super) async fn arrival(mut self, due: Instant, hostile: Option<usize>) -> f64 {
+    /// Times a rescue whose `submission` ends with its acknowledgement.
+    pub(super) async fn timeline(
+        self,
+        due: Instant,
+        left_out: &[usize],
+        submission: impl Future<Output = ()>,
+    ) -> Timeline {
+        let acknowledgement =
+            async { timeout_at(due + PATIENCE, submission).await.map(|()| due.elapsed()) };
+        let (acknowledged, timeline) = tokio::join!(acknowledgement, self.arrival(due, left_out));
+        Timeline {
+            acknowledged_s: acknowledged.map_or(f64::INFINITY, |time| time.as_secs_f64()),
+            ..timeline
+        }
+    }
+
+    /// Waits until 95% of the builders that are not `left_out` hold any of the packages at once.
+    pub(super) async fn arrival(mut self, due: Instant, left_out: &[usize]) -> Timeline {
         let mut arrivals = Arrivals::new(self.run.setup.builders);
         arrivals.watch(0);
-        hostile.inspect(|builder| arrivals.set_running(*builder, false, 0));
+        left_out.iter().for_each(|builder| arrivals.set_running(*builder, false, 0));
+        // When each poll that found it was answered, and asked.
+        let mut finds_us = BTreeMap::new();
+        let mut timeline = Timeline::NEVER;
         while let Some(Sighting { builder, poll, holds }) = self.next_before(due + PATIENCE).await {
-            let Some(holds) = holds else {
+            let Some(is_held) = holds.map(|holds| holds.contains(&true)) else {
                 arrivals.set_running(builder, false, poll.answered_us);
                 continue;
             };
-            if let Some(at_us) = arrivals.observe(0, builder, holds.contains(&true), poll) {
-                return seconds_between(self.micros(due), at_us);
+            if is_held {
+                finds_us.insert(poll.answered_us, poll.asked_us);
+                let found_s = seconds_between(self.micros(due), poll.answered_us);
+                timeline.first_builder_s = timeline.first_builder_s.min(found_s);
+            }
+            if let Some(at_us) = arrivals.observe(0, builder, is_held, poll) {
+                timeline.arrived_s = seconds_between(self.micros(due), at_us);
+                timeline.poll_s = seconds_between(*finds_us.get(&at_us).unwrap_or(&at_us), at_us);
+                break;
             }
         }
-        f64::INFINITY
+        timeline
     }
 
     /// For a watch on a rescue and its displacer, which is withdrawn at `withdrawn`. Ends when 95%

@@ -1,0 +1,248 @@
+//! A herd of closes with each block, with bumps of what the block left out, and sweeps of what it confirmed.
+//!
+//! All is signed beforehand. An operator's calls are due when its own node shows the block, and go in batches.
+//! A block leaves out the cheapest fifth of the open closes. A sample is timed, since polling for all would
+//! be a greater load than the herd. That the builders hold all the others is checked ten seconds later.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use ferro_chain::wallet::{FAUCET_ADDRESS, TxBuilder, Utxo};
+use ferro_chain::{Tx, Txid};
+use ferro_measure::PROMISED_S;
+use ferro_rpc::client::{CallError, Client, Reply};
+use futures_util::future::{join_all, try_join_all};
+use futures_util::{FutureExt, TryFutureExt};
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::json;
+use serde_json::value::{RawValue, to_raw_value};
+use tokio::sync::Semaphore;
+use tokio::task::block_in_place;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Stage;
+use super::report::Row;
+use crate::LoadError;
+use crate::hostile::{Channel, Path, hex_all};
+use crate::stages::Timeline;
+
+pub(super) const POLL_PERIOD: Duration = Duration::from_millis(25);
+/// Which operator has each channel, by its number modulo 15. Each is half as large as the one before.
+const OPERATORS: [usize; 15] = [0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 3];
+const CALLS_PER_BATCH: usize = 100;
+const CONNECTIONS_PER_OPERATOR: usize = 8;
+/// About so many closes of a block are timed, and the same share of the bumps and sweeps.
+const TIMED_CLOSES: u32 = 300;
+const CHILD_FEE_SAT: std::ops::Range<u64> = 5_000..15_000;
+const SWEEP_FEE_SAT: u64 = 2_000;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Class {
+    Close,
+    Bump,
+    Sweep,
+}
+
+/// A close that has not confirmed.
+struct Open {
+    number: u32,
+    fee_sat: u64,
+    txs: [Tx; 2],
+}
+
+struct Call {
+    class: Class,
+    number: u32,
+    /// The transaction by which it is known at a builder.
+    last: Tx,
+    params: Box<RawValue>,
+    is_timed: bool,
+}
+
+/// What became of a call.
+struct Sent {
+    class: Class,
+    txid: Txid,
+    is_late: bool,
+    timeline: Option<Timeline>,
+}
+
+struct Herd {
+    rng: ChaCha8Rng,
+    closes: u32,
+    channels: u32,
+    open: Vec<Open>,
+}
+
+pub(super) async fn play(stage: &Stage, closes: u32, blocks: u32) -> Result<Vec<Row>, LoadError> {
+    let (run, promised) = (&stage.run, Duration::from_secs_f64(PROMISED_S));
+    let rng = ChaCha8Rng::seed_from_u64(run.setup.seed);
+    let (mut herd, mut all) = (Herd { rng, closes, channels: 0, open: Vec::new() }, Vec::new());
+    for round in 0..blocks {
+        let (left_out, calls) = block_in_place(|| herd.sign_round());
+        sleep_until(run.start + stage.block_interval * round + stage.block_interval / 6).await;
+        let block = choose_block(&run.nodes[0].client, &left_out).await?;
+        let height = run.setup.height + round + 1;
+        let operators = calls.into_iter().zip(run.setup.builders..);
+        let operators = operators
+            .map(|(calls, node)| tokio::spawn(operate(stage.clone(), node, height, calls)));
+        let operators = join_all(operators);
+        run.nodes[0].client.call::<IgnoredAny>("generateblock", (FAUCET_ADDRESS, block)).await?;
+        let promised_by = Instant::now() + promised;
+        let sent = operators.await.into_iter().flat_map(|sent| sent.expect("no operator panics"));
+        let mut sent = Vec::from_iter(sent);
+        sleep_until(promised_by).await;
+        mark_missing(stage, &mut sent).await?;
+        all.extend(sent);
+    }
+    let classes = [(Class::Close, "closes"), (Class::Bump, "bumps"), (Class::Sweep, "sweeps")];
+    let row = |(class, name)| {
+        let own = all.iter().filter(|sent| sent.class == class);
+        let mut row = Row::new(name, &Vec::from_iter(own.clone().filter_map(|sent| sent.timeline)));
+        (row.sent, row.late) = (own.clone().count(), own.filter(|sent| sent.is_late).count());
+        row
+    };
+    Ok(classes.into_iter().map(row).filter(|row| row.sent > 0).collect())
+}
+
+impl Herd {
+    /// What the next block is to leave out, and what each operator then sends.
+    fn sign_round(&mut self) -> (HashSet<Txid>, [Vec<Call>; 4]) {
+        let mut cheapest = std::mem::take(&mut self.open);
+        cheapest.sort_by_key(|close| close.fee_sat);
+        let confirmed = cheapest.split_off(cheapest.len() / 5);
+        let left_out = cheapest.iter().flat_map(|close| &close.txs).map(Tx::txid).collect();
+        let mut calls = Vec::new();
+        for Open { number, fee_sat, .. } in cheapest {
+            calls.push(self.close(Class::Bump, number, 2 * fee_sat));
+        }
+        for _ in 0..self.closes {
+            self.channels += 1;
+            let fee_sat = self.rng.random_range(CHILD_FEE_SAT);
+            calls.push(self.close(Class::Close, self.channels, fee_sat));
+        }
+        calls.shuffle(&mut self.rng);
+        for Open { number, txs: [commitment, _], .. } in confirmed {
+            let sweep = TxBuilder::new([Utxo::of(&commitment, 0)]).fee_sat(SWEEP_FEE_SAT).ecdsa();
+            calls.push(self.call(Class::Sweep, number, &[sweep.build()]));
+        }
+        let mut by_operator = <[Vec<Call>; 4]>::default();
+        for call in calls {
+            by_operator[OPERATORS[call.number as usize % OPERATORS.len()]].push(call);
+        }
+        (left_out, by_operator)
+    }
+
+    fn close(&mut self, class: Class, number: u32, fee_sat: u64) -> Call {
+        let txs = Channel::new(number, Path::Courier).rescue_paying(fee_sat);
+        let call = self.call(class, number, &txs);
+        self.open.push(Open { number, fee_sat, txs });
+        call
+    }
+
+    fn call(&mut self, class: Class, number: u32, txs: &[Tx]) -> Call {
+        let params = match &hex_all(txs)[..] {
+            [alone] => json!([alone, 0]),
+            package => json!([package, 0]),
+        };
+        let params = to_raw_value(&params).expect("it is JSON already");
+        let is_timed = self.rng.random_range(0..self.closes) < TIMED_CLOSES;
+        Call { class, number, last: txs[txs.len() - 1].clone(), params, is_timed }
+    }
+}
+
+/// The builder's template in hex, less what is to be left out.
+async fn choose_block(
+    builder: &Client,
+    left_out: &HashSet<Txid>,
+) -> Result<Vec<String>, CallError> {
+    #[derive(Deserialize)]
+    struct Template {
+        transactions: Vec<Entry>,
+    }
+    #[derive(Deserialize)]
+    struct Entry {
+        txid: Txid,
+        data: String,
+    }
+    let template: Template =
+        builder.call("getblocktemplate", [json!({"rules": ["segwit"]})]).await?;
+    let chosen = template.transactions.into_iter().filter(|entry| !left_out.contains(&entry.txid));
+    Ok(chosen.map(|entry| entry.data).collect())
+}
+
+/// Waits until `node` is at `height`, and sends it `calls`.
+async fn operate(stage: Stage, node: usize, height: u32, calls: Vec<Call>) -> Vec<Sent> {
+    let client = &stage.run.nodes[node].client;
+    while client.call::<u32>("getblockcount", ()).await.is_ok_and(|count| count < height) {
+        sleep(crate::watcher::POLL_PERIOD).await;
+    }
+    let (due, connections) = (Instant::now(), Semaphore::new(CONNECTIONS_PER_OPERATOR));
+    let batches = calls.chunks(CALLS_PER_BATCH);
+    let batches =
+        Vec::from_iter(batches.map(|batch| send(&stage, client, &connections, due, batch)));
+    join_all(batches).await.into_iter().flatten().collect()
+}
+
+async fn send(
+    stage: &Stage,
+    client: &Client,
+    connections: &Semaphore,
+    due: Instant,
+    batch: &[Call],
+) -> Vec<Sent> {
+    let request = async {
+        let _connection = connections.acquire().await;
+        let calls = Vec::from_iter(batch.iter().map(|call| (call.method(), &call.params)));
+        let replies = client.batch(calls).unwrap_or_else(|_| Vec::new()).await;
+        Vec::from_iter(replies.into_iter().zip(batch).map(|(reply, call)| call.is_accepted(reply)))
+    };
+    let request = request.shared();
+    let mut timelines = Vec::new();
+    for call in batch.iter().filter(|call| call.is_timed) {
+        let watch =
+            stage.lookout.watch(call.number.into(), due, &[std::slice::from_ref(&call.last)]);
+        timelines.push(watch.timeline(due, &[], request.clone().map(drop)));
+    }
+    let (accepted, timelines) = tokio::join!(request, join_all(timelines));
+    let mut timelines = timelines.into_iter();
+    let sent = batch.iter().enumerate().map(|(place, call)| {
+        let timeline = call.is_timed.then(|| timelines.next()).flatten();
+        let is_slow = timeline.is_some_and(|timeline| timeline.arrived_s > PROMISED_S);
+        let is_late = is_slow || accepted.get(place) != Some(&true);
+        Sent { class: call.class, txid: call.last.txid(), is_late, timeline }
+    });
+    sent.collect()
+}
+
+/// Counts as late what any builder lacks now.
+async fn mark_missing(stage: &Stage, sent: &mut [Sent]) -> Result<(), CallError> {
+    let builders = &stage.run.nodes[..stage.run.setup.builders];
+    let pools =
+        builders.iter().map(|builder| builder.client.call::<HashSet<Txid>>("getrawmempool", ()));
+    for pool in try_join_all(pools).await? {
+        sent.iter_mut().for_each(|sent| sent.is_late |= !pool.contains(&sent.txid));
+    }
+    Ok(())
+}
+
+impl Call {
+    fn method(&self) -> &'static str {
+        if self.class == Class::Sweep { "sendrawtransaction" } else { "submitpackage" }
+    }
+
+    fn is_accepted(&self, reply: Reply) -> bool {
+        #[derive(Deserialize)]
+        struct Verdict {
+            package_msg: String,
+        }
+        match self.class {
+            Class::Sweep => reply.parse() == Ok(self.last.txid()),
+            _ => reply.parse::<Verdict>().is_ok_and(|verdict| verdict.package_msg == "success"),
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Harder loads than steady traffic, because timelocks end at block heights and machines fail together.
+//!
+//! Each starts a network whose blocks are made on request, and plays its part beside the ordinary traffic.
+//! All its rescues have real signatures.
+
+mod herd;
+mod outages;
+mod report;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use ferro_launcher::{ScratchNetwork, cores};
+use ferro_measure::PROMISED_S;
+use ferro_workload::{Profile, Terrain};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+pub use self::report::Report;
+use crate::lookout::Lookout;
+use crate::stages::NodeStages;
+use crate::{Begun, LoadError, Run, closing, sender};
+
+/// What is done to the network.
+#[derive(Clone, Copy, Debug)]
+pub enum Kind {
+    /// Channels close all at once with each block, at four operators of uneven size.
+    Herd {
+        /// How many with each block.
+        closes: u32,
+        /// How many blocks.
+        blocks: u32,
+    },
+    /// Nodes start and wake, and then a quarter of the network vanishes during a full block.
+    Outages,
+}
+
+/// What to run.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The load.
+    pub kind: Kind,
+    /// The `ferro` that runs the nodes.
+    pub program: PathBuf,
+    /// The network. It needs four relays. The load itself keeps to its block interval.
+    pub network: ferro_launcher::Options,
+    /// The ordinary traffic. Its duration and its rescues are not used.
+    pub traffic: crate::Options,
+    /// Whether the builders and this process get cores to themselves.
+    pub has_own_cores: bool,
+}
+
+/// What a load is played on.
+#[derive(Clone)]
+struct Stage {
+    run: Arc<Run>,
+    lookout: Lookout,
+    block_interval: Duration,
+}
+
+/// Starts a network, puts the load on it, and cleans up. Dropping the future does that too.
+pub async fn run(options: &Options) -> Result<Report, LoadError> {
+    let shape = ferro_launcher::Options { block_interval_s: 0, ..options.network.clone() };
+    let mut network = ScratchNetwork::start(&options.program, shape.clone()).await?;
+    if options.has_own_cores {
+        cores::set_apart(network.nodes())?;
+    }
+    let block_interval = Duration::from_secs(options.network.block_interval_s.into());
+    let relays = shape.builders..shape.nodes;
+    let (intervals, entry_nodes, poll_period) = match options.kind {
+        Kind::Herd { blocks, .. } => (blocks + 1, relays, herd::POLL_PERIOD),
+        Kind::Outages => (3, outages::steady(relays), crate::watcher::POLL_PERIOD),
+    };
+    let terrain = Terrain {
+        entry_nodes: entry_nodes.collect(),
+        block_vbytes: shape.block_vbytes,
+        block_interval: Some(block_interval),
+        pool_vbytes: shape.pool_vbytes.unwrap_or(u64::MAX),
+    };
+    let (duration, usual) = (block_interval * intervals, options.traffic.profile.clone());
+    let profile = Profile { duration, rescues_per_s: 0.0, exits_per_s: 0.0, ..usual };
+    let traffic = crate::Options { profile, alone: false, ..options.traffic.clone() };
+    let Begun { run, workload, feedback, mut observers, meters } =
+        crate::begin(network.directory(), &traffic, terrain).await?;
+    let (mut traffic, sending) = (JoinSet::new(), run.clone());
+    traffic.spawn(async move { sender::send_all(&sending, workload, feedback).await });
+
+    let lookout = Lookout::start(&run, poll_period, &mut observers);
+    let stage = Stage { run: run.clone(), lookout, block_interval };
+    let rows = match options.kind {
+        Kind::Herd { closes, blocks } => herd::play(&stage, closes, blocks).await?,
+        Kind::Outages => outages::play(&stage, &mut network).await?,
+    };
+    run.is_cut_short.store(true, Ordering::Relaxed);
+    let promised = Duration::from_secs_f64(PROMISED_S);
+    _ = tokio::join!(timeout(promised, traffic.join_all()), sleep(promised.min(block_interval)));
+    let node_stages = NodeStages::scrape(&run).await;
+    Ok(Report { rows, node_stages, ordinary: closing::take_stock(&run, meters).await })
+}
