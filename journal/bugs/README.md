@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-298 of 325 are fixed, and 9 are physical limits.
+299 of 325 are fixed, and 9 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -319,7 +319,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [salvage-locks-the-node-out](salvage-locks-the-node-out.md) | 3 | broken promise | fixed |
 | [second-restart-hides-a-climb](second-restart-hides-a-climb.md) | 3 | broken promise | fixed |
 | [settings-break-the-ten-seconds](settings-break-the-ten-seconds.md) | 3 | broken promise | fixed |
-| [shed-payments-wait-for-a-pass-of-the-pool](shed-payments-wait-for-a-pass-of-the-pool.md) | 3 | broken promise | **open** |
+| [shed-payments-wait-for-a-pass-of-the-pool](shed-payments-wait-for-a-pass-of-the-pool.md) | 3 | broken promise | fixed |
 | [short-rival-has-two-encodings](short-rival-has-two-encodings.md) | 3 | broken promise | fixed |
 | [shortlist-shows-a-payment-s-source](shortlist-shows-a-payment-s-source.md) | 3 | broken promise | fixed |
 | [slow-disk-is-late](slow-disk-is-late.md) | 3 | broken promise | limit |

@@ -1,15 +1,11 @@
 # shed-payments-wait-for-a-pass-of-the-pool
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** `ferro throughput --ecdsa`, far over the node's capacity
 - **Cases:** none
 - **Tests:** `a_missed_payment_does_not_wait_for_a_list_of_all_that_the_node_holds`
-
-## Known issue
-
-After an overload, a node with a large pool can sit idle for several seconds before it fetches the cheap payments that it has shed, though nothing new is held up and nothing is lost. Use `submitpackage` for what is urgent.
 
 ## How it showed
 
@@ -33,6 +29,6 @@ Once a link has spent its 200 extra pages, it lists about 12,000 offers a second
 
 In the test, a payment behind 160,000 dearer ones takes 13 s.
 
-## Left to try
+## Fix
 
-Start that sync at the best feerate that was shed, as a refill starts at the old floor. Give each link another part of the range.
+A node now sends a [sketch](../sketches.md) of what it holds, and is offered only what that lacks. A pass over 160,000 held payments takes six or seven requests.

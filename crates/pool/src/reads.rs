@@ -220,6 +220,11 @@ impl<'a> Chunk<'a> {
         self.slots().map(|slot| pool.entry_at(slot))
     }
 
+    /// The [index](TxKey::index) of each. For a lone transaction this reads no memory.
+    pub fn indices(&self) -> impl Iterator<Item = usize> + use<'a> {
+        self.slots().map(|slot| slot.number() as usize)
+    }
+
     /// The place just behind it.
     pub fn cursor(&self) -> ChunkCursor {
         ChunkCursor(Some(self.key))

@@ -11,7 +11,6 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ferro_chain::{Tx, Txid};
-use ferro_linearize::FeeRate;
 use ferro_pool::{AddCause, Change, Chunk, Pool, RemoveCause, TxKey};
 use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, Magnitude, sat_per_kvb};
 use ferro_wire::{Fingerprint, Moment, prefix_of};
@@ -140,15 +139,9 @@ impl Announcer {
         self.reminders.clear();
     }
 
-    /// Tells every neighbour how high our floor really was, and then what it is now. Its next pages
-    /// list what lies between.
-    pub(super) fn tell_of_fall(&mut self, highest: FeeRate, common: &Common, cx: &mut Context<'_>) {
-        for sat_per_kvb in [sat_per_kvb(highest) + 1, sat_per_kvb(cx.pool.floor())] {
-            for slot in self.told_floors.slots().iter() {
-                self.told_floors[slot] = sat_per_kvb;
-                common.send(slot, GossipMessage::Floor { sat_per_kvb }, cx.outbox);
-            }
-        }
+    /// Tells the neighbours our floor, if it has changed.
+    pub(super) fn tell_floors(&mut self, common: &Common, cx: &mut Context<'_>) {
+        self.told_floors.slots().iter().for_each(|slot| self.tell_floor(slot, common, cx));
     }
 
     /// Offers a pooled transaction's chunk to every neighbour once more.
@@ -181,8 +174,8 @@ impl Announcer {
                 self.reoffer(key, cx.pool, &mut common.inventory);
             }
         }
+        self.tell_floors(common, cx);
         let everyone = self.told_floors.slots();
-        everyone.iter().for_each(|slot| self.tell_floor(slot, common, cx));
         let (pool, now) = (&*cx.pool, cx.clock.now);
         pool.prefetch_entries(self.backlog.iter().copied());
         let mut lifted = lifted(&self.backlog, common, pool);

@@ -9,6 +9,7 @@ use ferro_wire::gossip::GossipMessage;
 use super::inventory::Inventory;
 use super::listing::Listing;
 use super::neighbour::Neighbours;
+use super::sketching::Sketcher;
 use super::slots::PeerSlot;
 use super::stats::GossipStats;
 use crate::Outbox;
@@ -41,6 +42,7 @@ pub struct Context<'a> {
 pub(super) struct Common {
     pub(super) neighbours: Neighbours,
     pub(super) inventory: Inventory,
+    pub(super) sketcher: Sketcher,
     /// As of the last tick, the pool is taking in more than links can carry.
     pub(super) is_flood: bool,
     pub(super) stats: GossipStats,

@@ -12,7 +12,7 @@
 //! | `serving` | Answers requests, in metered slices. A transaction goes with the ancestors that the peer lacks. |
 //! | `relatives` | Holds what a peer turns out to lack beyond that to a rate, in the order of the ranks. |
 //! | `shortlist` | Offers a neighbour that is behind what came by a quiet way, so that junk cannot outbid it for ever. |
-//! | `sync` | Pages through the neighbours' pools, to find whatever was missed. |
+//! | `sync` | Finds whatever was missed, by sending the neighbours sketches of the pool (`sketching`). |
 //! | `express` | Takes a wallet's package along the `routes` to the builders, without waiting for ticks. |
 //!
 //! They have in common who the neighbours are, and an `inventory` of who has which transaction.
@@ -42,6 +42,7 @@ mod routes;
 mod serving;
 mod settings;
 mod shortlist;
+mod sketching;
 mod slots;
 mod stats;
 mod sync;
@@ -75,6 +76,7 @@ use self::routes::{Route, Routes};
 use self::serving::{ListRequest, PackageRequest, Serving};
 pub use self::settings::Settings;
 use self::shortlist::Shortlist;
+use self::sketching::Sketcher;
 pub use self::slots::MAX_NEIGHBOURS;
 use self::slots::PeerSlot;
 pub use self::stats::{GossipStats, PeerStats};
@@ -110,6 +112,7 @@ impl Gossip {
             common: Common {
                 neighbours: Neighbours::new(now),
                 inventory: Inventory::new(rng.random(), now),
+                sketcher: Sketcher::default(),
                 is_flood: false,
                 stats: GossipStats::default(),
             },
@@ -118,7 +121,7 @@ impl Gossip {
             eager: Eager::new(now),
             serving: Serving::new(now),
             shortlist: Shortlist::new(now),
-            sync: PoolSync::new(),
+            sync: PoolSync::new(now),
             express: Express::new(settings.express, is_builder, now),
             routes: Routes::new(is_builder),
             rivals: Vec::new(),
@@ -189,6 +192,7 @@ impl Gossip {
     pub fn handle_pool_change(&mut self, change: &Change, now: Moment) {
         self.announcer.handle_pool_change(change, &mut self.common.inventory);
         self.eager.handle_pool_change(change);
+        self.common.sketcher.handle_pool_change(change);
         self.common.inventory.handle_pool_change(change);
         self.ticker.wake(now);
     }
@@ -200,8 +204,8 @@ impl Gossip {
         self.express.handle_tip_change();
         self.sync.handle_tip_change(is_reorganization, &self.common, cx);
         if let Some(highest) = cx.pool.take_fallen_floor() {
-            self.announcer.tell_of_fall(highest, &self.common, cx);
-            self.sync.ask_for_refills(cx.clock.now);
+            self.announcer.tell_floors(&self.common, cx);
+            self.sync.ask_for_refills(highest, cx.clock.now);
             self.ticker.wake(cx.clock.now);
         }
     }
@@ -357,11 +361,11 @@ impl Gossip {
         match (common.neighbours[slot].their_salt, message) {
             (None, GossipMessage::Open(salt)) => {
                 common.neighbours[slot].their_salt = Some(salt);
-                self.sync.ask_if_due(slot, common, cx);
+                self.sync.ask([slot], common, cx);
             }
             (None, _) | (Some(_), GossipMessage::Open(_)) => return Err("gossip must open once"),
             (_, GossipMessage::Floor { sat_per_kvb }) => {
-                self.serving.handle_floor(slot, sat_per_kvb, common);
+                common.neighbours[slot].floor_sat_per_kvb = sat_per_kvb;
             }
             (_, GossipMessage::Route { hops, millis }) => {
                 self.routes.handle_claim(slot, Route { millis, hops });
@@ -406,8 +410,8 @@ impl Gossip {
                 let request = PackageRequest::Complete(Box::new((id, scope, have)));
                 self.serving.request_packages(slot, [request].into_iter(), common, cx);
             }
-            (_, GossipMessage::SyncPool { start, limit, height }) => {
-                let request = ListRequest::Page { start, limit, height };
+            (_, GossipMessage::SyncPool { start, limit, height, sketch }) => {
+                let request = ListRequest::Page { start, limit, height, sketch };
                 self.serving.request_list(slot, request);
             }
             (_, GossipMessage::Vacant(coins)) => {
@@ -430,9 +434,7 @@ impl Gossip {
         cx: &Context<'_>,
     ) -> Result<(), &'static str> {
         let least = refill::least_in_next_block(cx.pool);
-        let is_deep = offers.last().is_some_and(|it| it.feerate < least);
-        let page = (end, offers.is_empty(), is_deep);
-        self.sync.handle_page(slot, page, &self.common, &mut self.rng, cx.clock.now)?;
+        self.sync.handle_page(slot, (end, least), &self.common, &mut self.rng, cx.clock.now)?;
         self.take_offers(slot, offers, Source::Sync, cx);
         Ok(())
     }
@@ -493,9 +495,8 @@ impl Gossip {
         let questions_bytes = self.announcer.tick(self.serving.is_busy(), common, cx);
         self.serving.tick(questions_bytes, now);
         self.sync.ask_about_vacancies(common, cx);
-        for slot in common.neighbours.slots().iter().filter(|slot| !tracker.has_queue(*slot)) {
-            self.sync.ask_if_due(slot, common, cx);
-        }
+        let idle = common.neighbours.slots().iter().filter(|slot| !tracker.has_queue(*slot));
+        self.sync.ask(idle, common, cx);
         let link = |slot| (self.sync.round_trip(slot), tracker.is_prompt(slot, now));
         self.routes.choose(link, common, cx.outbox);
         common.inventory.age(now);

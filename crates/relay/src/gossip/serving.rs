@@ -14,11 +14,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ferro_chain::{OutPoint, prefetch};
-use ferro_linearize::FeeRate;
 use ferro_pool::{ChunkCursor, Pool, TxKey};
 use ferro_wire::gossip::{
-    GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, PageStart, Scope, ShortId, bytes_of,
-    sat_per_kvb,
+    GossipMessage, MAX_ITEMS, MAX_PAGE_OFFERS, Magnitude, Offer, Package, PageEnd, PageStart,
+    Scope, ShortId, Sketch, bytes_of, sat_per_kvb,
 };
 use ferro_wire::{Fingerprint, Moment};
 use smallvec::SmallVec;
@@ -30,6 +29,7 @@ use super::neighbour::Neighbour;
 use super::packing::{self, LIGHT_BYTES, is_relayable};
 use super::recent::Recents;
 use super::relatives::{RELATIVES_BYTES, Relatives};
+use super::sketching::{Difference, Sketcher, magnitude_of, start_of};
 use super::slots::{PeerSlot, PerPeer};
 use crate::budget::Budget;
 
@@ -64,6 +64,8 @@ const SPENDERS_BYTES: (u64, u64) = (2 << 20, 512 << 10);
 const LOOKUP_COST_BYTES: u64 = 32;
 /// What listing one is charged, so that a peer cannot have us walk the pool for ever.
 const LISTING_COST_BYTES: u64 = 64;
+/// What comparing one with a sketch is charged.
+const NAMING_COST_BYTES: u64 = 2;
 /// One list ends at this cost, which is about two milliseconds.
 const LIST_BYTES: u64 = 6 * MAX_ITEMS as u64 * LISTING_COST_BYTES;
 /// A pool sync goes no further while less than this is left of the peer's allowance, so that its
@@ -86,6 +88,7 @@ pub(super) enum ListRequest {
         start: PageStart,
         limit: u16,
         height: u32,
+        sketch: Sketch,
     },
     Spenders(Vec<OutPoint>),
     /// What it asked for beyond our offers, when there was nothing left for strangers.
@@ -123,8 +126,6 @@ struct Client {
     relatives: Relatives,
     /// Where in our pool its next page starts.
     cursor: ChunkCursor,
-    /// Where it starts instead, until all has been listed that the peer's former floor kept out.
-    refill: Option<ChunkCursor>,
 }
 
 impl Serving {
@@ -153,7 +154,6 @@ impl Serving {
             allowance: Budget::new(ALLOWANCE_BYTES.0, ALLOWANCE_BYTES.1, now),
             relatives: Relatives::new(is_stranger, now),
             cursor: ChunkCursor::default(),
-            refill: None,
         };
         self.clients.insert(slot, client);
     }
@@ -171,16 +171,6 @@ impl Serving {
             client.credit_bytes = client.credit_bytes.min(KEPT_CREDIT_BYTES);
         }
         client.credit_bytes += bytes.cast_signed();
-    }
-
-    /// The peer has stated its floor. If that has fallen, its next pages start at the former one.
-    pub(super) fn handle_floor(&mut self, slot: PeerSlot, sat_per_kvb: u64, common: &mut Common) {
-        let former = std::mem::replace(&mut common.neighbours[slot].floor_sat_per_kvb, sat_per_kvb);
-        if sat_per_kvb < former {
-            let top = ChunkCursor::at(FeeRate::new(former.try_into().unwrap_or(i64::MAX), 1_000));
-            let refill = &mut self.clients[slot].refill;
-            *refill = Some(refill.map_or(top, |place| place.min(top)));
-        }
     }
 
     pub(super) fn request_packages(
@@ -321,11 +311,12 @@ impl Serving {
             }
         } else if let Some(request) = client.lists.pop_front() {
             client.queued_ids -= request.ids();
-            let mut list = List::new(&common.neighbours[slot], cx.pool, &common.inventory.quiet);
+            let mut list = List::new(slot, common, cx.pool);
             let is_any_height = cx.forks.is_ruled_out(common.neighbours[slot].link);
             let height = Some(cx.view.tip().height).filter(|_| !is_any_height);
             let answer = client.list((request, is_scarce), &mut list, height, now);
-            cost = list.cost_bytes;
+            cost = list.cost_bytes + list.named * NAMING_COST_BYTES;
+            common.stats.chunks_named += list.named;
             self.next_page = now + PAGE_GAP * (cost / LISTING_COST_BYTES) as u32 / MAX_ITEMS as u32;
             answer.into_iter().for_each(|answer| common.send(slot, answer, cx.outbox));
         }
@@ -522,6 +513,9 @@ impl Client {
         only_height: Option<u32>,
         now: Moment,
     ) -> Option<GossipMessage> {
+        if let ListRequest::Page { sketch, .. } = &request {
+            list.cost_bytes += (sketch.cell_count() * size_of::<u64>()) as u64;
+        }
         let end = match request {
             ListRequest::Spenders(coins) => {
                 list.add_spenders(&coins);
@@ -542,23 +536,19 @@ impl Client {
             ListRequest::Page { height, .. } if only_height.is_some_and(|it| it != height) => {
                 PageEnd::OtherTip
             }
-            ListRequest::Page { start: PageStart::Next, .. }
+            ListRequest::Page { start: PageStart::Next, sketch, .. }
                 if self.allowance.left(now) < SYNC_RESERVE_BYTES =>
             {
-                PageEnd::More
+                PageEnd::More(sketch.top)
             }
-            ListRequest::Page { start, limit, .. } => {
-                let from = match start {
-                    PageStart::Next => self.refill.unwrap_or(self.cursor),
-                    PageStart::Top | PageStart::Peek => ChunkCursor::default(),
-                };
-                let next = list.add_page(from, usize::from(limit).min(MAX_ITEMS));
-                match start {
-                    PageStart::Peek => {}
-                    PageStart::Next if self.refill.is_some() => self.refill = next,
-                    _ => (self.cursor, self.refill) = (next.unwrap_or_default(), None),
+            ListRequest::Page { start, limit, sketch, .. } => {
+                let top = start_of(sketch.top);
+                let from = if start == PageStart::Next { self.cursor.max(top) } else { top };
+                let next = list.add_page(from, limit.min(MAX_PAGE_OFFERS).into(), &sketch);
+                if start != PageStart::Peek {
+                    self.cursor = next.map(|(cursor, _)| cursor).unwrap_or_default();
                 }
-                if next.is_some() { PageEnd::More } else { PageEnd::Last }
+                next.map_or(PageEnd::Last, |(_, magnitude)| PageEnd::More(magnitude))
             }
         };
         Some(GossipMessage::Page { end, offers: std::mem::take(&mut list.offers) })
@@ -614,7 +604,7 @@ impl PackageRequest {
 impl ListRequest {
     fn ids(&self) -> usize {
         match self {
-            Self::Page { .. } => 2,
+            Self::Page { sketch, .. } => 2 + 2 * sketch.ranges.len() + sketch.cell_count() / 3,
             Self::Spenders(coins) => 2 + 2 * coins.len(),
             Self::Deferred(ids) => ids.len(),
         }
@@ -626,30 +616,62 @@ struct List<'a> {
     neighbour: &'a Neighbour,
     pool: &'a Pool,
     quiet: &'a BTreeSet<Fingerprint>,
+    sketcher: &'a Sketcher,
     offers: Vec<Offer>,
     cost_bytes: u64,
+    /// The chunks that were named to compare them with a sketch, which that cost leaves out.
+    named: u64,
 }
 
 impl<'a> List<'a> {
-    fn new(neighbour: &'a Neighbour, pool: &'a Pool, quiet: &'a BTreeSet<Fingerprint>) -> Self {
-        Self { neighbour, pool, quiet, offers: Vec::new(), cost_bytes: LISTING_COST_BYTES }
+    fn new(slot: PeerSlot, common: &'a Common, pool: &'a Pool) -> Self {
+        Self {
+            neighbour: &common.neighbours[slot],
+            pool,
+            quiet: &common.inventory.quiet,
+            sketcher: &common.sketcher,
+            offers: Vec::new(),
+            cost_bytes: LISTING_COST_BYTES,
+            named: 0,
+        }
     }
 
-    /// Adds the best chunks after `cursor`. Returns where the next page starts, if there is one.
-    fn add_page(&mut self, mut cursor: ChunkCursor, limit: usize) -> Option<ChunkCursor> {
+    /// Adds the best chunks after `cursor` that `sketch` may lack. Returns where the next page starts, if there is one.
+    fn add_page(
+        &mut self,
+        mut cursor: ChunkCursor,
+        limit: usize,
+        sketch: &Sketch,
+    ) -> Option<(ChunkCursor, Magnitude)> {
+        let mut difference: Option<Difference<'_>> = None;
         for chunk in self.pool.chunks_after(cursor) {
-            let before = self.offers.len();
-            self.add_chunk(chunk);
-            if self.offers.len() == before {
+            let (magnitude, before) = (magnitude_of(&chunk), self.offers.len());
+            if sat_per_kvb(chunk.feerate()) < self.neighbour.floor_sat_per_kvb
+                || !is_relayable(chunk.feerate(), self.pool)
+            {
                 break;
             }
-            let is_quiet = |it: ferro_pool::Entry| self.quiet.contains(&Fingerprint::of(it.tx));
-            if !self.quiet.is_empty() && chunk.entries().all(is_quiet) {
-                self.offers.truncate(before);
+            if magnitude < sketch.bottom {
+                return Some((cursor, magnitude));
+            }
+            difference.take_if(|range| range.magnitude != magnitude);
+            let difference = difference.get_or_insert_with(|| {
+                let salt = self.neighbour.our_salt;
+                let range = self.sketcher.compare((sketch, magnitude), salt, self.pool);
+                self.named += range.named as u64;
+                range
+            });
+            self.named += 1;
+            if difference.includes(chunk) {
+                self.add_chunk(chunk);
+                let is_quiet = |it: ferro_pool::Entry| self.quiet.contains(&Fingerprint::of(it.tx));
+                if !self.quiet.is_empty() && chunk.entries().all(is_quiet) {
+                    self.offers.truncate(before);
+                }
             }
             if self.offers.len() > limit || self.cost_bytes > LIST_BYTES {
                 self.offers.truncate(before);
-                return Some(cursor);
+                return Some((cursor, magnitude));
             }
             cursor = chunk.cursor();
         }

@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 pub struct GossipStats {
     /// Offers received, in announcements and pages of a pool sync.
     pub offers: u64,
+    /// Chunks that pool sync has named, for its own sketches and to compare the neighbours'.
+    pub chunks_named: u64,
     /// Offers dropped from a full queue, to be found again by a pool sync.
     pub offers_shed: u64,
     /// Transactions received.

@@ -1,15 +1,14 @@
 //! Pool sync, the repair path: finding what a neighbour holds and we missed.
 //!
-//! A new link's pool is paged through from end to end, best chunks first. So is one whose offers we
-//! had to drop, or whose peer has left a branch that we never saw. After that each link gets a short
-//! page now and then, by turns from the top of the pool and from further down. That heals restarts,
-//! partitions and overflow without anyone having to notice them.
+//! We send a [sketch](super::sketching) of what we hold at some feerates, and the neighbour answers with a page of
+//! offers of what that lacks. A *pass* repeats this down to the end of the pool. One from the top is made for a new
+//! link, for one whose offers we had to drop, and for a peer that has left a branch which we never saw. When our floor
+//! falls, one starts at the old floor. Between passes each link gets a small sketch now and then, by turns of the top
+//! of the pool and of a part further down. That heals restarts, partitions and overflow without anyone having to
+//! notice them.
 //!
-//! After a partition the ten seconds depend on a full sync, so it asks for several pages at once,
-//! and does not wait for a peer that is still fetching our newest blocks.
-//!
-//! When our floor falls, each neighbour's pool is paged through from the old floor down to the new. That
-//! is a *refill*. The neighbour knows where to start from the floors that it was told.
+//! After a partition the ten seconds depend on a pass, so it does not wait for a peer that is still fetching our
+//! newest block.
 //!
 //! What lost to a conflict here may be anywhere in a neighbour's pool, and the neighbour has no
 //! reason to offer it again. So when coins become cheaper to spend, we ask who spends them.
@@ -19,8 +18,9 @@ use std::time::Duration;
 
 use bitcoin::hashes::Hash;
 use ferro_chain::BlockHash;
+use ferro_linearize::FeeRate;
 use ferro_wire::Moment;
-use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, PageEnd, PageStart};
+use ferro_wire::gossip::{GossipMessage, MAX_PAGE_OFFERS, Magnitude, PageEnd, PageStart};
 use rand::Rng;
 
 use super::context::{Common, Context};
@@ -28,15 +28,15 @@ use super::inventory::TIP_SETTLES;
 use super::slots::{PeerSlot, PerPeer};
 use crate::budget::Budget;
 
-/// The least time from one request of a full sync to the next.
+/// The least time from one request of a pass to the next.
 const FULL_PAGE_GAP: Duration = Duration::from_millis(150);
-/// The pages that a full sync asks for at once, beside the first. That is about as much as the
-/// peer's allowance for serving us will bear.
-const EXTRA_PAGES_AT_ONCE: usize = 4;
-/// The rate and burst allowed for one link's extra pages. The burst is a full pool's worth. So a
-/// peer that causes one sync after another, by freeing coins or by flooding, only gets the slow
-/// rate.
-const EXTRA_PAGES: (u64, u64) = (1, 200);
+/// The chunks that are sketched for all links together, each second and at once. The burst is a pass through a full
+/// pool with sixteen links. Peers that cause one pass after another take turns at a fiftieth of a core.
+const SKETCHED_CHUNKS: (u64, u64) = (2_000_000, 4_000_000);
+/// The same in one turn, which is about three milliseconds.
+const SKETCHED_PER_TURN: u64 = 250_000;
+/// The chunks that one request of a pass covers, and the most offers that it asks for.
+const FULL_PAGE: (usize, u16) = (32_768, MAX_PAGE_OFFERS);
 /// About how long the packages of a full page take to judge, with real signatures.
 const PAGE_JUDGING: Duration = Duration::from_millis(200);
 /// A page that takes longer than this was held up by its sender, and not by the distance.
@@ -45,9 +45,8 @@ const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(1);
 const OTHER_TIP_GAP: Duration = Duration::from_millis(500);
 /// The mean pause between one link's routine pages.
 const ROUTINE_GAP: Duration = Duration::from_secs(8);
-/// A routine page from the top, and one from further down. Sixteen links then cost about a
-/// hundredth of peak traffic.
-const ROUTINE_OFFERS: (u16, u16) = (256, 1024);
+/// The same as [`FULL_PAGE`] for a routine page from the top, and for one from further down.
+const ROUTINE_PAGES: [(usize, u16); 2] = [(1_024, 256), (8_192, 1_024)];
 /// Our former tips that are remembered. A neighbour that leaves an older one is synced needlessly.
 const REMEMBERED_TIPS: usize = 32;
 /// The question about cheaper coins waits this long. By then the neighbours have usually dropped the
@@ -68,6 +67,7 @@ pub(super) struct PoolSync {
     vacancies_due: Moment,
     /// A page that was asked for before this no longer shows the best of a pool.
     stale_before: Moment,
+    budget: Budget,
 }
 
 /// How far we are with one neighbour's pool.
@@ -75,9 +75,9 @@ struct Progress {
     /// When to ask for more, and when we last did.
     due: Moment,
     asked: Moment,
-    /// The pages that the peer owes, oldest first.
-    owed: VecDeque<PageStart>,
-    extra_pages: Budget,
+    owed: Option<PageStart>,
+    /// Where the next page starts.
+    next: Magnitude,
     /// We ask for the pool as it is one block below our tip.
     looks_back: bool,
     /// The quickest that a page has come, which is as good as a ping.
@@ -86,12 +86,10 @@ struct Progress {
     best_due: Moment,
     /// When the last page of that came.
     listed_at: Moment,
-    /// A full sync or a refill is under way.
+    /// A pass is under way.
     is_running: bool,
-    /// A full sync must start, once any that is under way has ended.
-    is_wanted: bool,
-    /// The same for a refill. A full sync that starts later does for it.
-    wants_refill: bool,
+    /// A pass must start here, once any that is under way has ended.
+    wanted: Option<Magnitude>,
     /// The next page is the top of the pool, whatever else is under way.
     peeks_next: bool,
     /// The branches that the peer has pooled and we are still fetching, and when we give up on each.
@@ -101,23 +99,32 @@ struct Progress {
 impl Progress {
     /// Whether the next page is more than routine.
     fn is_pressing(&self) -> bool {
-        self.is_running || self.is_wanted || self.wants_refill || self.best_due == Moment::NEVER
+        self.is_running || self.wanted.is_some() || self.best_due == Moment::NEVER
     }
 
-    fn next_page(&self) -> (PageStart, u16) {
-        match (self.is_running, self.is_wanted, self.peeks_next) {
-            (true, _, true) => (PageStart::Peek, MAX_ITEMS as u16),
-            (true, _, false) => (PageStart::Next, MAX_ITEMS as u16),
-            (false, true, _) => (PageStart::Top, MAX_ITEMS as u16),
-            (false, false, _) if self.wants_refill => (PageStart::Next, MAX_ITEMS as u16),
-            (false, false, true) => (PageStart::Peek, ROUTINE_OFFERS.0),
-            (false, false, false) => (PageStart::Next, ROUTINE_OFFERS.1),
-        }
+    /// Where the next request starts, and its size.
+    fn start_page(&mut self) -> (PageStart, (usize, u16)) {
+        let start = match self.wanted.take_if(|_| !self.is_running) {
+            Some(top) => {
+                (self.is_running, self.next) = (true, top);
+                PageStart::Top
+            }
+            None if self.peeks_next => PageStart::Peek,
+            None => PageStart::Next,
+        };
+        self.peeks_next = !self.is_running && start == PageStart::Next;
+        self.owed = Some(start);
+        let routine = ROUTINE_PAGES[usize::from(start == PageStart::Next)];
+        (start, if self.is_running { FULL_PAGE } else { routine })
+    }
+
+    fn wants_whole_pass(&self) -> bool {
+        self.wanted == Some(Magnitude::MAX)
     }
 }
 
 impl PoolSync {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(now: Moment) -> Self {
         Self {
             peers: PerPeer::default(),
             tips: VecDeque::new(),
@@ -125,6 +132,7 @@ impl PoolSync {
             recovered_height: 0,
             vacancies_due: Moment::NEVER,
             stale_before: Moment::START,
+            budget: Budget::new(SKETCHED_CHUNKS.0, SKETCHED_CHUNKS.1, now),
         }
     }
 
@@ -132,15 +140,14 @@ impl PoolSync {
         let progress = Progress {
             due: now,
             asked: now,
-            owed: VecDeque::new(),
-            extra_pages: Budget::new(EXTRA_PAGES.0, EXTRA_PAGES.1, now),
+            owed: None,
+            next: Magnitude::MAX,
             looks_back: false,
             round_trip: None,
             best_due: Moment::NEVER,
             listed_at: Moment::START,
             is_running: false,
-            is_wanted: true,
-            wants_refill: false,
+            wanted: Some(Magnitude::MAX),
             peeks_next: false,
             awaited_branches: Vec::new(),
         };
@@ -154,7 +161,7 @@ impl PoolSync {
     pub(super) fn is_busy(&self) -> bool {
         self.vacancies_due < Moment::NEVER
             || self.peers.values().any(|peer| !peer.awaited_branches.is_empty())
-            || self.peers.values().any(|peer| peer.is_pressing() && peer.owed.is_empty())
+            || self.peers.values().any(|peer| peer.is_pressing() && peer.owed.is_none())
     }
 
     /// Whether all of this peer's pool that could be in the next block has been listed, and has had time to
@@ -169,15 +176,16 @@ impl PoolSync {
         for slot in self.peers.slots().iter() {
             let peer = &mut self.peers[slot];
             (peer.best_due, peer.due) = (Moment::NEVER, now);
-            (peer.is_running, peer.is_wanted) = (false, true);
+            (peer.is_running, peer.wanted) = (false, Some(Magnitude::MAX));
         }
     }
 
-    /// Our floor has fallen, and the neighbours have been told.
-    pub(super) fn ask_for_refills(&mut self, now: Moment) {
+    /// Our floor has fallen from `former`, and the neighbours have been told.
+    pub(super) fn ask_for_refills(&mut self, former: FeeRate, now: Moment) {
         for slot in self.peers.slots().iter() {
             let peer = &mut self.peers[slot];
-            (peer.wants_refill, peer.due) = (true, peer.due.min(now + FULL_PAGE_GAP));
+            peer.wanted = peer.wanted.max(Some(Magnitude::of_feerate(former)));
+            peer.due = peer.due.min(now + FULL_PAGE_GAP);
         }
     }
 
@@ -189,8 +197,8 @@ impl PoolSync {
     /// sync that is already far down.
     pub(super) fn note_missed(&mut self, slot: PeerSlot, now: Moment) {
         let peer = &mut self.peers[slot];
-        peer.peeks_next |= peer.is_running && !peer.is_wanted;
-        peer.is_wanted = true;
+        peer.peeks_next |= peer.is_running && !peer.wants_whole_pass();
+        peer.wanted = Some(Magnitude::MAX);
         peer.due = peer.due.min(now + FULL_PAGE_GAP);
     }
 
@@ -242,78 +250,88 @@ impl PoolSync {
         }
     }
 
-    /// Asks a peer for its next pages, if they are due.
-    pub(super) fn ask_if_due(&mut self, slot: PeerSlot, common: &Common, cx: &mut Context<'_>) {
-        for branch in std::mem::take(&mut self.peers[slot].awaited_branches) {
-            self.check_branch(slot, branch, cx);
-        }
-        let (peer, now) = (&mut self.peers[slot], cx.clock.now);
-        let is_open = common.neighbours[slot].their_salt.is_some();
-        if !peer.owed.is_empty() || peer.due > now || !is_open || !cx.is_ready {
-            return;
-        }
-        let (start, limit) = peer.next_page();
-        peer.asked = now;
-        peer.owed.push_back(start);
-        if peer.is_running && start == PageStart::Next {
-            while peer.owed.len() <= EXTRA_PAGES_AT_ONCE && peer.extra_pages.try_spend(1, now) {
-                peer.owed.push_back(start);
+    /// Asks those of these peers that are due for their next pages. Who has waited longest goes first.
+    pub(super) fn ask(
+        &mut self,
+        slots: impl IntoIterator<Item = PeerSlot>,
+        common: &mut Common,
+        cx: &mut Context<'_>,
+    ) {
+        let (mut due, now) = (Vec::new(), cx.clock.now);
+        for slot in slots {
+            for branch in std::mem::take(&mut self.peers[slot].awaited_branches) {
+                self.check_branch(slot, branch, cx);
+            }
+            let (peer, is_open) = (&self.peers[slot], common.neighbours[slot].their_salt.is_some());
+            if peer.owed.is_none() && peer.due <= now && is_open && cx.is_ready {
+                due.push((peer.asked, slot));
             }
         }
-        if !peer.is_running && (peer.is_wanted || peer.wants_refill) {
-            (peer.is_running, peer.is_wanted, peer.wants_refill) = (true, false, false);
-        }
-        peer.peeks_next = !peer.is_running && start == PageStart::Next;
-        peer.looks_back &= peer.is_running && may_look_back(common, now);
-        let height = cx.view.tip().height.saturating_sub(peer.looks_back.into());
-        let height = cx.forks.height_of(common.neighbours[slot].link).unwrap_or(height);
-        for _ in &peer.owed {
-            common.send(slot, GossipMessage::SyncPool { start, limit, height }, cx.outbox);
+        due.sort_unstable();
+        let mut room = self.budget.left(now).min(SKETCHED_PER_TURN);
+        for (_, slot) in due {
+            if room > 0 {
+                room = room.saturating_sub(self.send_sketch(slot, common, cx));
+            }
         }
     }
 
-    /// A page has come. Its offers are the caller's to pursue. If it `is_deep`, it ends below the next block.
+    /// Returns what that cost, in chunks.
+    fn send_sketch(&mut self, slot: PeerSlot, common: &mut Common, cx: &mut Context<'_>) -> u64 {
+        let (peer, now) = (&mut self.peers[slot], cx.clock.now);
+        let (start, (most_chunks, limit)) = peer.start_page();
+        peer.asked = now;
+        peer.looks_back &= peer.is_running && may_look_back(common, now);
+        let height = cx.view.tip().height.saturating_sub(peer.looks_back.into());
+        let height = cx.forks.height_of(common.neighbours[slot].link).unwrap_or(height);
+        let top = if start == PageStart::Peek { Magnitude::MAX } else { peer.next };
+        let salt = common.neighbours[slot].salt();
+        let (sketch, named) = common.sketcher.sketch((top, most_chunks), salt, cx.pool);
+        common.send(slot, GossipMessage::SyncPool { start, limit, height, sketch }, cx.outbox);
+        common.stats.chunks_named += named as u64;
+        self.budget.spend(named as u64, now);
+        named as u64
+    }
+
+    /// A page has come. Its offers are the caller's to pursue. Nothing under `least` can be in the next block.
     pub(super) fn handle_page(
         &mut self,
         slot: PeerSlot,
-        (end, is_empty, is_deep): (PageEnd, bool, bool),
+        (end, least): (PageEnd, Magnitude),
         common: &Common,
         rng: &mut impl Rng,
         now: Moment,
     ) -> Result<(), &'static str> {
         let peer = &mut self.peers[slot];
-        let start = peer.owed.pop_front().ok_or("a page that was not asked for")?;
+        let start = peer.owed.take().ok_or("a page that was not asked for")?;
         let took = now - peer.asked;
         peer.round_trip = Some(peer.round_trip.map_or(took, |best| best.min(took)));
         let is_fresh = end != PageEnd::OtherTip && peer.asked >= self.stale_before;
         if is_fresh && start != PageStart::Peek && peer.best_due == Moment::NEVER {
             peer.listed_at = now;
-            if is_deep || end == PageEnd::Last && !peer.is_wanted {
+            let is_deep = matches!(end, PageEnd::More(next) if next < least);
+            if is_deep || end == PageEnd::Last && !peer.wants_whole_pass() {
                 // One round trip for the packages, one for relatives that they lack, and time to judge them.
                 // An empty page proves nothing: it leaves out the saved packages that were offered first.
                 peer.best_due = now + 2 * took.min(LONGEST_ROUND_TRIP) + PAGE_JUDGING;
             }
         }
-        if is_empty && !peer.owed.is_empty() {
-            peer.extra_pages.refund(1);
-        }
         match (start, end) {
             (PageStart::Top, PageEnd::OtherTip) => {
-                (peer.is_running, peer.is_wanted) = (false, true)
+                (peer.is_running, peer.wanted) = (false, peer.wanted.max(Some(peer.next)));
             }
             (PageStart::Peek, PageEnd::OtherTip) => peer.peeks_next = true,
-            (PageStart::Top | PageStart::Next, PageEnd::Last) => peer.is_running = false,
-            _ => {}
+            (PageStart::Peek, _) | (_, PageEnd::OtherTip) => {}
+            (_, PageEnd::Last) => (peer.is_running, peer.next) = (false, Magnitude::MAX),
+            (_, PageEnd::More(next)) => peer.next = next,
         }
-        if peer.owed.is_empty() {
-            // Just after a block, the peer is at our height or the one below. We try them by turns.
-            peer.looks_back ^= end == PageEnd::OtherTip;
-            peer.due = match end {
-                _ if !peer.is_pressing() => now + ROUTINE_GAP.mul_f64(rng.random_range(0.5..1.5)),
-                PageEnd::OtherTip if !may_look_back(common, now) => now + OTHER_TIP_GAP,
-                _ => peer.asked + FULL_PAGE_GAP,
-            };
-        }
+        // Just after a block, the peer is at our height or the one below. We try them by turns.
+        peer.looks_back ^= end == PageEnd::OtherTip;
+        peer.due = match end {
+            _ if !peer.is_pressing() => now + ROUTINE_GAP.mul_f64(rng.random_range(0.5..1.5)),
+            PageEnd::OtherTip if !may_look_back(common, now) => now + OTHER_TIP_GAP,
+            _ => peer.asked + FULL_PAGE_GAP,
+        };
         Ok(())
     }
 

@@ -1,17 +1,21 @@
 //! Gossip's messages and their bytes.
 
 mod id;
+mod sketch;
 
 use ferro_chain::{OutPoint, Tx};
 use ferro_pool::MAX_VACANCIES;
 use smallvec::SmallVec;
 
 pub use self::id::{Magnitude, Salt, ShortId, sat_per_kvb};
+pub use self::sketch::{MAX_CELLS, Sketch};
 use crate::{Reader, WireError, Writer};
 
 /// The most offers, ids or packages in one message. It bounds the work of one turn, so that one
 /// peer's flood cannot keep the others waiting.
 pub const MAX_ITEMS: usize = 2048;
+/// The most offers in a page, of which a link has only one under way.
+pub const MAX_PAGE_OFFERS: u16 = 8192;
 /// The most transactions in one package.
 pub const MAX_PACKAGE_TXS: usize = 64;
 /// The most transactions of a rival: three full clusters. It bounds the work of judging one.
@@ -89,7 +93,7 @@ pub enum GossipMessage {
     Behind,
     /// Answers a [`Behind`](Self::Behind): recent offers once more, each with a rank.
     Shortlist(Vec<Offer>),
-    /// Asks for a page of offers from the pool, best chunks first.
+    /// Asks for a page of offers of what the sender lacks, best chunks first.
     SyncPool {
         /// Where the page starts.
         start: PageStart,
@@ -98,6 +102,8 @@ pub enum GossipMessage {
         /// The height that the pool must stand on, or it is not worth comparing. That is the sender's
         /// or, while the sender still knows what its tip confirmed, the one below.
         height: u32,
+        /// What the sender holds. The page ends where this does.
+        sketch: Sketch,
     },
     /// The sender has left a branch, and has its transactions back in the pool without announcing
     /// them. Whoever was never on that branch may lack them, and should sync.
@@ -147,17 +153,17 @@ impl Offer {
 pub enum PageStart {
     /// Where the last page that was not a `Peek` ended.
     Next,
-    /// At the best chunk.
+    /// At the top of the sketch.
     Top,
-    /// At the best chunk, without losing the place.
+    /// The same, without losing the place.
     Peek,
 }
 
 /// What follows a page of a pool sync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PageEnd {
-    /// More pages.
-    More,
+    /// More pages, from a chunk of this magnitude on.
+    More(Magnitude),
     /// Nothing: the next page starts at the top again.
     Last,
     /// The sender is not at the height that was asked for, so the page is empty.
@@ -187,10 +193,14 @@ impl GossipMessage {
                 start: one_of(reader, [PageStart::Next, PageStart::Top, PageStart::Peek])?,
                 limit: reader.u16()?,
                 height: reader.u32()?,
+                sketch: Sketch::read(reader)?,
             },
             8 => Self::Page {
-                end: one_of(reader, [PageEnd::More, PageEnd::Last, PageEnd::OtherTip])?,
-                offers: reader.list(MAX_ITEMS, read_offer)?,
+                end: match one_of(reader, [None, Some(PageEnd::Last), Some(PageEnd::OtherTip)])? {
+                    None => PageEnd::More(Magnitude(reader.u8()?)),
+                    Some(end) => end,
+                },
+                offers: reader.list(MAX_PAGE_OFFERS.into(), read_offer)?,
             },
             9 => Self::Route { hops: reader.u8()?, millis: reader.u16()? },
             10 => Self::Undone { tip: reader.u64()? },
@@ -232,8 +242,8 @@ impl GossipMessage {
             }
             Self::Push(package) => write_package(writer.u8(6), package),
             Self::Rival { loser, rival } => writer.u8(14).tx(loser).list(rival, Writer::tx),
-            Self::SyncPool { start, limit, height } => {
-                writer.u8(7).u8(*start as u8).u16(*limit).u32(*height)
+            Self::SyncPool { start, limit, height, sketch } => {
+                sketch.write(writer.u8(7).u8(*start as u8).u16(*limit).u32(*height))
             }
             Self::Express(offers) => writer.u8(15).list(offers, write_offer),
             Self::Behind => writer.u8(17),
@@ -243,7 +253,12 @@ impl GossipMessage {
                 writer.u8(11).list(coins, |writer, coin| writer.txid(&coin.txid).u32(coin.vout))
             }
             Self::Route { hops, millis } => writer.u8(9).u8(*hops).u16(*millis),
-            Self::Page { end, offers } => writer.u8(8).u8(*end as u8).list(offers, write_offer),
+            Self::Page { end, offers } => match end {
+                PageEnd::More(next) => writer.u8(8).u8(0).u8(next.0),
+                PageEnd::Last => writer.u8(8).u8(1),
+                PageEnd::OtherTip => writer.u8(8).u8(2),
+            }
+            .list(offers, write_offer),
         };
     }
 }

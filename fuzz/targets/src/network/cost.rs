@@ -151,7 +151,8 @@ impl Trial {
             7 => match choices.below(3) {
                 0 => GossipMessage::Announce { again: choices.flag(), offers: unknown() }.into(),
                 1 => GossipMessage::Express(unknown()).into(),
-                _ => GossipMessage::Page { end: PageEnd::More, offers: unknown() }.into(),
+                _ => GossipMessage::Page { end: PageEnd::More(Magnitude::MAX), offers: unknown() }
+                    .into(),
             },
             8 => {
                 let ids = held().take(count).map(|tx| salt.short_id(tx)).collect();

@@ -9,7 +9,7 @@ use ferro_pool::{MAX_VACANCIES, Reason, Refusal};
 use ferro_wire::blocks::{BlockMessage, BlockRequest, BlockResponse};
 use ferro_wire::courier::{Answer, CourierMessage, ParcelId, Priority, Question};
 use ferro_wire::gossip::{
-    GossipMessage, Magnitude, Offer, Package, PageEnd, PageStart, Salt, Scope, ShortId,
+    GossipMessage, Magnitude, Offer, Package, PageEnd, PageStart, Salt, Scope, ShortId, Sketch,
 };
 use ferro_wire::peers::{GoodbyeReason, Hello, PeerMessage};
 use ferro_wire::{Message, Purpose, VERSION};
@@ -227,7 +227,12 @@ impl World {
                 let start = [PageStart::Next, PageStart::Top, PageStart::Peek];
                 let start = start[choices.number() as usize % start.len()];
                 let height = self.hosts[host].node.chain().tip().height;
-                GossipMessage::SyncPool { start, limit: choices.number() as u16, height }
+                let [top, bottom] = [choices.byte(), choices.byte()].map(Magnitude);
+                let ranges = choices.list(8, |choices| {
+                    (Magnitude(choices.byte()), choices.list(8, Choices::number))
+                });
+                let sketch = Sketch { top, bottom, ranges };
+                GossipMessage::SyncPool { start, limit: choices.number() as u16, height, sketch }
             }
             10 => self.page(choices),
             12 => GossipMessage::Undone { tip: choices.number() },
@@ -265,7 +270,8 @@ impl World {
     }
 
     fn page(&mut self, choices: &mut Choices) -> GossipMessage {
-        let end = [PageEnd::Last, PageEnd::More, PageEnd::OtherTip][choices.below(3)];
+        let more = PageEnd::More(Magnitude(choices.byte()));
+        let end = [PageEnd::Last, more, PageEnd::OtherTip][choices.below(3)];
         GossipMessage::Page { end, offers: self.offers(choices) }
     }
 

@@ -150,11 +150,11 @@ impl Feeder {
             .map(|rank| (rank, &items[best_first[rank]]))
             .take_while(|(_, item)| item.sat_per_kvb >= self.floor_sat_per_kvb);
         let offers: Vec<Offer> = held.by_ref().take(limit).map(|(_, item)| item.offer).collect();
-        let next = held.next().map(|(rank, _)| rank);
+        let next = held.next();
         if start != PageStart::Peek {
-            self.cursor = next.unwrap_or(0);
+            self.cursor = next.map_or(0, |(rank, _)| rank);
         }
-        let end = if next.is_some() { PageEnd::More } else { PageEnd::Last };
+        let end = next.map_or(PageEnd::Last, |(_, item)| PageEnd::More(item.offer.feerate));
         self.link.send(GossipMessage::Page { end, offers });
     }
 }

@@ -66,7 +66,7 @@ impl Process {
 fn work_done(node: &Node, costs: &Costs) -> Duration {
     let (gossip, pool) = (node.gossip().stats(), node.pool());
     let times = |cost: Duration, count: u64| Duration::from_nanos(cost.as_nanos() as u64 * count);
-    times(costs.offer, gossip.offers)
+    times(costs.offer, gossip.offers + gossip.chunks_named / 3)
         + times(costs.transaction, gossip.bodies)
         + times(costs.builders_transaction, gossip.bodies * u64::from(node.is_builder()))
         + times(costs.pool_change, pool.totals().stats.changes)

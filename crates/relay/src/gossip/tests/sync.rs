@@ -2,7 +2,7 @@
 
 use bitcoin::hashes::Hash;
 use ferro_chain::BlockHash;
-use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, PageEnd, PageStart, Salt};
+use ferro_wire::gossip::{GossipMessage, Magnitude, PageEnd, PageStart, Salt, Sketch};
 
 use super::mesh::Mesh;
 use super::*;
@@ -53,26 +53,70 @@ fn a_peer_that_stays_a_block_behind_is_not_swept_once_we_have_forgotten_that_blo
 }
 
 #[test]
-fn whoever_causes_one_sync_after_another_soon_gets_them_at_the_slow_pace() {
+fn whoever_causes_one_sync_after_another_has_nothing_listed() {
     let (mut mesh, _) = sharing(30_000);
     mesh.link(0, 1);
     mesh.run_ms(100);
-    let mut pages_in_ten_seconds = || {
-        let before = mesh.members[1].gossip.stats().offers;
-        for _ in 0..100 {
-            mesh.say(0, 1, GossipMessage::Undone { tip: 7 });
-            mesh.run_ms(100);
+    for _ in 0..100 {
+        mesh.say(0, 1, GossipMessage::Undone { tip: 7 });
+        mesh.run_ms(100);
+    }
+    let stats = mesh.members[1].gossip.stats();
+    assert!(stats.chunks_named > 10 * 30_000, "{stats:?}");
+    assert_eq!(stats.offers, 0);
+}
+
+#[test]
+fn many_who_cause_one_sync_after_another_share_one_budget_and_starve_nobody() {
+    let (mut mesh, _) = sharing(30_000);
+    let (strangers, cheapest) = (10..70, payment(0, 1_000));
+    mesh.submit(0, &[&cheapest]);
+    for stranger in strangers.clone() {
+        mesh.link(stranger, 1);
+        mesh.say(stranger, 1, GossipMessage::Open(Salt(1)));
+    }
+    for step in 0..80 {
+        for (stranger, message) in std::mem::take(&mut mesh.to_puppets) {
+            if matches!(message, GossipMessage::SyncPool { .. }) {
+                let end = PageEnd::More(Magnitude::MAX);
+                mesh.say(stranger, 1, GossipMessage::Page { end, offers: Vec::new() });
+            }
         }
-        (mesh.members[1].gossip.stats().offers - before) / MAX_ITEMS as u64
-    };
-    let pages = [(); 3].map(|()| pages_in_ten_seconds());
-    assert!(pages[0] > 100 && pages[2] <= 60, "{pages:?}");
+        if step == 50 {
+            mesh.link(0, 1);
+        }
+        mesh.run_ms(100);
+    }
+    assert!(mesh.holds(1, &[&cheapest]));
+    let named = mesh.members[1].gossip.stats().chunks_named;
+    assert!((10_000_000..21_000_000).contains(&named), "{named}");
+}
+
+#[test]
+fn a_pass_finds_all_that_is_missing_and_lists_little_else() {
+    for missing in [1, 300, 3_000] {
+        let (mut mesh, _) = sharing(30_000);
+        let own = |member: u32| {
+            let first = 100_000 * (member + 1);
+            let fee_sat = |nth| 2_000 + u64::from(nth * 30_000 / missing);
+            Vec::from_iter((0..missing).map(|nth| payment(first + nth, fee_sat(nth))))
+        };
+        for member in 0..2 {
+            own(member).iter().for_each(|tx| mesh.submit(member as usize, &[tx]));
+        }
+        mesh.run_ms(200);
+        mesh.link(0, 1);
+        mesh.run_ms(3_000);
+        assert!(own(0).iter().all(|tx| mesh.holds(1, &[tx])));
+        assert!(own(1).iter().all(|tx| mesh.holds(0, &[tx])));
+        let offers = mesh.members[1].gossip.stats().offers;
+        assert!(offers <= 10 * u64::from(missing), "{offers} offers for {missing}");
+    }
 }
 
 /// An overload causes one sync after another, as these messages do. The payment then comes unannounced, as
 /// one whose offer was shed.
 #[test]
-#[should_panic(expected = "known bug shed-payments-wait-for-a-pass-of-the-pool")]
 fn a_missed_payment_does_not_wait_for_a_list_of_all_that_the_node_holds() {
     let (mut mesh, _) = sharing(160_000);
     mesh.link(0, 1);
@@ -90,7 +134,7 @@ fn a_missed_payment_does_not_wait_for_a_list_of_all_that_the_node_holds() {
     mesh.drive(0, |gossip, cx| gossip.tell_of_branch(BlockHash::all_zeros(), cx));
     let took_ms = super::jamming::time_ms(&mut mesh, (1, &[&cheapest]), |_| {});
     assert_eq!(mesh.members[1].gossip.stats().bodies, before + 1, "it comes in the end, and alone");
-    assert!(took_ms <= 10_000, "known bug shed-payments-wait-for-a-pass-of-the-pool: {took_ms} ms");
+    assert!(took_ms <= 10_000, "{took_ms} ms");
 }
 
 #[test]
@@ -102,11 +146,16 @@ fn a_peer_that_syncs_too_fast_gets_empty_pages_and_is_still_read() {
         mesh.say(
             9,
             0,
-            GossipMessage::SyncPool { start: PageStart::Next, limit: u16::MAX, height: 0 },
+            GossipMessage::SyncPool {
+                start: PageStart::Next,
+                limit: u16::MAX,
+                height: 0,
+                sketch: Sketch::EMPTY,
+            },
         );
     }
     mesh.run_ms(200);
-    let empty = GossipMessage::Page { end: PageEnd::More, offers: Vec::new() };
+    let empty = GossipMessage::Page { end: PageEnd::More(Magnitude::MAX), offers: Vec::new() };
     assert_eq!(mesh.to_puppets.last(), Some(&(9, empty)));
     assert_eq!(mesh.members[0].gossip.stats().pauses, 0);
 }
