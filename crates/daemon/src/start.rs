@@ -31,6 +31,8 @@ use crate::{NodeHandle, logs};
 
 /// File descriptors kept from couriers, for gossip, handshakes, RPC clients and the disk.
 const RESERVED_FILES: u64 = 4_800;
+/// One is for its rescues.
+const LINKS_PER_COURIER: u64 = 2;
 
 /// Runs a node on this thread until SIGTERM, SIGINT or the `stop` call. The process should exit
 /// afterwards: the pool's memory is left for the system to reclaim.
@@ -200,7 +202,8 @@ pub fn raise_file_limit() -> u64 {
 
 /// Keeps couriers from using all the open files that are allowed.
 fn couriers_that_fit(wanted: usize, files: u64, is_builder: bool) -> usize {
-    let room = files.saturating_sub(RESERVED_FILES).max(spare_files() as u64 / 3).max(32);
+    let room = files.saturating_sub(RESERVED_FILES).max(spare_files() as u64 / 3).max(64)
+        / LINKS_PER_COURIER;
     let fit = usize::try_from(room).map_or(wanted, |room| room.min(wanted));
     if is_builder && fit < wanted {
         warn!(files, couriers = fit, "the open-file limit caps courier links: raise `ulimit -n`");
@@ -208,7 +211,7 @@ fn couriers_that_fit(wanted: usize, files: u64, is_builder: bool) -> usize {
     if is_builder {
         // Linux stops a thread for tens of milliseconds whenever its table of descriptors grows.
         // Asking for a high one grows the table now, and not while couriers arrive.
-        let highest = (fit as u64 + RESERVED_FILES).min(files - 1);
+        let highest = (LINKS_PER_COURIER * fit as u64 + RESERVED_FILES).min(files - 1);
         drop(fcntl_dupfd_cloexec(io::stderr(), highest.try_into().unwrap_or(0)));
     }
     fit

@@ -65,7 +65,9 @@ impl Node {
             (Message::Gossip(message), Purpose::Gossip) => {
                 self.drive_gossip(|gossip, context| gossip.handle_message(link, message, context));
             }
-            (Message::Heartbeat(message), _) => self.handle_heartbeat_message(&peer, message),
+            (Message::Heartbeat(message), Purpose::Gossip | Purpose::Courier) => {
+                self.handle_heartbeat_message(&peer, message)
+            }
             (Message::Courier(message), Purpose::Courier) => {
                 self.handle_courier_message(&peer, message);
             }
@@ -98,8 +100,11 @@ impl Node {
 
     /// A link has been greeted, and the parts that serve its purpose may use it.
     fn handle_peer_up(&mut self, peer: &Peer) {
-        self.listen_on(peer);
         self.intake.handle_peer_up(peer, self.clock.now);
+        if peer.purpose == Purpose::Rescue {
+            return;
+        }
+        self.listen_on(peer);
         if peer.purpose == Purpose::Gossip {
             // Gossip first, or a builder that waits for its peers' pools would not count this one.
             self.drive_gossip(|gossip, context| gossip.handle_peer_up(peer, context));

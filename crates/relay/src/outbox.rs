@@ -12,6 +12,8 @@ use crate::CloseReason;
 pub struct Outbox {
     actions: VecDeque<LinkAction>,
     links_named: u64,
+    /// The dials among the actions that are for rescues.
+    rescue_dials: Vec<LinkId>,
 }
 
 impl Outbox {
@@ -26,6 +28,18 @@ impl Outbox {
         let link = self.new_link();
         self.actions.push_back(LinkAction::Dial { link, contact });
         link
+    }
+
+    /// Opens a link for [rescues](ferro_wire::Purpose::Rescue).
+    pub fn dial_for_rescues(&mut self, contact: Contact) -> LinkId {
+        let link = self.dial(contact);
+        self.rescue_dials.push(link);
+        link
+    }
+
+    /// Says, once, whether a dial was such a one.
+    pub(crate) fn take_rescue_dial(&mut self, link: LinkId) -> bool {
+        self.rescue_dials.extract_if(.., |dialled| *dialled == link).count() > 0
     }
 
     /// Sends a message.

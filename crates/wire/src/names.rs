@@ -100,4 +100,6 @@ pub enum Purpose {
     Gossip,
     /// Packages to a builder, and receipts back.
     Courier,
+    /// First offers of a node's own packages to a builder, and nothing else.
+    Rescue,
 }

@@ -56,7 +56,12 @@ impl PeerMessage {
             0 => Self::Hello(Hello {
                 version: reader.u16()?,
                 network: reader.u64()?,
-                purpose: if reader.flag()? { Purpose::Courier } else { Purpose::Gossip },
+                purpose: match reader.u8()? {
+                    0 => Purpose::Gossip,
+                    1 => Purpose::Courier,
+                    2 => Purpose::Rescue,
+                    _ => return Err(WireError::Invalid("purpose")),
+                },
                 listen_port: reader.u16()?,
                 insists: reader.flag()?,
             }),
@@ -78,7 +83,7 @@ impl PeerMessage {
         match self {
             Self::Hello(hello) => {
                 writer.u8(0).u16(hello.version).u64(hello.network);
-                writer.flag(hello.purpose == Purpose::Courier);
+                writer.u8(hello.purpose as u8);
                 writer.u16(hello.listen_port).flag(hello.insists)
             }
             Self::Goodbye(goodbye) => writer.u8(1).u8(*goodbye as u8),

@@ -38,6 +38,9 @@ pub(super) struct Candidate {
     pub waits: u8,
     /// Whether it is what was left of a refused package, and not something that anyone sent.
     pub is_remainder: bool,
+    /// Whether its signatures are to be verified even if it is refused, and whether that has found them good.
+    pub is_to_carry: bool,
+    pub is_proven: bool,
     /// What it is tested at if only the pool's floor or cap keeps it out, and whether it passed.
     pub price: Option<FeeRate>,
     pub bid: Option<Box<PassedAtPrice>>,
@@ -59,8 +62,7 @@ impl Candidate {
         }
         // There are too few gossip links for them to crowd each other out with packages that look
         // small and are costly to judge.
-        let is_courier = matches!(origin, Origin::Courier(_));
-        let judging_ops = if is_courier { pool.judging_ops(&txs) } else { 0 };
+        let judging_ops = if origin.is_parcel() { pool.judging_ops(&txs) } else { 0 };
         Self {
             origin,
             token: Some(token),
@@ -73,6 +75,8 @@ impl Candidate {
             retry_ops: 0,
             waits: 0,
             is_remainder: false,
+            is_to_carry: false,
+            is_proven: false,
             price: None,
             bid: None,
             txs,
@@ -90,9 +94,8 @@ impl Candidate {
     /// Whether its origin must have known of a fault that makes a member invalid everywhere.
     pub fn is_to_blame(&self, refusal: &Refusal) -> bool {
         // A courier's other faults may be in an ancestor that it took from a disconnected block.
-        let is_courier = matches!(self.origin, Origin::Courier(_));
         refusal.culprit.is_some_and(|culprit| self.was_sent(culprit))
-            && (!is_courier || refusal.reason == Reason::ScriptFailed)
+            && (!self.origin.is_parcel() || refusal.reason == Reason::ScriptFailed)
     }
 
     /// Drops the members that the target does not descend from, and says whether there were any.
@@ -110,8 +113,8 @@ impl Candidate {
     }
 
     pub fn into_verdict(self, outcome: Outcome) -> Verdict {
-        let Self { origin, token, txs, target, spent_ops: cost_ops, bid, .. } = self;
-        Verdict { origin, token, txs, target, outcome, cost_ops, bid }
+        let Self { origin, token, txs, target, spent_ops: cost_ops, is_proven, bid, .. } = self;
+        Verdict { origin, token, txs, target, outcome, cost_ops, is_proven, bid }
     }
 }
 

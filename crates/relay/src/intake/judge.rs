@@ -22,7 +22,7 @@ pub(super) fn judge(
 ) -> Result<Accepted, Refusal> {
     let (unix_s, sender) = (cx.clock.unix_s().into(), Sender::Peer { quote_ops });
     // Otherwise whoever is first with a heavier twin would set a wallet's feerate at this builder.
-    let swaps_unpaid = matches!(candidate.origin, Origin::Courier(_));
+    let swaps_unpaid = candidate.origin.is_parcel() && !candidate.is_to_carry;
     let options = Options { unix_s, sender, swaps_unpaid, ..Options::default() };
     let (start_ops, mut may_grow) = (cx.pool.metered_ops(), true);
     loop {
@@ -30,7 +30,9 @@ pub(super) fn judge(
             Err(refusal) => refusal,
             accepted => return accepted,
         };
-        if cx.pool.metered_ops() - start_ops >= SECOND_TRY_OPS {
+        if candidate.is_to_carry {
+            return Err(prove(candidate, refusal, cx));
+        } else if cx.pool.metered_ops() - start_ops >= SECOND_TRY_OPS {
             return Err(refusal);
         }
         if may_grow && add_relatives(candidate, &refusal, unpaid, cx.pool) {
@@ -53,6 +55,18 @@ pub(super) fn judge(
     }
 }
 
+/// Finds whether a refused package is good enough to carry. Its signatures go before any other refusal.
+fn prove(candidate: &mut Candidate, refusal: Refusal, cx: &mut Context<'_>) -> Refusal {
+    let is_about_witnesses =
+        |refusal: &Refusal| matches!(refusal.reason, Reason::Unverified | Reason::ScriptFailed);
+    if is_about_witnesses(&refusal) || invalid_member(&refusal).is_some() {
+        return refusal;
+    }
+    let proof = cx.pool.prove(&candidate.txs, cx.view);
+    candidate.is_proven = proof.is_ok();
+    proof.err().filter(is_about_witnesses).unwrap_or(refusal)
+}
+
 /// Adds what this node has that could cure `refusal`, and says whether there was any.
 fn add_relatives(
     candidate: &mut Candidate,
@@ -62,7 +76,7 @@ fn add_relatives(
 ) -> bool {
     let txs = &mut candidate.txs;
     match (refusal.reason, candidate.origin) {
-        (_, Origin::Courier(_)) => false,
+        (_, origin) if origin.is_parcel() => false,
         // Its members may be connected only through pooled ones, which nobody sends twice.
         (Reason::PackageNotConnected, _) => {
             let parents = |tx: &Tx| tx.outpoints().map(|spent| spent.txid).collect();

@@ -14,6 +14,7 @@ use std::time::Duration;
 use ferro_wire::{Moment, NodeId};
 
 use super::Origin;
+use super::class::{Class, Trust, Way};
 use crate::Generations;
 
 pub(super) const NANOS_PER_OP: u64 = 15;
@@ -37,28 +38,10 @@ const CREDIT_OPS: (u64, u64) = (OPS_PER_MS, 50 * OPS_PER_MS);
 /// A closed link stays a debtor until it has paid, or hanging up would be a way to a larger share.
 /// This bounds how many do.
 const MAX_DEBTORS: usize = 32_768;
-/// The couriers without a link whose credit is sure to be kept: more than the network has nodes.
-const ABSENT_COURIERS: usize = 16_384;
+/// The couriers without a link whose credit is sure to be kept: two for each of the network's nodes.
+const ABSENT_COURIERS: usize = 32_768;
 /// Debts are kept in millionths of an operation, so that a microsecond's share is not lost.
 const MICRO: u128 = 1_000_000;
-
-/// Origins that compete with each other. No class can take another's share of anything.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Class {
-    /// Gossip peers that we dialled, and builders.
-    Chosen,
-    /// Gossip peers that anyone could be.
-    Inbound,
-    /// Couriers that have added to the pool, until they have wasted what that earned.
-    Paying,
-    /// All other couriers.
-    Courier,
-    Fork,
-}
-
-impl Class {
-    pub const COUNT: usize = 5;
-}
 
 /// What an origin is ranked by.
 #[derive(Clone, Copy, Debug)]
@@ -75,14 +58,14 @@ pub(super) struct Meter {
     accounts: BTreeMap<Origin, Account>,
     ledgers: [Ledger; Class::COUNT],
     /// Each courier's newest link, and the credit that closed links have left.
-    newest_links: BTreeMap<NodeId, Origin>,
-    left_credit_ops: Generations<NodeId, u64, ABSENT_COURIERS>,
+    newest_links: BTreeMap<(NodeId, Way), Origin>,
+    left_credit_ops: Generations<(NodeId, Way), u64, ABSENT_COURIERS>,
 }
 
 struct Account {
     class: Class,
     /// Whose it is, if it is a courier's.
-    courier: Option<NodeId>,
+    courier: Option<(NodeId, Way)>,
     /// The value of its ledger's `forgiven` at which its debt will be paid. The debt is the
     /// difference.
     paid_at: u128,
@@ -103,9 +86,9 @@ struct Ledger {
 }
 
 impl Meter {
-    pub fn open(&mut self, origin: Origin, class: Class, now: Moment) {
+    pub fn open(&mut self, origin: Origin, trust: Trust, now: Moment) {
         let account = Account {
-            class,
+            class: Class { way: Way::of(origin), trust },
             courier: None,
             paid_at: 0,
             credit_ops: 0,
@@ -118,6 +101,7 @@ impl Meter {
     /// Opens a courier's account with all the credit that its identity has. A link that was given up
     /// may look open for long, so its credit moves too, and it is returned.
     pub fn open_courier(&mut self, origin: Origin, id: NodeId, now: Moment) -> Option<Origin> {
+        let id @ (_, way) = (id, Way::of(origin));
         let mut credit_ops = self.left_credit_ops.remove(&id).unwrap_or(0);
         let former = self.newest_links.insert(id, origin);
         if let Some((former, account)) =
@@ -126,7 +110,7 @@ impl Meter {
             credit_ops += std::mem::take(&mut account.credit_ops);
             account.rebook(former, &mut self.ledgers, |debt_ops| debt_ops);
         }
-        let class = if credit_ops > 0 { Class::Paying } else { Class::Courier };
+        let class = Class { way, trust: Trust::Stranger }.with_credit(credit_ops > 0);
         let (courier, credit_ops) = (Some(id), credit_ops.min(CREDIT_OPS.1));
         let account =
             Account { class, courier, paid_at: 0, credit_ops, verifying_ops: 0, served_at: now };
@@ -138,7 +122,7 @@ impl Meter {
     /// paused.
     pub fn close(&mut self, origin: Origin) {
         let Some(mut account) = self.accounts.remove(&origin) else { return };
-        let ledger = &self.ledgers[account.class as usize];
+        let ledger = &self.ledgers[account.class.index()];
         let kept_ops = if ledger.debtors.len() < MAX_DEBTORS { ledger.tolerated_ops() } else { 0 };
         account.rebook(origin, &mut self.ledgers, |debt_ops| debt_ops.min(kept_ops));
         let Some(id) = account.courier else { return };
@@ -160,9 +144,9 @@ impl Meter {
     pub fn standing(&self, origin: Origin) -> Option<Standing> {
         let account @ &Account { class, verifying_ops, served_at, .. } =
             self.accounts.get(&origin)?;
-        let ledger = &self.ledgers[class as usize];
+        let ledger = &self.ledgers[class.index()];
         // A courier that owes more is suspended, unless it ran the debt up before a flood shrank its share.
-        let is_courier = matches!(origin, Origin::Courier(_));
+        let is_courier = origin.own_link().is_some();
         let most_ops = if is_courier { ledger.tolerated_ops() } else { u64::MAX };
         let owed_ops = ledger.debt_ops(account).min(most_ops) + verifying_ops;
         Some(Standing { class, owed_ops, served_at })
@@ -171,7 +155,7 @@ impl Meter {
     /// How long its debt will take to be forgiven, if that is over a quarter of what it may owe.
     pub fn time_to_repay(&self, origin: Origin) -> Option<Duration> {
         let account = self.accounts.get(&origin)?;
-        let ledger = &self.ledgers[account.class as usize];
+        let ledger = &self.ledgers[account.class.index()];
         let debt_ops = ledger.debt_ops(account);
         (debt_ops > ledger.tolerated_ops() / 4).then(|| ledger.time_to_forgive(debt_ops))
     }
@@ -179,7 +163,7 @@ impl Meter {
     /// How much more it can waste before it is over its share.
     pub fn left_ops(&self, origin: Origin) -> u64 {
         let Some(account) = self.accounts.get(&origin) else { return 0 };
-        let ledger = &self.ledgers[account.class as usize];
+        let ledger = &self.ledgers[account.class.index()];
         ledger.tolerated_ops().saturating_sub(ledger.debt_ops(account))
     }
 
@@ -218,7 +202,7 @@ impl Meter {
     /// Panics unless the ledgers agree with the accounts, and `verifying_ops` with their checks.
     pub fn assert_invariants(&self, verifying_ops: impl Fn(Origin) -> u64) {
         for (&origin, account) in &self.accounts {
-            let ledger = &self.ledgers[account.class as usize];
+            let ledger = &self.ledgers[account.class.index()];
             let is_listed = ledger.debtors.contains(&(account.paid_at, origin));
             assert_eq!(is_listed, account.paid_at > ledger.forgiven, "{origin:?}");
             assert_eq!(account.verifying_ops, verifying_ops(origin), "{origin:?}");
@@ -239,15 +223,13 @@ impl Account {
         ledgers: &'a mut [Ledger; Class::COUNT],
         change: impl FnOnce(u64) -> u64,
     ) -> &'a Ledger {
-        let old = &mut ledgers[self.class as usize];
+        let old = &mut ledgers[self.class.index()];
         let debt_ops = old.debt_ops(self);
         if debt_ops > 0 {
             old.debtors.remove(&(self.paid_at, origin));
         }
-        if let Origin::Courier(_) = origin {
-            self.class = if self.credit_ops > 0 { Class::Paying } else { Class::Courier };
-        }
-        let (new, debt_ops) = (&mut ledgers[self.class as usize], change(debt_ops));
+        self.class = self.class.with_credit(self.credit_ops > 0);
+        let (new, debt_ops) = (&mut ledgers[self.class.index()], change(debt_ops));
         self.paid_at = new.forgiven + u128::from(debt_ops) * MICRO;
         if debt_ops > 0 {
             new.debtors.insert((self.paid_at, origin));

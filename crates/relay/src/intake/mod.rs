@@ -12,6 +12,7 @@
 //!    the `orphanage`, and returns to step 1.
 
 mod candidate;
+mod class;
 mod dependents;
 mod judge;
 mod line;
@@ -37,12 +38,13 @@ use ferro_wire::{Clock, LinkId, Moment, Purpose};
 
 pub use self::candidate::receiving_ops;
 use self::candidate::{Candidate, MAIN_LOOP_WEIGHT, checking_ops};
-use self::meter::{Class, Meter, NANOS_PER_OP, SIGNATURE_OPS};
+use self::class::Trust;
+use self::meter::{Meter, NANOS_PER_OP, SIGNATURE_OPS};
 use self::orphanage::{Event, Orphanage};
 use self::queue::{Claim, Queue};
 use self::turns::Turns;
 use self::unpaid::Unpaid;
-pub use self::verdict::{Arrival, Origin, Outcome, Verdict};
+pub use self::verdict::{Arrival, Cargo, Origin, Outcome, Verdict};
 pub use self::verifier::{LIGHT_THREADS, MAX_LIGHT_JOBS, SignatureJob, SignatureOutcome};
 use self::verifier::{Lane, Verifier, Waiter};
 use crate::{Direction, Outbox, Peer};
@@ -116,7 +118,7 @@ impl Intake {
     /// Starts with no peers. `seed` must be secret.
     pub fn new(seed: u64, now: Moment) -> Self {
         let mut meter = Meter::default();
-        meter.open(Origin::Fork, Class::Fork, now);
+        meter.open(Origin::Fork, Trust::Chosen, now);
         Self {
             meter,
             queues: Default::default(),
@@ -136,20 +138,25 @@ impl Intake {
     /// A link has been greeted.
     pub fn handle_peer_up(&mut self, peer: &Peer, now: Moment) {
         let is_chosen = peer.direction == Direction::Outbound || peer.is_builder;
-        let class = if is_chosen { Class::Chosen } else { Class::Inbound };
-        if peer.purpose == Purpose::Gossip {
-            self.meter.open(Origin::Gossip(peer.link), class, now);
-        } else if let Some(former) =
-            self.meter.open_courier(Origin::Courier(peer.link), peer.id, now)
-        {
-            self.rerank(former);
+        let (link, trust) = (peer.link, if is_chosen { Trust::Chosen } else { Trust::Stranger });
+        let former = match peer.purpose {
+            Purpose::Courier => self.meter.open_courier(Origin::Courier(link), peer.id, now),
+            Purpose::Rescue => self.meter.open_courier(Origin::Rescue(link), peer.id, now),
+            Purpose::Gossip => {
+                self.meter.open(Origin::Gossip(link), trust, now);
+                None
+            }
+        };
+        former.into_iter().for_each(|former| self.rerank(former));
+        if peer.purpose != Purpose::Rescue {
+            carried_by(link).into_iter().for_each(|origin| self.meter.open(origin, trust, now));
         }
     }
 
     /// A link is gone. What it had waiting is [`Outcome::Dropped`].
     pub fn handle_peer_down(&mut self, link: LinkId) {
-        self.close(Origin::Gossip(link));
-        self.close(Origin::Courier(link));
+        let own = [Origin::Gossip(link), Origin::Courier(link), Origin::Rescue(link)];
+        own.into_iter().chain(carried_by(link)).for_each(|origin| self.close(origin));
     }
 
     /// Queues a package. It gets exactly one [`Verdict`] with its token.
@@ -158,6 +165,11 @@ impl Intake {
         // package would only push other data out of the cache.
         arrival.txs.iter().take(2).for_each(|tx| pool.prefetch_for(tx));
         self.enqueue(Candidate::new(arrival, pool));
+    }
+
+    /// As [`submit`](Self::submit), for a relay that will pass it on if it [is proven](Verdict::is_proven).
+    pub fn submit_to_carry(&mut self, arrival: Arrival, pool: &Pool) {
+        self.enqueue(Candidate { is_to_carry: true, ..Candidate::new(arrival, pool) });
     }
 
     /// As [`submit`](Self::submit), and the verdict also says whether it [beats](Verdict::bid)
@@ -177,7 +189,7 @@ impl Intake {
     pub fn charge(&mut self, origin: Origin, ops: u64, now: Moment, outbox: &mut Outbox) {
         self.meter.advance(now);
         self.stats.wasted_ops += ops;
-        if let (Some(span), Origin::Courier(link)) = (self.meter.charge(origin, ops), origin) {
+        if let Some((span, link)) = self.meter.charge(origin, ops).zip(origin.own_link()) {
             let until = now + span;
             if let Some(earlier) = self.suspended.insert(origin, until) {
                 self.resumptions.remove(&(earlier, origin));
@@ -322,7 +334,7 @@ impl Intake {
         self.orphanage.assert_invariants(|origin| self.is_open(origin));
         let due = self.suspended.iter().map(|(origin, until)| (*until, *origin));
         assert_eq!(due.collect::<BTreeSet<_>>(), self.resumptions);
-        assert!(self.suspended.keys().all(|it| matches!(it, Origin::Courier(_))));
+        assert!(self.suspended.keys().all(|origin| origin.own_link().is_some()));
     }
 
     /// Judges the next package, and returns the work that this took on the main loop.
@@ -386,9 +398,12 @@ impl Intake {
         (ops, most_ops)
     }
 
-    /// The most work that a quote for this package may take. Only couriers get one.
+    /// The most work that a quote for this package may take. Only a builder gives one.
     fn quote_ops(&self, candidate: &Candidate) -> u64 {
-        let origin @ Origin::Courier(_) = candidate.origin else { return 0 };
+        let origin = candidate.origin;
+        if !origin.is_parcel() || candidate.is_to_carry {
+            return 0;
+        }
         let is_crowded = self.meter.standing(origin).is_some_and(|standing| {
             self.queues.iter().any(|queue| queue.waiting(standing.class) > CROWD)
         });
@@ -451,4 +466,8 @@ impl Intake {
         let is_suspended = self.suspended.contains_key(&origin);
         Some(Claim { origin, standing: self.meter.standing(origin)?, is_suspended })
     }
+}
+
+fn carried_by(link: LinkId) -> [Origin; 2] {
+    [Cargo::Package, Cargo::Payment].map(|cargo| Origin::Carried(link, cargo))
 }

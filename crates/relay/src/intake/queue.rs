@@ -15,15 +15,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Origin;
 use super::candidate::Candidate;
+use super::class::{Class, Trust};
 use super::line::Line;
-use super::meter::{Class, Standing};
+use super::meter::Standing;
 use super::turns::Turns;
 
-/// The memory that one class can fill in one queue. Beyond it, an origin that is suspended loses its
-/// worst package, or else the one with the most queued and owed. So a flood pushes out only itself, and
-/// cannot keep the memory full with packages that are never judged.
-const CLASS_BYTES: usize = 24 << 20;
-/// The same for one origin. It holds the largest window of requests, and bounds the work of
+/// The memory that one origin can fill. It holds the largest window of requests, and bounds the work of
 /// dropping what a closed link had queued.
 const LINE_BYTES: usize = 4 << 20;
 const ORDERS: usize = 2;
@@ -70,7 +67,7 @@ pub(super) struct Claim {
 impl Queue {
     /// Queues a package, and returns those that had to go to make room.
     pub fn push(&mut self, candidate: Candidate, claim: Claim) -> Vec<Candidate> {
-        let class = &mut self.classes[claim.standing.class as usize];
+        let class = &mut self.classes[claim.standing.class.index()];
         class.bytes += candidate.allocated_bytes();
         let new = || (Line::since(class.round_ops), Rank::default());
         class.lines.entry(claim.origin).or_insert_with(new).0.push(candidate);
@@ -79,7 +76,7 @@ impl Queue {
         while class.lines.get(&claim.origin).is_some_and(|(line, _)| line.bytes() > LINE_BYTES) {
             dropped.extend(class.take(claim.origin, Line::pop_worst));
         }
-        class.trim(&mut dropped);
+        class.trim(claim.standing.class, &mut dropped);
         dropped
     }
 
@@ -89,7 +86,7 @@ impl Queue {
 
     /// How many origins of a class wait for a turn.
     pub fn waiting(&self, class: Class) -> usize {
-        self.classes[class as usize].orders[0].len()
+        self.classes[class.index()].orders[0].len()
     }
 
     /// Takes the next package. The caller then reports its work, and reranks its origin.
@@ -114,19 +111,17 @@ impl Queue {
     /// Follows a change in an origin's standing. If it has moved to a class that has no room for its
     /// packages, some have to go.
     pub fn rerank(&mut self, claim: Claim, dropped: &mut Vec<Candidate>) {
-        let former = match claim.standing.class {
-            Class::Paying => Some(Class::Courier),
-            Class::Courier => Some(Class::Paying),
-            _ => None,
-        };
-        let moved = former.map(|former| self.classes[former as usize].remove(claim.origin));
-        let class = &mut self.classes[claim.standing.class as usize];
+        let class = claim.standing.class;
+        let former =
+            Some(class.with_credit(class.trust != Trust::Paying)).filter(|former| *former != class);
+        let moved = former.map(|former| self.classes[former.index()].remove(claim.origin));
+        let class = &mut self.classes[claim.standing.class.index()];
         if let Some(line) = moved.filter(|line| line.bytes() > 0) {
             class.bytes += line.bytes();
             class.lines.insert(claim.origin, (line, Rank::default()));
         }
         class.rerank(claim);
-        class.trim(dropped);
+        class.trim(claim.standing.class, dropped);
     }
 
     /// Takes all that an origin has waiting.
@@ -135,7 +130,7 @@ impl Queue {
         origin: Origin,
         class: Class,
     ) -> impl Iterator<Item = Candidate> + use<> {
-        self.classes[class as usize].remove(origin).into_candidates()
+        self.classes[class.index()].remove(origin).into_candidates()
     }
 
     pub fn bytes(&self) -> usize {
@@ -151,7 +146,8 @@ impl Queue {
                 line.assert_invariants();
                 assert!((1..=LINE_BYTES).contains(&line.bytes()));
                 let claim = claim(*origin).expect("a closed link has nothing queued");
-                assert_eq!(claim.standing.class as usize, class);
+                assert_eq!(claim.standing.class.index(), class);
+                assert!(*bytes <= claim.standing.class.max_bytes());
                 assert!(rank.orders.iter().all(|key| key.is_none() == claim.is_suspended));
             }
             let index = |key: &dyn Fn(&Rank) -> Option<u64>| -> BTreeSet<_> {
@@ -160,7 +156,6 @@ impl Queue {
             (0..ORDERS).for_each(|at| assert_eq!(orders[at], index(&|rank| rank.orders[at])));
             assert_eq!(*by_load, index(&|rank| rank.load));
             assert_eq!(*bytes, lines.values().map(|(line, _)| line.bytes()).sum::<usize>());
-            assert!(*bytes <= CLASS_BYTES);
         }
     }
 }
@@ -184,8 +179,8 @@ impl ClassQueue {
         Some(candidate)
     }
 
-    fn trim(&mut self, dropped: &mut Vec<Candidate>) {
-        while self.bytes > CLASS_BYTES
+    fn trim(&mut self, class: Class, dropped: &mut Vec<Candidate>) {
+        while self.bytes > class.max_bytes()
             && let Some(&(_, origin)) = self.by_load.last()
         {
             dropped.extend(self.take(origin, Line::pop_worst));

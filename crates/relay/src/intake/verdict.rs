@@ -12,15 +12,46 @@ pub enum Origin {
     Gossip(LinkId),
     /// Another node's courier offered it.
     Courier(LinkId),
+    /// Another node offered it for the first time, on its link for rescues.
+    Rescue(LinkId),
+    /// A gossip peer or a courier brought it for somebody else.
+    Carried(LinkId, Cargo),
     /// A fork with as much work as our chain has confirmed it.
     Fork,
 }
 
+/// What is carried.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Cargo {
+    /// It may have a deadline.
+    Package,
+    /// It has none.
+    Payment,
+}
+
 impl Origin {
+    /// Whether it goes before all other work.
+    pub fn is_rescue(self) -> bool {
+        matches!(self, Self::Rescue(_) | Self::Carried(_, Cargo::Package))
+    }
+
+    /// Whether it is a saved package as its node sent it, with all its ancestors, and gets a receipt.
+    pub(super) fn is_parcel(self) -> bool {
+        !matches!(self, Self::Gossip(_) | Self::Fork)
+    }
+
+    /// Its link, if that brings only its own node's packages. Only such a link is paused for waste.
+    pub(super) fn own_link(self) -> Option<LinkId> {
+        self.link().filter(|_| matches!(self, Self::Courier(_) | Self::Rescue(_)))
+    }
+
     /// The link that it came over.
     pub fn link(self) -> Option<LinkId> {
         match self {
-            Self::Gossip(link) | Self::Courier(link) => Some(link),
+            Self::Gossip(link)
+            | Self::Courier(link)
+            | Self::Rescue(link)
+            | Self::Carried(link, _) => Some(link),
             Self::Fork => None,
         }
     }
@@ -58,6 +89,9 @@ pub struct Verdict {
     pub outcome: Outcome,
     /// All the work that it took, signatures included, in operations of about 15 ns.
     pub cost_ops: u64,
+    /// Whether it was refused, and yet its coins and signatures are good. Only
+    /// [`Intake::submit_to_carry`](super::Intake::submit_to_carry) finds that out.
+    pub is_proven: bool,
     /// What may be carried on, if it is valid and beats the price that came with it, and only this pool's floor or cap
     /// keeps it out. See [`Intake::submit_bid`](super::Intake::submit_bid).
     pub bid: Option<Box<PassedAtPrice>>,

@@ -72,7 +72,7 @@ impl Peers {
         link.info.since = now;
         link.info.listen_port = hello.listen_port;
         if role == Role::Courier {
-            link.info.peer.purpose = Purpose::Courier;
+            link.info.peer.purpose = hello.purpose;
         } else {
             out.send(id, link.ping(now, &mut self.rng));
         }

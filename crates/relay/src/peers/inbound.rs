@@ -25,8 +25,8 @@ impl Peers {
         peer: Peer,
         hello: Hello,
     ) -> Result<Role, GoodbyeReason> {
-        if hello.purpose == Purpose::Courier {
-            return self.admit_courier(out).map(|()| Role::Courier);
+        if hello.purpose != Purpose::Gossip {
+            return self.admit_courier(out, hello.purpose).map(|()| Role::Courier);
         }
         let mut contacts = self.book.sample(&mut self.rng);
         contacts.retain(|contact| contact.id != peer.id);
@@ -114,14 +114,16 @@ impl Peers {
         crowd.choose(&mut self.rng).map(|link| link.info.peer.link)
     }
 
-    fn admit_courier(&mut self, out: &mut Outbox) -> Result<(), GoodbyeReason> {
+    /// A courier has a link for each of two purposes, and each purpose has places of its own.
+    fn admit_courier(&mut self, out: &mut Outbox, purpose: Purpose) -> Result<(), GoodbyeReason> {
         if !self.me.network.is_builder(self.me.id) {
             return Err(GoodbyeReason::Refused);
         }
-        if self.links.count(Role::Courier) < self.settings.max_couriers {
+        let couriers = self.links.inbound_couriers(purpose);
+        if couriers.count() < self.settings.max_couriers {
             return Ok(());
         }
-        let victim = self.links.courier_to_evict().filter(|_| self.settings.evict_inbound);
+        let victim = couriers.victim().filter(|_| self.settings.evict_inbound);
         self.dismiss(out, victim.ok_or(GoodbyeReason::Busy)?, GoodbyeReason::Busy);
         Ok(())
     }

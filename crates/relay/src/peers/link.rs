@@ -168,11 +168,11 @@ impl Link {
         self.silent_ticks = self.silent_ticks.saturating_add(1);
         let (quiet, is_unmeasured) = match (self.info.peer.purpose, self.info.peer.direction) {
             (Purpose::Gossip, _) => (GOSSIP_QUIET_TICKS, self.next_measurement <= now),
-            (Purpose::Courier, Direction::Outbound) => (COURIER_QUIET_TICKS, false),
+            (_, Direction::Outbound) => (COURIER_QUIET_TICKS, false),
             (Purpose::Courier, Direction::Inbound) if self.is_in_use => {
                 (FEEDING_QUIET_TICKS, false)
             }
-            (Purpose::Courier, Direction::Inbound) => (BUILDER_QUIET_TICKS, false),
+            (_, Direction::Inbound) => (BUILDER_QUIET_TICKS, false),
         };
         match self.stage {
             // The transport ends a dial that takes too long.

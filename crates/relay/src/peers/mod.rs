@@ -143,7 +143,9 @@ impl Peers {
     /// Notes a dial. One that another part asked for is the courier's.
     pub fn handle_dial(&mut self, out: &mut Outbox, now: Moment, link: LinkId, contact: Contact) {
         if self.links.link(link).is_none() {
-            let peer = self.peer(link, contact, Direction::Outbound, Purpose::Courier);
+            let purpose =
+                if out.take_rescue_dial(link) { Purpose::Rescue } else { Purpose::Courier };
+            let peer = self.peer(link, contact, Direction::Outbound, purpose);
             self.links.insert(Box::new(Link::new(peer, Stage::Dialling, Role::Courier, now)));
         }
         if !self.is_active {

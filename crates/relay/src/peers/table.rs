@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ferro_wire::{LinkId, NodeId};
+use ferro_wire::{LinkId, NodeId, Purpose};
 
 use super::EvictionOrder;
 use super::link::{Link, Role};
@@ -14,8 +14,8 @@ use crate::Direction;
 pub(super) struct Table {
     links: BTreeMap<LinkId, Box<Link>>,
     by_role: [BTreeSet<LinkId>; 5],
-    /// Ordered by when each greeted, or last brought the pool something new.
-    inbound_couriers: EvictionOrder<LinkId>,
+    /// Ordered by when each greeted, or last brought the pool something new. Links for rescues are apart.
+    inbound_couriers: [EvictionOrder<LinkId>; 2],
 }
 
 impl Table {
@@ -23,7 +23,7 @@ impl Table {
         let id = link.info.peer.link;
         self.by_role[link.role as usize].insert(id);
         if (link.role, link.info.peer.direction) == (Role::Courier, Direction::Inbound) {
-            self.inbound_couriers.insert(id, link.info.peer.address);
+            self.inbound_couriers(link.info.peer.purpose).insert(id, link.info.peer.address);
         }
         self.links.insert(id, link);
     }
@@ -31,19 +31,21 @@ impl Table {
     pub(super) fn remove(&mut self, id: LinkId) -> Option<Box<Link>> {
         let link = self.links.remove(&id)?;
         self.by_role[link.role as usize].remove(&id);
-        self.inbound_couriers.remove(id);
+        self.inbound_couriers(link.info.peer.purpose).remove(id);
         Some(link)
     }
 
     pub(super) fn renew_courier(&mut self, id: LinkId) {
-        if self.inbound_couriers.remove(id) {
-            self.inbound_couriers.insert(id, self.links[&id].info.peer.address);
+        if let Some(peer) = self.link(id).map(|link| link.info.peer)
+            && self.inbound_couriers(peer.purpose).remove(id)
+        {
+            self.inbound_couriers(peer.purpose).insert(id, peer.address);
         }
     }
 
     /// Mere traffic does not protect a courier, because an attacker has more of that than anyone.
-    pub(super) fn courier_to_evict(&self) -> Option<LinkId> {
-        self.inbound_couriers.victim()
+    pub(super) fn inbound_couriers(&mut self, purpose: Purpose) -> &mut EvictionOrder<LinkId> {
+        &mut self.inbound_couriers[usize::from(purpose == Purpose::Rescue)]
     }
 
     pub(super) fn link(&self, id: LinkId) -> Option<&Link> {

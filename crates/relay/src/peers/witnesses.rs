@@ -57,7 +57,10 @@ impl Peers {
     pub fn is_dialling(&self, purpose: Purpose) -> bool {
         match purpose {
             Purpose::Gossip => self.links.gossip().any(|it| it.stage != Stage::Up),
-            Purpose::Courier => self.links.with_role(Role::Courier).any(|it| it.stage != Stage::Up),
+            _ => self
+                .links
+                .with_role(Role::Courier)
+                .any(|link| link.stage != Stage::Up && link.info.peer.purpose == purpose),
         }
     }
 

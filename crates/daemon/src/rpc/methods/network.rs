@@ -171,7 +171,11 @@ impl Link {
             "inbound": is_inbound,
             "connection_type": connection_type,
             "node_id": peer.id,
-            "purpose": if is_gossip { "gossip" } else { "courier" },
+            "purpose": match peer.purpose {
+                Purpose::Gossip => "gossip",
+                Purpose::Courier => "courier",
+                Purpose::Rescue => "rescue",
+            },
             "builder": peer.is_builder,
             "accepted": self.gossip.accepted,
             "wasted_bytes": self.gossip.wasted_bytes,

@@ -271,7 +271,7 @@ fn paused_couriers_cannot_keep_the_queue_full_against_a_large_rescue() {
 fn a_couriers_credit_follows_its_identity_and_is_never_in_two_places() {
     let mut rig = Rig::new();
     let is_paying =
-        |rig: &Rig, link| rig.intake.meter.standing(link).unwrap().class == Class::Paying;
+        |rig: &Rig, link| rig.intake.meter.standing(link).unwrap().class.trust == Trust::Paying;
     let first = rig.open_as(99, Purpose::Courier);
     rig.submit(first, &rescue(0), 0);
     rig.settle();

@@ -3,6 +3,7 @@
 mod examples;
 mod random;
 mod siege;
+mod ways;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -77,7 +78,11 @@ impl Rig {
         let peer =
             Peer { link, id, address, direction: Direction::Inbound, purpose, is_builder: false };
         self.intake.handle_peer_up(&peer, self.now);
-        if purpose == Purpose::Gossip { Origin::Gossip(link) } else { Origin::Courier(link) }
+        match purpose {
+            Purpose::Gossip => Origin::Gossip(link),
+            Purpose::Courier => Origin::Courier(link),
+            Purpose::Rescue => Origin::Rescue(link),
+        }
     }
 
     /// Submits a package for the sake of its last member, and returns its token.

@@ -1,0 +1,40 @@
+//! One node's rescues, its repeats and what it carries each have an account of their own.
+
+use super::*;
+
+const SECOND_OPS: u64 = 1_000_000_000 / NANOS_PER_OP;
+
+#[test]
+fn neither_repeats_nor_carried_junk_cost_a_node_its_rescues() {
+    let mut rig = Rig::new();
+    let [courier, rescues] =
+        [Purpose::Courier, Purpose::Rescue].map(|purpose| rig.open_as(1, purpose));
+    let carried = Origin::Carried(courier.link().unwrap(), Cargo::Package);
+    rig.intake.charge(carried, SECOND_OPS, rig.now, &mut rig.outbox);
+    assert!(rig.actions().is_empty() && rig.intake.left_ops(carried) == 0);
+    assert!(rig.intake.left_ops(courier) > 0);
+
+    rig.intake.charge(courier, SECOND_OPS, rig.now, &mut rig.outbox);
+    assert!(rig.intake.paused_until(courier).is_some());
+    rig.submit(rescues, &rescue(0), 0);
+    rig.slice();
+    let job = rig.intake.poll_job().unwrap();
+    rig.finish(job);
+    rig.slice();
+    assert!(rig.holds(&rescue(0)));
+}
+
+#[test]
+fn a_carrier_proves_what_its_own_pool_refuses() {
+    let mut rig = Rig::new();
+    rig.plant(&[spend([0]).fee_sat(900_000).build()]);
+    let origin = Origin::Carried(rig.open(Purpose::Gossip).link().unwrap(), Cargo::Package);
+    for (txs, is_proven) in [(&rescue(0)[..], true), (&rescue(2)[1..], false)] {
+        let arrival =
+            Arrival { origin, token: 0, txs: txs.into(), target: txs[0].txid(), priority: 0 };
+        rig.intake.submit_to_carry(arrival, &rig.pool);
+        let [verdict] = &rig.settle()[..] else { panic!("it gets one verdict") };
+        assert!(matches!(verdict.outcome, Outcome::Refused { .. }));
+        assert_eq!(verdict.is_proven, is_proven);
+    }
+}
