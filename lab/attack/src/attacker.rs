@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ferro_chain::Tx;
 use ferro_node::{Input, Output};
-use ferro_wire::{Clock, LinkId, Moment};
+use ferro_wire::{Clock, LinkId, Moment, NodeId};
 
 /// One hostile identity, or a crowd that has one for each link. It is driven exactly as a [`Node`](ferro_node::Node) is, so it may wrap
 /// a real node and bend only some of what that says.
@@ -24,6 +24,11 @@ pub trait Attacker: Send {
     /// Tells it of a rescue's child before the wallet sends it, as a channel partner might know.
     fn tip_off(&mut self, _child: Tx) {}
 
+    /// When a spy first heard of a transaction.
+    fn first_sighting(&self, _tx: &Tx) -> Option<Sighting> {
+        None
+    }
+
     /// What it has sent, and what the nodes did about it, by name.
     fn tally(&self) -> &Tally;
 }
@@ -35,6 +40,15 @@ pub enum Move {
     Output(Output),
     /// Sends these bytes as one frame, whatever they are and however many.
     Raw(LinkId, Vec<u8>),
+}
+
+/// A neighbour's word of a transaction. The earliest is the least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Sighting {
+    /// When it came.
+    pub at: Moment,
+    /// The neighbour.
+    pub from: NodeId,
 }
 
 /// Counts, by name. Those that start with `longest_` or `most_` are maxima, and the rest are sums.

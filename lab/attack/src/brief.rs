@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use ferro_chain::{ChainStore, MemoryStore};
 use ferro_measure::quorum;
-use ferro_node::Settings;
-use ferro_wire::Contact;
+use ferro_node::{Disk, MemorySaved, Node, Settings};
+use ferro_wire::{Clock, Contact};
 use ferro_workload::FIRST_ATTACKER_COIN;
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 /// Where an attacker says that somebody listens, when nobody does.
@@ -56,6 +57,8 @@ pub enum Kind {
     Parentless,
     /// A relay that hands out dead addresses, and live ones under false names
     Addresses,
+    /// A relay that only notes who first tells it of each transaction
+    Spy,
     /// Couriers that all offer 2,800 signatures at once, and no fee
     DoorSignatures,
     /// Couriers that ask for over a hundred quotes at a time, each against 100 full clusters
@@ -121,7 +124,7 @@ impl Aim {
 impl Kind {
     /// Whether it runs a whole node, which follows the chain and takes connections.
     pub fn is_relay(self) -> bool {
-        self.betrayal().is_some()
+        self == Self::Spy || self.betrayal().is_some()
     }
 
     /// Whether it is one attacker with a new identity for each link, and not one for all its links.
@@ -276,6 +279,20 @@ impl Brief {
             store: Arc::new(MemoryStore::default()),
             seed,
         }
+    }
+
+    /// Starts the node inside a hostile relay.
+    pub(super) fn start_relay(mut self, rng: &mut impl Rng, clock: Clock) -> Node {
+        self.settings.peers.bootstrap = self.targets;
+        let disk = Disk {
+            log: Default::default(),
+            chain: self.store,
+            saved: Arc::new(MemorySaved::default()),
+            contacts: Vec::new(),
+            has_had_peers: false,
+            is_new_network: false,
+        };
+        Node::new(self.settings, disk, rng.random(), clock).expect("its store is undamaged")
     }
 
     /// Whether a node is a builder that takes couriers.

@@ -5,7 +5,7 @@
 //! - An `intruder` has no pool. It speaks just enough of the protocol to keep its links open, and
 //!   its *tactic* says what to send on them: `bumps`, `floods`, `forgeries` and `nuisances`.
 //!   Those of `clog`, `doors`, `jam`, `splits` and `twins` are *crowds*, with an identity for each link.
-//! - A `traitor` is a real node with a real address, which bends only some of what it says.
+//! - A `traitor` is a real node with a real address, which bends only some of what it says. A `spy` bends nothing.
 //!
 //! Neither does any I/O. Only the attacks in `exhaustion` do, since they work below the level of
 //! messages. They and the crowds have a `connection` of their own, which shares no code with a node's.
@@ -35,10 +35,11 @@ pub mod reorg;
 mod siege;
 mod sockets;
 mod splits;
+mod spy;
 mod traitor;
 mod twins;
 
-pub use attacker::{Attacker, Move, Tally};
+pub use attacker::{Attacker, Move, Sighting, Tally};
 pub use brief::{Aim, Brief, Kind, Strength};
 pub use campaign::{AttackError, COIN_COUNTER, Options, Report, run};
 pub use doors::funding;

@@ -13,6 +13,7 @@ use super::intruder::{Intruder, Tactic};
 use super::jam::FlightJam;
 use super::nuisances::{Chatter, Collisions, Identities, Slots, SlowReader};
 use super::splits::{Goal, Split};
+use super::spy::Spy;
 use super::traitor::Traitor;
 use super::twins::TwinSignatures;
 
@@ -22,6 +23,7 @@ pub fn recruit(brief: Brief, clock: Clock) -> Box<dyn Attacker> {
         return Box::new(Traitor::new(betrayal, brief, clock));
     }
     let tactic: Box<dyn Tactic> = match brief.kind {
+        Kind::Spy => return Box::new(Spy::new(brief, clock)),
         Kind::Bumps => Box::new(Bumps::new(Price::Least)),
         Kind::BumpsUnderpaying => Box::new(Bumps::new(Price::TooLittle)),
         Kind::BumpsSplit => Box::new(Bumps::new(Price::Tied)),

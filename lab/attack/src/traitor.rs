@@ -1,14 +1,13 @@
 //! A real relay that withholds. Honest nodes learn its address and dial it like any other's.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::OutPoint;
-use ferro_node::{Disk, Input, MemorySaved, Node, Output};
+use ferro_node::{Input, Node, Output};
 use ferro_relay::LinkAction;
 use ferro_wire::blocks::BlockMessage;
-use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, Package, Salt, ShortId};
+use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, Package, ShortId};
 use ferro_wire::heartbeat::HeartbeatMessage;
 use ferro_wire::peers::{MAX_CONTACTS, PeerMessage};
 use ferro_wire::{Clock, Contact, LinkId, Message, Moment, NodeId};
@@ -18,6 +17,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::brief::Betrayal;
 use super::brief::DISCARD_PORT;
+use super::spy::prefix_of;
 use super::{Attacker, Brief, Move, Tally};
 
 /// It announces to every link this often, to be the first that is asked.
@@ -54,34 +54,24 @@ impl Rescues {
         if let Some(child) = package.last().filter(|_| looks_like_a_rescue(package))
             && child.outpoints().all(|coin| self.spent.insert(coin))
         {
-            self.prefixes.insert(Salt(0).short_id(child).prefix);
+            self.prefixes.insert(prefix_of(child));
         }
     }
 }
 
 impl Traitor {
-    pub(super) fn new(betrayal: Betrayal, brief: Brief, clock: Clock) -> Self {
+    pub(super) fn new(betrayal: Betrayal, mut brief: Brief, clock: Clock) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(brief.seed);
-        let mut settings = brief.settings;
-        settings.peers.bootstrap = brief.targets;
-        settings.courier.enabled = false;
-        settings.gossip.tick_ms = TICK_MS;
-        let disk = Disk {
-            log: Default::default(),
-            chain: brief.store,
-            saved: Arc::new(MemorySaved::default()),
-            contacts: Vec::new(),
-            has_had_peers: false,
-            is_new_network: false,
-        };
+        brief.settings.courier.enabled = false;
+        brief.settings.gossip.tick_ms = TICK_MS;
         Self {
-            node: Node::new(settings, disk, rng.random(), clock).expect("its store is undamaged"),
+            rescues: brief.offers_only_rescues.then(Rescues::default),
+            node: brief.start_relay(&mut rng, clock),
             betrayal,
             moves: VecDeque::new(),
             open: BTreeSet::new(),
             stalled: BTreeMap::new(),
             next_bluff: if betrayal == Betrayal::Silence { clock.now } else { Moment::NEVER },
-            rescues: brief.offers_only_rescues.then(Rescues::default),
             rng,
             tally: Tally::default(),
         }

@@ -55,6 +55,8 @@ pub enum Scenario {
     Hostile,
     /// Junk that only the relays hold crosses every link, and then fills their pools
     SplitPools,
+    /// A fifth of the nodes spy, and guess where each payment came from
+    Spies,
     /// A partition heals with branches of equal work
     Splits,
     /// The same, but one side is a block short when they meet
@@ -87,6 +89,7 @@ impl Scenario {
                 let usual = BUMPERS.into_iter().chain(flooders).chain(withholders());
                 usual.chain(more.iter().copied()).collect()
             }
+            Self::Spies => vec![Kind::Spy; nodes / 4],
             Self::SplitPools => vec![Kind::SplitRelay, Kind::SplitFlush],
             Self::Mischief => {
                 let kinds = <Kind as clap::ValueEnum>::value_variants().iter().copied();

@@ -8,6 +8,7 @@ mod healing;
 mod pins;
 mod reorg;
 mod sieges;
+mod spies;
 mod splits;
 mod storms;
 mod web;
@@ -22,6 +23,7 @@ use self::healing::Healing;
 use self::pins::Pins;
 use self::reorg::Reorg;
 use self::sieges::{OneHonestPeer, OneHonestRelay, SharedIsland};
+use self::spies::Spies;
 use self::splits::Splits;
 use self::storms::Storms;
 use crate::Scenario;
@@ -57,6 +59,7 @@ impl Scenario {
             Self::OneHonestPeer => scripts.push(Box::new(OneHonestPeer)),
             Self::OneHonestRelay => scripts.push(Box::new(OneHonestRelay)),
             Self::SharedIsland => scripts.push(Box::new(SharedIsland::default())),
+            Self::Spies => scripts.push(Box::new(Spies::default())),
             _ => {}
         }
         if self.fills_pools() {
