@@ -4,7 +4,7 @@ use ferro_chain::OutPoint;
 
 use crate::saved::Sight;
 use crate::{
-    Armed, Arming, CallId, Node, Output, Routing, SpendCursor, SpendPage, StorageError,
+    Armed, Arming, CallId, Node, Output, Reply, Routing, SpendCursor, SpendPage, StorageError,
     WatchChange, WatchStats,
 };
 
@@ -32,8 +32,9 @@ impl Node {
 
     pub(crate) fn handle_arming(&mut self, id: CallId, arming: Arming, routing: Option<Routing>) {
         match arming.vet(&self.pool, &self.chain) {
-            Ok(armed) => self.saved.handle_watch(id, WatchChange::arm(armed), routing),
-            Err(refusal) => self.reply(id, *refusal),
+            Ok(Ok(armed)) => self.saved.handle_watch(id, WatchChange::arm(armed), routing),
+            Ok(Err(refusal)) => self.reply(id, Reply::Judged(Err(refusal))),
+            Err(why) => self.reply(id, Reply::Ladder(Err(why))),
         }
     }
 

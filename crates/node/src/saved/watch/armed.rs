@@ -4,11 +4,10 @@ use std::collections::BTreeSet;
 
 use ferro_chain::hashing::sha256;
 use ferro_chain::{ChainView, Coin, GENESIS_TXID, OutPoint, Tip, Tx, Txid, rules};
-use ferro_pool::Pool;
+use ferro_pool::{Pool, Refusal};
 use ferro_wire::{Reader, WireError};
 
 use super::codec::{Codec, codec_of_fields};
-use crate::Reply;
 use crate::saved::ladder::vetting::{BadLadder, vet_unfunded};
 use crate::saved::limits;
 use crate::saved::record::MAX_RUNGS;
@@ -55,21 +54,27 @@ pub(super) enum Lock {
 
 impl Arming {
     /// Refuses what can never be valid, as far as that shows without its parents.
-    pub(crate) fn vet(self, pool: &Pool, chain: &dyn ChainView) -> Result<Armed, Box<Reply>> {
+    pub(crate) fn vet(
+        self,
+        pool: &Pool,
+        chain: &dyn ChainView,
+    ) -> Result<Result<Armed, Refusal>, BadLadder> {
         let children = self.ladder.as_ref().map_or(&[][..], |(children, _)| children);
-        let (refused, bad) = (|refusal| Reply::Judged(Err(refusal)), |why| Reply::Ladder(Err(why)));
         if self.ladder.is_some() && !(1..=MAX_RUNGS).contains(&children.len()) {
-            return Err(bad(BadLadder::Length).into());
+            return Err(BadLadder::Length);
         }
         let all = || self.txs.iter().chain(children);
-        pool.vet(&self.package(0), chain).map_err(refused)?;
-        limits::check_txs(all()).map_err(|excess| refused(excess.into()))?;
+        if let Err(refusal) =
+            pool.vet(&self.package(0), chain).and_then(|()| Ok(limits::check_txs(all())?))
+        {
+            return Ok(Err(refusal));
+        }
         for rung in 1..children.len() {
             let verdict = pool.vet(&self.package(rung), chain);
-            verdict.map_err(|refusal| bad(BadLadder::Invalid(rung, Box::new(refusal))))?;
+            verdict.map_err(|refusal| BadLadder::Invalid(rung, Box::new(refusal)))?;
         }
-        vet_unfunded(children, pool.limits()).map_err(bad)?;
-        Ok(Armed {
+        vet_unfunded(children, pool.limits())?;
+        Ok(Ok(Armed {
             funding: self.funding,
             txids: all().map(Tx::txid).collect(),
             awaited: self
@@ -79,7 +84,7 @@ impl Arming {
                 .collect(),
             ladder: self.ladder.as_ref().map(|(children, blocks)| (children.len() as u32, *blocks)),
             txs: Vec::from_iter(all().map(Tx::bytes)).concat().into(),
-        })
+        }))
     }
 
     /// The transactions outside it that its first rung spends.

@@ -9,8 +9,9 @@ use std::time::Duration;
 use ferro_wire::Moment;
 
 use super::codec::Codec;
-use super::draft::{Draft, Quota, WatchChange};
+use super::draft::{Draft, Quota};
 use super::entry::{Entry, Removals};
+use super::request::WatchChange;
 use super::row::Row;
 use super::slots::Slot;
 use super::table::Table;

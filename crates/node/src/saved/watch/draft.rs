@@ -1,12 +1,13 @@
 //! Judges calls against the table, and gathers their effects in one entry.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
-use ferro_chain::{ChainView, DiskAllowance, OutPoint, Txid};
+use ferro_chain::{ChainView, DiskAllowance, OutPoint};
 use ferro_pool::blockers::Subject;
 
 use super::armed::Armed;
 use super::entry::{Entry, Removals};
+use super::request::{MAX_ARMED_PER_TXID, Name, Step, WatchChange, WatchLimit};
 use super::row::{Finding, Head, Item, Key, Row};
 use super::slots::Slot;
 use super::table::{Table, read};
@@ -19,45 +20,6 @@ const ROWS_PER_ENTRY: u64 = 2_048;
 const ROW_BYTES: u64 = 128;
 /// Serials keep up with the clock, so that a disk which is rolled back does not use one twice.
 const SERIALS_PER_MS: u64 = 1 << 12;
-/// More than a transaction has outputs. The index is slow for a tag that very many rows share.
-const MAX_ARMED_PER_TXID: usize = 4_096;
-
-/// A change of what is watched or armed.
-#[derive(Clone, Debug)]
-pub struct WatchChange {
-    pub(super) steps: VecDeque<Step>,
-}
-
-#[derive(Clone, Debug)]
-pub(super) enum Step {
-    /// With what a backup knows of its spend.
-    Add(Item, Option<Box<Finding>>),
-    Remove(Name),
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Name {
-    Watch(OutPoint),
-    Armed(Txid),
-    /// The armed rows of a funding outpoint, from this slot on.
-    Channel(OutPoint, Slot),
-    /// The row in this slot, if it still has this serial.
-    Row(Slot, u64),
-}
-
-/// A limit that a call would exceed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum WatchLimit {
-    /// So many outpoints.
-    #[error("this node watches at most {0} outpoints: unwatch some, or raise saved.max_watched")]
-    Watched(u32),
-    /// So many bytes.
-    #[error("armed records may take {0} bytes: abandon some, or raise saved.armed_quota_bytes")]
-    Armed(u64),
-    /// The records of one transaction.
-    #[error("at most {MAX_ARMED_PER_TXID} armed records may hold or wait for one transaction")]
-    Crowded,
-}
 
 #[derive(Clone, Copy)]
 pub(super) struct Quota {
@@ -81,40 +43,6 @@ pub(super) struct Draft<'a> {
     watched: usize,
     armed_bytes: u64,
     room: u64,
-}
-
-impl WatchChange {
-    /// Watches those of `outpoints` that are not watched yet.
-    pub fn watch(outpoints: Vec<OutPoint>) -> Self {
-        Self::of(outpoints.into_iter().map(|outpoint| Step::Add(Item::Watch(outpoint), None)))
-    }
-
-    /// Forgets those that are, and their spends.
-    pub fn unwatch(outpoints: Vec<OutPoint>) -> Self {
-        Self::of(outpoints.into_iter().map(|outpoint| Step::Remove(Name::Watch(outpoint))))
-    }
-
-    /// Ends the armed records that name this funding outpoint.
-    pub fn disarm_channel(funding: OutPoint) -> Self {
-        Self::of([Step::Remove(Name::Channel(funding, Slot(0)))])
-    }
-
-    pub(in crate::saved) fn disarm(txid: Txid) -> Self {
-        Self::of([Step::Remove(Name::Armed(txid))])
-    }
-
-    pub(crate) fn arm(armed: Armed) -> Self {
-        Self::of([Step::Add(Item::Armed(Box::new(armed)), None)])
-    }
-
-    pub(super) fn of(steps: impl IntoIterator<Item = Step>) -> Self {
-        Self { steps: steps.into_iter().collect() }
-    }
-
-    /// Whether it takes rows out. The order of calls matters only if they differ in this.
-    pub fn is_removal(&self) -> bool {
-        matches!(self.steps.front(), Some(Step::Remove(_)))
-    }
 }
 
 impl Quota {

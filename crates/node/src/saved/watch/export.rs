@@ -5,7 +5,7 @@ use ferro_wire::WireError;
 
 use super::armed::Armed;
 use super::codec::{Codec, VERSION};
-use super::draft::{Step, WatchChange};
+use super::request::{Step, WatchChange};
 use super::row::{Finding, Item, Key, Row};
 use super::slots::{Slot, SlotSet};
 use super::table::{Table, decode, missing};

@@ -9,7 +9,7 @@
 //! | [`table`] | An index of the rows, and the findings. |
 //! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
 //! | [`listing`] | The spends since a cursor. |
-//! | [`entry`], [`draft`], [`changes`], [`export`] | Adding and removing rows, refills and backups. |
+//! | [`request`], [`entry`], [`draft`], [`changes`], [`export`] | Adding and removing rows, refills and backups. |
 //! | [`waking`] | Firing and ending armed rows. |
 
 mod armed;
@@ -19,6 +19,7 @@ mod draft;
 mod entry;
 mod export;
 mod listing;
+mod request;
 mod row;
 mod scan;
 mod search;
@@ -43,11 +44,11 @@ pub use armed::{Armed, Arming};
 pub(super) use changes::after_some_effect;
 use changes::{Changes, Judged};
 use codec::{Codec, VERSION};
-pub use draft::{WatchChange, WatchLimit};
 use entry::{Entry, Removals};
 pub use export::WatchExport;
 pub(super) use export::WatchSnapshot;
 pub use listing::{SpendCursor, SpendPage};
+pub use request::{WatchChange, WatchLimit};
 pub(super) use row::KEYS;
 pub use row::{BlockId, Spender};
 use row::{Key, Row};

@@ -14,7 +14,7 @@ use ferro_wire::Moment;
 
 use super::armed::{Armed, Arming, Lock};
 use super::codec::Codec;
-use super::draft::{Name, Step, WatchChange};
+use super::request::{Name, Step, WatchChange};
 use super::row::{BlockId, Finding, Key, Row};
 use super::scan::Scan;
 use super::slots::Slot;
