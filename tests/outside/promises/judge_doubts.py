@@ -84,8 +84,8 @@ class Doubts:
         )
 
     def losses(self, n: int, after: float, line: dict) -> list[dict]:
-        """The starts at which we had taken something from its saved packages."""
-        return [start for start in self.history.starts[n] if after < start["t"] < line["u"] and start["disk"] not in ("own", "no-chain")]
+        """The times at which we took something from its saved packages."""
+        return [start for start in self.history.disks[n] if after < start["t"] < line["u"] and start["disk"] not in ("own", "no-chain")]
 
     def is_unmended(self, loss: dict, line: dict) -> bool:
         """Whether a lone node must know of this loss, and nobody has told it to go on."""
