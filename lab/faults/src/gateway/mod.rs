@@ -269,7 +269,7 @@ async fn interpose(
 ) -> io::Result<(Vec<NodeEntry>, Vec<Arc<Proxy>>)> {
     let (mut routes, mut proxies) = (nodes.to_vec(), Vec::new());
     for (index, route) in routes.iter_mut().enumerate() {
-        let is_far = options.parts().contains(&Part::StaleNode) && index != troubles::NEAREST;
+        let is_far = options.parts().contains(&Part::StaleNode) && index != stage::NEAREST;
         let distance = FAR * is_far.into();
         let proxy =
             Proxy::start(&route.rpc, distance, options.mishaps, seed << 8 | index as u64).await?;

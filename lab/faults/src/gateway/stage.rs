@@ -14,9 +14,10 @@ use tokio::time::sleep;
 use super::Part;
 use super::clocks::Clocks;
 use super::members;
-use super::troubles::NEAREST;
 use crate::witness::lock;
 
+/// The node that its proxy does not delay.
+pub(super) const NEAREST: usize = 0;
 /// The time that a refill of 900,000 records is allowed.
 const LONGEST_REFILL: Duration = Duration::from_secs(120);
 const POLL_PERIOD: Duration = Duration::from_millis(200);

@@ -17,11 +17,10 @@ use tokio::time::sleep;
 
 use super::Part;
 use super::saboteur::{Saboteur, about};
+use super::stage::NEAREST;
 use crate::Error;
 use crate::witness::lock;
 
-/// The node that its proxy does not delay.
-pub(super) const NEAREST: usize = 0;
 /// Long enough for a gateway to be expected to notice.
 const MEAN_STALENESS_MS: u64 = 6_000;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
