@@ -59,8 +59,8 @@ class Transactions:
                     )
 
     def is_contested(self, call: Call) -> bool:
-        """A call of which nothing has a rival is judged whole."""
-        return any(self.world.rivals(txid) for txid in call.held)
+        """An armed call, or one of which nothing has a rival, is judged whole."""
+        return call.method != "arm" and any(self.world.rivals(txid) for txid in call.held)
 
     def is_owed(self, call: Call, txid: str, t: float) -> bool:
         return txid in call.members and t < self.given_up(call, txid) and self.history.has_disk(call, t)
