@@ -25,6 +25,13 @@ impl KeyedHasher {
     pub fn hash(&self, value: &(impl Hash + ?Sized)) -> u64 {
         BuildHasher::hash_one(self, value)
     }
+
+    /// Hashes a txid or a wtxid, in half the time that its bytes would take.
+    #[inline]
+    pub fn hash_id(&self, id: &impl AsRef<[u8; 32]>) -> u64 {
+        let (halves, _) = id.as_ref().as_chunks();
+        self.hash(&(u128::from_le_bytes(halves[0]), u128::from_le_bytes(halves[1])))
+    }
 }
 
 impl BuildHasher for KeyedHasher {

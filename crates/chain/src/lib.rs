@@ -42,8 +42,8 @@ pub use positions::PositionTable;
 pub use script::{FAUCET_KEY, Script, ScriptKind, dust_threshold_sat};
 pub use spend::{AcceptAllVerifier, SpendError, SpendFault, StandInVerifier, Verifier};
 pub use state::{
-    Chain, ChainEvent, ChainJob, ChainOutcome, HeaderEntry, HeaderId, HeaderTree, History,
-    InvalidateError, MIN_KEEP_BLOCKS, NextTip, Retention, TipChange, Trial,
+    Chain, ChainEvent, ChainJob, ChainOutcome, Checked, CheckedTxs, HeaderEntry, HeaderId,
+    HeaderTree, History, InvalidateError, MIN_KEEP_BLOCKS, NextTip, Retention, TipChange, Trial,
 };
 pub use store::{
     BlockReader, ChainStore, Commit, HeaderRecord, Loss, Step, StoreError, StoredBody, StoredChain,

@@ -23,11 +23,12 @@ pub fn with_ids(txs: &[Tx]) -> impl ExactSizeIterator<Item = &Tx> {
 
 /// Each of `txs`, with all but its witnesses in the cache.
 pub fn without_witnesses(txs: &[Tx]) -> impl ExactSizeIterator<Item = &Tx> {
-    ids_and_then(txs, |tx| {
-        let [before, outputs, after] = tx.split_around_outputs();
-        leading(&tx.bytes()[..before.len() + outputs.len()]);
-        after.last().map(start_of);
-    })
+    ids_and_then(txs, all_but_witnesses)
+}
+
+/// Each of `txs`, with its outpoints in the cache.
+pub fn with_inputs(txs: &[Tx]) -> impl ExactSizeIterator<Item = &Tx> {
+    ids_and_then(txs, |tx| leading(tx.split_around_outputs()[0]))
 }
 
 /// Each of `txs`, with its bytes in the cache.
@@ -76,6 +77,14 @@ pub fn ids(tx: &Tx) {
 #[inline]
 pub fn bytes(tx: &Tx) {
     leading(tx.bytes());
+}
+
+/// The same without its witnesses.
+#[inline]
+pub fn all_but_witnesses(tx: &Tx) {
+    let [before, outputs, after] = tx.split_around_outputs();
+    leading(&tx.bytes()[..before.len() + outputs.len()]);
+    after.last().map(start_of);
 }
 
 /// Asks for the start of `value`, and does not wait for it.

@@ -54,6 +54,7 @@ impl Node {
         let next = self.next_tip.as_ref().expect("the chain is ready to move");
         let unix_s = self.clock.unix_s().into();
         self.pool.begin_tip_change(contents(&next.change().connected), returning, unix_s);
+        self.pool.expect_slots(next.checked().clone());
         self.advance_move();
     }
 

@@ -44,6 +44,7 @@ pub struct Pool {
     /// The next change of tip, while it is being prepared, and what is left of the last one.
     pub(crate) plan: Option<Box<Plan>>,
     pub(crate) leftovers: Leftovers,
+    pub(crate) tip_changes: u64,
     /// The memory of its transactions.
     pub(crate) body_bytes: usize,
     pub(crate) stats: Stats,
@@ -109,6 +110,7 @@ impl Pool {
             changes: Vec::new(),
             plan: None,
             leftovers: Leftovers::default(),
+            tip_changes: 0,
             body_bytes: 0,
             stats: Stats::default(),
             limits: limits.clamped(),

@@ -5,7 +5,7 @@
 //! to each stripe of its cells, and a stripe whose count has moved is copied again. The slice that
 //! leaves no stripe behind is the survey's moment.
 
-use ferro_chain::{Tx, prefetch};
+use ferro_chain::{Checked, Tx, prefetch};
 
 use crate::{Entry, Pool};
 
@@ -19,8 +19,10 @@ const LISTED_STRIPES_PER_SLICE: usize = 512;
 /// snapshot of one moment.
 #[derive(Default)]
 pub struct Listing {
-    txs: Vec<Tx>,
+    txs: Vec<(Tx, Checked)>,
     next_stripe: usize,
+    /// How often the pool's tip had changed by the last slice.
+    tip_changes: u64,
 }
 
 /// A copy of something about each pooled transaction, made by [`Pool::survey`].
@@ -40,17 +42,24 @@ struct Stripe<T> {
 
 impl Pool {
     /// Does one slice of `listing`. The last slice empties it, and returns every transaction that was
-    /// pooled throughout, with some of those that came or went meanwhile.
-    pub fn advance_listing(&self, listing: &mut Listing) -> Option<Vec<Tx>> {
+    /// pooled throughout, with some of those that came or went meanwhile. Each comes with what is
+    /// known of it on the present tip.
+    pub fn advance_listing(&self, listing: &mut Listing) -> Option<Vec<(Tx, Checked)>> {
         let stripes = self.graph.stripe_versions().len();
         let end = stripes.min(listing.next_stripe + LISTED_STRIPES_PER_SLICE);
         if listing.next_stripe == 0 {
             listing.txs.reserve(self.len() + self.len() / 64);
         }
+        if std::mem::replace(&mut listing.tip_changes, self.tip_changes) != self.tip_changes {
+            listing.txs.iter_mut().for_each(|(_, checked)| *checked = Checked::Witnesses);
+        }
         for number in listing.next_stripe..end {
-            let txs = || self.graph.stripe(number).map(|slot| self.tx_at(slot));
-            prefetch::touch_ids(txs());
-            listing.txs.extend(txs().cloned());
+            prefetch::touch_ids(self.graph.stripe(number).map(|slot| self.tx_at(slot)));
+            for slot in self.graph.stripe(number) {
+                let (fee_sat, is_alone) = (self.fee_at(slot), self.graph.is_alone(slot));
+                let checked = Checked::Pooled { fee_sat, is_alone, slot: slot.number() };
+                listing.txs.push((self.tx_at(slot).clone(), checked));
+            }
         }
         listing.next_stripe = end;
         (end == stripes).then(|| std::mem::take(listing).txs)

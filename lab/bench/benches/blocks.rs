@@ -126,7 +126,7 @@ fn fetch(relay: &mut End, pool: &Pool, block: Block, stages: &mut Stages) -> usi
     for id in tree.path(ferro_chain::HeaderId::GENESIS, relay.chain.tip_id()) {
         peer.chain.add_header(tree[id].header()).expect("the relay took it");
     }
-    let id = peer.chain.add_block(Arc::new(block), Vec::new()).expect("it is signed");
+    let id = peer.chain.add_block(Arc::new(block), Default::default()).expect("it is signed");
     let now = Moment::START + INTERVAL;
     peer.drive(now, 0, |blocks, context| blocks.announce(id, context));
     for end in [&mut peer, &mut *relay] {
@@ -176,6 +176,7 @@ fn connect(relay: &mut End, pool: &mut Pool, stages: &mut Stages) {
                     returning,
                     0,
                 );
+                pool.expect_slots(next.checked().clone());
                 let mut prepare = || pool.prepare_tip_change(&*next, 8_192);
                 while !stages.time("main loop: prepare the pool", &mut prepare) {}
                 relay.chain.move_tip(&next);

@@ -1,4 +1,4 @@
-//! Finds a block's transactions and spends, at about 35 bytes a transaction.
+//! Finds a block's transactions and spends, at about 40 bytes a transaction.
 
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Txid};
@@ -17,6 +17,8 @@ pub(super) struct BlockIndex {
     spends: PositionTable,
     /// For each input after the coinbase's, the earlier transaction of the block that it spends.
     parents: Vec<u32>,
+    /// Where the inputs of each transaction start among those, and where the last one's end.
+    first_inputs: Vec<u32>,
     pub(super) has_double_spend: bool,
 }
 
@@ -28,10 +30,11 @@ impl BlockIndex {
             positions: PositionTable::with_capacity(txs.len()),
             spends: PositionTable::with_capacity(input_count),
             parents: Vec::with_capacity(input_count),
+            first_inputs: Vec::with_capacity(txs.len() + 1),
             has_double_spend: false,
         };
         // A batch is hashed first, so that its places in the tables arrive together.
-        let (mut hashes, mut fetched) = (Vec::new(), prefetch::without_witnesses(txs));
+        let (mut hashes, mut fetched) = (Vec::new(), prefetch::with_inputs(txs));
         for start in (0..).step_by(prefetch::BATCH).take(txs.len().div_ceil(prefetch::BATCH)) {
             fetched.by_ref().take(prefetch::BATCH).for_each(|tx| index.hash(tx, &mut hashes));
             let mut hashes = hashes.drain(..);
@@ -39,20 +42,32 @@ impl BlockIndex {
                 index.add(txs, position, || hashes.next().expect("it was hashed"));
             }
         }
+        index.first_inputs.push(index.parents.len() as u32);
         index
     }
 
     pub(super) fn position(&self, txs: &[Tx], txid: &Txid) -> Option<u32> {
-        self.positions.find(self.hasher.hash(txid), |at| txs[at as usize].txid() == *txid)
+        self.positions.find(self.hasher.hash_id(txid), |at| txs[at as usize].txid() == *txid)
     }
 
     /// The position of the transaction that spends `outpoint`.
     pub(super) fn spender(&self, txs: &[Tx], outpoint: &OutPoint) -> Option<u32> {
-        self.spends.find(self.hasher.hash(outpoint), |at| spends(&txs[at as usize], outpoint))
+        self.spends.find(self.hashes_of(outpoint).1, |at| spends(&txs[at as usize], outpoint))
     }
 
     pub(super) fn parents(&self) -> impl Iterator<Item = Option<u32>> {
-        self.parents.iter().map(|&parent| (parent != OUTSIDE).then_some(parent))
+        self.parents.iter().map(inside)
+    }
+
+    pub(super) fn parents_of(&self, position: usize) -> impl Iterator<Item = Option<u32>> {
+        let [start, end] = [position, position + 1].map(|at| self.first_inputs[at] as usize);
+        self.parents[start..end].iter().map(inside)
+    }
+
+    /// Those of its txid, and of all of it.
+    fn hashes_of(&self, outpoint: &OutPoint) -> (u64, u64) {
+        let of_txid = self.hasher.hash_id(&outpoint.txid);
+        (of_txid, self.hasher.hash(&(of_txid, outpoint.vout)))
     }
 
     /// Lists the hashes that [`add`](Self::add) takes for `tx`.
@@ -62,14 +77,16 @@ impl BlockIndex {
             hashes.push(hash);
         };
         for outpoint in tx.outpoints() {
-            push(&self.positions, self.hasher.hash(&outpoint.txid));
-            push(&self.spends, self.hasher.hash(&outpoint));
+            let (parent_hash, spend_hash) = self.hashes_of(&outpoint);
+            push(&self.positions, parent_hash);
+            push(&self.spends, spend_hash);
         }
-        push(&self.positions, self.hasher.hash(&tx.txid()));
+        push(&self.positions, self.hasher.hash_id(&tx.txid()));
     }
 
     fn add(&mut self, txs: &[Tx], position: u32, mut next_hash: impl FnMut() -> u64) {
         let tx = &txs[position as usize];
+        self.first_inputs.push(self.parents.len() as u32);
         for outpoint in tx.outpoints() {
             let (parent_hash, spend_hash) = (next_hash(), next_hash());
             if position == 0 {
@@ -84,6 +101,10 @@ impl BlockIndex {
         }
         self.positions.insert(next_hash(), position, |at| txs[at as usize].txid() == tx.txid());
     }
+}
+
+fn inside(parent: &u32) -> Option<u32> {
+    (*parent != OUTSIDE).then_some(*parent)
 }
 
 fn spends(tx: &Tx, outpoint: &OutPoint) -> bool {

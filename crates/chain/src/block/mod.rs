@@ -156,6 +156,11 @@ impl Block {
         self.index().parents()
     }
 
+    /// The same for the inputs of the transaction at `position`.
+    pub(crate) fn parents_of(&self, position: usize) -> impl Iterator<Item = Option<u32>> {
+        self.index().parents_of(position)
+    }
+
     /// The coin that output `vout` of the transaction at `position` becomes at `height`.
     pub(crate) fn coin(&self, position: u32, vout: u32, height: u32) -> Option<Coin> {
         self.txs[position as usize].coin(vout, height)

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bitcoin::BlockHash;
 
 use super::job::Work;
-use super::{Chain, HeaderId};
+use super::{Chain, CheckedTxs, HeaderId};
 use crate::{Block, BlockError, Commit, HeaderRecord, StoreError};
 
 /// Why the operator may not invalidate a block.
@@ -27,7 +27,7 @@ pub enum InvalidateError {
 
 /// What is on its way to the store.
 pub(super) enum Decision {
-    Block { block: Arc<Block>, record: Box<HeaderRecord>, verified: Vec<bool> },
+    Block { block: Arc<Block>, record: Box<HeaderRecord>, checked: CheckedTxs },
     Ruling { id: HeaderId, has_job: bool },
 }
 
@@ -37,7 +37,7 @@ impl Chain {
     pub fn add_own_block(
         &mut self,
         block: Arc<Block>,
-        verified: Vec<bool>,
+        checked: CheckedTxs,
     ) -> Result<(), BlockError> {
         let parent = &self.tree[self.check_header(block.header())?];
         if parent.is_invalid() {
@@ -52,7 +52,7 @@ impl Chain {
             is_invalid: false,
             prices: None,
         });
-        self.decide(Decision::Block { block, record, verified });
+        self.decide(Decision::Block { block, record, checked });
         Ok(())
     }
 
@@ -114,8 +114,8 @@ impl Chain {
         let decision = self.decision.take().expect("a decision was being written");
         written?;
         match decision {
-            Decision::Block { block, verified, .. } => {
-                if let Ok(id) = self.add_block(block, verified) {
+            Decision::Block { block, checked, .. } => {
+                if let Ok(id) = self.add_block(block, checked) {
                     self.held.entry(id).and_modify(|body| body.is_saved = true);
                 }
             }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::coins::Coins;
 use super::tree::HeaderId;
 use super::validate::{Failure, Validator};
-use super::{NextTip, TipChange, UndoneBlock};
+use super::{CheckedTxs, NextTip, TipChange, UndoneBlock};
 use crate::store::BlockReader;
 use crate::{Block, BlockError, BlockHash, ChainStore, Commit, Step, StoreError, Tip, Verifier};
 
@@ -133,7 +133,7 @@ pub(super) struct Arrival {
     /// The tip once it is connected.
     pub(super) tip: Tip,
     pub(super) reader: BlockReader,
-    pub(super) verified: Vec<bool>,
+    pub(super) checked: CheckedTxs,
 }
 
 impl Move {
@@ -159,7 +159,7 @@ impl Move {
                 block_vbytes: self.block_vbytes,
                 verifier: &*self.verifier,
             };
-            match validator.check(&block, &arrival.verified) {
+            match validator.check(&block, &arrival.checked) {
                 Ok(paid) => prices.push(paid),
                 Err(Failure::Store(error)) => return Err(error),
                 Err(Failure::Invalid(error)) if block.matches_outline() => {
@@ -176,6 +176,7 @@ impl Move {
             connected.push(block);
         }
         let steps = self.coins.unsaved[first_step..].to_vec();
+        let checked = self.connect.first().map(|first| first.checked.clone()).unwrap_or_default();
         let Self { part, destination: id, coins, hashes, median_times, .. } = self;
         let is_stage = matches!(part, Part::Stage);
         let mut change = TipChange { disconnected, connected, prices, passed: None };
@@ -185,7 +186,7 @@ impl Move {
                 change.disconnected.push(Arc::new(UndoneBlock::new(reader)?.without_coins()));
             }
         }
-        let next = NextTip { id, is_stage, change, steps, coins, hashes, median_times };
+        let next = NextTip { id, is_stage, change, checked, steps, coins, hashes, median_times };
         Ok(Done::FoundGood(Arc::new(next)))
     }
 }

@@ -63,7 +63,7 @@ impl Chain {
         if self.mending.lost.lock().remove(&block.hash()).is_some() && self.tree[id].has_body() {
             let body = HeldBody {
                 block: block.clone(),
-                verified: Vec::new(),
+                checked: Default::default(),
                 is_saved: false,
                 age_ticks: 0,
             };

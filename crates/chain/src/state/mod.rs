@@ -1,5 +1,6 @@
 //! The chain that a node follows.
 
+mod checked;
 mod coins;
 mod deciding;
 mod job;
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 use bitcoin::{BlockHash, OutPoint, Txid};
 
+pub use checked::{Checked, CheckedTxs};
 use coins::Coins;
 pub use coins::History;
 use deciding::Decision;
@@ -83,7 +85,7 @@ pub struct Chain {
 /// A body in memory: unsaved, or so recent that peers are likely to ask for it.
 struct HeldBody {
     block: Arc<Block>,
-    verified: Vec<bool>,
+    checked: CheckedTxs,
     is_saved: bool,
     age_ticks: u32,
 }
@@ -204,13 +206,12 @@ impl Chain {
         Ok(id)
     }
 
-    /// Takes a block, to be validated once it is on the way to the best tip. `verified` marks, by
-    /// position, transactions whose witnesses this node has already checked; it may be empty. One of an
+    /// Takes a block, to be validated once it is on the way to the best tip. One of an
     /// invalid branch is only kept, so that its transactions can be read.
     pub fn add_block(
         &mut self,
         block: Arc<Block>,
-        verified: Vec<bool>,
+        checked: CheckedTxs,
     ) -> Result<HeaderId, BlockError> {
         let id = self.add_header(block.header())?;
         self.mend(id, &block);
@@ -221,7 +222,7 @@ impl Chain {
         for completed in self.tree.add_body(id, block.outline().tx_count(), size_bytes) {
             self.consider(completed);
         }
-        self.held.insert(id, HeldBody { block, verified, is_saved: false, age_ticks: 0 });
+        self.held.insert(id, HeldBody { block, checked, is_saved: false, age_ticks: 0 });
         Ok(id)
     }
 

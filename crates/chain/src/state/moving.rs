@@ -90,7 +90,7 @@ impl Chain {
             id: *id,
             tip: self.tip_at(*id),
             reader: self.body(*id),
-            verified: self.held.get(id).map(|body| body.verified.clone()).unwrap_or_default(),
+            checked: self.held.get(id).map(|body| body.checked.clone()).unwrap_or_default(),
         };
         Move {
             part: Part::Whole,

@@ -5,7 +5,7 @@ use std::fmt;
 use bitcoin::{BlockHash, OutPoint, Txid};
 
 use super::coins::Coins;
-use super::{HeaderId, TipChange, stop};
+use super::{CheckedTxs, HeaderId, TipChange, stop};
 use crate::{ChainView, Coin, Step, Tip};
 
 /// A tip that the chain is ready to move to, with the view from there. Any thread may use it, until
@@ -14,6 +14,7 @@ pub struct NextTip {
     pub(super) id: HeaderId,
     pub(super) is_stage: bool,
     pub(super) change: TipChange,
+    pub(super) checked: CheckedTxs,
     pub(super) steps: Vec<Step>,
     /// With those steps on top.
     pub(super) coins: Coins,
@@ -26,6 +27,11 @@ impl NextTip {
     /// The way there from the present tip.
     pub fn change(&self) -> &TipChange {
         &self.change
+    }
+
+    /// What was known of the first block that it connects.
+    pub fn checked(&self) -> &CheckedTxs {
+        &self.checked
     }
 }
 

@@ -35,7 +35,7 @@ impl Trial {
     pub fn fault_of(&self, block: &Block) -> Result<Option<BlockError>, StoreError> {
         let Self { ref coins, tip, ref median_times, block_vbytes, ref verifier } = *self;
         let validator = Validator { coins, tip, median_times, block_vbytes, verifier: &**verifier };
-        match validator.check(block, &[]) {
+        match validator.check(block, &Default::default()) {
             Ok(_) => Ok(None),
             Err(Failure::Invalid(fault)) => Ok(Some(fault)),
             Err(Failure::Store(error)) => Err(error),

@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 
 use super::coins::Coins;
 use super::witnesses::Witnesses;
+use super::{Checked, CheckedTxs};
 use crate::block::{MAX_TX_BYTES, height_script};
 use crate::{
     Block, BlockError, BlockPrices, Coin, FeeTally, StoreError, Tip, Tx, Verifier, prefetch, rules,
@@ -34,12 +35,15 @@ impl From<BlockError> for Failure {
 }
 
 impl Validator<'_> {
-    /// Checks everything but the witnesses of transactions that are marked in `verified`, and
-    /// returns what the block's space cost.
+    /// Checks all that is not `checked` already, and returns what the block's space cost.
     ///
-    /// A witness is good or bad whatever the chain, because an outpoint fixes the coin that it
-    /// names. So that one check, the dearest, is safe to take from the pool. No other is taken.
-    pub(super) fn check(&self, block: &Block, verified: &[bool]) -> Result<BlockPrices, Failure> {
+    /// The pool speaks only for single transactions. The size, the merkle root, the order, double spends and
+    /// the coinbase are always checked here.
+    pub(super) fn check(
+        &self,
+        block: &Block,
+        checked: &CheckedTxs,
+    ) -> Result<BlockPrices, Failure> {
         if block.weight() > self.block_vbytes.saturating_mul(4) {
             return Err(BlockError::Weight.into());
         }
@@ -49,44 +53,70 @@ impl Validator<'_> {
         if block.has_double_spend() {
             return Err(BlockError::DoubleSpend.into());
         }
-        let mut fee_sat: u64 = 0;
-        let mut spent = SmallVec::<[Coin; 4]>::new();
-        let (mut tally, mut parents) =
-            (FeeTally::with_capacity(block.txs().len()), SmallVec::<[u32; 4]>::new());
-        let (mut fetched, mut earlier) =
-            (prefetch::without_witnesses(&block.txs()[1..]), block.parents());
-        let (mut inputs, mut older) = (Vec::new(), Vec::new());
-        let mut is_verified = verified.iter().skip(1).copied();
-        let mut witnesses = Witnesses::new(self.verifier);
-        for batch in block.txs()[1..].chunks(prefetch::BATCH) {
-            let outpoints = fetched.by_ref().take(batch.len()).flat_map(Tx::outpoints);
-            inputs.extend(outpoints.zip(&mut earlier));
-            older.extend(inputs.iter().filter(|(_, parent)| parent.is_none()).map(|input| input.0));
-            self.coins.store.prefetch(older.drain(..).as_slice());
-            let mut inputs = inputs.drain(..);
-            for tx in batch {
-                check_alone(tx)?;
-                spent.clear();
-                for (outpoint, parent) in inputs.by_ref().take(tx.input_count()) {
-                    let coin = match parent {
-                        Some(parent) => block.coin(parent, outpoint.vout, self.tip.height + 1),
-                        None => self.coins.coin(&outpoint).map_err(Failure::Store)?,
-                    };
-                    // The tally leaves out the coinbase, whose spender is refused below.
-                    parents.extend(parent.and_then(|parent| parent.checked_sub(1)));
-                    spent.push(coin.ok_or_else(|| BlockError::MissingInput(tx.txid()))?);
-                }
-                let tx_fee_sat = self.check_spends(tx, &spent)?;
-                if is_verified.next() != Some(true) {
-                    witnesses.check(tx, &spent)?;
-                }
-                fee_sat = fee_sat.saturating_add(tx_fee_sat);
-                tally.push(tx_fee_sat, tx.vsize(), parents.drain(..));
+        let (txs, mut witnesses) = (block.txs(), Witnesses::new(self.verifier));
+        let (mut fees_sat, mut others) = (vec![0; txs.len()], Vec::new());
+        for (position, fee_sat) in fees_sat.iter_mut().enumerate().skip(1) {
+            match self.pooled_fee_sat(block, position, checked) {
+                Some(pooled_sat) => *fee_sat = pooled_sat,
+                None => others.push(position),
             }
         }
+        let batch = |number: usize| others.chunks(prefetch::BATCH).nth(number).unwrap_or_default();
+        for number in 0..others.len().div_ceil(prefetch::BATCH) {
+            batch(number + 2).iter().for_each(|at| prefetch::ids(&txs[*at]));
+            batch(number + 1).iter().for_each(|at| prefetch::all_but_witnesses(&txs[*at]));
+            self.prefetch_coins(block, batch(number));
+            for &position in batch(number) {
+                let (tx, spent) = (&txs[position], self.coins_of(block, position)?);
+                fees_sat[position] = self.check_spends(tx, &spent)?;
+                if checked.at(position) == Checked::Nothing {
+                    witnesses.check(tx, &spent)?;
+                }
+            }
+        }
+        let fee_sat = fees_sat.iter().copied().fold(0, u64::saturating_add);
         self.check_coinbase(block.outline().coinbase(), fee_sat)?;
         witnesses.finish()?;
+
+        let mut tally = FeeTally::with_capacity(txs.len());
+        for (position, tx) in prefetch::with_ids(txs).enumerate().skip(1) {
+            // A pool's own limit is a setting.
+            check_size(tx)?;
+            // The tally leaves out the coinbase, whose spender has been refused.
+            let parents = block.parents_of(position).filter_map(|parent| parent?.checked_sub(1));
+            tally.push(fees_sat[position], tx.vsize(), parents);
+        }
         Ok(tally.prices(self.block_vbytes))
+    }
+
+    /// The fee of a transaction that needs no check. One with pooled relatives does if it spends from outside
+    /// the block, since that may be a parent which the block has left out.
+    fn pooled_fee_sat(&self, block: &Block, position: usize, checked: &CheckedTxs) -> Option<u64> {
+        let Checked::Pooled { fee_sat, is_alone, .. } = checked.at(position) else { return None };
+        let has_parents = is_alone || block.parents_of(position).all(|parent| parent.is_some());
+        (has_parents && checked.pool_tip == Some(self.tip.hash)).then_some(fee_sat)
+    }
+
+    fn prefetch_coins(&self, block: &Block, positions: &[usize]) {
+        let inputs = |at: &usize| block.txs()[*at].outpoints().zip(block.parents_of(*at));
+        let older = positions.iter().flat_map(inputs).filter(|(_, parent)| parent.is_none());
+        let older: SmallVec<[_; 2 * prefetch::BATCH]> =
+            older.map(|(outpoint, _)| outpoint).collect();
+        self.coins.store.prefetch(&older);
+    }
+
+    /// Checks a transaction by itself, and finds what it spends.
+    fn coins_of(&self, block: &Block, position: usize) -> Result<SmallVec<[Coin; 2]>, Failure> {
+        let (tx, mut spent) = (&block.txs()[position], SmallVec::new());
+        check_alone(tx)?;
+        for (outpoint, parent) in tx.outpoints().zip(block.parents_of(position)) {
+            let coin = match parent {
+                Some(parent) => block.coin(parent, outpoint.vout, self.tip.height + 1),
+                None => self.coins.coin(&outpoint).map_err(Failure::Store)?,
+            };
+            spent.push(coin.ok_or_else(|| BlockError::MissingInput(tx.txid()))?);
+        }
+        Ok(spent)
     }
 
     /// Returns the fee.
@@ -117,8 +147,10 @@ fn check_alone(tx: &Tx) -> Result<(), BlockError> {
     if tx.is_coinbase() {
         return Err(BlockError::CoinbaseMultiple);
     }
-    if tx.size() > MAX_TX_BYTES {
-        return Err(BlockError::OversizedTransaction(tx.txid()));
-    }
+    check_size(tx)?;
     rules::check_tx(tx).map_err(|error| BlockError::Transaction(tx.txid(), error))
+}
+
+fn check_size(tx: &Tx) -> Result<(), BlockError> {
+    if tx.size() > MAX_TX_BYTES { Err(BlockError::OversizedTransaction(tx.txid())) } else { Ok(()) }
 }

@@ -254,6 +254,12 @@ impl Tx {
         }
     }
 
+    /// Whether one is a clone of the other. It reads neither.
+    #[inline]
+    pub fn is_clone_of(&self, other: &Self) -> bool {
+        self.address() == other.address()
+    }
+
     /// Where its allocation starts, found without reading it.
     #[inline]
     pub(crate) fn address(&self) -> *const u8 {

@@ -130,7 +130,7 @@ fn blocks_are_not_fetched_far_ahead_of_a_tip_that_must_prune_them() {
         assert!(rig.chain.has_room());
         let block = rig.build(parent, vec![spend(coin).witness_pad(350_000).build()]);
         parent = block.hash();
-        rig.chain.add_block(block, Vec::new()).unwrap();
+        rig.chain.add_block(block, Default::default()).unwrap();
     }
     assert!(!rig.chain.has_room());
     rig.settle();

@@ -101,7 +101,7 @@ impl World {
         self.by_hash.insert(block.hash(), block.clone());
         self.made.push(block.clone());
         if self.rng.random_bool(0.8) {
-            _ = self.rig.chain.add_block(block, Vec::new());
+            _ = self.rig.chain.add_block(block, Default::default());
         }
     }
 
@@ -122,7 +122,7 @@ impl World {
 
     fn offer_again(&mut self) {
         if let Some(block) = self.made.choose(&mut self.rng) {
-            _ = self.rig.chain.add_block(block.clone(), Vec::new());
+            _ = self.rig.chain.add_block(block.clone(), Default::default());
         }
     }
 
@@ -186,7 +186,7 @@ impl World {
     /// With every block offered and a working disk, the tip is as high as any valid branch.
     fn heal(&mut self) {
         for block in &self.made {
-            _ = self.rig.chain.add_block(block.clone(), Vec::new());
+            _ = self.rig.chain.add_block(block.clone(), Default::default());
         }
         self.drain();
         let is_allowed =

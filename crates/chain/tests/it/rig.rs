@@ -50,7 +50,7 @@ impl Rig {
 
     /// Adds a block, runs every job, and says whether the block was found invalid.
     pub fn offer(&mut self, block: &Arc<Block>) -> Result<(), BlockError> {
-        self.chain.add_block(block.clone(), Vec::new())?;
+        self.chain.add_block(block.clone(), Default::default())?;
         self.settle().into_iter().try_for_each(|event| match event {
             ChainEvent::Invalid(_, error) => Err(error),
             _ => Ok(()),
@@ -70,7 +70,7 @@ impl Rig {
     pub fn branch(&mut self, parent: BlockHash, count: usize) -> BlockHash {
         (0..count).fold(parent, |parent, _| {
             let block = self.build(parent, Vec::new());
-            self.chain.add_block(block.clone(), Vec::new()).unwrap();
+            self.chain.add_block(block.clone(), Default::default()).unwrap();
             block.hash()
         })
     }

@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use ferro_chain::rules::{MAX_MONEY_SAT, output_total_sat};
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{Block, BlockError, BuilderKey, ChainParams, ChainView, Draft, Script, Tx};
+use ferro_chain::{
+    Block, BlockError, BlockHash, BuilderKey, ChainParams, ChainView, Checked, CheckedTxs, Draft,
+    Script, Tx,
+};
 
 use crate::rig::{Rig, child_of, spend};
 
@@ -55,16 +58,42 @@ fn transactions_must_be_valid_and_fit() {
     assert_eq!(refusal(&mut rig, vec![coinbase]), "bad-cb-multiple");
 }
 
+/// Whether a block connects, if a pool on `pool_tip` says the same of each transaction.
+fn connects(rig: &mut Rig, txs: Vec<Tx>, known: Checked, pool_tip: BlockHash) -> bool {
+    let (block, pool_tip) = (rig.build(rig.tip(), txs), Some(pool_tip));
+    let txs = vec![known; block.txs().len()].into();
+    rig.chain.add_block(block.clone(), CheckedTxs { pool_tip, txs }).unwrap();
+    rig.settle();
+    rig.chain.tip().hash == block.hash()
+}
+
 #[test]
-fn the_pools_word_is_taken_for_witnesses_alone() {
-    let mut rig = Rig::new();
-    let forged = spend(0).bad_signature().build();
-    for (tx, height) in [(forged.clone(), 1), (forged, 1)] {
-        let block = rig.build(rig.tip(), vec![tx]);
-        rig.chain.add_block(block, vec![true; 2]).unwrap();
-        rig.settle();
-        assert_eq!(rig.chain.tip().height, height);
+fn the_word_of_a_pool_on_another_tip_is_taken_for_witnesses_alone() {
+    for known in [Checked::Witnesses, Checked::Pooled { fee_sat: 0, is_alone: true, slot: 0 }] {
+        let mut rig = Rig::new();
+        let old_tip = rig.chain.tip().hash;
+        rig.mine(vec![spend(0).build()]).unwrap();
+        for tx in [spend(0).outputs(2).build(), spend(1).lock_time(9).build()] {
+            assert!(!connects(&mut rig, vec![tx], known, old_tip));
+        }
+        assert!(connects(&mut rig, vec![spend(1).bad_signature().build()], known, old_tip));
     }
+}
+
+#[test]
+fn a_block_of_pooled_transactions_needs_their_parents_first_and_no_double_spend() {
+    let mut rig = Rig::new();
+    let (tip, parent) = (rig.chain.tip().hash, spend(0).build());
+    let pooled = |is_alone| Checked::Pooled { fee_sat: 0, is_alone, slot: 0 };
+    let child = TxBuilder::new([Utxo::of(&parent, 0)]).build();
+    for txs in [vec![child.clone()], vec![child.clone(), parent.clone()]] {
+        assert!(!connects(&mut rig, txs, pooled(false), tip));
+    }
+    // A listing can hold both sides of a replacement.
+    for other in [parent.clone(), spend(0).outputs(2).build()] {
+        assert!(!connects(&mut rig, vec![parent.clone(), other], pooled(true), tip));
+    }
+    assert!(connects(&mut rig, vec![parent, child], pooled(false), tip));
 }
 
 #[test]

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::{
-    Block, BlockError, BlockHash, BuilderKey, ChainParams, ChainView, Draft, HeaderId,
-    InvalidateError, Script,
+    Block, BlockError, BlockHash, BuilderKey, ChainParams, ChainView, Checked, CheckedTxs, Draft,
+    HeaderId, InvalidateError, Script,
 };
 use ferro_pool::{Template, TemplateDraft};
 use ferro_relay::gossip::Heard;
@@ -360,8 +360,10 @@ impl Node {
                 false
             }
         };
-        let verified = vec![is_trusted; block.txs().len()];
-        self.chain.add_own_block(block.clone(), verified)?;
+        // Others take their pools' word for much of a block, so its builder checks all that again.
+        let known = if is_trusted { Checked::Witnesses } else { Checked::Nothing };
+        let txs = vec![known; block.txs().len()].into();
+        self.chain.add_own_block(block.clone(), CheckedTxs { pool_tip: None, txs })?;
         self.orders.stage = Stage::Writing { block, is_trusted };
         Ok(None)
     }

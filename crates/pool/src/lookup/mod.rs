@@ -64,15 +64,26 @@ impl Lookup {
     }
 
     /// [`slot_of`](Self::slot_of) for a batch. One lookup is a chain of three cache misses; taken a
-    /// link at a time, the processor waits for many at once.
-    pub fn slots_of(&self, graph: &TxGraph<Stored>, txs: &[Tx]) -> Vec<Option<TxSlot>> {
-        let keys: Vec<_> = prefetch::with_ids(txs).map(|tx| self.txid_key(&tx.txid())).collect();
+    /// link at a time, the processor waits for many at once. A right guess saves two of them.
+    pub fn slots_of(
+        &self,
+        graph: &TxGraph<Stored>,
+        txs: &[Tx],
+        mut guesses: Vec<Option<TxSlot>>,
+    ) -> Vec<Option<TxSlot>> {
+        let others = Vec::from_iter((0..txs.len()).filter(|at| guesses[*at].is_none()));
+        let fetched = prefetch::ahead(&others, |at| prefetch::ids(&txs[*at]));
+        let keys = Vec::from_iter(fetched.map(|at| self.txid_key(&txs[*at].txid())));
         keys.iter().for_each(|key| self.txids.prefetch(key.0));
-        let guess = |&key: &Key| self.candidates(key).find(|&slot| !graph.is_hidden(slot));
-        let guesses: Vec<_> = keys.iter().map(guess).collect();
+        for (at, key) in others.into_iter().zip(keys) {
+            guesses[at] = self.candidates(key).find(|&slot| !graph.is_hidden(slot));
+        }
         guesses.iter().flatten().for_each(|&slot| graph.prefetch(slot));
         let confirm = |(guess, tx): (Option<TxSlot>, &Tx)| {
-            let is_right = graph.payload(guess?).tx.txid() == tx.txid();
+            let is_same = |pooled: &Tx| pooled.is_clone_of(tx) || pooled.txid() == tx.txid();
+            let slot = guess?;
+            let is_right =
+                graph.is_stored(slot) && !graph.is_hidden(slot) && is_same(&graph.payload(slot).tx);
             if is_right { guess } else { self.slot_of(graph, &tx.txid()) }
         };
         guesses.into_iter().zip(txs).map(confirm).collect()
@@ -111,7 +122,7 @@ impl Lookup {
     pub fn prefetch(&self, tx: &Tx) {
         self.prefetch_prefix(prefix_of(&tx.txid()));
         let outpoints = tx.outpoints().take(PREFETCHED_INPUTS);
-        outpoints.for_each(|outpoint| self.spends.prefetch(self.place(&outpoint).0));
+        outpoints.for_each(|outpoint| self.spends.prefetch(self.spend_place(&outpoint).0));
     }
 
     /// The same, for the places of its parents.
@@ -123,7 +134,7 @@ impl Lookup {
     pub fn insert(&mut self, tx: &Tx, slot: TxSlot) {
         self.txids.insert(self.txid_key(&tx.txid()).entry(slot));
         for (input, outpoint) in (0..).zip(tx.outpoints()) {
-            self.spends.insert(self.place(&outpoint).with_tag(input).entry(slot));
+            self.spends.insert(self.spend_place(&outpoint).with_tag(input).entry(slot));
         }
     }
 
@@ -131,7 +142,7 @@ impl Lookup {
         self.prefetch(tx);
         self.txids.remove(self.txid_key(&tx.txid()).entry(slot));
         for (input, outpoint) in (0..).zip(tx.outpoints()) {
-            self.spends.remove(self.place(&outpoint).with_tag(input).entry(slot));
+            self.spends.remove(self.spend_place(&outpoint).with_tag(input).entry(slot));
         }
     }
 
@@ -181,11 +192,15 @@ impl Lookup {
             let mut inputs = (tag..tx.input_count() as u32).step_by(TAGS as usize);
             inputs.any(|input| tx.outpoint(input) == Some(*outpoint))
         };
-        self.spends.range(self.place(outpoint).with_any_tag()).filter(spends_it).map(slot_in)
+        self.spends.range(self.spend_place(outpoint).with_any_tag()).filter(spends_it).map(slot_in)
     }
 
     fn txid_key(&self, txid: &Txid) -> Key {
-        self.place(&prefix_of(txid)).with_tag(self.hasher.hash(txid) as u32)
+        self.place(&prefix_of(txid)).with_tag(self.hasher.hash_id(txid) as u32)
+    }
+
+    fn spend_place(&self, outpoint: &OutPoint) -> Key {
+        self.place(&(self.hasher.hash_id(&outpoint.txid), outpoint.vout))
     }
 
     fn place(&self, key: &impl std::hash::Hash) -> Key {

@@ -17,7 +17,7 @@ mod tidying;
 
 use std::sync::Arc;
 
-use ferro_chain::{ChainView, Tx, UndoneTxs};
+use ferro_chain::{ChainView, CheckedTxs, Tx, UndoneTxs};
 
 pub(crate) use plan::Plan;
 pub use returning::{Reorganization, Returning};
@@ -57,6 +57,12 @@ impl Pool {
         self.graph.watch();
     }
 
+    /// Says where a [listing](Self::advance_listing) found the transactions of the first new block. That only
+    /// saves looking for them.
+    pub fn expect_slots(&mut self, checked: CheckedTxs) {
+        self.plan.as_mut().expect("a change of tip has begun").listed = checked;
+    }
+
     /// Whether a change of tip has begun, and has yet to be committed.
     pub fn is_preparing(&self) -> bool {
         self.plan.is_some()
@@ -92,6 +98,7 @@ impl Pool {
         self.leftovers = leftovers;
         self.displaced.mark_all();
         self.stats.changes += 1;
+        self.tip_changes += 1;
     }
 
     /// Moves the pool to the tip that `chain` now has, with all four parts in one call.

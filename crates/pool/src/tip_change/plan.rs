@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use ferro_chain::{ChainView, Coin, GENESIS_TXID, OutPoint, Tx, rules};
+use ferro_chain::{ChainView, Checked, CheckedTxs, Coin, GENESIS_TXID, OutPoint, Tx, rules};
 use smallvec::SmallVec;
 
 use super::returning::{Undone, txs_of};
@@ -41,6 +41,8 @@ pub(crate) struct Plan {
     /// What has yet to be read: the new blocks, the undone transactions, and the pool's stripes.
     connected: VecDeque<BlockTxs>,
     position: usize,
+    /// Where the transactions of the first of those blocks probably are.
+    pub(super) listed: CheckedTxs,
     undone: std::vec::IntoIter<Undone>,
     next_stripe: usize,
     /// What leaves for a reason of its own.
@@ -90,6 +92,7 @@ impl Plan {
             unix_s,
             connected: connected.into(),
             position: 0,
+            listed: CheckedTxs::default(),
             undone: returning.unwrap_or_default().undone.into_iter(),
             next_stripe: 0,
             fates: Fates::default(),
@@ -152,12 +155,13 @@ impl Plan {
         if let Some(block) = self.connected.front().cloned() {
             let unread = &txs_of(&block)[self.position..];
             let batch = &unread[..unread.len().min(BATCH_TXS)];
+            let steps = 1 + self.read_confirmed(pool, batch);
             self.position += batch.len();
             if batch.len() == unread.len() {
                 self.connected.pop_front();
-                self.position = 0;
+                (self.position, self.listed) = Default::default();
             }
-            return Some(1 + self.read_confirmed(pool, batch));
+            return Some(steps);
         }
         if let Some(undone) = self.undone.next() {
             return Some(self.read_undone(pool, undone, next));
@@ -167,8 +171,12 @@ impl Plan {
     }
 
     fn read_confirmed(&mut self, pool: &Pool, batch: &[Tx]) -> usize {
-        let mut steps = batch.len();
-        for (tx, slot) in batch.iter().zip(pool.lookup.slots_of(&pool.graph, batch)) {
+        let listed = |at| match self.listed.at(self.position + at) {
+            Checked::Pooled { slot, .. } => Some(TxSlot::from_number(slot)),
+            Checked::Nothing | Checked::Witnesses => None,
+        };
+        let (guesses, mut steps) = ((0..batch.len()).map(listed).collect(), batch.len());
+        for (tx, slot) in batch.iter().zip(pool.lookup.slots_of(&pool.graph, batch, guesses)) {
             // The pool has no conflicts within itself, so a pooled transaction has none.
             if let Some(slot) = slot {
                 self.doom(pool, slot, RemoveCause::Confirmed);

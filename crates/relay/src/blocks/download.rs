@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ferro_chain::{Block, BlockHash, Outline, PAGE_TXS, Tx};
+use ferro_chain::{Block, BlockHash, CheckedTxs, Outline, PAGE_TXS, Tx};
 use ferro_wire::LinkId;
 use ferro_wire::blocks::{
     BlockRequest, FULL_RESPONSE_BYTES, IDS_PER_BATCH, MAX_REQUESTED_TXS, ShortId, batch_range,
@@ -238,10 +238,11 @@ impl Body {
         self.unfinished_pages == 0
     }
 
-    /// The block, and which of its transactions the pool has verified.
-    pub(super) fn into_block(self) -> (Block, Vec<bool>) {
+    /// The block, and what the pool has checked of it.
+    pub(super) fn into_block(self) -> (Block, CheckedTxs) {
         let txs = self.found.slots.into_iter().map(|slot| slot.expect("the body is whole"));
-        (Block::from_pages(self.outline, txs.collect()), self.found.verified)
+        let checked = CheckedTxs { pool_tip: self.found.pool_tip, txs: self.found.checked.into() };
+        (Block::from_pages(self.outline, txs.collect()), checked)
     }
 
     fn check_page(&mut self, page: u32) -> Result<(), Lie> {

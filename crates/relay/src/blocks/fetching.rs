@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::{BlockReader, Chain, ChainView, HeaderId, Outline, Tx};
+use ferro_chain::{BlockReader, Chain, ChainView, Checked, HeaderId, Outline, Tx};
 use ferro_wire::blocks::{BlockMessage, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES};
 use ferro_wire::{LinkId, Moment};
 
@@ -261,7 +261,7 @@ impl Blocks {
     pub(super) fn plan_matching(
         &mut self,
         chain: &Chain,
-        pooled: impl FnOnce() -> Option<Vec<Tx>>,
+        pooled: impl FnOnce() -> Option<Vec<(Tx, Checked)>>,
     ) -> Option<(HeaderId, Matching)> {
         if self.is_matching {
             return None;
@@ -276,7 +276,8 @@ impl Blocks {
         let IdList { outline, ids, .. } = list;
         self.is_matching = true;
         let (hasher, rivals) = (self.hasher.clone(), rivals(chain, id));
-        Some((id, Matching { outline, ids, hasher, pooled, rivals }))
+        let pool_tip = chain.tree()[chain.shown_tip()].hash();
+        Some((id, Matching { outline, ids, hasher, pooled, pool_tip, rivals }))
     }
 
     pub(super) fn finish_matching(
@@ -298,7 +299,7 @@ impl Blocks {
         if matches!(self.download(id), Some(Download::Body(body)) if body.is_whole())
             && let Some(Fetch { download: Download::Body(body), .. }) = self.fetches.remove(&id)
         {
-            let (block, verified) = body.into_block();
+            let (block, checked) = body.into_block();
             self.stats.blocks_fetched += 1;
             self.setbacks.remove(&id);
             if let Some(place) = self.errand.as_mut().and_then(|errand| errand.place_of(id)) {
@@ -309,7 +310,7 @@ impl Blocks {
                 return self.far.take(Arc::new(block));
             }
             self.note_whole_block(id, context.chain, context.now);
-            if let Err(error) = context.chain.add_block(Arc::new(block), verified) {
+            if let Err(error) = context.chain.add_block(Arc::new(block), checked) {
                 tracing::debug!(%error, "dropped a block that was on its way");
             }
         }

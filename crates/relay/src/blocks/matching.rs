@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use ferro_chain::hashing::KeyedHasher;
-use ferro_chain::{BlockReader, Outline, PAGE_TXS, PositionTable, Tx, prefetch};
+use ferro_chain::{
+    BlockHash, BlockReader, Checked, Outline, PAGE_TXS, PositionTable, Tx, prefetch,
+};
 use ferro_wire::blocks::ShortId;
 
 /// Other blocks are searched, which may mean reading them, only while more than one transaction in
@@ -16,7 +18,8 @@ pub(super) struct Matching {
     pub(super) ids: Arc<[ShortId]>,
     /// Keys the table of ids, which a peer chose.
     pub(super) hasher: KeyedHasher,
-    pub(super) pooled: Vec<Tx>,
+    pub(super) pooled: Vec<(Tx, Checked)>,
+    pub(super) pool_tip: BlockHash,
     /// Blocks of other branches, the likeliest first.
     pub(super) rivals: Vec<BlockReader>,
 }
@@ -24,8 +27,9 @@ pub(super) struct Matching {
 /// The body as far as it was found. Every page that is full has been checked.
 pub(super) struct Matches {
     pub(super) slots: Vec<Option<Tx>>,
-    /// By position: whether it came from the pool, which has checked its witnesses.
-    pub(super) verified: Vec<bool>,
+    /// By position, what the pool has checked, and on which tip.
+    pub(super) checked: Vec<Checked>,
+    pub(super) pool_tip: Option<BlockHash>,
 }
 
 impl Matches {
@@ -33,14 +37,14 @@ impl Matches {
     pub(super) fn none(outline: &Outline) -> Self {
         let mut slots = vec![None; outline.tx_count() as usize];
         slots[0] = Some(outline.coinbase().clone());
-        Self { verified: vec![false; slots.len()], slots }
+        Self { checked: vec![Checked::Nothing; slots.len()], pool_tip: None, slots }
     }
 
     /// Forgets a page that failed its check.
     pub(super) fn clear_page(&mut self, outline: &Outline, page: u32) {
         for position in outline.page_range(page).filter(|position| *position > 0) {
             self.slots[position as usize] = None;
-            self.verified[position as usize] = false;
+            self.checked[position as usize] = Checked::Nothing;
         }
     }
 
@@ -53,12 +57,9 @@ impl Matches {
 impl Matching {
     pub(super) fn run(mut self) -> Matches {
         let positions = self.index();
-        let mut found = Matches::none(&self.outline);
+        let mut found = Matches { pool_tip: Some(self.pool_tip), ..Matches::none(&self.outline) };
         let pooled = std::mem::take(&mut self.pooled);
         let mut missing = found.slots.len() - 1 - self.place(&positions, &mut found, pooled);
-        for (is_verified, slot) in found.verified.iter_mut().zip(&found.slots).skip(1) {
-            *is_verified = slot.is_some();
-        }
         for rival in &self.rivals {
             for start in (0..rival.tx_count()).step_by(PAGE_TXS as usize) {
                 if missing * WORTH_A_SEARCH < found.slots.len() {
@@ -66,6 +67,7 @@ impl Matching {
                 }
                 // What cannot be read is downloaded instead.
                 let txs = rival.transactions(start..start + PAGE_TXS).unwrap_or_default();
+                let txs = txs.into_iter().map(|tx| (tx, Checked::Nothing)).collect();
                 missing -= self.place(&positions, &mut found, txs);
             }
         }
@@ -93,13 +95,18 @@ impl Matching {
     /// Moves each of `txs` to the empty slot that has its short id, and counts those that had one.
     ///
     /// That is three cache misses in a row, so a batch is taken through them one at a time.
-    fn place(&self, positions: &PositionTable, found: &mut Matches, txs: Vec<Tx>) -> usize {
+    fn place(
+        &self,
+        positions: &PositionTable,
+        found: &mut Matches,
+        txs: Vec<(Tx, Checked)>,
+    ) -> usize {
         let (block, mut txs, mut placed) = (self.outline.hash(), txs.into_iter(), 0);
         let mut batch = Vec::with_capacity(prefetch::BATCH);
         while txs.len() > 0 {
             for at in 0..prefetch::BATCH.min(txs.len()) {
-                txs.as_slice().get(at + prefetch::BATCH).map(prefetch::ids);
-                let id = ShortId::new(&block, &txs.as_slice()[at]);
+                txs.as_slice().get(at + prefetch::BATCH).inspect(|(tx, _)| prefetch::ids(tx));
+                let id = ShortId::new(&block, &txs.as_slice()[at].0);
                 let hash = self.hasher.hash(&id);
                 positions.prefetch(hash);
                 batch.push((id, hash));
@@ -107,11 +114,14 @@ impl Matching {
             for likely in batch.iter().filter_map(|(_, hash)| positions.find(*hash, |_| true)) {
                 prefetch::start_of(&self.ids[likely as usize]);
                 prefetch::start_of(&found.slots[likely as usize]);
+                prefetch::start_of(&found.checked[likely as usize]);
             }
-            for ((id, hash), tx) in batch.drain(..).zip(&mut txs) {
+            for ((id, hash), (tx, checked)) in batch.drain(..).zip(&mut txs) {
                 let position = positions.find(hash, |at| self.ids[at as usize] == id);
-                if let Some(slot @ None) = position.map(|at| &mut found.slots[at as usize]) {
-                    *slot = Some(tx);
+                if let Some(at) = position.map(|at| at as usize)
+                    && found.slots[at].is_none()
+                {
+                    (found.slots[at], found.checked[at]) = (Some(tx), checked);
                     placed += 1;
                 }
             }
@@ -145,11 +155,13 @@ mod tests {
         ids[300] = ShortId::new(&block.hash(), &pooled[1_000]);
 
         let (outline, hasher) = (block.outline().clone(), KeyedHasher::new(0));
-        let found = Matching { outline, ids: ids.into(), hasher, pooled, rivals: Vec::new() }.run();
+        let pooled = pooled.into_iter().map(|tx| (tx, Checked::Witnesses)).collect();
+        let (ids, pool_tip) = (ids.into(), parent.hash);
+        let found = Matching { outline, ids, hasher, pooled, pool_tip, rivals: Vec::new() }.run();
         for position in 1..=1_000 {
             let is_kept = !(256..512).contains(&position);
             assert_eq!(found.slots[position].as_ref(), is_kept.then(|| &block.txs()[position]));
-            assert_eq!(found.verified[position], is_kept);
+            assert_eq!(found.checked[position] == Checked::Witnesses, is_kept);
         }
     }
 }

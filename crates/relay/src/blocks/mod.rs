@@ -41,7 +41,7 @@ use std::fmt;
 use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
-use ferro_chain::{Chain, HeaderId, Tx};
+use ferro_chain::{Chain, Checked, HeaderId, Tx};
 use ferro_wire::blocks::{BlockMessage, BlockRequest};
 use ferro_wire::{LinkId, Moment};
 
@@ -212,7 +212,7 @@ impl Blocks {
     pub fn poll_job(
         &mut self,
         chain: &Chain,
-        pooled: impl FnOnce() -> Option<Vec<Tx>>,
+        pooled: impl FnOnce() -> Option<Vec<(Tx, Checked)>>,
     ) -> Option<BlockJob> {
         self.jobs.pop_front().or_else(|| {
             let (id, matching) = self.plan_matching(chain, pooled)?;

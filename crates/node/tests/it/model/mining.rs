@@ -21,7 +21,7 @@ impl History {
         self.tell(|_| format!("  {count} empty blocks"));
         let story = self.story.take();
         for _ in 0..count {
-            self.add_block(self.miner_tip(), Vec::new());
+            self.add_block(self.miner_tip(), Default::default());
         }
         self.story = story;
     }

@@ -284,7 +284,7 @@ fn a_builder_that_signs_one_far_branch_after_another_leaves_a_bounded_list() {
     for _ in 0..100 {
         let block = net.draft(HONEST, Vec::new()).assemble(&net.key).unwrap();
         let message = tip(block.header());
-        net.nodes[ATTACKER].chain.add_block(block.into(), Vec::new()).unwrap();
+        net.nodes[ATTACKER].chain.add_block(block.into(), Default::default()).unwrap();
         net.drive(ATTACKER, |_, _| {});
         net.send(ATTACKER, 0, message);
         net.run_for(seconds(1) / 2);

@@ -37,7 +37,7 @@ fn idle_asker() -> (Net, Vec<Arc<Block>>) {
     net.nodes[ASKER].tamper = Box::new(|it| matches!(it, BlockMessage::Plea(_)).then_some(it));
     // If it lacked the blocks it would end its link after a minute, since its requests go unanswered.
     net.drive(ASKER, |_, cx| {
-        blocks.iter().for_each(|it| _ = cx.chain.add_block(it.clone(), Vec::new()));
+        blocks.iter().for_each(|it| _ = cx.chain.add_block(it.clone(), Default::default()));
     });
     (net, blocks)
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{
-    Block, BuilderKey, Chain, ChainParams, ChainView, Draft, MemoryStore, Script, StandInVerifier,
-    Tx,
+    Block, BuilderKey, Chain, ChainParams, ChainView, Checked, Draft, MemoryStore, Script,
+    StandInVerifier, Tx,
 };
 use ferro_wire::blocks::BlockMessage;
 use ferro_wire::{LinkId, MAX_MESSAGE_BYTES, Message, Moment, NodeId, Purpose};
@@ -94,7 +94,7 @@ impl Net {
     pub fn mine(&mut self, nodes: &[usize], txs: Vec<Tx>) -> Arc<Block> {
         let block = Arc::new(self.draft(nodes[0], txs).assemble(&self.key).unwrap());
         for node in nodes {
-            self.nodes[*node].chain.add_block(block.clone(), Vec::new()).unwrap();
+            self.nodes[*node].chain.add_block(block.clone(), Default::default()).unwrap();
             self.drive(*node, Blocks::advance);
         }
         block
@@ -194,7 +194,8 @@ impl Node {
         input(blocks, context);
         loop {
             blocks.announce(context.chain.best_block(), context);
-            if let Some(job) = blocks.poll_job(context.chain, || Some(pool.clone())) {
+            let pooled = || Some(pool.iter().map(|tx| (tx.clone(), Checked::Witnesses)).collect());
+            if let Some(job) = blocks.poll_job(context.chain, pooled) {
                 blocks.finish(job.run(), context);
             } else if let Some(job) = context.chain.poll_job() {
                 context.chain.finish_and_move(job.run());

@@ -38,10 +38,10 @@ fn forked_chain(ours: &[Tx], theirs: &[Tx], is_whole: bool) -> (Chain, HeaderId)
         let draft = Draft { parent, unix_ms: 1_000 << 31, txs, fee_sat: 0, payout, extra_nonce: 0 };
         Arc::new(draft.assemble(&key).unwrap())
     });
-    chain.add_block(ours, Vec::new()).unwrap();
+    chain.add_block(ours, Default::default()).unwrap();
     let rival = chain.add_header(theirs.header()).unwrap();
     if is_whole {
-        chain.add_block(theirs, Vec::new()).unwrap();
+        chain.add_block(theirs, Default::default()).unwrap();
     }
     while let Some(job) = chain.poll_job() {
         chain.finish_and_move(job.run());
