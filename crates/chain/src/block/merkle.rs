@@ -4,7 +4,8 @@
 //! `[a, b, c, c]`. [`climb`] refuses a sibling that equals the node, so a branch to the last leaf
 //! proves how many leaves there are, and then the root proves the list.
 
-use crate::hashing::{sha256d, sha256d_pairs};
+use super::pairs::sha256d_pairs;
+use crate::hashing::sha256d;
 
 /// A leaf or an inner node.
 pub(super) type Node = [u8; 32];

@@ -6,6 +6,7 @@ mod header;
 mod index;
 mod merkle;
 mod outline;
+mod pairs;
 mod plea;
 mod prices;
 
