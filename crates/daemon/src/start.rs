@@ -26,7 +26,7 @@ use crate::main_loop::{Exit, MainLoop, read_clock};
 use crate::pace::Pace;
 use crate::rpc::{self, EventLog, NodeIdentity, Server};
 use crate::storage::Storage;
-use crate::workers::Workers;
+use crate::workers::{Workers, verifying_threads};
 use crate::{NodeHandle, logs};
 
 /// File descriptors kept from couriers, for gossip, handshakes, RPC clients and the disk.
@@ -86,7 +86,8 @@ async fn serve(
     *couriers = couriers_that_fit(*couriers, files, config.is_builder());
     let mut seed = [0; 32];
     getrandom::fill(&mut seed).map_err(|error| io::Error::other(error.to_string()))?;
-    let node = Node::new(settings, disk, seed, read_clock(&transport))?;
+    let mut node = Node::new(settings, disk, seed, read_clock(&transport))?;
+    node.set_verifying_threads(verifying_threads());
     storage.bind_to(config.network.network().id, &node)?;
     if config.is_new_network && config.is_builder() {
         storage.note_new_network(&node);

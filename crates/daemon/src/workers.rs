@@ -1,9 +1,8 @@
 //! The threads that run the node's jobs. They start when needed, and end when idle.
 
-use std::io;
+use std::{io, thread};
 
 use ferro_node::Urgency;
-use ferro_relay::intake::LIGHT_THREADS;
 use tokio::runtime::{Builder, Runtime};
 
 /// For the jobs of the main runtime, which are the usual ones.
@@ -13,10 +12,14 @@ const MAX_BACKGROUND_WORKERS: usize = 2;
 /// Where cores are short, these get a tenth of a main loop's share, so that all tips move first.
 const BACKGROUND_NICENESS: u8 = 10;
 
+/// The main loop cannot keep more busy.
+const MAX_VERIFYING_THREADS: usize = 16;
+
 /// One runtime for each [`Urgency`]. Of all but the main one, only the threads are used.
 pub(crate) struct Workers {
     pub(crate) main: Runtime,
     urgent: Runtime,
+    short: Runtime,
     overdue: Runtime,
     background: Runtime,
 }
@@ -32,7 +35,8 @@ impl Workers {
         let lowest = niceness.max(BACKGROUND_NICENESS);
         Ok(Self {
             main: threads("worker", MAX_WORKERS, niceness).enable_all().build()?,
-            urgent: threads("verifier", LIGHT_THREADS, 0).build()?,
+            urgent: threads("urgent", verifying_threads(), 0).build()?,
+            short: threads("verifier", verifying_threads(), 0).build()?,
             overdue: threads("overdue", MAX_WORKERS, 0).build()?,
             background: threads("background", MAX_BACKGROUND_WORKERS, lowest).build()?,
         })
@@ -41,12 +45,19 @@ impl Workers {
     pub(crate) fn spawn(&self, urgency: Urgency, job: impl FnOnce() + Send + 'static) {
         let runtime = match urgency {
             Urgency::Urgent => &self.urgent,
+            Urgency::Short => &self.short,
             Urgency::Overdue => &self.overdue,
             Urgency::Usual => &self.main,
             Urgency::Background => &self.background,
         };
         drop(runtime.spawn_blocking(job));
     }
+}
+
+/// One for each core. With many, the main loop needs a whole core to feed them, so it is left one.
+pub(crate) fn verifying_threads() -> usize {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    (cores - usize::from(cores > 4)).min(MAX_VERIFYING_THREADS)
 }
 
 /// Lowers the calling thread's priority. Only Linux keeps one for each thread.

@@ -243,9 +243,10 @@ impl Job {
 /// Who waits for a [`Job`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
-    /// A rescue may, so it must not queue behind other jobs. Such jobs are short, and need
-    /// [`intake::LIGHT_THREADS`] threads.
+    /// A rescue may, so it must not queue behind other jobs. Such jobs are short.
     Urgent,
+    /// Gossip does, so it must not queue behind long jobs.
+    Short,
     /// A tip that is already late does, so it must not give way to the main loop or to other programs.
     Overdue,
     /// A tip, a peer or a client does.

@@ -268,7 +268,8 @@ impl Node {
     /// How soon a job of this node is wanted. A builder answers its clients once their blocks are saved.
     pub fn urgency_of(&self, job: &Job) -> Urgency {
         match job {
-            Job::Verify(job) if job.is_light() => Urgency::Urgent,
+            Job::Verify(job) if job.is_urgent() => Urgency::Urgent,
+            Job::Verify(job) if job.is_light() => Urgency::Short,
             Job::Chain(job) if job.can_wait() && !self.is_builder() => Urgency::Background,
             Job::Chain(_) | Job::Blocks(_) | Job::Return(_) if self.is_tip_late() => {
                 Urgency::Overdue

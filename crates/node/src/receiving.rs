@@ -11,6 +11,11 @@ impl Node {
         &self.intake
     }
 
+    /// Says how many threads the driver has for [short](crate::Urgency::Short) jobs, and again for urgent ones.
+    pub fn set_verifying_threads(&mut self, threads: usize) {
+        self.intake.set_threads(threads);
+    }
+
     /// The equal-work forks, for their totals.
     pub fn forks(&self) -> &Forks {
         &self.forks

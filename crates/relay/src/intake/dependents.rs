@@ -6,6 +6,9 @@
 use std::collections::BTreeMap;
 
 use ferro_chain::Txid;
+use ferro_chain::hashing::KeyedHasher;
+use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
 
 use super::candidate::Candidate;
 
@@ -14,15 +17,19 @@ const MAX_WAITS: u8 = 24;
 /// What does not fit is an orphan after all.
 const MAX_BYTES: usize = 1 << 20;
 
-#[derive(Default)]
 pub(super) struct Dependents {
     /// The check that each transaction is in, or follows.
-    checks: BTreeMap<Txid, u64>,
+    checks: HashMap<Txid, u64, KeyedHasher>,
     by_check: BTreeMap<u64, Vec<Candidate>>,
     bytes: usize,
 }
 
 impl Dependents {
+    pub fn new(seed: u64) -> Self {
+        let checks = HashMap::with_hasher(KeyedHasher::new(seed));
+        Self { checks, by_check: BTreeMap::new(), bytes: 0 }
+    }
+
     /// Notes that `check` has to end before anything can spend from `leader`.
     pub fn lead(&mut self, check: u64, leader: &Candidate) {
         self.checks.extend(leader.txs.iter().map(|tx| (tx.txid(), check)));
@@ -46,8 +53,10 @@ impl Dependents {
         let dependents = self.by_check.remove(&check).unwrap_or_default();
         self.bytes -= dependents.iter().map(Candidate::allocated_bytes).sum::<usize>();
         for tx in dependents.iter().chain([leader]).flat_map(|it| &it.txs) {
-            if self.checks.get(&tx.txid()) == Some(&check) {
-                self.checks.remove(&tx.txid());
+            if let Entry::Occupied(entry) = self.checks.entry(tx.txid())
+                && *entry.get() == check
+            {
+                entry.remove();
             }
         }
         dependents

@@ -1,7 +1,7 @@
 //! Submitting one package to the pool, with the relatives that give it the best chance.
 
 use ferro_chain::{Tx, Txid};
-use ferro_pool::{Accepted, Options, Pool, Reason, Refusal, Sender};
+use ferro_pool::{Accepted, Options, Pool, Reason, Refusal, Sender, SignatureCheck};
 use ferro_wire::gossip::Scope;
 
 use super::candidate::Candidate;
@@ -13,11 +13,28 @@ use super::{Context, Origin};
 /// Otherwise one more member would double the longest turn that a stranger can cause.
 const SECOND_TRY_OPS: u64 = 130_000;
 
-/// Judges a candidate. Its members may change, and then the answer is about those that it has.
+/// Judges a candidate. Its members may change, and then the answer is about those that it has. If only signatures
+/// are unverified, their check comes with it.
 pub(super) fn judge(
     candidate: &mut Candidate,
     unpaid: &Unpaid,
     quote_ops: u64,
+    cx: &mut Context<'_>,
+) -> (Result<Accepted, Refusal>, Option<SignatureCheck>) {
+    let mut check = None;
+    let answer = try_each_way(candidate, unpaid, quote_ops, &mut check, cx);
+    let without_verdict =
+        || cx.pool.signature_check_for(answer.as_ref().err()?, &candidate.txs, cx.view);
+    let check = check.or_else(without_verdict);
+    (answer, check)
+}
+
+/// `check` gets that of the last submission.
+fn try_each_way(
+    candidate: &mut Candidate,
+    unpaid: &Unpaid,
+    quote_ops: u64,
+    check: &mut Option<SignatureCheck>,
     cx: &mut Context<'_>,
 ) -> Result<Accepted, Refusal> {
     let (unix_s, sender) = (cx.clock.unix_s().into(), Sender::Peer { quote_ops });
@@ -26,7 +43,9 @@ pub(super) fn judge(
     let options = Options { unix_s, sender, swaps_unpaid, ..Options::default() };
     let (start_ops, mut may_grow) = (cx.pool.metered_ops(), true);
     loop {
-        let refusal = match cx.pool.submit(&candidate.txs, cx.view, options) {
+        let answer;
+        (answer, *check) = cx.pool.submit_or_check(&candidate.txs, cx.view, options);
+        let refusal = match answer {
             Err(refusal) => refusal,
             accepted => return accepted,
         };

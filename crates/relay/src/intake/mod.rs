@@ -4,7 +4,8 @@
 //! 1. [`Intake::submit`] only queues it, in its origin's own `line`.
 //! 2. On the node's timer, the `queue` picks packages until a slice of work is done.
 //! 3. The pool applies every rule but the costly signatures (`judge`). Most junk ends here.
-//! 4. If only those are left, a job of the `verifier` checks them, and the pool is asked again.
+//! 4. If only those are left, a job of the `verifier` checks them. The pool then commits the verdict that
+//!    it has kept, or is asked again if the package's clusters have changed.
 //! 5. The `meter` charges the origin for what was really done, unless the pool gained something.
 //!    Debt lowers an origin's place in the queue. A courier that is over its share is also not served,
 //!    or read, until it is within it. A gossip peer never is, since it may be forwarding in good faith.
@@ -33,7 +34,7 @@ use std::time::Duration;
 
 use ferro_chain::{ChainView, DiskAllowance};
 use ferro_linearize::FeeRate;
-use ferro_pool::{Change, Pool, Reason, RemoveCause, SignatureCheck};
+use ferro_pool::{Change, Pool, Reason, RemoveCause, SignatureCheck, Verified};
 use ferro_wire::{Clock, LinkId, Moment, Purpose};
 
 pub use self::candidate::receiving_ops;
@@ -45,8 +46,8 @@ use self::queue::{Claim, Queue};
 use self::turns::Turns;
 use self::unpaid::Unpaid;
 pub use self::verdict::{Arrival, Cargo, Origin, Outcome, Verdict};
-pub use self::verifier::{LIGHT_THREADS, MAX_LIGHT_JOBS, SignatureJob, SignatureOutcome};
 use self::verifier::{Lane, Verifier, Waiter};
+pub use self::verifier::{MAX_LIGHT_JOBS, SignatureJob, SignatureOutcome};
 use crate::{Direction, Outbox, Peer};
 
 /// The [priority](Arrival::priority) of a package that a gossip peer sent unasked.
@@ -66,6 +67,8 @@ const QUOTE_OPS: u64 = 30_000;
 const CROWD: usize = 64;
 /// The orphans that are woken, and that expire, in one slice.
 const ORPHANS_PER_SLICE: usize = 128;
+/// A verified package's memory is asked for this many turns before its own.
+const PREFETCH_TURNS: usize = 2;
 
 /// The rest of the node, as the intake sees it for the length of one call.
 pub struct Context<'a> {
@@ -102,7 +105,7 @@ pub struct Intake {
     lane_turns: Turns<2>,
     verifier: Verifier,
     /// Packages whose check has come back. They have had their wait, and go first.
-    verified: VecDeque<Candidate>,
+    verified: VecDeque<(Candidate, Verified)>,
     /// The couriers that are over their share, and until when.
     suspended: BTreeMap<Origin, Moment>,
     resumptions: BTreeSet<(Moment, Origin)>,
@@ -123,7 +126,7 @@ impl Intake {
             meter,
             queues: Default::default(),
             lane_turns: Turns::default(),
-            verifier: Verifier::default(),
+            verifier: Verifier::new(seed),
             verified: VecDeque::new(),
             suspended: BTreeMap::new(),
             resumptions: BTreeSet::new(),
@@ -133,6 +136,11 @@ impl Intake {
             verdicts: Vec::new(),
             stats: IntakeStats::default(),
         }
+    }
+
+    /// Says how many threads run short jobs. As many again must run those that are [urgent](SignatureJob::is_urgent).
+    pub fn set_threads(&mut self, threads: usize) {
+        self.verifier.threads = threads;
     }
 
     /// A link has been greeted.
@@ -289,14 +297,16 @@ impl Intake {
         let mut tokens = Vec::new();
         self.stats.signatures += outcome.signatures() as u64;
         for (waiter, verified, dependents) in self.verifier.finish(outcome) {
-            pool.note_verified(&verified);
             dependents.into_iter().for_each(|follower| self.enqueue(follower));
             match waiter {
-                Waiter::Local(token) => tokens.push(token),
+                Waiter::Local(token) => {
+                    pool.note_verified(&verified);
+                    tokens.push(token);
+                }
                 Waiter::Remote(mut candidate, most_ops) => {
                     self.meter.note_verified(candidate.origin, most_ops);
                     candidate.spent_ops += checking_ops(verified.signatures(), &candidate.txs);
-                    self.verified.push_back(candidate);
+                    self.verified.push_back((candidate, verified));
                 }
             }
         }
@@ -339,8 +349,11 @@ impl Intake {
 
     /// Judges the next package, and returns the work that this took on the main loop.
     fn take_turn(&mut self, cx: &mut Context<'_>) -> Option<u64> {
-        if let Some(candidate) = self.verified.pop_front() {
-            return Some(self.judge(candidate, false, cx).0);
+        if let Some((candidate, verified)) = self.verified.pop_front() {
+            self.verified
+                .get(PREFETCH_TURNS)
+                .inspect(|(_, later)| cx.pool.prefetch_verified(later));
+            return Some(self.finish(candidate, verified, cx));
         }
         let has_turn = Lane::ALL.map(|lane| self.has_turn(lane));
         let lane = self.lane_turns.next(|lane| has_turn[lane])?;
@@ -351,6 +364,29 @@ impl Intake {
         self.lane_turns.spend(lane, weight * judging_ops);
         self.queues[lane].spend(turn, weight * judging_ops + verifying_ops);
         Some(judging_ops)
+    }
+
+    /// Ends a package whose check has come back, and returns the work that this took.
+    fn finish(
+        &mut self,
+        mut candidate: Candidate,
+        verified: Verified,
+        cx: &mut Context<'_>,
+    ) -> u64 {
+        let (origin, start_ops) = (candidate.origin, cx.pool.metered_ops());
+        let accepted = if self.is_open(origin) {
+            cx.pool.commit_verified(verified, cx.view, cx.clock.unix_s().into())
+        } else {
+            cx.pool.note_verified(&verified);
+            None
+        };
+        let mut ops = cx.pool.metered_ops() - start_ops;
+        candidate.spent_ops += ops;
+        let Some(accepted) = accepted else { return ops + self.judge(candidate, false, cx).0 };
+        ops += TURN_OPS + self.settle(candidate, Ok(accepted), cx);
+        self.meter.note_turn(origin, 0, cx.clock.now);
+        self.rerank(origin);
+        ops
     }
 
     /// Returns the work done, and the most that any signature check which it started can cost.
@@ -368,26 +404,23 @@ impl Intake {
             return (TURN_OPS, 0);
         }
         let quote_ops = self.quote_ops(&candidate);
-        let answer = judge::judge(&mut candidate, &self.unpaid, quote_ops, cx);
-        let unverified = answer.as_ref().err().filter(|it| it.reason == Reason::Unverified);
-        let check = unverified.filter(|_| may_verify).map(|refusal| {
-            let check = cx.pool.signature_check_for(refusal, &candidate.txs, cx.view);
-            check.expect("the pool has just found the coins")
-        });
+        let (answer, check) = judge::judge(&mut candidate, &self.unpaid, quote_ops, cx);
+        let is_unverified =
+            answer.as_ref().is_err_and(|refusal| refusal.reason == Reason::Unverified);
         let mut ops = TURN_OPS + cx.pool.metered_ops() - start_ops;
         candidate.spent_ops += ops;
         let missing = answer.as_ref().err().and_then(|refusal| refusal.missing.first());
         let awaited =
             missing.and_then(|it| self.verifier.dependents.check_for(&candidate, &it.txid));
         let mut most_ops = 0;
-        if let Some(check) = check {
+        if let Some(check) = check.filter(|_| may_verify) {
             // It stays in the lane that had room for it, even if less turned out to need verifying.
             most_ops = candidate.verifying_ops.max(SIGNATURE_OPS * check.signatures() as u64);
             let waiter = Waiter::Remote(candidate, most_ops);
             self.verifier.push(Lane::of(most_ops), check, most_ops + ops, waiter);
         } else if let Some(check) = awaited {
             self.verifier.dependents.follow(check, candidate);
-        } else if unverified.is_some() {
+        } else if is_unverified {
             self.charge(origin, std::mem::take(&mut candidate.spent_ops), cx.clock.now, cx.outbox);
             self.enqueue(candidate);
         } else {
@@ -452,7 +485,8 @@ impl Intake {
     }
 
     fn has_turn(&self, lane: Lane) -> bool {
-        self.queues[lane as usize].has_turn() && self.verifier.has_room(lane)
+        self.queues[lane as usize].has_turn()
+            && [true, false].into_iter().all(|is_urgent| self.verifier.has_room(lane, is_urgent))
     }
 
     fn rerank(&mut self, origin: Origin) {

@@ -1,10 +1,10 @@
 //! The jobs that verify costly signatures.
 //!
-//! There are two lanes, each with its own limit on running jobs, so a rescue's two signatures never
-//! wait for a stranger's 1,400. Nothing is queued here for long: the intake takes a package from
+//! Each kind of check has its own line and its own limit on running jobs, so a rescue's two signatures
+//! wait neither for gossip's nor for a stranger's 1,400. Nothing remote is queued here for long: the intake takes a package from
 //! its queue only when the lane has room, so the order is decided as late as it can be.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ferro_pool::{SignatureCheck, Verified};
 
@@ -13,11 +13,17 @@ use super::candidate::Candidate;
 use super::dependents::Dependents;
 use super::meter::SIGNATURE_OPS;
 
-/// The threads that light checks need. Nothing else may use them.
-pub const LIGHT_THREADS: usize = 4;
-/// The most jobs of light checks that are out at once. With one for each thread, a main loop that is
-/// waiting for a core would leave them all idle.
-pub const MAX_LIGHT_JOBS: usize = 4 * LIGHT_THREADS;
+/// What the verifier expects unless it is told.
+const DEFAULT_THREADS: usize = 4;
+/// With one job out for each thread, a main loop that is waiting for a core would leave them all idle.
+const JOBS_PER_THREAD: usize = 4;
+/// The most jobs of one line that are out at once, with the default threads.
+pub const MAX_LIGHT_JOBS: usize = JOBS_PER_THREAD * DEFAULT_THREADS;
+/// Strangers' heavy checks get one thread in this many.
+const THREADS_PER_HEAVY_JOB: usize = 4;
+/// Waking a thread costs as much as a signature. So once this many jobs of a line have left before they
+/// were full, the next waits until it is, or until one of those ends.
+const MAX_PARTIAL_JOBS: usize = 2;
 /// A job is full at this much work, which is about 1.5 ms. A package that needs more is heavy.
 const JOB_OPS: u64 = 32 * SIGNATURE_OPS;
 
@@ -34,24 +40,43 @@ impl Lane {
     pub fn of(verifying_ops: u64) -> Self {
         if verifying_ops <= JOB_OPS { Self::Light } else { Self::Heavy }
     }
+}
 
-    fn max_jobs(self) -> usize {
-        if self == Self::Light { MAX_LIGHT_JOBS } else { 1 }
+/// Where a check waits for a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Line {
+    /// The node's own. Thousands can come at once, so other nodes' rescues do not stand behind them.
+    Local,
+    Rescue,
+    Light,
+    Heavy,
+}
+
+impl Line {
+    const ALL: [Self; 4] = [Self::Local, Self::Rescue, Self::Light, Self::Heavy];
+
+    fn of_remote(lane: Lane, is_urgent: bool) -> Self {
+        match lane {
+            Lane::Heavy => Self::Heavy,
+            Lane::Light if is_urgent => Self::Rescue,
+            Lane::Light => Self::Light,
+        }
     }
 }
 
 /// Signatures to verify, on any thread.
 #[derive(Debug)]
 pub struct SignatureJob {
-    lane: Lane,
-    checks: Vec<(u64, SignatureCheck)>,
+    id: u64,
+    line: Line,
+    checks: Vec<SignatureCheck>,
 }
 
 /// What a [`SignatureJob`] found.
 #[derive(Debug)]
 pub struct SignatureOutcome {
-    lane: Lane,
-    results: Vec<(u64, Verified)>,
+    id: u64,
+    results: Vec<Verified>,
 }
 
 /// Who waits for a check.
@@ -62,106 +87,168 @@ pub(super) enum Waiter {
     Local(u64),
 }
 
-#[derive(Default)]
 pub(super) struct Verifier {
-    lanes: [LaneState; 2],
-    waiters: BTreeMap<u64, Waiter>,
+    pub threads: usize,
+    lines: [LineState; 4],
+    /// By the number of each job's first check.
+    running: BTreeMap<u64, (Line, Batch)>,
     checks_made: u64,
     pub dependents: Dependents,
 }
 
 #[derive(Default)]
-struct LaneState {
-    /// The checks that no job has taken, each with the work that it stands for.
-    unstarted: VecDeque<(u64, SignatureCheck, u64)>,
-    unstarted_ops: u64,
+struct LineState {
+    /// All but the last are full.
+    unstarted: VecDeque<Batch>,
     running_jobs: usize,
+    partial_jobs: usize,
+}
+
+/// The checks of one job.
+struct Batch {
+    /// The job takes these with it.
+    checks: Vec<SignatureCheck>,
+    /// The number of each check, and who waits for it.
+    waiters: Vec<(u64, Waiter)>,
+    ops: u64,
 }
 
 impl SignatureJob {
     /// How many costly signatures it verifies if all are valid.
     pub fn signatures(&self) -> usize {
-        self.checks.iter().map(|(_, check)| check.signatures()).sum()
+        self.checks.iter().map(SignatureCheck::signatures).sum()
     }
 
-    /// Whether it is one of the [`MAX_LIGHT_JOBS`] short ones, which must not wait for other work.
+    /// Whether it is short. Such jobs must not wait for long ones.
     pub fn is_light(&self) -> bool {
-        self.lane == Lane::Light
+        self.line != Line::Heavy
+    }
+
+    /// Whether a rescue or a wallet waits for it, so that it must not wait for gossip's either.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self.line, Line::Local | Line::Rescue)
     }
 
     /// Does the work.
     pub fn run(self) -> SignatureOutcome {
-        let results = self.checks.into_iter().map(|(id, check)| (id, check.run())).collect();
-        SignatureOutcome { lane: self.lane, results }
+        let results = self.checks.into_iter().map(SignatureCheck::run).collect();
+        SignatureOutcome { id: self.id, results }
     }
 }
 
 impl SignatureOutcome {
     /// How many costly signatures were really verified.
     pub fn signatures(&self) -> usize {
-        self.results.iter().map(|(_, verified)| verified.signatures()).sum()
+        self.results.iter().map(Verified::signatures).sum()
+    }
+}
+
+impl Batch {
+    fn is_full(&self) -> bool {
+        self.ops >= JOB_OPS
     }
 }
 
 impl Verifier {
-    /// Whether one more check would start at once.
-    pub fn has_room(&self, lane: Lane) -> bool {
-        let state = &self.lanes[lane as usize];
-        state.running_jobs + ((state.unstarted_ops / JOB_OPS) as usize) < lane.max_jobs()
+    pub fn new(seed: u64) -> Self {
+        Self {
+            threads: DEFAULT_THREADS,
+            lines: Default::default(),
+            running: BTreeMap::new(),
+            checks_made: 0,
+            dependents: Dependents::new(seed),
+        }
     }
 
-    /// Adds a check that stands for `ops` of work, here and when its package is judged again.
+    /// Whether one more remote check would wait for no other job to end.
+    pub fn has_room(&self, lane: Lane, is_urgent: bool) -> bool {
+        let line = Line::of_remote(lane, is_urgent);
+        let LineState { unstarted, running_jobs, .. } = &self.lines[line as usize];
+        let is_filling = unstarted.back().is_some_and(|batch| !batch.is_full());
+        running_jobs + unstarted.len() - usize::from(is_filling) < self.max_jobs(line)
+    }
+
+    /// Adds a check that stands for `ops` of work, here and if its package is judged again.
     pub fn push(&mut self, lane: Lane, check: SignatureCheck, ops: u64, waiter: Waiter) {
         self.checks_made += 1;
-        let state = &mut self.lanes[lane as usize];
-        state.unstarted.push_back((self.checks_made, check, ops));
-        state.unstarted_ops += ops;
-        // Only light checks hold back the packages that depend on them. A stranger could use a
-        // heavy one to delay those.
-        if let (Waiter::Remote(candidate, _), Lane::Light) = (&waiter, lane) {
-            self.dependents.lead(self.checks_made, candidate);
+        let line = match (&waiter, lane) {
+            // It holds back none of the packages that depend on it. A stranger could use that to delay them.
+            (_, Lane::Heavy) => Line::Heavy,
+            (Waiter::Local(_), Lane::Light) => Line::Local,
+            (Waiter::Remote(candidate, _), Lane::Light) => {
+                self.dependents.lead(self.checks_made, candidate);
+                Line::of_remote(lane, candidate.origin.is_rescue())
+            }
+        };
+        let unstarted = &mut self.lines[line as usize].unstarted;
+        if unstarted.back().is_none_or(Batch::is_full) {
+            let room = unstarted.back().map_or(0, |batch| batch.checks.capacity());
+            let (checks, waiters) = (Vec::with_capacity(room), Vec::with_capacity(room));
+            unstarted.push_back(Batch { checks, waiters, ops: 0 });
         }
-        self.waiters.insert(self.checks_made, waiter);
+        let batch = unstarted.back_mut().expect("there is one with room");
+        batch.checks.push(check);
+        batch.waiters.push((self.checks_made, waiter));
+        batch.ops += ops;
     }
 
     pub fn poll_job(&mut self) -> Option<SignatureJob> {
-        let (lane, state) = Lane::ALL.into_iter().zip(&mut self.lanes).find(|(lane, state)| {
-            !state.unstarted.is_empty() && state.running_jobs < lane.max_jobs()
-        })?;
-        let (mut checks, mut job_ops) = (Vec::new(), 0);
-        while let Some((id, check, ops)) = state.unstarted.pop_front_if(|_| job_ops < JOB_OPS) {
-            checks.push((id, check));
-            job_ops += ops;
-        }
-        state.unstarted_ops -= job_ops;
+        let line = Line::ALL.into_iter().find(|line| self.may_start(*line))?;
+        let state = &mut self.lines[line as usize];
+        let mut batch = state.unstarted.pop_front()?;
         state.running_jobs += 1;
-        Some(SignatureJob { lane, checks })
+        state.partial_jobs += usize::from(!batch.is_full());
+        let (id, checks) = (batch.waiters[0].0, std::mem::take(&mut batch.checks));
+        self.running.insert(id, (line, batch));
+        Some(SignatureJob { id, line, checks })
     }
 
     /// Returns who waited for each check, what it found, and the packages that followed it.
     pub fn finish(&mut self, outcome: SignatureOutcome) -> Vec<(Waiter, Verified, Vec<Candidate>)> {
-        self.lanes[outcome.lane as usize].running_jobs -= 1;
-        let end = |(id, verified)| {
-            let waiter = self.waiters.remove(&id)?;
+        let (line, batch) = self.running.remove(&outcome.id).expect("a job ends once");
+        let state = &mut self.lines[line as usize];
+        state.running_jobs -= 1;
+        state.partial_jobs -= usize::from(!batch.is_full());
+        let end = |((id, waiter), verified)| {
             let dependents = match &waiter {
                 Waiter::Remote(leader, _) => self.dependents.release(id, leader),
                 Waiter::Local(_) => Vec::new(),
             };
-            Some((waiter, verified, dependents))
+            (waiter, verified, dependents)
         };
-        outcome.results.into_iter().filter_map(end).collect()
+        batch.waiters.into_iter().zip(outcome.results).map(end).collect()
     }
 
     pub fn assert_invariants(&self) {
-        self.dependents.assert_invariants(|check| self.waiters.contains_key(&check));
+        let checks = BTreeSet::from_iter(self.waiters().map(|(check, _)| *check));
+        self.dependents.assert_invariants(|check| checks.contains(&check));
     }
 
     /// The most that the checks under way for `origin` can cost.
     pub fn ops_for(&self, origin: Origin) -> u64 {
-        let ops = |waiter: &Waiter| match waiter {
+        let ops = |(_, waiter): &(u64, Waiter)| match waiter {
             Waiter::Remote(candidate, ops) if candidate.origin == origin => *ops,
             _ => 0,
         };
-        self.waiters.values().map(ops).sum()
+        self.waiters().map(ops).sum()
+    }
+
+    fn waiters(&self) -> impl Iterator<Item = &(u64, Waiter)> {
+        let running = self.running.values().map(|(_, batch)| batch);
+        let unstarted = self.lines.iter().flat_map(|state| &state.unstarted);
+        running.chain(unstarted).flat_map(|batch| &batch.waiters)
+    }
+
+    fn may_start(&self, line: Line) -> bool {
+        let LineState { unstarted, running_jobs, partial_jobs } = &self.lines[line as usize];
+        unstarted.front().is_some_and(|batch| batch.is_full() || *partial_jobs < MAX_PARTIAL_JOBS)
+            && *running_jobs < self.max_jobs(line)
+    }
+
+    fn max_jobs(&self, line: Line) -> usize {
+        match line {
+            Line::Heavy => self.threads.div_ceil(THREADS_PER_HEAVY_JOB),
+            _ => JOBS_PER_THREAD * self.threads,
+        }
     }
 }

@@ -80,6 +80,27 @@ fn the_nodes_own_check_goes_before_everything_queued() {
 }
 
 #[test]
+fn many_local_checks_fill_whole_jobs_for_every_thread() {
+    let mut rig = Rig::new();
+    rig.intake.set_threads(8);
+    let mut jobs = Vec::new();
+    for token in 0..500 {
+        let txs = [spend([token as u32]).fee_sat(900).build()];
+        rig.intake.verify(token, rig.pool.signature_check(&txs, &rig.view).unwrap());
+        jobs.extend(rig.intake.poll_job());
+    }
+    let sizes = Vec::from_iter(jobs.iter().map(|job| job.signatures()));
+    assert_eq!(sizes, [&[1; 2][..], &[32; 15]].concat());
+    let mut tokens = Vec::new();
+    while let Some(job) = jobs.pop().or_else(|| rig.intake.poll_job()) {
+        assert!(job.is_urgent());
+        tokens.extend(rig.finish(job));
+    }
+    tokens.sort_unstable();
+    assert!(tokens.into_iter().eq(0..500));
+}
+
+#[test]
 fn a_forgery_ends_its_link_and_spoils_nothing_for_the_real_package() {
     let mut rig = Rig::new();
     let (forger, honest) = (rig.open(Purpose::Gossip), rig.open(Purpose::Gossip));
