@@ -32,7 +32,10 @@ impl Node {
 
     pub(crate) fn handle_arming(&mut self, id: CallId, arming: Arming, routing: Option<Routing>) {
         match arming.vet(&self.pool, &self.chain) {
-            Ok(Ok(armed)) => self.saved.handle_watch(id, WatchChange::arm(armed), routing),
+            Ok(Ok(armed)) => match self.saved.void_arming(&armed, routing) {
+                Some(void) => self.reply(id, void),
+                None => self.saved.handle_watch(id, WatchChange::arm(armed), routing),
+            },
             Ok(Err(refusal)) => self.reply(id, Reply::Judged(Err(refusal))),
             Err(why) => self.reply(id, Reply::Ladder(Err(why))),
         }

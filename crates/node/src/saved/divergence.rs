@@ -27,6 +27,7 @@ impl Saved {
                 None => {}
             }
         }
+        self.watcher.disown(committed, &mut reconciler.records.store);
         reconciler.records.store.set_applied(0);
     }
 }

@@ -34,12 +34,6 @@ pub enum LoadError {
         /// What is wrong with it.
         cause: WireError,
     },
-    /// A lone node's watches are not in the log of the group that it is to join.
-    #[error(
-        "this node watches outpoints, and cannot bring them into a group: take a backup without \
-         [group], start the member with an empty data directory, and restore to the group"
-    )]
-    WatchesFromBefore,
 }
 
 struct Loader<'a> {

@@ -35,7 +35,7 @@ impl Saved {
 
     /// Whether it has records from before it joined that the other members may lack.
     pub(crate) fn has_unlogged(&self) -> bool {
-        self.reconciler.records.catalog.has_records_from_before()
+        self.reconciler.records.catalog.has_records_from_before() || self.watcher.own_count() > 0
     }
 
     /// Takes the next committed entry.
@@ -63,7 +63,9 @@ impl Saved {
     }
 
     pub(crate) fn handle_note(&mut self, from: NodeId, note: &[u8], cx: &mut Context<'_>) {
-        self.calls.handle_note(from, note, &mut self.reconciler, cx);
+        if !self.watcher.handle_note(note) {
+            self.calls.handle_note(from, note, &mut self.reconciler, cx);
+        }
     }
 
     /// One piece of the records that the entries up to `upto` have saved, and the cursor of the next. The

@@ -174,12 +174,7 @@ impl Saved {
         if settings.is_member {
             let store = &mut reconciler.records.store;
             let is_salvaged = Census::is_salvage_mark(store)?;
-            if watcher.stats() != WatchStats::default()
-                && !is_salvaged
-                && store.get(APPLIED_KEY)?.is_none()
-            {
-                return Err(LoadError::WatchesFromBefore);
-            }
+            watcher.join_group(store.get(APPLIED_KEY)?.is_none(), store)?;
             store.join_group(!is_salvaged && reconciler.incomplete.is_none())?;
             is_salvaged.then(|| store.delete_later(SALVAGE_MARK.0));
         } else {
@@ -439,10 +434,9 @@ impl Saved {
     }
 
     pub(crate) fn stats(&self) -> SavedStats {
-        SavedStats {
-            missed_wakeups: self.schedule.missed_wakeups(),
-            ..self.reconciler.records.stats()
-        }
+        let stats = self.reconciler.records.stats();
+        let parked = stats.parked + self.watcher.own_count() as u64;
+        SavedStats { parked, missed_wakeups: self.schedule.missed_wakeups(), ..stats }
     }
 
     pub(crate) fn store_id(&self) -> StoreId {

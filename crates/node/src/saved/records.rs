@@ -15,7 +15,7 @@ use super::catalog::{Catalog, Entry, RecordSlot, SavedStats};
 use super::disk::format::{Body, Note, Serial};
 use super::disk::{SavedReader, Store};
 use super::limits::Size;
-use super::record::Record;
+use super::record::{Record, RecordKind};
 use super::settings::SavedSettings;
 use super::shared::SharedAncestors;
 use super::supersede::supersedes;
@@ -169,6 +169,15 @@ impl Records {
             .copies_of(record)?
             .into_iter()
             .min_by_key(|(slot, _)| self.catalog[*slot].is_idle()))
+    }
+
+    /// Whether a call with a higher index than `after` has abandoned one of these.
+    pub(super) fn is_abandoned_after(&self, txids: &[Txid], after: u64) -> bool {
+        let is_later = |entry: &Entry| {
+            let is_call = entry.is_of_group || !self.catalog.is_of_member();
+            entry.kind == RecordKind::Abandonment && is_call && entry.index() > after
+        };
+        txids.iter().any(|txid| self.named(*txid, is_later).any(|found| found.is_ok()))
     }
 
     /// Whether a member has parked a call that may supersede this record once it is adopted.

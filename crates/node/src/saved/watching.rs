@@ -56,6 +56,12 @@ impl Saved {
         self.watcher.handle_call(id, change, routing);
     }
 
+    /// The reply to a late arming, if its wallet has abandoned one of its transactions since.
+    pub(crate) fn void_arming(&self, armed: &Armed, routing: Option<Routing>) -> Option<Reply> {
+        let has_ended = self.reconciler.records.is_abandoned_after(&armed.txids, routing?.after);
+        has_ended.then(|| Reply::Void { committed: self.highest_index(), has_ended })
+    }
+
     pub(crate) fn handle_searched(&mut self, outcome: SearchOutcome) {
         self.watcher.handle_searched(outcome);
     }
@@ -82,7 +88,8 @@ impl Saved {
     }
 
     pub(super) fn may_be_armed(&self, txid: Txid) -> bool {
-        self.watcher.armed_with(txid, &self.reconciler.records.store) != Ok(None)
+        self.watcher.is_arming(txid)
+            || self.watcher.armed_with(txid, &self.reconciler.records.store) != Ok(None)
     }
 
     pub(super) fn disarm(&mut self, id: CallId, txid: Txid, sequence: Sequence) {
@@ -96,6 +103,7 @@ impl Saved {
             // With a route, it is saved although it finds no record.
             let after = self.highest_index();
             sequence.routing.get_or_insert(Routing { after, is_parked: false });
+            sequence.is_free = true;
             self.calls.handle_request(
                 id,
                 Request::Abandon(txid),

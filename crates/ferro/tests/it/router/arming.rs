@@ -39,7 +39,7 @@ fn a_sole_survivor_with_no_quota_punishes_a_cheat() {
         );
     }
     assert_eq!(group.insist("getpackagestatus", json!([id(&justice)])).unwrap()["state"], "armed");
-    group.insist("abandonarmed", json!([funding(1)])).unwrap();
+    group.insist("abandonpackage", ids([&mercy])).unwrap();
     assert!(!group.has(&mercy));
     let members = group.by_rank();
     until("every member to have one", || {
@@ -109,4 +109,40 @@ fn what_can_never_be_valid_is_refused_and_so_is_what_is_over_the_quota() {
         ["success", "storage-failed", "success"]
     );
     node.accept(&rescue(2, 3, 5_000));
+}
+
+#[test]
+fn lone_nodes_bring_what_they_watch_and_have_armed_into_their_group() {
+    let network = Network::start("--nodes 4 --builders 1 --group 3");
+    let nodes = &network[1..];
+    for (coin, node) in (0..).zip(nodes) {
+        node.kill();
+        node.wipe();
+        node.spawn_with("--set group.members=[]");
+        until("the start", || node.try_call("listspends", json!([])).is_ok());
+        let outpoints = Vec::from_iter((1_000 * coin..).take(3_000).map(funding));
+        node.call("watchoutpoints", json!([outpoints]));
+        assert_eq!([coin, 9].map(|coin| arm(node, &revoked(coin, 0)[1], coin)), ["success"; 2]);
+    }
+    for _ in 0..2 {
+        nodes.iter().for_each(Node::kill);
+        nodes.iter().for_each(Node::start);
+    }
+    let group = Group::of(network, 2);
+    let parked = |member: &Node| member.call("getgroupinfo", json!([]))["group"]["parked"].take();
+    until("the rows to be logged", || group.members().iter().all(|member| parked(member) == 0));
+    let emptied = &group.members()[0];
+    emptied.kill();
+    emptied.wipe();
+    emptied.start();
+    let counts = |member: &Node| {
+        ["ferro_watched_outpoints", "ferro_armed_records"].map(|name| member.metric(name))
+    };
+    until("the refill", || group.members().iter().all(|member| counts(member) == [5_000.0, 4.0]));
+
+    let states = [0, 1, 2, 9].map(|coin| revoked(coin, 0));
+    group.builder().mine_only(states.iter().map(|[cheat, _]| cheat));
+    until("the justice", || group.builder().holds(states.iter().map(|[_, justice]| justice)));
+    let spends = || group.insist("listspends", json!([])).unwrap()["spends"].take();
+    until("the spends", || spends().as_array().unwrap().len() == 4);
 }

@@ -182,7 +182,7 @@ impl Calls {
                 Draft::of(paired, &horizon, reconciler, cx)
             }
         };
-        let reply = match draft.and_then(|draft| self.write(draft, reconciler, cx)) {
+        let reply = match draft.and_then(|draft| self.write(draft, call.is_free, reconciler, cx)) {
             Ok((write, draft, remainders, entries)) => {
                 let is_early = !self.line.is_first(ticket) || !remainders.is_empty();
                 for entry in &entries {
@@ -306,6 +306,7 @@ impl Calls {
     fn write(
         &mut self,
         mut draft: Draft,
+        is_free: bool,
         reconciler: &mut Reconciler,
         cx: &Context<'_>,
     ) -> Result<(WriteId, Draft, Vec<Save>, Entries), Stop> {
@@ -314,7 +315,9 @@ impl Calls {
         draft.body.replaces = relations.repeats.iter().map(|old| old.serial).collect();
         draft.body.ends = relations.ends.iter().map(|old| old.serial).collect();
         let (entry, mut puts) = draft.body.puts(draft.note, records.next_serial);
-        self.quota.check((&entry, &draft), &self.writing, records)?;
+        if !is_free {
+            self.quota.check((&entry, &draft), &self.writing, records)?;
+        }
         records.take_serial();
         let mut entries = Entries::from_buf([entry]);
         for Save { body, note, repeats } in &mut remainders {

@@ -16,12 +16,13 @@ use super::relations::Handle;
 use super::survey::Survey;
 use crate::StorageError;
 use crate::saved::ancestors::{missing_from, pooled_tx};
+use crate::saved::catalog::Entry;
 use crate::saved::context::Context;
 use crate::saved::disk::format::{Body, Note};
 use crate::saved::fate::{Outlook, RungOutlook};
 use crate::saved::limits::shed_excess;
 use crate::saved::reconciler::Reconciler;
-use crate::saved::record::{Fuse, Record, Stamp, Terms};
+use crate::saved::record::{Fuse, Record, RecordKind, Stamp, Terms};
 
 /// An armed package or ladder whose parents exist, and whose locks have ended.
 pub(in crate::saved) struct Fired {
@@ -65,7 +66,7 @@ impl Calls {
         };
         let is_over =
             |found: Survey| found.ended_by.is_some() || found.copy.is_some_and(is_written);
-        fired.survey(&record, reconciler, cx).is_ok_and(is_over)
+        Survey::of(&record, &|entry| entry.index() > fired.after, reconciler, cx).is_ok_and(is_over)
             || is_buried(&record, reconciler, cx)
     }
 }
@@ -86,7 +87,15 @@ impl Fired {
         shed_excess(&mut record);
         set_priorities(&mut record, cx);
         rise_above_kin(&mut record, &reconciler.records.catalog);
-        let survey = self.survey(&record, reconciler, cx)?;
+        // An abandonment ends the armed record first. So any that is here already came before the arming.
+        let is_later = |entry: &Entry| {
+            let is_abandoned_copy = entry.is_abandoned && entry.id == record.id();
+            entry.index() > self.after
+                && entry.kind != RecordKind::Abandonment
+                && !is_abandoned_copy
+        };
+        let survey = Survey::of(&record, &is_later, reconciler, cx)?;
+        record.after = cx.log.is_some().then(|| reconciler.records.highest_index());
         let (body, _) = body_of(record, cx);
         Ok(survey.ending(&body, reconciler, cx)?.map_or(vec![body], |(_, parts)| parts))
     }
@@ -97,17 +106,7 @@ impl Fired {
         let deadline_height =
             fuse.deadline_height(cx.chain).unwrap_or(cx.tip_height().saturating_add(blocks));
         let terms = Terms::of_children(&self.children, deadline_height);
-        let (after, fuse) = (cx.log.is_some().then_some(self.after), Some(Box::new(fuse)));
-        Record { after, fuse, ..Record::new(stamp, terms, self.txs.clone().into()) }
-    }
-
-    fn survey(
-        &self,
-        record: &Record,
-        reconciler: &Reconciler,
-        cx: &Context<'_>,
-    ) -> Result<Survey, StorageError> {
-        Survey::of(record, &|entry| entry.index() > self.after, reconciler, cx)
+        Record { fuse: Some(Box::new(fuse)), ..Record::new(stamp, terms, self.txs.clone().into()) }
     }
 }
 

@@ -74,6 +74,8 @@ struct Waiting {
     position: Position,
     /// Whether it is a record that a member has parked, so that nobody waits for an answer.
     is_adoption: bool,
+    /// Whether no quota may refuse it.
+    is_free: bool,
 }
 
 /// What a call in the line does next.
@@ -117,7 +119,7 @@ impl Calls {
         &mut self,
         id: CallId,
         request: Request,
-        Sequence { batch, routing, submitter }: Sequence,
+        Sequence { batch, routing, submitter, is_free }: Sequence,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
@@ -131,7 +133,7 @@ impl Calls {
             // Its first try may be stuck in the log, and it must not wait for that.
             footprint.set_apart();
         }
-        let call = Waiting { id, request, submitter, position, is_adoption: false };
+        let call = Waiting { id, request, submitter, position, is_adoption: false, is_free };
         let ready = self.line.enter(footprint, batch, Step::Judge(call));
         self.advance(ready, reconciler, cx);
     }

@@ -18,6 +18,8 @@ pub(crate) struct Sequence {
     pub(crate) batch: Option<BatchId>,
     /// Without this, a call is later than all that is saved.
     pub(crate) routing: Option<Routing>,
+    /// Whether no quota may refuse it, since it has ended an armed record.
+    pub(crate) is_free: bool,
     pub(crate) submitter: Submitter,
 }
 

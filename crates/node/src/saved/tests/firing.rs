@@ -4,9 +4,9 @@ use ferro_pool::Reason;
 
 use super::copies::rig;
 use super::*;
-use crate::Query;
 use crate::saved::PackageState::{Pooled, Waiting};
 use crate::saved::calls::firing::Fired;
+use crate::{Arming, Query, WatchChange};
 
 fn cheat() -> Tx {
     spend(&[coin(0)], 500).outputs(2).build()
@@ -75,16 +75,37 @@ fn one_that_proves_invalid_says_so_and_ends_no_valid_record_even_in_a_restore() 
 }
 
 #[test]
-fn it_does_not_fire_again_after_its_wallet_has_ended_it() {
+fn it_does_not_fire_again_after_its_wallet_has_bumped_it() {
+    let (mut rig, tx) = (rig(), justice(2_000).build());
+    rig.mine(&[&cheat()]);
+    rig.fire(package(&tx, 0));
+    rig.answer(calls::lone(&justice(9_000).build()));
+    rig.restart();
+    rig.fire(package(&tx, 0));
+    assert!(rig.state(&tx).is_none() && rig.is_settled(&package(&tx, 0)));
+}
+
+#[test]
+fn an_arming_and_an_abandonment_at_once_leave_a_record_that_fires_or_none() {
     let tx = justice(2_000).build();
-    for ending in [Request::Abandon(tx.txid()), calls::lone(&justice(9_000).build())] {
-        let mut rig = rig();
-        rig.mine(&[&cheat()]);
-        rig.fire(package(&tx, 0));
-        rig.answer(ending);
-        rig.restart();
-        rig.fire(package(&tx, 0));
-        assert!(rig.state(&tx).is_none() && rig.is_settled(&package(&tx, 0)));
+    for is_armed_last in [false, true] {
+        for mut rig in [rig(), Rig::leader()] {
+            let arming = Arming { txs: vec![tx.clone()], ladder: None, funding: None };
+            let armed = arming.vet(&rig.pool, &rig.chain).unwrap().unwrap();
+            let abandon = |rig: &mut Rig| rig.route(Request::Abandon(tx.txid()), 9, false);
+            rig.send(&[&spend(&[coin(5)], 500).build()]);
+            let early = is_armed_last.then(|| abandon(&mut rig));
+            rig.saved.handle_watch(CallId(0), WatchChange::arm(armed.clone()), None);
+            let abandonment = early.unwrap_or_else(|| abandon(&mut rig));
+            assert!(matches!(rig.reply(abandonment), Reply::Abandoned(Ok(()))));
+            assert_eq!(rig.state(&tx), is_armed_last.then_some(PackageState::Armed));
+            let late = rig.saved.void_arming(&armed, Some(Routing { after: 0, is_parked: false }));
+            assert!(matches!(late, Some(Reply::Void { has_ended: true, .. })));
+            assert!(rig.relay(&[&cheat()]));
+            rig.settle();
+            rig.log.is_some().then(|| rig.commit());
+            assert_eq!(rig.state(&tx), is_armed_last.then_some(Pooled));
+        }
     }
 }
 

@@ -353,3 +353,35 @@ fn of_two_calls_in_doubt_the_dearer_ends_the_other() {
     rig.commit();
     assert_eq!([500, 9_000].map(|fee_sat| rig.state(&payment(fee_sat))), [None, Some(Pooled)]);
 }
+
+#[test]
+fn armed_records_that_a_resumed_group_has_lost_are_adopted_and_those_that_it_has_ended_are_not() {
+    let justice = |number| spend(&[Utxo::of(&spend(&[coin(number)], 500).build(), 0)], 900).build();
+    let [shared, ended, lost, lost_and_ended, new] = [0, 1, 2, 3, 4].map(justice);
+    let arm = |rig: &mut Rig, tx: &Tx| {
+        let arming = crate::Arming { txs: vec![tx.clone()], ladder: None, funding: None };
+        let change = crate::WatchChange::arm(arming.vet(&rig.pool, &rig.chain).unwrap().unwrap());
+        rig.saved.handle_watch(CallId(0), change, None);
+        rig.commit();
+    };
+    let (mut silent, mut resumed) = (Rig::leader(), Rig::leader());
+    [&shared, &ended].into_iter().for_each(|tx| arm(&mut silent, tx));
+    resumed.log().entries.clone_from(&silent.log().entries);
+    resumed.commit();
+    [&lost, &lost_and_ended].into_iter().for_each(|tx| arm(&mut silent, tx));
+    arm(&mut resumed, &new);
+    for tx in [&ended, &lost_and_ended] {
+        resumed.answer_after(resumed.saved.applied(), Request::Abandon(tx.txid()));
+    }
+
+    silent.lead(false);
+    silent.with(|saved, cx| saved.handle_divergence(2, 2, cx));
+    silent.settle();
+    silent.join_new_group();
+    resumed.adopt_from(&mut silent);
+    silent.restart();
+    for rig in [&mut resumed, &mut silent] {
+        assert_eq!([&shared, &lost, &new].map(|tx| rig.state(tx)), [Some(PackageState::Armed); 3]);
+        assert_eq!((rig.saved.watch_stats().armed, rig.saved.stats().parked), (3, 0));
+    }
+}

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use ferro_chain::Txid;
 use ferro_wire::Moment;
 
 use super::codec::Codec;
@@ -34,7 +35,7 @@ pub(super) struct Changes {
 }
 
 struct Waiting {
-    /// Absent if the node ends rows by itself.
+    /// Absent if the node ends or adopts rows by itself.
     id: Option<CallId>,
     after: Option<u64>,
     /// What is left of it.
@@ -47,6 +48,8 @@ struct UnderWay {
     way: Way,
     /// The calls that it has parts of. Only the last may have more.
     calls: Vec<Waiting>,
+    /// The transactions that it arms.
+    txids: Vec<Txid>,
 }
 
 enum Way {
@@ -68,15 +71,21 @@ impl Changes {
         self.waiting.push_back(Waiting { id, after, change, is_begun: false });
     }
 
-    /// Whether rows that the node has ended by itself are still on their way out.
+    /// Whether a change that no client has asked for is not over.
     pub fn has_own_change(&self) -> bool {
         let under_way = self.under_way.iter().flat_map(|change| &change.calls);
         under_way.chain(&self.waiting).any(|call| call.id.is_none())
     }
 
+    /// Whether a record with this transaction is on its way into the table.
+    pub fn arms(&self, txid: Txid) -> bool {
+        self.under_way.as_ref().is_some_and(|change| change.txids.contains(&txid))
+            || self.waiting.iter().any(|call| call.change.arms(txid))
+    }
+
     pub fn poll_timeout(&self) -> Moment {
         match &self.under_way {
-            Some(UnderWay { way: Way::Logged { until, .. }, calls })
+            Some(UnderWay { way: Way::Logged { until, .. }, calls, .. })
                 if calls.len() + self.waiting.len() > 0 =>
             {
                 *until
@@ -95,7 +104,7 @@ impl Changes {
         cx: &mut Context<'_>,
     ) {
         let mut may_judge = cx.log.as_ref().is_none_or(|log| log.may_judge());
-        if let Some(UnderWay { way: Way::Logged { until, .. }, calls }) = &mut self.under_way
+        if let Some(UnderWay { way: Way::Logged { until, .. }, calls, .. }) = &mut self.under_way
             && *until <= cx.clock.now
         {
             self.replies.extend(calls.drain(..).filter_map(|call| call.fail(Reply::Undecided)));
@@ -104,6 +113,13 @@ impl Changes {
         if !may_judge {
             self.replies
                 .extend(self.waiting.drain(..).filter_map(|call| call.fail(Reply::NotLeader)));
+        }
+        // A member may yet bring the row that such a call means.
+        if cx.log.as_ref().is_some_and(|log| !log.is_complete()) {
+            let is_unsure = |call: &Waiting| call.id.is_some() && call.change.is_removal();
+            let (unsure, others) = self.waiting.drain(..).partition::<VecDeque<_>, _>(is_unsure);
+            self.replies.extend(unsure.into_iter().filter_map(|call| call.fail(Reply::NotLeader)));
+            self.waiting = others;
         }
         if self.under_way.is_some() || self.waiting.is_empty() {
             return;
@@ -114,10 +130,13 @@ impl Changes {
         if calls.is_empty() {
             return;
         }
+        let armed = entry.rows.iter().filter_map(|(_, row)| row.as_ref()?.item.armed());
+        let txids = armed.flat_map(|armed| &armed.txids).copied().collect();
         let way = match &mut cx.log {
             // Even an empty entry is logged: a leader that has been replaced would answer from the past.
             Some(log) => {
-                let (bytes, until) = (entry.encode(), cx.clock.now + PATIENCE);
+                let bytes = entry.shifted(-i64::from(table.own.end.0)).encode();
+                let until = cx.clock.now + PATIENCE;
                 let Some(index) = log.propose(bytes.clone()) else {
                     return self.fail(calls, || Reply::NotLeader);
                 };
@@ -137,7 +156,7 @@ impl Changes {
                 Err(error) => return self.fail(calls, || Reply::StorageFailed(error.clone())),
             },
         };
-        self.under_way = Some(UnderWay { way, calls });
+        self.under_way = Some(UnderWay { way, calls, txids });
     }
 
     /// Whether this is the write of a change.
@@ -151,7 +170,8 @@ impl Changes {
         result: Result<(), StorageError>,
         apply: impl FnOnce(Judged) -> &'a Table,
     ) {
-        let Some(UnderWay { way: Way::Written(_, judged), calls }) = self.under_way.take() else {
+        let Some(UnderWay { way: Way::Written(_, judged), calls, .. }) = self.under_way.take()
+        else {
             return;
         };
         match result {
@@ -169,7 +189,7 @@ impl Changes {
     pub fn handle_applied(&mut self, (applied, entry): (u64, &[u8]), table: &Table) {
         let is_decided = |change: &mut UnderWay| matches!(change.way, Way::Logged { index, .. } if index <= applied);
         match self.under_way.take_if(is_decided) {
-            Some(UnderWay { way: Way::Logged { bytes, .. }, calls }) if bytes == entry => {
+            Some(UnderWay { way: Way::Logged { bytes, .. }, calls, .. }) if bytes == entry => {
                 self.succeed(calls, table)
             }
             Some(UnderWay { calls, .. }) => self.fail(calls, || Reply::Undecided),
@@ -195,7 +215,7 @@ impl Changes {
         while let Some(mut call) =
             self.waiting.pop_front_if(|call| draft.has_room_for(&call.change))
         {
-            let quota = (!call.is_begun).then_some(self.quota);
+            let quota = (!call.is_begun && call.id.is_some()).then_some(self.quota);
             match draft.add(&mut call.change, call.after, quota) {
                 Ok(()) => calls.push(call),
                 Err(reply) => self.replies.extend(call.fail(*reply)),

@@ -71,7 +71,7 @@ impl<'a> Draft<'a> {
             store,
             chain: cx.chain,
             allowance: DiskAllowance::new(cx.chain),
-            gaps: Box::new(table.slots.gaps()),
+            gaps: Box::new(table.slots.gaps(table.own.end)),
             is_removal: None,
             added: BTreeSet::new(),
             watched: table.watched_count(),
@@ -104,7 +104,8 @@ impl<'a> Draft<'a> {
             self.room = if self.allowance.is_left(self.chain) { self.room - 1 } else { 0 };
             let is_timely = match step {
                 Step::Add(item, finding) => self.put(item, finding, after),
-                Step::Remove(name) => self.named(name, change).map(|rows| {
+                Step::Remove(name) => self.named(name, change).map(|mut rows| {
+                    rows.retain(|(slot, _)| !self.table.is_own(*slot));
                     self.entry.rows.extend(rows.iter().map(|(slot, _)| (*slot, None)));
                     rows.iter().all(|(_, row)| after.is_none_or(|after| after > row.judged_at))
                 }),
@@ -195,8 +196,8 @@ impl<'a> Draft<'a> {
     }
 
     fn copy_of(&self, item: &Item) -> Result<Option<(Slot, Row)>, StorageError> {
-        let subject = item.subjects().next().expect("every row has one");
-        Ok(self.table.find(subject, |other| other.id() == item.id(), self.store)?.pop())
+        let mut copies = self.table.copies_of(item, self.store)?.into_iter();
+        Ok(copies.find(|(slot, _)| !self.table.is_own(*slot)))
     }
 
     /// A channel's rows come one at a time, and the rest go back to `change`.

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use ferro_chain::{ChainView, OutPoint};
 
+use super::adoption;
 use super::codec::{Codec, codec_of_fields};
 use super::row::{Finding, Head, Key, Row};
 use super::scan::Scan;
@@ -63,6 +64,17 @@ impl Entry {
         Ok(piece)
     }
 
+    /// Moves its slots, between those of the log and those of a member that has had [own rows](adoption).
+    pub fn shifted(mut self, by: i64) -> Self {
+        let Self { rows, findings, span: (start, end), .. } = &mut self;
+        let named =
+            rows.iter_mut().map(|(slot, _)| slot).chain(findings.iter_mut().map(|(slot, _)| slot));
+        for slot in named.chain([start, end]).filter(|slot| **slot != Slot::END) {
+            slot.0 = (i64::from(slot.0) + by) as u32;
+        }
+        self
+    }
+
     /// The rows that it takes the place of. A lone node must read them before it writes.
     pub fn replaced(
         &self,
@@ -108,7 +120,9 @@ impl Entry {
             removals.insert(row.item.id(), self.judged_at);
         }
         for (slot, row) in &self.rows {
-            row.iter().for_each(|row| table.insert(*slot, row, store));
+            let Some(row) = row else { continue };
+            adoption::drop_copy(&row.item, table, scan, store);
+            table.insert(*slot, row, store);
         }
         for (slot, finding) in &self.findings {
             // After a refill, the slot may already hold a later row.

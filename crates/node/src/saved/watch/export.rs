@@ -5,7 +5,7 @@ use ferro_wire::WireError;
 
 use super::armed::Armed;
 use super::codec::{Codec, VERSION};
-use super::request::{Step, WatchChange};
+use super::request::WatchChange;
 use super::row::{Finding, Item, Key, Row};
 use super::slots::{Slot, SlotSet};
 use super::table::{Table, decode, missing};
@@ -68,8 +68,7 @@ impl WatchSnapshot {
         for slot in slots {
             let row: Row = decode(get(Key::Row(slot).number())?.as_deref())?.ok_or_else(missing)?;
             let finding: Option<Finding> = decode(get(Key::Finding(slot).number())?.as_deref())?;
-            let mut finding =
-                finding.filter(|finding| finding.serial == row.serial && finding.spender.is_some());
+            let mut finding = finding.filter(|finding| finding.is_spend_of(&row));
             if let Some(spender) = finding.as_mut().and_then(|finding| finding.spender.as_mut()) {
                 spender_bytes += spender.tx.as_ref().map_or(0, |tx| tx.bytes().len());
                 spender.tx.take_if(|_| spender_bytes > MAX_SPENDER_BYTES);
@@ -95,9 +94,7 @@ impl WatchChange {
                 .iter()
                 .filter_map(|(item, _)| item.armed())
                 .try_for_each(|armed| armed.open().map(drop))?;
-            Ok(Self::of(
-                items.into_iter().map(|(item, finding)| Step::Add(item, finding.map(Box::new))),
-            ))
+            Ok(Self::add(items))
         })
     }
 }

@@ -9,9 +9,10 @@
 //! | [`table`] | An index of the rows, and the findings. |
 //! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
 //! | [`listing`] | The spends since a cursor. |
-//! | [`request`], [`entry`], [`draft`], [`changes`], [`export`] | Adding and removing rows, refills and backups. |
+//! | [`request`], [`entry`], [`draft`], [`changes`], [`export`], [`adoption`] | Adding and removing rows, refills, backups and joining a group. |
 //! | [`waking`] | Firing and ending armed rows. |
 
+mod adoption;
 mod armed;
 mod changes;
 mod codec;
@@ -40,6 +41,7 @@ use super::reconciler::Reconciler;
 use crate::{
     CallId, Event, EventKind, Job, Reply, Routing, SavedSettings, Stamp, StorageError, WriteId,
 };
+use adoption::{Adoption, Note};
 pub use armed::{Armed, Arming};
 pub(super) use changes::after_some_effect;
 use changes::{Changes, Judged};
@@ -80,6 +82,7 @@ pub(super) struct Watcher {
     removals: Removals,
     changes: Changes,
     waking: Waking,
+    adoption: Adoption,
 }
 
 impl Watcher {
@@ -93,6 +96,7 @@ impl Watcher {
             scan,
             removals,
             changes,
+            adoption: Adoption::default(),
             waking: Waking::new(settings.keep_blocks),
         }
     }
@@ -182,6 +186,7 @@ impl Watcher {
         (bytes.first() == Some(&VERSION)).then(|| {
             let entry =
                 Entry::decode(bytes).map_err(|error| StorageError::Failed(error.to_string()))?;
+            let entry = entry.shifted(table.own.end.0.into());
             let replaced = entry.replaced(table, store)?;
             for (key, value) in entry.changes(&replaced) {
                 match value {
@@ -203,6 +208,41 @@ impl Watcher {
         self.removals.horizon = index;
     }
 
+    /// All is loaded on a member. If it `is_new` to its group, every row is its own.
+    pub fn join_group(&mut self, is_new: bool, store: &mut Store) -> Result<(), StorageError> {
+        match table::read(Key::Own, store)? {
+            None if self.table.slots.is_empty() => {}
+            _ if is_new => self.disown(0, store),
+            own => self.table.set_own(own.unwrap_or_default()),
+        }
+        Ok(())
+    }
+
+    /// See [`adoption::disown`].
+    pub fn disown(&mut self, shared_index: u64, store: &mut Store) {
+        adoption::disown(shared_index, &mut self.table, store);
+    }
+
+    /// How many of its rows the group has yet to adopt.
+    pub fn own_count(&self) -> usize {
+        self.table.own_count
+    }
+
+    /// Takes a member's request. Returns whether that is the table's.
+    pub fn handle_note(&mut self, bytes: &[u8]) -> bool {
+        let Ok((change, last_serial)) = Note::open(bytes) else { return false };
+        // The member asks again.
+        if !self.changes.has_own_change() {
+            self.table.head.last_serial = self.table.head.last_serial.max(last_serial);
+            self.changes.push(None, change, None);
+        }
+        true
+    }
+
+    pub fn is_arming(&self, txid: Txid) -> bool {
+        self.changes.arms(txid)
+    }
+
     pub fn handle_deposed(&mut self) {
         self.changes.give_up();
     }
@@ -213,7 +253,9 @@ impl Watcher {
         cursor: u64,
         store: &Store,
     ) -> Result<(Vec<u8>, Option<u64>), StorageError> {
-        let piece = Entry::piece(Slot(cursor as u32), &self.table, store)?;
+        let Slot(base) = self.table.own.end;
+        let piece = Entry::piece(Slot(base + cursor as u32), &self.table, store)?;
+        let piece = piece.shifted(-i64::from(base));
         Ok((piece.encode(), Some(piece.span.1.0.into())))
     }
 
@@ -257,6 +299,7 @@ impl Watcher {
         self.changes
             .poll_timeout()
             .min(waking_at)
+            .min(self.adoption.poll_timeout(&self.table))
             .min(self.scan.poll_timeout(&self.table, is_ready))
     }
 
@@ -278,6 +321,7 @@ impl Watcher {
                 self.changes.push(None, ended, None);
             }
         }
+        self.adoption.run_slice((&mut self.table, &mut self.scan), &mut reconciler.records, cx);
         self.changes.advance(&self.table, &self.removals, &mut reconciler.records, cx);
     }
 

@@ -72,6 +72,15 @@ impl WatchChange {
         Self::of([Step::Add(Item::Armed(Box::new(armed)), None)])
     }
 
+    pub(super) fn add(items: Vec<(Item, Option<Finding>)>) -> Self {
+        Self::of(items.into_iter().map(|(item, finding)| Step::Add(item, finding.map(Box::new))))
+    }
+
+    /// Whether it arms a record that holds this transaction.
+    pub(super) fn arms(&self, txid: Txid) -> bool {
+        matches!(self.steps.front(), Some(Step::Add(item, _)) if item.holds(txid))
+    }
+
     pub(super) fn of(steps: impl IntoIterator<Item = Step>) -> Self {
         Self { steps: steps.into_iter().collect() }
     }

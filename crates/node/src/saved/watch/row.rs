@@ -21,6 +21,7 @@ pub(super) enum Key {
     Finding(Slot),
     Head,
     Mark,
+    Own,
 }
 
 /// What a wallet has asked for. Every member has the same.
@@ -45,6 +46,16 @@ pub(super) struct Head {
     /// Random, so that no other table takes this one's serials for its own. It is 0 before the first row.
     pub id: u64,
     pub last_serial: u64,
+}
+
+/// Which of a member's rows are [not in its group's log](super::adoption).
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Own {
+    /// Those below this slot. Entries count their slots from here.
+    pub end: Slot,
+    /// Those from this slot on came from a log that was the same as the group's up to `shared_index`.
+    pub logged_from: Slot,
+    pub shared_index: u64,
 }
 
 /// A block, with its height.
@@ -87,8 +98,13 @@ pub struct Spender {
 
 impl Key {
     pub fn of(key: u64) -> Result<Self, WireError> {
-        let kinds =
-            [Self::Row(Slot(key as u32)), Self::Finding(Slot(key as u32)), Self::Head, Self::Mark];
+        let kinds = [
+            Self::Row(Slot(key as u32)),
+            Self::Finding(Slot(key as u32)),
+            Self::Head,
+            Self::Mark,
+            Self::Own,
+        ];
         kinds.into_iter().find(|kind| kind.number() == key).ok_or(WireError::Invalid("key"))
     }
 
@@ -98,6 +114,7 @@ impl Key {
             Self::Finding(slot) => (1, slot),
             Self::Head => (2, Slot(0)),
             Self::Mark => (2, Slot(1)),
+            Self::Own => (2, Slot(2)),
         };
         KEYS.start + (kind << u32::BITS) + u64::from(slot)
     }
@@ -110,6 +127,10 @@ impl Item {
 
     pub fn armed(&self) -> Option<&Armed> {
         if let Self::Armed(armed) = self { Some(armed) } else { None }
+    }
+
+    pub fn holds(&self, txid: Txid) -> bool {
+        self.armed().is_some_and(|armed| armed.txids.contains(&txid))
     }
 
     /// No two rows have the same.
@@ -135,6 +156,13 @@ impl BlockId {
 
     pub(super) fn is_in(self, chain: &dyn ChainView) -> bool {
         chain.hash_at(self.height) == Some(self.hash)
+    }
+}
+
+impl Finding {
+    /// Whether it names what has spent this row's outpoint, and so is worth passing on.
+    pub fn is_spend_of(&self, row: &Row) -> bool {
+        self.serial == row.serial && self.spender.is_some()
     }
 }
 
@@ -179,6 +207,7 @@ impl Codec for Spender {
 }
 
 codec_of_fields!(Head: id, last_serial);
+codec_of_fields!(Own: end, logged_from, shared_index);
 codec_of_fields!(BlockId: height, hash);
 codec_of_fields!(Mark: block, serial);
 codec_of_fields!(Finding: serial, block, spender);

@@ -1,6 +1,6 @@
 //! The places of rows, and sets of them at a bit each.
 
-/// A row's place. It is the same on every member, and is used again, so the store's keys stay dense.
+/// A row's place. It is used again, so the store's keys stay dense.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Slot(pub u32);
 
@@ -62,10 +62,10 @@ impl SlotSet {
         words.flat_map(members).filter(move |slot| *slot >= start)
     }
 
-    /// The slots that it lacks, lowest first and without end.
-    pub fn gaps(&self) -> impl Iterator<Item = Slot> {
+    /// The slots from `start` on that it lacks, lowest first and without end.
+    pub fn gaps(&self, start: Slot) -> impl Iterator<Item = Slot> {
         let words = self.words.iter().map(|word| !word).chain(std::iter::repeat(u64::MAX));
-        words.enumerate().flat_map(members)
+        words.enumerate().skip(place(start).0).flat_map(members).filter(move |slot| *slot >= start)
     }
 }
 
@@ -103,8 +103,8 @@ mod tests {
             assert_eq!(set.len(), model.len());
             assert!(set.members_from(slot).eq(model.range(slot..).copied()));
             assert_eq!(
-                set.gaps().nth(2),
-                (0..).map(Slot).filter(|gap| !model.contains(gap)).nth(2)
+                set.gaps(slot).nth(2),
+                (slot.0..).map(Slot).filter(|gap| !model.contains(gap)).nth(2)
             );
         }
     }

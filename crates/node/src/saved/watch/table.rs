@@ -7,7 +7,7 @@ use ferro_pool::blockers::Subject;
 use ferro_wire::WireError;
 
 use super::codec::Codec;
-use super::row::{BlockId, Finding, Head, Item, Key, Mark, Row};
+use super::row::{BlockId, Finding, Head, Item, Key, Mark, Own, Row};
 use super::slots::{Slot, SlotSet};
 use crate::StorageError;
 use crate::saved::disk::Store;
@@ -19,6 +19,8 @@ pub(super) const CHANNEL: Slot = Slot(Slot::END.0 - 1);
 pub(super) struct Table {
     pub head: Head,
     pub slots: SlotSet,
+    pub own: Own,
+    pub own_count: usize,
     pub index: SubjectIndex,
     /// Those of the slots that hold armed records, and the disk that those take.
     pub armed: SlotSet,
@@ -63,6 +65,8 @@ impl Table {
         Self {
             head,
             slots,
+            own: Own::default(),
+            own_count: 0,
             index: SubjectIndex::new(seed),
             armed,
             armed_bytes,
@@ -97,7 +101,7 @@ impl Table {
                 }
             }
             Key::Head => self.head = Head::decode(bytes)?,
-            Key::Mark => {}
+            Key::Mark | Key::Own => {}
         }
         Ok(())
     }
@@ -119,17 +123,41 @@ impl Table {
         store: &Store,
     ) -> Result<Vec<(Slot, Row)>, StorageError> {
         let mut rows = Vec::new();
-        for slot in self.index.find(subject).map(Slot).filter(|slot| *slot != CHANNEL) {
+        for slot in self.index.find(subject).map(Slot).filter(|slot| self.slots.contains(*slot)) {
             let row = read::<Row>(Key::Row(slot), store)?;
             rows.extend(row.filter(|row| is_wanted(&row.item)).map(|row| (slot, row)));
         }
         Ok(rows)
     }
 
+    /// The rows with this item's id. Only a member can have two, of which one is its own.
+    pub fn copies_of(&self, item: &Item, store: &Store) -> Result<Vec<(Slot, Row)>, StorageError> {
+        let subject = item.subjects().next().expect("every row has one");
+        self.find(subject, |other| other.id() == item.id(), store)
+    }
+
+    pub fn is_own(&self, slot: Slot) -> bool {
+        slot < self.own.end
+    }
+
+    /// That of the change which added a row. An own one is earlier than the whole log.
+    pub fn index_of(&self, slot: Slot, row: &Row) -> u64 {
+        if self.is_own(slot) { 0 } else { row.judged_at + 1 }
+    }
+
+    pub fn has_own(&self) -> bool {
+        self.own_count > 0
+    }
+
+    pub fn set_own(&mut self, own: Own) {
+        self.own = own;
+        self.own_count =
+            self.slots.members_from(Slot(0)).take_while(|slot| *slot < own.end).count();
+    }
+
     /// The armed rows that hold this transaction.
     pub fn holding(&self, txid: Txid, store: &Store) -> Result<Vec<(Slot, Row)>, StorageError> {
-        let holds = |item: &Item| item.armed().is_some_and(|armed| armed.txids.contains(&txid));
-        self.find(Subject::Tx(txid), holds, store)
+        self.find(Subject::Tx(txid), |item| item.holds(txid), store)
     }
 
     /// The slots from `start` on of the rows that name `funding`, and perhaps those of another.
@@ -156,6 +184,7 @@ impl Table {
 
     /// Forgets a row. The caller deletes it.
     pub fn remove(&mut self, slot: Slot, row: &Row, store: &mut Store) {
+        self.own_count -= usize::from(self.is_own(slot));
         let Self { slots, armed, unchecked, unchecked_armed, woken, fired, ending, .. } = self;
         [slots, armed, unchecked, unchecked_armed, woken, fired, ending]
             .into_iter()

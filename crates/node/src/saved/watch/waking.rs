@@ -139,8 +139,13 @@ impl Waking {
                 .filter(|block| block.height > 0 && block.is_in(cx.chain));
             let is_buried =
                 closed_in.is_some_and(|block| self.buried_at(block) <= cx.agreed_height);
-            let is_settled =
-                |arming| parts.calls.is_settled(&fired(arming, armed, row), parts.reconciler, cx);
+            let is_settled = |arming| {
+                parts.calls.is_settled(
+                    &fired(arming, armed, parts.table.index_of(slot, row)),
+                    parts.reconciler,
+                    cx,
+                )
+            };
             if is_buried && armed.lacks_parent(cx.pool, cx.chain)
                 || armed.open().is_ok_and(is_settled)
             {
@@ -182,7 +187,8 @@ impl Waking {
             Some(Lock::Height(height)) => self.alarms[0].insert((height, slot)),
             Some(Lock::MedianTime(time)) => self.alarms[1].insert((time, slot)),
             None => {
-                parts.calls.fire(fired(arming, armed, &row), parts.reconciler, cx);
+                let after = parts.table.index_of(slot, &row);
+                parts.calls.fire(fired(arming, armed, after), parts.reconciler, cx);
                 parts.table.ending.insert(slot);
                 parts.table.fired.insert(slot);
                 return true;
@@ -197,7 +203,7 @@ impl Waking {
 }
 
 /// A ladder that was armed after its parent had come counts its blocks from the latest of its parents.
-fn fired(arming: Arming, armed: &Armed, row: &Row) -> Fired {
+fn fired(arming: Arming, armed: &Armed, after: u64) -> Fired {
     let parents = if armed.awaited.is_empty() {
         Vec::from_iter(arming.parents())
     } else {
@@ -205,12 +211,7 @@ fn fired(arming: Arming, armed: &Armed, row: &Row) -> Fired {
     };
     let (children, blocks) = arming.ladder.unzip();
     let deadline = blocks.map(|blocks| (parents, blocks));
-    Fired {
-        txs: arming.txs,
-        children: children.unwrap_or_default(),
-        deadline,
-        after: row.judged_at + 1,
-    }
+    Fired { txs: arming.txs, children: children.unwrap_or_default(), deadline, after }
 }
 
 fn noted_block(slot: Slot, row: &Row, store: &Store) -> Option<BlockId> {

@@ -172,8 +172,7 @@ impl Calls {
             return Ok(Outcome::Blocked);
         }
         let size = Entry::new(Serial(0), &draft.body.record, draft.body.encode().len());
-        // The member that has parked it has let it in already.
-        if !call.is_adoption {
+        if !call.is_free {
             self.quota.check((&size, &draft), &self.writing, &reconciler.records)?;
         }
         if call.position.is_parked() {

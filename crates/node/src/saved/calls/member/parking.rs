@@ -173,7 +173,9 @@ impl Calls {
             let request = Request::Import(Box::new(Import { body, note }));
             let footprint = self.footprint(&request);
             let (id, position) = (CallId(0), Position::default());
-            let call = Waiting { id, request, submitter, position, is_adoption: true };
+            // The member that has parked it has let it in already.
+            let call =
+                Waiting { id, request, submitter, position, is_adoption: true, is_free: true };
             let ready = self.line.enter(footprint, None, Step::Judge(call));
             self.advance(ready, reconciler, cx);
         }
