@@ -23,5 +23,7 @@ A bump that pays less than the ladder's top rung is dropped instead, as if it ha
 
 ## Fix
 
-An adopted call also ends the cheaper records whose calls knew no more of the log than it did. A member that already has such a record voids the call instead of parking it, so its router sends it again with a higher `after`, and only while the wallet waits.
-The leader no longer puts an adoption off. A cheaper record whose call knew more of the log is newer, and stays.
+An adopted call ends every record that it outbids, as it would if it had reached one node late. A member that already has such a record voids the call instead of parking it, so its router sends it again with a higher `after`, and only while the wallet waits.
+The leader no longer puts an adoption off. 
+
+The first cure spared a record whose call had a higher `after`, taking it for newer. But a router that is one commit behind, or has just restarted, has a lower one: a stricter check of linearizability failed 3 of 36 real runs, and 5 of 2,450 simulated ones.

@@ -346,8 +346,10 @@ fn a_ladder_does_not_outbid_its_parked_bump() {
 #[test]
 fn of_two_calls_in_doubt_the_dearer_ends_the_other() {
     let mut rig = Rig::leader();
-    rig.route(lone(&payment(500)), 0, false);
+    rig.answer(lone(&spend(&[coin(1)], 500).build()));
+    rig.route(lone(&payment(500)), 1, false);
     rig.lead(false);
+    // Its router is one commit behind.
     rig.route(lone(&payment(9_000)), 0, true);
     rig.lead(true);
     rig.commit();

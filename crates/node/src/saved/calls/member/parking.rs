@@ -203,11 +203,8 @@ impl Calls {
                 return stop(ImportOutcome::Superseded);
             }
         };
-        // Calls that waited for the same leader could not know of each other, and the dearer comes last.
-        for slot in std::mem::take(&mut survey.spares) {
-            let is_newer = reconciler.records.get(slot)?.after > body.record.after;
-            survey.ends.extend((!is_newer).then_some(slot));
-        }
+        // The call takes effect now, and whole. So it also ends the cheaper records that it did not know of.
+        survey.ends.append(&mut survey.spares);
         if !body.record.is_remainder {
             rise_above_kin(&mut body.record, &reconciler.records.catalog);
         }
