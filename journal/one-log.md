@@ -51,22 +51,21 @@ With one of three dead, a member that restarts gets only one answer, and nothing
 and the dead one may have committed what the third lacks. Only an operator can know that the disk is not old. `resumegroup` takes that word, and
 refuses it where it is plainly wrong: if the disk was empty, or if the other member remembers this one reporting more.
 
-The word can still be wrong, and the silent member can return with commits that the group has lost. Raft cannot see that: the resumed two may use the same
-indices and the same term again. So a resumption writes an *absence* for each silent member into a [roster](../crates/group/src/roster.rs), which every greeting carries and every disk keeps.
-It names the best last entry that those present had. The returning member takes no part until it has compared its log with that.
+The word can still be wrong, and the silent member can return with commits that the group has lost. So a resumption raises the term by 2³² or more, which begins an [era](../crates/group/src/eras.rs),
+and every log notes where its eras begin. A member compares its log with that before it follows a leader of a later era.
 
 | If it has more | Verdict |
 |---|---|
 | Refuse it, and have the operator empty it | That loses acknowledged records which still exist. |
 | Merge all its records by their stamps | It is stale, so it would bring back whatever the group has ended and since forgotten. |
-| **Hand in only what came after the last shared commit** | Chosen. Each such record keeps its place: after the shared entries, and before all that the group has done since. The member then drops its log and is refilled. |
+| **Hand in only what came after the last shared commit** | Chosen. Each such record keeps its place: after the shared entries, and before all that the group has done since. Only if the member knew some of that to be committed does it drop its log. |
 
-The first version noted each record's old serial as one that it replaces. The test lost a record to that, since the resumed group had used the serial again.
+At first the resumed member marked the silent ones, and each dropped its log if it had more. Random faults with a hasty operator and good disks lost a commit to that at seed 16: a dropped log is one more bad disk. The first version also noted each record's old serial as one that it replaces. The test lost a record to that, since the resumed group had used the serial again.
 
 ### Records from before the group
 
 They are parked and adopted. At first only the open ones were, so a node that had missed an abandonment brought its package back. Now abandonments and ended records are adopted too.
-A member's word that it still had some was forgotten half a second after it went silent, and the others then denied them. That word is now in the roster too, and a member counts as having some until it says otherwise.
+A member's word that it still had some was forgotten half a second after it went silent, and the others then denied them. That word is now in a [roster](../crates/group/src/roster.rs) that every greeting carries and every disk keeps, and a member counts as having some until it says otherwise.
 Until all have said so, no read is sure and no such ladder climbs. Waiting only for a majority was not enough: a lone node may be joined by two empty ones.
 
 ## Snapshots

@@ -73,15 +73,19 @@ pub enum Event {
     Piece(Bytes),
     /// That was the last piece. The state has now reached this index.
     Refilled(u64),
-    /// The others went on without this member, and may have lost what it has after `committed`. Their log
-    /// ended at `last`. Keep that beside the log, with the [unapplied](crate::Member::unapplied) entries, and
-    /// set the state's index back to 0.
-    Diverged {
-        /// Up to here the two logs are the same.
-        committed: u64,
-        /// Their entries after this one are later than all of this member's.
-        last: u64,
-    },
+    /// Keep this beside the log, and say when it is [on disk](crate::Member::handle_kept).
+    Diverged(Divergence),
+}
+
+/// What a member has, and the group was resumed without. Clients may have been told of it.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Divergence {
+    /// The group's entries after this index are later than all of it.
+    pub last: u64,
+    /// If present, what entries after this index have made leaves the state, whose index goes back to 0.
+    pub undo_after: Option<u64>,
+    /// The entries that the state has not had.
+    pub unapplied: Vec<Bytes>,
 }
 
 /// Names the next piece of a snapshot.

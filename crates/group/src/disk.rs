@@ -5,6 +5,7 @@ use std::ops::Range;
 use ferro_wire::{Reader, WireError, Writer};
 use raft::eraftpb::Entry;
 
+use crate::eras::Eras;
 use crate::log::{Header, Log};
 use crate::message::{
     read_entry, read_group, read_position, write_entry, write_group, write_position,
@@ -62,7 +63,7 @@ pub(crate) fn encode_header(header: &Header) -> Vec<u8> {
         .varint(header.term)
         .u64(header.vote)
         .varint(header.commit);
-    header.roster.write(write_position(&mut bytes, header.base));
+    header.eras.write(header.roster.write(write_position(&mut bytes, header.base)));
     bytes
 }
 
@@ -77,6 +78,7 @@ fn read_header(reader: &mut Reader<'_>) -> Result<Header, WireError> {
         commit: reader.varint()?,
         base: read_position(reader)?,
         roster: Roster::read(reader)?,
+        eras: Eras::read(reader)?,
     })
 }
 

@@ -8,7 +8,7 @@
 //! | `log`, `disk`, `writer` | The entries in memory, their stored form, and the one write that is under way. |
 //! | `message`, `sessions` | What members say, and how they discard the votes and acknowledgements of a run that is over. |
 //! | `recovery` | What a member must learn from the others before it votes or stands. |
-//! | `roster` | Which members may have what the log lacks. |
+//! | `roster`, `eras` | Which members have what the log lacks, and where a resumed log may have lost commits. |
 //! | `refill` | The snapshot, in pieces, for a member that the log no longer reaches. |
 //! | `reads` | Confirmation that what is applied is all that was committed. |
 //! | `fitness` | Who should lead. |
@@ -23,6 +23,7 @@
 
 mod api;
 mod disk;
+mod eras;
 mod fitness;
 mod log;
 mod member;
@@ -37,7 +38,9 @@ mod status;
 mod tests;
 mod writer;
 
-pub use api::{Event, GroupId, LogLimits, LogWrite, NotLeader, Output, PieceRequest, Settings};
+pub use api::{
+    Divergence, Event, GroupId, LogLimits, LogWrite, NotLeader, Output, PieceRequest, Settings,
+};
 pub use bytes::Bytes;
 pub use disk::{DamagedLog, StoredLog};
 pub use fitness::Fitness;

@@ -6,14 +6,9 @@ use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use crate::GroupId;
+use crate::eras::Eras;
+pub(crate) use crate::eras::Position;
 use crate::roster::Roster;
-
-/// An entry's place in the log. Of two logs, the one whose last entry is greater is the better.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Position {
-    pub term: u64,
-    pub index: u64,
-}
 
 impl Position {
     pub fn of(snapshot: &Snapshot) -> Self {
@@ -32,6 +27,7 @@ pub(crate) struct Header {
     /// The last entry that has been dropped.
     pub base: Position,
     pub roster: Roster,
+    pub eras: Eras,
 }
 
 #[derive(Debug, Default)]
@@ -64,6 +60,13 @@ impl Log {
         Some(Position { term: term.or((index == base.index).then_some(base.term))?, index })
     }
 
+    /// An index up to which no entry that this log has or has had is better than `end`.
+    pub fn last_index_upto(&self, end: Position) -> u64 {
+        let is_better = |entry: &&Entry| entry.term > end.term;
+        let first_better = self.after(0).find(is_better).map_or(u64::MAX, |entry| entry.index);
+        if self.header.base.term > end.term { 0 } else { end.index.min(first_better - 1) }
+    }
+
     pub fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {
         self.entries.range(self.count_upto(index)..).map(|(_, entry)| entry)
     }
@@ -84,6 +87,7 @@ impl Log {
     pub fn put(&mut self, entry: Entry) {
         self.entries.truncate(self.count_upto(entry.index - 1));
         assert_eq!(entry.index, self.last().index + 1, "a log has no gaps");
+        self.header.eras.note_entry(self.last(), entry.term);
         self.entries.push_back((self.end(), entry));
     }
 

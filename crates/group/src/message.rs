@@ -5,6 +5,7 @@ use ferro_wire::{Reader, WireError, Writer};
 use raft::eraftpb::{Entry, Message as RaftMessage, MessageType};
 
 use crate::GroupId;
+use crate::eras::Eras;
 use crate::fitness::Merit;
 use crate::log::Position;
 use crate::roster::Roster;
@@ -49,6 +50,7 @@ pub(crate) struct Hello {
     /// Stands for the sender's list of members.
     pub members: u64,
     pub roster: Roster,
+    pub eras: Eras,
     pub group: Option<GroupId>,
     pub run: u64,
     pub epoch: u64,
@@ -163,7 +165,7 @@ impl Hello {
             merit,
             work,
         } = self.report;
-        write_group(self.roster.write(bytes.u64(self.members)), self.group);
+        write_group(self.eras.write(self.roster.write(bytes.u64(self.members))), self.group);
         bytes.u64(self.run).u64(self.epoch).u64(self.challenge).u64(self.your_run);
         write_position(bytes.u64(self.refused_run).flag(self.has_recovered), self.your_last);
         write_position(bytes.varint(term), last)
@@ -179,6 +181,7 @@ impl Hello {
         Ok(Self {
             members: reader.u64()?,
             roster: Roster::read(reader)?,
+            eras: Eras::read(reader)?,
             group: read_group(reader)?,
             run: reader.u64()?,
             epoch: reader.u64()?,

@@ -85,13 +85,13 @@ impl Recovery {
     }
 
     /// Takes the operator's word that this disk, whose log ends at `last`, is not old. The answers of those
-    /// who are there then suffice. Returns the term to take, and the floor.
+    /// who are there then suffice. Returns the term to take.
     pub fn resume(
         &mut self,
         sessions: &Sessions,
         last: Position,
         now: Moment,
-    ) -> Result<(u64, Position), ResumeError> {
+    ) -> Result<u64, ResumeError> {
         let present = || sessions.others.iter().filter(|other| other.report_at(now).is_some());
         let answers = || present().filter_map(|other| other.answer);
         let knows_better =
@@ -109,7 +109,7 @@ impl Recovery {
         }
         let (term, floor) = best_of(answers());
         self.floor = Some(floor);
-        Ok((term, floor))
+        Ok(term)
     }
 }
 

@@ -21,7 +21,6 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::log::{Header, Position};
 use crate::message::{Hello, Report};
-use crate::roster::Roster;
 
 /// How often a member says where it stands, if nothing has changed.
 const HELLO_EVERY: Duration = Duration::from_millis(100);
@@ -151,28 +150,15 @@ impl Sessions {
         !is_stranger
     }
 
-    /// Nothing counts that was said to or by a member whose log may differ from the group's.
-    pub fn forget_unsettled(&mut self, roster: &Roster) {
-        for other in &mut self.others {
-            if [self.seat, other.seat].iter().any(|seat| roster.0[*seat].unsettled().is_some()) {
-                (other.hello, other.answer) = (None, None);
-            }
-        }
-    }
-
     pub fn handle_hello(
         &mut self,
         (from, hello): (NodeId, Hello),
-        roster: &Roster,
         random: &mut ChaCha8Rng,
         now: Moment,
     ) -> Changes {
-        let has_settled = |other: &&mut Other| {
-            let own = hello.roster.0[other.seat];
-            own.unsettled().is_none() && own.absence >= roster.0[other.seat].absence
+        let Some(other) = self.others.iter_mut().find(|other| other.id == from) else {
+            return Changes::default();
         };
-        let other = self.others.iter_mut().find(|other| other.id == from);
-        let Some(other) = other.filter(has_settled) else { return Changes::default() };
         if hello.has_recovered && other.hello.is_some_and(|known| known.run != hello.run) {
             (other.refused_run, other.greet_at) = (hello.run, Moment::START);
             return Changes::default();
@@ -224,7 +210,7 @@ impl Sessions {
 
     pub fn poll_hello(
         &mut self,
-        &Header { group, roster, .. }: &Header,
+        &Header { group, roster, eras, .. }: &Header,
         (report, has_recovered): (Report, bool),
         now: Moment,
     ) -> Option<(NodeId, Hello)> {
@@ -237,6 +223,7 @@ impl Sessions {
             Hello {
                 members,
                 roster,
+                eras,
                 group,
                 run,
                 epoch,
@@ -252,11 +239,6 @@ impl Sessions {
 }
 
 impl Other {
-    /// Its answer to this run, unless it has gone silent.
-    pub fn answer_at(&self, now: Moment) -> Option<Report> {
-        self.report_at(now).and(self.answer)
-    }
-
     /// What it last said, unless it has gone silent.
     pub fn report_at(&self, now: Moment) -> Option<Report> {
         self.hello.filter(|_| now < self.heard_until).map(|hello| hello.report)

@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::Member;
 use crate::log::Position;
-use crate::message::{Message, Piece, PieceAck};
+use crate::message::{Hello, Message, Piece, PieceAck};
 use crate::refill::{Incoming, Outgoing};
 use crate::sessions::raft_id;
 use crate::{Event, PieceRequest};
@@ -20,7 +20,7 @@ impl Member {
         if std::mem::take(&mut self.leadership.is_untold) {
             return Some(Event::LeaderChanged);
         }
-        if self.seat().unsettled().is_some() {
+        if self.has_diverged() {
             return self.poll_divergence();
         }
         if let Some(token) = self.reads.poll_confirmed(self.state.applied) {
@@ -120,7 +120,11 @@ impl Member {
     }
 
     pub(super) fn handle_piece(&mut self, from: NodeId, piece: Piece) {
-        if piece.number == 0 && self.recovery.has_recovered() && piece.term >= self.term() {
+        if piece.number == 0
+            && self.recovery.has_recovered()
+            && piece.term >= self.term()
+            && self.may_follow(from, piece.term)
+        {
             let refill = Incoming::new(from, &piece, self.state.applied, self.now);
             if !refill.is_applied {
                 self.state.catches_up_at = Some(self.reads.issue());
@@ -137,7 +141,8 @@ impl Member {
 
     /// Tells Raft of a snapshot that the state has on disk.
     fn install(&mut self, refill: &Incoming) {
-        let Some(group) = self.sessions.get(refill.from).and_then(|other| other.hello?.group)
+        let Some(Hello { group: Some(group), eras, .. }) =
+            self.sessions.get(refill.from).and_then(|other| other.hello)
         else {
             return;
         };
@@ -151,6 +156,9 @@ impl Member {
         };
         message.set_snapshot(self.log().snapshot_of(refill.upto));
         _ = self.raft.step(message);
+        if self.raft.snap().is_some() {
+            self.raft.mut_store().header.eras = eras;
+        }
         self.sends.push_back((refill.from, Message::PieceAck(refill.ack(true))));
     }
 

@@ -99,7 +99,10 @@ impl Member {
     pub(super) fn may_stand(&self) -> bool {
         // Raft cannot stand between taking a snapshot and hearing that it is on disk.
         let log = &self.raft.raft.raft_log;
-        self.is_whole() && self.can_write() && log.applied + 1 >= log.first_index()
+        self.is_whole()
+            && !self.has_diverged()
+            && self.can_write()
+            && log.applied + 1 >= log.first_index()
     }
 
     pub(super) fn tick_raft(&mut self) {

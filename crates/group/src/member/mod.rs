@@ -26,6 +26,7 @@ use crate::sessions::{Sessions, raft_id};
 use crate::writer::Writer;
 use crate::{Fitness, LogLimits, Output, Settings, StoredLog};
 use leading::Leadership;
+use returning::Return;
 
 const TICK: Duration = Duration::from_millis(20);
 const HEARTBEAT_TICKS: usize = 2;
@@ -52,6 +53,7 @@ pub struct Member {
     writer: Writer,
     sessions: Sessions,
     recovery: Recovery,
+    returning: Option<Return>,
     reads: Reads,
     leadership: Leadership,
     appraisal: Appraisal,
@@ -70,8 +72,6 @@ struct State {
     applied: u64,
     applied_on_disk: u64,
     can_apply: bool,
-    /// It has been told to keep beside the log what the group may have lost.
-    has_diverged: bool,
     /// The token that must be confirmed before it has caught up.
     catches_up_at: Option<u64>,
 }
@@ -107,9 +107,9 @@ impl Member {
                 applied,
                 applied_on_disk: applied,
                 can_apply: true,
-                has_diverged: false,
                 catches_up_at: Some(reads.issue()),
             },
+            returning: None,
             reads,
             leadership: Leadership::new(now),
             appraisal: Appraisal::default(),

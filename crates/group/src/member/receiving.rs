@@ -20,11 +20,10 @@ impl Member {
             Message::Raft { epoch, echo, message } => {
                 let is_current = self.sessions.is_current(from, epoch, echo);
                 if is_current && self.recovery.has_recovered() {
-                    self.handle_raft(RaftMessage {
-                        from: raft_id(from),
-                        to: raft_id(self.me),
-                        ..*message
-                    });
+                    self.handle_raft(
+                        from,
+                        RaftMessage { from: raft_id(from), to: raft_id(self.me), ..*message },
+                    );
                 }
             }
             Message::Piece(piece) => self.handle_piece(from, piece),
@@ -54,17 +53,13 @@ impl Member {
         if !self.sessions.check_group(from, &hello, &self.raft.store().header, self.now) {
             return;
         }
-        self.merge_roster(&hello.roster);
-        if self.seat().unsettled().is_some() {
-            return;
-        }
+        self.set_roster(self.log().header.roster.merged(&hello.roster));
         // Another run under this key may have voted or acknowledged since this one recovered.
         if hello.refused_run == self.sessions.run {
             tracing::warn!(witness = %from, "a member knows another run under this key: if two nodes have it, stop one");
             self.begin_run();
         }
-        let roster = &self.raft.store().header.roster;
-        let changes = self.sessions.handle_hello((from, hello), roster, &mut self.random, self.now);
+        let changes = self.sessions.handle_hello((from, hello), &mut self.random, self.now);
         self.has_progress |= changes.has_progressed;
         if changes.has_restarted {
             self.end_refills_with(from);
@@ -139,13 +134,18 @@ impl Member {
         }
     }
 
-    fn handle_raft(&mut self, mut message: RaftMessage) {
+    fn handle_raft(&mut self, from: NodeId, mut message: RaftMessage) {
         let is_welcome = match message.msg_type {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
                 let last = Position { term: message.log_term, index: message.index };
                 self.recovery.is_enough(last) && last.index >= self.state.applied
             }
             MessageType::MsgTimeoutNow => self.may_stand(),
+            MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgReadIndexResp
+                if !self.may_follow(from, message.term) =>
+            {
+                false
+            }
             MessageType::MsgAppend => !self.writer.is_failing(self.now),
             // A follower would pass it on as its own.
             MessageType::MsgReadIndex => self.leads(),

@@ -103,7 +103,7 @@ impl Member {
         } else if self.now < self.leadership.led_at + LEADERLESS_ALLOWED {
             let roster = &self.log().header.roster;
             let is_missed =
-                |other: &&Other| roster.0[other.seat].has_unlogged() && !self.is_linked(other.id);
+                |other: &&Other| roster.has_unlogged(other.seat) && !self.is_linked(other.id);
             let missed = self.sessions.others.iter().find(is_missed);
             return self.leader().and(missed).map(|other| GroupTrouble::Incomplete(other.id));
         }

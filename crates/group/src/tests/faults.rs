@@ -19,6 +19,8 @@ struct History {
     copies: Vec<Vec<Disk>>,
     /// The last machine whose disk was spoilt, and what had been committed by then.
     victim: Option<(usize, u64)>,
+    /// No disk is spoilt, and a hasty operator resumes every member that lets it.
+    resumes: bool,
 }
 
 enum Mending {
@@ -31,12 +33,21 @@ enum Mending {
 
 /// Panics if a check fails, and otherwise returns a hash of every message.
 pub fn run(size: usize, seed: u64) -> u64 {
+    run_with(size, seed, false)
+}
+
+pub fn run_with(size: usize, seed: u64, resumes: bool) -> u64 {
     let mut world = World::new(size, seed);
     world.limits.compaction_entries = *[1, 8, 1000].choose(&mut world.random).unwrap();
     let fault_rate = *[0.004, 0.015, 0.04].choose(&mut world.random).unwrap();
     let call_rate = *[0.03, 0.2].choose(&mut world.random).unwrap();
-    let mut history =
-        History { world, mendings: Vec::new(), copies: vec![Vec::new(); size], victim: None };
+    let mut history = History {
+        world,
+        mendings: Vec::new(),
+        copies: vec![Vec::new(); size],
+        victim: None,
+        resumes,
+    };
     for _ in 0..history.world.random.random_range(1000..4000) {
         history.step(fault_rate, call_rate);
     }
@@ -56,6 +67,13 @@ impl History {
             if self.world.random.random_bool(if promise == Promise::Vote { 0.3 } else { 0.01 }) {
                 self.spoil_disk(at);
             }
+        }
+        if self.resumes && self.world.random.random_bool(0.05) {
+            let running =
+                self.world.machines.iter_mut().filter(|machine| machine.paused_until <= now);
+            running
+                .flat_map(|machine| &mut machine.process)
+                .for_each(|process| _ = process.member.resume());
         }
         if self.world.random.random_bool(call_rate) {
             self.world.call();
@@ -127,7 +145,7 @@ impl History {
                 && machine.disk.state.applied >= committed
                 && machine.member().is_some_and(Member::is_whole)
         };
-        if !self.victim.is_none_or(has_caught_up) {
+        if self.resumes || !self.victim.is_none_or(has_caught_up) {
             return;
         }
         self.kill(at, 30);

@@ -73,6 +73,14 @@ fn five_members_keep_every_commit_through_random_faults() {
 }
 
 #[test]
+fn resuming_members_whose_disks_are_good_loses_no_commit() {
+    for seed in seeds(60) {
+        println!("GROUP_SEEDS={seed}..{}", seed + 1);
+        faults::run_with(3 + seed as usize % 2 * 2, seed, true);
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..5 {
         assert_eq!(faults::run(3, seed), faults::run(3, seed));

@@ -69,7 +69,7 @@ fn a_member_whose_disk_is_empty_or_known_to_be_old_will_not_resume() {
     world.heal_and_check();
 }
 
-/// With odd seeds the lost commits are of a term which the resumed group uses again.
+/// With odd seeds the lost commits are of a term that the resumed members have not heard of.
 #[test]
 fn a_member_that_returns_with_commits_which_a_resumed_group_has_lost_hands_them_in() {
     for seed in 0..60 {

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::machine::{Machine, Process, State, entry};
-use crate::{Bytes, Event, LogLimits, Member, Output};
+use crate::{Bytes, Divergence, Event, LogLimits, Member, Output};
 
 pub const STEP: Duration = Duration::from_millis(5);
 
@@ -170,6 +170,7 @@ impl World {
         }
         if !machine.is_disk_full && self.random.random_bool(0.2) {
             machine.disk.state.clone_from(&process.state);
+            process.member.handle_kept();
         }
         let can_apply =
             !machine.is_disk_full || process.state.applied < machine.disk.state.applied + 5;
@@ -232,11 +233,12 @@ impl World {
                 state.apply_piece(&piece);
             }
             Event::Refilled(index) => state.applied = index,
-            Event::Diverged { committed, .. } => {
-                member.unapplied().for_each(|(_, entry)| self.handed_in.push(entry[..8].to_vec()));
-                let later = state.records.split_off(&(committed + 1));
-                self.handed_in.extend(later.values().map(|value| value.to_le_bytes().to_vec()));
-                *state = State::default();
+            Event::Diverged(Divergence { undo_after, unapplied, .. }) => {
+                self.handed_in.extend(unapplied.iter().map(|entry| entry[..8].to_vec()));
+                if let Some(shared) = undo_after {
+                    let later = std::mem::take(state).records.split_off(&(shared + 1));
+                    self.handed_in.extend(later.values().map(|value| value.to_le_bytes().to_vec()));
+                }
             }
             Event::LeaderChanged | Event::Progress | Event::Note(..) => {}
         }

@@ -42,6 +42,9 @@ impl Node {
     fn poll_log_event(&mut self, has_time: bool) -> Option<Event> {
         let group = self.group.as_mut()?;
         group.member.set_state(self.saved.applied_on_disk(), self.saved.can_apply());
+        if group.member.has_diverged() && self.saved.is_on_disk() {
+            group.member.handle_kept();
+        }
         group.has_backlog = !has_time || self.chain.is_between_tips();
         if group.has_backlog { None } else { group.member.poll_event() }
     }
@@ -59,13 +62,8 @@ impl Node {
                 self.saved.finish_snapshot(index);
                 self.outputs.push_back(Output::EventsMissed);
             }
-            Event::Diverged { committed, last } => {
-                // Nobody is left to say which of these were committed.
-                let unapplied = self.group.iter().flat_map(|group| group.member.unapplied());
-                for (index, entry) in Vec::from_iter(unapplied) {
-                    self.handle_log_event(Event::Apply(index, entry));
-                }
-                self.drive_saved(|saved, cx| saved.handle_divergence(committed, last, cx));
+            Event::Diverged(divergence) => {
+                self.drive_saved(|saved, cx| saved.handle_divergence(&divergence, cx));
             }
             Event::Apply(index, entry) => {
                 self.drive_saved(|saved, cx| saved.apply(index, &entry, cx));

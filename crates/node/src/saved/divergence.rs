@@ -3,18 +3,34 @@
 //! Clients may have been told of those. So the records that they made leave the log, and are adopted like those
 //! from before the group. Each comes after what the two logs share, and before all that the group has done since.
 
+use ferro_group::Divergence;
+
 use super::Saved;
 use super::context::Context;
 use super::disk::format::Serial;
 use super::loader::make_own;
 
 impl Saved {
-    /// The two logs are the same up to `committed`. The group went on from `last`.
-    pub(crate) fn handle_divergence(&mut self, committed: u64, last: u64, cx: &mut Context<'_>) {
+    pub(crate) fn handle_divergence(&mut self, divergence: &Divergence, cx: &mut Context<'_>) {
+        if let Some(shared) = divergence.undo_after {
+            self.undo_after(shared, divergence.last, cx);
+        }
+        for entry in &divergence.unapplied {
+            self.calls.park_lost(entry, divergence.last, &mut self.reconciler, cx);
+        }
+    }
+
+    /// Whether a start would find every record, and the same index.
+    pub(crate) fn is_on_disk(&self) -> bool {
+        self.applied() == self.applied_on_disk()
+            && !self.reconciler.records.store.has_unwritten_bodies()
+    }
+
+    fn undo_after(&mut self, shared: u64, last: u64, cx: &Context<'_>) {
         let reconciler = &mut self.reconciler;
         let logged = reconciler.records.catalog.logged_from(Serial::FIRST_LOGGED);
         for (serial, slot) in Vec::from_iter(logged) {
-            match serial.index().filter(|index| *index > committed) {
+            match serial.index().filter(|index| *index > shared) {
                 Some(index) => {
                     if let Err(error) = make_own(slot, last.min(index - 1), reconciler, cx.chain) {
                         tracing::error!(%error, "a record that the group may have lost cannot be read");

@@ -270,8 +270,9 @@ fn lost_entries_come_after_the_shared_ones_and_before_the_resumed_group_s() {
     run(&mut resumed, vec![lone(&sent_again), abandon(&ended_later)]);
 
     silent.lead(false);
-    silent.apply_entries();
-    silent.with(|saved, cx| saved.handle_divergence(1, 3, cx));
+    let unapplied = silent.log().unapplied().into_iter().map(|(_, entry)| entry.into()).collect();
+    let divergence = ferro_group::Divergence { last: 3, undo_after: Some(1), unapplied };
+    silent.with(|saved, cx| saved.handle_divergence(&divergence, cx));
     silent.settle();
     silent.join_new_group();
     resumed.adopt_from(&mut silent);

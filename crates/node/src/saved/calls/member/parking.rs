@@ -107,6 +107,24 @@ impl Calls {
         }
     }
 
+    /// Makes the records of an entry that the group has [lost](crate::saved::divergence) this member's own.
+    pub(in crate::saved) fn park_lost(
+        &mut self,
+        entry: &[u8],
+        last: u64,
+        reconciler: &mut Reconciler,
+        cx: &Context<'_>,
+    ) {
+        let Ok(LogEntry::Save { records, .. }) = LogEntry::decode(entry) else { return };
+        for (mut body, note) in records {
+            (body.record.after, body.record.lost_after) = (None, last);
+            body.record.is_verified &= !cx.is_builder;
+            if let Err(error) = self.park(body, note, reconciler, cx) {
+                tracing::error!(%error, "a record that the group may have lost cannot be kept");
+            }
+        }
+    }
+
     /// Drops the parked records that a newly logged one makes needless.
     pub(super) fn review_parked_around(
         &mut self,
@@ -268,9 +286,12 @@ impl Calls {
         let parked = copies.find(|(slot, _)| !records.catalog[*slot].serial.is_logged());
         if let Some((slot, old)) = &parked {
             // What a client was told is saved must not become a call in doubt.
-            if old.after.is_none() && records.catalog[*slot].is_wanted()
-                || old.after > body.record.after
-            {
+            let stays = match (old.after, body.record.after) {
+                (None, Some(_)) => records.catalog[*slot].is_wanted(),
+                (None, None) => old.stamp >= body.record.stamp,
+                (Some(old), new) => new.is_some_and(|new| old > new),
+            };
+            if stays {
                 return Ok(Added::new());
             }
             keep_ancestors(&mut body, &records.read(*slot)?);
