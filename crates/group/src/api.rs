@@ -84,7 +84,7 @@ pub struct Divergence {
     pub last: u64,
     /// If present, what entries after this index have made leaves the state, whose index goes back to 0.
     pub undo_after: Option<u64>,
-    /// The entries that the state has not had.
+    /// The entries that the state has not had. If it applies them, its index must go back to 0 too.
     pub unapplied: Vec<Bytes>,
 }
 

@@ -100,7 +100,10 @@ impl Member {
                 let undo_after = starts_over.then_some(shared);
                 (Stage::Keeping, Some(Divergence { last: end.index, undo_after, unapplied }))
             }
-            Stage::Kept if !starts_over || self.start_over() => (Stage::Done, None),
+            Stage::Kept if !starts_over || self.start_over() => {
+                self.state.applied = self.state.applied_on_disk;
+                (Stage::Done, None)
+            }
             _ => return None,
         };
         self.returning = Some(Return { end, stage });

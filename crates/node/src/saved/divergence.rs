@@ -12,12 +12,17 @@ use super::loader::make_own;
 
 impl Saved {
     pub(crate) fn handle_divergence(&mut self, divergence: &Divergence, cx: &mut Context<'_>) {
-        if let Some(shared) = divergence.undo_after {
-            self.undo_after(shared, divergence.last, cx);
+        let Divergence { last, undo_after, ref unapplied } = *divergence;
+        let mut park = |entry| self.calls.park_lost(entry, last, &mut self.reconciler, cx);
+        if undo_after.is_none() && unapplied.iter().all(|entry| park(entry)) {
+            return;
         }
-        for entry in &divergence.unapplied {
-            self.calls.park_lost(entry, divergence.last, &mut self.reconciler, cx);
+        // The watcher's entries can be kept only by applying them.
+        let shared = undo_after.unwrap_or(self.applied());
+        for (index, entry) in (shared.max(self.applied()) + 1..).zip(unapplied) {
+            self.apply(index, entry, cx);
         }
+        self.undo_after(shared, last, cx);
     }
 
     /// Whether a start would find every record, and the same index.
@@ -43,7 +48,7 @@ impl Saved {
                 None => {}
             }
         }
-        self.watcher.disown(committed, &mut reconciler.records.store);
+        self.watcher.disown(shared, &mut reconciler.records.store);
         reconciler.records.store.set_applied(0);
     }
 }

@@ -378,7 +378,9 @@ fn armed_records_that_a_resumed_group_has_lost_are_adopted_and_those_that_it_has
     }
 
     silent.lead(false);
-    silent.with(|saved, cx| saved.handle_divergence(2, 2, cx));
+    let divergence =
+        ferro_group::Divergence { last: 2, undo_after: Some(2), unapplied: Vec::new() };
+    silent.with(|saved, cx| saved.handle_divergence(&divergence, cx));
     silent.settle();
     silent.join_new_group();
     resumed.adopt_from(&mut silent);

@@ -108,14 +108,16 @@ impl Calls {
     }
 
     /// Makes the records of an entry that the group has [lost](crate::saved::divergence) this member's own.
+    /// Returns whether it is an entry about records.
     pub(in crate::saved) fn park_lost(
         &mut self,
         entry: &[u8],
         last: u64,
         reconciler: &mut Reconciler,
         cx: &Context<'_>,
-    ) {
-        let Ok(LogEntry::Save { records, .. }) = LogEntry::decode(entry) else { return };
+    ) -> bool {
+        let entry = LogEntry::decode(entry);
+        let Ok(LogEntry::Save { records, .. }) = entry else { return entry.is_ok() };
         for (mut body, note) in records {
             (body.record.after, body.record.lost_after) = (None, last);
             body.record.is_verified &= !cx.is_builder;
@@ -123,6 +125,7 @@ impl Calls {
                 tracing::error!(%error, "a record that the group may have lost cannot be kept");
             }
         }
+        true
     }
 
     /// Drops the parked records that a newly logged one makes needless.
