@@ -8,7 +8,7 @@
 //!   submissions at every member. The `ledger` says what each call has come to.
 //! - `reads` asks the leader, or for the chain any member on the tip.
 //! - `ungrouped` makes a lone node look like a group of one, and tells several what to add.
-//! - `events` merges the members' streams, and `report` serves health and metrics.
+//! - `events` merges the members' `streams`, and `report` serves health and metrics.
 
 mod call;
 mod changes;
@@ -21,6 +21,8 @@ mod monitor;
 mod reads;
 mod report;
 mod router;
+mod shared;
+mod streams;
 mod ungrouped;
 mod view;
 

@@ -91,6 +91,11 @@ impl Group {
         self.view(|view| view.place_of(id)).map_or(id, |member| self.url(member)).to_owned()
     }
 
+    /// What to add, if the nodes are no group.
+    pub fn advice(&self, view: &View) -> Option<String> {
+        ungrouped::advice(self.ports.iter().map(|port| port.url.as_str()), view)
+    }
+
     /// Why a call cannot be served. It is `usual`, unless the nodes are no group.
     pub fn excuse(&self, usual: &str) -> String {
         self.view(|view| match &view.all[..] {
@@ -98,7 +103,7 @@ impl Group {
             [_] if view.size() == 1 => {
                 "The node lacks a block, or is offering its records to its pool".into()
             }
-            _ => ungrouped::advice(self, view).unwrap_or_else(|| usual.into()),
+            _ => self.advice(view).unwrap_or_else(|| usual.into()),
         })
     }
 

@@ -8,7 +8,7 @@ use ferro_daemon::rpc::NodeInfo;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::router::Router;
+use crate::shared::Gateway;
 use crate::ungrouped;
 
 /// How late the gateway can be to hear of a block.
@@ -16,8 +16,8 @@ const PERIOD: Duration = Duration::from_millis(50);
 /// The same for a new leader, or when a call is waiting for news.
 const SHORT_PERIOD: Duration = Duration::from_millis(10);
 
-pub async fn run(router: Arc<Router>, member: usize) {
-    let group = &router.group;
+pub async fn run(gateway: Arc<Gateway>, member: usize) {
+    let group = &gateway.group;
     loop {
         let hurry = group.hurry.notified();
         let client = group.client(member).with_timeout(group.silence());
@@ -28,7 +28,7 @@ pub async fn run(router: Arc<Router>, member: usize) {
                 if group.count() == 1 && info.group.is_none() {
                     info.group = Some(ungrouped::group_of_one(&info));
                 }
-                router.front.allow_requests_of(info.max_request_bytes);
+                gateway.front.allow_requests_of(info.max_request_bytes);
                 let was_leader = group.view(|view| view.is_leader(member));
                 group.update(member, |standing| {
                     if standing.info.is_none() {
@@ -54,12 +54,12 @@ pub async fn run(router: Arc<Router>, member: usize) {
 }
 
 /// Notes the member's branches whenever its tip has moved, so that the others can answer for it once it is down.
-pub async fn follow_branches(router: Arc<Router>, member: usize) {
+pub async fn follow_branches(gateway: Arc<Gateway>, member: usize) {
     #[derive(Deserialize)]
     struct Branch {
         hash: BlockHash,
     }
-    let (group, mut known) = (&router.group, None);
+    let (group, mut known) = (&gateway.group, None);
     loop {
         group.until(|view| view.all[member].tip().is_some_and(|tip| Some(tip) != known)).await;
         let tip = group.view(|view| view.all[member].tip());
@@ -77,11 +77,11 @@ pub async fn follow_branches(router: Arc<Router>, member: usize) {
 }
 
 /// Logs what to add for as long as the nodes are no group, and again whenever that changes.
-pub async fn log_advice(router: Arc<Router>) {
-    let (group, mut told) = (&router.group, None);
+pub async fn log_advice(gateway: Arc<Gateway>) {
+    let (group, mut told) = (&gateway.group, None);
     loop {
-        group.until(|view| ungrouped::advice(group, view) != told).await;
-        told = group.view(|view| ungrouped::advice(group, view));
+        group.until(|view| group.advice(view) != told).await;
+        told = group.view(|view| group.advice(view));
         told.iter().for_each(|advice| tracing::error!("{advice}"));
     }
 }

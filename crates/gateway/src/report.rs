@@ -11,13 +11,13 @@ use prometheus::{Gauge, GaugeVec, Opts, Registry, TextEncoder};
 use serde_json::{Value, json};
 
 use crate::members::Group;
-use crate::router::Router;
+use crate::shared::Gateway;
 use crate::view::{Health, Standing, View};
 
 /// 503 if submissions cannot be acknowledged, or are judged without word of the builders. Otherwise 200,
 /// with warnings if something needs mending.
-pub async fn health(State(router): State<Arc<Router>>) -> (StatusCode, Json<Value>) {
-    let (group, view) = (&router.group, router.group.view(View::clone));
+pub async fn health(State(gateway): State<Arc<Gateway>>) -> (StatusCode, Json<Value>) {
+    let (group, view) = (&gateway.group, gateway.group.view(View::clone));
     let members = || view.all.iter().enumerate().map(|(at, member)| (group.url(at), member));
     let mut warnings = Vec::from_iter(members().flat_map(|(url, member)| troubles(url, member)));
     warnings.extend(risks(group, &view));
@@ -125,16 +125,17 @@ const GAUGES: [(&str, &str, Figure); 4] = [
         |view, at| missing(view, &view.all[at]) as f64),
 ];
 
-pub async fn metrics(State(router): State<Arc<Router>>) -> Response {
-    match page(&router) {
+pub async fn metrics(State(gateway): State<Arc<Gateway>>) -> Response {
+    match page(&gateway) {
         Ok(text) => ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response(),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
     }
 }
 
-fn page(router: &Router) -> prometheus::Result<String> {
-    let (group, view, registry) = (&router.group, router.group.view(View::clone), Registry::new());
-    registry.register(Box::new(router.front.changes.clone()))?;
+fn page(gateway: &Gateway) -> prometheus::Result<String> {
+    let (group, view, registry) =
+        (&gateway.group, gateway.group.view(View::clone), Registry::new());
+    registry.register(Box::new(gateway.front.changes.clone()))?;
     let needed =
         Gauge::new("ferro_gateway_copies_needed", "The disks that an acknowledgement takes.")?;
     needed.set(group.copies.max(view.size() / 2 + 1) as f64);

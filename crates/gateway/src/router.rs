@@ -14,23 +14,17 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use crate::call::{Call, Outcome};
-use crate::events::{Events, streams};
+use crate::events::Events;
 use crate::front::{Carrier, Front};
 use crate::members::Group;
+use crate::shared::Gateway;
 use crate::view::View;
-use crate::{Config, changes, monitor, reads, report};
+use crate::{Config, changes, monitor, reads, report, streams};
 
 /// Neighbouring changes in a client's batch go to the leader together, and share a sync there.
 const CHANGES_AT_ONCE: usize = 256;
 /// Neighbouring reads go to one member together, and share a read index.
 const READS_AT_ONCE: usize = 64;
-
-/// What all the tasks share.
-pub struct Router {
-    pub group: Arc<Group>,
-    pub events: Events,
-    pub front: Arc<Front>,
-}
 
 /// How a call is carried out.
 #[derive(Clone, Copy, PartialEq)]
@@ -49,34 +43,34 @@ pub enum Kind {
 /// Serves clients until the gateway stops.
 pub async fn run(config: &Config, listener: TcpListener, front: Arc<Front>) -> io::Result<()> {
     let group = Arc::new(Group::new(config, &front.budget).map_err(io::Error::other)?);
-    let router = Arc::new(Router { group: group.clone(), events: Events::default(), front });
+    let gateway = Arc::new(Gateway { group: group.clone(), events: Events::default(), front });
     let mut tasks = JoinSet::new();
     for member in 0..group.count() {
-        tasks.spawn(monitor::run(router.clone(), member));
-        tasks.spawn(monitor::follow_branches(router.clone(), member));
-        tasks.spawn(streams::follow(router.clone(), member));
+        tasks.spawn(monitor::run(gateway.clone(), member));
+        tasks.spawn(monitor::follow_branches(gateway.clone(), member));
+        tasks.spawn(streams::follow(gateway.clone(), member));
     }
     // Otherwise the first calls would take members that have yet to be asked for dead.
     _ = timeout(group.patience, group.until(View::has_heard_all)).await;
-    tasks.spawn(streams::report_gaps(router.clone()));
-    tasks.spawn(monitor::log_advice(router.clone()));
+    tasks.spawn(streams::report_gaps(gateway.clone()));
+    tasks.spawn(monitor::log_advice(gateway.clone()));
 
     tracing::info!(address = %config.listen, nodes = group.count(), "started");
     let routes = axum::Router::new()
         .route("/events", get(stream))
         .route("/health", get(report::health))
         .route("/metrics", get(report::metrics))
-        .with_state(router.clone());
-    let (budget, stopping) = (router.front.budget.clone(), router.front.stopping.clone());
+        .with_state(gateway.clone());
+    let (budget, stopping) = (gateway.front.budget.clone(), gateway.front.stopping.clone());
     let answer = move |(), role, request| {
-        let router = router.clone();
-        async move { router.front.answer(&*router, role, request).await }
+        let gateway = gateway.clone();
+        async move { gateway.front.answer(&*gateway, role, request).await }
     };
     server::serve(listener, config.authenticator()?, answer, routes, budget, stopping).await;
     Ok(())
 }
 
-impl Carrier for Router {
+impl Carrier for Gateway {
     type Kind = Kind;
     /// Since when the request's changes have had no verdict, if its last ones got none.
     type Memory = Option<Instant>;
@@ -130,9 +124,9 @@ impl Carrier for Router {
 }
 
 async fn stream(
-    State(router): State<Arc<Router>>,
+    State(gateway): State<Arc<Gateway>>,
     Query(filter): Query<Filter>,
     headers: HeaderMap,
 ) -> Response {
-    router.events.log.stream(&headers, filter, router.front.stopping.clone())
+    gateway.events.log.stream(&headers, filter, gateway.front.stopping.clone())
 }

@@ -6,7 +6,6 @@ use axum::http::Uri;
 use ferro_daemon::config::GROUP_SIZES;
 use ferro_daemon::rpc::{GroupInfo, MemberInfo, MemberRole, NodeInfo};
 
-use crate::members::Group;
 use crate::view::View;
 
 /// Stands for a member that has not answered, or has yet to be made.
@@ -32,9 +31,8 @@ pub fn group_of_one(info: &NodeInfo) -> GroupInfo {
 }
 
 /// What the operator must do, if some nodes answer and none of them is in a group.
-pub fn advice(group: &Group, view: &View) -> Option<String> {
-    let answers = view.all.iter().enumerate();
-    let answers = answers.filter_map(|(place, node)| Some((group.url(place), node.info.as_ref()?)));
+pub fn advice<'a>(urls: impl Iterator<Item = &'a str>, view: &View) -> Option<String> {
+    let answers = urls.zip(&view.all).filter_map(|(url, node)| Some((url, node.info.as_ref()?)));
     let mut members = Vec::<String>::new();
     for (url, info) in answers {
         if info.group.is_some() {
@@ -45,14 +43,14 @@ pub fn advice(group: &Group, view: &View) -> Option<String> {
         }
     }
     let [small, large] = GROUP_SIZES;
-    let size = if group.count() <= small { small } else { large };
+    let size = if view.all.len() <= small { small } else { large };
     let remark = match members.len() {
         0 => return None,
         known if known < size => format!(
             " A group has {small} or {large} members. For {BLANK} put a node that has not answered, or \
              a new and empty one, and list that in the gateway's file too."
         ),
-        _ if group.count() > size => format!(" Keep only these {size} in the gateway's file."),
+        _ if view.all.len() > size => format!(" Keep only these {size} in the gateway's file."),
         _ => String::new(),
     };
     members.resize(size, BLANK.into());

@@ -1,7 +1,6 @@
 //! `GET /events`: every node's events as one stream, each told once.
 
 mod echoes;
-pub mod streams;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;

@@ -7,20 +7,20 @@ use ferro_rpc::client::CallError;
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
-use crate::router::Router;
+use crate::shared::Gateway;
 use crate::view::{Health, View};
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 
 /// Reads one member's events whenever it is up.
-pub async fn follow(router: Arc<Router>, member: usize) {
-    let group = &router.group;
+pub async fn follow(gateway: Arc<Gateway>, member: usize) {
+    let group = &gateway.group;
     loop {
         group.until(|view| view.all[member].is_up()).await;
         // What happened meanwhile is not asked for: others have told it, or `report_gaps` has.
         tokio::select! {
-            _ = group.while_up(member, read_stream(&router, member)) => {}
-            () = rejoin_once_caught_up(&router, member) => {}
+            _ = group.while_up(member, read_stream(&gateway, member)) => {}
+            () = rejoin_once_caught_up(&gateway, member) => {}
         }
         group.update(member, |standing| standing.is_streaming = false);
         group.hurry.notify_waiters();
@@ -28,10 +28,10 @@ pub async fn follow(router: Arc<Router>, member: usize) {
     }
 }
 
-async fn read_stream(router: &Router, member: usize) -> Result<(), CallError> {
-    let group = &router.group;
+async fn read_stream(gateway: &Gateway, member: usize) -> Result<(), CallError> {
+    let group = &gateway.group;
     let mut stream = group.client(member).events(None).await?;
-    router.events.join(member);
+    gateway.events.join(member);
     group.update(member, |standing| standing.is_streaming = true);
     loop {
         let (_, event): (_, Value) = stream.next().await?;
@@ -53,19 +53,19 @@ async fn read_stream(router: &Router, member: usize) -> Result<(), CallError> {
             if height.is_some() {
                 group.note(|view| view.tip.map(|tip| view.show([tip; 2], tip.chainwork)));
             }
-            router.events.tell(member, group.url(member), event);
+            gateway.events.tell(member, group.url(member), event);
         } else {
-            router.events.skip(member, event);
+            gateway.events.skip(member, event);
         }
     }
 }
 
 /// A member that has been catching up has skipped some of what the others told.
-async fn rejoin_once_caught_up(router: &Router, member: usize) {
+async fn rejoin_once_caught_up(gateway: &Gateway, member: usize) {
     loop {
-        router.group.until(|view| view.all[member].health <= Health::Recovering).await;
-        router.group.until(|view| view.all[member].health > Health::Recovering).await;
-        router.events.join(member);
+        gateway.group.until(|view| view.all[member].health <= Health::Recovering).await;
+        gateway.group.until(|view| view.all[member].health > Health::Recovering).await;
+        gateway.events.join(member);
     }
 }
 
@@ -74,11 +74,11 @@ fn has_block(view: &View, member: usize, height: u64) -> bool {
 }
 
 /// Tells clients whenever they may have missed an event.
-pub async fn report_gaps(router: Arc<Router>) {
-    let mut known = router.group.view(|view| view.gaps);
+pub async fn report_gaps(gateway: Arc<Gateway>) {
+    let mut known = gateway.group.view(|view| view.gaps);
     loop {
-        router.group.until(|view| view.gaps != known).await;
-        known = router.group.view(|view| view.gaps);
-        router.events.tell_of_gap();
+        gateway.group.until(|view| view.gaps != known).await;
+        known = gateway.group.view(|view| view.gaps);
+        gateway.events.tell_of_gap();
     }
 }
