@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-299 of 325 are fixed, and 9 are physical limits.
+301 of 325 are fixed, and 9 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -330,8 +330,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [start-offers-a-rival-branch-nothing](start-offers-a-rival-branch-nothing.md) | 3 | broken promise | fixed |
 | [starved-builders-make-payments-late](starved-builders-make-payments-late.md) | 3 | broken promise | limit |
 | [starved-relay-drops-an-unread-peer](starved-relay-drops-an-unread-peer.md) | 3 | broken promise | **open** |
-| [template-waits-behind-block-searches](template-waits-behind-block-searches.md) | 3 | broken promise | **open** |
-| [trickled-uploads-hold-up-a-large-rescue](trickled-uploads-hold-up-a-large-rescue.md) | 3 | broken promise | **open** |
+| [template-waits-behind-block-searches](template-waits-behind-block-searches.md) | 3 | broken promise | fixed |
+| [trickled-uploads-hold-up-a-large-rescue](trickled-uploads-hold-up-a-large-rescue.md) | 3 | broken promise | fixed |
 | [two-pruned-relays-carry-no-branch](two-pruned-relays-carry-no-branch.md) | 3 | broken promise | fixed |
 | [unsaved-package-is-not-restored](unsaved-package-is-not-restored.md) | 3 | broken promise | fixed |
 | [upgrade-binds-to-a-wrong-network-file](upgrade-binds-to-a-wrong-network-file.md) | 3 | broken promise | fixed |

@@ -1,19 +1,11 @@
 # template-waits-behind-block-searches
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** the closing check of the promises
 - **Cases:** `a_template_does_not_wait_behind_searches_of_blocks`
-- **Tests:** none
-
-## Known issue
-
-`getblocktemplate` can take many seconds while more than four calls search whole blocks, as `gettxspendingprevout` can. Send those searches to a node that gives no templates.
-
-## Conditions
-
-`getblocktemplate` can take many seconds while more than four calls that read whole blocks are running at that node, such as `gettxspendingprevout` with `mempool_only` false. On two cores it took 4 s behind 12 clients that repeated such a search, and 12 s behind 32. Nothing is lost or wrong. Send those searches to a node that gives no templates.
+- **Tests:** `answers_from_the_disk_leave_threads_for_other_long_ones`
 
 ## How it showed
 
@@ -36,8 +28,10 @@ The case waits until its blocks have left memory. Before that a search takes 0.0
 
 This comes from reading the code. Slow answers share four threads (`MAX_WORKERS`), first come, first served. A search (`BlockSearch::run`) holds one while it reads whole blocks. A template goes to the back of that line for its head, and again for each three of its pieces (`PIECES_AHEAD`).
 
-## Left to try
+## Fix
 
-It was found after the last change of code, so no cure was built.
+Answers that read the disk wait for one of four permits, outside the line for threads, of which there are now eight. So a template, or a large request to decode, finds a thread that no search holds.
 
-Give searches of the disk fewer permits than there are threads, and let them wait for a permit outside the line. A template would then find a thread that no search holds.
+## Cost
+
+Up to four more threads. `getblock` still waits behind searches.

@@ -1,19 +1,11 @@
 # trickled-uploads-hold-up-a-large-rescue
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_large_package_is_read_behind_a_long_line_of_trickles`, `a_large_package_is_read_while_others_of_its_size_trickle_in`, `a_long_poll_gives_up_its_room_and_work_does_not`, `a_crowd_of_slow_uploads_that_keep_coming_back_all_get_through`
-
-## Known issue
-
-A client with the password can delay a request of over 128 KiB by putting many slow uploads in front of it. Send a rescue outside a batch, and give the password only to clients that you trust.
-
-## Conditions
-
-**A client with the password can delay a rescue whose request is over 128 KiB, at a node or a gateway, by putting a long line of slow uploads in front of it.** The rescue waits five seconds for each 16 requests of 2 MiB in that line, and a ladder of over 2 MiB waits as long for each of 32 MiB. Smaller requests never wait for those, so send a rescue outside a batch, and give the password only to clients that you trust.
+- **Tests:** `a_large_package_is_read_behind_a_long_line_of_trickles`, `a_package_on_a_slow_link_keeps_its_room_in_a_long_line`, `a_large_package_is_read_while_others_of_its_size_trickle_in`, `a_long_poll_gives_up_its_room_and_work_does_not`, `a_crowd_of_slow_uploads_that_keep_coming_back_all_get_through`
 
 ## How it showed
 
@@ -44,12 +36,14 @@ The first was later put in with 32 MiB, since it cures mere trickles, and then u
 900 connections each announced 2 MiB and sent 0.3 or 1.5 MB of it. A node grew by 559 to 815 MiB in a second, against 96 to 105 MiB without the change. The 4,096 connections allowed would take about 3 GiB, which was not run.
 Each waiter read its first 128 KiB free, and one more chunk of up to about 400 KiB before it was charged. The HTTP server's read buffer grew as much. That is worse than a late rescue.
 
-## Left to try
+## Fix
 
-Read in the line, but charge before reading: take a chunk's worth of the spare memory before each read, from the first byte. That alone lets 80 trickles take all of it, so also cap hyper's `max_buf_size`.
-This could cure mere trickles. It cannot cure uploads that send much, as follows.
+The short turn failed only because it also dropped uploads that were moving. Now each 32 KiB renews an upload's place, within its five seconds. The time that it has for those is the turn divided by the
+rounds that the line needs, and at least 0.25 s. A short line changes nothing. Behind 1,000 trickles a rescue waits under 20 s, and one on a link of 200 KiB/s keeps its room. It takes no more memory.
 
-## Why no fix is possible
+## Cost
+
+In a line of hundreds, an upload that stalls for a quarter of a second gets 408, and must be sent again. Uploads that keep sending 128 KiB/s are real traffic, and still have their five seconds each. No rule can do better:
 
 Let each of 1,000 connections with the wallet's password send all but the last byte of a large package, and let one of them be a real rescue whose last packet is late. The server has had the same from all of them, in an order that the sender chooses.
 Whatever it does not read, it cannot tell from the rest. Whatever it has read, it must keep or drop.

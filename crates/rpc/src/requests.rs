@@ -9,7 +9,7 @@ use axum::http::{HeaderMap, StatusCode};
 use futures_util::StreamExt;
 use tokio::time::timeout;
 
-use crate::room::{Guest, Place, Room, may_go_on};
+use crate::room::{Guest, PROGRESS_BYTES, Place, Room, may_go_on};
 
 /// Stops one request from exhausting memory. It is Core's limit, and fits any package.
 pub const MAX_REQUEST_BYTES: usize = 32 << 20;
@@ -96,7 +96,11 @@ impl Requests {
             let Some(chunk) = timeout(UPLOAD_TIMEOUT, chunks.next()).await.ok()? else {
                 return Some((bytes.into(), place));
             };
+            let steps_before = bytes.len() / PROGRESS_BYTES;
             bytes.extend_from_slice(&chunk.ok()?);
+            if bytes.len() / PROGRESS_BYTES > steps_before {
+                guest.note_progress();
+            }
         }
     }
 }
@@ -219,7 +223,6 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known bug trickled-uploads-hold-up-a-large-rescue")]
     async fn a_large_package_is_read_behind_a_long_line_of_trickles() {
         let requests = Requests::new(MAX_REQUEST_BYTES);
         let trickles = (0..1_000).map(|_| requests.read_body(slow(usize::MAX)));
@@ -230,10 +233,21 @@ mod tests {
             _ = join_all(trickles) => {}
         }
         let wait = start.elapsed();
-        assert!(
-            wait < UPLOAD_TIMEOUT,
-            "known bug trickled-uploads-hold-up-a-large-rescue: {wait:?}"
-        );
+        assert!(wait < 4 * STALL, "{wait:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_package_on_a_slow_link_keeps_its_room_in_a_long_line() {
+        let requests = Requests::new(MAX_REQUEST_BYTES);
+        let trickles = || join_all((0..500).map(|_| requests.read_body(slow(usize::MAX))));
+        // It takes 200 KiB a second.
+        let pieces =
+            stream::repeat(vec![0; 10 << 10]).then(|piece| sleep(STALL / 100).map(|()| piece));
+        let package = requests.read_body(Body::from_stream(pieces.take(80).map(io::Result::Ok)));
+        tokio::select! {
+            read = package => assert!(read.is_some()),
+            _ = join(trickles(), sleep(STALL / 2).then(|()| trickles())) => unreachable!(),
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -3,6 +3,8 @@
 //! Newcomers wait in order. While one does, the client that has kept the server waiting longest makes
 //! way, once it has had its `TURN`. The older half of a room never does, so that lasting streams and
 //! slow uploads get through a crowd. A call that is being worked on is never broken off.
+//!
+//! The longer the line for memory, the sooner an upload that has stalled loses its turn.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -16,8 +18,12 @@ use crate::error::{Code, RpcError};
 
 /// How long a client is safe after it has connected, asked, been given room or been answered.
 pub(crate) const TURN: Duration = Duration::from_secs(5);
+/// An upload has stalled if it has not brought this much more within its share of a turn.
+pub(crate) const PROGRESS_BYTES: usize = 32 << 10;
+/// That share is never less. It allows for a lost packet.
+const LEAST_PATIENCE: Duration = Duration::from_millis(250);
 /// How often a newcomer looks for a client that can make way.
-const LOOKING_PERIOD: Duration = Duration::from_millis(100);
+const LOOKING_PERIOD: Duration = Duration::from_millis(25);
 
 tokio::task_local! {
     /// Whom the current task serves.
@@ -35,6 +41,8 @@ struct Shared {
     ends_batches: bool,
     /// Held by the first of the newcomers.
     door: tokio::sync::Mutex<()>,
+    /// Each newcomer holds a clone, so that they can be counted.
+    line: Arc<()>,
     holders: Mutex<Holders>,
     departure: Notify,
 }
@@ -68,6 +76,8 @@ pub(crate) struct Guest {
 struct State {
     is_being_served: bool,
     turn_end: Instant,
+    /// When its turn began, or its upload last made progress.
+    progress_at: Instant,
 }
 
 impl Room {
@@ -80,16 +90,20 @@ impl Room {
     }
 
     fn new(size: usize, ends_batches: bool) -> Self {
-        let (door, holders, departure) = Default::default();
-        Self(Arc::new(Shared { size, ends_batches, door, holders, departure }))
+        let (door, line, holders, departure) = Default::default();
+        Self(Arc::new(Shared { size, ends_batches, door, line, holders, departure }))
     }
 
     /// Waits for `amount` of it, or for all if it is smaller. Then the turn of `guest` begins.
     pub(crate) async fn enter(&self, amount: usize, guest: &Guest) -> Place {
+        let line = self.0.line.clone();
+        let ahead = Arc::strong_count(&line);
         let (amount, _door) = (amount.min(self.0.size), self.0.door.lock().await);
         loop {
             let departure = self.0.departure.notified();
-            if let Some(number) = self.admit_or_ask(amount, guest) {
+            // The room itself holds one too.
+            let line_length = Arc::strong_count(&line).max(ahead) - 1;
+            if let Some(number) = self.admit_or_ask(amount, guest, line_length) {
                 guest.begin_turn();
                 return Place { room: self.clone(), number };
             }
@@ -97,7 +111,7 @@ impl Room {
         }
     }
 
-    fn admit_or_ask(&self, amount: usize, guest: &Guest) -> Option<u64> {
+    fn admit_or_ask(&self, amount: usize, guest: &Guest, line_length: usize) -> Option<u64> {
         let Holders { all, arrivals, taken, first_in_the_way } = &mut *self.holders();
         let may_stay = self.0.size - amount;
         if *taken <= may_stay {
@@ -113,11 +127,19 @@ impl Room {
         let first_newer = *first_in_the_way.insert(*first_newer?.0);
         let (guests, now) = (all.range(first_newer..).map(|(_, (_, it))| it), Instant::now());
         let guests = guests.filter(|it| !it.asked_to_leave.is_cancelled());
+        let patience = self.patience(line_length, all.range(first_newer..).count());
         let overdue = guests.map(|it| (*it.state(), it)).filter(|(state, _)| {
-            state.turn_end <= now && (self.0.ends_batches || !state.is_being_served)
+            state.turn_end.min(state.progress_at + patience) <= now
+                && (self.0.ends_batches || !state.is_being_served)
         });
         overdue.min_by_key(|(state, _)| *state)?.1.asked_to_leave.cancel();
         None
+    }
+
+    /// How long each of `places` that can change hands may stall, if the whole line is to pass in one turn.
+    fn patience(&self, line_length: usize, places: usize) -> Duration {
+        let rounds = line_length.div_ceil(places);
+        if self.0.ends_batches { TURN } else { (TURN / rounds as u32).max(LEAST_PATIENCE) }
     }
 
     pub(crate) async fn until_empty(&self) {
@@ -150,10 +172,19 @@ impl Drop for Place {
     }
 }
 
+impl State {
+    fn new_turn() -> Self {
+        let now = Instant::now();
+        Self { is_being_served: false, turn_end: now + TURN, progress_at: now }
+    }
+}
+
 impl Guest {
     pub(crate) fn new() -> Self {
-        let state = State { is_being_served: false, turn_end: Instant::now() + TURN };
-        Self { state: Arc::new(Mutex::new(state)), asked_to_leave: CancellationToken::new() }
+        Self {
+            state: Arc::new(Mutex::new(State::new_turn())),
+            asked_to_leave: CancellationToken::new(),
+        }
     }
 
     pub(crate) fn current() -> Self {
@@ -161,7 +192,11 @@ impl Guest {
     }
 
     pub(crate) fn begin_turn(&self) {
-        *self.state() = State { is_being_served: false, turn_end: Instant::now() + TURN };
+        *self.state() = State::new_turn();
+    }
+
+    pub(crate) fn note_progress(&self) {
+        self.state().progress_at = Instant::now();
     }
 
     /// Waits for something other than the server's own work, unless the guest must make way. From
@@ -183,7 +218,7 @@ impl Guest {
 
     /// Whether its turn is over, and it is not being served.
     pub(crate) fn is_overdue(&self) -> bool {
-        let State { is_being_served, turn_end } = *self.state();
+        let State { is_being_served, turn_end, .. } = *self.state();
         !is_being_served && turn_end <= Instant::now()
     }
 

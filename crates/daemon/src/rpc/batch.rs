@@ -16,6 +16,7 @@ use ferro_rpc::auth::Role;
 use ferro_rpc::room::may_go_on;
 use ferro_rpc::route::{Route, Setback};
 use ferro_rpc::text::Budget;
+use tokio::sync::Semaphore;
 
 use super::Backend;
 use super::admission::Lane;
@@ -24,7 +25,7 @@ use super::envelope::{Body, Replies, Request};
 use super::error::{Code, RpcError};
 use super::member::{MemberRequest, error_of};
 use super::methods::table;
-use super::plan::{Finish, Outcome, Plan, Read};
+use super::plan::{Cost, Finish, Outcome, Plan, Read};
 use super::reply::{Draft, Reply, on_worker};
 use crate::stages::{self, Stage};
 
@@ -93,16 +94,21 @@ pub(super) async fn run(
             if are_reads && let Err(error) = replies.check_room() {
                 outcome = Err(error);
             }
-            if outcome.as_ref().is_ok_and(|answer| answer.is_slow) {
-                replies = on_worker(move || replies.with(outcome)).await;
-            } else {
-                replies = replies.with(outcome);
-            }
+            replies = write(&backend.disk_reads, replies, outcome).await;
         }
         tokio::task::consume_budget().await;
         leave_to_run = if awaits_retry { Err(error_of(Setback::Halted)) } else { may_go_on() };
     }
     replies.finish()
+}
+
+async fn write(disk_reads: &Semaphore, replies: Draft, outcome: Outcome) -> Draft {
+    let _turn = match outcome.as_ref().map_or(Cost::Little, |answer| answer.cost) {
+        Cost::Little => return replies.with(outcome),
+        Cost::Long => None,
+        Cost::Disk => Some(disk_reads.acquire().await),
+    };
+    on_worker(move || replies.with(outcome)).await
 }
 
 fn is_to_be_sent_again(outcome: &Outcome) -> bool {
@@ -188,4 +194,46 @@ async fn submit_together(
     }
     outcomes.reverse();
     outcomes
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, RwLock};
+    use std::time::Duration;
+
+    use futures_util::future::join_all;
+    use tokio::runtime::Builder;
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::rpc::plan::Answer;
+    use crate::rpc::{MAX_DISK_READS, MAX_WORKERS};
+
+    #[test]
+    fn answers_from_the_disk_leave_threads_for_other_long_ones() {
+        let runtime = Builder::new_current_thread()
+            .enable_time()
+            .max_blocking_threads(MAX_WORKERS)
+            .build()
+            .unwrap();
+        let (disk_reads, disk) = (Semaphore::new(MAX_DISK_READS), Arc::new(RwLock::new(())));
+        let _hang = disk.write().unwrap();
+        let answer = |outcome| {
+            let head = Head { role: Role::Operator, route: None, member: None };
+            write(&disk_reads, decode(b"{}", &head, &Budget::default()).0, outcome)
+        };
+        let searches = (0..2 * MAX_WORKERS).map(|_| {
+            let disk = disk.clone();
+            answer(Answer::from_disk(move || Ok(disk.read().is_ok())))
+        });
+        runtime.block_on(async {
+            let template =
+                timeout(Duration::from_secs(60), answer(Answer::later(usize::MAX, || Ok(()))));
+            tokio::select! {
+                biased;
+                _ = join_all(searches) => unreachable!("the disk hangs"),
+                template = template => assert!(template.is_ok()),
+            }
+        });
+    }
 }

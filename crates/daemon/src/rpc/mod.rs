@@ -45,7 +45,7 @@ use ferro_rpc::auth::Authenticator;
 use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
 use ferro_rpc::text::Budget;
 use ferro_rpc::{envelope, error, server};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use events::EventLog;
@@ -60,7 +60,9 @@ use crate::hosts::Hosts;
 use crate::{NodeHandle, Stopped};
 
 /// Threads for long requests and replies. They start when needed, and end when idle.
-const MAX_WORKERS: usize = 4;
+const MAX_WORKERS: usize = 8;
+/// So many of them may read the disk. Stops searches of blocks from holding up a template or a large request.
+const MAX_DISK_READS: usize = 4;
 
 /// The thread that serves clients. Dropping it lets the replies under way leave, and waits for it.
 pub(crate) struct Server {
@@ -85,6 +87,7 @@ struct Shared {
     /// Held while `/health` is read. It needs no password, so a flood of them gets one place in the
     /// main loop's queue.
     health_reads: Mutex<()>,
+    disk_reads: Semaphore,
     snapshots: snapshots::Snapshots,
     requests: Requests,
     budget: Budget,
@@ -117,6 +120,7 @@ impl Server {
             submissions: metrics::Submissions::new(),
             long_reads: Mutex::default(),
             health_reads: Mutex::default(),
+            disk_reads: Semaphore::new(MAX_DISK_READS),
             snapshots: snapshots::Snapshots::default(),
             requests: Requests::new(MAX_REQUEST_BYTES.max(block_digits + (1 << 10))),
             budget: Budget::default(),

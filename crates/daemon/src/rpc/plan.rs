@@ -153,9 +153,18 @@ type Write = Box<dyn FnOnce(&mut Text) -> Result<Option<Insert>, RpcError> + Sen
 
 /// A result that is not JSON yet.
 pub(super) struct Answer {
-    /// Whether writing it would hold up other connections.
-    pub is_slow: bool,
+    pub cost: Cost,
     pub write: Write,
+}
+
+/// What it takes to write an answer.
+#[derive(Clone, Copy)]
+pub(super) enum Cost {
+    Little,
+    /// It would hold up other connections.
+    Long,
+    /// It reads the disk, for as long as whole blocks take.
+    Disk,
 }
 
 impl Answer {
@@ -183,14 +192,15 @@ impl Answer {
         items: usize,
         write: impl FnOnce(&mut Text) -> Result<Option<Insert>, RpcError> + Send + 'static,
     ) -> Outcome {
-        Ok(Self { is_slow: items > INLINE_ITEMS, write: Box::new(write) })
+        let cost = if items > INLINE_ITEMS { Cost::Long } else { Cost::Little };
+        Ok(Self { cost, write: Box::new(write) })
     }
 
     /// A result that `make` reads from the disk.
     pub fn from_disk<T: Serialize>(
         make: impl FnOnce() -> Result<T, RpcError> + Send + 'static,
     ) -> Outcome {
-        Self::later(usize::MAX, make)
+        Ok(Self { cost: Cost::Disk, ..Self::later(0, make)? })
     }
 }
 

@@ -78,8 +78,9 @@ fn find_spenders(node: &Node, outputs: Vec<OutPoint>, options: &SpendOptions) ->
         if options.mempool_only == Some(false) { &outputs } else { &[] },
     );
     let with_hex = options.return_spending_tx.unwrap_or(false);
-    let items = if search.blocks.is_empty() && !with_hex { outputs.len() } else { usize::MAX };
-    Answer::later(items, move || {
+    let (items, reads_disk) =
+        (if with_hex { usize::MAX } else { outputs.len() }, !search.blocks.is_empty());
+    let make = move || {
         let confirmed = search.run()?;
         Ok(Lazy::new(outputs.into_iter().zip(pooled).map(move |(outpoint, pooled)| {
             let confirmed = confirmed.get(&outpoint);
@@ -92,7 +93,8 @@ fn find_spenders(node: &Node, outputs: Vec<OutPoint>, options: &SpendOptions) ->
                 blockhash: confirmed.map(|(_, block)| (*block).into()),
             }
         })))
-    })
+    };
+    if reads_disk { Answer::from_disk(make) } else { Answer::later(items, make) }
 }
 
 /// Outputs that the chain no longer has, and the blocks in which to look for their spenders.
