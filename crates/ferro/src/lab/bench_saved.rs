@@ -8,7 +8,7 @@ pub use ferro_bench::saved::Options as Args;
 use super::interrupt::until_interrupted;
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let program = std::env::current_exe()?;
+    let program = args.program.clone().map_or_else(std::env::current_exe, Ok)?;
     until_interrupted(async {
         saved::run(&program, &args, |finding| println!("{finding}")).await?;
         Ok(ExitCode::SUCCESS)

@@ -6,7 +6,7 @@
 
 mod group;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bitcoin::hex::DisplayHex;
@@ -55,6 +55,9 @@ pub struct Options {
     /// Instead, fill a group of three through its gateway, and empty one member for the timed part
     #[arg(long)]
     pub group: bool,
+    /// The `ferro` that runs the nodes, to measure another version [default: this one]
+    #[arg(long, value_name = "FILE")]
+    pub program: Option<PathBuf>,
 }
 
 /// Why the run has no result.
