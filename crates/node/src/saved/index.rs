@@ -28,6 +28,14 @@ impl SubjectIndex {
         self.words(subjects, slot).into_iter().for_each(|word| self.table.insert(word));
     }
 
+    /// Adds [`words`](Self::words), without waiting for memory at each.
+    pub(super) fn insert_words(&mut self, words: &[u64]) {
+        for batch in words.chunks(prefetch::BATCH) {
+            batch.iter().for_each(|word| self.table.prefetch(*word));
+            batch.iter().for_each(|word| self.table.insert(*word));
+        }
+    }
+
     /// Undoes one [`insert`](Self::insert).
     pub(super) fn remove(&mut self, subjects: impl Iterator<Item = Subject>, slot: u32) {
         for word in self.words(subjects, slot) {
@@ -60,7 +68,11 @@ impl SubjectIndex {
     }
 
     /// Each is there once, and its place in the table is on its way to the cache.
-    fn words(&self, subjects: impl Iterator<Item = Subject>, slot: u32) -> SmallVec<[u64; 8]> {
+    pub(super) fn words(
+        &self,
+        subjects: impl Iterator<Item = Subject>,
+        slot: u32,
+    ) -> SmallVec<[u64; 8]> {
         let mut words: SmallVec<_> = subjects.map(|it| self.tag(it) | u64::from(slot)).collect();
         words.iter().for_each(|word| self.table.prefetch(*word));
         words.sort_unstable();

@@ -237,7 +237,7 @@ impl Saved {
 
     pub(crate) fn handle_pool_change(&mut self, change: &Change, pool: &Pool, now: Moment) {
         if let Change::Added { tx, .. } = change {
-            self.watcher.handle_pooled(tx, &self.reconciler.records.store);
+            self.watcher.handle_pooled(tx);
         }
         if !self.reconciler.records.catalog.is_empty() {
             wakeups::pool_changed(&mut self.reconciler, change, pool, now);
@@ -336,7 +336,8 @@ impl Saved {
         let store = &mut self.reconciler.records.store;
         outputs.extend(std::iter::from_fn(|| store.poll_write(ladders, now)).map(Output::Write));
         outputs.extend(self.reconciler.events.drain().map(Output::Event));
-        outputs.extend(self.watcher.drain_events().map(Output::Event));
+        outputs
+            .extend(self.watcher.drain_events(&self.reconciler.records.store).map(Output::Event));
         let replies = std::iter::from_fn(|| self.calls.poll_reply());
         let replies = replies
             .chain(self.watcher.drain_replies())

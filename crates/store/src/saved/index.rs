@@ -1,10 +1,15 @@
 //! Where in the log each record lies.
 
+use std::io;
+
 use super::entry::{self, Stored};
 use super::error::Failure;
 use super::locations::{Location, Locations};
 use super::segment::Segment;
 use crate::checksum::CHECKSUM_BYTES;
+
+/// Copying this much costs about as much as a system call.
+const MAX_GAP_BYTES: u64 = 4 << 10;
 
 /// The records that have been committed and not deleted, and the segments that hold them.
 #[derive(Clone, Debug, Default)]
@@ -71,11 +76,30 @@ impl Located {
     pub fn read(&self) -> Result<Vec<u8>, Failure> {
         let Location { position, len } = self.location;
         let mut bytes = self.segment.read(position, len as usize)?;
-        let stored = Stored { key: self.key, offset: 0, checksummed: Some(&bytes) };
-        if stored.seal() != Some(self.segment.seal()) {
-            return Err(self.segment.damage(position));
-        }
-        bytes.truncate(bytes.len() - CHECKSUM_BYTES);
+        let len = self.within(position, &bytes).ok_or_else(|| self.segment.damage(position))?.len();
+        bytes.truncate(len);
         Ok(bytes)
+    }
+
+    /// Whether one read of both costs less than two.
+    pub fn closely_follows(&self, earlier: &Self) -> bool {
+        let gap = self.position().checked_sub(earlier.end());
+        self.segment.start == earlier.segment.start && gap.is_some_and(|gap| gap <= MAX_GAP_BYTES)
+    }
+
+    /// All from this record to the end of a later one in the same segment.
+    pub fn read_through(&self, last: &Self) -> io::Result<Vec<u8>> {
+        self.segment.read(self.position(), (last.end() - self.position()) as usize)
+    }
+
+    /// Its value, if that is intact among the `bytes` from the position `start` on.
+    pub fn within<'a>(&self, start: u64, bytes: &'a [u8]) -> Option<&'a [u8]> {
+        let own = bytes.get((self.position() - start) as usize..(self.end() - start) as usize)?;
+        let stored = Stored { key: self.key, offset: 0, checksummed: Some(own) };
+        (stored.seal() == Some(self.segment.seal())).then(|| &own[..own.len() - CHECKSUM_BYTES])
+    }
+
+    fn end(&self) -> u64 {
+        self.position() + u64::from(self.location.len)
     }
 }

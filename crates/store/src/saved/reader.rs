@@ -11,6 +11,9 @@ use super::SavedError;
 use super::error::Failure;
 use super::index::{Index, Located};
 
+/// A scan reads neighbouring records together, up to about this much.
+const RUN_BYTES: u64 = 64 << 10;
+
 /// Reads a store from any thread. It sees every write that has been reported done and none that
 /// has failed, never waits for a sync, and goes on working when the disk is full.
 #[derive(Clone, Debug)]
@@ -43,10 +46,27 @@ impl SavedReader {
         from_key: u64,
         mut visit: impl FnMut(u64, &[u8]) -> ControlFlow<()>,
     ) -> Result<(), SavedError> {
-        for located in self.locate_from(from_key) {
-            let bytes = self.read(&located).map_err(|error| error.at(&self.path))?;
-            if visit(located.key, &bytes).is_break() {
-                break;
+        let mut all = self.locate_from(from_key).peekable();
+        while let Some(first) = all.next() {
+            let (start, mut run) = (first.position(), vec![first]);
+            while let Some(next) = all.next_if(|next| {
+                next.position() < start + RUN_BYTES && next.closely_follows(&run[run.len() - 1])
+            }) {
+                run.push(next);
+            }
+            let bytes = run[0].read_through(&run[run.len() - 1]).unwrap_or_default();
+            for located in run {
+                // A read of the record alone says what is wrong, and has its segment salvaged.
+                let flow = match located.within(start, &bytes) {
+                    Some(value) => visit(located.key, value),
+                    None => visit(
+                        located.key,
+                        &self.read(&located).map_err(|error| error.at(&self.path))?,
+                    ),
+                };
+                if flow.is_break() {
+                    return Ok(());
+                }
             }
         }
         Ok(())

@@ -39,7 +39,8 @@ struct Template {
 
 #[derive(Deserialize)]
 struct Templated {
-    txid: Txid,
+    /// A txid would not do, since the pool may have replaced it by then.
+    data: String,
     weight: u64,
 }
 
@@ -133,7 +134,7 @@ impl Cheater {
         room -= states.iter().map(|state| 4 * u64::from(state.cheat.vsize())).sum::<u64>();
         let others = transactions.into_iter().map_while(|tx| {
             room = room.checked_sub(tx.weight + 3)?;
-            Some(tx.txid.to_string())
+            Some(tx.data)
         });
         let txs = Vec::from_iter(others.chain(states.iter().map(|state| hex(&state.cheat))));
         let height: u32 = builder.call("getblockcount", ()).await?;

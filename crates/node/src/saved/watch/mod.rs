@@ -263,9 +263,9 @@ impl Watcher {
         WatchSnapshot::of(&self.table)
     }
 
-    pub fn handle_pooled(&mut self, tx: &Tx, store: &Store) {
+    pub fn handle_pooled(&mut self, tx: &Tx) {
         if !self.table.slots.is_empty() {
-            self.scan.handle_pooled(tx, &mut self.table, store);
+            self.scan.arrivals.push(tx.clone());
         }
     }
 
@@ -332,7 +332,10 @@ impl Watcher {
         self.scan.search.poll_job(sight.chain).map(Job::Search)
     }
 
-    pub fn drain_events(&mut self) -> impl Iterator<Item = Event> {
+    pub fn drain_events(&mut self, store: &Store) -> impl Iterator<Item = Event> {
+        if !self.scan.arrivals.is_empty() {
+            self.scan.read_arrivals(&mut self.table, store);
+        }
         self.scan.spends.drain(..).map(|spend| {
             let spender = spend.spender.iter().map(|spender| spender.txid);
             let txids = [spend.outpoint.txid].into_iter().chain(spender).collect();

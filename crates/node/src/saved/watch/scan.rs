@@ -39,6 +39,8 @@ pub(super) struct Scan {
     tip_height: u32,
     /// How many transactions of the next block have been read.
     position: u32,
+    /// What has entered the pool during this input.
+    pub arrivals: Vec<Tx>,
     /// The rows whose spends have left the chain, until that is told.
     undone: VecDeque<Slot>,
     /// By the serials of their rows. Some may have left the pool since the last block.
@@ -100,19 +102,17 @@ impl Scan {
         is_reorganization
     }
 
-    pub fn handle_pooled(&mut self, tx: &Tx, table: &mut Table, store: &Store) {
-        wake_children(std::slice::from_ref(tx), table);
-        for outpoint in tx.outpoints() {
-            let slots = table.index.find(Subject::Coin(outpoint)).map(Slot);
-            for slot in slots.filter(|slot| *slot != CHANNEL) {
-                // Listeners must hear that a spend is undone before they hear that it is back in the pool.
-                if !self.undone.is_empty() {
-                    table.unchecked.insert(slot);
-                } else if let Some(watch) =
-                    self.watch(slot, store).filter(|(_, watched)| *watched == outpoint)
-                {
-                    self.tell_pooled(watch, tx);
-                }
+    /// Looks up all [`arrivals`](Self::arrivals) together, so that they share their waits for memory.
+    pub fn read_arrivals(&mut self, table: &mut Table, store: &Store) {
+        let txs = std::mem::take(&mut self.arrivals);
+        for (slot, coin, tx) in look_up(&txs, table).filter(|(slot, ..)| *slot != CHANNEL) {
+            // Listeners must hear that a spend is undone before they hear that it is back in the pool.
+            if !self.undone.is_empty() {
+                table.unchecked.insert(slot);
+            } else if let Some(watch) =
+                self.watch(slot, store).filter(|(_, watched)| *watched == coin)
+            {
+                self.tell_pooled(watch, tx);
             }
         }
     }
@@ -223,11 +223,7 @@ impl Scan {
         store: &mut Store,
         chain: &Chain,
     ) {
-        let coins = prefetch::without_witnesses(txs).flat_map(Tx::outpoints);
-        let spenders = txs.iter().flat_map(|tx| std::iter::repeat_n(tx, tx.input_count()));
-        let (coins, spenders) = (Vec::from_iter(coins), Vec::from_iter(spenders));
-        for (place, slot) in table.index.find_places(coins.iter().copied().map(Subject::Coin)) {
-            let (slot, coin) = (Slot(slot), coins[place]);
+        for (slot, coin, tx) in look_up(txs, table) {
             if slot == CHANNEL {
                 self.closings.insert(coin, block);
                 Vec::from_iter(table.channel(coin, Slot(0)))
@@ -236,12 +232,10 @@ impl Scan {
             } else if let Some((serial, _)) =
                 self.watch(slot, store).filter(|(_, watched)| *watched == coin)
             {
-                let finding =
-                    Finding { serial, block, spender: Some(Spender::of(spenders[place])) };
+                let finding = Finding { serial, block, spender: Some(Spender::of(tx)) };
                 self.record((slot, coin), finding, table, store, chain);
             }
         }
-        wake_children(txs, table);
     }
 
     /// Asks the coins and the pool about a row, with the scan at the tip.
@@ -331,9 +325,26 @@ impl Scan {
     }
 }
 
-fn wake_children(txs: &[Tx], table: &mut Table) {
-    let parents = txs.iter().take_while(|_| !table.armed.is_empty());
-    let slots =
-        table.index.find_all(parents.map(|tx| Subject::Tx(tx.txid()))).into_iter().map(Slot);
-    slots.filter(|slot| table.armed.contains(*slot)).for_each(|slot| table.woken.insert(slot));
+/// Wakes the armed rows that may wait for `txs`. Returns the slots that may have one of their inputs, with that.
+fn look_up<'a>(
+    txs: &'a [Tx],
+    table: &mut Table,
+) -> impl Iterator<Item = (Slot, OutPoint, &'a Tx)> + use<'a> {
+    let (mut subjects, mut spends) = (Vec::with_capacity(3 * txs.len()), Vec::new());
+    for tx in prefetch::without_witnesses(txs) {
+        subjects.extend(tx.outpoints().map(|coin| (Subject::Coin(coin), tx)));
+        subjects.extend((!table.armed.is_empty()).then(|| (Subject::Tx(tx.txid()), tx)));
+    }
+    for (place, slot) in table.index.find_places(subjects.iter().map(|(subject, _)| *subject)) {
+        match subjects[place] {
+            (Subject::Coin(coin), tx) if !table.armed.contains(Slot(slot)) => {
+                spends.push((Slot(slot), coin, tx))
+            }
+            (Subject::Tx(_), _) if table.armed.contains(Slot(slot)) => {
+                table.woken.insert(Slot(slot))
+            }
+            _ => {}
+        }
+    }
+    spends.into_iter()
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ferro_chain::{ChainView, OutPoint, Txid};
+use ferro_chain::{ChainView, OutPoint, Txid, prefetch};
 use ferro_pool::blockers::Subject;
 use ferro_wire::WireError;
 
@@ -29,6 +29,8 @@ pub(super) struct Table {
     by_funding: BTreeSet<u64>,
     /// The same during a start, since a tree is quicker to build at once, and smaller then.
     loaded_fundings: Vec<u64>,
+    /// What a start has yet to put in the index.
+    loaded_words: Vec<u64>,
     /// Those of watched outpoints, by the serials of their rows.
     pub findings: BTreeMap<u64, Found>,
     /// The rows of which the coins have yet to be asked. Any other's spend is found by the scan.
@@ -59,7 +61,8 @@ pub(super) struct Found {
 
 impl Table {
     pub fn new(mark: Option<Mark>, seed: u64) -> Self {
-        let (head, slots, armed, armed_bytes, by_funding, loaded_fundings) = Default::default();
+        let (head, slots, armed, armed_bytes, by_funding, loaded_fundings, loaded_words) =
+            Default::default();
         let (findings, unchecked, unchecked_armed, woken, fired, ending, scanned_height) =
             Default::default();
         Self {
@@ -72,6 +75,7 @@ impl Table {
             armed_bytes,
             by_funding,
             loaded_fundings,
+            loaded_words,
             findings,
             unchecked,
             unchecked_armed,
@@ -87,8 +91,14 @@ impl Table {
     pub fn load(&mut self, key: u64, bytes: &[u8], store: &mut Store) -> Result<(), WireError> {
         match Key::of(key)? {
             Key::Row(slot) => {
-                let word = self.add(slot, &Row::decode(bytes)?);
+                let row = Row::decode(bytes)?;
+                let word = self.add(slot, &row).map(|funding| self.funding_word(funding, slot));
                 self.loaded_fundings.extend(word);
+                self.loaded_words.extend(self.index.words(row.item.subjects(), slot.0));
+                if self.loaded_words.len() >= prefetch::BATCH {
+                    self.index.insert_words(&self.loaded_words);
+                    self.loaded_words.clear();
+                }
             }
             Key::Finding(slot) if self.armed.contains(slot) => self.unchecked_armed.insert(slot),
             Key::Finding(slot) => {
@@ -112,6 +122,12 @@ impl Table {
 
     pub fn finish_loading(&mut self) {
         self.loaded_fundings.sort_unstable();
+        let channels =
+            self.loaded_fundings.chunk_by(|one, next| one >> u32::BITS == next >> u32::BITS);
+        self.loaded_words.extend(
+            channels.map(|words| words[0] >> u32::BITS << u32::BITS | u64::from(CHANNEL.0)),
+        );
+        self.index.insert_words(&std::mem::take(&mut self.loaded_words));
         self.by_funding = std::mem::take(&mut self.loaded_fundings).into_iter().collect();
     }
 
@@ -178,8 +194,13 @@ impl Table {
     pub fn insert(&mut self, slot: Slot, row: &Row, store: &mut Store) {
         // A refill brings rows that are older than some which have been checked.
         self.lower_mark(row.serial - 1, store);
-        let word = self.add(slot, row);
-        self.by_funding.extend(word);
+        self.index.insert(row.item.subjects(), slot.0);
+        if let Some(funding) = self.add(slot, row) {
+            if self.channel(funding, Slot(0)).next().is_none() {
+                self.index.insert_words(&[self.funding_word(funding, CHANNEL)]);
+            }
+            self.by_funding.insert(self.funding_word(funding, slot));
+        }
     }
 
     /// Forgets a row. The caller deletes it.
@@ -247,10 +268,9 @@ impl Table {
         );
     }
 
-    /// Returns its word for `by_funding`.
-    fn add(&mut self, slot: Slot, row: &Row) -> Option<u64> {
+    /// Does all but index it, and returns its funding.
+    fn add(&mut self, slot: Slot, row: &Row) -> Option<OutPoint> {
         self.slots.insert(slot);
-        self.index.insert(row.item.subjects(), slot.0);
         self.head.last_serial = self.head.last_serial.max(row.serial);
         if let Some(armed) = row.item.armed() {
             self.armed.insert(slot);
@@ -259,11 +279,7 @@ impl Table {
         if self.mark.is_none_or(|mark| row.serial > mark.serial) {
             self.doubt(slot);
         }
-        let funding = row.item.armed()?.funding?;
-        if !self.index.find(Subject::Coin(funding)).any(|slot| slot == CHANNEL.0) {
-            self.index.insert([Subject::Coin(funding)].into_iter(), CHANNEL.0);
-        }
-        Some(self.funding_word(funding, slot))
+        row.item.armed()?.funding
     }
 
     fn funding_word(&self, funding: OutPoint, slot: Slot) -> u64 {
