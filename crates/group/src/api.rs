@@ -20,7 +20,7 @@ pub struct Settings {
 /// How much of the log a member keeps, in memory and on disk, once it has applied it.
 #[derive(Clone, Copy, Debug)]
 pub struct LogLimits {
-    /// Entries are dropped this many at a time, or more.
+    /// Entries are dropped this many at a time, unless they are large.
     pub compaction_entries: u64,
     /// What it keeps for a member that is silent, or cannot write. Beyond this, that one gets a snapshot.
     pub absent_bytes: usize,

@@ -7,6 +7,9 @@ use crate::log::Position;
 use crate::message::Message;
 use crate::writer::Batch;
 
+/// Large entries are dropped before there are many of them, or a thousand would stay in memory for good.
+const COMPACTION_BYTES: usize = 2 << 20;
+
 impl Member {
     /// The [`LogWrite`](crate::LogWrite) is synced, or has failed.
     pub fn handle_written(&mut self, is_synced: bool) {
@@ -122,7 +125,9 @@ impl Member {
         let base = log.header.base.index;
         // The entry that names the group must reach the header before it goes.
         let is_settled = log.header.group.is_some() && !self.raft.has_ready();
-        if is_settled && upto >= base + self.limits.compaction_entries {
+        let is_much =
+            upto > base && log.bytes_after(base) - log.bytes_after(upto) >= COMPACTION_BYTES;
+        if is_settled && (is_much || upto >= base + self.limits.compaction_entries) {
             self.raft.mut_store().drop_upto(upto);
             self.writer.note_dropped(base + 1..upto + 1);
         }
