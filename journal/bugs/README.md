@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-301 of 325 are fixed, and 9 are physical limits.
+302 of 325 are fixed, and 9 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -336,6 +336,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [unsaved-package-is-not-restored](unsaved-package-is-not-restored.md) | 3 | broken promise | fixed |
 | [upgrade-binds-to-a-wrong-network-file](upgrade-binds-to-a-wrong-network-file.md) | 3 | broken promise | fixed |
 | [waiting-package-is-pushed-only-once](waiting-package-is-pushed-only-once.md) | 3 | broken promise | **open** |
-| [wide-record-waits-behind-undone-chains](wide-record-waits-behind-undone-chains.md) | 3 | broken promise | **open** |
+| [wide-record-waits-behind-undone-chains](wide-record-waits-behind-undone-chains.md) | 3 | broken promise | fixed |
 
 <!-- End of the list. -->

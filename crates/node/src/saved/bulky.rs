@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_chain::Tx;
+use ferro_linearize::MAX_TXS;
 use ferro_pool::Pool;
 use ferro_wire::Moment;
 
@@ -53,6 +54,15 @@ impl BulkyLine {
         let was_due = self.remove(slot);
         self.places.remove(&slot);
         was_due
+    }
+
+    /// Takes that many off a record's depth. One that a pool would now take then comes before all that it would not.
+    pub(super) fn note_confirmed(&mut self, slot: RecordSlot, txs: usize) {
+        if let Some(&(rank, serial, depth @ 1..)) = self.places.get(&slot) {
+            // One with nothing left has confirmed, and its look can wait.
+            let left = depth.checked_sub(txs).filter(|left| *left > 0);
+            self.mark(rank, serial, left.unwrap_or(MAX_TXS));
+        }
     }
 
     pub(super) fn contains(&self, slot: RecordSlot) -> bool {

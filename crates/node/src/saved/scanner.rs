@@ -13,7 +13,7 @@ use ferro_chain::{
 };
 use ferro_pool::blockers::Subject;
 
-use super::catalog::{Catalog, RecordSlot, SavedStats};
+use super::catalog::{Catalog, Entry, RecordSlot, SavedStats};
 use super::records::Records;
 
 /// About a millisecond. In tests, so few that everything happens between two slices.
@@ -123,8 +123,9 @@ impl BlockScanner {
         }
     }
 
-    /// Shows `wake` the records that the next slice concerns.
-    pub(super) fn read_slice(&mut self, records: &Records, mut wake: impl FnMut(RecordSlot)) {
+    /// Shows `wake` the records that the next slice concerns: with `true` once for each of their transactions
+    /// that it confirms.
+    pub(super) fn read_slice(&mut self, records: &Records, mut wake: impl FnMut(RecordSlot, bool)) {
         let (catalog, mut room) = (&records.catalog, TXS_PER_SLICE);
         while let Some(Reading { block, position }) = self.unread.front_mut().filter(|_| room > 0) {
             let len = match block {
@@ -153,8 +154,7 @@ impl BlockScanner {
                 Unread::ByRecords(block) => {
                     let open =
                         catalog.range(slice).filter(|it| it.1.state.settled_height().is_none());
-                    let slots = open.map(|(slot, _)| slot);
-                    slots.filter(|slot| may_concern(&**block, *slot, records)).for_each(&mut wake);
+                    open.for_each(|(slot, _)| find_record(&**block, slot, records, &mut wake));
                 }
             }
             if *position == len {
@@ -232,18 +232,20 @@ fn has_few_open(records: &Records, block: &dyn BlockContents) -> bool {
 }
 
 /// Shows `wake` the records that `txs` concern.
-fn find(txs: &[Tx], is_undone: bool, catalog: &Catalog, wake: &mut impl FnMut(RecordSlot)) {
-    let subjects = prefetch::without_witnesses(txs).flat_map(|tx| {
+fn find(txs: &[Tx], is_undone: bool, catalog: &Catalog, wake: &mut impl FnMut(RecordSlot, bool)) {
+    let coins = prefetch::with_inputs(txs).flat_map(|tx| {
         // An undone transaction also concerns the records that spend from it.
         let outputs = if is_undone { tx.output_count() as u32 } else { 0 };
-        let coins = tx.outpoints().chain((0..outputs).map(|it| OutPoint::new(tx.txid(), it)));
-        coins.map(Subject::Coin).chain([Subject::Tx(tx.txid())])
+        tx.outpoints().chain((0..outputs).map(|vout| OutPoint::new(tx.txid(), vout)))
     });
-    catalog.find_all(subjects, |slot, entry| {
+    let mut wake_if_open = |slot, entry: &Entry, confirms| {
         if is_undone || entry.state.settled_height().is_none() {
-            wake(slot);
+            wake(slot, confirms);
         }
-    });
+    };
+    catalog.find_all(coins.map(Subject::Coin), |slot, entry| wake_if_open(slot, entry, false));
+    let txids = txs.iter().map(|tx| Subject::Tx(tx.txid()));
+    catalog.find_all(txids, |slot, entry| wake_if_open(slot, entry, !is_undone));
 }
 
 /// Those of `txs` that spend a record's coin and are in no record, each with that coin.
@@ -255,13 +257,21 @@ fn rivals_among<'a>(txs: &'a [Tx], catalog: &Catalog) -> impl Iterator<Item = (O
     })
 }
 
-/// Whether `block` concerns a record. One that is not in memory is left to its look.
-fn may_concern(block: &dyn BlockContents, slot: RecordSlot, records: &Records) -> bool {
-    let is_in_block = |subject| match subject {
-        Subject::Tx(txid) => block.find(&txid).is_some(),
-        Subject::Coin(coin) => block.spender(&coin).is_some(),
-    };
-    records.cache.get(slot).is_none_or(|shown| shown.record.subjects().any(is_in_block))
+/// Wakes a record if `block` concerns it. One that is not in memory is left to its look.
+fn find_record(
+    block: &dyn BlockContents,
+    slot: RecordSlot,
+    records: &Records,
+    wake: &mut impl FnMut(RecordSlot, bool),
+) {
+    let Some(shown) = records.cache.get(slot) else { return wake(slot, false) };
+    for subject in shown.record.subjects() {
+        match subject {
+            Subject::Tx(txid) if block.find(&txid).is_some() => wake(slot, true),
+            Subject::Coin(coin) if block.spender(&coin).is_some() => wake(slot, false),
+            Subject::Tx(_) | Subject::Coin(_) => {}
+        }
+    }
 }
 
 impl BlockContents for Block {

@@ -1,7 +1,7 @@
 //! The background work, a slice at a time: read new blocks, look at the records that are due, end
 //! those that are buried, and when there is nothing else to do, recheck the waiting ones.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_chain::DiskAllowance;
 use ferro_wire::Moment;
@@ -203,9 +203,15 @@ impl Schedule {
     }
 }
 
-fn read_blocks(reconciler: &mut Reconciler, cx: &Context<'_>) {
-    let mut woken = Vec::new();
-    reconciler.scanner.read_slice(&reconciler.records, |slot| woken.push(slot));
+pub(super) fn read_blocks(reconciler: &mut Reconciler, cx: &Context<'_>) {
+    let (mut woken, mut confirmed) = (Vec::new(), BTreeMap::<_, usize>::new());
+    reconciler.scanner.read_slice(&reconciler.records, |slot, confirms| {
+        woken.push(slot);
+        if confirms && reconciler.work_queue.is_bulky(slot) {
+            *confirmed.entry(slot).or_default() += 1;
+        }
+    });
+    confirmed.into_iter().for_each(|(slot, txs)| reconciler.work_queue.note_confirmed(slot, txs));
     woken.dedup();
     // A record is woken for each of its coins that a block spends.
     let mut judged = BTreeSet::new();

@@ -82,6 +82,11 @@ impl WorkQueue {
         }
     }
 
+    /// A block has confirmed so many of a bulky record's transactions.
+    pub(super) fn note_confirmed(&mut self, slot: RecordSlot, txs: usize) {
+        self.bulky.note_confirmed(slot, txs);
+    }
+
     pub(super) fn is_bulky(&self, slot: RecordSlot) -> bool {
         self.bulky.contains(slot)
     }

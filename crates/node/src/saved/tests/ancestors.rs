@@ -373,11 +373,9 @@ fn turns_until_pooled(rig: &mut Rig, block: Vec<Tx>, tx: &Tx) -> usize {
     assert!(!rig.pool.contains(&tx.txid()));
     rig.reorganize(0, &[block]);
     // Outside tests, a block is read far faster than its records are looked at.
-    let (reconciler, mut woken) = (&mut rig.saved.reconciler, Vec::new());
-    while reconciler.scanner.is_reading() {
-        reconciler.scanner.read_slice(&reconciler.records, |slot| woken.push(slot));
+    while rig.saved.reconciler.scanner.is_reading() {
+        rig.with(|saved, cx| crate::saved::schedule::read_blocks(&mut saved.reconciler, cx));
     }
-    woken.into_iter().for_each(|slot| reconciler.make_due(slot));
     let is_pooled = |_: &usize| {
         rig.with(Saved::handle_timeout);
         rig.pool.contains(&tx.txid())
@@ -455,10 +453,9 @@ fn an_old_sweep_does_not_wait_for_the_looks_at_undone_chains() {
 }
 
 #[test]
-#[should_panic(expected = "known bug wide-record-waits-behind-undone-chains")]
 fn a_young_sweep_does_not_wait_for_the_looks_at_undone_chains() {
     let turns = turns_of_a_sweep(true);
-    assert!(turns < 20, "known bug wide-record-waits-behind-undone-chains: {turns} turns");
+    assert!(turns < 20, "{turns} turns");
 }
 
 #[test]
