@@ -23,6 +23,9 @@ use crate::view::{Leader, View};
 const PAUSE: Duration = Duration::from_millis(10);
 /// How often a call that is out of time is still sent again for what others have changed meanwhile.
 const MAX_LATE_VOIDS: usize = 8;
+/// A batch waits one more parking delay for so many calls. Parking long ones slows the followers, and so the commits,
+/// until every batch is parked.
+const CALLS_PER_DELAY: u32 = 64;
 
 /// Neighbouring changes of one request.
 struct Run<'a> {
@@ -198,8 +201,15 @@ impl Run<'_> {
         let is_queued = !is_lone_rescue && self.books().is_with_leader;
         let since =
             self.group.view(View::stalled_since).map_or(began_at, |since| since.min(began_at));
-        let since = if is_queued { self.group.judged_at().max(since) } else { since };
-        since + self.group.parking_delay()
+        let delay = self.group.parking_delay();
+        match is_queued {
+            true => {
+                self.group.judged_at().max(since)
+                    + delay
+                    + delay * self.calls.len() as u32 / CALLS_PER_DELAY
+            }
+            false => since + delay,
+        }
     }
 
     /// Goes on until the member has parked or refused each open submission, or the run is over.
