@@ -161,8 +161,10 @@ impl Run<'_> {
         self.group.until(|view| view.leader != Some(leader)).await;
         let successor = self.group.until(|view| view.leader.is_some());
         _ = tokio::time::timeout_at(self.deadline(), successor).await;
-        // One that has handed over is about to answer.
-        sleep(self.group.head_start()).await;
+        // One that has handed over is about to answer. Payments wait in any case, so that rescues go first.
+        let silent_since = self.group.view(|view| view.all[leader.member].silent_since);
+        let since = silent_since.filter(|_| self.calls.iter().any(Call::is_rescue));
+        sleep_until(since.unwrap_or_else(Instant::now) + self.group.head_start()).await;
     }
 
     /// Whether the call is a parent that was sent alone, and no leader is at work. The members remember it,

@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::shared::Gateway;
 use crate::ungrouped;
+use crate::view::View;
 
 /// How late the gateway can be to hear of a block.
 const PERIOD: Duration = Duration::from_millis(50);
@@ -46,8 +47,9 @@ pub async fn run(gateway: Arc<Gateway>, member: usize) {
             Err(error) => group.mark_down(member, &error),
         }
         sleep(SHORT_PERIOD).await;
-        let since = group.view(|view| view.leaderless_since);
-        if since.is_none_or(|since| since.elapsed() > group.silence()) {
+        // A leader that is paused still counts as one during the election.
+        let stall = group.view(View::stalled_since).map(|since| since.elapsed());
+        if stall.is_none_or(|stall| stall < group.head_start() || stall > group.silence()) {
             _ = timeout(PERIOD - SHORT_PERIOD, hurry).await;
         }
     }
