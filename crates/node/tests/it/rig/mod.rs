@@ -40,6 +40,8 @@ pub struct Rig {
     pub claimed_rival: Option<Package>,
     /// A builder whose reports and receipts are forged.
     pub liar: Option<Liar>,
+    /// How often one host has stopped reading another.
+    pub pauses_of_hosts: usize,
     /// How long a message between hosts takes.
     pub delay: Duration,
     /// Replies that nobody has taken yet, oldest first.
@@ -127,6 +129,7 @@ impl Rig {
             carries_heartbeats: true,
             claimed_rival: None,
             liar: None,
+            pauses_of_hosts: 0,
             delay: Duration::ZERO,
             replies: VecDeque::new(),
             to_strangers: None,
@@ -367,7 +370,10 @@ impl Rig {
                 assert!(!is_blamed || other.is_none(), "{host} blames {other:?}: {reason:?}");
                 self.hang_up((host, link));
             }
-            LinkAction::Pause { .. } | LinkAction::Credit { .. } => {}
+            LinkAction::Pause { link, .. } => {
+                self.pauses_of_hosts += usize::from(self.links.contains_key(&(host, link)));
+            }
+            LinkAction::Credit { .. } => {}
         }
     }
 

@@ -16,6 +16,11 @@ impl Rig {
         self.say_as_stranger(host, Purpose::Gossip, messages.map(Message::Gossip));
     }
 
+    /// A stranger asks a host to pass these on to the builders.
+    pub fn send_on_as_stranger(&mut self, host: usize, packages: &[Vec<Tx>]) {
+        self.push_as_stranger(host, packages);
+    }
+
     /// A new stranger greets a host, and says these things.
     pub fn say_as_stranger(
         &mut self,
