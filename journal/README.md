@@ -27,6 +27,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 
 | Entry | What was decided |
 |---|---|
+| [Carriers](carriers.md) | Any node carries a neighbour's parcel, builders sign for it, and one loop at its source retries and renews. |
 | [Wire, version 2](wire-2.md) | The messages have a crate of their own and a kind each, other versions are refused, and a pass works once. |
 | [Heartbeats](heartbeats.md) | Builders sign their tips and prices over the askers' nonces. That one word gives freshness, readiness, the going price and a ladder's count of blocks. |
 | [Which relay](relay-design.md) | Announce to every link every 100 ms and push only a wallet's own packages, after building the alternatives. |
@@ -34,7 +35,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Compact transactions](compact-transactions.md) | Bytes are saved in the transactions' encoding, since every link must keep carrying offers. |
 | [Vacancies](vacancies.md) | A pool remembers who won, not who lost, and asks for the loser when the winner leaves. |
 | [Request tracker](request-tracker.md) | Each offer has a deadline of its own, so nothing that others send delays it by more than half a second and a tick. |
-| [Express](express.md) | What cannot be pushed free is offered at once, and what beats recent blocks is carried through floors. |
+| [Express](express.md) | Replaced by [carriers](carriers.md). What cannot be pushed free is offered at once, and what beats recent blocks is carried through floors. |
 | [Attacking gossip](attacking-gossip.md) | Six ways to delay a rescue are closed, mostly by filing a note under all that it depends on. Two more are narrowed, and three remain. |
 | [Crowds](crowds.md) | One ranking, by the bytes ahead of a package, cures four of those attacks. Imitation at two relays in a row cannot be cured. |
 | [Throttled links](throttled-links.md) | Six kinds of junk, each far short of a flood, starved an honest link, and strangers could queue requests without end. Those are cured, and two attacks remain. |
@@ -42,14 +43,14 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Attacking again](attacking-again.md) | Two more passes. The turn to the courier could be blinded or outlasted in five ways, and a slow builder was dialled for ever. Those are cured, and two more remain. |
 | [What gossip costs](gossip-weight.md) | Most of the lost throughput is back. Of 34 mechanisms only one could go, and gossip grew. |
 | [Eager relay](eager-relay.md) | A link that a node depends on skips the tick, the offer and the request, so one honest peer is enough at 1,000 nodes. |
-| [Islands](islands.md) | Builders send everyone a summary of what they received, so a node can check on a payment without naming it. |
+| [Islands](islands.md) | Replaced by [carriers](carriers.md). Builders send everyone a summary of what they received, so a node can check on a payment without naming it. |
 | [One way in](intake.md) | One intake judges every remote package, counts its work, and leaves signatures to jobs. |
 | [Ranking strangers](ranking-strangers.md) | Least debt plus size, by turns with longest unserved. Fees and coins are free to claim. |
 | [Attacking the courier afresh](attacking-the-courier.md) | Others chose when an honest link was paused, and small packages could be dear. Senders are told to hold back, and packages rank by what they touch. |
 | [Courier](courier.md) | A wallet's package also goes straight to the builders, whose receipts drive its ladder. |
 | [Fallen floors](fallen-floors.md) | A refused parcel is offered again when the builder reports a floor that it beats, and not only when its turn comes after a block. |
 | [Sketches](sketches.md) | Pool sync sends digests of what a node holds, so that only the difference is offered. |
-| [Rivals come back](rivals-come-back.md) | A node that refuses an express package sends the conflict back, and a ladder without a courier verifies it and outbids it. |
+| [Rivals come back](rivals-come-back.md) | Replaced by [carriers](carriers.md). A node that refuses an express package sends the conflict back, and a ladder without a courier verifies it and outbids it. |
 | [Blocks](block-relay.md) | A block is pulled in pages that its header proves, so any peer can take over at any point. |
 | [Ties](ties.md) | A rival branch of equal work is fetched, and what only it has confirmed goes into the pool. |
 | [Healing](healing.md) | After a partition the time went to our own sweeps, and to orphans. Ties at peak still have little margin. |

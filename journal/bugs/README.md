@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-302 of 325 are fixed, and 9 are physical limits.
+305 of 325 are fixed, and 9 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -248,7 +248,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [a-stall-ends-a-backup](a-stall-ends-a-backup.md) | 3 | broken promise | fixed |
 | [addnode-is-overruled-by-a-name](addnode-is-overruled-by-a-name.md) | 3 | broken promise | fixed |
 | [bad-sector-costs-every-slot](bad-sector-costs-every-slot.md) | 3 | broken promise | fixed |
-| [barred-package-waits-for-a-block](barred-package-waits-for-a-block.md) | 3 | broken promise | **open** |
+| [barred-package-waits-for-a-block](barred-package-waits-for-a-block.md) | 3 | broken promise | fixed |
 | [blocks-outrun-a-rescue](blocks-outrun-a-rescue.md) | 3 | broken promise | limit |
 | [builders-refuse-what-a-wallets-node-takes](builders-refuse-what-a-wallets-node-takes.md) | 3 | broken promise | fixed |
 | [busy-connections-keep-a-rescue-out](busy-connections-keep-a-rescue-out.md) | 3 | broken promise | fixed |
@@ -282,7 +282,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [large-blocks-do-not-cross-pruned-relays](large-blocks-do-not-cross-pruned-relays.md) | 3 | broken promise | fixed |
 | [large-child-keeps-its-parent-out](large-child-keeps-its-parent-out.md) | 3 | broken promise | fixed |
 | [large-circle-misses-an-ending](large-circle-misses-an-ending.md) | 3 | broken promise | fixed |
-| [large-pin-does-not-come-back](large-pin-does-not-come-back.md) | 3 | broken promise | **open** |
+| [large-pin-does-not-come-back](large-pin-does-not-come-back.md) | 3 | broken promise | fixed |
 | [last-builder-needs-a-named-peer](last-builder-needs-a-named-peer.md) | 3 | broken promise | limit |
 | [lent-reserve-is-taken](lent-reserve-is-taken.md) | 3 | broken promise | fixed |
 | [long-pin-does-not-come-back](long-pin-does-not-come-back.md) | 3 | broken promise | fixed |
@@ -335,7 +335,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [two-pruned-relays-carry-no-branch](two-pruned-relays-carry-no-branch.md) | 3 | broken promise | fixed |
 | [unsaved-package-is-not-restored](unsaved-package-is-not-restored.md) | 3 | broken promise | fixed |
 | [upgrade-binds-to-a-wrong-network-file](upgrade-binds-to-a-wrong-network-file.md) | 3 | broken promise | fixed |
-| [waiting-package-is-pushed-only-once](waiting-package-is-pushed-only-once.md) | 3 | broken promise | **open** |
+| [waiting-package-is-pushed-only-once](waiting-package-is-pushed-only-once.md) | 3 | broken promise | fixed |
 | [wide-record-waits-behind-undone-chains](wide-record-waits-behind-undone-chains.md) | 3 | broken promise | fixed |
 
 <!-- End of the list. -->

@@ -1,19 +1,15 @@
 # barred-package-waits-for-a-block
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a random history, on the last run of the delivery check
 - **Cases:** `rescue_that_its_own_node_bars_waits_for_a_block`, `rescue_that_a_relay_bars_misses_builders_that_restart`
-- **Tests:** none
-
-## Known issue
-
-With the courier off, a package that a crowded relay has dropped as junk can miss a block before it is sent again, even at a high feerate. Leave the courier on.
+- **Tests:** `a_package_returns_past_relays_that_refuse_it_to_a_builder_that_has_restarted`
 
 ## Conditions
 
-A crowded relay that has dropped a package or its rival as junk keeps that package out, even at a high feerate. With the courier off, it then waits for a block before it is sent again: if its own node keeps it out and its pin goes or the builders restart, or if the relays on the way do and the builders restart. So it misses at least one block. Leave the courier on.
+A crowded relay that has dropped a package or its rival as junk keeps that package out, even at a high feerate. With the courier off, it then waits for a block before it is sent again: if its own node keeps it out and its pin goes or the builders restart, or if the relays on the way do and the builders restart. So it misses at least one block.
 
 ## How it showed
 
@@ -36,7 +32,6 @@ Rule 6 bars the coins of what was dropped, and a saved package is not exempt. Go
 - If its own node bars it, no pool has it to answer a builder that asks who spends a vacant coin. The node treats it as one [under its floor](waiting-package-is-pushed-only-once.md), and pushes it only after a block.
 - A builder that restarts reads its neighbours' pools. If they bar the package, nothing tells its node that the builder lacks it, until a block leaves it out.
 
-## Left to try
+## Fix
 
-Nothing was built, since it was found after the last change to the code. A node could exempt its own saved records from its bars. That would cure only the first case, and must not let a caller
-bring junk back for nothing. The second needs the node to learn that a builder has restarted.
+[Carriers](../carriers.md) ignore their bars, and a node asks after its packages every four seconds, whatever its own pool says.

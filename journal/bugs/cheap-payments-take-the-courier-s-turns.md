@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `cheap_payments_that_a_slow_builder_lacks_do_not_hold_up_dear_ones`, `dear_payments_that_a_slow_builder_lacks_leave_turns_for_the_oldest`
+- **Tests:** `all_of_a_busy_node_s_payments_reach_a_builder_that_carriers_cannot`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a black-box check of the fixes for rush-under-attack-makes-payments-late
 - **Cases:** none
-- **Tests:** `payments_of_one_feerate_that_a_slow_builder_lacks_share_the_whole_burst`, `a_payment_goes_at_once_only_to_those_that_have_not_shown_it_and_the_rest_are_asked`
+- **Tests:** `all_of_a_busy_node_s_payments_reach_a_builder_that_carriers_cannot`, `one_silent_builder_of_forty_cannot_draw_a_payment_out_and_two_draw_it_only_to_themselves`
 
 ## How it showed
 

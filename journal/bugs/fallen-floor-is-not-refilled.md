@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** the model review of 33d1d67
 - **Cases:** `evicted_payments_return_to_the_builder_when_its_floor_falls`, `a_payment_that_only_the_builder_evicted_is_offered_again`, `reminder_after_a_block_goes_only_one_hop`
-- **Tests:** `all_that_was_evicted_comes_back_when_the_floor_falls`, `what_a_full_pool_refused_comes_when_a_block_makes_room`, `a_fallen_floor_is_refilled_from_a_neighbour_that_gets_the_block_late`, `a_repeat_travels_the_whole_route_past_relays_that_hold_it`
+- **Tests:** `all_that_was_evicted_comes_back_when_the_floor_falls`, `what_a_full_pool_refused_comes_when_a_block_makes_room`, `a_fallen_floor_is_refilled_from_a_neighbour_that_gets_the_block_late`, `a_package_returns_past_relays_that_refuse_it_to_a_builder_that_has_restarted`
 
 ## How it showed
 

@@ -1,15 +1,11 @@
 # large-pin-does-not-come-back
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_ladder_climbs_over_pins_that_are_heavier_than_a_message`
-
-## Known issue
-
-Without a courier, a ladder does not learn of a distant pin of over 100 kB or 192 transactions, so it climbs only one rung a block and the pin can confirm. Leave the courier on at nodes that hold ladders.
 
 ## Conditions
 
@@ -38,3 +34,7 @@ These are the times until a rung entered the builder's pool, three links away, i
 
 So whoever makes the pin can fill the way back, with payments that never confirm. A faster allowance would let those few kilobytes draw megabytes along every route.
 The gain was not worth a new message and 10 MiB that a peer can fill on each link, and it was left out.
+
+## Fix
+
+The builders' signed quotes now come back [through carriers](../carriers.md), in place of the pin.

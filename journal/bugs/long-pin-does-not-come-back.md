@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_ladder_climbs_over_a_pin_of_64_transactions`, `a_rival_of_any_length_survives_the_wire`
+- **Tests:** `a_ladder_climbs_over_a_pin_of_64_transactions`
 
 ## How it showed
 

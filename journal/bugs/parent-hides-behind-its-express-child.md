@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** the simulator's fault runs
 - **Cases:** none
-- **Tests:** `a_relay_that_only_carried_a_package_is_offered_the_parent_that_it_has_room_for`, `a_parent_is_offered_by_itself_if_the_floor_passed_the_child_that_it_was_pushed_with`, `a_parent_is_offered_by_itself_if_the_floor_passed_the_child_that_it_was_fetched_with`, `a_healed_network_agrees_at_the_full_rate`
+- **Tests:** `a_relay_that_only_carried_a_package_is_offered_the_parent_that_it_has_room_for`, `a_healed_network_agrees_at_the_full_rate`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** the model review of 33d1d67
 - **Cases:** `fallback_survives_a_restart`, `fallback_watches_a_repeated_call`, `fallback_notices_builders_that_lost_the_payment`, `fallback_works_with_one_builder_left`, `fallback_survives_an_overflowing_summary`, `fallback_sees_through_a_heavier_twin`, `a_payment_on_an_island_leaves_after_a_restart`, `island_payments_all_reach_two_builders`, `island_payment_is_rebroadcast_after_a_restart`, `island_payment_goes_once_its_node_is_no_longer_cut_off`, `payment_leaves_an_island_although_one_of_two_builders_lies`
-- **Tests:** `a_payment_leaves_an_island_after_its_node_restarts`, `a_payment_leaves_an_island_after_its_node_was_cut_off`, `a_payment_leaves_an_island_for_the_only_builder_left`, `a_payment_returns_to_builders_that_had_it_and_restart`, `a_payment_that_blocks_keep_leaving_out_goes_by_courier`, `a_payment_leaves_by_courier_although_one_summary_overflows`, `a_payment_leaves_by_courier_although_the_builders_have_a_heavier_twin`, `a_payment_that_gossip_brings_to_two_builders_of_three_reaches_the_third`, `a_payment_that_arrives_before_the_news_of_a_fallen_floor_is_not_shown`, `a_builder_that_floods_us_with_summaries_is_left`
+- **Tests:** `a_payment_leaves_an_island_after_its_node_restarts`, `a_payment_leaves_an_island_after_its_node_was_cut_off`, `a_payment_leaves_an_island_for_the_only_builder_left`, `a_payment_returns_to_builders_that_had_it_and_restart`, `a_payment_that_blocks_keep_leaving_out_stays_signed_for_by_every_builder`, `a_payment_leaves_by_courier_although_one_summary_overflows`, `a_payment_leaves_by_courier_although_the_builders_have_a_heavier_twin`, `a_payment_that_gossip_brings_to_two_builders_of_three_reaches_the_third`
 
 ## How it showed
 

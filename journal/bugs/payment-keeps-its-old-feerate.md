@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a black-box check of the core
 - **Cases:** none
-- **Tests:** `a_payment_under_the_floors_goes_once_it_pays_more`, `a_payment_leaves_an_island_once_its_cheap_parent_has_confirmed`
+- **Tests:** `a_payment_leaves_an_island_once_its_cheap_parent_has_confirmed`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_payment_that_gossip_brings_to_three_builders_of_four_reaches_the_fourth`, `every_payment_reaches_a_builder_that_has_no_link_to_the_others_even_if_it_restarts`, `builders_that_gossip_misses_are_noticed_even_if_they_have_no_room_for_us`, `a_payment_goes_once_a_floor_has_fallen_and_gossip_has_not_brought_it`, `one_builder_of_forty_cannot_draw_a_payment_out`, `a_builders_evidence_is_taken_back_in_slices`, `one_builder_of_forty_cannot_draw_a_payment_out_of_a_node_that_keeps_no_links_warm`, `gossip_between_builders_brings_every_payment_back_to_one_that_restarts_unheard`
+- **Tests:** `a_payment_that_gossip_brings_to_three_builders_of_four_reaches_the_fourth`, `every_payment_reaches_a_builder_that_has_no_link_to_the_others_even_if_it_restarts`, `a_payment_under_the_floors_is_not_sent_again_until_they_fall`, `one_silent_builder_of_forty_cannot_draw_a_payment_out_and_two_draw_it_only_to_themselves`, `gossip_between_builders_brings_every_payment_back_to_one_that_restarts_unheard`
 
 ## How it showed
 
@@ -17,7 +17,7 @@ Asking a builder about a payment shows where it came from, so the node reads sum
 
 ## Fix
 
-A node now [hears from every builder](../../crates/delivery/src/sources.rs). It reads the summaries of each that has under 128 subscribers, and insists on three.
+A node now hears from every builder. It reads the summaries of each that has under 128 subscribers, and insists on three.
 Each builder also says, in 16 bytes and only when that changes, which builders it has a gossip link to. Nobody can come between two builders on such a link, and gossip must keep promise 3 over it.
 So a builder counts as lacking a payment unless it has shown it, or has links to two that have. Its own summaries overrule its links. The payment then goes by courier.
 A node that keeps no links warm dials just the builders that its three do not name. Nothing that a node sends for all this depends on its payments.

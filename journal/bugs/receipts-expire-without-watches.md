@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_courier_that_reads_summaries_keeps_its_receipts_true_without_watches`, `receipts_that_a_lapse_has_voided_are_renewed_without_waiting_for_rounds`, `subscribing_does_not_get_a_courier_paused_in_a_flood`, `a_summary_takes_back_the_receipt_of_a_child_that_has_returned_with_a_heavier_parent`
+- **Tests:** `receipts_stay_true_although_strangers_hold_every_spare_watch`, `receipts_that_a_lapse_has_voided_are_renewed_without_waiting_for_rounds`
 
 ## How it showed
 

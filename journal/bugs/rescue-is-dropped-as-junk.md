@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** the model review of 33d1d67
 - **Cases:** `relay_drops_a_pinned_rescue_as_junk_and_bars_its_way_back`
-- **Tests:** `a_rescue_that_relays_dropped_as_junk_crosses_them_when_its_pin_goes`
+- **Tests:** `a_rescue_that_a_relay_has_dropped_as_junk_crosses_it_when_its_pin_goes`
 
 ## How it showed
 

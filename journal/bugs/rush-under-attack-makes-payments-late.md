@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** the hostile benchmark, alternated with 33d1d67
 - **Cases:** none
-- **Tests:** `thirty_dear_payments_a_second_that_a_slow_builder_lacks_go_in_time`
+- **Tests:** `all_of_a_busy_node_s_payments_reach_a_builder_that_carriers_cannot`
 
 ## Known issue
 

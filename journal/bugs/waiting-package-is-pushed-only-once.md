@@ -1,19 +1,15 @@
 # waiting-package-is-pushed-only-once
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a black-box check of the core
 - **Cases:** none
 - **Tests:** `without_a_courier_a_waiting_payment_returns_before_the_next_block`
 
-## Known issue
-
-With the courier off, a package that is too cheap for its own node's full pool is sent again only after each block, so it can miss one. Leave the courier on.
-
 ## Conditions
 
-With the courier off, a package that is too cheap for its own node's full pool is sent once, and then only after each block. If the node has no link at that moment, sends a burst of large ones, or the builder restarts, it misses at least one block. Leave the courier on.
+With the courier off, a package that is too cheap for its own node's full pool is sent once, and then only after each block. If the node has no link at that moment, sends a burst of large ones, or the builder restarts, it misses at least one block.
 
 ## How it showed
 
@@ -24,6 +20,6 @@ A full relay had one link, to the builder. After a cut of half a second around t
 No pool here has it for a neighbour to fetch, so it can only be pushed. A push is dropped if there is no route or allowance, and is [repeated only after a block](waiting-records-are-not-sent-again.md).
 A package that its node [bars as junk](barred-package-waits-for-a-block.md) is pushed in the same way.
 
-## Left to try
+## Fix
 
-Nothing was built. The node could push again when it gains a route to a builder, and keep a push that lacked allowance. A new link alone must not be the trigger, since any stranger can make one.
+A node now sends it [through carriers](../carriers.md) until the builders have signed for it, and asks after it every four seconds.

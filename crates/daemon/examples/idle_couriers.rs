@@ -1,6 +1,6 @@
 //! Keeps idle courier links open to one builder of a local network, as the relays of a far larger
-//! network would. Each has the real [`Peers`] behind it and asks for heartbeats, and three in forty insist
-//! on summaries. It prints what they exchange. `tools/many-couriers` measures the builder meanwhile.
+//! network would. Each has the real [`Peers`] behind it and asks for heartbeats.
+//! It prints what they exchange. `tools/many-couriers` measures the builder meanwhile.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -86,8 +86,6 @@ fn handle(event: Event, relays: &mut [Peers], outbox: &mut Outbox, now: Moment) 
         Event::Up { link, remote, .. } => {
             relays[link.0 as usize].handle_link_up(outbox, now, link, remote);
             outbox.send(link, HeartbeatMessage::Ask(Nonce::default(), !0));
-            let insist = CourierMessage::WantArrivals(true);
-            outbox.send(link, if link.0 % 40 < 3 { insist } else { CourierMessage::Listen });
             "opened"
         }
         Event::Message { link, message: Message::Peer(message) } => {
@@ -99,7 +97,6 @@ fn handle(event: Event, relays: &mut [Peers], outbox: &mut Outbox, now: Moment) 
             relays[link.0 as usize].handle_traffic(link);
             match message {
                 Message::Heartbeat(_) => "heartbeats",
-                Message::Courier(CourierMessage::Summary(_)) => "summaries",
                 Message::Courier(CourierMessage::Checked(_)) => "checks",
                 _ => "others",
             }

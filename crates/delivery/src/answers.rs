@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use ferro_pool::{Reason, Refusal};
 use ferro_wire::Moment;
-use ferro_wire::courier::{ParcelId, Priority};
+use ferro_wire::courier::{BuilderSet, ParcelId, Priority};
 
 use super::parcel::Parcel;
 
 /// An answer expires unless it is renewed in this time. That is over the longest that a builder can
 /// make us hold back our checks.
-const LIFE: Duration = Duration::from_secs(12);
+pub(super) const LIFE: Duration = Duration::from_secs(12);
 /// The refusals that are kept. The best stay.
 const MAX_REFUSALS: usize = 4096;
 /// A refusal that the builder's floor bears out is put to the test after this time at the latest.
@@ -20,6 +20,8 @@ const LONG_SHOT_WAIT: Duration = Duration::from_secs(60);
 /// The answers that came over one link, and the refusals from before it.
 #[derive(Debug, Default)]
 pub(super) struct Answers {
+    /// The builder's bit.
+    pub(super) bit: BuilderSet,
     /// For each parcel, by its place: the [`second`] in which it was last said to be held, or 0.
     held: Vec<u32>,
     refusals: BTreeMap<ParcelId, (Box<Refusal>, Moment)>,
@@ -39,6 +41,10 @@ struct Vouching {
 }
 
 impl Answers {
+    pub(super) fn of(bit: BuilderSet) -> Self {
+        Self { bit, ..Self::default() }
+    }
+
     /// Whether the builder's last word was that it holds the parcel, however long ago.
     pub(super) fn was_held(&self, parcel: &Parcel) -> bool {
         self.held_in(parcel) > 0
@@ -51,9 +57,10 @@ impl Answers {
         said > 0 && u64::from(second(now)) <= u64::from(said.max(vouched)) + LIFE.as_secs()
     }
 
-    /// Whether a parcel has confirmed on our chain, and has had the one answer that it is kept for.
+    /// Whether a parcel is not for this builder, or has confirmed and had the one answer that it is kept for.
     pub(super) fn is_done(&self, id: ParcelId, parcel: &Parcel) -> bool {
-        parcel.is_confirmed && (self.was_held(parcel) || self.last_refusal(id).is_some())
+        !parcel.is_for(self.bit)
+            || parcel.is_confirmed && (self.was_held(parcel) || self.last_refusal(id).is_some())
     }
 
     /// The builder's last refusal on this link, however old.
@@ -79,7 +86,8 @@ impl Answers {
 
     /// The builder may have restarted, and no longer watches for us.
     pub(super) fn handle_link_down(&mut self) {
-        let Self { mut refusals, mut earlier_refusals, .. } = std::mem::take(self);
+        let Self { mut refusals, mut earlier_refusals, .. } =
+            std::mem::replace(self, Self::of(self.bit));
         earlier_refusals.append(&mut refusals);
         self.earlier_refusals = earlier_refusals.into_iter().take(MAX_REFUSALS).collect();
     }

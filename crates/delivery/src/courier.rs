@@ -1,27 +1,28 @@
-//! The sending end: the node's parcels, and its routes to the builders.
+//! The direct way: the node's parcels, and its routes to the builders.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
 use std::time::Duration;
 
 use ferro_chain::Txid;
 use ferro_pool::Refusal;
-use ferro_wire::courier::{BuilderSet, CourierMessage, MAX_PARCEL_TXS, ParcelId, Priority};
+use ferro_wire::courier::{BuilderSet, CourierMessage, ParcelId};
 use ferro_wire::heartbeat::BuilderStatus;
-use ferro_wire::{Contact, LinkId, MAX_MESSAGE_BYTES, Moment, NodeId};
+use ferro_wire::{Contact, LinkId, Moment, NodeId};
 use rand::rngs::SmallRng;
 use rand::seq::{IteratorRandom, index};
 use rand::{Rng, SeedableRng};
 
 use super::dialer::{Dialer, Need};
-use super::parcel::Parcel;
-use super::prefixes::Prefixes;
-use super::rounds::{PERIODS, RENEWED};
+use super::parcel::{Parcel, includes};
+use super::rounds::PERIODS;
 use super::route::{CourierStats, Route, RouteContext};
-use super::sources::SOURCES;
-use super::{BuilderLink, Contents, Lost, Settings};
+use super::{Contents, Settings};
 use ferro_relay::childless;
 use ferro_relay::{CloseReason, Outbox};
 
+/// The links that are kept for good.
+const STANDING: usize = 3;
 /// How long a parcel that has confirmed is kept for a builder that has not answered.
 const CONFIRMED_KEPT_FOR: Duration = Duration::from_secs(300);
 /// Bounds those parcels while a builder is dead: about 20,000 rescues. The oldest go first.
@@ -36,7 +37,8 @@ pub struct Courier {
     /// The routes whose links are kept for good, so that no dial shows when a payment was made.
     standing: Vec<usize>,
     parcels: BTreeMap<ParcelId, Parcel>,
-    prefixes: Prefixes,
+    /// The builders that some parcel has been for, since there were none.
+    in_use: BuilderSet,
     free_places: Vec<usize>,
     /// The parcels that have confirmed and are still kept, oldest first, with when each goes.
     confirmed: VecDeque<(ParcelId, Moment)>,
@@ -92,14 +94,14 @@ impl Courier {
     ) -> Self {
         let warm_for = Duration::from_secs(settings.warm_s);
         let builders = if settings.enabled { builders } else { Vec::new() };
-        let standing = if settings.when_gossip_fails { SOURCES.min(builders.len()) } else { 0 };
+        let standing = if settings.when_gossip_fails { STANDING.min(builders.len()) } else { 0 };
         let mut rng = SmallRng::seed_from_u64(seed);
         Self {
             standing: index::sample(&mut rng, builders.len(), standing).into_vec(),
             builders,
             routes: Vec::new(),
             parcels: BTreeMap::new(),
-            prefixes: Prefixes::default(),
+            in_use: 0,
             free_places: Vec::new(),
             confirmed: VecDeque::new(),
             confirmed_bytes: 0,
@@ -114,47 +116,52 @@ impl Courier {
 
     /// Sends a package to every builder that does not hold it, now, and keeps it there.
     pub fn send(&mut self, id: ParcelId, contents: Contents, outbox: &mut Outbox, now: Moment) {
-        self.send_by((Route::offer_at_once, 0), id, contents, outbox, now);
+        self.warm_until = Some(now + self.warm_for);
+        self.insert(id, contents, BuilderSet::MAX);
+        self.offer(id, Route::offer_at_once, outbox, now);
     }
 
-    /// The same for a payment that gossip may yet deliver. The builders are asked first unless it is new, and
-    /// in a burst of those. Its holders are only asked, which also has them report a loss.
-    pub fn send_payment(&mut self, lost: Lost, outbox: &mut Outbox, now: Moment) {
-        let Lost { id, contents, is_new, holders } = lost;
-        if is_new {
-            self.send_by((Route::offer_payment, holders), id, contents, outbox, now);
-        } else {
-            self.resume(id, contents);
-        }
-    }
-
-    fn send_by(
+    /// The same for a payment, and only for these builders. Gossip may have brought it to them, so they are asked
+    /// first unless it is new, and in a burst of those.
+    pub fn send_payment(
         &mut self,
-        (offer, holders): (fn(&mut Route, ParcelId, usize), BuilderSet),
-        id: ParcelId,
-        contents: Contents,
+        (id, contents): (ParcelId, Contents),
+        builders: BuilderSet,
+        is_new: bool,
         outbox: &mut Outbox,
         now: Moment,
     ) {
-        self.warm_until = Some(now + self.warm_for);
-        self.insert(id, contents);
+        self.insert(id, contents, builders);
+        if is_new { self.offer(id, Route::offer_payment, outbox, now) } else { self.ask_after(id) }
+    }
+
+    /// Takes charge of a package that the builders may well have, or gives a parcel new contents. They are asked first.
+    pub fn resume(&mut self, id: ParcelId, contents: Contents) {
+        self.insert(id, contents, if self.carries(id) { 0 } else { BuilderSet::MAX });
+        self.ask_after(id);
+    }
+
+    fn offer(
+        &mut self,
+        id: ParcelId,
+        offer: fn(&mut Route, ParcelId, usize),
+        outbox: &mut Outbox,
+        now: Moment,
+    ) {
         self.open_routes(now);
         for index in 0..self.routes.len() {
             let route = &mut self.routes[index];
-            match self.parcels.get(&id).map(|parcel| route.answers.holds(parcel, now)) {
-                Some(false) if self.builders[index].1 & holders == 0 => {
-                    offer(route, id, self.parcels.len())
-                }
-                Some(_) => route.rounds.add(id, self.parcels.len()),
+            let parcel = self.parcels.get(&id).filter(|parcel| parcel.is_for(route.answers.bit));
+            match parcel.map(|parcel| route.answers.holds(parcel, now)) {
+                Some(false) => offer(route, id, self.parcels.len()),
+                Some(true) => route.rounds.add(id, self.parcels.len()),
                 None => {}
             }
             self.drive(index, outbox, now);
         }
     }
 
-    /// Takes charge of a package that the builders may well have: they are asked first.
-    pub fn resume(&mut self, id: ParcelId, contents: Contents) {
-        self.insert(id, contents);
+    fn ask_after(&mut self, id: ParcelId) {
         for route in self.routes.iter_mut().filter(|route| route.dialer.link().is_some()) {
             route.rounds.add(id, self.parcels.len());
         }
@@ -174,10 +181,9 @@ impl Courier {
     pub fn forget(&mut self, id: ParcelId) {
         let Some(parcel) = self.parcels.remove(&id) else { return };
         self.routes.iter_mut().for_each(|route| route.forget(id, &parcel));
-        self.prefixes.remove(id, &parcel.contents);
         self.free_places.push(parcel.place);
         if self.parcels.is_empty() {
-            self.next_timeout = Moment::START;
+            (self.in_use, self.next_timeout) = (0, Moment::START);
         }
     }
 
@@ -199,6 +205,13 @@ impl Courier {
     pub fn keep_warm(&mut self, now: Moment) {
         if self.warm_until.is_some() || !self.parcels.is_empty() {
             self.warm_until = Some(now + self.warm_for);
+        }
+    }
+
+    /// A package may come at any moment, so links are opened.
+    pub fn warm_up(&mut self, now: Moment) {
+        if self.warm_until.replace(now + self.warm_for).is_none() {
+            self.next_timeout = now;
         }
     }
 
@@ -297,15 +310,7 @@ impl Courier {
             }
             CourierMessage::SlowDown(span) => self.routes[index].repeats.slow_down(span, now),
             CourierMessage::Paused(span) => self.routes[index].repeats.note_pause(span, now),
-            CourierMessage::Summary(summary) => {
-                self.routes[index].handle_summary(&summary, &self.prefixes, &at);
-            }
-            // The delivery monitor reads it.
-            CourierMessage::NoRoom => {}
-            CourierMessage::Offer(..)
-            | CourierMessage::Check(_)
-            | CourierMessage::Listen
-            | CourierMessage::WantArrivals(_) => {
+            CourierMessage::Offer(..) | CourierMessage::Check(_) => {
                 outbox.close(link, CloseReason::Misbehaved("a builder sent a parcel"));
             }
         }
@@ -352,17 +357,6 @@ impl Courier {
         self.routes.iter().filter_map(of).collect()
     }
 
-    /// How many of the best `count` parcels are held by fewer than half of the builders.
-    pub fn poorly_held(&self, count: usize, now: Moment) -> usize {
-        let is_poor = |id: &&ParcelId| 2 * self.holding(**id, now) < self.builders.len();
-        self.parcels.keys().take(count).filter(is_poor).count()
-    }
-
-    /// The lowest floor that any builder last reported.
-    pub fn lowest_floor(&self) -> Priority {
-        self.routes.iter().filter_map(|route| route.floor).min().unwrap_or_default()
-    }
-
     /// The number of builders that it may dial.
     pub fn builder_count(&self) -> usize {
         self.builders.len()
@@ -378,19 +372,60 @@ impl Courier {
         self.routes.iter().filter(|route| route.dialer.link().is_some()).count()
     }
 
-    /// Those of the links whose builders can send summaries.
-    pub fn links_with_summaries(&self) -> Vec<BuilderLink> {
-        let describe = |(route, &(_, bit)): (&Route, _)| {
-            let link = route.dialer.link().filter(|_| bit != 0 && route.answers.is_greeted())?;
-            Some(BuilderLink {
-                link,
-                bit,
-                floor: route.fellows.and(route.floor),
-                fellows: route.fellows,
-                is_needed: route.fellows.is_some() && self.parcels.len() > RENEWED,
-            })
-        };
-        self.routes.iter().zip(&self.builders).filter_map(describe).collect()
+    /// The open links to these builders, each with its builder's bit.
+    pub(crate) fn links_to(&self, builders: BuilderSet) -> Vec<(BuilderSet, LinkId)> {
+        let routes = self
+            .routes
+            .iter()
+            .filter(|route| route.answers.bit & builders != 0 && route.answers.is_greeted());
+        routes.filter_map(|route| Some((route.answers.bit, route.dialer.link()?))).collect()
+    }
+
+    /// The builders that hold a parcel, and those that refuse it, as far as their answers still count.
+    pub(crate) fn answers(&self, id: ParcelId, now: Moment) -> [BuilderSet; 2] {
+        let Some(parcel) = self.parcels.get(&id) else { return [0; 2] };
+        let [mut holding, mut refusing] = [0; 2];
+        for Route { answers, .. } in &self.routes {
+            if answers.holds(parcel, now) {
+                holding |= answers.bit;
+            } else if answers.refusal(id, now).is_some() {
+                refusing |= answers.bit;
+            }
+        }
+        [holding, refusing]
+    }
+
+    /// Both of those.
+    pub(crate) fn answered(&self, id: ParcelId, now: Moment) -> BuilderSet {
+        self.answers(id, now).into_iter().sum()
+    }
+
+    /// Those of an unconfirmed parcel.
+    pub(crate) fn contents(&self, id: ParcelId) -> Option<&Contents> {
+        self.parcels.get(&id).filter(|parcel| !parcel.is_confirmed).map(|parcel| &parcel.contents)
+    }
+
+    /// The unconfirmed parcels, best first, from the start or after `last`.
+    pub(crate) fn open_after(&self, last: Option<ParcelId>) -> impl Iterator<Item = ParcelId> {
+        let rest =
+            self.parcels.range((last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        rest.filter(|(_, parcel)| !parcel.is_confirmed).map(|(id, _)| *id)
+    }
+
+    /// Whether it could take a parcel to any of these builders, and does not yet.
+    pub(crate) fn leaves_out(&self, id: ParcelId, builders: BuilderSet) -> bool {
+        let others = builders & !self.parcels.get(&id).map_or(0, |parcel| parcel.builders);
+        self.builders.iter().any(|(_, bit)| bit & others != 0)
+    }
+
+    /// Whether a payment can come to go by it.
+    pub fn may_take_payments(&self) -> bool {
+        !self.standing.is_empty()
+    }
+
+    /// Whether it has no parcel.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.parcels.is_empty()
     }
 
     /// Whether it has this parcel.
@@ -403,13 +438,16 @@ impl Courier {
         self.stats
     }
 
-    fn insert(&mut self, id: ParcelId, contents: Contents) {
-        // Only a deep reorganization makes a package this large, and no pool would take it whole.
-        let fits = contents.iter().count() <= MAX_PARCEL_TXS
-            && contents.cost_bytes() <= MAX_MESSAGE_BYTES as u64;
-        if self.builders.is_empty() || !fits {
+    /// A parcel that it has already stays for the builders that it was for, too.
+    fn insert(&mut self, id: ParcelId, contents: Contents, mut builders: BuilderSet) {
+        if self.builders.is_empty() || !contents.fits() {
             return self.forget(id);
         }
+        if let Some(old) = self.parcels.get_mut(&id) {
+            old.builders |= builders;
+            builders = old.builders;
+        }
+        self.in_use |= builders;
         let unused = self.parcels.len();
         let place = match self.parcels.get(&id) {
             Some(old) if old.contents == contents => return,
@@ -420,19 +458,20 @@ impl Courier {
                 routes
                     .filter(|it| !(is_part && it.was_held(old)))
                     .for_each(|it| it.forget(id, old));
-                self.prefixes.remove(id, &old.contents);
                 old.place
             }
             None => self.free_places.pop().unwrap_or(unused),
         };
-        self.prefixes.insert(id, &contents);
-        self.parcels.insert(id, Parcel { contents, place, is_confirmed: false });
+        self.parcels.insert(id, Parcel { contents, place, is_confirmed: false, builders });
     }
 
     /// Forgets the oldest confirmed parcels, for as long as they are delivered, too old or too many.
     fn drop_confirmed(&mut self, now: Moment) {
         while let Some(&(id, until)) = self.confirmed.front() {
-            let is_owed = self.ever_holding(&self.parcels[&id]) < self.routes.len();
+            let (parcel, mut all) =
+                (&self.parcels[&id], self.routes.iter().map(|route| &route.answers));
+            let is_owed =
+                all.any(|answers| parcel.is_for(answers.bit) && !answers.was_held(parcel));
             if is_owed && now < until && self.confirmed_bytes <= CONFIRMED_BYTES {
                 self.next_timeout = self.next_timeout.min(until);
                 return;
@@ -447,10 +486,10 @@ impl Courier {
         let is_needed =
             self.warm_until.is_some() || !self.standing.is_empty() || !self.parcels.is_empty();
         if self.routes.is_empty() && is_needed {
-            let route = |(it, _): &(Contact, _)| {
-                let dialer = Dialer::new(*it, self.builders.len(), now, &mut self.rng);
+            let route = |&(contact, bit): &(Contact, _)| {
+                let dialer = Dialer::new(contact, self.builders.len(), now, &mut self.rng);
                 let period = self.rng.random_range(PERIODS[0]..PERIODS[1]);
-                Route::new(dialer, period, now)
+                Route::new(dialer, bit, period, now)
             };
             self.routes = self.builders.iter().map(route).collect();
         }
@@ -505,7 +544,7 @@ impl Courier {
     fn need(&self, index: usize) -> Need {
         match self.warm_until {
             _ if !self.is_active => Need::None,
-            _ if !self.parcels.is_empty() => Need::InUse,
+            _ if includes(self.in_use, self.builders[index].1) => Need::InUse,
             _ if self.standing.contains(&index) => Need::Standing,
             _ if self.is_apart(index) => Need::Listening,
             Some(_) => Need::Warm,

@@ -19,8 +19,8 @@ const DISMISSED_WAIT_IN_USE: Duration = Duration::from_secs(5);
 const DISMISSED_WAIT_STANDING: Duration = Duration::from_secs(60);
 /// Every node dials every builder, so a network's start or a builder's restart brings it all their
 /// handshakes together. Dials that no parcel waits for are spread over this long for each builder beyond the
-/// first few, since a network with more builders has more nodes: 16 s for 40.
-const SPREAD: (Duration, usize) = (Duration::from_millis(500), 8);
+/// first few, since a network with more builders has more nodes: 11 s for 40.
+const SPREAD: (Duration, usize) = (Duration::from_millis(350), 8);
 /// A link that lasted this long worked. One that is accepted and dropped at once is a failure.
 const PROVEN: Duration = Duration::from_secs(10);
 
@@ -30,9 +30,9 @@ pub(super) enum Need {
     None,
     /// A parcel may come.
     Warm,
-    /// The builder is out of the others' reach, so the delivery monitor must hear it for itself.
+    /// The builder is out of the others' reach, so only a link of our own shows that it runs.
     Listening,
-    /// The delivery monitor needs a few links, whatever the wallets do.
+    /// A few links are kept for heartbeats and for carrying, whatever the wallets do.
     Standing,
     /// There are parcels.
     InUse,

@@ -7,8 +7,9 @@ use ferro_pool::{Change, Pool, Reason, Refusal};
 use ferro_wire::courier::{Answer, Checked, CourierMessage, ParcelId, Question};
 use ferro_wire::{LinkId, Moment};
 
+use super::Context;
 use super::watches::{MAX_TXIDS, Watches};
-use ferro_relay::intake::{Arrival, Intake, Origin, Outcome, Verdict, receiving_ops};
+use ferro_relay::intake::{Arrival, Origin, Outcome, Verdict, receiving_ops};
 use ferro_relay::{CloseReason, Outbox};
 use ferro_relay::{childless, connected_parts};
 
@@ -19,23 +20,7 @@ const TXID_OPS: u64 = 100;
 /// Looking for one in the pool alone.
 const NAME_OPS: u64 = 20;
 
-/// The rest of the node, as the endpoint sees it for the length of one call.
-pub struct EndpointContext<'a> {
-    /// The time.
-    pub now: Moment,
-    /// What judges the parcels, and keeps each sender's account.
-    pub intake: &'a mut Intake,
-    /// The pool.
-    pub pool: &'a Pool,
-    /// The chain under the pool.
-    pub view: &'a dyn ChainView,
-    /// Whether the node has caught up with the chain.
-    pub is_ready: bool,
-    /// Where messages go.
-    pub outbox: &'a mut Outbox,
-}
-
-/// A builder's end of every courier link. It hands offers to the [`Intake`], turns the verdicts into
+/// A builder's end of every courier link. It hands offers to the intake, turns the verdicts into
 /// receipts, and watches what it has answered.
 #[derive(Debug)]
 pub struct Endpoint {
@@ -89,18 +74,8 @@ impl Endpoint {
         self.watches.handle_reorganization();
     }
 
-    /// Notes whether a sender looks in our summaries for the parcels that we lose.
-    pub fn set_reads_summaries(&mut self, link: LinkId, reads: bool) {
-        self.watches.set_reads_summaries(link, reads);
-    }
-
     /// Takes a message from a sender that dialled us.
-    pub fn handle_message(
-        &mut self,
-        link: LinkId,
-        message: CourierMessage,
-        cx: &mut EndpointContext<'_>,
-    ) {
+    pub fn handle_message(&mut self, link: LinkId, message: CourierMessage, cx: &mut Context<'_>) {
         match message {
             CourierMessage::Offer(id, txs) if cx.is_ready => self.submit(link, id, &txs, cx),
             CourierMessage::Check(questions) => self.answer_check(link, &questions, cx),
@@ -111,7 +86,7 @@ impl Endpoint {
     }
 
     /// Takes the verdict on one part of an offer, and sends the receipt if that was the last.
-    pub fn handle_verdict(&mut self, verdict: Verdict, cx: &mut EndpointContext<'_>) {
+    pub fn handle_verdict(&mut self, verdict: Verdict, cx: &mut Context<'_>) {
         let (Origin::Courier(link), Some(token)) = (verdict.origin, verdict.token) else { return };
         let offer = self.offers.get_mut(&token).expect("each part gets one verdict");
         match verdict.outcome {
@@ -178,7 +153,7 @@ impl Endpoint {
     /// Charges the sender for an answered request that added nothing to the pool, plus `ops`. Other
     /// senders can shrink its share, so it is warned when little is left: a pause would delay its
     /// next rescue.
-    pub fn charge(link: LinkId, ops: u64, cx: &mut EndpointContext<'_>) {
+    fn charge(link: LinkId, ops: u64, cx: &mut Context<'_>) {
         let origin = Origin::Courier(link);
         cx.intake.charge(origin, REQUEST_OPS + ops, cx.now, cx.outbox);
         if let Some(until) = cx.intake.paused_until(origin) {
@@ -188,7 +163,7 @@ impl Endpoint {
         }
     }
 
-    fn submit(&mut self, link: LinkId, id: ParcelId, txs: &[Tx], cx: &mut EndpointContext<'_>) {
+    fn submit(&mut self, link: LinkId, id: ParcelId, txs: &[Tx], cx: &mut Context<'_>) {
         let childless = childless(txs);
         if childless.len() > MAX_TXIDS {
             return self.refuse_oversized(link, id, receiving_ops(txs), cx);
@@ -201,7 +176,7 @@ impl Endpoint {
         submit_parts((link, token), id, parts, cx);
     }
 
-    fn answer_offer(&mut self, link: LinkId, offer: OpenOffer, cx: &mut EndpointContext<'_>) {
+    fn answer_offer(&mut self, link: LinkId, offer: OpenOffer, cx: &mut Context<'_>) {
         let OpenOffer { id, childless, has_added, failure, .. } = offer;
         let watched = match failure {
             Some((answer @ Answer::Refused(_), blockers)) => {
@@ -224,13 +199,7 @@ impl Endpoint {
 
     /// No package has more childless members than can be watched. Without this bound, each of thousands
     /// of links could have 512 txids kept for one request.
-    fn refuse_oversized(
-        &mut self,
-        link: LinkId,
-        id: ParcelId,
-        ops: u64,
-        cx: &mut EndpointContext<'_>,
-    ) {
+    fn refuse_oversized(&mut self, link: LinkId, id: ParcelId, ops: u64, cx: &mut Context<'_>) {
         self.stats.refused += 1;
         let detail = format!("over {MAX_TXIDS} of its transactions have no child");
         let refusal = Refusal::new(Reason::PackageTooManyTransactions, detail);
@@ -238,7 +207,7 @@ impl Endpoint {
         Self::charge(link, ops, cx);
     }
 
-    fn answer_check(&mut self, link: LinkId, questions: &[Question], cx: &mut EndpointContext<'_>) {
+    fn answer_check(&mut self, link: LinkId, questions: &[Question], cx: &mut Context<'_>) {
         let (mut held, mut ops) = (0, 0);
         for (bit, question) in questions.iter().enumerate() {
             ops += NAME_OPS * question.names.len() as u64;
@@ -265,21 +234,21 @@ impl Endpoint {
         link: LinkId,
         id: ParcelId,
         mut childless: Vec<Txid>,
-        cx: &mut EndpointContext<'_>,
+        cx: &mut Context<'_>,
     ) -> usize {
         childless.retain(|txid| cx.pool.contains(txid));
         cx.outbox.send(link, CourierMessage::Receipt(id, Answer::Holding));
         self.watches.set(link, id, &childless, true)
     }
 
-    fn postpone(&mut self, link: LinkId, id: ParcelId, ops: u64, cx: &mut EndpointContext<'_>) {
+    fn postpone(&mut self, link: LinkId, id: ParcelId, ops: u64, cx: &mut Context<'_>) {
         self.stats.postponed += 1;
         cx.outbox.send(link, CourierMessage::Receipt(id, Answer::Later));
         Self::charge(link, ops, cx);
     }
 }
 
-fn is_held(txids: &[Txid], cx: &EndpointContext<'_>) -> bool {
+fn is_held(txids: &[Txid], cx: &Context<'_>) -> bool {
     txids.iter().all(|txid| cx.pool.contains(txid) || cx.view.confirmed_height(txid).is_some())
 }
 
@@ -287,7 +256,7 @@ fn submit_parts(
     (link, token): (LinkId, u64),
     id: ParcelId,
     parts: Vec<Vec<Tx>>,
-    cx: &mut EndpointContext<'_>,
+    cx: &mut Context<'_>,
 ) {
     for part in parts {
         let (origin, target) = (Origin::Courier(link), part[0].txid());

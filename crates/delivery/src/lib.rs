@@ -1,44 +1,49 @@
-//! Takes a node's own packages straight to the builders, and brings back receipts.
+//! Takes a node's saved packages to the builders, keeps them there, and brings back receipts.
 //!
-//! The [`Courier`] holds the node's *parcels*, and one *route* to each builder that publishes an
-//! address. A new parcel leaves on every route at once. At the other end the builder's [`Endpoint`]
-//! hands it to the [`intake`](ferro_relay::intake) and says what happened. That answer is the receipt: the link proves who
-//! gave it, so it needs no signature.
+//! [`Delivery`] only hands each event to its parts:
 //!
-//! No answer is believed for long. Every few seconds a *round* has each builder *check* the parcels,
-//! whatever it last said, and what it lacks is offered again. A receipt that is not renewed expires.
-//! Events only make that quicker: the endpoint *watches* what it has answered and sends a notice when
-//! the pool changes its mind, and a block or a new link brings a round forward.
+//! | Part | What it does |
+//! |---|---|
+//! | `sender` | The loop: it sends each of the node's own *parcels*, waits for answers, tries the next way, and renews. |
+//! | [`Courier`] | The direct way. It has a *route* to each builder that publishes an address, so a slow, dead or lying builder spoils only its own. |
+//! | [`Endpoint`] | A builder's end of those links. The link proves who has answered, so it signs nothing. |
+//! | `carrier` | A relay passes its neighbours' parcels on, and the answers back. |
+//! | `exchange` | A builder signs for those, and passes them on to the other builders. |
 //!
-//! A payment becomes a parcel only when the [`DeliveryMonitor`] has no evidence that gossip has done.
-//!
-//! Routes share nothing but the parcels, so a slow, dead or lying builder spoils only its own.
+//! No answer is believed for long. Every few seconds each builder is asked about the parcels, whatever it last
+//! said, and what it lacks is sent again. A receipt that is not renewed expires. Events only make that quicker:
+//! a builder watches what it has answered, and gives notice when its pool changes its mind.
 
 mod answers;
-mod arrival_feed;
 mod backlog;
+mod builders;
+mod carrier;
+mod context;
 mod courier;
+mod delivery;
 mod dialer;
 mod endpoint;
-mod monitor;
+mod exchange;
+mod neighbours;
+mod notices;
 mod parcel;
-mod prefixes;
 mod repeats;
 mod rounds;
 mod route;
-mod sources;
+mod sender;
+mod signer;
 #[cfg(test)]
 mod tests;
 mod turns;
 mod watches;
 
-pub use arrival_feed::ArrivalFeed;
+pub use context::Context;
 pub use courier::{BuilderRefusal, Courier, News, Receipts};
-pub use endpoint::{Endpoint, EndpointContext, EndpointStats, heavier_twin};
-pub use monitor::{DeliveryMonitor, Lost};
+pub use delivery::{Delivery, DeliveryStats};
+pub use endpoint::{Endpoint, EndpointStats, heavier_twin};
 pub use parcel::Contents;
 pub use route::CourierStats;
-pub use sources::BuilderLink;
+pub use sender::SenderStats;
 
 /// Choices about the courier.
 #[derive(Clone, Debug, serde::Deserialize)]
@@ -48,15 +53,13 @@ pub struct Settings {
     pub enabled: bool,
     /// Whether `sendrawtransaction` uses it too, which shows the builders where a payment came from.
     ///
-    /// It gains a payment the courier at once, where `when_gossip_fails` waits eight seconds. That was not
-    /// measured for payments. For packages among twelve honest nodes the courier saved 40 ms at the 99th
-    /// percentile (`journal/courier.md`), and it matters most where gossip is cut (`journal/islands.md`).
+    /// It saves a payment two links, and the wait for a carrier that drops it (`journal/carriers.md`).
     /// It is off for privacy. Turn it on at a node that serves only Lightning nodes which know no other
     /// call.
     pub every_transaction: bool,
-    /// Whether a `sendrawtransaction` uses it once nothing has shown for eight seconds that the builders
-    /// hold it, which shows them where that payment came from. It keeps three links open for good,
-    /// and one to each builder that those three do not gossip with.
+    /// Whether a `sendrawtransaction` uses it for the builders that no carrier brings an answer from, within
+    /// eight seconds. That shows those builders where it came from. It keeps three links open for good, and one
+    /// to each builder that those three do not gossip with.
     pub when_gossip_fails: bool,
     /// Whether links to the builders are opened at the start, so that the first rescue does not wait
     /// for a handshake. A node with no wallet behind it can spare the builders that.

@@ -17,7 +17,7 @@ pub(super) const PERIODS: [Duration; 2] =
 /// A round has this many of the best parcels, and as many of the others, in turn.
 const LOT: usize = 1_024;
 /// Rounds renew this many receipts well before they expire. Any more rest on the builder's word.
-pub(super) const RENEWED: usize = 2 * LOT;
+const RENEWED: usize = 2 * LOT;
 
 /// The parcels that are due for a check on one link.
 #[derive(Debug)]

@@ -15,6 +15,10 @@ use ferro_relay::Waiters;
 /// with few can still add some, or whoever came first would leave none for anyone else.
 const MAX_WATCHES: usize = 200_000;
 const WATCHES_ASSURED: usize = 8;
+/// The first watch on a pooled transaction is outside the cap, since its fee has paid for more memory than that.
+/// It also makes room for the other members of a group of three, up to this many in all.
+const OTHER_MEMBERS: usize = 2;
+const MAX_COPIES: usize = 2_000_000;
 /// For one parcel. A pin of 64 transactions fits.
 pub(super) const MAX_TXIDS: usize = 64;
 /// The watches that are ended in one slice. One transaction, or one link, may have all of them.
@@ -25,7 +29,7 @@ const CONFIRMED_TXS: usize = 1 << 17;
 
 /// The transactions that each receipt depends on. A watch fires once. If there is no room to watch
 /// a refusal, it fires at once, so that the sender keeps trying. If there is no room to watch a
-/// held parcel, its sender learns of a loss from the summaries, or else that counts as a lapse.
+/// held parcel, that counts as a lapse.
 #[derive(Debug)]
 pub(super) struct Watches {
     hasher: KeyedHasher,
@@ -39,8 +43,6 @@ pub(super) struct Watches {
     unwatched: Vec<(LinkId, ParcelId)>,
     /// How many held parcels of each sender lost their watch.
     lapses: BTreeMap<LinkId, u64>,
-    /// The same for those that read summaries. They count only once it stops.
-    covered_lapses: BTreeMap<LinkId, u64>,
     /// The starts of the txids that confirmed while they were watched, and of their parents. A sender asks after
     /// those until it has the block too, and a question names too little of a txid to look in the chain.
     confirmed: Generations<u64, (), CONFIRMED_TXS>,
@@ -63,7 +65,7 @@ struct Sender {
 
 impl Watches {
     pub(super) fn new(seed: u64) -> Self {
-        let (waiters, by_sender, closed, unwatched, lapses, covered_lapses) = Default::default();
+        let (waiters, by_sender, closed, unwatched, lapses) = Default::default();
         Self {
             hasher: KeyedHasher::new(seed),
             waiters,
@@ -71,7 +73,6 @@ impl Watches {
             closed,
             unwatched,
             lapses,
-            covered_lapses,
             confirmed: Generations::default(),
         }
     }
@@ -92,28 +93,23 @@ impl Watches {
             return 0;
         }
         let keys: Box<[u64]> = txids.iter().map(|txid| self.hasher.hash(txid)).collect();
+        let watched_txs = self.waiters[1].key_count();
         self.waiters[usize::from(is_held)].insert((link, id), &keys);
+        let is_first = self.waiters[1].key_count() - watched_txs == keys.len();
+        let room = MAX_WATCHES + watched_txs + (OTHER_MEMBERS * watched_txs).min(MAX_COPIES);
         let sender = self.by_sender.entry(link).or_default();
         sender.count += keys.len();
         sender.parcels.insert(id, (keys, is_held));
-        while self.waiters.iter().map(Waiters::len).sum::<usize>() > MAX_WATCHES
+        while !is_first
+            && self.waiters.iter().map(Waiters::len).sum::<usize>() > room
             && let Some(sender) = self.by_sender.get(&link).filter(|it| it.count > WATCHES_ASSURED)
             && let Some((&worst, &(_, is_held))) = sender.parcels.last_key_value()
         {
             self.unwatched.extend((!is_held).then_some((link, worst)));
-            let covered = self.covered_lapses.get_mut(&link);
-            *covered.unwrap_or_else(|| self.lapses.entry(link).or_default()) += u64::from(is_held);
+            *self.lapses.entry(link).or_default() += u64::from(is_held);
             self.remove(link, worst);
         }
         txids.len()
-    }
-
-    pub(super) fn set_reads_summaries(&mut self, link: LinkId, reads: bool) {
-        if reads {
-            self.covered_lapses.entry(link).or_default();
-        } else if let Some(count) = self.covered_lapses.remove(&link) {
-            *self.lapses.entry(link).or_default() += count;
-        }
     }
 
     pub(super) fn lapses(&self, link: LinkId) -> u64 {
@@ -153,7 +149,6 @@ impl Watches {
 
     pub(super) fn remove_sender(&mut self, link: LinkId) {
         self.lapses.remove(&link);
-        self.covered_lapses.remove(&link);
         self.closed.extend(self.by_sender.contains_key(&link).then_some(link));
     }
 

@@ -106,12 +106,16 @@ impl Node {
     fn hear(&mut self, peer: &Peer, heartbeat: &Arc<Heartbeat>, proof: Option<&Proof>) {
         let (status, now) = (heartbeat.status, self.clock.now);
         if peer.purpose == Purpose::Courier && status.is_ready {
-            self.courier.handle_status(peer.link, &status, &mut self.outbox, now);
+            self.delivery.courier_mut().handle_status(peer.link, &status, &mut self.outbox, now);
         }
         let before = self.last_word_of(heartbeat.builder).filter(|word| word.is_fresh(now));
         let before = before.map(|word| word.status);
         if !self.is_news(peer.link, heartbeat, proof) {
             return;
+        }
+        if let Some(word) = self.listener.words_of(heartbeat.builder).and_then(|words| words.last())
+        {
+            self.delivery.handle_word(heartbeat.builder, word);
         }
         self.review_freshness();
         if self.saved.awaited_round().is_some() {

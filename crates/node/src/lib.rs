@@ -13,8 +13,7 @@
 mod api;
 mod building;
 mod completeness;
-mod couriers;
-mod fallback;
+mod delivering;
 mod following;
 mod group;
 mod heartbeats;

@@ -42,7 +42,7 @@ impl Node {
         }
         if let Message::Peer(message) = message {
             if matches!(message, PeerMessage::Goodbye(GoodbyeReason::Busy)) {
-                self.courier.handle_dismissal(link);
+                self.delivery.courier_mut().handle_dismissal(link);
             }
             if let Some(peer) = self.peers.handle_message(&mut self.outbox, now, link, message) {
                 self.handle_peer_up(&peer);
@@ -69,7 +69,14 @@ impl Node {
                 self.handle_heartbeat_message(&peer, message)
             }
             (Message::Courier(message), Purpose::Courier) => {
-                self.handle_courier_message(&peer, message);
+                self.drive_delivery(|delivery, cx| {
+                    delivery.handle_courier_message(&peer, message, cx)
+                });
+            }
+            (Message::Carry(message), Purpose::Gossip | Purpose::Courier) => {
+                self.drive_delivery(|delivery, cx| {
+                    delivery.handle_carry_message(link, message, cx)
+                });
             }
             _ => self
                 .outbox
@@ -109,10 +116,8 @@ impl Node {
             // Gossip first, or a builder that waits for its peers' pools would not count this one.
             self.drive_gossip(|gossip, context| gossip.handle_peer_up(peer, context));
             self.drive_blocks(|blocks, context| blocks.handle_peer_up(peer, context));
-            self.offer_saved_packages(peer.link);
-        } else {
-            self.handle_courier_up(peer);
         }
+        self.drive_delivery(|delivery, cx| delivery.handle_peer_up(peer, cx));
     }
 
     /// A link that was up is gone, or the courier's dial failed.
@@ -123,13 +128,7 @@ impl Node {
         if peer.purpose == Purpose::Gossip {
             self.drive_blocks(|blocks, context| blocks.handle_peer_down(peer.link, context));
             self.drive_gossip(|gossip, context| gossip.handle_peer_down(peer.link, context));
-        } else {
-            self.courier.handle_peer_down(peer.link, self.clock.now);
-            self.monitor.handle_end(peer.link);
-            self.endpoint.handle_peer_down(peer.link);
-            self.arrival_feed
-                .iter_mut()
-                .for_each(|arrival_feed| arrival_feed.unsubscribe(peer.link));
         }
+        self.delivery.handle_peer_down(peer.link, self.clock.now);
     }
 }

@@ -103,7 +103,7 @@ impl Node {
             saved.handle_tip_change(undone(change), joined, cx);
         });
         if is_reorganization {
-            self.endpoint.handle_reorganization();
+            self.delivery.handle_reorganization();
         }
         self.intake.handle_tip_change();
         self.forks.handle_tip_change(is_reorganization);

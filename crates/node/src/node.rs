@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use ferro_chain::{Chain, ChainStore, ChainView, NextTip, Retention, StandInVerifier, StoreError};
-use ferro_delivery::{ArrivalFeed, Courier, DeliveryMonitor, Endpoint, News};
+use ferro_delivery::{Delivery, News};
 use ferro_group::StoredLog;
 use ferro_pool::{Limits, Pool};
 use ferro_relay::blocks::Blocks;
@@ -15,7 +15,7 @@ use ferro_relay::heartbeats::{Beacon, Listener};
 use ferro_relay::intake::Intake;
 use ferro_relay::peers::Peers;
 use ferro_relay::{CloseReason, Outbox};
-use ferro_wire::courier::{ParcelId, builder_bit};
+use ferro_wire::courier::ParcelId;
 use ferro_wire::{Clock, Contact, LinkId, Moment};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -59,19 +59,14 @@ pub struct Node {
     pub(crate) saved: Saved,
     /// Only a member has one.
     pub(crate) group: Option<Group>,
-    pub(crate) courier: Courier,
+    pub(crate) delivery: Delivery,
     /// The builders' answers, until the node is ready to act on them. There is one for each parcel at most.
     pub(crate) held_news: BTreeMap<ParcelId, News>,
-    pub(crate) endpoint: Endpoint,
     pub(crate) listener: Listener,
     /// Only a builder has one.
     pub(crate) beacon: Option<Beacon>,
     /// See [`find_agreed_height`](Self::find_agreed_height).
     pub(crate) agreed_height: u32,
-    /// Only a builder has one.
-    pub(crate) arrival_feed: Option<ArrivalFeed>,
-    pub(crate) monitor: DeliveryMonitor,
-    pub(crate) fallback_payments: u64,
     pub(crate) going: GoingPrice,
 }
 
@@ -131,19 +126,16 @@ impl Node {
         let mut saved = Saved::load(&saved_settings, disk.saved, &chain, seeds.random())?;
         saved.recall_undone(chain.lately_undone());
         let me = peers.membership();
-        let others = me.network.published.iter().filter(|it| it.id != me.id);
-        let builders =
-            Vec::from_iter(others.map(|it| (*it, builder_bit(&me.network.builders, it.id))));
-        let courier = &settings.courier;
         let (builder_count, own_position) = (chain.params().builders.len(), orders.builder_index());
         let epoch = seeds.random::<u64>() >> 2;
         let beacon =
             orders.key().map(|key| Beacon::new(key.clone(), epoch, chain.tip().into(), clock.now));
         let minimum = pool.limits().min_relay_feerate();
-        let keeps_watch = courier.enabled && courier.when_gossip_fails;
-        let watched = if keeps_watch { builders.len() } else { 0 };
-        let monitor = DeliveryMonitor::new(watched, seeds.random(), clock.now);
-        let arrival_feed = orders.can_sign().then(|| ArrivalFeed::new(seeds.random(), clock.now));
+        let (choices, key) = (
+            (&settings.courier, settings.gossip.express),
+            orders.key().map(|key| (key.clone(), epoch)),
+        );
+        let delivery = Delivery::new(choices, (me, chain.params()), key, &mut seeds, clock.now);
         let group =
             Group::new(settings.group, me, (disk.log, saved.applied()), &mut seeds, clock.now);
         let mut node = Self {
@@ -164,15 +156,11 @@ impl Node {
             orders,
             saved,
             group,
-            courier: Courier::new(&settings.courier, builders, seeds.random(), clock.now),
-            endpoint: Endpoint::new(seeds.random()),
+            delivery,
             forks: Forks::default(),
             intake: Intake::new(seeds.random(), clock.now),
             beacon,
             agreed_height: 0,
-            arrival_feed,
-            monitor,
-            fallback_payments: 0,
             readiness: Readiness::new(past, seeds.random(), clock.now),
             held_news: BTreeMap::new(),
             pool_log: PoolLog::new(seeds.random()),
@@ -259,7 +247,7 @@ impl Node {
             .min(self.poll_move_timeout())
             .min(if self.chain.is_between_tips() { Moment::NEVER } else { judging_at })
             .min(self.poll_pool_timeout())
-            .min(self.poll_courier_timeout())
+            .min(self.delivery.poll_timeout())
             .min(self.poll_group_timeout())
             .min(self.poll_heartbeat_timeout())
             .min(self.poll_pulse_timeout())
@@ -299,7 +287,7 @@ impl Node {
             self.drive_saved(Saved::handle_timeout);
             self.carry_while_starting();
         }
-        self.handle_courier_timeout();
+        self.handle_delivery_timeout();
         self.handle_heartbeat_timeout();
     }
 
@@ -317,7 +305,7 @@ impl Node {
             Call::Block(call) => self.handle_block_call(id, call),
             Call::SetNetworkActive(is_active) => {
                 self.peers.set_active(&mut self.outbox, is_active);
-                self.courier.set_active(is_active);
+                self.delivery.courier_mut().set_active(is_active);
                 self.reply(id, Reply::Done);
             }
             Call::RememberParent(tx) => {

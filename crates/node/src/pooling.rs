@@ -44,7 +44,6 @@ impl Node {
             clock: self.clock,
             is_ready: self.is_relaying(),
             is_tip_late: self.is_tip_late(),
-            block_price: self.recent_block_price(),
             pool: &mut self.pool,
             view: &self.chain,
             intake: &mut self.intake,
@@ -80,10 +79,7 @@ impl Node {
                 self.pool_log.record(change);
                 self.gossip.handle_pool_change(change, self.clock.now);
                 self.intake.handle_pool_change(change);
-                if let Some(arrival_feed) = &mut self.arrival_feed {
-                    arrival_feed.handle_pool_change(change);
-                }
-                self.endpoint.handle_pool_change(change);
+                self.delivery.handle_pool_change(change);
                 self.saved.handle_pool_change(change, &self.pool, self.clock.now);
             }
         }

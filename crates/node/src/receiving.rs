@@ -35,7 +35,7 @@ impl Node {
                 let keep_quiet = |tx: &_| self.gossip.keep_quiet(tx);
                 self.forks.handle_verdict(&verdict, &mut self.intake, &self.pool, keep_quiet);
             } else {
-                self.drive_endpoint(|endpoint, cx| endpoint.handle_verdict(verdict, cx));
+                self.drive_delivery(|delivery, cx| delivery.handle_verdict(verdict, cx));
             }
         }
         if !verdicts.is_empty() {

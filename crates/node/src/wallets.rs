@@ -4,17 +4,13 @@ use std::time::Duration;
 
 use ferro_chain::{BlockHash, ChainView, Tx, Txid};
 use ferro_delivery::BuilderRefusal;
-use ferro_wire::LinkId;
 
 use crate::saved::{
-    Context, Effect, HeardHeights, LocalStatus, Question, Request, Saved, Sequence, Submitter, Test,
+    Context, HeardHeights, LocalStatus, Question, Request, Saved, Sequence, Submitter, Test,
 };
 use crate::{
     Builders, CallId, Listing, Node, PackageState, PackageStatus, Reply, SavedStats, StorageError,
 };
-
-/// The best saved records that a new gossip peer is offered at once. Pool sync brings it the rest.
-const OFFERED_TO_NEW_PEERS: usize = 512;
 
 impl Node {
     /// How many packages are saved, by state.
@@ -103,11 +99,11 @@ impl Node {
     }
 
     pub(crate) fn handle_request(&mut self, id: CallId, request: Request, sequence: Sequence) {
-        self.courier.keep_warm(self.clock.now);
+        self.delivery.courier_mut().keep_warm(self.clock.now);
         if let Request::Submit(submission) = &request {
             self.gossip.note_own(&submission.txs, self.clock.now);
             let by_courier = submission.by_courier || sequence.submitter == Submitter::Stranger;
-            if by_courier || !self.monitor.can_watch() {
+            if by_courier || !self.courier().may_take_payments() {
                 self.gossip.show_own(&submission.txs, self.clock.now);
             }
         }
@@ -115,13 +111,13 @@ impl Node {
     }
 
     pub(crate) fn handle_test(&mut self, id: CallId, test: Test) {
-        self.courier.keep_warm(self.clock.now);
+        self.delivery.courier_mut().keep_warm(self.clock.now);
         self.drive_saved(|saved, cx| saved.handle_test(id, test, cx));
     }
 
     pub(crate) fn handle_status(&mut self, question: Question) {
         let Question { id, txid, .. } = question;
-        self.courier.keep_warm(self.clock.now);
+        self.delivery.courier_mut().keep_warm(self.clock.now);
         let status = self.drive_saved(|saved, cx| saved.status(txid, cx));
         if let Ok(Some(answer)) = &status
             && self.saved.hold_question(question, answer, self.clock.now)
@@ -129,10 +125,9 @@ impl Node {
             return;
         }
         if let Ok(Some(LocalStatus { status, .. })) = &status
-            && status.builders.asked
             && status.state == PackageState::Confirmed
         {
-            self.courier.seek_tips();
+            self.delivery.courier_mut().seek_tips();
         }
         let reply = match status {
             Ok(status) => Reply::PackageStatus(status.map(|local| {
@@ -147,59 +142,10 @@ impl Node {
 
     /// Does what the saved packages asked for. Gossip must have seen the pool's changes.
     pub(crate) fn apply_saved_effects(&mut self) {
-        while self.is_ready()
-            && let Some((loser, txs)) = self.gossip.poll_rival()
-        {
-            self.drive_saved(|saved, cx| saved.handle_rival(loser, txs, cx));
-        }
         self.saved.handle_chain_saved(self.chain.steps_being_saved().start);
         self.saved.drain_outputs(&mut self.outputs, self.clock.now);
         while let Some(effect) = self.saved.poll_effect() {
-            match effect {
-                Effect::Send(id, contents) => {
-                    if self.lacks_courier() {
-                        self.drive_gossip(|gossip, cx| gossip.express(&contents.txs, cx));
-                    }
-                    self.courier.send(id, contents, &mut self.outbox, self.clock.now);
-                }
-                Effect::Watch { id, contents, is_new } => self.watch_payment(id, contents, is_new),
-                Effect::Push(txs) => {
-                    self.drive_gossip(|gossip, context| gossip.express(&txs, context));
-                }
-                Effect::Resume(id, contents) => self.courier.resume(id, contents),
-                Effect::Retry(id) => {
-                    self.courier.retry(id);
-                    // A builder counts itself, so it may have been the one that was lacking.
-                    if self.is_builder()
-                        && let Some(news) = self.courier.delivery(id, self.clock.now)
-                    {
-                        self.held_news.entry(id).or_insert(news);
-                    }
-                }
-                Effect::Forget(id) => {
-                    self.monitor.forget(id);
-                    self.courier.forget(id);
-                }
-                Effect::Confirmed(id) => {
-                    self.monitor.forget(id);
-                    self.courier.handle_confirmed(id, self.clock.now);
-                }
-                Effect::Remind(txs) => {
-                    if self.lacks_courier() {
-                        self.drive_gossip(|gossip, context| gossip.repeat(&txs, context));
-                    }
-                    self.gossip.remind(txs.iter().filter_map(|tx| self.pool.key_of(&tx.txid())));
-                }
-                Effect::Audit => {
-                    self.monitor.handle_block(self.recent_block_price().into());
-                    self.courier.handle_block();
-                }
-                Effect::Reoffer(txs) => {
-                    for key in txs.iter().filter_map(|tx| self.pool.key_of(&tx.txid())) {
-                        self.gossip.reoffer(key, &self.pool, self.clock.now);
-                    }
-                }
-            }
+            self.apply_effect(effect);
         }
     }
 
@@ -210,35 +156,19 @@ impl Node {
         }
     }
 
-    /// A new link may end a partition, so saved packages cross it before the rest of the pool.
-    pub(crate) fn offer_saved_packages(&mut self, link: LinkId) {
-        if self.lacks_courier() && self.is_relaying() {
-            let packages = self.saved.best_packages(OFFERED_TO_NEW_PEERS);
-            self.drive_gossip(|gossip, context| gossip.offer_first(link, &packages, context));
-        }
-    }
-
     fn coming_block(&self) -> Option<BlockHash> {
         let (tree, tip, best) = (self.chain.tree(), self.chain.tip_id(), self.chain.best_header());
         (tree[best].height() > tree[tip].height()).then(|| tree[best].hash())
-    }
-
-    /// The courier is off or cold, or the builders cannot be dialled.
-    fn lacks_courier(&self) -> bool {
-        let me = self.peers.membership();
-        let others = me.network.builders.len() - usize::from(me.network.is_builder(me.id));
-        self.courier.links() * 2 < others
     }
 
     /// A builder's own node counts itself.
     fn builders(&self, LocalStatus { status, parcel, own_refusal, .. }: &LocalStatus) -> Builders {
         let me = self.peers.membership();
         let total = me.network.builders.len();
-        let can_ask = self.courier.builder_count() > 0 || total == usize::from(self.is_builder());
-        let asked = status.builders.asked && can_ask;
-        let mut holding = parcel.map_or(0, |id| self.courier.receipts(id, self.clock.now).holding);
+        let asked = self.delivery.asks_builders();
+        let mut holding = parcel.map_or(0, |id| self.delivery.receipts(id, self.clock.now).holding);
         let refusing =
-            parcel.map(|id| self.courier.refusals(id, self.clock.now)).unwrap_or_default();
+            parcel.map(|id| self.delivery.refusals(id, self.clock.now)).unwrap_or_default();
         // A confirmed package is not asked after. Whoever's tip leads back to its block has it.
         if asked && status.state == PackageState::Confirmed {
             let (tree, height) =

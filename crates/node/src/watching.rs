@@ -44,7 +44,7 @@ impl Node {
     pub(crate) fn advance_watching(&mut self) {
         // A justice must not wait for its links to be dialled.
         if self.watch_stats().armed > 0 {
-            self.courier.keep_warm(self.clock.now);
+            self.delivery.courier_mut().warm_up(self.clock.now);
         }
         let (is_ready, now) = (self.tends_records(), self.clock.now);
         let sight = Sight { chain: &self.chain, pool: &self.pool, is_ready, now };

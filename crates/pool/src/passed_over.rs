@@ -7,7 +7,7 @@
 //! An honest package can look the same, if it has yet to reach the builders. So nothing is dropped
 //! unless the pool is refusing what blocks take, and then only enough to make room for that. What
 //! was dropped then bars its coins for as long as the pool is crowded. A bar keeps a package out of this
-//! pool, and not from the builders: gossip carries it on when it is offered again.
+//! pool, and not from the builders: carriers ignore it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

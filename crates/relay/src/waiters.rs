@@ -11,18 +11,30 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Waiters<W, E> {
     /// `None` is never stored. It is where the range of a key starts.
     by_key: BTreeSet<(u64, Option<W>)>,
+    key_count: usize,
     marked: BTreeMap<u64, E>,
 }
 
 impl<W: Copy + Ord, E: Copy> Waiters<W, E> {
     /// Files a waiter under each key.
     pub fn insert(&mut self, waiter: W, keys: &[u64]) {
-        self.by_key.extend(keys.iter().map(|key| (*key, Some(waiter))));
+        for key in keys {
+            self.key_count += usize::from(self.first(*key).is_none());
+            self.by_key.insert((*key, Some(waiter)));
+        }
     }
 
     /// Undoes that.
     pub fn remove(&mut self, waiter: W, keys: &[u64]) {
-        keys.iter().for_each(|key| _ = self.by_key.remove(&(*key, Some(waiter))));
+        for key in keys {
+            let was_filed = self.by_key.remove(&(*key, Some(waiter)));
+            self.key_count -= usize::from(was_filed && self.first(*key).is_none());
+        }
+    }
+
+    /// How many keys have a waiter.
+    pub fn key_count(&self) -> usize {
+        self.key_count
     }
 
     /// How many filings there are.
@@ -57,6 +69,7 @@ impl<W: Copy + Ord, E: Copy> Waiters<W, E> {
             let waiter = self.first(key);
             self.by_key.remove(&(key, waiter));
             if self.first(key).is_none() {
+                self.key_count -= usize::from(waiter.is_some());
                 self.marked.remove(&key);
             }
             if let Some(waiter) = waiter {
@@ -72,6 +85,6 @@ impl<W: Copy + Ord, E: Copy> Waiters<W, E> {
 
 impl<W, E> Default for Waiters<W, E> {
     fn default() -> Self {
-        Self { by_key: BTreeSet::new(), marked: BTreeMap::new() }
+        Self { by_key: BTreeSet::new(), key_count: 0, marked: BTreeMap::new() }
     }
 }

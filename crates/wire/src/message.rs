@@ -105,12 +105,7 @@ impl Message {
         matches!(
             self,
             Self::Courier(CourierMessage::Offer(..))
-                | Self::Gossip(
-                    GossipMessage::Push(_)
-                        | GossipMessage::Eager(_)
-                        | GossipMessage::Express(_)
-                        | GossipMessage::Rival { .. }
-                )
+                | Self::Gossip(GossipMessage::Push(_) | GossipMessage::Eager(_))
         )
     }
 

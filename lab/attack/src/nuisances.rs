@@ -75,6 +75,8 @@ impl Tactic for SlowReader {
         self.ids.retain(|link, _| links.contains(link));
         for (link, id) in &self.ids {
             hands.tally.note("packages_asked_for", 16);
+            // Nothing is sent that is under the asker's floor.
+            hands.send(*link, GossipMessage::Floor { sat_per_kvb: 0 });
             hands.send(*link, GossipMessage::Fetch { whole_chunks: false, ids: vec![*id; 16] });
         }
     }

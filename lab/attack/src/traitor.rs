@@ -109,7 +109,7 @@ impl Traitor {
                 *contacts = (0..MAX_CONTACTS).map(|_| self.false_contact(contacts)).collect();
                 self.tally.note("addresses_invented", contacts.len() as u64);
             }
-            Message::Gossip(GossipMessage::Push(_) | GossipMessage::Express(_)) => {
+            Message::Carry(_) => {
                 return self.tally.note("pushes_swallowed", 1);
             }
             Message::Gossip(GossipMessage::Route { hops, millis })

@@ -92,7 +92,7 @@ pub static SCENARIOS: &[Scenario] = &[
         name: "partition-receipts",
         defence: "receipts",
         without: &[],
-        off: Off::Settings(&["courier.enabled=false"]),
+        off: Off::Settings(NO_SHORTCUTS),
         play: |stage| Box::pin(pins::partition_with_receipts(stage)),
     },
     Scenario {
@@ -139,7 +139,7 @@ pub static SCENARIOS: &[Scenario] = &[
     },
     Scenario {
         name: "split-pinned-express",
-        defence: "express through floors",
+        defence: "carrying through floors",
         without: &[NO_DROPPING, "courier.enabled=false"],
         off: Off::Settings(&["gossip.express=false"]),
         play: |stage| Box::pin(splits::pinned(stage)),

@@ -181,7 +181,8 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
 
 #[rustfmt::skip]
 fn courier(page: &mut Page, node: &Node) {
-    let (courier, endpoint) = (node.courier().stats(), node.endpoint().stats());
+    let (courier, endpoint) = (node.courier().stats(), node.delivery().endpoint().stats());
+    let delivery = node.delivery().stats();
     let intake = node.intake().stats();
     page.add_by("ferro_courier_requests_total", "Requests sent to builders.", "kind", [
         ("offer", courier.offers),
@@ -195,7 +196,17 @@ fn courier(page: &mut Page, node: &Node) {
         "Of the 1,024 best open packages, those that under half of the builders hold.",
         node.poorly_held(WATCHED_PACKAGES) as f64);
     page.add("ferro_courier_island_payments_total",
-        "Payments sent by courier because gossip did not deliver them.", node.fallback_payments() as f64);
+        "Payments sent by courier because no carrier delivered them.", delivery.own.payments_by_courier as f64);
+    page.add_by("ferro_carried_parcels_total", "This node's parcels that it sent through carriers.", "attempt", [
+        ("first", delivery.own.sent),
+        ("retry", delivery.own.retries),
+    ]);
+    page.add_by("ferro_carrier_requests_total", "Other nodes' requests that this node was to carry.", "outcome", [
+        ("passed_on", delivery.passed_on),
+        ("dropped", delivery.dropped),
+    ]);
+    page.add("ferro_receipt_batches_total", "Batches of receipts that this builder signed.",
+        delivery.signatures as f64);
     page.add("ferro_courier_notices_total", "Receipts that a builder took back.",
         courier.notices as f64);
     page.add_by("ferro_door_offers_total", "Parcels that this builder judged.", "outcome", [

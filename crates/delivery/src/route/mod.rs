@@ -5,14 +5,13 @@ mod requests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use ferro_wire::courier::{Answer, BuilderSet, Checked, ParcelId, Priority, Summary};
-use ferro_wire::{Fingerprint, Moment};
+use ferro_wire::Moment;
+use ferro_wire::courier::{Answer, BuilderSet, Checked, ParcelId, Priority};
 
 use super::answers::Answers;
 use super::backlog::{Backlog, Mark};
 use super::dialer::Dialer;
 use super::parcel::Parcel;
-use super::prefixes::Prefixes;
 use super::repeats::{Repeat, Repeats};
 use super::rounds::Rounds;
 use super::turns::Turns;
@@ -59,8 +58,6 @@ pub(super) struct Route {
     pub(super) answers: Answers,
     pub(super) rounds: Rounds,
     pub(super) repeats: Repeats,
-    /// The floor that it last reported, on any link.
-    pub(super) floor: Option<Priority>,
     /// The builders that it has a gossip link to, once it has said on this link that it is ready.
     pub(super) fellows: Option<BuilderSet>,
     /// Parcels that have not been offered yet.
@@ -115,13 +112,12 @@ struct Window {
 }
 
 impl Route {
-    pub(super) fn new(dialer: Dialer, period: Duration, now: Moment) -> Self {
+    pub(super) fn new(dialer: Dialer, bit: BuilderSet, period: Duration, now: Moment) -> Self {
         Self {
             dialer,
-            answers: Answers::default(),
+            answers: Answers::of(bit),
             rounds: Rounds::new(period),
             repeats: Repeats::default(),
-            floor: None,
             fellows: None,
             fresh: BTreeSet::new(),
             burst: BTreeSet::new(),
@@ -177,7 +173,6 @@ impl Route {
     }
 
     pub(super) fn handle_floor(&mut self, floor: Priority) {
-        self.floor = Some(floor);
         self.answers.note_floor(floor).into_iter().for_each(|id| self.offer_after_rest(id));
     }
 
@@ -274,32 +269,6 @@ impl Route {
         // The link keeps order, so an answer that is still owed will be newer than this notice.
         if !self.offers.contains_key(&id) {
             self.offer_after_rest(id);
-        }
-    }
-
-    /// Takes back the receipts of the parcels that a summary says have left. The builder may have had no
-    /// room to watch them.
-    pub(super) fn handle_summary(
-        &mut self,
-        summary: &Summary,
-        prefixes: &Prefixes,
-        at: &RouteContext<'_>,
-    ) {
-        let Some(departures) = summary.departures() else {
-            self.answers.note_lapse(at.now);
-            return self.rounds.handle_lapse(at.parcels.len());
-        };
-        for (_, id) in departures.iter().flat_map(|prefix| prefixes.with(*prefix)) {
-            let parcel = &at.parcels[&id];
-            // A child can be back already, with a heavier twin of its parent.
-            let mut names = parcel.contents.txs.iter().map(Fingerprint::of);
-            if self.answers.was_held(parcel)
-                && names
-                    .any(|it| summary.may_have_left(it.prefix) && !summary.has_arrived(it.digest))
-            {
-                self.answers.note_lacking(parcel);
-                self.rounds.add(id, at.parcels.len());
-            }
         }
     }
 

@@ -68,7 +68,11 @@ impl Route {
         is_repeat: bool,
         at: &mut RouteContext<'_>,
     ) {
-        let Some(parcel) = at.parcels.get(&id).filter(|_| !self.offers.contains_key(&id)) else {
+        let Some(parcel) = at
+            .parcels
+            .get(&id)
+            .filter(|parcel| parcel.is_for(self.answers.bit) && !self.offers.contains_key(&id))
+        else {
             return;
         };
         let request = self.begin_request(parcel.contents.cost_bytes(), is_repeat, true, at.now);

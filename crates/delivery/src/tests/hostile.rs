@@ -33,7 +33,7 @@ impl Network {
         for serial in 0..3_200 {
             let question = Question::new(ParcelId { serial, ..FIRST }, &others);
             let ask = CourierMessage::Check(Vec::from_iter(question));
-            let mut cx = EndpointContext { now, intake, pool, view, is_ready: true, outbox };
+            let mut cx = Context { routes: &[], now, intake, pool, view, is_ready: true, outbox };
             endpoint.handle_message(LinkId(CROWD.start), ask, &mut cx);
         }
     }
@@ -353,8 +353,13 @@ fn a_rescue_does_not_wait_behind_what_a_reorganization_has_revived() {
 fn a_rescue_does_not_wait_behind_payments_that_gossip_has_delivered_after_all() {
     let fall_back = |network: &mut Network| {
         for (id, contents) in burst(network, 256) {
-            let lost = Lost { id, contents, is_new: true, holders: 0 };
-            network.courier.send_payment(lost, &mut network.outbox, network.now);
+            network.courier.send_payment(
+                (id, contents),
+                BuilderSet::MAX,
+                true,
+                &mut network.outbox,
+                network.now,
+            );
         }
     };
     let (millis, _) = slowest_rescue_ms(fall_back);

@@ -1,7 +1,6 @@
 //! One courier and some builders' endpoints, joined by links that take time and carry real bytes.
 
 mod hostile;
-mod monitor;
 mod rounds;
 
 use std::collections::VecDeque;
@@ -12,14 +11,12 @@ use ferro_chain::ChainView;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{MemoryView, StandInVerifier, Tx};
 use ferro_pool::{Limits, Options, Pool, Reason};
-use ferro_wire::courier::{
-    BuilderSet, CourierMessage, ParcelId, Priority, Question, Report, Summary,
-};
+use ferro_wire::courier::{BuilderSet, CourierMessage, ParcelId, Priority, Question, Report};
 use ferro_wire::heartbeat::BuilderStatus;
 use ferro_wire::{Clock, Contact, LinkId, Message, Moment, NodeId, Purpose};
 
 use super::*;
-use ferro_relay::intake::{Context, Intake};
+use ferro_relay::intake::{self, Intake};
 use ferro_relay::{Direction, LinkAction, Outbox, Peer};
 
 const ONE_WAY: Duration = Duration::from_millis(50);
@@ -102,10 +99,10 @@ impl Builder {
             endpoint.handle_message(
                 link,
                 message,
-                &mut EndpointContext { now, intake, pool, view, is_ready, outbox },
+                &mut Context { routes: &[], now, intake, pool, view, is_ready, outbox },
             );
         }
-        intake.handle_timeout(&mut Context {
+        intake.handle_timeout(&mut intake::Context {
             clock: Clock { now, unix_ms: 0 },
             pool,
             view,
@@ -114,7 +111,7 @@ impl Builder {
         for verdict in intake.take_verdicts() {
             endpoint.handle_verdict(
                 verdict,
-                &mut EndpointContext { now, intake, pool, view, is_ready, outbox },
+                &mut Context { routes: &[], now, intake, pool, view, is_ready, outbox },
             );
         }
         pool.drain_changes().iter().for_each(|change| endpoint.handle_pool_change(change));
@@ -267,7 +264,7 @@ impl Network {
     }
 
     fn links(&self) -> Vec<LinkId> {
-        self.courier.links_with_summaries().iter().map(|it| it.link).collect()
+        self.courier.links_to(BuilderSet::MAX).into_iter().map(|(_, link)| link).collect()
     }
 
     fn holding(&self, id: ParcelId) -> usize {

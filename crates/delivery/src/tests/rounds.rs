@@ -244,32 +244,20 @@ fn a_stranger_with_too_many_watches_does_not_void_the_receipts_of_others() {
     assert!(ids.iter().all(|id| network.holding(*id) == 1));
 }
 
-/// Strangers hold the watches here. A node that has over 200,000 parcels fills them by itself.
 #[test]
-fn a_courier_that_reads_summaries_keeps_its_receipts_true_without_watches() {
+fn receipts_stay_true_although_strangers_hold_every_spare_watch() {
     let mut network = Network::new(1, &Settings::default());
     network.take_every_watch();
-    let link = network.builders[0].link.unwrap();
-    network.builders[0].endpoint.set_reads_summaries(link, true);
     let ids = network.resume_many(40_000);
     network.run_ms(120_000);
     let held = |network: &Network| ids.iter().filter(|id| network.holding(**id) == 1).count();
     assert_eq!(held(&network), ids.len());
-    network.say_ready(link);
-    assert!(network.courier.links_with_summaries()[0].is_needed);
 
-    let [lost] = payment(30_000, 1_000);
     network.plant(0, &payment(30_000, 9_000));
-    let summary = Summary::new(&[], vec![ferro_wire::prefix_of(lost.txid())], 1);
-    network.deliver(Packet::ToCourier(link, CourierMessage::Summary(summary.into())));
+    network.run_ms(ONE_WAY.as_millis() as u64);
     assert_eq!((network.holding(ids[30_000]), held(&network)), (0, ids.len() - 1));
     network.run_ms(1_000);
     assert_eq!(network.courier.receipts(ids[30_000], network.now).refusing.len(), 1);
-
-    network.builders[0].endpoint.set_reads_summaries(link, false);
-    network.plant(0, &payment(39_999, 9_000));
-    network.run_ms(16_000);
-    assert_eq!(network.holding(ids[39_999]), 0, "nothing keeps it true any more");
 }
 
 #[test]
@@ -280,22 +268,4 @@ fn receipts_that_a_lapse_has_voided_are_renewed_without_waiting_for_rounds() {
     network.builders[0].endpoint.handle_reorganization();
     network.run_ms(25_000);
     assert!(ids.iter().all(|id| network.holding(*id) == 1));
-}
-
-/// Only the parent's name shows the change, since the child is back as it was.
-#[test]
-fn a_summary_takes_back_the_receipt_of_a_child_that_has_returned_with_a_heavier_parent() {
-    let mut network = Network::new(1, &Settings::default());
-    let parent = TxBuilder::new([Utxo::genesis(0)]).fee_sat(0);
-    let (own, twin) = (parent.build(), parent.witness_pad(5_000).build());
-    let child = TxBuilder::new([Utxo::of(&own, 0)]).fee_sat(15_000).build();
-    let id = network.send(0, &[own.clone(), child.clone()]);
-    network.run_ms(200);
-    let link = network.builders[0].link.unwrap();
-    for (parent, holding) in [(&own, 1), (&twin, 0)] {
-        let names = [parent, &child].map(ferro_wire::Fingerprint::of);
-        let summary = Summary::new(&names.map(|it| it.digest), names.map(|it| it.prefix).into(), 1);
-        network.deliver(Packet::ToCourier(link, CourierMessage::Summary(summary.into())));
-        assert_eq!(network.holding(id), holding);
-    }
 }

@@ -20,7 +20,7 @@ fn a_backup_restores_ladders_and_abandonments_to_an_emptied_node() {
     for tx in [&kept, &abandoned] {
         node.call("sendrawtransaction", json!([hex(tx)]));
     }
-    assert_eq!(node.status(&kept)["builders"]["asked"], false);
+    assert_eq!(node.status(&kept)["builders"]["holding"], 1);
     node.call("abandonpackage", json!([id(&abandoned)]));
     node.mine_only([]);
     until("the ladder to climb", || node.holds([&rungs[1]]));

@@ -31,14 +31,10 @@ pub(crate) enum Effect {
     Reoffer(Arc<[Tx]>),
     /// The same, once the new tip has had time to spread.
     Remind(Arc<[Tx]>),
-    /// Push toward the builders this package, which beats the going price but is not pooled here.
-    Push(Arc<[Tx]>),
-    /// Send this package to the builders now, and keep it there.
-    Send(ParcelId, Contents),
-    /// Keep this package at the builders, who may have it already.
-    Resume(ParcelId, Contents),
-    /// The same for a payment, which is left to gossip for as long as that is seen to do.
-    Watch { id: ParcelId, contents: Contents, is_new: bool },
+    /// Keep this package at the builders. Unless it is new, they may have it already.
+    Package { id: ParcelId, contents: Contents, is_new: bool },
+    /// The same for a payment, whose source is to stay hidden.
+    Payment { id: ParcelId, contents: Contents, is_new: bool },
     /// Our pool has taken this package back, so the builders that refuse it may too.
     Retry(ParcelId),
     /// Stop looking after this package.
@@ -136,7 +132,7 @@ impl Cache {
         self.waiting.len()
     }
 
-    /// Its name in the hands of the courier or the delivery monitor, if it is there.
+    /// Its name in the hands of delivery, if it is there.
     pub(super) fn parcel(&self, slot: RecordSlot) -> Option<ParcelId> {
         self.held.get(&slot)?.parcel
     }
@@ -224,7 +220,8 @@ impl Cache {
     /// Has the courier offer this to each builder until it has answered, whatever is held of the record.
     pub(super) fn offer_once(&mut self, shown: &Shown) {
         let id = self.new_parcel(shown);
-        self.effects.extend([Effect::Resume(id, shown.contents()), Effect::Confirmed(id)]);
+        let keep = Effect::Package { id, contents: shown.contents(), is_new: false };
+        self.effects.extend([keep, Effect::Confirmed(id)]);
     }
 
     /// Takes the new contents of a record, if it is here. Its next look counts their size.
@@ -259,10 +256,6 @@ impl Cache {
         self.pooled.iter().chain(&self.waiting).map(|(_, slot)| *slot)
     }
 
-    pub(super) fn best_waiting(&self) -> impl Iterator<Item = RecordSlot> {
-        self.waiting.iter().map(|(_, slot)| *slot)
-    }
-
     /// Adds to the effects, which must reach the node in order.
     pub(super) fn ask_for(&mut self, effects: impl IntoIterator<Item = Effect>) {
         self.effects.extend(effects);
@@ -294,11 +287,10 @@ impl Cache {
             None => (self.new_parcel(new), false),
         };
         if is_news || !is_up_to_date {
-            let contents = new.contents();
-            self.effects.push_back(match (new.record.kind().is_by_courier(), is_news) {
-                (true, true) => Effect::Send(id, contents),
-                (true, false) => Effect::Resume(id, contents),
-                (false, is_new) => Effect::Watch { id, contents, is_new },
+            let (contents, is_new) = (new.contents(), is_news);
+            self.effects.push_back(match new.record.kind().is_by_courier() {
+                true => Effect::Package { id, contents, is_new },
+                false => Effect::Payment { id, contents, is_new },
             });
         }
         Some(id)

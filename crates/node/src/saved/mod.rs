@@ -14,7 +14,7 @@
 //! | [`index`], [`catalog`], [`visits`], [`cache`] | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | [`shared`] | The large undone ancestors, once for all records. |
 //! | [`records`], [`siblings`] | Those, in step; and who pays for a parent that is kept out. |
-//! | [`bulky`], [`work_queue`], [`scanner`], [`rechecker`], [`pushes`] | Who is due for a look: by blockers, by blocks, and in turn. |
+//! | [`bulky`], [`work_queue`], [`scanner`], [`rechecker`] | Who is due for a look: by blockers, by blocks, and in turn. |
 //! | [`ladder`] | Where each ladder stands, and which rung it should show. |
 //! | [`census`] | Who can wait, after a start. |
 //! | [`log`], [`wishes`] | A group's log, and what a member's looks want from it. |
@@ -22,7 +22,6 @@
 //! | [`reconciler`], [`retirement`], [`survivors`], [`trimmer`] | One look at one record, and how records end. |
 //! | [`wakeups`], [`loader`], [`status`], [`listing`], [`snapshot`] | News from the rest of the node, a start, and reads. |
 //! | [`questions`] | The statuses that wait for a climb to be written. |
-//! | [`rivals`] | What a ladder does about a rival that only other nodes hold. |
 //! | [`schedule`] | The background work, a slice at a time. |
 //! | [`calls`] | Submitting, abandoning and importing. |
 //! | [`watch`] | Watched outpoints and armed packages. Only the loader and the snapshot use it before this. |
@@ -52,7 +51,6 @@ mod log;
 mod loss;
 mod membership;
 mod offer;
-mod pushes;
 mod questions;
 mod rechecker;
 mod reconciler;
@@ -61,7 +59,6 @@ mod records;
 mod remainder;
 mod resending;
 mod retirement;
-mod rivals;
 mod scanner;
 mod schedule;
 mod seen;
@@ -91,7 +88,6 @@ use ferro_delivery::{News, Receipts};
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, SignatureCheck};
 use ferro_relay::heartbeats::Round;
-use ferro_wire::gossip::Package;
 use ferro_wire::{Clock, Moment};
 
 use crate::{CallId, Output, StorageError, WriteId};
@@ -161,7 +157,6 @@ impl Saved {
             ladders: Default::default(),
             work_queue: WorkQueue::new(seed),
             scanner: Default::default(),
-            pushes: Default::default(),
             events: Default::default(),
             checks: Checks::new(Owner::Reconciler),
             wishes: Default::default(),
@@ -277,11 +272,6 @@ impl Saved {
         wakeups::builders_answered(&mut self.reconciler, news, receipts, builder_count, cx);
     }
 
-    /// A neighbour says that `rival` keeps a saved transaction out of another node's pool.
-    pub(crate) fn handle_rival(&mut self, loser: Txid, rival: Package, cx: &mut Context<'_>) {
-        rivals::answer(&mut self.reconciler, loser, rival, cx);
-    }
-
     /// Treats `parent` as if it had just been refused for its fee.
     pub(crate) fn remember_parent(&mut self, parent: Tx, submitter: Submitter, now: Moment) {
         self.calls.pairing(submitter).remember(parent, now);
@@ -361,7 +351,6 @@ impl Saved {
             Some(Checked::Record(slot)) if self.reconciler.records.catalog.get(slot).is_some() => {
                 self.schedule.look(slot, &mut self.reconciler, cx);
             }
-            Some(Checked::Rival(loser, rival)) => self.handle_rival(loser, rival, cx),
             _ => {}
         }
     }
@@ -395,12 +384,6 @@ impl Saved {
 
     pub(crate) fn release_questions(&mut self, is_ready: bool, now: Moment) -> Vec<Question> {
         self.questions.release(&self.reconciler.records.store, is_ready, now)
-    }
-
-    /// The packages and ladders among the `count` best pooled records.
-    pub(crate) fn best_packages(&self, count: usize) -> Vec<Arc<[Tx]>> {
-        let best = self.reconciler.records.cache.best_pooled().take(count);
-        best.filter(|it| it.record.kind().is_by_courier()).map(|it| it.txs.clone()).collect()
     }
 
     /// Whether an open record may have this transaction, as a member or an ancestor.

@@ -11,7 +11,6 @@ use ferro_chain::{ChainView, Tx, Txid};
 use ferro_pool::blockers::{Blockers, Subject};
 use ferro_pool::{Reason, Refusal};
 use ferro_wire::Moment;
-use ferro_wire::gossip::Package;
 
 use super::ancestors::{find_tx, missing_from, pooled_tx};
 use super::bulky::is_bulky;
@@ -28,8 +27,7 @@ use super::ladder::choice::choose;
 use super::ladder::climb::{self, Climb};
 use super::ladder::{Alarm, Ladders};
 use super::offer::offer;
-use super::pushes::Pushes;
-use super::record::{Record, RecordKind, Submitter, Terms};
+use super::record::{Record, Submitter, Terms};
 use super::records::Records;
 use super::scanner::BlockScanner;
 use super::siblings;
@@ -47,7 +45,6 @@ pub(super) struct Reconciler {
     pub(super) ladders: Ladders,
     pub(super) work_queue: WorkQueue,
     pub(super) scanner: BlockScanner,
-    pub(super) pushes: Pushes,
     pub(super) events: Events,
     pub(super) checks: Checks<Checked>,
     pub(super) wishes: Wishes,
@@ -59,8 +56,6 @@ pub(super) struct Reconciler {
 /// Whose signatures are being verified.
 pub(super) enum Checked {
     Record(RecordSlot),
-    /// A package that keeps this transaction out of another node's pool.
-    Rival(Txid, Package),
 }
 
 /// A record, and how it stands to the chain at this moment.
@@ -591,8 +586,6 @@ impl Reconciler {
         cache.ask_for(cache.parcel(slot).filter(|_| is_back).map(Effect::Retry));
         // Our peers have heard of it before. They may have dropped it, even while we were down.
         cache.ask_for(was_readmitted.then(|| Effect::Reoffer(shown.txs.clone())));
-        let is_owed = self.pushes.take(slot) || is_news && old.kind == RecordKind::Payment;
-        cache.ask_for((is_owed && is_under_floor).then(|| Effect::Push(shown.txs.clone())));
         if is_back || was_readmitted {
             self.emit(slot, &shown.record, EventKind::Restored);
         }

@@ -106,7 +106,7 @@ impl PackageState {
 /// A package's status without the builders' answers, and what is needed to add those.
 pub(crate) struct LocalStatus {
     pub(crate) status: PackageStatus,
-    /// Its name in the courier's hands.
+    /// Its name in delivery's hands.
     pub(crate) parcel: Option<ParcelId>,
     /// Why this node, if it is a builder, does not hold it. It may be pooled with a heavier witness.
     pub(crate) own_refusal: Option<Refusal>,
@@ -162,13 +162,9 @@ pub(super) fn status(
         },
         refusal,
         missing,
-        builders: Builders { asked: record.kind().is_by_courier(), ..Builders::default() },
+        builders: Builders::default(),
     };
-    let parcel = reconciler
-        .records
-        .cache
-        .whole_parcel(slot)
-        .filter(|_| status.builders.asked && !is_dormant);
+    let parcel = reconciler.records.cache.whole_parcel(slot).filter(|_| !is_dormant);
     let may_wait = status.state != PackageState::Confirmed
         && reconciler.ladders.urgency(slot) != Urgency::Pressing;
     let note_key = may_wait.then(|| reconciler.records.catalog[slot].serial.note_key());

@@ -93,10 +93,6 @@ pub(super) fn tip_changed(
 /// The records have caught up with a new tip. If the block left out our best packages, they may
 /// never have reached the builders, so they are offered again.
 pub(super) fn tip_followed(reconciler: &mut Reconciler, cx: &Context<'_>) {
-    if reconciler.restores {
-        let picked = reconciler.pushes.pick(&reconciler.records, cx.saving_price.into());
-        picked.into_iter().for_each(|slot| reconciler.make_due(slot));
-    }
     let cache = &mut reconciler.records.cache;
     let others = cache.pooled_in_turn(REOFFERS_PER_BLOCK, cx.saving_price.into());
     let best = cache.best_pooled().take(REOFFERS_PER_BLOCK).map(|it| it.txs.clone());
@@ -113,7 +109,7 @@ pub(super) fn builders_answered(
     cx: &Context<'_>,
 ) {
     let (catalog, cache) = (&reconciler.records.catalog, &reconciler.records.cache);
-    // A payment has no receipts to show, even if it has gone by courier.
+    // A payment's receipts show in its status, and make no event.
     let holders = catalog.find(Subject::Tx(news.txid)).filter(|(_, it)| it.kind.is_by_courier());
     let mut holders = holders.map(|(slot, _)| slot);
     let Some(slot) = holders.find(|slot| cache.whole_parcel(*slot) == Some(news.id)) else {

@@ -5,9 +5,10 @@ use std::time::Duration;
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_node::{Call, Settings, Submission};
+use ferro_wire::LinkId;
 
 use crate::fallback::{payment, run_ms};
-use crate::rig::{Rig, contact, network};
+use crate::rig::{Rig, contact, network, request};
 
 const WALLET: usize = 3;
 const LINK_MS: u64 = 30;
@@ -174,4 +175,55 @@ fn a_saved_package_crosses_a_new_link_first() {
     }
     run_ms(&mut rig, 2 * ROUTE_MS);
     assert!(holds(&rig, 0, &package));
+}
+
+/// A stranger at the builder's neighbour sends junk for ten seconds that only a floor keeps out there.
+fn after_junk(coin: fn(u64) -> u32) -> (Rig, LinkId) {
+    let mut rig = route_through_junk(&[1]);
+    let link = rig.send_on_as_stranger(1, &[]);
+    for fee_sat in 1_000..3_000 {
+        assert!(rig.say_on(1, link, request(&[payment(coin(fee_sat), fee_sat)])));
+        run_ms(&mut rig, 5);
+    }
+    (rig, link)
+}
+
+fn cheap_rescue() -> [Tx; 2] {
+    let parent = TxBuilder::new([Utxo::genesis(0)]).pad(1_000).build();
+    [parent.clone(), child(&parent, 50_000).build()]
+}
+
+#[test]
+fn junk_does_not_use_up_what_can_be_carried_through_a_floor() {
+    for coin in [|_| 1, |fee_sat| fee_sat as u32] {
+        assert_arrives_within(&mut after_junk(coin).0, &cheap_rescue(), ROUTE_MS);
+    }
+}
+
+#[test]
+fn spends_of_many_coins_do_not_stop_a_rescue_that_outbids_them_on_their_own_link() {
+    let (mut rig, link) = after_junk(|fee_sat| fee_sat as u32);
+    rig.say_on(1, link, request(&cheap_rescue()));
+    run_ms(&mut rig, 100);
+    assert!(holds(&rig, 0, &cheap_rescue()));
+}
+
+#[test]
+fn a_twin_that_is_too_heavy_to_carry_through_a_floor_does_not_stand_in_for_the_rescue() {
+    let (mut rig, rescue) = (route_through_junk(&[1]), cheap_rescue());
+    let twin = TxBuilder::new([Utxo::genesis(0)]).pad(1_000).witness_pad(300_000).build();
+    rig.send_on_as_stranger(1, &[vec![twin, rescue[1].clone()]]);
+    run_ms(&mut rig, 100);
+    assert_arrives_within(&mut rig, &rescue, ROUTE_MS);
+}
+
+#[test]
+fn a_package_returns_past_relays_that_refuse_it_to_a_builder_that_has_restarted() {
+    let (mut rig, rescue) = (route_through_junk(&[1]), cheap_rescue());
+    assert_arrives_within(&mut rig, &rescue, ROUTE_MS);
+    run_ms(&mut rig, 10_000);
+    rig.kill(0, 0);
+    rig.start(0);
+    run_ms(&mut rig, 10_000);
+    assert!(holds(&rig, 0, &rescue));
 }

@@ -90,7 +90,7 @@ fn a_payment_leaves_an_island_once_its_cheap_parent_has_confirmed() {
     let child = TxBuilder::new([Utxo::of(&parent, 0)]).fee_sat(11_000).build();
     [&parent, &child].into_iter().for_each(|it| send_raw(&mut rig, RELAY, it));
     run_ms(&mut rig, 30_000);
-    assert_eq!(rig.node(RELAY).fallback_payments(), 0, "the control");
+    assert_eq!(rig.node(RELAY).delivery().stats().own.payments_by_courier, 0, "the control");
     make_block(&mut rig, &[&parent]);
     assert_arrives(&mut rig, (BUILDERS, &child), |_| {});
 }
@@ -115,11 +115,11 @@ fn a_payment_leaves_an_island_for_the_only_builder_left() {
 
 #[test]
 fn a_payment_returns_to_builders_that_had_it_and_restart() {
-    let (mut rig, tx) = (settled(island()), payment(0, 5_000));
+    let (mut rig, tx) = (connected(), payment(0, 5_000));
     send_raw(&mut rig, RELAY, &tx);
-    hand(&mut rig, 0..BUILDERS, &[&tx]);
     run_ms(&mut rig, 60_000);
-    assert_eq!(rig.node(RELAY).fallback_payments(), 0);
+    rig.carries_gossip = false;
+    assert_eq!(rig.node(RELAY).delivery().stats().own.payments_by_courier, 0);
     restart(&mut rig, 0..BUILDERS);
     assert_arrives(&mut rig, (BUILDERS, &tx), |_| {});
 }
@@ -178,14 +178,14 @@ fn gossip_brings_a_builder_what_confirmed_on_a_branch_that_it_has_ruled_out() {
 }
 
 #[test]
-fn a_payment_that_blocks_keep_leaving_out_goes_by_courier() {
+fn a_payment_that_blocks_keep_leaving_out_stays_signed_for_by_every_builder() {
     let (mut rig, tx) = (connected(), payment(0, 5_000));
     send_raw(&mut rig, RELAY, &tx);
     for _ in 0..4 {
         run_ms(&mut rig, 10_000);
         make_block(&mut rig, &[]);
     }
-    assert_eq!(rig.node(RELAY).fallback_payments(), 1);
+    assert_eq!(receipts(&mut rig, &tx), (BUILDERS, 0));
 }
 
 #[test]
@@ -329,7 +329,6 @@ fn every_waiting_payment_returns_to_a_builder_that_restarts() {
 }
 
 #[test]
-#[should_panic(expected = "known bug waiting-package-is-pushed-only-once")]
 fn without_a_courier_a_waiting_payment_returns_before_the_next_block() {
     let mut rig = full_relay(false);
     let txs: Vec<Tx> = (0..40).map(|coin| payment(coin, 1_000)).collect();
@@ -339,7 +338,7 @@ fn without_a_courier_a_waiting_payment_returns_before_the_next_block() {
     assert!(are_held(&mut rig), "the control");
     restart(&mut rig, 0..1);
     run_ms(&mut rig, 30_000);
-    assert!(are_held(&mut rig), "known bug waiting-package-is-pushed-only-once");
+    assert!(are_held(&mut rig));
 }
 
 #[test]
@@ -428,7 +427,7 @@ fn crowded_builders(dialler: usize) -> Rig {
     settings[dialler].peers.addnode = vec![contact(5)];
     let mut rig = Rig::new(settings, 1);
     for builder in (0..5).flat_map(|builder| [builder; 128]) {
-        rig.say_as_stranger(builder, Purpose::Courier, [CourierMessage::WantArrivals(true).into()]);
+        rig.say_as_stranger(builder, Purpose::Courier, [CourierMessage::Check(Vec::new()).into()]);
         run_ms(&mut rig, 0);
     }
     run_ms(&mut rig, 5_000);
@@ -442,7 +441,7 @@ fn gossip_between_builders_brings_every_payment_back_to_one_that_restarts_unhear
         let mut rig = settled(crowded_builders(0));
         (0..2_000).for_each(|coin| send_raw(&mut rig, 5, &payment(coin, 5_000)));
         run_ms(&mut rig, 20_000);
-        assert_eq!(rig.node(5).fallback_payments(), 0);
+        assert_eq!(rig.node(5).delivery().stats().own.payments_by_courier, 0);
         rig.kill(5, 0);
         restart(&mut rig, restarted..restarted + 1);
         run_ms(&mut rig, 10_000);

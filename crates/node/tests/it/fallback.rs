@@ -89,8 +89,8 @@ fn a_payment_leaves_by_courier_although_the_node_is_evicted_while_it_is_watched(
             }
             run_ms(rig, 0);
         };
-        // A builder has the relay's link, and one each way with the other builders.
-        (2 * BUILDERS - 1..rig.hosts[0].settings.peers.max_couriers).for_each(|_| knock(&mut rig));
+        // A builder has the relay's link, and one from each other builder.
+        (BUILDERS..rig.hosts[0].settings.peers.max_couriers).for_each(|_| knock(&mut rig));
         let (tx, evict_at) = (payment(0, 5_000), rig.now + Duration::from_millis(millis));
         send_raw(&mut rig, RELAY, &tx);
         assert_arrives(&mut rig, (BUILDERS, &tx), |rig| {
@@ -101,26 +101,6 @@ fn a_payment_leaves_by_courier_although_the_node_is_evicted_while_it_is_watched(
             }
         });
     }
-}
-
-#[test]
-fn a_payment_leaves_by_courier_although_subscribers_make_room_while_it_is_watched() {
-    let mut rig = island();
-    rig.kill(RELAY, 0);
-    run_ms(&mut rig, 5_000);
-    for builder in (0..BUILDERS).flat_map(|builder| [builder; 2_048]) {
-        rig.say_as_stranger(builder, Purpose::Courier, [CourierMessage::WantArrivals(true).into()]);
-        run_ms(&mut rig, 0);
-    }
-    rig.start(RELAY);
-    run_ms(&mut rig, 10_000);
-    let (tx, leave_at) = (payment(0, 5_000), rig.now + Duration::from_secs(5));
-    send_raw(&mut rig, RELAY, &tx);
-    assert_arrives(&mut rig, (BUILDERS, &tx), |rig| {
-        if rig.now == leave_at {
-            rig.dismiss_strangers();
-        }
-    });
 }
 
 /// The counterparty's rival is there from the seventh second to the ninth. Then it is cycled out.
@@ -364,27 +344,4 @@ fn second_copies_at_the_builder_do_not_keep_back_a_distant_node_s_payment() {
 #[test]
 fn second_copies_at_the_builder_do_not_keep_back_its_neighbour_s_payment() {
     cross_among_second_copies(1);
-}
-
-/// Each summary has 3,000 transactions, and 2,000 strangers in debt leave everyone a small share.
-#[test]
-fn subscribing_does_not_get_a_courier_paused_in_a_flood() {
-    let mut rig = Rig::new(network(1, 0, 30_000_000, true), 1);
-    run_ms(&mut rig, 20_000);
-    let subscribe = |rig: &mut Rig| {
-        let messages = [CourierMessage::WantArrivals(true).into()];
-        let link = rig.say_as_stranger(0, Purpose::Courier, messages);
-        run_ms(rig, 0);
-        link
-    };
-    for second in 0..5 {
-        let txs: Vec<Tx> = (0..3_000).map(|at| payment(3_000 * second + at, 1_000)).collect();
-        txs.chunks(64).for_each(|txs| _ = rig.say_as_stranger(0, Purpose::Courier, [offer(txs)]));
-        run_ms(&mut rig, 1_000);
-    }
-    (0..2_000).for_each(|_| _ = subscribe(&mut rig));
-    rig.to_strangers = Some(Vec::new());
-    let link = subscribe(&mut rig);
-    let is_pause = |it: &Message| matches!(it, Message::Courier(CourierMessage::Paused(_)));
-    assert!(!rig.to_strangers.unwrap().iter().any(|(to, it)| to.1 == link && is_pause(it)));
 }

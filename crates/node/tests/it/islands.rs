@@ -48,7 +48,7 @@ fn a_payment_leaves_by_courier_although_strangers_subscribed_to_every_builder_fi
     rig.kill(RELAY, 0);
     run(&mut rig, 5);
     for builder in (0..RELAY).flat_map(|builder| [builder; 2_048]) {
-        rig.say_as_stranger(builder, Purpose::Courier, [CourierMessage::WantArrivals(true).into()]);
+        rig.say_as_stranger(builder, Purpose::Courier, [CourierMessage::Check(Vec::new()).into()]);
         run(&mut rig, 0);
     }
     rig.start(RELAY);

@@ -13,6 +13,7 @@ mod ladders;
 mod lost_blocks;
 mod model;
 mod readiness;
+mod receipts;
 mod reorganizations;
 mod rig;
 mod rivals;

@@ -70,8 +70,8 @@ fn a_relay_that_undone_blocks_overfill_goes_on_sending_what_it_took_before() {
     let txs = vec![payment(103, 1_000)];
     let txid = txs[0].txid();
     call(&mut rig, RELAY, Call::Submit(Submission { txs, max_feerate: None, by_courier: false }));
-    assert!(!rig.node(BUILDER).pool().contains(&txid));
     run(&mut rig);
+    assert_eq!(rig.node(RELAY).delivery().stats().own.payments_by_courier, 1);
     assert!(rig.node(BUILDER).pool().contains(&txid));
 
     // A backlog that outlasts as many blocks as were undone is the market's.
@@ -143,6 +143,8 @@ fn an_ancestor_from_an_undone_block_outlasts_a_kill() {
 
 /// A builder that is paused for five seconds, and the payment that its only peer takes meanwhile.
 fn miss_a_payment(rig: &mut Rig) -> Tx {
+    rig.carries_parcels = false;
+    rig.tamper = Some(Box::new(|_, _| false));
     rig.hosts[BUILDER].is_paused = true;
     let tx = payment(0, 1_000);
     let submission = Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: false };

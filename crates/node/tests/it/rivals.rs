@@ -1,11 +1,14 @@
 //! A ladder at a node without a courier, and a pin that only nodes several links away hold.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_node::{Call, LadderSubmission};
+use ferro_node::{Call, LadderSubmission, Reply};
+use ferro_pool::{Reason, Refusal};
 use ferro_relay::connected_parts;
+use ferro_wire::carry::{CarryMessage, Finding, digest_of};
 
 use crate::rig::{Rig, contact, network};
 
@@ -33,12 +36,12 @@ fn commitment(outputs: usize) -> Tx {
 }
 
 /// Gives the builder at one end of a line of nodes a pin, and at once gives the node at the other end a
-/// ladder. Returns the rung in the builder's pool a second later, and the rung in the wallet's.
-fn contest(pin: Vec<Tx>, builder_is_honest: bool) -> [Option<usize>; 2] {
-    contest_with([16_000, 24_000, 45_000, 90_000], pin, builder_is_honest)
+/// ladder. Returns the rung in the builder's pool a second later, and the rung that is shown.
+fn contest(pin: Vec<Tx>, relay_is_honest: bool) -> [Option<usize>; 2] {
+    contest_with([16_000, 24_000, 45_000, 90_000], pin, relay_is_honest)
 }
 
-fn contest_with(fees_sat: [u64; 4], pin: Vec<Tx>, builder_is_honest: bool) -> [Option<usize>; 2] {
+fn contest_with(fees_sat: [u64; 4], pin: Vec<Tx>, relay_is_honest: bool) -> [Option<usize>; 2] {
     let mut settings = network(1, WALLET, 1_000_000, false);
     for (host, settings) in settings.iter_mut().enumerate() {
         settings.peers.bootstrap = host.checked_sub(1).map(contact).into_iter().collect();
@@ -51,16 +54,29 @@ fn contest_with(fees_sat: [u64; 4], pin: Vec<Tx>, builder_is_honest: bool) -> [O
 
     let parent = commitment(2);
     let rungs = fees_sat.map(|fee| child(&parent, 1, fee).ecdsa().build());
-    if builder_is_honest {
+    let digest = digest_of(&[parent.clone(), rungs[0].clone()]);
+    if relay_is_honest {
         rig.push_as_stranger(BUILDER, &connected_parts(&pin));
     } else {
-        rig.claimed_rival = Some(pin[..].into());
+        rig.tamper = Some(Box::new(move |ends, message| {
+            if let ([1, 2], CarryMessage::Reply(_, statement)) = (ends, message) {
+                let quote = Refusal {
+                    shortfall_sat: Some(20_000),
+                    ..Refusal::new(Reason::InsufficientFee, String::new())
+                };
+                Arc::make_mut(statement).findings[0].1 = Finding::Refused(digest, Box::new(quote));
+            }
+            true
+        }));
     }
-    let (parents, children) = (vec![parent], rungs.to_vec());
+    let (txid, parents, children) = (parent.txid(), vec![parent], rungs.to_vec());
     rig.call(WALLET, Call::Ladder(LadderSubmission { parents, children, deadline_height: 100 }));
     run(&mut rig, 1);
-    [BUILDER, WALLET]
-        .map(|host| rungs.iter().position(|rung| rig.node(host).pool().contains(&rung.txid())))
+    let Reply::PackageStatus(Some(status)) = rig.ask(WALLET, Call::PackageStatus(txid)) else {
+        panic!("it is saved")
+    };
+    let held = rungs.iter().position(|rung| rig.node(BUILDER).pool().contains(&rung.txid()));
+    [held, rungs.iter().position(|rung| status.txids.contains(&rung.txid()))]
 }
 
 #[test]
@@ -84,7 +100,6 @@ fn a_ladder_climbs_over_a_pin_of_64_transactions() {
 }
 
 #[test]
-#[should_panic(expected = "known bug large-pin-does-not-come-back")]
 fn a_ladder_climbs_over_pins_that_are_heavier_than_a_message() {
     let rung_over = |witness_bytes| {
         let pin = |coin| TxBuilder::new([Utxo::genesis(coin)]).witness_pad(witness_bytes);
@@ -92,7 +107,7 @@ fn a_ladder_climbs_over_pins_that_are_heavier_than_a_message() {
         contest_with([16_000, 24_000, 200_000, 400_000], pins.into(), true)[0]
     };
     assert_eq!(rung_over(40_000), Some(2));
-    assert_eq!(rung_over(280_000), Some(2), "known bug large-pin-does-not-come-back");
+    assert_eq!(rung_over(280_000), Some(2));
 }
 
 #[test]
@@ -102,21 +117,21 @@ fn a_ladder_does_not_climb_for_a_pin_that_no_rung_replaces() {
 
 #[test]
 fn a_ladder_climbs_for_no_rival_that_is_forged_or_harmless() {
-    assert_eq!(contest(pin(33_000), false)[1], Some(2), "the claim reaches the wallet's node");
+    assert_eq!(contest(Vec::new(), false)[1], Some(0), "a relay has forged a quote");
 
     let mut forged = pin(33_000);
     let mut child = forged[1].to_bitcoin();
     child.input[1].witness = pin(34_000)[1].to_bitcoin().input[1].witness.clone();
     forged[1] = Tx::try_from(&child).unwrap();
-    assert_eq!(contest(forged, false)[1], Some(0));
+    assert_eq!(contest(forged, true)[1], Some(0));
 
     // A rival with two childless members gets no quote.
     let parent = TxBuilder::new([Utxo::genesis(0)]).outputs(2).fee_sat(11_000).pad(700).build();
     let child = |vout| TxBuilder::new([Utxo::of(&parent, vout)]).fee_sat(11_000);
     let forked = |last: TxBuilder| vec![parent.clone(), child(0).build(), last.build()];
-    assert_eq!(contest(forked(child(1)), false)[1], Some(2));
-    assert_eq!(contest(forked(child(1).bad_signature()), false)[1], Some(0));
+    assert_eq!(contest(forked(child(1)), true)[1], Some(2));
+    assert_eq!(contest(forked(child(1).bad_signature()), true)[1], Some(0));
 
     let unrelated = TxBuilder::new([Utxo::genesis(9)]).fee_sat(33_000).build();
-    assert_eq!(contest(vec![unrelated], false)[1], Some(0));
+    assert_eq!(contest(vec![unrelated], true)[1], Some(0));
 }

@@ -178,6 +178,13 @@ impl Announcer {
         let everyone = self.told_floors.slots();
         let (pool, now) = (&*cx.pool, cx.clock.now);
         pool.prefetch_entries(self.backlog.iter().copied());
+        reveal(common, pool, now);
+        let is_hidden = |key: &mut TxKey| {
+            let hidden = &common.inventory.hidden;
+            !hidden.is_empty()
+                && pool.tx(*key).is_some_and(|tx| hidden.contains_key(&Fingerprint::of(tx)))
+        };
+        let mut hidden = Vec::from_iter(self.backlog.extract_if(.., is_hidden));
         let mut lifted = lifted(&self.backlog, common, pool);
         lifted.retain(|it| it.bytes() <= LIGHT_BYTES || self.lifting.try_spend(it.bytes(), now));
         self.backlog.extend(lifted.iter().map(|it| it.key));
@@ -187,6 +194,7 @@ impl Announcer {
         self.calm.spend(if self.calm.debt() < FLOOD_LINGERS { bytes } else { 0 }, now);
         common.is_flood = !self.calm.debt().is_zero() || self.pacer.is_busy();
         let listings = self.pace((fresh, needs_ranks || common.is_flood), common, pool, now);
+        self.backlog.append(&mut hidden);
         // Otherwise what is kept could fill every tick, and what pays less would never have its turn.
         if self.due.is_empty() {
             self.due.append(&mut self.under_floors);
@@ -241,8 +249,7 @@ impl Announcer {
         let recent = inventory.recent.touch(Fingerprint::of(tx));
         recent.is_displaced = false;
         if again {
-            (recent.again, recent.is_expressed, recent.known) =
-                (true, false, PeerSlotSet::default());
+            (recent.again, recent.known) = (true, PeerSlotSet::default());
         }
         self.backlog.push(key);
     }
@@ -303,6 +310,10 @@ impl Announcer {
         if common.is_flood {
             self.own.retain(|(txid, _)| {
                 let Some(key) = cx.pool.key_of(txid) else { return true };
+                if cx.pool.tx(key).is_some_and(|tx| common.inventory.is_quiet(Fingerprint::of(tx)))
+                {
+                    return true;
+                }
                 announcements.extend(Listing::of_any(key, cx.pool).map(|listing| {
                     let audience = common.neighbours.select(|it| {
                         !it.is_stranger() && it.floor_sat_per_kvb <= listing.sat_per_kvb
@@ -434,4 +445,16 @@ fn send(
         common.send(slot, GossipMessage::Announce { again, offers }, cx.outbox);
     }
     bytes
+}
+
+/// Stops hiding the payments that a neighbour has offered, or whose time is up.
+fn reveal(Common { inventory, sketcher, .. }: &mut Common, pool: &Pool, now: Moment) {
+    inventory.hidden.retain(|fingerprint, &mut (key, until)| {
+        let stays = now < until
+            && inventory.recent.find(*fingerprint).is_some_and(|recent| recent.known.is_empty());
+        if !stays && let Some(tx) = pool.tx(key) {
+            sketcher.set_digest(key, Fingerprint::of(tx).digest);
+        }
+        stays
+    });
 }

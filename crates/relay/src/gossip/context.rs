@@ -1,7 +1,6 @@
 //! What every part of gossip can see.
 
 use ferro_chain::ChainView;
-use ferro_linearize::FeeRate;
 use ferro_pool::Pool;
 use ferro_wire::Clock;
 use ferro_wire::gossip::GossipMessage;
@@ -32,8 +31,6 @@ pub struct Context<'a> {
     pub is_ready: bool,
     /// Whether the node has been fetching or validating blocks for too long.
     pub is_tip_late: bool,
-    /// What recent blocks have cost. Express carries what beats this, whatever the floors on its way.
-    pub block_price: FeeRate,
     /// Where messages go.
     pub outbox: &'a mut Outbox,
 }

@@ -14,9 +14,7 @@ use std::time::Duration;
 
 use ferro_chain::Tx;
 use ferro_pool::{Accepted, Pool, Reason, Refusal, Standing};
-use ferro_wire::gossip::{
-    GossipMessage, MAX_ITEMS, Magnitude, Offer, Package, Scope, ShortId, bytes_of,
-};
+use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, Magnitude, Offer, Package, Scope, bytes_of};
 use ferro_wire::{Fingerprint, LinkId, Moment, prefix_of};
 
 use super::context::{Common, Context};
@@ -40,8 +38,6 @@ pub(super) struct Downloads {
     free_tokens: Vec<usize>,
     /// Offers that spend from a rival branch which the peer is on, and which we do not have yet.
     premature: PerPeer<Vec<WantedOffer>>,
-    /// Pooled transactions that came by express, and from whom.
-    to_pass_on: Vec<(ShortId, PeerSlot)>,
     /// The prefixes of all that was ever refused, if [`Settings::refuse_by_witness`] is off.
     undefended_txids: Option<Vec<u32>>,
 }
@@ -62,7 +58,6 @@ struct Lookup<'a> {
     common: &'a mut Common,
     pool: &'a Pool,
     forks: &'a Forks,
-    to_pass_on: &'a mut Vec<(ShortId, PeerSlot)>,
     undefended_txids: &'a [u32],
 }
 
@@ -79,10 +74,9 @@ impl Lookup<'_> {
         self.common.neighbours[slot].stats.needless +=
             u64::from(is_held && want.source == Source::Fresh);
         let is_ranked = self.common.is_flood || want.source == Source::Shortlist;
-        if is_held && is_ranked && want.source != Source::Express {
+        if is_held && is_ranked && want.source != Source::Pushed {
             self.common.neighbours[slot].vouch(want.offer);
         }
-        self.to_pass_on.extend((is_held && want.source == Source::Express).then_some((id, slot)));
         is_held
     }
 }
@@ -130,7 +124,6 @@ impl Downloads {
             pending: Vec::new(),
             free_tokens: Vec::new(),
             premature: PerPeer::default(),
-            to_pass_on: Vec::new(),
             undefended_txids: (!settings.refuse_by_witness).then(Vec::new),
         }
     }
@@ -143,7 +136,6 @@ impl Downloads {
     pub(super) fn remove_peer(&mut self, slot: PeerSlot) {
         self.tracker.remove_peer(slot);
         self.premature.remove(slot);
-        self.to_pass_on.retain(|(_, from)| *from != slot);
     }
 
     /// Whether something that this peer listed at `least` or more has yet to arrive, or to be judged.
@@ -211,20 +203,13 @@ impl Downloads {
     ) {
         let (id, bytes) = (common.neighbours[slot].salt().short_id(target), bytes_of(&package));
         let offer = Offer { id, feerate: Magnitude::MAX, size: Magnitude::of(bytes) };
-        let want = WantedOffer::new(offer, Source::Express);
+        let want = WantedOffer::new(offer, Source::Pushed);
         common.stats.bodies += package.len() as u64;
-        // A refusal that we remember does not end it, because it may have to be carried on.
         if !self.split(common, cx).1.is_held(slot, &want) {
             return self.submit(slot, Request::Pushed(want), (target, package), common, cx);
         }
         common.stats.duplicate_bodies += package.len() as u64;
         common.neighbours[slot].stats.wasted_bytes += bytes;
-    }
-
-    /// Whether a verdict that has yet to be handled is about a package on the express path.
-    pub(super) fn is_express(&self, verdict: &Verdict) -> bool {
-        let pending = verdict.token.and_then(|token| self.pending.get(token as usize)?.as_ref());
-        pending.is_some_and(|pending| pending.request.want().source == Source::Express)
     }
 
     pub(super) fn handle_verdict(
@@ -279,7 +264,7 @@ impl Downloads {
             (Some(Request::Answered(answered)), _) => {
                 tracker.finish(slot, answered, result, &mut lookup, now);
             }
-            (Some(Request::Pushed(want)), (_, Some(question))) if verdict.bid.is_none() => {
+            (Some(Request::Pushed(want)), (_, Some(question))) => {
                 // What it pays is not known, and it must not get ahead of the peer's real offers.
                 let offer = Offer { feerate: lookup.floor(), ..want.offer };
                 tracker.pursue(
@@ -350,12 +335,7 @@ impl Downloads {
     }
 
     pub(super) fn has_work(&self) -> bool {
-        self.tracker.has_work() || !self.to_pass_on.is_empty()
-    }
-
-    /// Takes what came by express and is pooled, each with its sender.
-    pub(super) fn take_express(&mut self) -> impl Iterator<Item = (ShortId, PeerSlot)> {
-        self.to_pass_on.drain(..)
+        self.tracker.has_work()
     }
 
     fn handle_answer(
@@ -407,11 +387,9 @@ impl Downloads {
         common: &Common,
         cx: &mut Context<'_>,
     ) {
-        let WantedOffer { offer, source, .. } = request.want();
-        let (link, is_express) = (common.neighbours[slot].link, source == Source::Express);
-        // In a flood a busy wallets' node puts all of its payments first. Express goes before those.
-        let priority = match request {
-            Request::Answered(_) => u16::from_be_bytes([is_express.into(), offer.feerate.0]).into(),
+        let link = common.neighbours[slot].link;
+        let priority = match &request {
+            Request::Answered(answered) => answered.want.offer.feerate.0.into(),
             Request::Pushed(_) => intake::PUSHED_PRIORITY,
         };
         let token = self.free_tokens.pop().unwrap_or_else(|| {
@@ -420,15 +398,7 @@ impl Downloads {
         });
         self.pending[token] = Some(Pending { slot, request });
         let (origin, token, target) = (Origin::Gossip(link), token as u64, target.txid());
-        // What was dropped as junk may be a rescue whose pin has gone, or whose wallet's node insists.
-        let is_barred = || txs.iter().flat_map(Tx::outpoints).any(|coin| cx.pool.is_barred(&coin));
-        let may_be_carried = is_express || source == Source::Again && is_barred();
-        let arrival = Arrival { origin, token, txs, target, priority };
-        if may_be_carried {
-            cx.intake.submit_bid(arrival, cx.block_price, cx.pool);
-        } else {
-            cx.intake.submit(arrival, cx.pool);
-        }
+        cx.intake.submit(Arrival { origin, token, txs, target, priority }, cx.pool);
     }
 
     fn take_pending(&mut self, token: u64) -> Pending {
@@ -445,10 +415,7 @@ impl Downloads {
         common: &mut Common,
     ) {
         let source = want.map(|want| want.source);
-        let members = || verdict.txs.iter().zip(&accepted.members);
-        let target = members().find(|(tx, _)| **tx == verdict.target);
-        let feerate = target.and_then(|(_, member)| member.chunk_feerate);
-        for (tx, member) in members() {
+        for (tx, member) in verdict.txs.iter().zip(&accepted.members) {
             if matches!(member.standing, Standing::Added | Standing::Swapped) {
                 common.stats.accepted += 1;
                 common.neighbours[slot].stats.accepted += 1;
@@ -459,10 +426,7 @@ impl Downloads {
             if member.chunk_feerate.is_some() && !matches!(member.standing, Standing::OtherWtxid(_))
             {
                 let recent = common.inventory.recent.touch(Fingerprint::of(tx));
-                // The sender may only have carried it, and then may have room for a chunk that pays more.
-                if source != Some(Source::Express) || member.chunk_feerate == feerate {
-                    recent.known.insert(slot);
-                }
+                recent.known.insert(slot);
                 recent.again |= source == Some(Source::Again);
                 recent.is_displaced = false;
             } else {
@@ -470,11 +434,9 @@ impl Downloads {
             }
         }
         if let Some(WantedOffer { offer, source, .. }) = want {
-            let feerate = if source == Source::Express { Magnitude(0) } else { offer.feerate };
+            let feerate = if source == Source::Pushed { Magnitude(0) } else { offer.feerate };
             common.neighbours[slot].vouch(Offer { feerate, ..offer });
         }
-        let express = want.filter(|want| want.source == Source::Express);
-        self.to_pass_on.extend(express.map(|want| (want.offer.id, slot)));
     }
 
     /// Remembers a refusal, and says what to ask the same peer next.
@@ -511,7 +473,7 @@ impl Downloads {
         }
         // The intake tries an orphan again by itself when the parent is pooled.
         if let Some(has_come) = self.tracker.has_come(prefix_of(missing.txid))
-            && want.source != Source::Express
+            && want.source != Source::Pushed
         {
             let until = cx.clock.now + if has_come { MAX_WAIT } else { PARENT_WAIT };
             self.tracker.hold(slot, want.offer.id.prefix, until);
@@ -529,7 +491,6 @@ impl Downloads {
             common,
             pool: cx.pool,
             forks: cx.forks,
-            to_pass_on: &mut self.to_pass_on,
             undefended_txids: self.undefended_txids.as_deref().unwrap_or_default(),
         };
         (&mut self.tracker, lookup)

@@ -49,6 +49,8 @@ pub(super) struct Eager {
     /// What the pool has accepted while there were any, and is yet to be sent.
     fresh: VecDeque<TxKey>,
     next_send: Moment,
+    /// Whether most of our outbound peers fail to deliver.
+    pub(super) is_besieged: bool,
 }
 
 #[derive(Default)]
@@ -87,7 +89,7 @@ impl Outgoing {
 impl Eager {
     pub(super) fn new(now: Moment) -> Self {
         let (links, hosts, fresh) = Default::default();
-        Self { links, hosts, fresh, next_send: now }
+        Self { links, hosts, fresh, next_send: now, is_besieged: false }
     }
 
     pub(super) fn add_peer(&mut self, slot: PeerSlot) {
@@ -106,8 +108,8 @@ impl Eager {
             true => -1,
             false => i32::from(common.neighbours[slot].stats.accepted > 0),
         };
-        let is_besieged = chosen.iter().map(vote).sum::<i32>() < 0;
-        let (fading, bar) = if is_besieged { BESIEGED } else { (0, DOUBT.0) };
+        self.is_besieged = chosen.iter().map(vote).sum::<i32>() < 0;
+        let (fading, bar) = if self.is_besieged { BESIEGED } else { (0, DOUBT.0) };
         for slot in self.links.slots().iter() {
             let (link, stats) = (&mut self.links[slot], common.neighbours[slot].stats);
             let last = std::mem::replace(&mut link.reviewed, stats);
@@ -170,6 +172,8 @@ impl Eager {
         let count = self.fresh.len().min(MAX_ITEMS / self.hosts.len().max(1) as usize);
         let mut chunks = BTreeSet::new();
         let listings = self.fresh.drain(..count).filter_map(|key| Listing::of(key, cx.pool));
+        let listings =
+            listings.filter(|listing| !common.inventory.hidden.contains_key(&listing.fingerprint));
         let outgoing: Vec<Outgoing> =
             listings.map(|it| Outgoing::new(it, &mut chunks, cx.pool)).collect();
         if self.fresh.is_empty() {

@@ -1,6 +1,6 @@
 //! What this node has lately accepted, refused and seen confirmed. Like the pool, all is found by prefix.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
@@ -23,6 +23,8 @@ pub(super) struct Inventory {
     /// What the pool has taken from a rival branch, and is neither announced nor listed until the
     /// neighbours have been told of that branch.
     pub(super) quiet: BTreeSet<Fingerprint>,
+    /// This node's own payments that nobody is to hear of yet, and until when at most. The wallets' calls bound them.
+    pub(super) hidden: BTreeMap<Fingerprint, (TxKey, Moment)>,
     /// The transactions that the latest block took from our pool. A neighbour that lacks the block
     /// may still offer them. That is rare, and a block is large, so they are not indexed: they are
     /// split into unsorted lists by prefix, and a search reads one list.
@@ -39,6 +41,7 @@ impl Inventory {
             recent: Recents::new(hasher.clone(), now),
             refusals: Refusals::new(hasher),
             quiet: BTreeSet::new(),
+            hidden: BTreeMap::new(),
             confirmed: Vec::new(),
             tip_changed: now,
             roomless_bytes: 0,
@@ -69,6 +72,15 @@ impl Inventory {
         self.confirmed = Vec::new();
         self.refusals.doubt_all();
         self.refusals.age();
+    }
+
+    /// Whether a pooled transaction is left out of what neighbours are told.
+    pub(super) fn is_quiet(&self, fingerprint: Fingerprint) -> bool {
+        self.quiet.contains(&fingerprint) || self.hidden.contains_key(&fingerprint)
+    }
+
+    pub(super) fn has_quiet(&self) -> bool {
+        !self.quiet.is_empty() || !self.hidden.is_empty()
     }
 
     /// Forgets what is no longer recent.

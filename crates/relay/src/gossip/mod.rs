@@ -13,7 +13,7 @@
 //! | `relatives` | Holds what a peer turns out to lack beyond that to a rate, in the order of the ranks. |
 //! | `shortlist` | Offers a neighbour that is behind what came by a quiet way, so that junk cannot outbid it for ever. |
 //! | `sync` | Finds whatever was missed, by sending the neighbours sketches of the pool (`sketching`). |
-//! | `express` | Takes a wallet's package along the `routes` to the builders, without waiting for ticks. |
+//! | `routes` | Finds the neighbours that lead to a builder, for the shortlist and for carriers. |
 //!
 //! They have in common who the neighbours are, and an `inventory` of who has which transaction.
 //!
@@ -24,7 +24,6 @@ mod announcer;
 mod context;
 mod downloads;
 mod eager;
-mod express;
 mod inventory;
 mod line;
 mod listing;
@@ -49,14 +48,12 @@ mod sync;
 #[cfg(test)]
 mod tests;
 mod ticker;
-mod trails;
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::{BlockHash, Tx, Txid};
+use ferro_chain::{BlockHash, Tx};
 use ferro_pool::{Change, Pool, TxKey};
-use ferro_wire::gossip::{GossipMessage, Offer, Package, PageEnd, Salt, bytes_of};
+use ferro_wire::gossip::{GossipMessage, Offer, PageEnd, Salt, bytes_of};
 use ferro_wire::{Fingerprint, LinkId, Moment, prefix_of};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -66,7 +63,6 @@ use self::context::Common;
 pub use self::context::Context;
 use self::downloads::Downloads;
 use self::eager::Eager;
-use self::express::Express;
 use self::inventory::Inventory;
 use self::neighbour::{MESSAGE_COST_BYTES, Neighbours};
 pub use self::refill::Heard;
@@ -94,11 +90,8 @@ pub struct Gossip {
     serving: Serving,
     shortlist: Shortlist,
     sync: PoolSync,
-    express: Express,
     routes: Routes,
     ticker: Ticker,
-    /// Rivals that have come back for this node's own packages, until the node takes them.
-    rivals: Vec<(Txid, Package)>,
     rng: ChaCha12Rng,
 }
 
@@ -122,9 +115,7 @@ impl Gossip {
             serving: Serving::new(now),
             shortlist: Shortlist::new(now),
             sync: PoolSync::new(now),
-            express: Express::new(settings.express, is_builder, now),
             routes: Routes::new(is_builder),
-            rivals: Vec::new(),
             rng,
         }
     }
@@ -143,7 +134,6 @@ impl Gossip {
         self.serving.add_peer(slot, neighbour.is_stranger(), now);
         self.shortlist.add_peer(slot);
         self.sync.add_peer(slot, now);
-        self.express.add_peer(slot, neighbour, now);
         self.routes.add_peer(slot, &self.common, cx.outbox);
     }
 
@@ -157,7 +147,6 @@ impl Gossip {
         self.serving.remove_peer(slot);
         self.shortlist.remove_peer(slot);
         self.sync.remove_peer(slot);
-        self.express.remove_peer(slot);
         self.routes.remove_peer(slot);
         self.work(cx);
     }
@@ -179,10 +168,6 @@ impl Gossip {
         self.downloads.tracker.prefetch_requests(prefixes.clone());
         self.common.inventory.recent.prefetch(prefixes, drop);
         for verdict in verdicts {
-            self.express.carry(&verdict, &self.common);
-            if self.downloads.is_express(&verdict) {
-                self.express.answer(&verdict, &self.common, cx);
-            }
             self.downloads.handle_verdict(verdict, &mut self.common, cx);
         }
         self.work(cx);
@@ -201,7 +186,6 @@ impl Gossip {
     pub fn handle_tip_change(&mut self, is_reorganization: bool, cx: &mut Context<'_>) {
         self.common.inventory.handle_tip_change(is_reorganization, cx.clock.now);
         self.announcer.handle_tip_change();
-        self.express.handle_tip_change();
         self.sync.handle_tip_change(is_reorganization, &self.common, cx);
         if let Some(highest) = cx.pool.take_fallen_floor() {
             self.announcer.tell_floors(&self.common, cx);
@@ -231,39 +215,19 @@ impl Gossip {
         self.sync.tell_of_branch(sync::digest(tip), &self.common, cx);
     }
 
-    /// Sends a local package toward the builders, who will see roughly where it came from. It comes
-    /// with its unconfirmed ancestors, and need not be in the pool.
-    pub fn express(&mut self, package: &[Tx], cx: &mut Context<'_>) {
-        self.express.start(package, &mut self.common, cx.pool);
-        self.work(cx);
-    }
-
-    /// Sends a pooled local package by [`express`](Self::express) again, if blocks have left it out although it
-    /// outbids them and has had time to spread. Then some node on the way lacks it, which may be no neighbour.
-    pub fn repeat(&mut self, package: &[Tx], cx: &mut Context<'_>) {
-        let is_passed_over = |tx: &Tx| {
-            let feerate = cx.pool.key_of(&tx.txid()).and_then(|key| cx.pool.chunk_feerate(key));
-            feerate.is_some_and(|it| it.cmp_rate(cx.block_price).is_gt())
-                && self.common.inventory.recent.find(Fingerprint::of(tx)).is_none()
-        };
-        if package.iter().any(is_passed_over) {
-            self.express(package, cx);
+    /// A payment that has just entered the pool has left through a carrier. No neighbour is told of it until one
+    /// offers it to us, or `until`. That is not worth the wait while most of our peers fail to deliver.
+    pub fn hide(&mut self, payment: &Tx, pool: &Pool, until: Moment, now: Moment) {
+        if let Some(key) = pool.key_of(&payment.txid()).filter(|_| !self.eager.is_besieged) {
+            self.common.inventory.hidden.insert(Fingerprint::of(payment), (key, until));
+            self.common.sketcher.set_digest(key, 0);
+            self.ticker.wake(now);
         }
     }
 
-    /// Takes a transaction that this node sent by [`express`](Self::express), with what a neighbour
-    /// says keeps it out of another pool. Nobody has checked that.
-    pub fn poll_rival(&mut self) -> Option<(Txid, Package)> {
-        self.rivals.pop()
-    }
-
-    /// Offers local packages by express on one link, unless a stranger opened it.
-    pub fn offer_first(&mut self, link: LinkId, packages: &[Arc<[Tx]>], cx: &mut Context<'_>) {
-        let slot = self.common.neighbours.slot_of(link);
-        if let Some(slot) = slot.filter(|slot| !self.common.neighbours[*slot].is_stranger()) {
-            let bytes = self.express.offer_first(slot, packages, &mut self.common, cx);
-            self.serving.credit(slot, bytes);
-        }
+    /// The links that lead to a builder, best first.
+    pub fn routes(&self) -> &[LinkId] {
+        &self.routes.links
     }
 
     /// A local wallet has submitted these, so they are put first if the pool is being flooded.
@@ -293,8 +257,7 @@ impl Gossip {
 
     /// When [`handle_timeout`](Self::handle_timeout) is next wanted.
     pub fn poll_timeout(&self) -> Moment {
-        let has_work =
-            self.downloads.has_work() || self.express.has_work() || self.announcer.has_due();
+        let has_work = self.downloads.has_work() || self.announcer.has_due();
         let due = self.serving.poll_timeout().min(self.eager.poll_timeout());
         if has_work { Moment::START } else { self.ticker.next.min(due) }
     }
@@ -323,10 +286,6 @@ impl Gossip {
             }
         }
         self.serving.handle_timeout(&mut self.common, cx);
-        // By now the inventory has followed whatever the intake accepted.
-        for (id, from) in self.downloads.take_express() {
-            self.express.pass_on(id, from, &mut self.common, cx.pool);
-        }
         self.work(cx);
     }
 
@@ -374,9 +333,6 @@ impl Gossip {
                 let source = if again { Source::Again } else { Source::Fresh };
                 self.take_offers(slot, &offers, source, cx);
             }
-            (_, GossipMessage::Express(offers)) => {
-                self.take_offers(slot, &offers, Source::Express, cx)
-            }
             (_, GossipMessage::Behind) => self.shortlist.handle_behind(slot),
             (_, GossipMessage::Shortlist(offers)) => {
                 self.take_offers(slot, &offers, Source::Shortlist, cx)
@@ -399,9 +355,6 @@ impl Gossip {
                 Some(_) if !cx.is_ready => self.sync.note_missed(slot, now),
                 Some(target) => self.downloads.handle_push(slot, (&target, package), common, cx),
             },
-            (_, GossipMessage::Rival { loser, rival }) => {
-                self.rivals.extend(self.express.handle_rival(slot, (loser, rival), common, cx));
-            }
             (_, GossipMessage::Fetch { whole_chunks: whole_chunk, ids }) => {
                 let requests = ids.into_iter().map(|id| PackageRequest::Fetch { id, whole_chunk });
                 self.serving.request_packages(slot, requests, common, cx);
@@ -466,9 +419,7 @@ impl Gossip {
     /// Sends what the last event has made ready, or a slice of it.
     fn work(&mut self, cx: &mut Context<'_>) {
         self.downloads.work(&mut self.common, cx);
-        let credit = |slot, bytes| self.serving.credit(slot, bytes);
-        self.express.work(&self.routes, &mut self.common, cx, credit);
-        if self.downloads.tracker.has_active_requests() || self.express.is_busy() {
+        if self.downloads.tracker.has_active_requests() {
             self.ticker.wake(cx.clock.now);
         }
     }
@@ -490,7 +441,6 @@ impl Gossip {
 
         self.serving.is_behind = tracker.is_behind();
         self.eager.tick(tracker, common, cx);
-        self.express.tick(common, cx);
         self.shortlist.tick(|slot| tracker.has_queue(slot), &self.routes, common, cx);
         let questions_bytes = self.announcer.tick(self.serving.is_busy(), common, cx);
         self.serving.tick(questions_bytes, now);
@@ -528,9 +478,6 @@ fn unasked_bytes(message: &GossipMessage) -> u64 {
         GossipMessage::Fetch { ids, .. } if !ids.is_empty() => 0,
         GossipMessage::Complete { .. } | GossipMessage::Page { .. } => 0,
         GossipMessage::Push(package) => MESSAGE_COST_BYTES + bytes_of(package),
-        GossipMessage::Rival { loser, rival } => {
-            MESSAGE_COST_BYTES + bytes_of(rival) + 2 * u64::from(loser.size())
-        }
         _ => MESSAGE_COST_BYTES,
     }
 }

@@ -15,8 +15,7 @@ use crate::{Direction, Peer};
 /// What a peer may send unasked, in bytes a second and at once, before we stop reading from it for a
 /// while. This stops floods of pushes and of empty messages.
 const UNASKED_BYTES: (u64, u64) = (512 << 10, 4 << 20);
-/// The same for a stranger. It is all that an honest node needs, since express keeps its pushes
-/// within this, and no number of other strangers can shrink it.
+/// The same for a stranger. It is all that an honest node needs, and no number of other strangers can shrink it.
 const STRANGER_UNASKED_BYTES: (u64, u64) = (56 << 10, 256 << 10);
 /// What all strangers together may send on top of that, first come, first served.
 const SHARED_UNASKED_BYTES: (u64, u64) = (1 << 20, 8 << 20);

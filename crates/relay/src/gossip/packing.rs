@@ -1,7 +1,6 @@
 //! What goes into a package. The sender decides, so a parent that cannot pay for itself never
 //! travels alone.
 
-use ferro_chain::Tx;
 use ferro_linearize::FeeRate;
 use ferro_pool::{Chunk, Pool, TxKey};
 use ferro_wire::Fingerprint;
@@ -38,22 +37,6 @@ pub(super) fn with_unknown_ancestors(
         package.extend(package_of(companions(key, pool), pool));
     }
     package.push(tx.clone());
-    package
-}
-
-/// The same for what goes by express, which may overtake its ancestors' own offers. If the peer's floor has just
-/// passed its chunk the peer refuses all, so the other chunks are still to be offered.
-pub(super) fn ahead_of_its_ancestors(
-    key: TxKey,
-    to: (PeerSlot, bool),
-    recents: &mut Recents,
-    pool: &Pool,
-) -> Package {
-    let package = with_unknown_ancestors(key, to, recents, pool);
-    let feerate = |tx: &Tx| pool.chunk_feerate(pool.key_of(&tx.txid())?);
-    for tx in package.iter().filter(|tx| feerate(tx) != pool.chunk_feerate(key)) {
-        recents.touch(Fingerprint::of(tx)).known.remove(to.0);
-    }
     package
 }
 

@@ -34,8 +34,6 @@ pub(super) struct Recent {
     pub(super) rank: Magnitude,
     /// It has been here before, so neighbours may remember refusing it.
     pub(super) again: bool,
-    /// We have passed it on along the express path.
-    pub(super) is_expressed: bool,
     /// It may have left the pool unconfirmed, so only the pool can say whether we have it.
     pub(super) is_displaced: bool,
 }
@@ -43,7 +41,7 @@ pub(super) struct Recent {
 impl Recent {
     /// Forgets who has it. Whatever took it from our pool may have taken it from theirs.
     pub(super) fn doubt(&mut self) {
-        (self.is_displaced, self.is_expressed, self.known) = (true, false, PeerSlotSet::default());
+        (self.is_displaced, self.known) = (true, PeerSlotSet::default());
     }
 }
 
@@ -142,7 +140,6 @@ impl Recents {
             rides_with: 0,
             rank: Magnitude(0),
             again: false,
-            is_expressed: false,
             is_displaced: false,
         };
         self.generations[0].insert(fingerprint.prefix, recent)

@@ -1,7 +1,8 @@
-//! Which neighbours lead to a builder, and how quickly. Express follows these routes.
+//! Which neighbours lead to a builder, and how quickly. A carrier without a courier follows these routes.
 
 use std::time::Duration;
 
+use ferro_wire::LinkId;
 use ferro_wire::gossip::GossipMessage;
 
 use super::context::Common;
@@ -33,13 +34,21 @@ pub(super) struct Routes {
     claimed: PerPeer<Route>,
     /// The neighbours that lead to a builder, best first.
     ranked: Vec<PeerSlot>,
+    /// Their links.
+    pub(super) links: Vec<LinkId>,
     /// What we have said of ourselves.
     ours: Route,
 }
 
 impl Routes {
     pub(super) fn new(is_builder: bool) -> Self {
-        Self { is_builder, claimed: PerPeer::default(), ranked: Vec::new(), ours: Route::NONE }
+        Self {
+            is_builder,
+            claimed: PerPeer::default(),
+            ranked: Vec::new(),
+            links: Vec::new(),
+            ours: Route::NONE,
+        }
     }
 
     pub(super) fn add_peer(&mut self, slot: PeerSlot, common: &Common, outbox: &mut Outbox) {
@@ -49,26 +58,14 @@ impl Routes {
 
     pub(super) fn remove_peer(&mut self, slot: PeerSlot) {
         self.claimed.remove(slot);
-        self.ranked.retain(|other| *other != slot);
+        if let Some(rank) = self.ranked.iter().position(|other| *other == slot) {
+            self.ranked.remove(rank);
+            self.links.remove(rank);
+        }
     }
 
     pub(super) fn handle_claim(&mut self, slot: PeerSlot, route: Route) {
         self.claimed[slot] = route;
-    }
-
-    /// Where a package goes next. From a builder that is every other builder. From a relay it is the
-    /// best route, and up to `spares` others, since any relay can claim the best route and drop what
-    /// it is given. A builder has proved who it is, so no spare is needed after one.
-    pub(super) fn next_hops(&self, spares: usize, common: &Common) -> Vec<PeerSlot> {
-        let is_builder = |slot: &PeerSlot| common.neighbours[*slot].is_builder;
-        if self.is_builder {
-            return self.claimed.slots().iter().filter(is_builder).collect();
-        }
-        match self.ranked.iter().position(is_builder) {
-            Some(0) => vec![self.ranked[0]],
-            Some(rank) => vec![self.ranked[0], self.ranked[rank]],
-            None => self.ranked.iter().take(1 + spares).copied().collect(),
-        }
     }
 
     /// Whether a neighbour is nearer to a builder than we are. What follows this never goes round a loop.
@@ -99,6 +96,7 @@ impl Routes {
         let mut ranked: Vec<_> = usable.filter_map(through).collect();
         ranked.sort_unstable();
         self.ranked = ranked.iter().map(|(.., slot)| *slot).collect();
+        self.links = self.ranked.iter().map(|slot| common.neighbours[*slot].link).collect();
         let route = ranked.first().map_or(Route::NONE, |(_, route, _)| *route);
         if route.hops != self.ours.hops || route.millis.abs_diff(self.ours.millis) > NEWS_MILLIS {
             self.ours = route;

@@ -23,7 +23,7 @@ use ferro_wire::{Fingerprint, Moment};
 use smallvec::SmallVec;
 
 use super::context::{Common, Context};
-use super::inventory::find_pooled;
+use super::inventory::{Inventory, find_pooled};
 use super::listing::Listing;
 use super::neighbour::Neighbour;
 use super::packing::{self, LIGHT_BYTES, is_relayable};
@@ -395,8 +395,7 @@ impl Client {
             let key = find_pooled((request.id(), neighbour.our_salt), pool).filter(may_relay);
             let package = match (request, key) {
                 (PackageRequest::Fetch { whole_chunk, .. }, key) => {
-                    let key = key
-                        .filter(|key| !is_outdated(*key, neighbour, &mut inventory.recent, pool));
+                    let key = key.filter(|key| !is_outdated(*key, neighbour, pool));
                     let fetch = |key| {
                         self.fetch(
                             (slot, neighbour.is_builder),
@@ -456,15 +455,7 @@ impl Client {
         };
         let most_bytes = || self.allowance.left(now).saturating_add_signed(self.credit_bytes);
         let missed = missed.filter(|it| bytes_of(it) <= most_bytes().max(LIGHT_BYTES));
-        missed.unwrap_or_else(|| {
-            let child = pool.tx(key).filter(|_| pool.ancestors(key).next().is_some());
-            match child.and_then(|tx| recents.find(Fingerprint::of(tx))) {
-                Some(recent) if recent.is_expressed => {
-                    packing::ahead_of_its_ancestors(key, to, recents, pool)
-                }
-                _ => packing::with_unknown_ancestors(key, to, recents, pool),
-            }
-        })
+        missed.unwrap_or_else(|| packing::with_unknown_ancestors(key, to, recents, pool))
     }
 
     /// Returns all of `package` if that can be paid for, or else what is [`needed`] of it. Failing
@@ -556,11 +547,9 @@ impl Client {
 }
 
 /// Whether the peer's floor has passed what we offered it. It cannot always tell, since an offer's feerate is
-/// rounded or is a rank. Express goes through floors.
-fn is_outdated(key: TxKey, peer: &Neighbour, recents: &mut Recents, pool: &Pool) -> bool {
-    let is_express = |tx| recents.find(Fingerprint::of(tx)).is_some_and(|it| it.is_expressed);
+/// rounded or is a rank.
+fn is_outdated(key: TxKey, peer: &Neighbour, pool: &Pool) -> bool {
     pool.chunk_feerate(key).is_some_and(|it| sat_per_kvb(it) < peer.floor_sat_per_kvb)
-        && !pool.tx(key).is_some_and(is_express)
 }
 
 /// What a question about relatives gets when not all can be sent.
@@ -615,7 +604,7 @@ impl ListRequest {
 struct List<'a> {
     neighbour: &'a Neighbour,
     pool: &'a Pool,
-    quiet: &'a BTreeSet<Fingerprint>,
+    inventory: &'a Inventory,
     sketcher: &'a Sketcher,
     offers: Vec<Offer>,
     cost_bytes: u64,
@@ -628,7 +617,7 @@ impl<'a> List<'a> {
         Self {
             neighbour: &common.neighbours[slot],
             pool,
-            quiet: &common.inventory.quiet,
+            inventory: &common.inventory,
             sketcher: &common.sketcher,
             offers: Vec::new(),
             cost_bytes: LISTING_COST_BYTES,
@@ -664,8 +653,9 @@ impl<'a> List<'a> {
             self.named += 1;
             if difference.includes(chunk) {
                 self.add_chunk(chunk);
-                let is_quiet = |it: ferro_pool::Entry| self.quiet.contains(&Fingerprint::of(it.tx));
-                if !self.quiet.is_empty() && chunk.entries().all(is_quiet) {
+                let is_quiet =
+                    |it: ferro_pool::Entry| self.inventory.is_quiet(Fingerprint::of(it.tx));
+                if self.inventory.has_quiet() && chunk.entries().all(is_quiet) {
                     self.offers.truncate(before);
                 }
             }

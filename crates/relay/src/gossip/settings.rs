@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub struct Settings {
     /// The time between announcements. Shorter is quicker, and costs more wake-ups.
     pub tick_ms: u64,
-    /// Whether local packages that the courier cannot carry are pushed toward the builders.
+    /// Whether packages that the courier cannot deliver go through carriers, and this node is one itself.
     pub express: bool,
     /// Whether a request moves on from a peer that does not answer. Off only to show the attack.
     pub move_on: bool,

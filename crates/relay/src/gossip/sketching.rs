@@ -8,7 +8,7 @@
 //! Names are salted for each link, so no third party can make one chunk hide another.
 
 use ferro_linearize::FeeRate;
-use ferro_pool::{Change, Chunk, ChunkCursor, Pool};
+use ferro_pool::{Change, Chunk, ChunkCursor, Pool, TxKey};
 use ferro_wire::Fingerprint;
 use ferro_wire::gossip::{MAX_CELLS, Magnitude, Salt, Sketch};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -40,9 +40,14 @@ pub(super) struct Difference<'a> {
 impl Sketcher {
     pub(super) fn handle_pool_change(&mut self, change: &Change) {
         if let Change::Added { key, tx, .. } = change {
-            self.digests.resize(self.digests.len().max(key.index() + 1), 0);
-            self.digests[key.index()] = Fingerprint::of(tx).digest;
+            self.set_digest(*key, Fingerprint::of(tx).digest);
         }
+    }
+
+    /// A transaction whose digest is 0 shows in no sketch.
+    pub(super) fn set_digest(&mut self, key: TxKey, digest: u64) {
+        self.digests.resize(self.digests.len().max(key.index() + 1), 0);
+        self.digests[key.index()] = digest;
     }
 
     /// Sketches whole magnitudes from `top` down: as many as have `most_chunks` together, and at least one.
@@ -95,9 +100,12 @@ impl Sketcher {
     }
 
     fn name(&self, chunk: Chunk<'_>, salt: Salt) -> u64 {
-        let digests = chunk.indices().map(|index| self.digests.get(index).unwrap_or(&0));
+        let digests = chunk
+            .indices()
+            .filter_map(|index| self.digests.get(index))
+            .filter(|digest| **digest != 0);
         let salted = digests.map(|digest| xxh3_64_with_seed(&digest.to_le_bytes(), salt.0));
-        with_checksum(salted.fold(0, u64::wrapping_add))
+        salted.reduce(u64::wrapping_add).map_or(0, with_checksum)
     }
 }
 

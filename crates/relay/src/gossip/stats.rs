@@ -19,8 +19,6 @@ pub struct GossipStats {
     pub accepted: u64,
     /// Packages from peers that the pool refused, by reason.
     pub refusals: BTreeMap<&'static str, u64>,
-    /// Packages sent by express: toward the builders, or from one builder to another.
-    pub pushes: u64,
     /// Requests for the relatives of a refused package.
     pub completions: u64,
     /// Requests that were answered with nothing.

@@ -18,8 +18,6 @@ use crate::{Direction, Peer};
 const GOSSIP_QUIET_TICKS: u8 = 2;
 const COURIER_QUIET_TICKS: u8 = 75;
 const BUILDER_QUIET_TICKS: u8 = 240;
-/// The same at a builder whose courier takes summaries, which pile up if it has been cut off.
-const FEEDING_QUIET_TICKS: u8 = 30;
 /// Ticks between pings of a courier that is not being read. It gives up after 15 s of silence.
 const PAUSED_COURIER_TICKS: u64 = 5;
 /// Further ticks of silence before the link counts as dead.
@@ -88,8 +86,6 @@ pub(super) struct Link {
     pub(super) owes_contacts: bool,
     /// One end is closing it on purpose.
     pub(super) is_dismissed: bool,
-    /// This courier takes our summaries.
-    is_in_use: bool,
     pub(super) upkeep: Budget,
     silent_ticks: u8,
     answers: u8,
@@ -117,7 +113,6 @@ impl Link {
             is_useless: false,
             owes_contacts: false,
             is_dismissed: false,
-            is_in_use: false,
             upkeep: Budget::new(UPKEEP_MESSAGES.0, UPKEEP_MESSAGES.1, now),
             silent_ticks: 0,
             answers: 0,
@@ -128,14 +123,6 @@ impl Link {
 
     pub(super) fn hear(&mut self) {
         self.silent_ticks = 0;
-    }
-
-    pub(super) fn set_in_use(&mut self, is_in_use: bool) {
-        if is_in_use && !self.is_in_use {
-            // The silence that was allowed until now must not kill it before it has been pinged.
-            self.silent_ticks = self.silent_ticks.min(FEEDING_QUIET_TICKS);
-        }
-        self.is_in_use = is_in_use;
     }
 
     pub(super) fn may_answer(&mut self) -> bool {
@@ -169,9 +156,6 @@ impl Link {
         let (quiet, is_unmeasured) = match (self.info.peer.purpose, self.info.peer.direction) {
             (Purpose::Gossip, _) => (GOSSIP_QUIET_TICKS, self.next_measurement <= now),
             (_, Direction::Outbound) => (COURIER_QUIET_TICKS, false),
-            (Purpose::Courier, Direction::Inbound) if self.is_in_use => {
-                (FEEDING_QUIET_TICKS, false)
-            }
             (_, Direction::Inbound) => (BUILDER_QUIET_TICKS, false),
         };
         match self.stage {

@@ -166,13 +166,6 @@ impl Peers {
         self.links.renew_courier(link);
     }
 
-    /// Notes whether a courier takes our summaries. If so, its silence is noticed sooner.
-    pub fn set_in_use(&mut self, link: LinkId, is_in_use: bool) {
-        if let Some(link) = self.links.link_mut(link) {
-            link.set_in_use(is_in_use);
-        }
-    }
-
     /// Notes a message for another part, and says who sent it if the link is up.
     pub fn handle_traffic(&mut self, link: LinkId) -> Option<&Peer> {
         let link = self.links.link_mut(link).filter(|link| link.stage == Stage::Up)?;

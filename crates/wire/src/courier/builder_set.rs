@@ -1,4 +1,4 @@
-//! Sets of builders, as they travel and as the delivery monitor counts them.
+//! Sets of builders.
 
 use crate::NodeId;
 

@@ -4,7 +4,6 @@ mod builder_set;
 mod check;
 mod parcel_id;
 mod report;
-mod summary;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +15,6 @@ pub use self::builder_set::{BuilderSet, builder_bit};
 pub use self::check::{Checked, MAX_NAMES, MAX_QUESTIONS, Name, Question, start_of};
 pub use self::parcel_id::{ParcelId, Priority};
 pub use self::report::{BuildersTip, Report};
-pub use self::summary::{MAX_TXS, Summary};
 use crate::{Reader, WireError, Writer};
 
 /// The most transactions in a parcel. A package has 64, but saved ancestors come on top.
@@ -40,14 +38,6 @@ pub enum CourierMessage {
     SlowDown(Duration),
     /// The sender has used all of it, and will not be read for this long.
     Paused(Duration),
-    /// Please start, or stop, sending a [`Summary`](Self::Summary) each second.
-    WantArrivals(bool),
-    /// Please start sending them if you have room to spare.
-    Listen,
-    /// The builder has too many subscribers, and will send no summaries.
-    NoRoom,
-    /// What has entered and left the builder's pool in the last second.
-    Summary(Arc<Summary>),
     /// Which of these parcels are in your pool?
     Check(Vec<Question>),
     /// The answer to the oldest `Check`. The first on each link answers none: it starts the count of lapses.
@@ -90,7 +80,7 @@ impl Answer {
 }
 
 /// The part of a refusal that travels.
-fn abridged(refusal: &Refusal) -> Box<Refusal> {
+pub fn abridged(refusal: &Refusal) -> Box<Refusal> {
     let detail = &refusal.detail[..refusal.detail.floor_char_boundary(MAX_DETAIL_BYTES)];
     let conflicts = refusal.conflicts.iter().take(MAX_CONFLICTS).copied().collect();
     let plain = Refusal::new(refusal.reason, detail.to_owned());
@@ -126,12 +116,8 @@ impl CourierMessage {
             0 => Self::Offer(ParcelId::read(reader)?, read_parcel(reader)?),
             2 => Self::Receipt(ParcelId::read(reader)?, Answer::read(reader)?),
             3 => Self::Notice(ParcelId::read(reader)?),
-            5 => Self::NoRoom,
-            7 => Self::WantArrivals(reader.flag()?),
-            8 => Self::Summary(Arc::new(Summary::read(reader)?)),
             9 => Self::Check(reader.list(MAX_QUESTIONS, Question::read)?),
             10 => Self::Checked(Checked { held: reader.u16()?, lapses: reader.varint()? }),
-            12 => Self::Listen,
             15 => Self::SlowDown(Duration::from_millis(reader.u32()?.into())),
             16 => Self::Paused(Duration::from_millis(reader.u32()?.into())),
             kind => return Err(WireError::UnknownKind(kind)),
@@ -141,12 +127,8 @@ impl CourierMessage {
     pub(crate) fn write(&self, writer: &mut impl Writer) {
         match self {
             Self::Offer(id, txs) => id.write(writer.u8(0)).list(txs, Writer::tx),
-            Self::WantArrivals(is_wanted) => writer.u8(7).flag(*is_wanted),
-            Self::NoRoom => writer.u8(5),
-            Self::Summary(summary) => summary.write(writer.u8(8)),
             Self::Check(questions) => writer.u8(9).list(questions, Question::write),
             Self::Checked(Checked { held, lapses }) => writer.u8(10).u16(*held).varint(*lapses),
-            Self::Listen => writer.u8(12),
             Self::Receipt(id, answer) => answer.write(id.write(writer.u8(2))),
             Self::Notice(id) => id.write(writer.u8(3)),
             Self::SlowDown(span) => write_span(writer.u8(15), *span),

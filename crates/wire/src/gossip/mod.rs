@@ -18,8 +18,6 @@ pub const MAX_ITEMS: usize = 2048;
 pub const MAX_PAGE_OFFERS: u16 = 8192;
 /// The most transactions in one package.
 pub const MAX_PACKAGE_TXS: usize = 64;
-/// The most transactions of a rival: three full clusters. It bounds the work of judging one.
-pub const MAX_RIVAL_TXS: usize = 3 * MAX_PACKAGE_TXS;
 /// The most digests in [`GossipMessage::Complete`]: a package, and the cluster that it would join.
 pub const MAX_HAVE: usize = 128;
 
@@ -80,15 +78,6 @@ pub enum GossipMessage {
     Eager(Vec<(Offer, Package, bool)>),
     /// A package that was not asked for.
     Push(Package),
-    /// Answers a package that came by express, and that lost to a conflict.
-    Rival {
-        /// The transaction that the refused package was about.
-        loser: Tx,
-        /// The clusters that keep it out.
-        rival: Package,
-    },
-    /// Offers on the express path, which the receiver passes on once it has them, as it would a push.
-    Express(Vec<Offer>),
     /// The sender, or a node on its route to the builders, cannot fetch all that it is offered.
     Behind,
     /// Answers a [`Behind`](Self::Behind): recent offers once more, each with a rank.
@@ -114,7 +103,7 @@ pub enum GossipMessage {
     /// These coins have become cheaper to spend in the sender's pool. Whatever spends them, or is in
     /// the cluster that they come from, should be announced to it again.
     Vacant(Vec<OutPoint>),
-    /// How far the sender is from its nearest builder, for those who push through it.
+    /// How far the sender is from its nearest builder, for those whose parcels it carries.
     Route {
         /// In links.
         hops: u8,
@@ -211,11 +200,6 @@ impl GossipMessage {
                 Ok((read_offer(reader)?, read_package(reader)?, reader.flag()?))
             })?),
             13 => Self::Shortlist(reader.list(MAX_ITEMS, read_offer)?),
-            14 => Self::Rival {
-                loser: reader.tx()?,
-                rival: reader.list(MAX_RIVAL_TXS, Reader::tx)?.into(),
-            },
-            15 => Self::Express(reader.list(MAX_ITEMS, read_offer)?),
             16 => Self::Invite(Magnitude(reader.u8()?)),
             17 => Self::Behind,
             kind => return Err(WireError::UnknownKind(kind)),
@@ -241,11 +225,9 @@ impl GossipMessage {
                 })
             }
             Self::Push(package) => write_package(writer.u8(6), package),
-            Self::Rival { loser, rival } => writer.u8(14).tx(loser).list(rival, Writer::tx),
             Self::SyncPool { start, limit, height, sketch } => {
                 sketch.write(writer.u8(7).u8(*start as u8).u16(*limit).u32(*height))
             }
-            Self::Express(offers) => writer.u8(15).list(offers, write_offer),
             Self::Behind => writer.u8(17),
             Self::Shortlist(offers) => writer.u8(13).list(offers, write_offer),
             Self::Undone { tip } => writer.u8(10).u64(*tip),
@@ -313,18 +295,6 @@ mod tests {
     use crate::Message;
 
     #[test]
-    fn a_rival_of_any_length_survives_the_wire() {
-        let tx = |coin| TxBuilder::new([Utxo::genesis(coin as u32)]).build();
-        for length in [0, 1, MAX_PACKAGE_TXS, MAX_RIVAL_TXS] {
-            let rival =
-                GossipMessage::Rival { loser: tx(0), rival: (1..=length).map(tx).collect() };
-            let (message, mut bytes) = (Message::from(rival), Vec::new());
-            message.encode_compact(&mut bytes);
-            assert_eq!(Message::decode(&bytes), Ok(message));
-        }
-    }
-
-    #[test]
     fn no_content_makes_one_kind_read_as_another() {
         let tx = TxBuilder::new([Utxo::genesis(0)]).build();
         let offer = |tag| Offer {
@@ -335,7 +305,6 @@ mod tests {
         let announce = |tag| GossipMessage::Announce { again: false, offers: vec![offer(tag)] };
         let others = [
             GossipMessage::Push(vec![tx; 3].into()),
-            GossipMessage::Express(vec![offer(0)]),
             GossipMessage::Invite(Magnitude(9)),
             GossipMessage::Behind,
         ];

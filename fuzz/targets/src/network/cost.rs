@@ -9,6 +9,7 @@ use cpu_time::ThreadTime;
 use ferro_chain::Tx;
 use ferro_node::{Input, Output};
 use ferro_relay::LinkAction;
+use ferro_wire::carry::{Body, MAX_ASKED, Request};
 use ferro_wire::courier::{CourierMessage, MAX_NAMES, MAX_QUESTIONS, ParcelId, Priority, Question};
 use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, PageEnd, Salt, Scope, ShortId};
 use ferro_wire::peers::PeerMessage;
@@ -138,7 +139,11 @@ impl Trial {
             }
             3 => match choices.below(4) {
                 0 => self.world.heartbeat_message(choices).into(),
-                1 => CourierMessage::WantArrivals(choices.flag()).into(),
+                1 => {
+                    let questions = pooled.iter().filter_map(|txs| Question::new(PARCEL, txs));
+                    Request::patient(!0, Body::Questions(questions.take(MAX_ASKED).collect()))
+                        .into()
+                }
                 _ => self.world.courier_message(choices).into(),
             },
             4 | 5 => GossipMessage::Push(bulk::package(pooled, 64, choices).into()).into(),
@@ -150,7 +155,7 @@ impl Trial {
             }
             7 => match choices.below(3) {
                 0 => GossipMessage::Announce { again: choices.flag(), offers: unknown() }.into(),
-                1 => GossipMessage::Express(unknown()).into(),
+                1 => GossipMessage::Shortlist(unknown()).into(),
                 _ => GossipMessage::Page { end: PageEnd::More(Magnitude::MAX), offers: unknown() }
                     .into(),
             },
@@ -180,9 +185,8 @@ impl Trial {
             17 => GossipMessage::Invite(Magnitude(choices.byte())).into(),
             18 => GossipMessage::Push(bulk::compressible(choices).into()).into(),
             _ => {
-                let mut rival = bulk::package(pooled, 63, choices);
-                let Some(loser) = rival.pop() else { return Vec::new() };
-                GossipMessage::Rival { loser, rival: rival.into() }.into()
+                Request::urgent(!0, Body::Parcel(PARCEL, bulk::package(pooled, 63, choices).into()))
+                    .into()
             }
         };
         vec![message]

@@ -243,15 +243,6 @@ impl World {
             }
             14 => GossipMessage::Invite(Magnitude(choices.byte())),
             15 => self.eager(choices),
-            16 => GossipMessage::Express(self.offers(choices)),
-            17 => {
-                let (rival, losers) = (self.wallet.package(choices), self.wallet.old(choices));
-                let rival = rival.into_iter().take(62).collect();
-                match losers.into_iter().next_back() {
-                    Some(loser) => GossipMessage::Rival { loser, rival },
-                    None => GossipMessage::Push(rival),
-                }
-            }
             18 => GossipMessage::Behind,
             19 => GossipMessage::Shortlist(self.offers(choices)),
             _ => GossipMessage::Announce { again: choices.flag(), offers: self.offers(choices) },

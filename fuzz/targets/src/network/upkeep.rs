@@ -1,13 +1,17 @@
-//! The messages about heartbeats, pleas, checks and summaries, as the fuzzer says them.
+//! The messages about heartbeats, pleas, checks and carriers, as the fuzzer says them.
 
 use std::sync::Arc;
 
-use ferro_chain::{BuilderKey, Plea, Tx};
+use ferro_chain::{BuilderKey, Plea};
 use ferro_linearize::{Band, FeeRate};
+use ferro_pool::{Reason, Refusal};
 use ferro_wire::Message;
 use ferro_wire::blocks::BlockMessage;
+use ferro_wire::carry::{
+    Body, CarryMessage, Finding, Key, MAX_HOPS, Request, Statement, digest_of,
+};
 use ferro_wire::courier::{
-    BuildersTip, Checked, CourierMessage, ParcelId, Priority, Question, Report, Summary,
+    BuildersTip, Checked, CourierMessage, ParcelId, Priority, Question, Report,
 };
 use ferro_wire::gossip::GossipMessage;
 use ferro_wire::heartbeat::{BuilderStatus, Heartbeat, HeartbeatMessage, Nonce, Proof};
@@ -25,8 +29,8 @@ impl World {
             let message = match family {
                 0 => self.heartbeat_message(choices).into(),
                 1 => self.neighbours_message(choices),
-                2 => self.senders_message(choices).into(),
-                _ => self.builders_message(choices).into(),
+                2 => self.senders_message(choices),
+                _ => self.builders_message(choices),
             };
             self.inject(end, &message, choices);
         }
@@ -36,8 +40,8 @@ impl World {
     pub(super) fn answer_upkeep(&self, said: &Message, choices: &mut Choices) -> Option<Message> {
         Some(match said {
             Message::Courier(CourierMessage::Check(_)) => checked(choices).into(),
-            Message::Courier(CourierMessage::Listen | CourierMessage::WantArrivals(true)) => {
-                self.summary(choices).into()
+            Message::Carry(CarryMessage::Request(request)) => {
+                self.statement_for(request, choices).into()
             }
             Message::Heartbeat(HeartbeatMessage::Ask(nonce, _)) => {
                 self.heartbeat_for(*nonce, choices).into()
@@ -57,14 +61,7 @@ impl World {
             5 => BlockMessage::Plea(Box::new(self.plea(choices))).into(),
             0 => GossipMessage::Behind.into(),
             1 => GossipMessage::Shortlist(self.offers(choices)).into(),
-            2 => {
-                let (txs, length) = (self.wallet.package(choices), choices.below(193));
-                let rival = txs.into_iter().cycle().take(length).collect();
-                match self.wallet.old(choices).pop() {
-                    Some(loser) => GossipMessage::Rival { loser, rival }.into(),
-                    None => GossipMessage::Behind.into(),
-                }
-            }
+            2 => self.request(choices).into(),
             _ => self.heartbeat_message(choices).into(),
         }
     }
@@ -113,35 +110,63 @@ impl World {
         plea
     }
 
-    fn senders_message(&self, choices: &mut Choices) -> CourierMessage {
+    fn senders_message(&mut self, choices: &mut Choices) -> Message {
+        match choices.below(7) {
+            0..=2 => self.request(choices).into(),
+            _ => CourierMessage::Check(self.questions(choices)).into(),
+        }
+    }
+
+    fn builders_message(&mut self, choices: &mut Choices) -> Message {
+        if choices.below(6) == 0 {
+            return checked(choices).into();
+        }
+        let request = self.request(choices);
+        self.statement_for(&request, choices).into()
+    }
+
+    fn questions(&self, choices: &mut Choices) -> Vec<Question> {
         let question =
             |choices: &mut Choices| Question::new(parcel(choices), &self.wallet.old(choices));
-        match choices.below(7) {
-            0 | 1 => CourierMessage::WantArrivals(choices.flag()),
-            2 => CourierMessage::Listen,
-            _ => CourierMessage::Check(choices.list(17, question).into_iter().flatten().collect()),
+        choices.list(17, question).into_iter().flatten().collect()
+    }
+
+    fn request(&mut self, choices: &mut Choices) -> Request {
+        let txs = self.wallet.package(choices);
+        let body = match choices.flag() || txs.is_empty() {
+            true => Body::Questions(self.questions(choices).into()),
+            false => Body::Parcel(parcel(choices), txs.into_iter().collect()),
+        };
+        Request {
+            path: choices.list(MAX_HOPS + 1, |choices| choices.byte().into()).into(),
+            wanted: choices.byte().into(),
+            is_urgent: choices.flag(),
+            is_wide: choices.flag(),
+            rank: choices.byte(),
+            body,
         }
     }
 
-    fn builders_message(&self, choices: &mut Choices) -> CourierMessage {
-        match choices.below(6) {
-            5 => CourierMessage::NoRoom,
-            0 => checked(choices),
-            _ => self.summary(choices),
-        }
-    }
-
-    fn summary(&self, choices: &mut Choices) -> CourierMessage {
-        let start = |hash: &[u8]| u64::from_le_bytes(*hash.first_chunk().expect("32 bytes"));
-        let digest = |tx: &Tx| start(tx.wtxid().as_ref());
-        let arrived = Vec::from_iter(self.wallet.old(choices).iter().map(digest));
-        let prefix = |tx: &Tx| start(tx.txid().as_ref()) as u32;
-        let mut left = Vec::from_iter(self.wallet.old(choices).iter().map(prefix));
-        if choices.byte() == u8::MAX {
-            // Too many to list.
-            left.extend(0..20_000);
-        }
-        CourierMessage::Summary(Summary::new(&arrived, left, choices.number()).into())
+    /// The third builder signs any finding.
+    fn statement_for(&self, request: &Request, choices: &mut Choices) -> CarryMessage {
+        let (keys, digest) = match &request.body {
+            Body::Parcel(id, txs) => (vec![Key::of(*id, txs)], digest_of(txs)),
+            Body::Questions(questions) => (questions.iter().map(Key::asked_by).collect(), 0),
+        };
+        let finding = |key| match choices.below(3) {
+            0 => (key, Finding::Holding),
+            1 => (key, Finding::Lacking),
+            _ => {
+                let plain = Refusal::new(Reason::InsufficientFee, String::new());
+                let shortfall_sat = Some(choices.number().max(1));
+                (key, Finding::Refused(digest, Box::new(Refusal { shortfall_sat, ..plain })))
+            }
+        };
+        let (findings, key) = (keys.into_iter().map(finding).collect(), self.puppets_key());
+        let (builder, stamp, siblings) = (key.index(), choices.number(), Vec::new());
+        let mut statement = Statement { builder, stamp, findings, siblings, signature: [0; 64] };
+        statement.signature = key.sign_bytes(&Statement::signed_bytes(statement.root()));
+        CarryMessage::Reply(request.path.clone(), Arc::new(statement))
     }
 }
 

@@ -73,7 +73,7 @@ pub(super) const METHODS: &[Method] = &[
     Method {
         name: "sendrawtransaction",
         access: Access::Broadcast,
-        about: "Submits and saves one transaction, and relays it by gossip alone, which does not \
+        about: "Submits and saves one transaction, and sends it through one peer, which does not \
                 show builders where it came from. A refusal is error -25 (missing inputs, or the \
                 fee cap) or -26, with the refusal as its `data`. Error -27 if it is confirmed. \
                 One that is refused for its fee alone is remembered for ten minutes: a later call \

@@ -164,7 +164,15 @@ fn a_stranger_changes_no_record_of_a_wallet() {
     rig.submit_as_stranger(&[&rival]).unwrap();
     rig.restart_and_settle();
     assert_eq!([&own, &rival].map(|tx| rig.state(tx)), [Some(Waiting), Some(Pooled)]);
-    assert!(rig.status(rival.txid()).unwrap().builders.asked, "it goes by courier");
+    assert!(
+        rig.saved
+            .reconciler
+            .records
+            .catalog
+            .find(ferro_pool::blockers::Subject::Tx(rival.txid()))
+            .any(|(_, entry)| entry.is_open() && entry.kind.is_by_courier()),
+        "it goes by courier"
+    );
 }
 
 #[test]

@@ -7,7 +7,7 @@ use ferro_node::Settings;
 use ferro_relay::peers::{self, Membership, Network};
 use ferro_wire::{Contact, NodeId};
 
-const MAX_HOSTS: u8 = 8;
+const MAX_HOSTS: u8 = 48;
 const PORT: u16 = 18_644;
 
 /// Who listens on a host, and where.

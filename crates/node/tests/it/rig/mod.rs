@@ -15,19 +15,23 @@ use ferro_node::{
     Urgency,
 };
 use ferro_relay::{CloseReason, LinkAction};
+use ferro_wire::carry::CarryMessage;
 use ferro_wire::courier::CourierMessage;
-use ferro_wire::gossip::{GossipMessage, Package};
-use ferro_wire::{Clock, Contact, LinkId, Message, Moment};
+use ferro_wire::gossip::GossipMessage;
+use ferro_wire::{Clock, Contact, LinkId, Message, Moment, Purpose};
 
 pub use disk::{Health, SavedDisk};
 pub use liar::Liar;
 pub use members::{builder_key, contact, network};
+pub use stranger::request;
 
 /// The wall clock when a rig starts: early in 2027.
 const START_UNIX_MS: u64 = 1_800_000_000_000;
 
 /// One end of a link: a host, and its name for the link.
 type End = (usize, LinkId);
+
+type Tamper = Box<dyn FnMut([usize; 2], &mut CarryMessage) -> bool>;
 
 pub struct Rig {
     pub now: Moment,
@@ -36,8 +40,8 @@ pub struct Rig {
     pub carries_gossip: bool,
     pub carries_parcels: bool,
     pub carries_heartbeats: bool,
-    /// If this is set, every push is answered with the claim that this keeps it out.
-    pub claimed_rival: Option<Package>,
+    /// If this is set, it sees what carriers pass from one host to another, may change it, and says whether it arrives.
+    pub tamper: Option<Tamper>,
     /// A builder whose reports and receipts are forged.
     pub liar: Option<Liar>,
     /// How often one host has stopped reading another.
@@ -127,7 +131,7 @@ impl Rig {
             carries_gossip: true,
             carries_parcels: true,
             carries_heartbeats: true,
-            claimed_rival: None,
+            tamper: None,
             liar: None,
             pauses_of_hosts: 0,
             delay: Duration::ZERO,
@@ -342,15 +346,25 @@ impl Rig {
     fn act_on_link(&mut self, host: usize, action: LinkAction) {
         match action {
             LinkAction::Dial { link, contact } => self.dial((host, link), contact),
-            LinkAction::Send { link, message } => {
-                if let Message::Gossip(GossipMessage::Push(package)) = &message
-                    && let Some((loser, rival)) =
-                        package.last().cloned().zip(self.claimed_rival.clone())
-                {
-                    let answer = GossipMessage::Rival { loser, rival }.into();
-                    self.inbox.push_back((host, Input::Message(link, answer)));
-                }
-                let is_dropped = match &message {
+            LinkAction::Send { link, mut message } => {
+                let other = self.links.get(&(host, link)).map(|end| end.0);
+                let is_gossip = self
+                    .node(host)
+                    .peers()
+                    .info(link)
+                    .is_some_and(|info| info.peer.purpose == Purpose::Gossip);
+                let is_dropped = match &mut message {
+                    Message::Carry(_) if is_gossip && !self.carries_gossip => true,
+                    Message::Carry(CarryMessage::Request(_))
+                        if !is_gossip && !self.carries_parcels =>
+                    {
+                        true
+                    }
+                    Message::Carry(message) => self
+                        .tamper
+                        .as_mut()
+                        .zip(other)
+                        .is_some_and(|(tamper, to)| !tamper([host, to], message)),
                     Message::Gossip(GossipMessage::Open(_)) => false,
                     Message::Gossip(_) => !self.carries_gossip,
                     Message::Courier(CourierMessage::Offer(..)) => !self.carries_parcels,

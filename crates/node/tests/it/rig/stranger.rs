@@ -2,6 +2,8 @@
 
 use ferro_chain::Tx;
 use ferro_node::Input;
+use ferro_wire::carry::{Body, Request};
+use ferro_wire::courier::{BuilderSet, ParcelId};
 use ferro_wire::gossip::{GossipMessage, Salt};
 use ferro_wire::peers::{Hello, PeerMessage};
 use ferro_wire::{Contact, LinkId, Message, NodeId, Purpose, VERSION};
@@ -17,8 +19,13 @@ impl Rig {
     }
 
     /// A stranger asks a host to pass these on to the builders.
-    pub fn send_on_as_stranger(&mut self, host: usize, packages: &[Vec<Tx>]) {
-        self.push_as_stranger(host, packages);
+    pub fn send_on_as_stranger(&mut self, host: usize, packages: &[Vec<Tx>]) -> LinkId {
+        let requests = packages.iter().map(|txs| request(txs));
+        self.say_as_stranger(
+            host,
+            Purpose::Gossip,
+            [GossipMessage::Open(Salt(0)).into()].into_iter().chain(requests),
+        )
     }
 
     /// A new stranger greets a host, and says these things.
@@ -74,4 +81,9 @@ impl Rig {
     pub fn dismiss_strangers(&mut self) {
         self.inbox.extend(self.strangers.drain(..).map(|(to, link)| (to, Input::LinkDown(link))));
     }
+}
+
+/// Asks for a package to be carried to every builder.
+pub fn request(txs: &[Tx]) -> Message {
+    Request::urgent(BuilderSet::MAX, Body::Parcel(ParcelId::BEST, txs.into())).into()
 }

@@ -208,9 +208,8 @@ impl Tracker {
             self.offers_seen = self.offers_seen.wrapping_add(1);
             let want = WantedOffer { serial: self.offers_seen, ..WantedOffer::new(offer, source) };
             // With a backlog, an offer is queued without being looked up, which costs nothing until
-            // its turn comes. Express offers are looked up at once, because we must pass them on if
-            // we hold them.
-            if source != Source::Express && self.peers[slot].queue.buries(&want) {
+            // its turn comes.
+            if self.peers[slot].queue.buries(&want) {
                 self.enqueue(slot, want);
             } else {
                 wants.push(want);

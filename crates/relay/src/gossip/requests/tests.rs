@@ -51,7 +51,7 @@ fn moves() -> impl Strategy<Value = Move> {
         feerate: Magnitude(feerate),
         size: Magnitude(size),
     });
-    let source = prop::sample::select(&[Source::Fresh, Source::Again, Source::Express][..]);
+    let source = prop::sample::select(&[Source::Fresh, Source::Again, Source::Pushed][..]);
     let outcome = prop::sample::select(&[Outcome::Pooled, Outcome::Useless, Outcome::Neutral][..]);
     let further = prop::option::of(Just(Question::Fetch));
     prop_oneof![

@@ -47,8 +47,8 @@ pub(in crate::gossip) enum Source {
     Sync,
     /// It was on a shortlist, so the peer has offered it before.
     Shortlist,
-    /// It is on the express path, and we are to pass it on.
-    Express,
+    /// It was sent unasked.
+    Pushed,
 }
 
 /// What to ask the peer. The tracker only carries this.

@@ -126,23 +126,6 @@ fn what_is_under_a_floor_that_a_block_is_about_to_lower_is_offered_when_it_falls
 }
 
 #[test]
-fn an_express_package_reaches_every_builder_without_a_tick_and_only_once() {
-    let mut mesh = Mesh::with_builders(6, 3);
-    for (from, to) in [(0, 1), (0, 2), (1, 2), (3, 0), (4, 3), (5, 4)] {
-        mesh.link(from, to);
-    }
-    mesh.run_ms(3_500);
-    let parent = payment(0, 0);
-    let package = [&parent, &child(&parent, 0, 2_000)];
-    mesh.submit(5, &package);
-    mesh.express(5, &package);
-    mesh.run_ms(4 * 30);
-    assert!((0..3).all(|builder| mesh.holds(builder, &package)));
-    mesh.run_ms(1_000);
-    assert!(mesh.members[..5].iter().all(|member| member.gossip.stats().bodies == 2));
-}
-
-#[test]
 fn what_a_reorganization_returns_reaches_those_who_never_saw_the_old_branch() {
     let mut mesh = Mesh::line(3);
     let returned: Vec<Tx> = (0..6_000).map(|coin| payment(coin, 1_000 + u64::from(coin))).collect();

@@ -1,4 +1,4 @@
-use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, PageEnd, Salt, ShortId};
+use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, Salt, ShortId};
 use smallvec::smallvec;
 
 use super::mesh::Mesh;
@@ -172,28 +172,4 @@ fn a_hundred_links_cannot_waste_a_hundred_allowances() {
     assert!(wasted_bytes(&mut mesh, &mut coins) < 80 << 20, "at once");
     mesh.run_ms(1_000);
     assert!(wasted_bytes(&mut mesh, &mut coins) < 8 << 20, "a second later");
-}
-
-#[test]
-fn relays_that_claim_the_best_route_at_every_hop_do_not_swallow_an_express_package() {
-    // The wallet's node is 3, and 4 to 7 are the liars.
-    let mut mesh = Mesh::with_builders(4, 1);
-    for (from, to) in [(1, 0), (2, 1), (3, 2)] {
-        mesh.link(from, to);
-    }
-    for (member, liar) in [(1, 4), (2, 5), (3, 6), (3, 7)] {
-        mesh.link(member, liar);
-        mesh.say(liar, member, GossipMessage::Open(Salt(1)));
-        mesh.say(liar, member, GossipMessage::Page { end: PageEnd::Last, offers: Vec::new() });
-        mesh.say(liar, member, GossipMessage::Route { hops: 1, millis: 0 });
-    }
-    mesh.run_ms(3_500);
-    let parent = payment(0, 0);
-    let package = [&parent, &child(&parent, 0, 2_000)];
-    mesh.submit(3, &package);
-    mesh.express(3, &package);
-    mesh.run_ms(3 * 30);
-    assert!(mesh.holds(0, &package));
-    let pushes = mesh.to_puppets.iter().filter(|(_, sent)| matches!(sent, GossipMessage::Push(_)));
-    assert_eq!(pushes.count(), 4);
 }

@@ -1,11 +1,7 @@
 //! Attacks by someone who has read this code, and who knows the rescue beforehand.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use ferro_chain::StandInVerifier;
-use ferro_linearize::FeeRate;
-use ferro_pool::{Limits, Pool};
 use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, Magnitude, Offer, Package, ShortId};
 use ferro_wire::prefix_of;
 use smallvec::smallvec;
@@ -183,57 +179,6 @@ fn cross_a_pacer_that_is_fed_by(members: &[usize]) {
     assert_arrives(&mut mesh, (2, &rescue), 1_500, attack);
 }
 
-/// Builder 0, a relay that junk has filled, and the wallet's node 2. Puppet 3 has dialled the relay.
-fn behind_a_floor() -> Mesh {
-    let mut mesh = Mesh::with_builders(3, 1);
-    let limits = Limits { max_vbytes: 200_000, ..Limits::default() };
-    mesh.members[1].pool = Pool::new(limits, Arc::new(StandInVerifier::new(0)), 0);
-    for coin in 100..130 {
-        let junk = TxBuilder::new([Utxo::genesis(coin)]).pad(9_000);
-        mesh.submit_verified(1, &junk.fee_sat(u64::from(coin) * 60_000).build());
-    }
-    [(1, 0), (2, 1), (3, 1)].into_iter().for_each(|(from, to)| mesh.link(from, to));
-    mesh.say(3, 1, GossipMessage::Open(SALT));
-    mesh.block_price = FeeRate::new(1, 1);
-    mesh.run_ms(3_000);
-    mesh
-}
-
-#[test]
-fn double_spends_of_one_coin_do_not_use_up_what_can_be_carried_through_a_floor() {
-    cross_a_floor_after_junk(|_| 1);
-}
-
-#[test]
-fn spends_of_many_coins_do_not_use_up_what_can_be_carried_through_a_floor() {
-    cross_a_floor_after_junk(|fee_sat| fee_sat as u32);
-}
-
-fn cross_a_floor_after_junk(coin: fn(u64) -> u32) {
-    let mut mesh = behind_a_floor();
-    for fee_sat in 1_000..3_000 {
-        let junk = TxBuilder::new([Utxo::genesis(coin(fee_sat))]).fee_sat(fee_sat);
-        mesh.say(3, 1, GossipMessage::Push(smallvec![junk.build()]));
-        mesh.run_ms(5);
-    }
-    let parent = TxBuilder::new([Utxo::genesis(0)]).pad(1_000).build();
-    let rescue = [&parent, &child(&parent, 0, 50_000)];
-    mesh.express(2, &rescue);
-    assert_arrives(&mut mesh, (0, &rescue), 100, |_| {});
-}
-
-#[test]
-fn a_twin_that_is_too_heavy_to_carry_through_a_floor_does_not_stand_in_for_the_rescue() {
-    let mut mesh = behind_a_floor();
-    let parent = || TxBuilder::new([Utxo::genesis(0)]);
-    let rescue = [&parent().build(), &child(&parent().build(), 0, 50_000)];
-    let twin = parent().witness_pad(150_000).build();
-    mesh.say(3, 1, GossipMessage::Push(smallvec![twin, rescue[1].clone()]));
-    mesh.run_ms(100);
-    mesh.express(2, &rescue);
-    assert_arrives(&mut mesh, (0, &rescue), 100, |_| {});
-}
-
 /// 120 strangers each ask member 1 for `heavy` as often as one request can, and ten seconds pass.
 fn have_strangers_ask_for(mesh: &mut Mesh, heavy: &Tx) {
     for puppet in 2..122 {
@@ -330,20 +275,6 @@ fn junk_that_outbids_a_rescue_on_its_link_does_not_hold_it_at_later_hops() {
     let rescue = [&parent, &child(&parent, 0, 500_000)];
     mesh.submit(0, &rescue);
     assert_arrives(&mut mesh, (4, &rescue), 1_500, attack);
-}
-
-#[test]
-fn spends_of_many_coins_do_not_stop_a_rescue_that_outbids_them_on_their_own_link() {
-    let mut mesh = behind_a_floor();
-    for coin in 1_000..3_000 {
-        let junk = TxBuilder::new([Utxo::genesis(coin)]).fee_sat(1_000);
-        mesh.say(3, 1, GossipMessage::Push(smallvec![junk.build()]));
-        mesh.run_ms(5);
-    }
-    let parent = TxBuilder::new([Utxo::genesis(0)]).pad(1_000).build();
-    let rescue = [&parent, &child(&parent, 0, 50_000)];
-    mesh.say(3, 1, GossipMessage::Push(rescue.into_iter().cloned().collect()));
-    assert_arrives(&mut mesh, (0, &rescue), 100, |_| {});
 }
 
 #[test]

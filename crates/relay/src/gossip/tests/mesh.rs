@@ -36,7 +36,6 @@ pub(super) struct Member {
 pub(super) struct Mesh {
     pub(super) members: Vec<Member>,
     builders: usize,
-    pub(super) block_price: FeeRate,
     /// Of every link, one way.
     pub(super) delay: Duration,
     now: Moment,
@@ -74,7 +73,6 @@ impl Mesh {
         Self {
             members: (0..count).map(member).collect(),
             builders: builders.into(),
-            block_price: FeeRate::new(1, 1),
             delay: Duration::from_millis(30),
             now: Moment::START,
             in_flight: BTreeMap::new(),
@@ -93,14 +91,6 @@ impl Mesh {
         (1..usize::from(count)).for_each(|index| mesh.link(index - 1, index));
         mesh.run_ms(300);
         mesh
-    }
-
-    /// Starts every member's gossip anew.
-    pub(super) fn set(&mut self, settings: &Settings) {
-        for (index, member) in self.members.iter_mut().enumerate() {
-            let (is_builder, seed) = (index < self.builders, [index as u8; 32]);
-            member.gossip = Gossip::new(settings.clone(), is_builder, seed, self.now);
-        }
     }
 
     /// Gives a member an empty pool, in which simulated signatures count as costly.
@@ -143,11 +133,6 @@ impl Mesh {
         self.drive(index, |_, cx| drop(cx.pool.submit(std::slice::from_ref(tx), cx.view, options)));
     }
 
-    pub(super) fn express(&mut self, index: usize, txs: &[&Tx]) {
-        let txs: Vec<Tx> = txs.iter().copied().cloned().collect();
-        self.drive(index, |gossip, cx| gossip.express(&txs, cx));
-    }
-
     /// One member mines `txs`, and then goes over to a branch with an empty block in its place.
     pub(super) fn mine_and_undo(&mut self, index: usize, txs: &[Tx]) {
         self.mine(index, txs);
@@ -184,7 +169,7 @@ impl Mesh {
     pub(super) fn mine(&mut self, index: usize, txs: &[Tx]) {
         self.members[index].view.connect(txs);
         self.drive(index, |gossip, cx| {
-            cx.pool.note_block_price(cx.block_price);
+            cx.pool.note_block_price(FeeRate::new(1, 1));
             cx.pool.apply_tip_change(&[], &[txs], cx.view, 0);
             cx.intake.handle_tip_change();
             gossip.handle_tip_change(false, cx);
@@ -253,20 +238,10 @@ impl Mesh {
         let Member { pool, gossip, intake, forks, view, outbox, jobs, is_tip_late, .. } =
             &mut self.members[index];
         let is_tip_late = *is_tip_late;
-        let (clock, block_price) = (Clock { now: self.now, unix_ms: 0 }, self.block_price);
+        let clock = Clock { now: self.now, unix_ms: 0 };
         call(
             gossip,
-            &mut Context {
-                clock,
-                pool,
-                view,
-                intake,
-                forks,
-                is_ready: true,
-                is_tip_late,
-                block_price,
-                outbox,
-            },
+            &mut Context { clock, pool, view, intake, forks, is_ready: true, is_tip_late, outbox },
         );
         intake.handle_timeout(&mut intake::Context { clock, pool, view, outbox });
         let (of_forks, verdicts): (Vec<_>, Vec<_>) =
@@ -275,17 +250,8 @@ impl Mesh {
             forks.handle_verdict(verdict, intake, pool, |tx| gossip.keep_quiet(tx));
         }
         let untold = forks.poll_untold();
-        let mut cx = Context {
-            clock,
-            pool,
-            view,
-            intake,
-            forks,
-            is_ready: true,
-            is_tip_late,
-            block_price,
-            outbox,
-        };
+        let mut cx =
+            Context { clock, pool, view, intake, forks, is_ready: true, is_tip_late, outbox };
         gossip.handle_verdicts(verdicts, &mut cx);
         untold.into_iter().for_each(|tip| gossip.tell_of_branch(tip, &mut cx));
         forks.poll_adopted().inspect(|links| gossip.handle_adopted(links, self.now));

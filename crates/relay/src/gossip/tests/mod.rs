@@ -2,7 +2,6 @@
 
 mod censorship;
 mod eager;
-mod express;
 mod floors;
 mod forks;
 mod honest;

@@ -183,10 +183,7 @@ fn a_route_through_a_slow_peer_is_better_than_none() {
     mesh.run_ms(2_000);
     assert_eq!(mesh.members[0].gossip.stats().timeouts, 1);
 
-    let rescue = payment(1, 5_000);
-    mesh.submit(0, &[&rescue]);
-    mesh.express(0, &[&rescue]);
-    assert!(matches!(mesh.to_puppets.last(), Some((1, GossipMessage::Push(_)))));
+    assert_eq!(mesh.members[0].gossip.routes(), [ferro_wire::LinkId(1)]);
 }
 
 #[test]

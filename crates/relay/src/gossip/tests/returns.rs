@@ -34,21 +34,6 @@ fn what_lost_to_a_rival_in_a_block_that_was_undone_spreads_again() {
     });
 }
 
-/// The builder's pool loses it in a way that nothing announces.
-#[test]
-fn a_repeat_travels_the_whole_route_past_relays_that_hold_it() {
-    let (mut mesh, tx) = (Mesh::with_builders(4, 1), [payment(0, 2_000)]);
-    (1..4).for_each(|index| mesh.link(index, index - 1));
-    mesh.run_ms(3_000);
-    mesh.submit(3, &[&tx[0]]);
-    mesh.drive(3, |gossip, cx| gossip.repeat(&tx, cx));
-    assert_eq!(mesh.members[3].gossip.stats().pushes, 0, "it is still spreading");
-    mesh.run_ms(10_000);
-    mesh.make_signatures_costly(0, Default::default());
-    mesh.drive(3, |gossip, cx| gossip.repeat(&tx, cx));
-    assert_arrives(&mut mesh, (0, &[&tx[0]]), 120, |_| {});
-}
-
 #[test]
 fn a_payment_that_a_package_displaces_at_the_far_end_returns() {
     let mut mesh = crowded_line(3);

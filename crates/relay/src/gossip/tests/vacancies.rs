@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use ferro_chain::{FeeTally, MemoryView, StandInVerifier};
-use ferro_pool::{BlockEvidence, Limits, Options, Pool};
+use ferro_chain::StandInVerifier;
+use ferro_pool::{Limits, Pool};
 use ferro_wire::gossip::GossipMessage;
 
 use super::mesh::Mesh;
@@ -128,42 +128,4 @@ fn a_loop_of_bumps_over_a_loser_asks_for_nothing() {
         mesh.run_ms(100);
     }
     assert!(!mesh.to_puppets.iter().any(|(_, sent)| matches!(sent, GossipMessage::Vacant(_))));
-}
-
-/// Fills a relay with what outbids the blocks of two builders, so that it drops its cheapest.
-fn drop_as_junk(mesh: &mut Mesh, index: usize, victim: &Tx) {
-    let limits = Limits { max_vbytes: 11_000, block_vbytes: 2_200, ..Limits::default() };
-    mesh.members[index].pool = Pool::new(limits, Arc::new(StandInVerifier::new(0)), 0);
-    mesh.submit(index, &[victim]);
-    (100..162).for_each(|coin| mesh.submit(index, &[&payment(coin, 50_000)]));
-    let (pool, mut tally) = (&mut mesh.members[index].pool, FeeTally::default());
-    (0..20).for_each(|_| tally.push(2_200, 110, []));
-    let prices = tally.prices(2_200);
-    for (builder, height) in [(0, 1), (1, 2)] {
-        pool.note_evidence(BlockEvidence { builder, height, unix_s: u32::MAX.into(), prices });
-    }
-    pool.drop_passed_over(|_| false);
-    pool.drain_changes();
-    assert!(!pool.contains(&victim.txid()));
-}
-
-#[test]
-fn a_rescue_that_relays_dropped_as_junk_crosses_them_when_its_pin_goes() {
-    let mut mesh = Mesh::with_builders(4, 1);
-    let rescue = payment(0, 11_000);
-    mesh.submit(0, &[&spend([0, 1]).fee_sat(50_000).pad(25_000).build()]);
-    let builder = &mut mesh.members[0].pool;
-    let verdict =
-        builder.test(std::slice::from_ref(&rescue), &MemoryView::new(), Options::default());
-    builder.note_loser(&verdict.unwrap_err());
-    (1..3).for_each(|index| drop_as_junk(&mut mesh, index, &rescue));
-    mesh.submit(3, &[&rescue]);
-    (1..4).for_each(|index| mesh.link(index, index - 1));
-    mesh.run_ms(LONG_MS);
-    assert!(!mesh.holds(0, &[&rescue]));
-
-    mesh.submit(0, &[&payment(1, 60_000)]);
-    mesh.run_ms(3_000);
-    assert!(mesh.holds(0, &[&rescue]));
-    assert!(!mesh.holds(1, &[&rescue]) && !mesh.holds(2, &[&rescue]), "it is still barred");
 }

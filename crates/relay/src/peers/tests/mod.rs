@@ -279,12 +279,9 @@ fn an_added_node_is_linked_besides_the_slots_and_redialled_until_it_is_removed()
 }
 
 #[test]
-fn a_silent_courier_is_dropped_sooner_if_summaries_would_pile_up_for_it() {
+fn a_silent_courier_is_dropped_after_four_minutes() {
     let mut endpoint = Endpoint::new(Settings::default());
-    let [idle, fed] = [0, 1].map(|number| {
-        endpoint.knock(number, 0, |hello| hello.purpose = Purpose::Courier).unwrap().link
-    });
-    endpoint.peers.set_in_use(fed, true);
+    let idle = endpoint.knock(0, 0, |hello| hello.purpose = Purpose::Courier).unwrap().link;
     let mut closed = Vec::new();
     for second in 1..300 {
         let now = Moment::START + second * SECOND;
@@ -296,5 +293,5 @@ fn a_silent_courier_is_dropped_sooner_if_summaries_would_pile_up_for_it() {
             }
         }
     }
-    assert_eq!(closed, [(fed, 36), (idle, 246)]);
+    assert_eq!(closed, [(idle, 246)]);
 }

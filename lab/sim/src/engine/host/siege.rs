@@ -75,7 +75,7 @@ impl Host {
             Message::Gossip(
                 GossipMessage::Deliver(_) | GossipMessage::Eager(_) | GossipMessage::Push(_)
             )
-        );
+        ) || wire.is_gossip && matches!(message, Message::Carry(_));
         match siege {
             Siege::OneHonest { peer, spared_builders } => {
                 let is_spared = remote < *spared_builders
@@ -83,7 +83,10 @@ impl Host {
                 let is_hostile = wire.is_outbound && wire.dialled() != Some(*peer) && !is_spared;
                 is_hostile
                     && (is_package
-                        || matches!(message, Message::Courier(_) | Message::Heartbeat(_)))
+                        || matches!(
+                            message,
+                            Message::Courier(_) | Message::Carry(_) | Message::Heartbeat(_)
+                        ))
             }
             Siege::Marooned { builders, companions } => {
                 is_package && way == Way::Out && !companions.contains(&remote)

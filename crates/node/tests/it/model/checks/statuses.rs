@@ -76,7 +76,7 @@ impl History {
             _ => 0,
         };
         if status.confirmations == confirmations
-            && !(status.builders.asked && record.is_payment)
+            && status.builders.asked
             && status.refusal.is_some()
                 == matches!(status.state, PackageState::Waiting | PackageState::Unknown)
             && status.missing.is_some() == (status.state == PackageState::Unknown)

@@ -1,0 +1,106 @@
+//! What delivery knows of the builders, from their heartbeats.
+
+use std::time::Duration;
+
+use ferro_chain::ChainParams;
+use ferro_relay::heartbeats::{FRESH_FOR, Word, bit_of};
+use ferro_wire::courier::{BuilderSet, Priority, builder_bit};
+use ferro_wire::{Moment, NodeId};
+
+/// The network's builders, by their positions.
+#[derive(Debug)]
+pub(crate) struct Builders {
+    /// Has their keys.
+    pub params: ChainParams,
+    pub ids: Vec<NodeId>,
+    /// This node's own bit, if it is one.
+    pub own: BuilderSet,
+    pub others: BuilderSet,
+    words: Vec<Option<Heard>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Heard {
+    stamp: u64,
+    at: Moment,
+    floor: Priority,
+    /// Until when it counts as running and ready.
+    ready_until: Moment,
+}
+
+/// The builders that one parcel is for.
+#[derive(Clone, Copy)]
+pub(crate) struct Audience {
+    /// Those whose floor is not known to keep it out.
+    pub taking: BuilderSet,
+    /// Those of them whose silence is a reason to try another way.
+    expected: BuilderSet,
+}
+
+impl Builders {
+    pub fn new(params: ChainParams, me: NodeId) -> Self {
+        let ids = Vec::from_iter(params.builders.iter().copied().map(NodeId));
+        let own = builder_bit(&ids, me);
+        let all: BuilderSet = (0..ids.len() as u16).map(bit_of).sum();
+        Self { own, others: all & !own, words: vec![None; ids.len()], ids, params }
+    }
+
+    pub fn handle_word(&mut self, builder: u16, word: &Word) {
+        let &Word { status, stamp, at, .. } = word;
+        let ready_until = if status.is_ready { at + FRESH_FOR } else { Moment::START };
+        let floor = status.report.floor.into();
+        self.words[usize::from(builder)] = Some(Heard { stamp, at, floor, ready_until });
+    }
+
+    /// Those that have lately said that they are ready.
+    pub fn ready(&self, now: Moment) -> BuilderSet {
+        self.those(|word| now < word.ready_until)
+    }
+
+    /// A builder that is not heard is taken to be down, unless most are not: then this node may be cut off.
+    pub fn audience(&self, priority: Priority, now: Moment) -> Audience {
+        let taking =
+            self.others & !self.those(|word| now < word.ready_until && word.floor > priority);
+        let ready = self.ready(now);
+        let hears_most = 2 * ready.count_ones() > self.others.count_ones();
+        Audience { taking, expected: if hears_most { taking & ready } else { taking } }
+    }
+
+    /// When a builder gave something this stamp, unless that is further than `limit` from now. One from
+    /// another run of the builder always is.
+    pub fn date(&self, builder: u16, stamp: u64, limit: Duration, now: Moment) -> Option<Moment> {
+        let age_ms = self.stamp_now(builder, now)?.wrapping_sub(stamp).cast_signed();
+        (u128::from(age_ms.unsigned_abs()) <= limit.as_millis())
+            .then(|| now.earlier_by(Duration::from_millis(age_ms.max(0).cast_unsigned())))
+    }
+
+    /// The stamp that a builder would give now.
+    pub fn stamp_now(&self, builder: u16, now: Moment) -> Option<u64> {
+        let word = self.words.get(usize::from(builder))?.as_ref()?;
+        Some(word.stamp.wrapping_add((now - word.at).as_millis() as u64))
+    }
+
+    fn those(&self, is_chosen: impl Fn(&Heard) -> bool) -> BuilderSet {
+        let words = self.words.iter().zip(0..);
+        let chosen = words.filter(|(word, _)| word.as_ref().is_some_and(&is_chosen));
+        chosen.map(|(_, builder)| bit_of(builder)).sum()
+    }
+}
+
+impl Audience {
+    /// Those of `silent` that are worth another try. One in forty is not, so that no single builder can
+    /// have every parcel sent again.
+    pub fn missing(self, silent: BuilderSet) -> BuilderSet {
+        let missing = self.expected & silent;
+        if missing.count_ones() > u32::from(self.expected.count_ones() >= 20) { missing } else { 0 }
+    }
+}
+
+/// The positions in a set, lowest first.
+pub(crate) fn positions(mut set: BuilderSet) -> impl Iterator<Item = u16> {
+    std::iter::from_fn(move || {
+        let position = (set != 0).then(|| set.trailing_zeros() as u16)?;
+        set &= set - 1;
+        Some(position)
+    })
+}

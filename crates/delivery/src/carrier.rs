@@ -1,0 +1,226 @@
+//! Any node passes its neighbours' requests on toward the builders, and their answers back.
+//!
+//! It pools a parcel if it can, and passes it on if its coins and signatures are good, whatever its own floor,
+//! bars and conflicts say. Nobody has paid for that, so all that it sends comes out of allowances.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ferro_chain::Tx;
+use ferro_pool::Pool;
+use ferro_relay::intake::{Arrival, Cargo, Origin, Outcome, Verdict, receiving_ops};
+use ferro_relay::{Budget, Generations, Outbox};
+use ferro_wire::carry::{Body, Key, MAX_HOPS, Request, digest_of};
+use ferro_wire::courier::BuilderSet;
+use ferro_wire::{LinkId, Moment};
+
+use crate::context::Context;
+use crate::neighbours::Neighbours;
+use crate::parcel::{MAX_REQUEST_BYTES, request_bytes};
+
+/// All that is carried, in bytes a second and at once: of payments and questions, and of packages.
+const CARRIED_BYTES: [(u64, u64); 2] = [(768 << 10, 2 << 20), (256 << 10, 2 << 20)];
+/// The copies beyond the first of each request. Without this allowance a request goes to one builder, which
+/// passes on only what it accepts.
+const COPIED_BYTES: (u64, u64) = (512 << 10, 2 << 20);
+/// A link's *load* is what it has lately had carried. It fades by this much a second, and goes no higher than this.
+/// All links together fade more slowly than an allowance fills, so no crowd can use one up and stay quiet.
+const LOAD_BYTES: (u64, u64) = (1 << 10, 128 << 10);
+/// A request must leave this many times its link's load in an allowance. So junk holds back only what is as
+/// heavy, or comes by as busy a link.
+const LEFT_PER_LOAD: u64 = 8;
+/// What each builder's answer to a question adds to the way back.
+const FINDING_BYTES: u64 = 9;
+/// A request that comes again this soon has come by a spare route, or round a loop.
+const ECHO: Duration = Duration::from_millis(300);
+/// Reading and passing on a request, in the intake's operations.
+pub(crate) const REQUEST_OPS: u64 = 200;
+
+/// A relay's part in carrying.
+pub(crate) struct Carrier {
+    clients: BTreeMap<LinkId, Client>,
+    allowances: [Budget; 2],
+    copied: Budget,
+    /// The requests whose parcels the intake has, by token. Its queue bounds them.
+    judging: BTreeMap<u64, Request>,
+    tokens: u64,
+    routed: Generations<(u64, BuilderSet), Moment, 4_096>,
+    pub carried: u64,
+    pub dropped: u64,
+}
+
+struct Client {
+    /// What each of its two loads lacks of the highest.
+    quietness: [Budget; 2],
+    /// Picks the builder that passes its requests on. Each retry picks the next.
+    turn: usize,
+}
+
+/// Where a request can go from here.
+pub(crate) struct Ways<'a> {
+    /// The courier's links to builders that are ready.
+    pub builders: Vec<(BuilderSet, LinkId)>,
+    /// Every builder of the network.
+    pub all: BuilderSet,
+    pub neighbours: &'a Neighbours,
+}
+
+impl Carrier {
+    pub fn new(now: Moment) -> Self {
+        Self {
+            clients: BTreeMap::new(),
+            allowances: CARRIED_BYTES.map(|(rate, burst)| Budget::new(rate, burst, now)),
+            copied: Budget::new(COPIED_BYTES.0, COPIED_BYTES.1, now),
+            judging: BTreeMap::new(),
+            tokens: 0,
+            routed: Generations::default(),
+            carried: 0,
+            dropped: 0,
+        }
+    }
+
+    /// `turn` must be random.
+    pub fn handle_peer_up(&mut self, link: LinkId, turn: u16, now: Moment) {
+        let quietness = [LOAD_BYTES; 2].map(|(rate, burst)| Budget::new(rate, burst, now));
+        self.clients.insert(link, Client { quietness, turn: turn.into() });
+    }
+
+    pub fn handle_peer_down(&mut self, link: LinkId) {
+        self.clients.remove(&link);
+    }
+
+    /// Returns the request if it can be passed on at once. Otherwise its parcel goes to the intake.
+    pub fn admit(
+        &mut self,
+        link: LinkId,
+        request: Request,
+        cx: &mut Context<'_>,
+    ) -> Option<Request> {
+        let origin = origin_of(link, &request);
+        let ops = match &request.body {
+            Body::Questions(questions) => 10 * questions.len() as u64,
+            Body::Parcel(_, txs) if is_pooled(txs, cx.pool) => receiving_ops(txs),
+            Body::Parcel(_, txs) => {
+                self.tokens += 1;
+                cx.intake.submit_to_carry(arrival(link, &request, txs, self.tokens), cx.pool);
+                self.judging.insert(self.tokens, request);
+                return None;
+            }
+        };
+        cx.intake.charge(origin, REQUEST_OPS + ops, cx.now, cx.outbox);
+        Some(request)
+    }
+
+    /// Returns the request with those of its transactions that no builder could blame us for, if it is valid.
+    pub fn handle_verdict(&mut self, verdict: &Verdict, cx: &mut Context<'_>) -> Option<Request> {
+        let mut request = self.judging.remove(&verdict.token?)?;
+        match &verdict.outcome {
+            Outcome::Accepted(accepted) => {
+                cx.outbox.credit(verdict.origin.link()?, accepted.fee_gain_sat());
+            }
+            _ if verdict.is_proven => {}
+            _ => return None,
+        }
+        let Body::Parcel(_, txs) = &mut request.body else { return None };
+        *txs = Arc::from(cx.pool.sendable(txs, false, cx.view));
+        (!txs.is_empty()).then_some(request)
+    }
+
+    /// Sends a request on from the link `from`, as far as the allowances cover it.
+    pub fn pass_on(
+        &mut self,
+        from: LinkId,
+        mut request: Request,
+        ways: Ways<'_>,
+        cx: &mut Context<'_>,
+    ) {
+        let (bytes, now) = (request_bytes(&request.body), cx.now);
+        let can_go = request.path.len() + 1 < MAX_HOPS && bytes <= MAX_REQUEST_BYTES;
+        if !can_go || request.wanted == 0 || ways.builders.is_empty() && self.is_echo(&request, now)
+        {
+            return;
+        }
+        let Some(client) = self.clients.get_mut(&from) else { return };
+        let kind = usize::from(request.is_urgent);
+        // What came by a busy link to the last carrier must not make that carrier seem busy.
+        let (budget, is_vouched) = (&mut client.quietness[kind], request.rank > 0);
+        budget.spend(if is_vouched { bytes.min(budget.left(now)) } else { 0 }, now);
+        let quietness = if is_vouched { budget.left(now) } else { 0 };
+        let take = |allowance: &mut Budget, bytes| {
+            allowance.left(now) >= bytes + LEFT_PER_LOAD * (LOAD_BYTES.1 - quietness)
+                && allowance.try_spend(bytes, now)
+        };
+        let reached = ways.builders.iter().filter(|(bit, _)| bit & request.wanted != 0).count();
+        let findings = match &request.body {
+            Body::Parcel(..) => 1,
+            Body::Questions(questions) => questions.len() as u64,
+        } * u64::from((request.wanted & ways.all).count_ones());
+        if !take(&mut self.allowances[kind], bytes.max(FINDING_BYTES * findings)) {
+            self.dropped += 1;
+            return;
+        }
+        let spares = if ways.builders.is_empty() { kind } else { reached.saturating_sub(1) };
+        client.turn += usize::from(request.is_wide);
+        request.is_wide = request.is_wide && take(&mut self.copied, bytes * spares as u64);
+        request.rank = request.rank.min((quietness * 255 / LOAD_BYTES.1) as u8);
+        request.path.push(from.0);
+        self.carried += 1;
+        if ways.builders.is_empty() {
+            let spares = usize::from(request.is_urgent && request.is_wide);
+            for link in ways.neighbours.next_hops(cx.routes, from, spares) {
+                cx.outbox.send(link, request.clone());
+            }
+        } else {
+            send_to_builders(request, &ways.builders, client.turn, cx.outbox);
+        }
+    }
+
+    fn is_echo(&mut self, request: &Request, now: Moment) -> bool {
+        let Body::Parcel(id, txs) = &request.body else { return false };
+        let name = (Key::of(*id, txs).0 ^ digest_of(txs), request.wanted);
+        let is_echo = self.routed.get(&name).is_some_and(|at| now - *at < ECHO);
+        if !is_echo {
+            self.routed.insert(name, now);
+        }
+        is_echo
+    }
+}
+
+/// Gives a wide request to each wanted builder that has a link. The one at `turn` is to reach the rest.
+fn send_to_builders(
+    request: Request,
+    links: &[(BuilderSet, LinkId)],
+    turn: usize,
+    outbox: &mut Outbox,
+) {
+    let mut wanted =
+        Vec::from_iter(links.iter().copied().filter(|(bit, _)| bit & request.wanted != 0));
+    let (_, entry) = if wanted.is_empty() {
+        links[turn % links.len()]
+    } else {
+        wanted.remove(turn % wanted.len())
+    };
+    let mut rest = request.wanted;
+    for (bit, link) in wanted.into_iter().filter(|_| request.is_wide) {
+        outbox.send(link, Request { wanted: bit, ..request.clone() });
+        rest &= !bit;
+    }
+    outbox.send(entry, Request { wanted: rest, ..request });
+}
+
+/// The account that a request is charged to.
+pub(crate) fn origin_of(link: LinkId, request: &Request) -> Origin {
+    Origin::Carried(link, if request.is_urgent { Cargo::Package } else { Cargo::Payment })
+}
+
+/// A request's parcel, for the intake.
+pub(crate) fn arrival(link: LinkId, request: &Request, txs: &[Tx], token: u64) -> Arrival {
+    let (origin, priority) = (origin_of(link, request), request.rank.into());
+    Arrival { origin, token, txs: txs.into(), target: txs[0].txid(), priority }
+}
+
+/// Whether the pool has these very transactions.
+pub(crate) fn is_pooled(txs: &[Tx], pool: &Pool) -> bool {
+    txs.iter().all(|tx| pool.twin_of(tx) == Some(tx))
+}

@@ -1,0 +1,351 @@
+//! One node's delivery: it hands each event to the part that it concerns.
+
+use std::sync::Arc;
+
+use ferro_chain::{BuilderKey, ChainParams, Tx};
+use ferro_pool::Change;
+use ferro_relay::heartbeats::Word;
+use ferro_relay::intake::{Origin, Verdict};
+use ferro_relay::peers::Membership;
+use ferro_relay::{Direction, Peer};
+use ferro_wire::carry::{CarryMessage, Path, Request, Statement};
+use ferro_wire::courier::{CourierMessage, ParcelId, builder_bit};
+use ferro_wire::{LinkId, Message, Moment, Purpose};
+use rand::Rng;
+
+use crate::builders::Builders;
+use crate::carrier::{Carrier, Ways};
+use crate::exchange::Exchange;
+use crate::sender::{Permissions, Sender, SenderStats};
+use crate::{BuilderRefusal, Contents, Context, Courier, Endpoint, News, Receipts, Settings};
+
+/// Takes one node's saved packages to the builders, and does its part for those of other nodes.
+pub struct Delivery {
+    sender: Sender,
+    /// Only a builder's is ever used.
+    endpoint: Endpoint,
+    role: Role,
+}
+
+enum Role {
+    Builder(Box<Exchange>),
+    Relay(Box<Carrier>),
+    /// A relay whose operator has it carry nothing.
+    Bystander,
+}
+
+/// Totals of the way through carriers, since the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DeliveryStats {
+    /// Of the node's own parcels.
+    pub own: SenderStats,
+    /// Others' requests that it passed on. A builder counts only whole parcels.
+    pub passed_on: u64,
+    /// Those that no allowance covered.
+    pub dropped: u64,
+    /// Batches of answers that it signed.
+    pub signatures: u64,
+}
+
+impl Delivery {
+    /// Unless it `carries`, a node takes nothing from neighbours, and gives them no package. A builder has its
+    /// key, with the epoch of its heartbeats.
+    pub fn new(
+        (settings, carries): (&Settings, bool),
+        (me, params): (&Membership, &ChainParams),
+        key: Option<(BuilderKey, u64)>,
+        seeds: &mut impl Rng,
+        now: Moment,
+    ) -> Self {
+        let ids = &me.network.builders;
+        let published = me.network.published.iter().filter(|contact| contact.id != me.id);
+        let published = published.map(|contact| (*contact, builder_bit(ids, contact.id))).collect();
+        let courier = Courier::new(settings, published, seeds.random(), now);
+        let permissions = Permissions {
+            packages_by_carrier: carries,
+            payments_by_courier: settings.when_gossip_fails,
+        };
+        let builders = Builders::new(params.clone(), me.id);
+        Self {
+            sender: Sender::new(courier, builders, permissions, seeds.random(), now),
+            endpoint: Endpoint::new(seeds.random()),
+            role: match key {
+                Some((key, epoch)) => {
+                    Role::Builder(Box::new(Exchange::new(key, epoch, seeds.random(), now)))
+                }
+                None if carries => Role::Relay(Box::new(Carrier::new(now))),
+                None => Role::Bystander,
+            },
+        }
+    }
+
+    /// Keeps a package at the builders. Unless it `is_new`, they may have it and are asked first.
+    pub fn keep_package(
+        &mut self,
+        id: ParcelId,
+        contents: Contents,
+        is_new: bool,
+        cx: &mut Context<'_>,
+    ) {
+        self.sender.keep_package(id, contents, is_new, cx);
+        self.pass_on_own(cx);
+    }
+
+    /// The same for a payment, whose source is hidden. Returns until when gossip is to say nothing of it.
+    pub fn keep_payment(
+        &mut self,
+        id: ParcelId,
+        contents: Contents,
+        is_new: bool,
+        cx: &mut Context<'_>,
+    ) -> Option<Moment> {
+        if !self.asks_builders() {
+            return None;
+        }
+        let hidden_until = self.sender.keep_payment(id, contents, is_new, cx);
+        self.pass_on_own(cx);
+        hidden_until
+    }
+
+    /// Our pool has taken a parcel back, so the builders that refuse it may too.
+    pub fn retry(&mut self, id: ParcelId, now: Moment) {
+        self.sender.retry(id);
+        // A builder counts itself, so it may have been the one that was lacking.
+        if let Role::Builder(_) = self.role {
+            self.sender.news.extend(self.sender.delivery(id, now));
+        }
+    }
+
+    /// Stops looking after a parcel.
+    pub fn forget(&mut self, id: ParcelId) {
+        self.sender.remove(id);
+        self.sender.courier.forget(id);
+    }
+
+    /// The same for one that has confirmed on our chain. See [`Courier::handle_confirmed`].
+    pub fn handle_confirmed(&mut self, id: ParcelId, now: Moment) {
+        self.sender.remove(id);
+        self.sender.courier.handle_confirmed(id, now);
+    }
+
+    /// A link has been greeted.
+    pub fn handle_peer_up(&mut self, peer: &Peer, cx: &mut Context<'_>) {
+        let (link, sender) = (peer.link, &mut self.sender);
+        if peer.purpose == Purpose::Gossip {
+            if let Role::Relay(carrier) = &mut self.role {
+                carrier.handle_peer_up(link, sender.rng.random(), cx.now);
+            }
+            if peer.direction == Direction::Outbound || peer.is_builder {
+                sender.neighbours.insert(builder_bit(&sender.builders.ids, peer.id), link);
+                sender.neighbours.expect_replies(link, cx.now);
+                sender.handle_carrier_up(link, cx);
+            }
+        } else if peer.direction == Direction::Outbound {
+            sender.neighbours.expect_replies(link, cx.now);
+            sender.courier.handle_peer_up(link, cx.outbox, cx.now);
+        } else {
+            self.endpoint.handle_peer_up(link, cx.outbox);
+        }
+    }
+
+    /// A link is gone, or a dial has failed.
+    pub fn handle_peer_down(&mut self, link: LinkId, now: Moment) {
+        self.sender.neighbours.remove(link);
+        self.sender.courier.handle_peer_down(link, now);
+        self.endpoint.handle_peer_down(link);
+        if let Role::Relay(carrier) = &mut self.role {
+            carrier.handle_peer_down(link);
+        }
+    }
+
+    /// Takes a message of a courier, or of a builder that our courier has dialled.
+    pub fn handle_courier_message(
+        &mut self,
+        peer: &Peer,
+        message: CourierMessage,
+        cx: &mut Context<'_>,
+    ) {
+        if peer.direction == Direction::Inbound {
+            return self.endpoint.handle_message(peer.link, message, cx);
+        }
+        for news in self.sender.courier.handle_message(peer.link, message, cx.outbox, cx.now) {
+            self.sender.handle_news(news, cx.now);
+        }
+    }
+
+    /// Takes a message to or from a carrier.
+    pub fn handle_carry_message(
+        &mut self,
+        link: LinkId,
+        message: CarryMessage,
+        cx: &mut Context<'_>,
+    ) {
+        match (message, &mut self.role) {
+            (CarryMessage::Reply(path, statement), _) if path.is_empty() => {
+                if self.sender.neighbours.admits_reply(link, 0, cx.now) {
+                    self.sender.handle_statement(link, &statement, cx.now);
+                }
+            }
+            (CarryMessage::Reply(path, statement), _) => self.pass_back(link, path, statement, cx),
+            // A pool that is behind the chain would refuse good packages and hold spent ones.
+            (CarryMessage::Request(_), _) if !cx.is_ready => {}
+            (CarryMessage::Request(request), Role::Builder(exchange)) => {
+                exchange.handle_request(link, *request, &self.sender.neighbours, cx);
+            }
+            (CarryMessage::Request(request), Role::Relay(carrier)) => {
+                let request = carrier.admit(link, *request, cx);
+                self.carry(link, request, cx);
+            }
+            (CarryMessage::Request(_), Role::Bystander) => {}
+        }
+    }
+
+    /// Takes the intake's verdict on what a courier or a carrier has brought.
+    pub fn handle_verdict(&mut self, verdict: Verdict, cx: &mut Context<'_>) {
+        match (verdict.origin, &mut self.role) {
+            (Origin::Carried(..), Role::Builder(exchange)) => {
+                exchange.handle_verdict(verdict, &self.sender.neighbours, cx);
+            }
+            (Origin::Carried(link, _), Role::Relay(carrier)) => {
+                let request = carrier.handle_verdict(&verdict, cx);
+                self.carry(link, request, cx);
+            }
+            _ => self.endpoint.handle_verdict(verdict, cx),
+        }
+    }
+
+    /// Takes a builder's newest heartbeat, by whatever way it came.
+    pub fn handle_word(&mut self, builder: u16, word: &Word) {
+        self.sender.builders.handle_word(builder, word);
+    }
+
+    /// Notes whose last answer this change has put out of date.
+    pub fn handle_pool_change(&mut self, change: &Change) {
+        if let Role::Builder(exchange) = &mut self.role {
+            exchange.handle_pool_change(change);
+            self.endpoint.handle_pool_change(change);
+        }
+    }
+
+    /// Blocks have been undone.
+    pub fn handle_reorganization(&mut self) {
+        self.endpoint.handle_reorganization();
+        if let Role::Builder(exchange) = &mut self.role {
+            exchange.notices.handle_reorganization();
+        }
+    }
+
+    /// When [`handle_timeout`](Self::handle_timeout) is next wanted.
+    pub fn poll_timeout(&self) -> Moment {
+        let sending_at = self.sender.poll_timeout().min(self.sender.courier.poll_timeout());
+        let Role::Builder(exchange) = &self.role else { return sending_at };
+        sending_at.min(exchange.poll_timeout()).min(self.endpoint.poll_timeout())
+    }
+
+    /// Does a slice of what is due.
+    pub fn handle_timeout(&mut self, cx: &mut Context<'_>) {
+        self.sender.handle_timeout(cx);
+        self.sender.courier.handle_timeout(cx.outbox, cx.now);
+        self.pass_on_own(cx);
+        if let Role::Builder(exchange) = &mut self.role {
+            exchange.handle_timeout(cx.outbox, cx.now);
+            self.endpoint.handle_timeout(cx.outbox);
+        }
+    }
+
+    /// Takes the receipts that the parcels' owner will want to hear of, oldest first.
+    pub fn take_news(&mut self) -> Vec<News> {
+        std::mem::take(&mut self.sender.news)
+    }
+
+    /// Takes the new payments that no carrier has delivered. Their source will soon be shown anyway.
+    pub fn take_slow_payments(&mut self) -> Vec<Arc<[Tx]>> {
+        std::mem::take(&mut self.sender.slow_payments)
+    }
+
+    /// What the builders have said about a parcel, as far as that still counts.
+    pub fn receipts(&self, id: ParcelId, now: Moment) -> Receipts {
+        self.sender.receipts(id, now)
+    }
+
+    /// The builders whose last answer about a parcel was a refusal, however long ago.
+    pub fn refusals(&self, id: ParcelId, now: Moment) -> Vec<BuilderRefusal> {
+        self.sender.refusals(id, now)
+    }
+
+    /// How many of the courier's best `count` packages are held by fewer than half of the builders.
+    pub fn poorly_held(&self, count: usize, now: Moment) -> usize {
+        self.sender.poorly_held(count, now)
+    }
+
+    /// Whether the operator has left it any way but gossip.
+    pub fn asks_builders(&self) -> bool {
+        let Sender { permissions, courier, builders, .. } = &self.sender;
+        permissions.packages_by_carrier || courier.builder_count() > 0 || builders.others == 0
+    }
+
+    /// The node's own links to the builders.
+    pub fn courier(&self) -> &Courier {
+        &self.sender.courier
+    }
+
+    /// The same, to steer them.
+    pub fn courier_mut(&mut self) -> &mut Courier {
+        &mut self.sender.courier
+    }
+
+    /// A builder's end of others' links, for its totals.
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
+    /// Totals since the start.
+    pub fn stats(&self) -> DeliveryStats {
+        let (passed_on, dropped, signatures) = match &self.role {
+            Role::Builder(exchange) => {
+                (exchange.passed_on, exchange.dropped, exchange.signer.signatures)
+            }
+            Role::Relay(carrier) => (carrier.carried, carrier.dropped, 0),
+            Role::Bystander => (0, 0, 0),
+        };
+        DeliveryStats { own: self.sender.stats, passed_on, dropped, signatures }
+    }
+
+    fn carry(&mut self, from: LinkId, request: Option<Request>, cx: &mut Context<'_>) {
+        let (Role::Relay(carrier), Some(request)) = (&mut self.role, request) else { return };
+        let Sender { courier, builders, neighbours, .. } = &self.sender;
+        let (all, builders) = (builders.others, courier.links_to(builders.ready(cx.now)));
+        carrier.pass_on(from, request, Ways { builders, all, neighbours }, cx);
+    }
+
+    fn pass_back(
+        &mut self,
+        from: LinkId,
+        mut path: Path,
+        statement: Arc<Statement>,
+        cx: &mut Context<'_>,
+    ) {
+        let (Some(to), is_urgent) = (path.pop().map(LinkId), !statement.is_all_well()) else {
+            return;
+        };
+        let reply = Message::from(CarryMessage::Reply(path, statement));
+        // Any other kind of link would be ended for it.
+        let may_ask = cx.intake.is_open(Origin::Gossip(to))
+            || matches!(self.role, Role::Builder(_)) && cx.intake.is_open(Origin::Courier(to));
+        if may_ask && self.sender.neighbours.admits_reply(from, reply.encoded_len() as u64, cx.now)
+        {
+            match &mut self.role {
+                Role::Builder(exchange) => exchange.send(to, reply, is_urgent, cx.outbox),
+                _ => cx.outbox.send(to, reply),
+            }
+        }
+    }
+
+    fn pass_on_own(&mut self, cx: &mut Context<'_>) {
+        for request in self.sender.for_builders.drain(..) {
+            if let Role::Builder(exchange) = &mut self.role {
+                exchange.pass_on(&request, &self.sender.neighbours, cx.outbox);
+            }
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! The gossip peers that may carry for this node, and which of them are asked first.
+//!
+//! Strangers are left out, or anyone could draw a node's parcels to itself.
+
+use std::time::Duration;
+
+use ferro_relay::Budget;
+use ferro_wire::courier::BuilderSet;
+use ferro_wire::{LinkId, Moment};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use smallvec::SmallVec;
+
+/// How long one peer carries all payments. Each new one is another chance for a spy.
+const TERM: Duration = Duration::from_secs(600);
+/// The peers that get a package at first, and that get any parcel in a retry.
+const FIRST_CARRIERS: usize = 3;
+const MOST_CARRIERS: usize = 8;
+/// The replies that are passed back from one link, in bytes a second and at once. A hostile builder or peer can
+/// name any way back.
+const REPLY_BYTES: (u64, u64) = (2 << 20, 4 << 20);
+
+pub(crate) type Links = SmallVec<[LinkId; MOST_CARRIERS]>;
+
+/// The peers that we dialled, and the builders that dialled us.
+#[derive(Default)]
+pub(crate) struct Neighbours {
+    /// Each with its bit, or 0 for a relay.
+    peers: Vec<(BuilderSet, LinkId)>,
+    /// Those links and the courier's, which alone may bring replies.
+    replies: std::collections::BTreeMap<LinkId, Budget>,
+    for_payments: Option<Term>,
+    /// The last that were first with a package's receipts, latest first.
+    quickest: Links,
+}
+
+#[derive(Clone, Copy)]
+struct Term {
+    link: LinkId,
+    until: Moment,
+    has_delivered: bool,
+}
+
+impl Neighbours {
+    pub fn insert(&mut self, bit: BuilderSet, link: LinkId) {
+        self.peers.push((bit, link));
+    }
+
+    pub fn expect_replies(&mut self, link: LinkId, now: Moment) {
+        self.replies.insert(link, Budget::new(REPLY_BYTES.0, REPLY_BYTES.1, now));
+    }
+
+    pub fn remove(&mut self, link: LinkId) {
+        if self.replies.remove(&link).is_some() {
+            self.peers.retain(|(_, other)| *other != link);
+            self.note_failure(link);
+        }
+    }
+
+    /// Whether this link may bring a reply of this size.
+    pub fn admits_reply(&mut self, link: LinkId, bytes: u64, now: Moment) -> bool {
+        self.replies.get_mut(&link).is_some_and(|budget| budget.try_spend(bytes, now))
+    }
+
+    /// The links to these builders.
+    pub fn builders(&self, wanted: BuilderSet) -> impl Iterator<Item = (BuilderSet, LinkId)> {
+        self.peers.iter().copied().filter(move |(bit, _)| bit & wanted != 0)
+    }
+
+    /// Where a node without a courier sends another's request: by the best of gossip's `routes`, and some
+    /// `spares`, since any relay can claim the best. A builder has proved who it is, and needs none.
+    pub fn next_hops(&self, routes: &[LinkId], from: LinkId, spares: usize) -> Links {
+        let onward = || self.best_first(routes).filter(|link| *link != from);
+        match onward().find(|link| self.is_builder(*link)) {
+            Some(builder) => Links::from_slice(&[builder]),
+            None => onward().take(1 + spares).collect(),
+        }
+    }
+
+    /// The first carriers of a package: those that were quickest before, and then the best routes.
+    pub fn for_package(&self, routes: &[LinkId]) -> Links {
+        let others = self.best_first(routes).filter(|link| !self.quickest.contains(link));
+        self.quickest.iter().copied().chain(others).take(FIRST_CARRIERS).collect()
+    }
+
+    /// The carrier of payments and of questions. It is a builder only if there is no relay.
+    pub fn for_payment(&mut self, rng: &mut impl Rng, now: Moment) -> Option<LinkId> {
+        if self.for_payments.is_none_or(|term| term.until <= now) {
+            let relay = self.peers.iter().filter(|(bit, _)| *bit == 0).choose(rng);
+            let &(_, link) = relay.or_else(|| self.peers.iter().choose(rng))?;
+            self.for_payments = Some(Term { link, until: now + TERM, has_delivered: false });
+        }
+        self.for_payments.map(|term| term.link)
+    }
+
+    /// The carriers of a retry. A builder has too many peers to ask them all, so relays come first.
+    pub fn for_retry(&self, rng: &mut impl Rng) -> Links {
+        let mut links = Links::new();
+        for wants_builders in [false, true] {
+            let peers = self.peers.iter().filter(|(bit, _)| (*bit != 0) == wants_builders);
+            links.extend(
+                peers.map(|(_, link)| *link).choose_multiple(rng, MOST_CARRIERS - links.len()),
+            );
+        }
+        links
+    }
+
+    /// Most builders have signed for a parcel, and this link brought the last of those receipts.
+    pub fn note_success(&mut self, link: LinkId, is_package: bool, now: Moment) {
+        if is_package {
+            self.quickest.retain(|other| *other != link);
+            self.quickest.insert(0, link);
+            self.quickest.truncate(FIRST_CARRIERS - 1);
+        }
+        match &mut self.for_payments {
+            Some(term) if term.link == link => term.has_delivered = true,
+            Some(Term { has_delivered: true, .. }) => {}
+            // Only after a failure, or a spy could win the place by being quick.
+            _ if is_package => {}
+            term => *term = Some(Term { link, until: now + TERM, has_delivered: true }),
+        }
+    }
+
+    /// Most builders have not answered what went by this link.
+    pub fn note_failure(&mut self, link: LinkId) {
+        self.for_payments.take_if(|term| term.link == link);
+        self.quickest.retain(|other| *other != link);
+    }
+
+    fn best_first(&self, routes: &[LinkId]) -> impl Iterator<Item = LinkId> {
+        let others = self.peers.iter().map(|(_, link)| *link).filter(|link| !routes.contains(link));
+        routes.iter().copied().chain(others)
+    }
+
+    fn is_builder(&self, link: LinkId) -> bool {
+        self.peers.iter().any(|&(bit, other)| other == link && bit != 0)
+    }
+}

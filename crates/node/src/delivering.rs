@@ -1,0 +1,93 @@
+//! Delivery's place in the node: saved packages go to it, and the builders' answers come back.
+
+use ferro_delivery::{Context, Courier, Delivery};
+
+use crate::Node;
+use crate::saved::Effect;
+
+impl Node {
+    /// Delivery, for its totals.
+    pub fn delivery(&self) -> &Delivery {
+        &self.delivery
+    }
+
+    /// The courier, for its totals.
+    pub fn courier(&self) -> &Courier {
+        self.delivery.courier()
+    }
+
+    /// How many of the courier's best `count` parcels are held by fewer than half of the builders.
+    pub fn poorly_held(&self, count: usize) -> usize {
+        self.delivery.poorly_held(count, self.clock.now)
+    }
+
+    /// Gives delivery an input.
+    pub(crate) fn drive_delivery<T>(
+        &mut self,
+        input: impl FnOnce(&mut Delivery, &mut Context<'_>) -> T,
+    ) -> T {
+        let mut context = Context {
+            now: self.clock.now,
+            is_ready: self.is_relaying(),
+            intake: &mut self.intake,
+            pool: &self.pool,
+            view: &self.chain,
+            routes: self.gossip.routes(),
+            outbox: &mut self.outbox,
+        };
+        input(&mut self.delivery, &mut context)
+    }
+
+    pub(crate) fn handle_delivery_timeout(&mut self) {
+        self.drive_delivery(Delivery::handle_timeout);
+        for txs in self.delivery.take_slow_payments() {
+            self.gossip.show_own(&txs, self.clock.now);
+        }
+    }
+
+    /// Does what the saved packages have asked for. Gossip must have seen the pool's changes.
+    pub(crate) fn apply_effect(&mut self, effect: Effect) {
+        let now = self.clock.now;
+        match effect {
+            Effect::Package { id, contents, is_new } => {
+                self.drive_delivery(|delivery, cx| delivery.keep_package(id, contents, is_new, cx));
+            }
+            Effect::Payment { id, contents, is_new } => {
+                let payment = contents.txs.last().cloned();
+                let hidden_until = self
+                    .drive_delivery(|delivery, cx| delivery.keep_payment(id, contents, is_new, cx));
+                if let Some((payment, until)) = payment.zip(hidden_until) {
+                    self.gossip.hide(&payment, &self.pool, until, now);
+                }
+            }
+            Effect::Retry(id) => self.delivery.retry(id, now),
+            Effect::Forget(id) => self.delivery.forget(id),
+            Effect::Confirmed(id) => self.delivery.handle_confirmed(id, now),
+            Effect::Audit => self.delivery.courier_mut().handle_block(),
+            Effect::Remind(txs) => {
+                self.gossip.remind(txs.iter().filter_map(|tx| self.pool.key_of(&tx.txid())));
+            }
+            Effect::Reoffer(txs) => {
+                for key in txs.iter().filter_map(|tx| self.pool.key_of(&tx.txid())) {
+                    self.gossip.reoffer(key, &self.pool, now);
+                }
+            }
+        }
+    }
+
+    /// A builder's answer can make a ladder climb, so it waits until the node is ready.
+    pub(crate) fn pass_on_news(&mut self) {
+        for news in self.delivery.take_news() {
+            if news.refusal.is_some() || !self.held_news.contains_key(&news.id) {
+                self.held_news.insert(news.id, news);
+            }
+        }
+        while self.tends_records()
+            && let Some((_, news)) = self.held_news.pop_first()
+        {
+            let receipts = self.delivery.receipts(news.id, self.clock.now);
+            let builder_count = self.peers.membership().network.builders.len();
+            self.drive_saved(|saved, cx| saved.handle_news(news, &receipts, builder_count, cx));
+        }
+    }
+}
