@@ -60,14 +60,14 @@ impl Cheater {
         for round in 0..=options.blocks {
             while start.elapsed().as_secs() < u64::from((round + 1) * options.block_interval) {
                 let states = self.choose(1, options)?;
-                pooled.push(self.time_pooled(&states).await?);
+                pooled.push(self.time_pooled(&states).await?[1]);
                 sleep(BETWEEN_CHEATS).await;
             }
             let states =
                 self.choose(if round < options.blocks { FEW } else { options.cheats }, options)?;
-            let (txs, seconds) = self.time_block(&states).await?;
+            let (txs, [fired_s, held_s]) = self.time_block(&states).await?;
             say(format!(
-                "{} cheats in a block of {txs}: all punished after {seconds:.3} s",
+                "{} cheats in a block of {txs}: a member has fired all after {fired_s:.3} s, and the builders hold all after {held_s:.3} s",
                 states.len()
             ));
         }
@@ -117,7 +117,7 @@ impl Cheater {
         Ok(states)
     }
 
-    async fn time_pooled(&self, states: &[State]) -> anyhow::Result<f64> {
+    async fn time_pooled(&self, states: &[State]) -> anyhow::Result<[f64; 2]> {
         let (cheat, calls) = (states[0].cheat.txid(), [json!([hex(&states[0].cheat), 0])]);
         let has_cheat =
             async |member: &Client| member.call::<Value>("getmempoolentry", [cheat]).await.is_ok();
@@ -126,7 +126,7 @@ impl Cheater {
     }
 
     /// The cheats have been in no pool. Also returns the size of the block.
-    async fn time_block(&self, states: &[State]) -> anyhow::Result<(usize, f64)> {
+    async fn time_block(&self, states: &[State]) -> anyhow::Result<(usize, [f64; 2])> {
         let builder = self.builders[0].clone().with_timeout(GIVE_UP);
         let Template { transactions } =
             builder.call("getblocktemplate", json!([{"rules": ["segwit"]}])).await?;
@@ -147,19 +147,24 @@ impl Cheater {
     }
 
     /// It counts from when the question was sent that a member first answers with yes.
+    /// Returns the seconds until a member holds all the justice, and until every builder does.
     async fn time(
         &self,
         states: &[State],
         has_cheats: impl AsyncFn(&Client) -> bool,
-    ) -> anyhow::Result<f64> {
+    ) -> anyhow::Result<[f64; 2]> {
         let sightings = self.members.iter().map(|member| Box::pin(poll(|| has_cheats(member))));
         let seen = select_all(sightings).await.0?;
+        select_all(self.members.iter().map(|member| Box::pin(until_held(member, states))))
+            .await
+            .0?;
+        let fired_s = seen.elapsed().as_secs_f64();
         try_join_all(self.builders.iter().map(|builder| until_held(builder, states))).await?;
-        Ok(seen.elapsed().as_secs_f64())
+        Ok([fired_s, seen.elapsed().as_secs_f64()])
     }
 }
 
-async fn until_held(builder: &Client, states: &[State]) -> anyhow::Result<()> {
+async fn until_held(node: &Client, states: &[State]) -> anyhow::Result<()> {
     for page in states.chunks(PAGE) {
         let stakes = Value::from_iter(
             page.iter().map(|state| json!({"txid": state.cheat.txid(), "vout": 0})),
@@ -167,7 +172,7 @@ async fn until_held(builder: &Client, states: &[State]) -> anyhow::Result<()> {
         let justice = BTreeSet::from_iter(page.iter().map(|state| Some(state.justice.txid())));
         let holds_all = || async {
             let spends: Vec<Value> =
-                builder.call("gettxspendingprevout", [&stakes]).await.unwrap_or_default();
+                node.call("gettxspendingprevout", [&stakes]).await.unwrap_or_default();
             justice
                 == spends
                     .iter()

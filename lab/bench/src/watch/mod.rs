@@ -58,6 +58,12 @@ pub struct Options {
     pub seed: u64,
 }
 
+#[derive(PartialEq)]
+enum Disk {
+    Kept,
+    Emptied,
+}
+
 /// Runs the benchmark with `program` as the nodes, the gateway and the load, and gives each finding to `say`.
 pub async fn run(program: &Path, options: &Options, say: impl Fn(String)) -> anyhow::Result<()> {
     let (scratch, builders) = (TempDir::with_prefix("ferro-")?, usize::from(options.builders));
@@ -74,10 +80,10 @@ pub async fn run(program: &Path, options: &Options, say: impl Fn(String)) -> any
         block_in_place(|| Gateway::start(program, scratch.path(), &nodes[builders..], 2))?;
     let (wallet, channels) = (gateway.entry().client()?, Channels::new(options));
     until_sure(&wallet).await?;
-    let (_, empty_bytes) = restart_member(&mut network).await?;
+    let (_, empty_bytes) = restart_member(&mut network, Disk::Kept).await?;
 
     let per_s = watch_all(&wallet, options.channels).await?;
-    let (_, watching_bytes) = restart_member(&mut network).await?;
+    let (_, watching_bytes) = restart_member(&mut network, Disk::Kept).await?;
     let each = watching_bytes.saturating_sub(empty_bytes) / u64::from(options.channels);
     say(format!(
         "{} outpoints watched, at {per_s:.0} a second and {each} bytes of memory each",
@@ -85,13 +91,15 @@ pub async fn run(program: &Path, options: &Options, say: impl Fn(String)) -> any
     ));
 
     let per_s = arm_all(&wallet, &channels, options.armed).await?;
-    let (seconds, armed_bytes) = restart_member(&mut network).await?;
+    let (seconds, armed_bytes) = restart_member(&mut network, Disk::Kept).await?;
     let each = armed_bytes.saturating_sub(watching_bytes) / u64::from(options.armed);
     say(format!(
         "{} records armed, at {per_s:.0} a second and {each} bytes of memory each",
         options.armed
     ));
     say(format!("a member that is killed lists spends after {seconds:.1} s"));
+    let (seconds, _) = restart_member(&mut network, Disk::Emptied).await?;
+    say(format!("one that is emptied does after {seconds:.1} s"));
 
     let mut load = start_load(
         program,
@@ -103,7 +111,7 @@ pub async fn run(program: &Path, options: &Options, say: impl Fn(String)) -> any
     cheater.run(options, &say).await?;
     ensure!(load.try_wait()?.is_none(), "the traffic has ended early");
     cheater.check_listing(&wallet).await?;
-    let (seconds, _) = restart_member(&mut network).await?;
+    let (seconds, _) = restart_member(&mut network, Disk::Kept).await?;
     cheater.check_listing(&nodes[nodes.len() - 1].client()?).await?;
     say(format!("killed under traffic, it lists spends after {seconds:.1} s, and has every cheat"));
     Ok(())
@@ -154,10 +162,13 @@ async fn until_sure(client: &Client) -> anyhow::Result<()> {
 }
 
 /// Returns the seconds until it answers, and the most memory that it has needed by then.
-async fn restart_member(network: &mut LocalNetwork) -> anyhow::Result<(f64, u64)> {
+async fn restart_member(network: &mut LocalNetwork, disk: Disk) -> anyhow::Result<(f64, u64)> {
     let index = network.nodes().len() - 1;
     until_sure(&network.nodes()[index].client()?).await?;
     network.kill(index);
+    if disk == Disk::Emptied {
+        std::fs::remove_dir_all(&network.nodes()[index].datadir)?;
+    }
     let start = Instant::now();
     network.restart(index)?;
     until_sure(&network.nodes()[index].client()?).await?;

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use super::Group;
 use super::spends::transfer;
 use crate::harness::*;
+use crate::watching::Events;
 
 fn funding(coin: u32) -> Value {
     json!({"txid": *GENESIS_TXID, "vout": coin})
@@ -71,6 +72,7 @@ fn a_channels_records_are_restored_listed_and_ended_together() {
     node.wipe();
     node.start();
     transfer("restore", &network);
+    let mut events = Events::open(node, "", None);
     node.call("abandonarmed", json!([funding(0)]));
     assert_eq!([0, 1, 2].map(|coin| armed_count(node, coin)), [0, 3, 3]);
 
@@ -83,6 +85,8 @@ fn a_channels_records_are_restored_listed_and_ended_together() {
     until("the other states to end", || armed_count(node, 1) == 0);
     node.call("abandonpackage", ids([&revoked(2, 0)[1]]));
     assert_eq!(armed_count(node, 2), 2);
+    let endings = [(); 6].map(|()| events.next("ended")["reason"].take());
+    assert_eq!(endings, ["abandoned", "abandoned", "abandoned", "buried", "buried", "abandoned"]);
 }
 
 #[test]

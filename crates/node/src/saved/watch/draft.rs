@@ -107,6 +107,14 @@ impl<'a> Draft<'a> {
                 Step::Remove(name) => self.named(name, change).map(|mut rows| {
                     rows.retain(|(slot, _)| !self.table.is_own(*slot));
                     self.entry.rows.extend(rows.iter().map(|(slot, _)| (*slot, None)));
+                    let is_buried = match name {
+                        Name::Watch(_) | Name::Row { is_buried: false, .. } => None,
+                        Name::Row { .. } => Some(true),
+                        Name::Armed(_) | Name::Channel(..) => Some(false),
+                    };
+                    self.entry
+                        .endings
+                        .extend(rows.iter().filter_map(|(_, row)| Some((row.serial, is_buried?))));
                     rows.iter().all(|(_, row)| after.is_none_or(|after| after > row.judged_at))
                 }),
             };
@@ -217,7 +225,7 @@ impl<'a> Draft<'a> {
                 self.store,
             ),
             Name::Armed(txid) => self.table.holding(txid, self.store),
-            Name::Row(slot, serial) => row_if(slot, &|row| row.serial == serial),
+            Name::Row { slot, serial, .. } => row_if(slot, &|row| row.serial == serial),
             Name::Channel(funding, start) => {
                 let Some(slot) = self.table.channel(funding, start).next() else {
                     return Ok(Vec::new());

@@ -8,13 +8,14 @@ use std::ops::Range;
 use ferro_chain::{ChainView, OutPoint};
 
 use super::adoption;
+use super::armed::Armed;
 use super::codec::{Codec, codec_of_fields};
 use super::row::{Finding, Head, Key, Row};
 use super::scan::Scan;
 use super::slots::Slot;
 use super::table::{Table, missing, read};
-use crate::StorageError;
 use crate::saved::disk::Store;
+use crate::{Ending, Event, EventKind, StorageError};
 
 const PIECE_BYTES: usize = 128 << 10;
 /// A few seconds of removals at any rate. A call that is older than those is sent again by its router.
@@ -27,11 +28,13 @@ pub(super) struct Entry {
     pub judged_at: u64,
     pub rows: Vec<(Slot, Option<Row>)>,
     pub findings: Vec<(Slot, Finding)>,
+    /// The serials of the armed rows that end without having fired, and whether blocks have buried each.
+    pub endings: Vec<(u64, bool)>,
     /// A piece empties the slots from the first of these up to the second, unless it has rows for them.
     pub span: (Slot, Slot),
 }
 
-codec_of_fields!(Entry: head, judged_at, rows, findings, span);
+codec_of_fields!(Entry: head, judged_at, rows, findings, endings, span);
 
 /// The ids of the rows that were lately removed, so that a late copy of the call which added one does nothing.
 #[derive(Default)]
@@ -114,7 +117,16 @@ impl Entry {
         self.rows.retain(|(slot, row)| {
             replaced.get(slot) != row.as_ref() || replaced.remove(slot).is_none()
         });
+        let endings = BTreeMap::from_iter(self.endings);
         for (slot, row) in replaced {
+            if let Some((armed, is_buried)) = row.item.armed().zip(endings.get(&row.serial))
+                && !table.fired.contains(slot)
+            {
+                scan.events.push(ended(
+                    armed,
+                    if *is_buried { Ending::Buried } else { Ending::Abandoned },
+                ));
+            }
             table.remove(slot, &row, store);
             scan.forget(row.serial);
             removals.insert(row.item.id(), self.judged_at);
@@ -151,4 +163,9 @@ impl Removals {
         }
         self.judged_at.insert(id, judged_at);
     }
+}
+
+fn ended(armed: &Armed, ending: Ending) -> Event {
+    let children = armed.ladder.map(|_| armed.child_txids().into());
+    Event { txids: armed.shown_txids().into(), children, kind: EventKind::Ended(ending) }
 }

@@ -38,9 +38,7 @@ use super::calls::Calls;
 use super::context::Context;
 use super::disk::Store;
 use super::reconciler::Reconciler;
-use crate::{
-    CallId, Event, EventKind, Job, Reply, Routing, SavedSettings, Stamp, StorageError, WriteId,
-};
+use crate::{CallId, Event, Job, Reply, Routing, SavedSettings, Stamp, StorageError, WriteId};
 use adoption::{Adoption, Note};
 pub use armed::{Armed, Arming};
 pub(super) use changes::after_some_effect;
@@ -336,11 +334,7 @@ impl Watcher {
         if !self.scan.arrivals.is_empty() {
             self.scan.read_arrivals(&mut self.table, store);
         }
-        self.scan.spends.drain(..).map(|spend| {
-            let spender = spend.spender.iter().map(|spender| spender.txid);
-            let txids = [spend.outpoint.txid].into_iter().chain(spender).collect();
-            Event { txids, children: None, kind: EventKind::Spend(Box::new(spend)) }
-        })
+        self.scan.events.drain(..)
     }
 
     pub fn drain_replies(&mut self) -> impl Iterator<Item = (CallId, Reply)> {

@@ -30,8 +30,12 @@ pub(super) enum Name {
     Armed(Txid),
     /// The armed rows of a funding outpoint, from this slot on.
     Channel(OutPoint, Slot),
-    /// The row in this slot, if it still has this serial.
-    Row(Slot, u64),
+    /// The row in this slot, if it still has this serial. Unless it is buried, its successor is durable.
+    Row {
+        slot: Slot,
+        serial: u64,
+        is_buried: bool,
+    },
 }
 
 /// A limit that a call would exceed.

@@ -18,6 +18,7 @@ use super::slots::Slot;
 use super::spend::{Spend, SpendState};
 use super::table::{CHANNEL, Table, read};
 use crate::saved::disk::Store;
+use crate::{Event, EventKind};
 
 /// Each is about a millisecond. The second is for a block that is read from the disk's cache.
 const TXS_PER_SLICE: [u32; 2] = [8_192, 1_024];
@@ -53,7 +54,7 @@ pub(super) struct Scan {
     pub closings: BTreeMap<OutPoint, BlockId>,
     unreadable: Vec<Slot>,
     retry_at: Moment,
-    pub spends: Vec<Spend>,
+    pub events: Vec<Event>,
 }
 
 impl Scan {
@@ -286,17 +287,19 @@ impl Scan {
     ) {
         self.forget(finding.serial);
         if table.record((slot, &finding), store, chain) {
-            self.spends.push(Spend::found(outpoint, finding));
+            self.tell(Spend::found(outpoint, finding));
         }
+    }
+
+    fn tell(&mut self, spend: Spend) {
+        let spender = spend.spender.iter().map(|spender| spender.txid);
+        let txids = [spend.outpoint.txid].into_iter().chain(spender).collect();
+        self.events.push(Event { txids, children: None, kind: EventKind::Spend(Box::new(spend)) });
     }
 
     fn tell_pooled(&mut self, (serial, outpoint): (u64, OutPoint), tx: &Tx) {
         self.pooled.insert(serial, outpoint);
-        self.spends.push(Spend {
-            outpoint,
-            spender: Some(Spender::of(tx)),
-            state: SpendState::Pooled,
-        });
+        self.tell(Spend { outpoint, spender: Some(Spender::of(tx)), state: SpendState::Pooled });
     }
 
     fn tell_undone(&mut self, slot: Slot, table: &mut Table, store: &Store) {
@@ -306,7 +309,7 @@ impl Scan {
             if let Some(Finding { block, spender, .. }) =
                 finding.filter(|_| !table.is_spent(serial))
             {
-                self.spends.push(Spend { outpoint, spender, state: SpendState::Undone(block) });
+                self.tell(Spend { outpoint, spender, state: SpendState::Undone(block) });
             }
         }
     }

@@ -137,8 +137,9 @@ impl Waking {
             };
             let closed_in = noted_block(slot, row, store)
                 .filter(|block| block.height > 0 && block.is_in(cx.chain));
-            let is_buried =
-                closed_in.is_some_and(|block| self.buried_at(block) <= cx.agreed_height);
+            let is_buried = closed_in
+                .is_some_and(|block| self.buried_at(block) <= cx.agreed_height)
+                && armed.lacks_parent(cx.pool, cx.chain);
             let is_settled = |arming| {
                 parts.calls.is_settled(
                     &fired(arming, armed, parts.table.index_of(slot, row)),
@@ -146,10 +147,8 @@ impl Waking {
                     cx,
                 )
             };
-            if is_buried && armed.lacks_parent(cx.pool, cx.chain)
-                || armed.open().is_ok_and(is_settled)
-            {
-                ended.push(Step::Remove(Name::Row(slot, row.serial)));
+            if is_buried || armed.open().is_ok_and(is_settled) {
+                ended.push(Step::Remove(Name::Row { slot, serial: row.serial, is_buried }));
             }
         }
         (!ended.is_empty()).then(|| WatchChange::of(ended))
