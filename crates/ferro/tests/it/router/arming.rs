@@ -85,7 +85,9 @@ fn a_channels_records_are_restored_listed_and_ended_together() {
     until("the other states to end", || armed_count(node, 1) == 0);
     node.call("abandonpackage", ids([&revoked(2, 0)[1]]));
     assert_eq!(armed_count(node, 2), 2);
-    let endings = [(); 6].map(|()| events.next("ended")["reason"].take());
+    let unfired = std::iter::repeat_with(|| events.next("ended"))
+        .filter(|event| event["txids"] != ids([&justice]));
+    let endings = Vec::from_iter(unfired.take(6).map(|mut event| event["reason"].take()));
     assert_eq!(endings, ["abandoned", "abandoned", "abandoned", "buried", "buried", "abandoned"]);
 }
 

@@ -20,8 +20,9 @@ use super::table::{CHANNEL, Table, read};
 use crate::saved::disk::Store;
 use crate::{Event, EventKind};
 
-/// Each is about a millisecond. The second is for a block that is read from the disk's cache.
-const TXS_PER_SLICE: [u32; 2] = [8_192, 1_024];
+/// For a block in memory about 5 ms: a justice waits for a turn of the main loop between any two slices. For one
+/// in the disk's cache, about 1 ms.
+const TXS_PER_SLICE: [u32; 2] = [32_768, 1_024];
 const ROWS_PER_SLICE: usize = 256;
 /// How long a row that the disk would not give back is left alone.
 const RETRY: Duration = Duration::from_secs(1);
@@ -333,19 +334,22 @@ fn look_up<'a>(
     txs: &'a [Tx],
     table: &mut Table,
 ) -> impl Iterator<Item = (Slot, OutPoint, &'a Tx)> + use<'a> {
-    let (mut subjects, mut spends) = (Vec::with_capacity(3 * txs.len()), Vec::new());
-    for tx in prefetch::without_witnesses(txs) {
-        subjects.extend(tx.outpoints().map(|coin| (Subject::Coin(coin), tx)));
-        subjects.extend((!table.armed.is_empty()).then(|| (Subject::Tx(tx.txid()), tx)));
-    }
-    for (place, slot) in table.index.find_places(subjects.iter().map(|(subject, _)| *subject)) {
-        match subjects[place] {
-            (Subject::Coin(coin), tx) if !table.armed.contains(Slot(slot)) => {
-                spends.push((Slot(slot), coin, tx))
-            }
-            (Subject::Tx(_), _) if table.armed.contains(Slot(slot)) => {
-                table.woken.insert(Slot(slot))
-            }
+    let (has_armed, mut starts, mut count) =
+        (!table.armed.is_empty(), Vec::with_capacity(txs.len()), 0);
+    let subjects = prefetch::without_witnesses(txs).flat_map(|tx| {
+        starts.push(count);
+        count += tx.input_count() + usize::from(has_armed);
+        tx.outpoints().map(Subject::Coin).chain(has_armed.then(|| Subject::Tx(tx.txid())))
+    });
+    let mut spends = Vec::new();
+    for (place, slot) in table.index.find_places(subjects) {
+        let (position, slot) = (starts.partition_point(|start| *start <= place) - 1, Slot(slot));
+        match (
+            txs[position].outpoint((place - starts[position]) as u32),
+            table.armed.contains(slot),
+        ) {
+            (Some(coin), false) => spends.push((slot, coin, &txs[position])),
+            (None, true) => table.woken.insert(slot),
             _ => {}
         }
     }
