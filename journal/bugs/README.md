@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-305 of 325 are fixed, and 9 are physical limits.
+306 of 326 are fixed, and 9 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -80,6 +80,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [wrong-status-says-it-is-sure](wrong-status-says-it-is-sure.md) | 1 | wrong answer | fixed |
 | [long-polls-stop-rescues](long-polls-stop-rescues.md) | 1 | crash or hang, broken promise | fixed |
 | [one-call-hangs-the-node](one-call-hangs-the-node.md) | 1 | crash or hang | fixed |
+| [packages-are-taken-for-watches](packages-are-taken-for-watches.md) | 1 | crash or hang | fixed |
 | [reorganization-never-ends](reorganization-never-ends.md) | 1 | crash or hang, broken promise | fixed |
 | [imports-keep-a-ladder-from-its-deadline](imports-keep-a-ladder-from-its-deadline.md) | 1 | broken promise | fixed |
 | [ldk-example-loses-packages](ldk-example-loses-packages.md) | 1 | broken promise | fixed |

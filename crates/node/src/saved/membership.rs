@@ -8,6 +8,9 @@ use super::context::Context;
 use super::watch::CURSORS_END;
 use crate::StorageError;
 
+/// Opens a piece of packages, whose own first byte could pass for the watcher's.
+const PACKAGES_FOLLOW: &[u8] = &[0];
+
 impl Saved {
     /// The index of the last entry that has been applied.
     pub(crate) fn applied(&self) -> u64 {
@@ -79,11 +82,13 @@ impl Saved {
         if cursor < CURSORS_END {
             return self.watcher.piece(cursor, &self.reconciler.records.store);
         }
-        Calls::piece((upto, cursor), &self.reconciler, cx)
+        let (piece, next) = Calls::piece((upto, cursor), &self.reconciler, cx)?;
+        Ok(([PACKAGES_FOLLOW, &piece].concat(), next))
     }
 
     pub(crate) fn apply_piece(&mut self, piece: &[u8], cx: &mut Context<'_>) {
         if !self.give_to_watcher(piece, cx) {
+            let piece = piece.strip_prefix(PACKAGES_FOLLOW).unwrap_or_default();
             self.calls.apply_piece(piece, &mut self.reconciler, cx);
         }
     }

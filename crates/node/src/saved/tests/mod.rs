@@ -12,6 +12,7 @@ mod ladders;
 mod late_calls;
 mod members;
 mod old_format;
+mod refills;
 mod remainders;
 mod salvage;
 mod scenarios;
