@@ -49,7 +49,7 @@ async fn read_stream(gateway: &Gateway, member: usize) -> Result<(), CallError> 
                 }
             }
         }
-        if group.view(|view| view.is_heard(member)) {
+        if group.view(|view| counts(view, member, &event, 2 * group.silence())) {
             if height.is_some() {
                 group.note(|view| view.tip.map(|tip| view.show([tip; 2], tip.chainwork)));
             }
@@ -67,6 +67,13 @@ async fn rejoin_once_caught_up(gateway: &Gateway, member: usize) {
         gateway.group.until(|view| view.all[member].health > Health::Recovering).await;
         gateway.events.join(member);
     }
+}
+
+/// What the log brings is true whoever tells it. Just after an election, the only member that seems to be in step
+/// may be the deposed leader, which never tells it. One that is out of step for over `lapse` would tell old news.
+fn counts(view: &View, member: usize, event: &Value, lapse: Duration) -> bool {
+    let is_logged = event["event"] == "saved" || event["event"] == "ended";
+    view.is_heard(member) || is_logged && view.all[member].was_in_step_within(lapse)
 }
 
 fn has_block(view: &View, member: usize, height: u64) -> bool {

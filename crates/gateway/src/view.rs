@@ -49,6 +49,8 @@ pub struct Standing {
     pub outages: u64,
     /// Whether its events are being read.
     pub is_streaming: bool,
+    /// When it was last known to be in step.
+    in_step_at: Option<Instant>,
     /// The network and the members that it last named.
     membership: Option<(String, Vec<String>)>,
     /// Since when it has been on another tip than the gateway's.
@@ -96,6 +98,11 @@ impl Standing {
     /// Whether its answers may be passed on.
     pub fn is_trusted(&self) -> bool {
         self.health > Health::Unconfirmed
+    }
+
+    /// Whether it has been out of step for less than `time`, and has had no catching up to do.
+    pub fn was_in_step_within(&self, time: Duration) -> bool {
+        self.in_step_at.is_some_and(|at| at.elapsed() < time)
     }
 
     /// Its tip, if it gives reads of the chain.
@@ -256,6 +263,11 @@ impl View {
                     _ if info.may_be_stale => Health::Adrift,
                     _ => Health::InStep,
                 },
+            };
+            member.in_step_at = match member.health {
+                Health::InStep => Some(now),
+                Health::Adrift => member.in_step_at,
+                _ => None,
             };
         }
     }

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::*;
 use crate::gateway::knows;
-use crate::tap::Tap;
+use crate::tap::{Gate, Tap};
 use crate::watching::Events;
 
 #[test]
@@ -129,4 +129,29 @@ fn events_are_told_once_and_go_on_when_the_leader_dies() {
     let members = group.by_rank();
     members.iter().filter(|member| member.answers()).for_each(|member| member.kill());
     assert_eq!(events.next_of(&["confirmed", "missed"])["event"], "missed");
+}
+
+#[test]
+fn a_change_is_told_while_only_a_deposed_leader_seems_to_be_in_step() {
+    let (group, tx) = (Group::start(), payment(0, 2_000));
+    let [leader, first, second] = group.by_rank()[..] else { unreachable!() };
+    let [old_news, later_news] = [Gate::default(), Gate::default()];
+    let entries = [(&old_news, leader), (&later_news, first), (&later_news, second)]
+        .map(|(gate, member)| gate.before(member, "getgroupinfo"));
+    let gateway = group.network.gateway_with_patience(&entries, 2, 10_000);
+    until("its leader", || health(&gateway).1["status"] == "ok");
+    let mut events = Events::open(&gateway, "", None);
+    old_news.shut();
+    until("its last look at the leader", || old_news.count() > 0);
+    group.members().iter().for_each(cut_off);
+    until("both to be adrift", || {
+        let warnings = health(&gateway).1["warnings"].to_string();
+        entries[1..].iter().all(|entry| warnings.contains(&entry.rpc))
+    });
+    later_news.shut();
+    until("its last look at them", || later_news.count() > 1);
+    [first, second].into_iter().for_each(reconnect);
+    group.save([&tx]);
+    assert_eq!(events.next("saved")["txids"], ids([&tx]));
+    [old_news, later_news].iter().for_each(Gate::open);
 }
