@@ -3,7 +3,8 @@
 use super::{Off, Scenario, censorship, displacement, free_relay, pins, splits};
 
 /// A saved package returns both through its own node's pool and straight to the builders.
-const NO_SAVED_PACKAGES: &[&str] = &["saved.restore=false", "courier.enabled=false"];
+const NO_SAVED_PACKAGES: &[&str] =
+    &["saved.restore=false", "courier.enabled=false", "gossip.express=false"];
 
 /// Leaves a rescue to be announced and fetched like any payment.
 const NO_SHORTCUTS: &[&str] = &["courier.enabled=false", "gossip.express=false"];
