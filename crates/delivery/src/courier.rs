@@ -237,6 +237,10 @@ impl Courier {
     /// A link is up, whether or not it is ours.
     pub fn handle_peer_up(&mut self, link: LinkId, outbox: &mut Outbox, now: Moment) {
         let Some(index) = self.route_of(link) else { return };
+        if self.routes[index].lane.dialer.owns(link) {
+            self.routes[index].lane.dialer.handle_up(link);
+            return self.drive(index, outbox, now);
+        }
         if let Some(old) = self.routes[index].dialer.handle_up(link) {
             outbox.close(old, CloseReason::Unwanted("a parcel is stuck on the link"));
             self.routes[index].handle_link_down(self.parcels.len());
@@ -248,14 +252,17 @@ impl Courier {
     /// The other end said goodbye: it is full, and wants the place for someone else.
     pub fn handle_dismissal(&mut self, link: LinkId) {
         if let Some(index) = self.route_of(link) {
-            self.routes[index].dialer.handle_dismissal();
+            let Route { dialer, lane, .. } = &mut self.routes[index];
+            if dialer.owns(link) { dialer } else { &mut lane.dialer }.handle_dismissal();
         }
     }
 
     /// A link is gone, or a dial failed, whether or not it was ours.
     pub fn handle_peer_down(&mut self, link: LinkId, now: Moment) {
         let Some(index) = self.route_of(link) else { return };
-        if self.routes[index].dialer.handle_down(link, now, &mut self.rng) {
+        if self.routes[index].lane.dialer.owns(link) {
+            self.routes[index].lane.dialer.handle_down(link, now, &mut self.rng);
+        } else if self.routes[index].dialer.handle_down(link, now, &mut self.rng) {
             self.routes[index].handle_link_down(self.parcels.len());
             // Another builder may be easier to reach.
             let others = (0..self.routes.len()).filter(|it| !self.standing.contains(it));
@@ -499,6 +506,10 @@ impl Courier {
         let need = self.need(index);
         let route = &mut self.routes[index];
         route.dialer.act(need, now, outbox);
+        let expects_rescues =
+            self.warm_until.is_some() && self.is_active && route.fellows.is_some();
+        let lane_need = if expects_rescues { Need::Standing } else { Need::None };
+        route.lane.dialer.act(lane_need, now, outbox);
         route.send(&mut RouteContext {
             parcels: &self.parcels,
             stats: &mut self.stats,
@@ -506,7 +517,8 @@ impl Courier {
             now,
         });
         let timeout = route.poll_timeout().min(route.dialer.poll_timeout(need));
-        self.next_timeout = self.next_timeout.min(timeout);
+        self.next_timeout =
+            self.next_timeout.min(timeout).min(route.lane.dialer.poll_timeout(lane_need));
     }
 
     /// The news, if any, in the changed answer of one builder.
@@ -560,6 +572,6 @@ impl Courier {
     }
 
     fn route_of(&self, link: LinkId) -> Option<usize> {
-        self.routes.iter().position(|route| route.dialer.owns(link))
+        self.routes.iter().position(|route| route.dialer.owns(link) || route.lane.dialer.owns(link))
     }
 }

@@ -143,16 +143,16 @@ impl Delivery {
         } else if peer.direction == Direction::Outbound {
             sender.neighbours.expect_replies(link, cx.now);
             sender.courier.handle_peer_up(link, cx.outbox, cx.now);
-        } else {
-            self.endpoint.handle_peer_up(link, cx.outbox);
+        } else if peer.purpose == Purpose::Courier {
+            self.endpoint.handle_peer_up(link, peer.id, cx.outbox);
         }
     }
 
     /// A link is gone, or a dial has failed.
-    pub fn handle_peer_down(&mut self, link: LinkId, now: Moment) {
+    pub fn handle_peer_down(&mut self, &Peer { link, id, .. }: &Peer, now: Moment) {
         self.sender.neighbours.remove(link);
         self.sender.courier.handle_peer_down(link, now);
-        self.endpoint.handle_peer_down(link);
+        self.endpoint.handle_peer_down(link, id);
         if let Role::Relay(carrier) = &mut self.role {
             carrier.handle_peer_down(link);
         }
@@ -165,8 +165,13 @@ impl Delivery {
         message: CourierMessage,
         cx: &mut Context<'_>,
     ) {
-        if peer.direction == Direction::Inbound {
-            return self.endpoint.handle_message(peer.link, message, cx);
+        match (peer.direction, peer.purpose) {
+            (Direction::Inbound, Purpose::Rescue) => {
+                return self.endpoint.handle_rescue((peer.link, peer.id), message, cx);
+            }
+            (Direction::Inbound, _) => return self.endpoint.handle_message(peer.link, message, cx),
+            (Direction::Outbound, Purpose::Rescue) => return,
+            (Direction::Outbound, _) => {}
         }
         for news in self.sender.courier.handle_message(peer.link, message, cx.outbox, cx.now) {
             self.sender.handle_news(news, cx.now);

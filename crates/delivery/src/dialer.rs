@@ -41,6 +41,7 @@ pub(super) enum Need {
 #[derive(Debug)]
 pub(super) struct Dialer {
     pub(super) contact: Contact,
+    is_for_rescues: bool,
     link: Option<LinkId>,
     is_up: bool,
     /// When the last dial began, or the link last went down.
@@ -62,6 +63,7 @@ impl Dialer {
         let spread = SPREAD.0 * builders.saturating_sub(SPREAD.1) as u32;
         Self {
             contact,
+            is_for_rescues: false,
             link: None,
             is_up: false,
             since,
@@ -72,6 +74,16 @@ impl Dialer {
             replacement: None,
             next_replacement_at: since,
         }
+    }
+
+    /// One for a link that carries only rescues. It is wanted once the main link is up, whose dial was spread out.
+    pub(super) fn for_rescues(&self) -> Self {
+        Self { is_for_rescues: true, idle_wait: Duration::ZERO, spread: Duration::ZERO, ..*self }
+    }
+
+    /// The link is being closed, and is not to be used meanwhile.
+    pub(super) fn retire(&mut self, now: Moment) {
+        (self.is_up, self.since) = (false, now);
     }
 
     pub(super) fn owns(&self, link: LinkId) -> bool {
@@ -165,7 +177,9 @@ impl Dialer {
             Some(link) => outbox.close(link, CloseReason::Unwanted("the courier is idle")),
             None => {
                 (self.since, self.is_dismissed) = (now, false);
-                self.link = Some(outbox.dial(self.contact));
+                let dial =
+                    if self.is_for_rescues { Outbox::dial_for_rescues } else { Outbox::dial };
+                self.link = Some(dial(outbox, self.contact));
             }
         }
     }

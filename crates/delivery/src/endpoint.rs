@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ferro_chain::{ChainView, Tx, Txid};
 use ferro_pool::{Change, Pool, Reason, Refusal};
 use ferro_wire::courier::{Answer, Checked, CourierMessage, ParcelId, Question};
-use ferro_wire::{LinkId, Moment};
+use ferro_wire::{LinkId, Moment, NodeId};
 
 use super::Context;
 use super::watches::{MAX_TXIDS, Watches};
@@ -27,6 +27,8 @@ pub struct Endpoint {
     /// The offers that the intake has parts of, by token. Its queue bounds them.
     offers: BTreeMap<u64, OpenOffer>,
     tokens: u64,
+    /// The newest main link of each sender, which also takes the answers to its rescues.
+    main_links: BTreeMap<NodeId, LinkId>,
     watches: Watches,
     reorganizations: u64,
     stats: EndpointStats,
@@ -34,6 +36,8 @@ pub struct Endpoint {
 
 #[derive(Debug)]
 struct OpenOffer {
+    /// Where its answer goes.
+    link: LinkId,
     id: ParcelId,
     childless: Vec<Txid>,
     parts_left: usize,
@@ -60,11 +64,12 @@ impl Endpoint {
     pub fn new(seed: u64) -> Self {
         let (offers, stats) = Default::default();
         let watches = Watches::new(seed);
-        Self { offers, tokens: 0, watches, reorganizations: 0, stats }
+        Self { offers, tokens: 0, main_links: BTreeMap::new(), watches, reorganizations: 0, stats }
     }
 
     /// Tells a sender that has dialled us where our count of lapses starts.
-    pub fn handle_peer_up(&self, link: LinkId, outbox: &mut Outbox) {
+    pub fn handle_peer_up(&mut self, link: LinkId, sender: NodeId, outbox: &mut Outbox) {
+        self.main_links.insert(sender, link);
         self.send_checked(link, 0, outbox);
     }
 
@@ -77,7 +82,9 @@ impl Endpoint {
     /// Takes a message from a sender that dialled us.
     pub fn handle_message(&mut self, link: LinkId, message: CourierMessage, cx: &mut Context<'_>) {
         match message {
-            CourierMessage::Offer(id, txs) if cx.is_ready => self.submit(link, id, &txs, cx),
+            CourierMessage::Offer(id, txs) if cx.is_ready => {
+                self.submit(Origin::Courier(link), link, id, &txs, cx)
+            }
             CourierMessage::Check(questions) => self.answer_check(link, &questions, cx),
             // A pool that is behind the chain would refuse good packages and hold spent ones.
             CourierMessage::Offer(id, txs) => self.postpone(link, id, receiving_ops(&txs), cx),
@@ -85,14 +92,39 @@ impl Endpoint {
         }
     }
 
+    /// Takes a message from a sender's link for rescues. Unless it has a main link too, it gets no answer.
+    pub fn handle_rescue(
+        &mut self,
+        (link, sender): (LinkId, NodeId),
+        message: CourierMessage,
+        cx: &mut Context<'_>,
+    ) {
+        let (origin, main) = (Origin::Rescue(link), self.main_links.get(&sender));
+        match message {
+            CourierMessage::Offer(id, txs) if cx.is_ready && childless(&txs).len() <= MAX_TXIDS => {
+                self.submit(origin, *main.unwrap_or(&link), id, &txs, cx);
+            }
+            // Its sender soon offers it on the main link.
+            CourierMessage::Offer(_, txs) => {
+                cx.intake.charge(origin, REQUEST_OPS + receiving_ops(&txs), cx.now, cx.outbox);
+            }
+            _ => cx.outbox.close(link, CloseReason::Misbehaved("no offer on a link for rescues")),
+        }
+    }
+
     /// Takes the verdict on one part of an offer, and sends the receipt if that was the last.
     pub fn handle_verdict(&mut self, verdict: Verdict, cx: &mut Context<'_>) {
-        let (Origin::Courier(link), Some(token)) = (verdict.origin, verdict.token) else { return };
+        let Some((link, token)) = verdict.origin.link().zip(verdict.token) else { return };
         let offer = self.offers.get_mut(&token).expect("each part gets one verdict");
         match verdict.outcome {
             Outcome::Accepted(accepted) => {
                 offer.has_added |= accepted.has_added();
                 cx.outbox.credit(link, accepted.fee_gain_sat());
+                // A rescue also pays for its own checks and repeats.
+                if offer.link != link && accepted.has_added() {
+                    cx.outbox.credit(offer.link, accepted.fee_gain_sat());
+                    cx.intake.reward(Origin::Courier(offer.link));
+                }
                 if let Some((txid, refusal)) = heavier_twin(&verdict.txs, cx.pool) {
                     offer.failure.get_or_insert((Answer::refused(&refusal), vec![txid]));
                 }
@@ -106,7 +138,7 @@ impl Endpoint {
                 let parts = unconfirmed_parts(&verdict.txs, cx.view);
                 if parts.len() > 1 && cx.intake.is_open(verdict.origin) {
                     offer.parts_left += parts.len();
-                    submit_parts((link, token), offer.id, parts, cx);
+                    submit_parts((verdict.origin, token), offer.id, parts, cx);
                 }
             }
             Outcome::Dropped => {
@@ -118,13 +150,17 @@ impl Endpoint {
         if offer.parts_left == 0
             && let Some(offer) = self.offers.remove(&token)
             && cx.intake.is_open(verdict.origin)
+            && cx.intake.is_open(Origin::Courier(offer.link))
         {
-            self.answer_offer(link, offer, cx);
+            self.answer_offer(offer, cx);
         }
     }
 
     /// A link is gone, whether or not it was ours.
-    pub fn handle_peer_down(&mut self, link: LinkId) {
+    pub fn handle_peer_down(&mut self, link: LinkId, sender: NodeId) {
+        if self.main_links.get(&sender) == Some(&link) {
+            self.main_links.remove(&sender);
+        }
         self.watches.remove_sender(link);
     }
 
@@ -163,21 +199,34 @@ impl Endpoint {
         }
     }
 
-    fn submit(&mut self, link: LinkId, id: ParcelId, txs: &[Tx], cx: &mut Context<'_>) {
+    fn submit(
+        &mut self,
+        origin: Origin,
+        link: LinkId,
+        id: ParcelId,
+        txs: &[Tx],
+        cx: &mut Context<'_>,
+    ) {
         let childless = childless(txs);
         if childless.len() > MAX_TXIDS {
             return self.refuse_oversized(link, id, receiving_ops(txs), cx);
         }
         self.tokens += 1;
         let (token, parts) = (self.tokens, connected_parts(txs));
-        let offer =
-            OpenOffer { id, childless, parts_left: parts.len(), has_added: false, failure: None };
+        let offer = OpenOffer {
+            link,
+            id,
+            childless,
+            parts_left: parts.len(),
+            has_added: false,
+            failure: None,
+        };
         self.offers.insert(token, offer);
-        submit_parts((link, token), id, parts, cx);
+        submit_parts((origin, token), id, parts, cx);
     }
 
-    fn answer_offer(&mut self, link: LinkId, offer: OpenOffer, cx: &mut Context<'_>) {
-        let OpenOffer { id, childless, has_added, failure, .. } = offer;
+    fn answer_offer(&mut self, offer: OpenOffer, cx: &mut Context<'_>) {
+        let OpenOffer { link, id, childless, has_added, failure, .. } = offer;
         let watched = match failure {
             Some((answer @ Answer::Refused(_), blockers)) => {
                 self.stats.refused += 1;
@@ -253,13 +302,13 @@ fn is_held(txids: &[Txid], cx: &Context<'_>) -> bool {
 }
 
 fn submit_parts(
-    (link, token): (LinkId, u64),
+    (origin, token): (Origin, u64),
     id: ParcelId,
     parts: Vec<Vec<Tx>>,
     cx: &mut Context<'_>,
 ) {
     for part in parts {
-        let (origin, target) = (Origin::Courier(link), part[0].txid());
+        let target = part[0].txid();
         let arrival = Arrival { origin, token, txs: part.into(), target, priority: id.priority.0 };
         cx.intake.submit(arrival, cx.pool);
     }

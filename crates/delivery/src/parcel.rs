@@ -82,6 +82,10 @@ pub(super) struct Parcel {
 }
 
 impl Parcel {
+    pub(super) fn is_package(&self) -> bool {
+        self.builders == BuilderSet::MAX
+    }
+
     pub(super) fn is_for(&self, bit: BuilderSet) -> bool {
         includes(self.builders, bit)
     }

@@ -68,7 +68,7 @@ impl Node {
             (Message::Heartbeat(message), Purpose::Gossip | Purpose::Courier) => {
                 self.handle_heartbeat_message(&peer, message)
             }
-            (Message::Courier(message), Purpose::Courier) => {
+            (Message::Courier(message), Purpose::Courier | Purpose::Rescue) => {
                 self.drive_delivery(|delivery, cx| {
                     delivery.handle_courier_message(&peer, message, cx)
                 });
@@ -108,10 +108,9 @@ impl Node {
     /// A link has been greeted, and the parts that serve its purpose may use it.
     fn handle_peer_up(&mut self, peer: &Peer) {
         self.intake.handle_peer_up(peer, self.clock.now);
-        if peer.purpose == Purpose::Rescue {
-            return;
+        if peer.purpose != Purpose::Rescue {
+            self.listen_on(peer);
         }
-        self.listen_on(peer);
         if peer.purpose == Purpose::Gossip {
             // Gossip first, or a builder that waits for its peers' pools would not count this one.
             self.drive_gossip(|gossip, context| gossip.handle_peer_up(peer, context));
@@ -129,6 +128,6 @@ impl Node {
             self.drive_blocks(|blocks, context| blocks.handle_peer_down(peer.link, context));
             self.drive_gossip(|gossip, context| gossip.handle_peer_down(peer.link, context));
         }
-        self.delivery.handle_peer_down(peer.link, self.clock.now);
+        self.delivery.handle_peer_down(peer, self.clock.now);
     }
 }

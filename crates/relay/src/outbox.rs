@@ -38,7 +38,7 @@ impl Outbox {
     }
 
     /// Says, once, whether a dial was such a one.
-    pub(crate) fn take_rescue_dial(&mut self, link: LinkId) -> bool {
+    pub fn take_rescue_dial(&mut self, link: LinkId) -> bool {
         self.rescue_dials.extract_if(.., |dialled| *dialled == link).count() > 0
     }
 

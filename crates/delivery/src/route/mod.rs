@@ -1,5 +1,6 @@
 //! What one builder has been sent, and what it is to be sent next.
 
+mod lane;
 mod requests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -8,6 +9,7 @@ use std::time::Duration;
 use ferro_wire::Moment;
 use ferro_wire::courier::{Answer, BuilderSet, Checked, ParcelId, Priority};
 
+use self::lane::Lane;
 use super::answers::Answers;
 use super::backlog::{Backlog, Mark};
 use super::dialer::Dialer;
@@ -55,6 +57,7 @@ const PATIENCE: Duration = Duration::from_secs(15);
 #[derive(Debug)]
 pub(super) struct Route {
     pub(super) dialer: Dialer,
+    pub(super) lane: Lane,
     pub(super) answers: Answers,
     pub(super) rounds: Rounds,
     pub(super) repeats: Repeats,
@@ -114,6 +117,7 @@ struct Window {
 impl Route {
     pub(super) fn new(dialer: Dialer, bit: BuilderSet, period: Duration, now: Moment) -> Self {
         Self {
+            lane: Lane::new(dialer.for_rescues()),
             dialer,
             answers: Answers::of(bit),
             rounds: Rounds::new(period),
@@ -203,9 +207,10 @@ impl Route {
         answer: Answer,
         at: &RouteContext<'_>,
     ) -> bool {
-        let Some(request) = self.offers.remove(&id) else { return false };
-        let bytes = request.bytes;
-        self.end_request(request, at.now);
+        let request = self.offers.remove(&id).inspect(|request| self.end_request(*request, at.now));
+        let bytes =
+            request.map(|request| request.bytes).or_else(|| self.lane.note_answer(id, at.now));
+        let Some(bytes) = bytes else { return false };
         let Some(parcel) = at.parcels.get(&id) else { return false };
         // New parcels are sent even when the budget is spent. They must not run up so much debt
         // that repeats stop for long.
@@ -267,13 +272,18 @@ impl Route {
     pub(super) fn handle_notice(&mut self, id: ParcelId, parcel: &Parcel) {
         self.answers.note_lacking(parcel);
         // The link keeps order, so an answer that is still owed will be newer than this notice.
-        if !self.offers.contains_key(&id) {
+        if !self.is_offered(id) {
             self.offer_after_rest(id);
         }
     }
 
     /// Sends all that the windows and the budget allow.
     pub(super) fn send(&mut self, at: &mut RouteContext<'_>) {
+        if self.lane.stuck_at() <= at.now || !self.answers.is_greeted() {
+            for id in self.lane.give_up(at.outbox, at.now) {
+                self.offer_at_once(id, at.parcels.len());
+            }
+        }
         let Some(link) = self.dialer.link() else { return };
         if self.in_flight() > 0 && at.now - self.owes_since >= PATIENCE {
             return at.outbox.close(link, CloseReason::Unwanted("the builder does not answer"));
@@ -321,7 +331,7 @@ impl Route {
         let timers = [
             (self.in_flight() > 0, self.owes_since + PATIENCE),
             (!self.is_stuck, self.stuck_at()),
-            (true, self.backlog.tests_at()),
+            (true, self.backlog.tests_at().min(self.lane.stuck_at())),
             (self.is_stuck, self.dialer.may_replace_at()),
             (!self.resting.is_empty(), self.rest_ends_at),
             (has_room && !self.again.is_empty(), self.offers_resume_at()),
@@ -337,6 +347,10 @@ impl Route {
         self.answers.note_held(id, parcel, now);
         self.again.remove(id);
         is_news
+    }
+
+    fn is_offered(&self, id: ParcelId) -> bool {
+        self.offers.contains_key(&id) || self.lane.has(id)
     }
 
     fn in_flight(&self) -> usize {

@@ -14,6 +14,23 @@ const NAMES_PER_PROBE: usize = 32;
 
 impl Route {
     pub(super) fn send_new(&mut self, link: LinkId, at: &mut RouteContext<'_>) {
+        while !self.fresh.is_empty()
+            && self.answers.is_greeted()
+            && self.lane.is_open(at.now)
+            && at.now >= self.waste.solvent_at()
+            && let Some(id) = self
+                .fresh
+                .iter()
+                .take(MAX_QUESTIONS)
+                .copied()
+                .find(|id| at.parcels.get(id).is_some_and(Parcel::is_package))
+        {
+            self.fresh.remove(&id);
+            if !self.is_offered(id) {
+                at.stats.offers += 1;
+                self.lane.offer(id, &at.parcels[&id].contents, at.outbox, at.now);
+            }
+        }
         // A builder that refuses much of what we send reads our link slowly. So less is kept in
         // flight, or the best parcels would queue behind the rest.
         let window = if at.now < self.waste.solvent_at() { WINDOW_FOR_REPEATS } else { WINDOW };
@@ -71,7 +88,7 @@ impl Route {
         let Some(parcel) = at
             .parcels
             .get(&id)
-            .filter(|parcel| parcel.is_for(self.answers.bit) && !self.offers.contains_key(&id))
+            .filter(|parcel| parcel.is_for(self.answers.bit) && !self.is_offered(id))
         else {
             return;
         };
@@ -88,8 +105,7 @@ impl Route {
             && names < NAMES_PER_CHECK
             && let Some(id) = self.rounds.pop()
         {
-            let is_wanted =
-                |it: &&Parcel| !self.offers.contains_key(&id) && !self.answers.is_done(id, it);
+            let is_wanted = |it: &&Parcel| !self.is_offered(id) && !self.answers.is_done(id, it);
             let Some(parcel) = at.parcels.get(&id).filter(is_wanted) else { continue };
             let Some(question) = Question::new(id, &parcel.contents.txs) else {
                 self.again.insert(id);

@@ -82,7 +82,7 @@ impl Builder {
         let peer = Peer { link, id, address, direction, purpose, is_builder: false };
         let mut outbox = Outbox::default();
         self.intake.handle_peer_up(&peer, now);
-        self.endpoint.handle_peer_up(link, &mut outbox);
+        self.endpoint.handle_peer_up(link, id, &mut outbox);
         outbox.poll()
     }
 
@@ -180,6 +180,8 @@ impl Network {
     fn carry_out_couriers_actions(&mut self) {
         while let Some(action) = self.outbox.poll() {
             let packet = match action {
+                // These tests are of the main link, so no link for rescues comes up.
+                LinkAction::Dial { link, .. } if self.outbox.take_rescue_dial(link) => continue,
                 LinkAction::Dial { link, contact } => {
                     self.dials += 1;
                     let builder = &mut self.builders[usize::from(contact.id.0[0])];
@@ -254,7 +256,7 @@ impl Network {
         for builder in &mut self.builders {
             builder.link.take_if(|it| *it == link);
             builder.intake.handle_peer_down(link);
-            builder.endpoint.handle_peer_down(link);
+            builder.endpoint.handle_peer_down(link, NodeId([0; 32]));
         }
     }
 

@@ -209,6 +209,12 @@ impl Intake {
         self.rerank(origin);
     }
 
+    /// Credits an origin as if it had added to the pool.
+    pub fn reward(&mut self, origin: Origin) {
+        self.meter.reward(origin);
+        self.rerank(origin);
+    }
+
     /// When a courier that is over its share will be read again.
     pub fn paused_until(&self, origin: Origin) -> Option<Moment> {
         self.suspended.get(&origin).copied()

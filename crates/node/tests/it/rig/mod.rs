@@ -40,6 +40,8 @@ pub struct Rig {
     pub carries_gossip: bool,
     pub carries_parcels: bool,
     pub carries_heartbeats: bool,
+    /// If this is set, links of this purpose lose every offer of a courier.
+    pub drops_offers_on: Option<Purpose>,
     /// If this is set, it sees what carriers pass from one host to another, may change it, and says whether it arrives.
     pub tamper: Option<Tamper>,
     /// A builder whose reports and receipts are forged.
@@ -132,6 +134,7 @@ impl Rig {
             carries_parcels: true,
             carries_heartbeats: true,
             tamper: None,
+            drops_offers_on: None,
             liar: None,
             pauses_of_hosts: 0,
             delay: Duration::ZERO,
@@ -348,11 +351,8 @@ impl Rig {
             LinkAction::Dial { link, contact } => self.dial((host, link), contact),
             LinkAction::Send { link, mut message } => {
                 let other = self.links.get(&(host, link)).map(|end| end.0);
-                let is_gossip = self
-                    .node(host)
-                    .peers()
-                    .info(link)
-                    .is_some_and(|info| info.peer.purpose == Purpose::Gossip);
+                let purpose = self.node(host).peers().info(link).map(|info| info.peer.purpose);
+                let is_gossip = purpose == Some(Purpose::Gossip);
                 let is_dropped = match &mut message {
                     Message::Carry(_) if is_gossip && !self.carries_gossip => true,
                     Message::Carry(CarryMessage::Request(_))
@@ -367,7 +367,10 @@ impl Rig {
                         .is_some_and(|(tamper, to)| !tamper([host, to], message)),
                     Message::Gossip(GossipMessage::Open(_)) => false,
                     Message::Gossip(_) => !self.carries_gossip,
-                    Message::Courier(CourierMessage::Offer(..)) => !self.carries_parcels,
+                    Message::Courier(CourierMessage::Offer(..)) => {
+                        !self.carries_parcels
+                            || purpose.is_some() && purpose == self.drops_offers_on
+                    }
                     Message::Heartbeat(_) => !self.carries_heartbeats,
                     _ => false,
                 };
