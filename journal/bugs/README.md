@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-306 of 326 are fixed, and 9 are physical limits.
+307 of 326 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -329,7 +329,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [slow-neighbour-is-taken-for-a-fork](slow-neighbour-is-taken-for-a-fork.md) | 3 | broken promise | fixed |
 | [start-after-salvage-takes-minutes](start-after-salvage-takes-minutes.md) | 3 | broken promise | fixed |
 | [start-offers-a-rival-branch-nothing](start-offers-a-rival-branch-nothing.md) | 3 | broken promise | fixed |
-| [starved-builders-make-payments-late](starved-builders-make-payments-late.md) | 3 | broken promise | limit |
+| [starved-builders-make-payments-late](starved-builders-make-payments-late.md) | 3 | broken promise | fixed |
 | [starved-relay-drops-an-unread-peer](starved-relay-drops-an-unread-peer.md) | 3 | broken promise | **open** |
 | [template-waits-behind-block-searches](template-waits-behind-block-searches.md) | 3 | broken promise | fixed |
 | [trickled-uploads-hold-up-a-large-rescue](trickled-uploads-hold-up-a-large-rescue.md) | 3 | broken promise | fixed |

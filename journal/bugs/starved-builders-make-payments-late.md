@@ -1,6 +1,6 @@
 # starved-builders-make-payments-late
 
-- **State:** limit
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
@@ -8,8 +8,6 @@
 - **Tests:** `payments_reach_starved_builders_in_time_from_relays_that_are_not_starved`
 
 ## Conditions
-
-This is a [physical limit](../../docs/limits.md). Its test still shows it.
 
 If the builders have CPU for only half of the traffic while a wallet's node has plenty, a `sendrawtransaction` can take over ten seconds to reach them: 19 s was simulated. Nothing is lost. Use `submitpackage` for anything with a deadline, and give builders cores of their own.
 
@@ -29,3 +27,7 @@ A node went by how long its courier's answers took. Each route remembered its sl
 
 That is better, but no cure, and it was not kept. It sends more payments by courier just when builders are short of CPU, and shows their source sooner. Under attack, such payments
 [already share the rescues' links](../runs/cost-of-the-fixes.md#the-reorganization-traced) by the thousand.
+
+## Fix
+
+A payment now goes [through a carrier](../carriers.md) at once, and does not wait for gossip to fail.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ferro_sim::engine::Costs;
 use ferro_sim::{Plan, Summary};
+use rayon::prelude::*;
 
 use crate::plan;
 
@@ -39,16 +40,15 @@ fn starved_nodes_deliver_in_time_with_other_seeds() {
     }
 }
 
-/// The relays' own ticks are on time, so they give gossip its full eight seconds. One seed in five shows it.
+/// The builders have CPU for only half of the traffic.
 #[test]
-#[should_panic(expected = "known bug starved-builders-make-payments-late")]
 fn payments_reach_starved_builders_in_time_from_relays_that_are_not_starved() {
     let builders_transaction = Costs::default().transaction * THINNING * 100;
     let late = |seed| {
         let costs = Costs { builders_transaction, ..Costs::default() };
         run(&format!("peak --nodes 8 --builders 2 --seconds 40 --seed {seed}"), costs).late
     };
-    assert!((9..=56).all(|seed| late(seed) == 0), "known bug starved-builders-make-payments-late");
+    assert!((9..=56u64).into_par_iter().all(|seed| late(seed) == 0));
 }
 
 /// Pooling the packages that are timed would alone take each builder three times the CPU that it has.
