@@ -2,9 +2,9 @@
 //! moment between its sending and its reply. `todc_utils` does the search, by the algorithm of Wing,
 //! Gong and Lowe. Channels share no coin, so each is searched by itself.
 //!
-//! A call in doubt may take effect at any later time, with two limits. It never ends a record that
-//! was first sent after its reply. And it saves nothing once a call that was sent after its reply
-//! has abandoned its record, or outbid it.
+//! A call in doubt may take effect at any later time, whole, with two limits. An abandonment never
+//! ends a record that was first sent after its reply. And a submission saves nothing once a call
+//! that was sent after its reply has abandoned its record, or outbid it.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -132,10 +132,16 @@ fn effect(call: &Call<'_>, calls: &[Call<'_>]) -> Effect {
     };
     if call.answer.is_effective() {
         Effect::Change { saves, ends }
+    } else if call.answer.is_doubtful() && saves != 0 {
+        Effect::Doubt { saves, ends, may_end: 0 }
     } else if call.answer.is_doubtful() {
         let earlier =
             calls.iter().filter(|other| other.exchange.sent_us <= call.exchange.answered_us);
-        Effect::Doubt { saves, ends: ends & submitted(earlier) }
+        let (known, later) = (
+            submitted(earlier),
+            calls.iter().filter(|other| other.exchange.answered_us >= call.exchange.sent_us),
+        );
+        Effect::Doubt { saves, ends: ends & known & !submitted(later), may_end: ends & known }
     } else {
         Effect::None
     }

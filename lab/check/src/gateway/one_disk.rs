@@ -47,10 +47,11 @@ pub(super) enum Effect {
         saves: Records,
         ends: Records,
     },
-    /// It is dropped, or saves its record. It may have seen any of `ends`, and so ended them.
+    /// It is dropped, or is a change. It may also have seen any of `may_end`, and so ended them.
     Doubt {
         saves: Records,
         ends: Records,
+        may_end: Records,
     },
 }
 
@@ -96,10 +97,10 @@ impl<'a> Specification for OneDisk<'a> {
         let met = state.possible.iter().copied().filter(|records| step.claim.fits(*records));
         let possible: BTreeSet<_> = match step.effect {
             Effect::Change { saves, ends } => met.map(|records| records & !ends | saves).collect(),
-            Effect::Doubt { saves, ends } if !void.contains(&step.number) => met
+            Effect::Doubt { saves, ends, may_end } if !void.contains(&step.number) => met
                 .flat_map(|records| {
-                    let ended = subsets(records & ends);
-                    ended.map(move |ended| records & !ended | saves).chain([records])
+                    let ended = subsets(records & may_end);
+                    ended.map(move |ended| records & !ends & !ended | saves).chain([records])
                 })
                 .collect(),
             Effect::None | Effect::Doubt { .. } => met.collect(),

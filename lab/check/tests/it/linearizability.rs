@@ -80,15 +80,15 @@ fn a_call_in_doubt_takes_effect_late_or_never_and_at_most_once() {
         |rest: &[_]| in_turn(&[&[(Submit(0), Done), (Submit(1), InDoubt)], rest].concat());
     assert!(fits(&after_a_doubt(&[listed(&[0]), listed(&[0])])));
     assert!(fits(&after_a_doubt(&[listed(&[0]), listed(&[1])])));
-    assert!(fits(&after_a_doubt(&[listed(&[0, 1]), (Submit(1), Done), listed(&[1])])));
+    assert!(!fits(&after_a_doubt(&[listed(&[0, 1])])));
     assert!(!fits(&after_a_doubt(&[listed(&[1]), listed(&[0])])));
     assert!(!fits(&after_a_doubt(&[listed(&[])])));
 }
 
 #[test]
-fn a_call_in_doubt_neither_ends_a_newer_record_nor_outlives_its_abandonment() {
+fn a_call_in_doubt_neither_abandons_a_newer_record_nor_outlives_its_abandonment() {
     assert!(!fits(&in_turn(&[(Abandon(None), InDoubt), (Submit(0), Done), listed(&[])])));
-    assert!(!fits(&in_turn(&[(Submit(1), Silence), (Submit(0), Done), listed(&[1])])));
+    assert!(!fits(&in_turn(&[(Submit(1), Silence), (Submit(0), Done), listed(&[0, 1])])));
     assert!(!fits(&in_turn(&[(Submit(0), InDoubt), (Abandon(Some(0)), Done), listed(&[0])])));
     assert!(!fits(&in_turn(&[(Submit(0), InDoubt), (Submit(1), Done), listed(&[0, 1])])));
 }
