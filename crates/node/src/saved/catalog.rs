@@ -168,7 +168,7 @@ impl Entry {
             is_remainder: record.is_remainder,
             was_armed: record.fuse.is_some(),
             is_of_group: record.after.is_some(),
-            is_in_doubt: record.after.is_some() && !serial.is_logged() && !record.is_remainder,
+            is_in_doubt: record.after.is_some() && !serial.is_logged() && record.is_of_a_call(),
             logged_rung: 0,
             state: State::Unjudged,
             is_abandoned: false,

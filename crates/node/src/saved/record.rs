@@ -197,6 +197,11 @@ impl Record {
         self.identity() == other.identity()
     }
 
+    /// Whether a pool has judged it as it stands. Only such a record ends others.
+    pub(super) fn is_of_a_call(&self) -> bool {
+        !self.is_remainder && self.fuse.is_none()
+    }
+
     /// Whether its call may have known of a record with a lower stamp.
     pub(super) fn may_follow(&self, earlier: &Self) -> bool {
         self.seen.as_ref().zip(earlier.seen.as_ref()).is_none_or(|(own, other)| own.covers(other))

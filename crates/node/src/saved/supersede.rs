@@ -92,8 +92,7 @@ pub(super) fn margin_sat(
     (earlier, rung): (&Record, usize),
     value_sat: impl Fn(&OutPoint) -> Option<u64>,
 ) -> Option<i128> {
-    let ends_none = later.is_remainder || later.fuse.is_some();
-    if ends_none || later.submitter != earlier.submitter || !later.may_follow(earlier) {
+    if !later.is_of_a_call() || later.submitter != earlier.submitter || !later.may_follow(earlier) {
         return None;
     }
     let new = new_members(later, earlier);
