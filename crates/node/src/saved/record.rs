@@ -1,7 +1,5 @@
 //! One saved package, ladder or abandonment.
 
-use std::time::Duration;
-
 use ferro_chain::hashing::sha256;
 use ferro_chain::{ChainView, OutPoint, Tx, Txid};
 use ferro_linearize::FeeRate;
@@ -136,10 +134,6 @@ impl Terms {
 impl Stamp {
     pub(super) fn at(clock: Clock) -> Self {
         Self(clock.unix_ms * 1_000)
-    }
-
-    pub(super) fn distance_from(self, clock: Clock) -> Duration {
-        Duration::from_micros(self.0.abs_diff(Self::at(clock).0))
     }
 
     pub(super) fn next(self) -> Self {

@@ -22,7 +22,7 @@ use crate::saved::calls::request::{ImportOutcome, Request};
 use crate::saved::calls::stop::Stop;
 use crate::saved::calls::survey::Survey;
 use crate::saved::calls::{Calls, Step, Waiting, import};
-use crate::saved::catalog::{Entry, RecordSlot};
+use crate::saved::catalog::RecordSlot;
 use crate::saved::context::Context;
 use crate::saved::disk::format::{Body, Note, Serial};
 use crate::saved::event::Ending;
@@ -36,10 +36,6 @@ const BYTES_PER_NOTE: usize = 1 << 20;
 const PACE: Duration = Duration::from_millis(10);
 /// A request may be lost, so a member goes through its parked records again after this long.
 const REST: Duration = Duration::from_millis(250);
-/// A fired record is safe in its row. So a block's cheats are all answered before any is logged, and the leader's
-/// copies go first, which makes the others' needless.
-const FIRED_WAIT: Duration = Duration::from_millis(500);
-const FIRED_WAIT_AT_FOLLOWER: Duration = Duration::from_secs(4);
 /// The adoptions that may wait in the leader's line. The others are asked for again.
 const MAX_IN_LINE: usize = 4_096;
 
@@ -165,10 +161,6 @@ impl Calls {
         let (mut records, mut bytes, mut last) = (Vec::new(), 0, None);
         for &serial in &serials {
             last = Some(serial);
-            let catalog = &reconciler.records.catalog;
-            if catalog.slot_of(serial).is_some_and(|slot| has_just_fired(&catalog[slot], cx)) {
-                continue;
-            }
             let Some((slot, mut body)) = self.review(serial, reconciler, cx) else { continue };
             reconciler.wishes.share(reconciler.records.shared.loans(slot));
             body.replaces.clear();
@@ -314,11 +306,6 @@ impl Calls {
         self.member.adoption.start_over();
         Ok(Added::from_buf([add(entry, Save { body, note, repeats }, reconciler, cx)]))
     }
-}
-
-fn has_just_fired(entry: &Entry, cx: &mut Context<'_>) -> bool {
-    let wait = if log(cx).is_leading() { FIRED_WAIT } else { FIRED_WAIT_AT_FOLLOWER };
-    entry.was_armed && entry.stamp.distance_from(cx.clock) < wait
 }
 
 /// Every member that has applied the same entries rules alike, so the leader need not answer.
