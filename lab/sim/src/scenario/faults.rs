@@ -73,7 +73,7 @@ impl Script for Faults {
             submissions.into_values().filter(|it| it.is_acknowledged).collect();
         stage.figures.insert("acknowledged", acknowledged.len() as f64);
         for saved in acknowledged.iter().filter(|it| !self.robbed.contains(&it.host)) {
-            check_saved(stage, saved, &sent);
+            check_saved(stage, saved, &sent, &acknowledged);
         }
         let heights = stage.network.world.survey(|_, host| {
             host.node().filter(|node| node.is_ready()).map(|node| node.chain().tip().height)
@@ -272,7 +272,7 @@ fn packages_of(pool: &Pool) -> impl Iterator<Item = (Vec<Tx>, FeeRate)> {
 
 /// A saved package is pooled if the pool would take it. If it beats only the going price, it waits, and
 /// the courier must have brought it to every builder that would take it (§4).
-fn check_saved(stage: &mut Stage, saved: &Submitted, sent: &BTreeMap<Txid, Tx>) {
+fn check_saved(stage: &mut Stage, saved: &Submitted, sent: &BTreeMap<Txid, Tx>, all: &[Submitted]) {
     let host = stage.network.world.host_mut(saved.host);
     let Some(node) = host.node() else { return };
     let mut family = saved.txs.clone();
@@ -283,13 +283,26 @@ fn check_saved(stage: &mut Stage, saved: &Submitted, sent: &BTreeMap<Txid, Tx>) 
     while let Some(parent) = lacking_parent(&family) {
         family.push(parent.clone());
     }
-    if !host.keeps_out(&family) {
+    if !host.keeps_out(&family) && !host.keeps_out(&with_siblings(&family, saved, all)) {
         check_not_wanting(stage, saved.host, saved.txs.clone(), "promise 4 or 6: a saved package");
     } else if stage.plan.courier && saved.by_courier {
         for builder in 0..stage.network.builders {
             check_not_wanting(stage, builder, family.clone(), "§4: a package that waits for room");
         }
     }
+}
+
+/// Adds what the same node has saved together with the ancestors in `family`, and what so may pay for them (§4).
+fn with_siblings(family: &[Tx], saved: &Submitted, all: &[Submitted]) -> Vec<Tx> {
+    let mut joined = family.to_vec();
+    for ancestor in &family[saved.txs.len()..] {
+        let holders =
+            all.iter().filter(|other| other.host == saved.host && other.txs.contains(ancestor));
+        for tx in holders.flat_map(|holder| &holder.txs) {
+            joined.extend((!joined.contains(tx)).then(|| tx.clone()));
+        }
+    }
+    joined
 }
 
 /// A node may lack a package only if its pool would refuse it.
