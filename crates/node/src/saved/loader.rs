@@ -86,6 +86,7 @@ pub(super) fn load(
         }
     })?;
     loader.finish_last();
+    watcher.finish_loading();
     reader.spares().iter().for_each(|(key, bytes)| loader.take_spare(*key, bytes, chain));
     loader.finish_background_writes(chain);
     // A deleted record's serial is not used again: a salvage can bring back its note, or what it ended.

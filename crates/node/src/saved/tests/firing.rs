@@ -41,8 +41,10 @@ fn it_is_pooled_without_a_leader_a_write_or_any_quota_and_settles_once_it_is_com
         assert!(rig.relay(&[&cheat()]));
         (0..2).for_each(|_| rig.fire(package(&tx, 0)));
         assert!(rig.pool.contains(&tx.txid()) && !rig.is_settled(&package(&tx, 0)));
+        assert_eq!(rig.story(), ["saved"]);
         if is_member {
             rig.lead(true);
+            assert_eq!(rig.state(&tx), Some(Pooled));
             rig.commit();
         }
         rig.settle();

@@ -104,10 +104,13 @@ impl Watcher {
         self.table.load(key, bytes, store)
     }
 
+    pub fn finish_loading(&mut self) {
+        self.table.finish_loading();
+    }
+
     /// All is loaded, and shows the changes up to `index`.
     pub fn start(&mut self, index: u64, store: &mut Store, chain: &Chain) {
         self.removals.horizon = index;
-        self.table.finish_loading();
         if store.reader().incomplete().is_some() {
             self.table.doubt_all(store);
         }
