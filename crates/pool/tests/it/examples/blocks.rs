@@ -1,7 +1,7 @@
 //! Templates, blocks and reorganizations (rules 7 and 8).
 
-use ferro_chain::{OutPoint, Script};
-use ferro_pool::{ChunkCursor, FeeRate};
+use ferro_chain::{Checked, OutPoint, Script};
+use ferro_pool::{ChunkCursor, FeeRate, Listing};
 
 use super::*;
 
@@ -146,4 +146,23 @@ fn clusters_left_unfinished_are_optimal_before_any_verdict() {
     rig.pool.improve(1);
     assert!(rig.pool.is_optimal());
     rig.settle();
+}
+
+#[test]
+fn a_listing_that_a_block_has_interrupted_does_not_speak_for_what_that_block_has_conflicted() {
+    let mut rig = Rig::new();
+    for index in 0..33_000 {
+        rig.pool.submit(&[pay([coin(index)], 500)], &rig.chain, Options::default()).unwrap();
+    }
+    rig.pool.drain_changes();
+    let (family, mut listing) = (chain_from(coin(40_000), 2, 700), Listing::default());
+    rig.accept(&refs(&family));
+    assert!(rig.pool.advance_listing(&mut listing).is_none());
+    rig.mine(&[&pay([coin(0)], 900)]);
+    let listed = rig.pool.advance_listing(&mut listing).unwrap();
+    let word_on = |tx: &Tx| listed.iter().find(|(other, _)| other == tx).unwrap().1;
+    assert_eq!(word_on(&pay([coin(0)], 500)), Checked::Witnesses);
+    let last = word_on(&pay([coin(32_999)], 500));
+    assert!(matches!(last, Checked::Pooled { fee_sat: 500, is_alone: true, .. }));
+    assert!(matches!(word_on(&family[1]), Checked::Pooled { fee_sat: 700, is_alone: false, .. }));
 }
