@@ -103,7 +103,8 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Naming coins](naming-coins.md) | New ledgers use SipHash. Old ones hold no txids, so they keep XXH3. |
 | [A new tip](tip-change.md) | Only the pool moves with the tip. The rest catches up in slices, so a rescue does not wait for it. |
 | [Preparing a tip](prepared-tips.md) | The pool works out its next state in slices beside the old tip, and switches in one short step. |
-| [What a block costs](block-cost.md) | It was mostly waiting for memory. Trusting the pool would save a tenth, and writing at a pace 20 ms, so we do neither. |
+| [What a block costs](block-cost.md) | It was mostly waiting for memory. Writing at a pace would save 20 ms, so we do not. |
+| [Judging once](judge-once.md) | A verdict waits for its signatures, and a block takes the word of a pool on its parent. Both gained less than their goals. |
 | [Writing a block once](block-bytes.md) | Its outputs are only in the ledger, and a young coin is found with one read of the disk. |
 | [Crowded blocks](crowded-blocks.md) | Long transactions are stored with their ids, saving gives way to validating, and a starved node asks for a block only once. |
 | [Few blocks](few-blocks.md) | A relay may bound its blocks in bytes. If a reorganization goes deeper, it starts over by itself. |
