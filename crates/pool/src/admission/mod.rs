@@ -10,6 +10,7 @@ mod proposal;
 mod reach;
 mod signatures;
 pub(crate) mod truc;
+mod verdict;
 mod vetting;
 mod work;
 

@@ -3,30 +3,17 @@
 //! It rests on the tip, on the clusters that it has staged, and on who spends its coins. The floor and the
 //! pool's room change with every admission, so its fees are measured against those again.
 
-use ferro_chain::{BlockHash, ChainView, Tx, prefetch};
-use smallvec::SmallVec;
+use ferro_chain::{ChainView, Tx, prefetch};
 
 use super::fees::FeeJudge;
-use super::inputs::{Newcomer, Resolved, Sources, Twin};
+use super::inputs::{Newcomer, Resolved, Twin};
 use super::package::Package;
 use super::proposal::Proposal;
+use super::verdict::PendingVerdict;
 use super::work::STAGED_TX_OPS;
 use super::{Accepted, Options, Plan, SignatureCheck, Verified};
 use crate::graph::TxKey;
 use crate::{AddCause, Pool, Refusal};
-
-/// A [`Plan`] that owns its transactions. It swaps no witness, and needs no drain.
-pub(super) struct PendingVerdict {
-    txs: SmallVec<[Tx; 2]>,
-    tip: BlockHash,
-    /// The position, fee and coins of each.
-    newcomers: SmallVec<[(usize, u64, Sources); 1]>,
-    /// The members that were pooled, by position.
-    pooled: Vec<(usize, TxKey)>,
-    /// Each pooled transaction on the stage, with the size that its cluster had.
-    staged: SmallVec<[(TxKey, u8); 2]>,
-    proposal: Proposal,
-}
 
 impl Pool {
     /// As [`submit`](Self::submit). If only signatures are [unverified](crate::Reason::Unverified), it also
@@ -170,11 +157,5 @@ impl Pool {
         }
         let (limits, index) = (&self.limits, self.graph.index());
         FeeJudge { limits, outlook, index, solver: &mut self.solver }.check(proposal).is_ok()
-    }
-}
-
-impl PendingVerdict {
-    fn new_txs(&self) -> impl Iterator<Item = &Tx> + Clone {
-        self.newcomers.iter().map(|(position, ..)| &self.txs[*position])
     }
 }

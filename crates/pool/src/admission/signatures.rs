@@ -2,7 +2,7 @@
 //!
 //! A package that needs one which has not been verified gets [`Reason::Unverified`]. Its submitter
 //! takes a [`SignatureCheck`] to another thread, gives the result to [`Pool::note_verified`], and
-//! submits again, unless the verdict [has waited](super::pending). An outpoint's value and script never change, so an answer holds for a wtxid
+//! submits again, unless the verdict has waited. An outpoint's value and script never change, so an answer holds for a wtxid
 //! whatever happens to the pool or the chain meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 
 use super::inputs::Resolved;
 use super::package::Package;
-use super::pending::PendingVerdict;
+use super::verdict::PendingVerdict;
 use super::work::{BYTES_PER_HASH_OP, CHEAP_WITNESS_OPS, COIN_OPS, OUTPUT_OPS, TX_OPS};
 use crate::{Pool, Reason, Refusal, policy};
 
