@@ -20,14 +20,16 @@ use super::turns::Turns;
 use ferro_relay::Budget;
 use ferro_relay::{CloseReason, Outbox};
 
-/// Unanswered requests allowed for new parcels: 2,000 a second on the longest path fit. The bounds
+/// Unanswered requests allowed for new parcels: 8,000 a second on the longest path fit. The bounds
 /// keep a builder that does not read from filling our send buffer.
-const WINDOW: Window = Window { requests: 1024, bytes: 2 << 20 };
+const WINDOW: Window = Window { requests: 4096, bytes: 3 << 20 };
 /// Repeats stop far earlier, so that a new parcel never queues behind many of them.
 const WINDOW_FOR_REPEATS: Window = Window { requests: 128, bytes: 64 << 10 };
 /// The length of each queue. What does not fit is found by the rounds, so a dead builder costs no
 /// memory for each parcel.
 const MAX_QUEUED: usize = 4096;
+/// The same for new parcels. A large operator's closes for one block fit, and so wait for no round.
+const MAX_FRESH: usize = 32_768;
 /// Behind this many unanswered new parcels, a payment is asked after before it is offered. Gossip has brought
 /// most of such a burst by then, and a rescue would wait while they were all read.
 const BURST: usize = 32;
@@ -146,7 +148,7 @@ impl Route {
     pub(super) fn offer_at_once(&mut self, id: ParcelId, parcel_count: usize) {
         self.dialer.hurry();
         self.fresh.insert(id);
-        if self.fresh.len() > MAX_QUEUED {
+        if self.fresh.len() > MAX_FRESH {
             self.fresh.pop_last();
             self.rounds.hurry(parcel_count);
         }
