@@ -24,6 +24,8 @@ is what a wallet may be told when the leader does not answer, and how a rescue l
 
 - **A batch of 30 MB got -20 for all of its 38 calls**, with no fault: it went to the leader whole, and took over a second. Calls now go a megabyte at a time, and five such batches were then acknowledged whole at the default patience.
 - **The example wallets hung behind a group without a leader**, once their test had a group. They sent a refused package again for ever, since -28 tells nothing. That led to `data.refusal`.
+- **Five wrong answers came with the deletion, or were found by it.** A lone node's pool was read before its records were back. A stranger that alone answered was believed. A builder's refusal was told after the ending.
+  An event was told twice by a member that had briefly not been heard. And a bump's events were lost while only a deposed leader seemed to be in step.
 - **A member without a leader listed its old records** with no warning. That is -28 now, unless the caller asks to be told that they may be incomplete, as a backup does.
 - **Statuses took 1.7 s and were unsure, for six seconds after an election.** The first guess was that parked payments had flooded the members, but their counts were back at zero within a second.
   The new leader had just restarted, and every read waited until its pool had been offered 150,000 records. Now only reads of the pool do.
@@ -55,8 +57,34 @@ The wallets' calls are timed with the whole batch that they were in.
 
 `ferro bench-saved --group` saved 6,900 packages a second through a gateway, twice, against a goal of 20,000. Its five processes and its client shared those four cores. Each package cost 121 µs of CPU at the leader, 94 at each follower,
 62 at the gateway and 48 at the builder. So four cores cannot pass 9,500, and 20,000 would take 2.4 cores at the leader alone. On 14 cores of a quiet machine, one run at a2f9858 saved 14,900 a second, at 102 µs each at the leader, and refilled 900,000 records in 7.3 s.
-What holds it there has not been traced.
+
+### Batches
+
+On 32 busy cores, without link-time optimization, and one run each:
+
+| Build | Packages | Load | A second | µs at the leader |
+|---|--:|--:|--:|--:|
+| With the recorded profile | 400,000 | 39 | 5,500 | 162 |
+| Without it | 200,000 | 34 | 17,800 | 77 |
+| Without it | 900,000 | 54 | 7,500 | 131 |
+
+The leader's main thread is the limit, and its profile is flat: a quarter judges calls, a sixth applies entries, and a tenth each gossips and looks at records. Two causes outside it were found. Neither's gain has been measured alone.
+
+- **A healthy group had its batches parked.** Four of 250 can take over 100 ms. The followers then judged them too, and handed them to the leader again, which slowed the commits further. A batch now waits 100 ms more for each 64 calls.
+- **The build's profile had no group and no gateway in it**, and code that is never reached is compiled for size. `tools/record-profile` now records them.
+
+### After an election
+
+The leader was paused twelve times under 3,000 tx/s, with a rescue sent at that moment, which is the worst. The machine's load was 150 to 200.
+
+| s | Election, median | Acknowledged, median | The slowest |
+|---|--:|--:|--:|
+| Before, twice | 0.33, 0.34 | 0.45, 0.43 | 0.50, 0.76 |
+| After | 0.33 | 0.36 | 0.39 |
+
+The monitor asked every 10 ms only once the old leader counted as down, which a paused one does after a second. And every call gave that leader 25 ms more, in case it had handed over. Now only payments do, which also puts rescues first.
 
 ## What is left
 
-- The rate of batches, and the acknowledgements of ordinary traffic after a failover, need a run with cores for each process.
+- The profile must be renewed. The rate of batches, and the p99 of the fault run above, then need a quiet machine.
+- The leader judges a package twice, which is 3% of its time. The gateway spends 60% of its own on events, even if nobody listens.
