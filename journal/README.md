@@ -83,6 +83,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Entries](entries.md) | An entry is a call's effects. The leader pools a package as it proposes it, and whatever is not in the log is parked. |
 | [One log](one-log.md) | A group shares one Raft log. Every start is suspect, and five members need more than three do to forget a dead run's promises. |
 | [The router](router.md) | A gateway finds the leader, parks what has no verdict, and never lets a retry take effect twice. |
+| [Watching and arming](watching.md) | Both are rows of one compact table. Each member finds spends for itself, a cursor is a block and a serial, and firing is a move. |
 | [Herds, outages and stages](harder-loads.md) | A herd is timed by a sample. Half of its time comes after the acknowledgement. |
 | [Linearizability](linearizability.md) | An existing checker searches each channel for an order. A call in doubt keeps every outcome possible, within two limits. |
 | [A backup of one moment](backup-of-one-moment.md) | A copy of two indexes is a snapshot, since the store overwrites nothing. |

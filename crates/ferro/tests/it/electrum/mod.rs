@@ -100,6 +100,7 @@ impl Wallet {
     }
 
     /// The next message, or `None` if the server has closed the connection.
+    #[track_caller]
     fn read(&mut self) -> Option<Value> {
         let mut line = String::new();
         match self.stream.read_line(&mut line) {

@@ -1,0 +1,58 @@
+# Watching and arming
+
+## The problem
+
+Nothing told a wallet that one of its 900,000 funding outputs was spent, short of parsing 101 MB a block. A justice could not be left with a node, since its parent is missing.
+The goals were 900,000 outpoints and 5,000,000 armed records at 64 bytes of memory each, 50 ms of CPU a block, and 10 s from a start to the first answer.
+
+## Decisions
+
+| Question | Chosen | What else was considered |
+|---|---|---|
+| Where do they live? | As rows of one table, in the packages' store and log. Memory has the store's 13 bytes, 11 for each name in the index, and 11 to 15 for a funding. | As records of the catalog, which takes 88 bytes before any index. In a second store, whose applied index could differ from the first's after a crash. |
+| How is a row named? | By a slot that is used again, so keys stay dense and the index needs no map from slots to keys. An entry says what some slots now hold, and can be applied over any later state. | By the log's index, as packages are. One entry has 2,048 rows, and the store would take a page for each. |
+| Who records a spend? | Each member, for itself. "This block spends that outpoint" stays true when the block is undone, so it needs no order. Refills and backups carry those findings. | The leader, in the log. Then a spend that came during an election has no owner. |
+| What is a cursor? | A block and a serial: all spends of the rows up to that serial, up to that block. | A height alone misses the old spend of an outpoint that was added later. A number in a list of spends differs between members. |
+| How is an undone spend listed? | By one height, above which to forget. | As items. A member that never saw the block could not list them. |
+| What does a start rely on? | A saved mark of the same form, from which the scan goes on. Only where a block is missing is every row checked against the coins. | Checking every row at each start, which is 5,900,000 lookups. |
+| What is firing? | A move. Each member parks an ordinary record, and the row goes once that is durable. | Keeping the row, which would fire again after its wallet had bumped the record. |
+| Is a long call atomic? | No. It goes 2,048 rows at a time, and repeating it is harmless. Only the quota is checked for the whole. | One entry. Watching 300,000 known outpoints again would read the disk 300,000 times in one turn. |
+| How is a channel's list kept? | In a B-tree, with one word in the index for the whole channel. | All in the index, whose insertions are linear in the rows that share a tag. A busy channel has 50,000. |
+
+## Measured
+
+`ferro bench-watch`, in release builds without LTO or a renewed profile. Its two builders, three members, gateway, load and wallet shared three cores, on a machine at a load of 60 to 180.
+So the times by the clock are those of an overloaded node. [performance.md](../docs/performance.md#watching-and-arming) has the last run.
+
+| Change | Before | After |
+|---|--:|--:|
+| A scan of the store reads neighbours with one system call. CPU of a start with 5,900,000 rows, s | 16.5, under a profiler | 7.6 |
+| A start inserts into the index 32 words at a time, with prefetching | 7.6 | 7.1, under a profiler |
+| Both. A killed member lists spends after, s | 15.3 | 6.4 |
+| Both. Peak memory for an armed record, bytes | 89 | 59, 65 and 66 |
+| The log is compacted by bytes too. Peak memory for an outpoint, bytes | 95 | 44 |
+| A block is scanned in 6 turns, not 21. From the tip until 20 justices are at the builders, s | 0.58, 0.94, 0.78 | 0.25, 0.38, 0.81 |
+
+We first guessed that an outpoint's 95 bytes were the start's buffers. They were the group's log, which kept 1,024 entries however large.
+
+The scan itself was never slow: 21 slices of 2 ms. But each waited 40 ms for its turn, behind the tidying of the pool and the looks at confirmed payments.
+
+## What went wrong
+
+- A refill told the table's pieces from the packages' by a first byte that the latter did not have, and [one piece in 256 stopped it](bugs/packages-are-taken-for-watches.md). The promise check found that within twenty minutes.
+- An armed record that was abandoned told no event, and a full quota refused its abandonment.
+- A late copy of `armpackage` could outlive `abandonpackage`.
+- With its justice armed, the LDK example's own penalty is refused, since ferro has got there first. That is harmless, but its older test now disarms the channel.
+
+## Checks
+
+`cargo test -p ferro-node misses_no_spend` has a wallet follow cursors from member to member, and arm, abandon and be cheated, under power cuts, emptied disks, pruning and reorganizations, also between two pages.
+`WATCH_SEEDS=0..300` runs more histories. The promise check has the profile `watching`.
+
+## What is left
+
+- A run with cores for each process, with 40 builders, and with a cold cache. A start reads the whole store twice, 2.1 GB here, so a slow disk will miss the 10 s.
+- Once many slots have been used again, neighbours by key are no longer neighbours on disk, and a start goes back towards a system call for each row. It could read in the order of the disk.
+- When a channel closes, each of its other rows is read and noted. One finding for the channel would do.
+- A transaction is looked up twice, in the pool and in its block. Tags of 32 bits cost about 1,000 needless reads of the disk for each full block, and as many for the pool.
+- The example arms only the cheat's own balance. LDK signs no justice for an HTLC ahead of time.
