@@ -25,3 +25,21 @@ Any node carries a neighbour's parcel, builders sign their answers, and the node
 
 **An assured allowance for each link.** Each link first had 32 KiB/s of its own, so that no crowd could take a rescue's share. But 100 links at each of eight carriers then filled a builder's 100 Mbit/s, and `ferro sim junk --nodes 24` had nine rescues late, by courier too.
 Now all links share one allowance, and a link must leave eight times what it has lately used.
+
+**Generous retries.** Payments first had 1 MiB of retries at once, and any that was unanswered after 7.5 s went by courier. `ferro bench --hostile --seed 9202` ran three times each on 32 cores, alternately with the commit before, and without the rescues' own link.
+Medians fell, and the rush and the reorganization got worse. So the budgets shrank, questions slow down while answers are slow, and only four payments a second go by courier to builders that sign for others.
+
+| Seconds | Before | With generous retries |
+|---|---|---|
+| `sendrawtransaction`, p50 | 0.61 to 0.68 | 0.41 to 0.43 |
+| The same with one peer | 1.0 to 1.2 | 0.26 to 0.40 |
+| In the reorganization, p99: by courier | 2.97, 3.01, 2.35 | never, 6.46, 9.84 |
+| without a courier | 4.0, 3.0, 3.6 | 9.6, 5.2, 4.2 |
+| by `sendrawtransaction` | 5.9, 5.7, 6.9 | never, 10.2, 10.1 |
+
+## What was measured
+
+| | Result | How |
+|---|---|---|
+| Sources that the first-seen guess names, with 5% and 20% of relays spying | 12% and 34%; by gossip, 42% and 88% | `ferro sim`'s spies |
+| From a pin at the builder to the status, with 200,000 packages open | 0.10 s at most, of 40 | two real nodes of the dev profile on a crowded machine, and a client that polls |

@@ -17,6 +17,8 @@ pub(crate) struct Builders {
     pub own: BuilderSet,
     pub others: BuilderSet,
     words: Vec<Option<Heard>>,
+    /// When each last signed for any of our parcels.
+    signed_at: Vec<Option<Moment>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +44,14 @@ impl Builders {
         let ids = Vec::from_iter(params.builders.iter().copied().map(NodeId));
         let own = builder_bit(&ids, me);
         let all: BuilderSet = (0..ids.len() as u16).map(bit_of).sum();
-        Self { own, others: all & !own, words: vec![None; ids.len()], ids, params }
+        Self {
+            own,
+            others: all & !own,
+            words: vec![None; ids.len()],
+            signed_at: vec![None; ids.len()],
+            ids,
+            params,
+        }
     }
 
     pub fn handle_word(&mut self, builder: u16, word: &Word) {
@@ -50,6 +59,19 @@ impl Builders {
         let ready_until = if status.is_ready { at + FRESH_FOR } else { Moment::START };
         let floor = status.report.floor.into();
         self.words[usize::from(builder)] = Some(Heard { stamp, at, floor, ready_until });
+    }
+
+    pub fn note_signature(&mut self, builder: u16, at: Moment) {
+        let last = &mut self.signed_at[usize::from(builder)];
+        *last = Some(at).max(*last);
+    }
+
+    /// Those of `builders` that have signed for nothing of ours since then.
+    pub fn unreached(&self, builders: BuilderSet, since: Moment) -> BuilderSet {
+        positions(builders)
+            .filter(|builder| self.signed_at[usize::from(*builder)] < Some(since))
+            .map(bit_of)
+            .sum()
     }
 
     /// Those that have lately said that they are ready.

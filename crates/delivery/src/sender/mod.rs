@@ -39,11 +39,12 @@ const WAIT: [Duration; 2] = [Duration::from_millis(1_500), Duration::from_secs(3
 /// First sends, in bytes a second and at once. Packages have this much, and so have payments.
 const FIRST_BYTES: (u64, u64) = (1 << 20, 4 << 20);
 /// The same for retries. It keeps them from feeding the overload that makes answers late.
-const RETRY_BYTES: [(u64, u64); 2] = [(64 << 10, 1 << 20), (256 << 10, 2 << 20)];
+const RETRY_BYTES: [(u64, u64); 2] = [(16 << 10, 128 << 10), (128 << 10, 1 << 20)];
 /// Questions. Of more than about 8,000 shipments, the best are renewed in time and the others in turn.
 const QUESTIONS: (u64, u64) = (2_000, 512);
-/// The payments that go by courier before their time is up, since no carrier brings any answer.
-const EARLY_PAYMENTS: (u64, u64) = (20, 256);
+/// The payments that go by courier before their time is up, or to builders that do sign for others. Those are
+/// overloaded, and would otherwise be sent all the traffic a second time. Half is kept for new payments.
+const DOUBTFUL_PAYMENTS: (u64, u64) = (4, 128);
 /// The refusals that are kept, each of up to 4 kB. Beyond that only packages' are, and those up to twice as many.
 const MAX_REFUSALS: usize = 32_768;
 
@@ -73,7 +74,7 @@ pub(crate) struct Sender {
     first: [Budget; 2],
     retries: [Budget; 2],
     questions: Budget,
-    early_payments: Budget,
+    doubtful_payments: Budget,
     refusals: usize,
     /// The batches whose signatures have been checked.
     verified: Generations<(u16, Nonce), (), 256>,
@@ -167,7 +168,7 @@ impl Sender {
             first: [FIRST_BYTES; 2].map(budget),
             retries: RETRY_BYTES.map(budget),
             questions: budget(QUESTIONS),
-            early_payments: budget(EARLY_PAYMENTS),
+            doubtful_payments: budget(DOUBTFUL_PAYMENTS),
             refusals: 0,
             verified: Generations::default(),
             news: Vec::new(),
@@ -253,6 +254,7 @@ impl Sender {
             return;
         }
         self.verified.insert(batch, ());
+        self.builders.note_signature(builder, signed_at);
         for (key, finding) in statement.findings.iter().rev() {
             let Some(&id) = self.by_key.get(key) else { continue };
             let shipment = self.shipments.get_mut(&id).expect("a key is a shipment's");
@@ -384,7 +386,7 @@ impl Sender {
         }
         if is_new {
             self.send_first(id, cx);
-        } else {
+        } else if is_package {
             self.asking.insert(id);
         }
     }

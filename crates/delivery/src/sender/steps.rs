@@ -8,7 +8,7 @@ use ferro_wire::carry::{Body, MAX_ASKED, Request};
 use ferro_wire::courier::{BuilderSet, ParcelId, Question};
 use ferro_wire::{LinkId, Moment};
 
-use super::{Sender, Shipment};
+use super::{DOUBTFUL_PAYMENTS, Sender, Shipment, WAIT};
 use crate::Context;
 use crate::neighbours::Links;
 use crate::parcel::request_bytes;
@@ -23,6 +23,8 @@ const REST: Duration = Duration::from_millis(400);
 const LAST_RESORT: Duration = Duration::from_millis(7_500);
 /// The same for one that had been delivered, since its loss may have taken a round to notice.
 const LAST_RESORT_AGAIN: Duration = Duration::from_millis(4_500);
+/// No carrier leads to a builder that has signed nothing for us in this time.
+const UNREACHED: Duration = Duration::from_secs(7);
 /// The shipments that are looked at in one turn, and the parcels that are sent in one.
 const LOOKS_PER_TURN: usize = 512;
 const SENDS_PER_TURN: usize = 512;
@@ -160,6 +162,10 @@ impl Sender {
         if let Some(carrier) = attempt.carrier.take().filter(|_| is_unheard) {
             self.neighbours.note_failure(carrier);
         }
+        let unreached = self.builders.unreached(missing, now.earlier_by(UNREACHED));
+        if is_unheard && unreached == 0 && attempt.retries == 0 {
+            self.lag = (31 * self.lag + wait) / 32;
+        }
         attempt.retries = attempt.retries.saturating_add(1);
         let retries = attempt.retries;
         let mut next_at = now + if retries > 3 { ROUND } else { wait };
@@ -168,12 +174,17 @@ impl Sender {
             && self.courier.leaves_out(id, missing)
         {
             let patience = if shipment.is_new { LAST_RESORT } else { LAST_RESORT_AGAIN };
-            if age >= patience || retries > 1 && is_unheard && self.early_payments.try_spend(1, now)
-            {
+            let is_overdue = age >= patience;
+            let kept = if shipment.is_new { 0 } else { DOUBTFUL_PAYMENTS.1 / 2 };
+            let has_turn = (is_overdue || retries > 1 && is_unheard)
+                && self.doubtful_payments.left(now) > kept
+                && self.doubtful_payments.try_spend(1, now);
+            let builders = if has_turn { missing } else { unreached };
+            if has_turn || is_overdue && unreached != 0 {
                 self.stats.payments_by_courier += u64::from(!self.courier.carries(id));
                 let payment = (id, shipment.contents.clone());
-                self.courier.send_payment(payment, missing, shipment.is_new, cx.outbox, now);
-            } else {
+                self.courier.send_payment(payment, builders, shipment.is_new, cx.outbox, now);
+            } else if !is_overdue {
                 next_at = next_at.min(attempt.began_at + patience);
             }
         }
@@ -241,6 +252,8 @@ impl Sender {
 
     /// Asks after as many shipments as the budget allows.
     fn ask(&mut self, cx: &mut Context<'_>) {
+        // Slow answers mean busy builders, so fewer are asked for.
+        let price = if self.wait() > WAIT[0] { 4 } else { 1 };
         let mut lots = BTreeMap::<BuilderSet, Vec<_>>::new();
         while self.questions.solvent_at() <= cx.now
             && let Some(id) = self.asking.pop(|_| 1)
@@ -256,7 +269,7 @@ impl Sender {
             match Question::new(shipment.wire_id(), &shipment.contents.txs) {
                 _ if wanted == 0 => {}
                 Some(question) => {
-                    self.questions.spend(question.names.len() as u64, cx.now);
+                    self.questions.spend(price * question.names.len() as u64, cx.now);
                     lots.entry(wanted).or_default().push((id, question));
                 }
                 None => {

@@ -1,5 +1,7 @@
 //! A ladder at a node without a courier, and a pin that only nodes several links away hold.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -55,11 +57,14 @@ fn contest_with(fees_sat: [u64; 4], pin: Vec<Tx>, relay_is_honest: bool) -> [Opt
     let parent = commitment(2);
     let rungs = fees_sat.map(|fee| child(&parent, 1, fee).ecdsa().build());
     let digest = digest_of(&[parent.clone(), rungs[0].clone()]);
+    let has_forged = Rc::new(Cell::new(false));
     if relay_is_honest {
         rig.push_as_stranger(BUILDER, &connected_parts(&pin));
     } else {
+        let has_forged = has_forged.clone();
         rig.tamper = Some(Box::new(move |ends, message| {
             if let ([1, 2], CarryMessage::Reply(_, statement)) = (ends, message) {
+                has_forged.set(true);
                 let quote = Refusal {
                     shortfall_sat: Some(20_000),
                     ..Refusal::new(Reason::InsufficientFee, String::new())
@@ -72,6 +77,7 @@ fn contest_with(fees_sat: [u64; 4], pin: Vec<Tx>, relay_is_honest: bool) -> [Opt
     let (txid, parents, children) = (parent.txid(), vec![parent], rungs.to_vec());
     rig.call(WALLET, Call::Ladder(LadderSubmission { parents, children, deadline_height: 100 }));
     run(&mut rig, 1);
+    assert_ne!(has_forged.get(), relay_is_honest);
     let Reply::PackageStatus(Some(status)) = rig.ask(WALLET, Call::PackageStatus(txid)) else {
         panic!("it is saved")
     };
