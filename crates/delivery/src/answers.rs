@@ -155,6 +155,15 @@ impl Answers {
         beating.filter(|(_, it)| it.0.reason == Reason::MempoolMinFee).map(|(id, _)| *id).collect()
     }
 
+    /// The parcels that it has refused for something other than its floor, best first.
+    pub(super) fn refused_above_floor(&self) -> impl Iterator<Item = ParcelId> {
+        let refused = self
+            .refusals
+            .iter()
+            .filter(|(_, (refusal, _))| refusal.reason != Reason::MempoolMinFee);
+        refused.map(|(id, _)| *id)
+    }
+
     pub(super) fn forget(&mut self, id: ParcelId, parcel: &Parcel) {
         self.note_lacking(parcel);
         self.drop_refusal(id);

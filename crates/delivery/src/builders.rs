@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferro_chain::ChainParams;
 use ferro_relay::heartbeats::{FRESH_FOR, Word, bit_of};
-use ferro_wire::courier::{BuilderSet, Priority, builder_bit};
+use ferro_wire::courier::{BuilderSet, BuildersTip, Priority, builder_bit};
 use ferro_wire::{Moment, NodeId};
 
 /// The network's builders, by their positions.
@@ -26,6 +26,7 @@ struct Heard {
     stamp: u64,
     at: Moment,
     floor: Priority,
+    tip: BuildersTip,
     /// Until when it counts as running and ready.
     ready_until: Moment,
 }
@@ -54,11 +55,13 @@ impl Builders {
         }
     }
 
-    pub fn handle_word(&mut self, builder: u16, word: &Word) {
+    /// Returns whether the builder has moved to another tip.
+    pub fn handle_word(&mut self, builder: u16, word: &Word) -> bool {
         let &Word { status, stamp, at, .. } = word;
         let ready_until = if status.is_ready { at + FRESH_FOR } else { Moment::START };
         let floor = status.report.floor.into();
-        self.words[usize::from(builder)] = Some(Heard { stamp, at, floor, ready_until });
+        let heard = Heard { stamp, at, floor, ready_until, tip: status.tip };
+        self.words[usize::from(builder)].replace(heard).is_some_and(|old| old.tip != status.tip)
     }
 
     pub fn note_signature(&mut self, builder: u16, at: Moment) {

@@ -287,6 +287,7 @@ impl Courier {
         if self.routes[index].fellows.replace(status.fellows) != Some(status.fellows) {
             self.next_timeout = Moment::START;
         }
+        self.routes[index].handle_tip(status.tip, &self.parcels);
         self.routes[index].handle_floor(status.report.floor.into());
         self.drive(index, outbox, now);
     }

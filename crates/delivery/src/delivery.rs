@@ -221,7 +221,9 @@ impl Delivery {
 
     /// Takes a builder's newest heartbeat, by whatever way it came.
     pub fn handle_word(&mut self, builder: u16, word: &Word) {
-        self.sender.builders.handle_word(builder, word);
+        if self.sender.builders.handle_word(builder, word) {
+            self.sender.handle_builders_block(builder);
+        }
     }
 
     /// Notes whose last answer this change has put out of date.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ferro_wire::Moment;
-use ferro_wire::courier::{Answer, BuilderSet, Checked, ParcelId, Priority};
+use ferro_wire::courier::{Answer, BuilderSet, BuildersTip, Checked, ParcelId, Priority};
 
 use self::lane::Lane;
 use super::answers::Answers;
@@ -65,6 +65,8 @@ pub(super) struct Route {
     pub(super) repeats: Repeats,
     /// The builders that it has a gossip link to, once it has said on this link that it is ready.
     pub(super) fellows: Option<BuilderSet>,
+    /// The tip that it last named.
+    tip: Option<BuildersTip>,
     /// Parcels that have not been offered yet.
     fresh: BTreeSet<ParcelId>,
     /// Payments that wait for a probe.
@@ -125,6 +127,7 @@ impl Route {
             rounds: Rounds::new(period),
             repeats: Repeats::default(),
             fellows: None,
+            tip: None,
             fresh: BTreeSet::new(),
             burst: BTreeSet::new(),
             wanted: BTreeSet::new(),
@@ -176,6 +179,17 @@ impl Route {
         self.burst.remove(&id);
         self.wanted.remove(&id);
         self.again.remove(id);
+    }
+
+    /// What a builder has refused on another tip is as good as new, so it waits behind no repeat.
+    pub(super) fn handle_tip(&mut self, tip: BuildersTip, parcels: &BTreeMap<ParcelId, Parcel>) {
+        if self.tip.replace(tip).is_some_and(|old| old != tip) {
+            let is_open_package = |id: &ParcelId| {
+                parcels.get(id).is_some_and(|parcel| parcel.is_package() && !parcel.is_confirmed)
+            };
+            let refused = self.answers.refused_above_floor().filter(is_open_package);
+            self.fresh.extend(refused.take(REFUSALS_PER_ROUND));
+        }
     }
 
     pub(super) fn handle_floor(&mut self, floor: Priority) {

@@ -215,7 +215,7 @@ impl Sender {
         }
         self.ship(id, contents, false, is_new, cx);
         let shipment = self.shipments.get(&id).filter(|_| is_new)?;
-        shipment.attempt?.carrier.map(|_| shipment.due_at)
+        shipment.attempt?.carrier.map(|_| cx.now + WAIT[0])
     }
 
     /// Ends a parcel's shipment, if it has one.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferro_relay::Budget;
+use ferro_relay::heartbeats::bit_of;
 use ferro_wire::carry::{Body, MAX_ASKED, Request};
 use ferro_wire::courier::{BuilderSet, ParcelId, Question};
 use ferro_wire::{LinkId, Moment};
@@ -85,6 +86,21 @@ impl Sender {
         };
         for shipment in self.shipments.values().take(LOOKS_PER_TURN).filter(is_stuck) {
             send(&shipment.request(shipment.silent), &[link], &mut self.first[1], cx);
+        }
+    }
+
+    /// A builder has a new tip, so the best packages that it has refused, or not answered, go to it again at once.
+    pub fn handle_builders_block(&mut self, builder: u16) {
+        let bit = bit_of(builder);
+        for (id, shipment) in self.shipments.iter_mut().take(4 * LOOKS_PER_TURN) {
+            let has_refused =
+                || shipment.signed.refusals.iter().any(|(other, ..)| *other == builder);
+            if shipment.is_package
+                && (shipment.is_new && shipment.silent & bit != 0 || has_refused())
+            {
+                (shipment.lacking, shipment.is_new) = (shipment.lacking | bit, true);
+                self.lacked.insert(*id);
+            }
         }
     }
 
@@ -191,7 +207,12 @@ impl Sender {
         if !shipment.is_package && shipment.is_new && is_unheard && retries == 2 {
             self.slow_payments.push(shipment.contents.txs.clone());
         }
-        self.send_to_all(id, missing, cx);
+        // While builders that carriers do reach are slow, more copies of a payment would only slow them further.
+        if shipment.is_package || unreached != 0 || wait == WAIT[0] {
+            self.send_to_all(id, missing, cx);
+        } else {
+            self.asking.insert(id);
+        }
         self.look_again_at(id, next_at);
     }
 
