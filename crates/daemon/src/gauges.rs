@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use ferro_transport::Transport;
+use ferro_transport::Links;
 
 /// What the daemon measures around the node.
 #[derive(Clone, Copy)]
 pub struct Gauges<'a> {
     /// The links, for their byte counts and the clock.
-    pub transport: &'a Transport,
+    pub links: &'a Links,
     /// How long the main loop has kept others waiting.
     pub turns: TurnTimes,
 }

@@ -1,12 +1,15 @@
 //! How other threads reach the main loop.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool, AtomicU64,
+    Ordering::{Relaxed, SeqCst},
+};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
 use ferro_node::{Call, Input, Node, Reply};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::Gauges;
 
@@ -18,8 +21,10 @@ use crate::Gauges;
 pub struct NodeHandle {
     requests: mpsc::UnboundedSender<Request>,
     patient: mpsc::UnboundedSender<Request>,
-    /// Parked while it lets messages gather.
+    /// It sleeps either parked, or waiting for the bell and its sockets.
     main_thread: Thread,
+    bell: Arc<Notify>,
+    is_gathering: Arc<AtomicBool>,
     turn_gap_us: Arc<AtomicU64>,
     is_told_to_stop: Arc<AtomicBool>,
     committed: Arc<AtomicU64>,
@@ -28,7 +33,7 @@ pub struct NodeHandle {
 /// The main loop's ends of the queues.
 pub(crate) struct Requests {
     pub(crate) prompt: mpsc::UnboundedReceiver<Request>,
-    /// Those that wait for the end of a rest.
+    /// Those that wait while gossip gathers.
     pub(crate) patient: mpsc::UnboundedReceiver<Request>,
 }
 
@@ -59,6 +64,8 @@ impl NodeHandle {
                 requests,
                 patient,
                 main_thread,
+                bell: Arc::default(),
+                is_gathering: Arc::default(),
                 turn_gap_us,
                 committed: Arc::default(),
             },
@@ -95,7 +102,7 @@ impl NodeHandle {
         self.call_when(call, false)
     }
 
-    /// As [`call`](Self::call). One that `may_wait` does not wake a resting node, and later requests
+    /// As [`call`](Self::call). One that `may_wait` gathers with gossip, and later requests
     /// can overtake it.
     pub(crate) fn call_when(
         &self,
@@ -105,6 +112,9 @@ impl NodeHandle {
         let (answer, answered) = oneshot::channel();
         if may_wait {
             drop(self.patient.send(Request::Call(call, answer)));
+            if !self.is_gathering.load(SeqCst) {
+                self.wake();
+            }
         } else {
             self.request(Request::Call(call, answer));
         }
@@ -143,6 +153,20 @@ impl NodeHandle {
     /// If the main loop is gone the request is dropped, which is how its caller learns so.
     pub(crate) fn request(&self, request: Request) {
         drop(self.requests.send(request));
+        self.wake();
+    }
+
+    pub(crate) fn set_gathering(&self, is_gathering: bool) {
+        self.is_gathering.store(is_gathering, SeqCst);
+    }
+
+    /// Rings for each request.
+    pub(crate) fn bell(&self) -> impl Future<Output = ()> {
+        self.bell.notified()
+    }
+
+    fn wake(&self) {
+        self.bell.notify_one();
         self.main_thread.unpark();
     }
 }

@@ -1,57 +1,46 @@
 //! The one thread that owns the node and its links.
 //!
-//! A *turn* takes everything that is ready, from links and from other threads alternately, then
-//! fires the node's timer if it is due, and only then writes to the sockets. So all that a turn
-//! says to one peer leaves in one write, and a busy node makes fewer system calls for each message
-//! than an idle one. Waking up costs more still, and so does starting on a few messages with a cold
-//! cache. So the node then *rests* for as long as its [`Pace`] allows. It still serves its timer, other
-//! threads and couriers, but lets gossip and lone payments gather for the next turn. A resting builder
-//! also *naps* between couriers, and reads them before it answers any call.
-//!
-//! A node that is short of CPU has to queue somewhere. In a socket nothing can overtake, and an unread
-//! answer looks late. So links that have proved themselves are read *before* the node's own work, which
-//! takes the best first, for up to two thirds of the time. Strangers come after both.
+//! A *turn* takes inputs in the order that the [`Scheduler`] gives, and only then writes to the sockets. So all
+//! that a turn says to one peer leaves in one write. Waking up costs more still, and so does starting on a few
+//! messages with a cold cache. So a node that has nothing left to do lets gossip and lone payments *gather* for as
+//! long as its [`Pace`] allows. A busy one gives its links [another thread](crate::headroom) instead.
 
 use std::collections::{HashMap, VecDeque};
-use std::future::poll_fn;
 use std::ops::ControlFlow;
-use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
 use cpu_time::ThreadTime;
 use ferro_chain::StoreError;
 use ferro_node::{CallId, Input, Node, Output, Reply, Write};
-use ferro_relay::LinkAction;
-use ferro_transport::{Event, Transport};
+use ferro_relay::scheduler::{Scheduler, Source, Turn, Work};
+use ferro_relay::{CloseReason, LinkAction};
+use ferro_transport::{Event, Links};
 use ferro_wire::{Clock, Contact, LinkId, Message, Moment};
 use tokio::sync::oneshot;
-use tokio::task::coop::unconstrained;
-use tokio::time::{Sleep, sleep};
 use tracing::debug;
 
 use crate::NodeHandle;
 use crate::gauges::{Gauges, TurnTimes};
 use crate::group_log::GroupLog;
 use crate::handle::{Request, Requests};
+use crate::headroom::Headroom;
 use crate::holding::Holding;
 use crate::hosts::Hosts;
 use crate::pace::Pace;
 use crate::rpc::EventLog;
+use crate::stages::{self, Stage};
 use crate::storage::Storage;
 use crate::workers::Workers;
 
-/// A turn takes no new input after this long, so that replies leave and new arrivals are noticed.
+/// A turn takes no new input after this long, so that replies leave.
 const TURN: Duration = Duration::from_millis(2);
-
-/// The same while the node has work of its own, and only strangers wait to be read.
-const STRANGERS_TURN: Duration = Duration::from_micros(500);
-/// After a slice of the node's own work, proven links and other threads may take this many times as long
-/// before the next. A slice that was interrupted for longer counts only up to the limit.
-const INPUTS_SHARE: (u32, Duration) = (2, Duration::from_millis(30));
+/// Meanwhile it looks this often for sockets that have become ready, since one may bring a rescue.
+const LOOK_EVERY: Duration = Duration::from_micros(400);
+/// An input that took longer was interrupted, or waited for the disk.
+const LONGEST_CHARGE: Duration = Duration::from_millis(8);
 
 /// How a node's run ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,7 +53,7 @@ pub enum Exit {
 
 pub(crate) struct MainLoop {
     node: Node,
-    transport: Transport,
+    links: Links,
     hosts: Arc<Hosts>,
     /// Where each dial that is under way really went.
     dials: HashMap<LinkId, Contact>,
@@ -81,17 +70,17 @@ pub(crate) struct MainLoop {
     holding: Holding,
     /// Kept back while more calls are ready, so that all of them share a sync.
     writes: Vec<Write>,
-    /// What the timer is set for.
-    alarm: Moment,
-    /// Until when the timer gives way to inputs that wait.
-    yields_until: Moment,
+    scheduler: Scheduler,
+    /// How long it has worked since it last looked for ready sockets.
+    since_look: Duration,
+    /// Whether a rescue, or a message of the group, waits to be written.
+    has_urgent_output: bool,
     pace: Pace,
-    /// When the turn before the present rest began, if the node is resting.
-    resting_since: Option<Moment>,
-    /// Whether anything has come since the last rest. If not, there is nothing to rest from.
+    headroom: Headroom,
+    /// When the last turn before it began, while gossip gathers.
+    gathering_since: Option<Moment>,
+    /// Whether anything has come since gossip last gathered. If not, nothing is worth waiting for.
     has_worked: bool,
-    /// Whether couriers may have waited, so that they are read before any request is.
-    has_napped: bool,
     workers: Rc<Workers>,
     turns: TurnTimes,
     /// The thread's CPU clock when the last turn ended. A turn includes the wake-up before it.
@@ -103,16 +92,16 @@ pub(crate) struct MainLoop {
 impl MainLoop {
     pub(crate) fn new(
         node: Node,
-        (transport, hosts): (Transport, Arc<Hosts>),
+        (links, hosts): (Links, Arc<Hosts>),
         (storage, group_log): (Storage, Option<GroupLog>),
         events: EventLog,
         (handle, requests): (NodeHandle, Requests),
-        pace: Pace,
+        (pace, headroom): (Pace, Headroom),
         workers: Rc<Workers>,
     ) -> Self {
         Self {
             node,
-            transport,
+            links,
             hosts,
             dials: HashMap::new(),
             storage,
@@ -125,12 +114,13 @@ impl MainLoop {
             held: VecDeque::new(),
             holding: Holding::default(),
             writes: Vec::new(),
-            alarm: Moment::START,
-            yields_until: Moment::START,
+            scheduler: Scheduler::default(),
+            since_look: Duration::ZERO,
+            has_urgent_output: false,
             pace,
-            resting_since: None,
+            headroom,
+            gathering_since: None,
             has_worked: false,
-            has_napped: false,
             workers,
             turns: TurnTimes::default(),
             cpu_clock: ThreadTime::now(),
@@ -139,11 +129,20 @@ impl MainLoop {
     }
 
     /// Runs until asked to stop.
-    pub(crate) async fn run(&mut self) {
+    pub(crate) fn run(&mut self) {
         self.carry_out();
-        let mut timer = pin!(sleep(Duration::ZERO));
-        // Turns bound themselves, so tokio need not ration them.
-        unconstrained(poll_fn(|cx| self.poll_turn(cx, timer.as_mut()))).await;
+        loop {
+            let started = self.links.now();
+            if self.gathering_ends() <= started {
+                self.set_gathering(None);
+            }
+            if self.gathering_since.is_none() {
+                self.headroom.review(&mut self.links, started);
+            }
+            let ControlFlow::Continue(is_done) = self.take_inputs(started) else { return };
+            self.end_turn(started);
+            if is_done { self.sleep(started) } else { self.look() }
+        }
     }
 
     /// Hangs up on peers and callers, and waits for the writes that are under way.
@@ -151,185 +150,132 @@ impl MainLoop {
         self.node.prepare_to_stop();
         self.carry_out();
         self.start_writes();
-        drop((self.transport, self.requests, self.held, self.callers));
+        drop((self.links, self.requests, self.held, self.callers));
         drop((self.storage, self.group_log));
         // Freeing a million transactions one by one would only delay the exit.
         std::mem::forget(self.node);
         self.exit
     }
 
-    fn poll_turn(&mut self, cx: &mut Context<'_>, mut timer: Pin<&mut Sleep>) -> Poll<()> {
-        let started = self.transport.now();
-        if self.rest_ends() <= started {
-            self.resting_since = None;
-            self.transport.end_rest();
-        }
-        let ControlFlow::Continue(has_more) = self.take_inputs(cx, started) else {
-            return Poll::Ready(());
-        };
-        self.end_turn(started);
-        let is_done = !has_more
-            && !self.transport.has_work()
-            && self.node.poll_timeout() > self.transport.now();
-        let has_worked = is_done && std::mem::take(&mut self.has_worked);
-        if has_worked && self.resting_since.is_none() {
-            self.start_rest(started);
-        }
-        let had_napped = std::mem::take(&mut self.has_napped);
-        // A member is never deaf, since commits wait for its links.
-        if is_done && self.resting_since.is_some() && self.group_log.is_none() {
-            let flow = if self.pace.is_builder { self.nap(has_worked) } else { self.park() };
-            if flow.is_break() {
-                return Poll::Ready(());
+    /// Breaks if the node must stop, and otherwise says whether nothing is left.
+    fn take_inputs(&mut self, started: Moment) -> ControlFlow<(), bool> {
+        let mut now = started;
+        while let Some(turn @ (work, source)) = self.next_turn(now) {
+            if now >= started + TURN || self.has_urgent_output && work != Work::Rescues {
+                return ControlFlow::Continue(false);
+            } else if source != Source::Calls {
+                self.start_writes();
+            }
+            self.take_input(turn)?;
+            self.has_worked |= source != Source::Own;
+            let began = std::mem::replace(&mut now, self.links.now());
+            self.scheduler.charge(turn, LONGEST_CHARGE.min(now - began));
+            self.since_look += now - began;
+            if self.since_look >= LOOK_EVERY {
+                self.look();
             }
         }
-        let has_more = has_more || had_napped || self.has_napped;
-        let due = self.node.poll_timeout().min(self.transport.release_express());
-        let (now, due) = (self.transport.now(), due.min(self.rest_ends()));
-        if due > now && (due != self.alarm || timer.is_elapsed()) {
-            self.alarm = due;
-            timer.as_mut().reset(self.transport.instant(due));
-        }
-        if has_more || self.transport.has_work() || due <= now || timer.poll(cx).is_ready() {
-            cx.waker().wake_by_ref();
-        }
-        Poll::Pending
+        ControlFlow::Continue(true)
     }
 
-    fn start_rest(&mut self, since: Moment) {
-        let stats = self.node.gossip().stats();
-        self.pace.note_failures(stats.timeouts + stats.pauses, since);
-        let gap = self.pace.gap(since);
-        self.handle.set_turn_gap(gap);
-        if !gap.is_zero() && !self.transport.is_dialling() {
-            self.resting_since = Some(since);
-            self.transport.start_rest();
-        }
+    fn next_turn(&mut self, now: Moment) -> Option<Turn> {
+        let (links, due) = (self.links.waiting(), self.node.poll_work());
+        self.scheduler.next(|turn| match turn {
+            (Work::Rescues, Source::Calls) => !self.requests.prompt.is_empty(),
+            (Work::Fresh, Source::Calls) => {
+                self.gathering_since.is_none() && !self.requests.patient.is_empty()
+            }
+            (_, Source::Calls) => false,
+            (work, Source::Links) => links[work as usize],
+            (work, Source::Own) => due[work as usize] <= now,
+        })
     }
 
-    /// When the present rest ends, if there is one. A dial may be a cold courier's.
-    fn rest_ends(&self) -> Moment {
-        match self.resting_since {
-            None => Moment::NEVER,
-            Some(_) if self.transport.is_dialling() => Moment::START,
-            Some(since) => self.pace.next_turn(since, self.node.gossip().next_tick()),
+    fn take_input(&mut self, (work, source): Turn) -> ControlFlow<()> {
+        match source {
+            Source::Calls => {
+                let Requests { prompt, patient } = &mut self.requests;
+                if let Ok(request) = if work == Work::Rescues { prompt } else { patient }.try_recv()
+                {
+                    self.handle_request(request)?;
+                }
+            }
+            Source::Links => {
+                if let Some(event) = self.links.next_event(work) {
+                    self.handle_event(event);
+                    self.links.charge_for_event();
+                }
+            }
+            Source::Own => self.feed(Input::Work(work)),
         }
+        ControlFlow::Continue(())
     }
 
     fn end_turn(&mut self, started: Moment) {
-        let now = self.transport.now();
-        if self.node.poll_timeout() <= now && (now >= self.yields_until || !self.has_proven_input())
-        {
-            self.feed(Input::Timer);
-            let ended = self.transport.now();
-            self.yields_until = ended + INPUTS_SHARE.0 * (ended - now).min(INPUTS_SHARE.1);
-        }
         self.release_held();
         self.start_writes();
-        if self.pace.awaits_tick(self.transport.now(), self.node.gossip().next_tick()) {
-            self.transport.flush_except_gossip();
-        } else {
-            self.transport.flush();
+        let awaits_tick = self.pace.awaits_tick(self.links.now(), self.node.gossip().next_tick());
+        match self.links.here().filter(|_| awaits_tick) {
+            Some(transport) => transport.flush_except_gossip(),
+            None => self.links.flush(),
+        }
+        self.has_urgent_output = false;
+        for times in self.node.take_rescue_times() {
+            stages::observe(Stage::Intake, times.queued);
+            stages::observe(Stage::Verifying, times.verifying);
         }
         let cpu_before = std::mem::replace(&mut self.cpu_clock, ThreadTime::now());
-        self.turns
-            .record(self.transport.now() - started, self.cpu_clock.duration_since(cpu_before));
+        self.turns.record(self.links.now() - started, self.cpu_clock.duration_since(cpu_before));
     }
 
-    /// Whether anything waits that no stranger can have sent.
-    fn has_proven_input(&mut self) -> bool {
-        self.transport.has_proven_work() || !self.requests.prompt.is_empty()
+    /// Waits for more to do, after a turn that began at `started` and left nothing.
+    fn sleep(&mut self, started: Moment) {
+        if std::mem::take(&mut self.has_worked) && self.gathering_since.is_none() {
+            let gap = if self.links.has_thread() { Duration::ZERO } else { self.pace.gap(started) };
+            self.handle.set_turn_gap(gap);
+            self.set_gathering((!gap.is_zero()).then_some(started));
+        }
+        let express_at =
+            self.links.here().map_or(Moment::NEVER, |transport| transport.release_express());
+        let until = self.node.poll_timeout().min(express_at).min(self.gathering_ends());
+        let now = self.links.now();
+        if self.is_deaf() || until <= now {
+            thread::park_timeout(until - now);
+            self.look();
+        } else {
+            self.links.wait(until, self.handle.bell());
+        }
     }
 
-    /// Spends a relay's rest where no socket can wake it. Breaks if the node must stop.
-    fn park(&mut self) -> ControlFlow<()> {
-        while self.transport.now() < self.rest_ends() && !self.transport.has_work() {
-            if !self.serve_without_links()? {
-                self.sleep_deaf(Duration::MAX);
+    fn look(&mut self) {
+        self.since_look = Duration::ZERO;
+        if !self.is_deaf() || self.gathering_ends() <= self.links.now() {
+            self.links.look();
+        }
+    }
+
+    /// While gossip gathers, no socket wakes a relay. Rescues come to a builder, and commits wait for a member.
+    fn is_deaf(&self) -> bool {
+        self.gathering_since.is_some() && !self.pace.is_builder && self.group_log.is_none()
+    }
+
+    fn set_gathering(&mut self, since: Option<Moment>) {
+        self.gathering_since = since;
+        self.handle.set_gathering(since.is_some());
+        self.links
+            .here()
+            .into_iter()
+            .for_each(|transport| transport.set_gathering(since.is_some()));
+    }
+
+    /// A dial may be a cold courier's.
+    fn gathering_ends(&mut self) -> Moment {
+        match self.gathering_since {
+            None => Moment::NEVER,
+            Some(_) if self.links.here().is_none_or(|transport| transport.is_dialling()) => {
+                Moment::START
             }
-        }
-        ControlFlow::Continue(())
-    }
-
-    /// The same for a builder, but only briefly, and only while it is in demand.
-    fn nap(&mut self, has_worked: bool) -> ControlFlow<()> {
-        let length = self.pace.nap(self.transport.now());
-        let has_worked = self.serve_without_links()? || has_worked;
-        if has_worked && !length.is_zero() && !self.transport.has_work() {
-            self.sleep_deaf(length);
-            self.has_napped = true;
-        }
-        ControlFlow::Continue(())
-    }
-
-    /// Takes a turn for other threads and the node's timer, and says whether they needed one.
-    fn serve_without_links(&mut self) -> ControlFlow<(), bool> {
-        let started = self.transport.now();
-        let mut is_needed = self.node.poll_timeout() <= started;
-        while self.transport.now() < started + TURN
-            && let Ok(request) = self.requests.prompt.try_recv()
-        {
-            self.handle_request(request)?;
-            is_needed = true;
-        }
-        if is_needed {
-            self.end_turn(started);
-        }
-        ControlFlow::Continue(is_needed)
-    }
-
-    /// Blocking is the point: no socket can wake a parked thread, and any prompt request does.
-    fn sleep_deaf(&mut self, longest: Duration) {
-        let due = self.node.poll_timeout().min(self.transport.release_express());
-        if self.requests.prompt.is_empty() {
-            thread::park_timeout(longest.min(due.min(self.rest_ends()) - self.transport.now()));
-        }
-    }
-
-    /// Breaks if the node must stop, and otherwise says whether inputs may be left.
-    fn take_inputs(&mut self, cx: &mut Context<'_>, began: Moment) -> ControlFlow<(), bool> {
-        // These go first, so that they are synced while the links are read, and make the tick.
-        let halfway = self.transport.now() + TURN / 2;
-        while self.resting_since.is_none()
-            && let Poll::Ready(Some(request)) = self.requests.patient.poll_recv(cx)
-        {
-            self.handle_request(request)?;
-            self.has_worked = true;
-            if self.transport.now() >= halfway {
-                break;
-            }
-        }
-        self.start_writes();
-        loop {
-            let (started, mut is_idle) = (self.transport.now(), true);
-            if let Poll::Ready(event) = self.transport.poll_event(cx) {
-                self.handle_event(event);
-                self.transport.charge_for_event();
-                is_idle = false;
-            }
-            // One message can be hundreds of transactions, so the two share time and not inputs.
-            let mut now = self.transport.now();
-            let share_ends = now + (now - started);
-            while !self.has_napped
-                && let Poll::Ready(Some(request)) = self.requests.prompt.poll_recv(cx)
-            {
-                self.handle_request(request)?;
-                (now, is_idle) = (self.transport.now(), false);
-                if now >= share_ends {
-                    break;
-                }
-            }
-            self.start_writes();
-            self.has_worked |= !is_idle;
-            let is_over = now >= began + TURN
-                || now >= began + STRANGERS_TURN
-                    && !self.has_proven_input()
-                    && self.node.poll_timeout() <= now;
-            if is_idle || is_over {
-                let has_payments =
-                    self.resting_since.is_none() && !self.requests.patient.is_empty();
-                return ControlFlow::Continue(!is_idle || has_payments);
-            }
+            Some(since) => self.pace.next_turn(since, self.node.gossip().next_tick()),
         }
     }
 
@@ -344,7 +290,7 @@ impl MainLoop {
 
     /// Reads are no inputs, so this is also where they find out about a pause.
     fn is_holding(&mut self) -> bool {
-        let clock = read_clock(&self.transport);
+        let clock = clock_at(self.links.now());
         if self.node.was_paused(clock) {
             self.holding.note_pause(!self.held.is_empty());
             self.feed(Input::Timer);
@@ -369,7 +315,7 @@ impl MainLoop {
     fn serve(&mut self, request: Request) -> ControlFlow<()> {
         match request {
             Request::Read(read) => {
-                read(&self.node, Gauges { transport: &self.transport, turns: self.turns });
+                read(&self.node, Gauges { links: &self.links, turns: self.turns });
             }
             Request::Call(call, caller) => {
                 self.calls_made += 1;
@@ -391,13 +337,16 @@ impl MainLoop {
         match event {
             Event::Incoming(incoming) => {
                 if self.node.peers().is_active() && self.hosts.allows(incoming.address) {
-                    self.transport.accept(self.node.new_link(), incoming);
+                    self.links.accept(self.node.new_link(), incoming);
                 }
             }
             // It was banned during the handshake.
             Event::Up { link, remote, .. } if !self.hosts.allows(remote.address) => {
                 self.dials.remove(&link);
-                self.transport.close(link);
+                self.links.apply(LinkAction::Close {
+                    link,
+                    reason: CloseReason::Unwanted("it is banned"),
+                });
                 self.feed(Input::LinkDown(link));
             }
             Event::Up { link, remote, direction } => {
@@ -406,7 +355,7 @@ impl MainLoop {
                 self.feed(Input::LinkUp { link, peer: remote.id, address: remote.address });
             }
             Event::Message { link, message } => {
-                self.pace.note(&message, self.transport.now());
+                self.pace.note(&message, self.links.now());
                 self.feed(Input::Message(link, message));
             }
             Event::Malformed { link, error } => self.feed(Input::Malformed(link, error)),
@@ -425,11 +374,11 @@ impl MainLoop {
             return self.handle.request(Request::Input(Input::LinkDown(link)));
         };
         self.dials.insert(link, contact);
-        self.transport.dial(link, contact);
+        self.links.apply(LinkAction::Dial { link, contact });
     }
 
     fn feed(&mut self, input: Input) {
-        self.node.handle(read_clock(&self.transport), input);
+        self.node.handle(clock_at(self.links.now()), input);
         self.handle.set_committed(self.node.committed());
         self.carry_out();
     }
@@ -447,10 +396,18 @@ impl MainLoop {
                         debug!(link = link.0, ?reason, "link closed");
                         self.dials.remove(link);
                     }
-                    if let LinkAction::Send { message: message @ Message::Block(_), .. } = &action {
-                        self.pace.note(message, self.transport.now());
+                    match &action {
+                        LinkAction::Send { message: message @ Message::Block(_), .. } => {
+                            self.pace.note(message, self.links.now())
+                        }
+                        LinkAction::Send { message: Message::Gossip(_), .. } => {}
+                        LinkAction::Send { message, .. } => {
+                            self.has_urgent_output |=
+                                message.is_express() || matches!(message, Message::Group(_));
+                        }
+                        _ => {}
                     }
-                    self.transport.apply(action);
+                    self.links.apply(action);
                 }
                 Output::Reply(id, reply) => {
                     if let Some(caller) = self.callers.remove(&id) {
@@ -481,7 +438,7 @@ impl MainLoop {
     }
 }
 
-pub(crate) fn read_clock(transport: &Transport) -> Clock {
+pub(crate) fn clock_at(now: Moment) -> Clock {
     let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    Clock { now: transport.now(), unix_ms: unix.as_millis() as u64 }
+    Clock { now, unix_ms: unix.as_millis() as u64 }
 }

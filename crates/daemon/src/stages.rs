@@ -20,6 +20,10 @@ pub(crate) enum Stage {
     Admission,
     /// From then until it has been verified, judged and saved.
     Saving,
+    /// From when another node's has been read until it is first judged.
+    Intake,
+    /// From then until its verdict.
+    Verifying,
 }
 
 pub(crate) fn observe(stage: Stage, took: Duration) {

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use ferro_node::Node;
 use ferro_rpc::files::{room_for_strangers, spare_files};
-use ferro_transport::{Identity, Transport};
+use ferro_transport::{Identity, Links, Transport};
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag;
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
@@ -21,8 +22,9 @@ use crate::config::{Config, DefenceOff};
 use crate::error::StartError;
 use crate::group_log::GroupLog;
 use crate::handle::Requests;
+use crate::headroom::Headroom;
 use crate::hosts::{Bans, Hosts, Names, Origin};
-use crate::main_loop::{Exit, MainLoop, read_clock};
+use crate::main_loop::{Exit, MainLoop, clock_at};
 use crate::pace::Pace;
 use crate::rpc::{self, EventLog, NodeIdentity, Server};
 use crate::storage::Storage;
@@ -51,16 +53,18 @@ pub fn run(config: Config) -> Result<Exit, StartError> {
         flag::register(signal, is_told_to_stop.clone())?;
         flag::register_conditional_shutdown(signal, 0, is_restarting.clone())?;
     }
-    let exit = workers.main.block_on(serve(config, (handle, requests), workers.clone()))?;
+    let exit = serve(config, (handle, requests), workers.clone())?;
     is_restarting.store(exit == Exit::Restart, SeqCst);
     Ok(if is_told_to_stop.load(SeqCst) { Exit::Stopped } else { exit })
 }
 
-async fn serve(
+fn serve(
     config: Config,
     (handle, requests): (NodeHandle, Requests),
     workers: Rc<Workers>,
 ) -> Result<Exit, StartError> {
+    let runtime = Arc::new(Builder::new_current_thread().enable_all().build()?);
+    let _entered = runtime.enter();
     handle_signals(&handle)?;
     let has_limit =
         config.node.chain.keep_blocks.is_some() || config.node.chain.keep_bytes.is_some();
@@ -86,7 +90,7 @@ async fn serve(
     *couriers = couriers_that_fit(*couriers, files, config.is_builder());
     let mut seed = [0; 32];
     getrandom::fill(&mut seed).map_err(|error| io::Error::other(error.to_string()))?;
-    let mut node = Node::new(settings, disk, seed, read_clock(&transport))?;
+    let mut node = Node::new(settings, disk, seed, clock_at(transport.now()))?;
     node.set_verifying_threads(verifying_threads());
     storage.bind_to(config.network.network().id, &node)?;
     if config.is_new_network && config.is_builder() {
@@ -104,14 +108,14 @@ async fn serve(
     let pace = Pace::new(gather, config.is_builder(), config.node.courier.enabled);
     let mut main_loop = MainLoop::new(
         node,
-        (transport, hosts),
+        (Links::new(transport, runtime.clone()), hosts),
         (storage, group_log),
         events,
         (handle, requests),
-        pace,
+        (pace, Headroom::new(config.node.link_thread)),
         workers,
     );
-    main_loop.run().await;
+    main_loop.run();
     let outcome = main_loop.finish();
     drop(rpc);
     info!("stopped");

@@ -12,6 +12,7 @@ use ferro_relay::blocks::{BlockJob, BlockOutcome};
 use ferro_relay::forks::{ForkJob, ForkOutcome};
 use ferro_relay::intake;
 use ferro_relay::peers::{PeerCommand, PeerCommandError};
+use ferro_relay::scheduler::Work;
 use ferro_wire::{Contact, LinkId, Message, NodeId, WireError};
 
 use crate::return_job::ReturnJob;
@@ -27,6 +28,8 @@ use crate::{
 pub enum Input {
     /// The moment that [`Node::poll_timeout`](crate::Node::poll_timeout) named has come.
     Timer,
+    /// The same for one class of work: see [`Node::poll_work`](crate::Node::poll_work).
+    Work(Work),
     /// A connection finished its handshake: one that the node dialled, or an inbound one named by
     /// [`Node::new_link`](crate::Node::new_link).
     LinkUp {

@@ -31,6 +31,7 @@ mod settings;
 mod storage;
 mod wallets;
 mod watching;
+mod work;
 
 pub use api::{Call, CallId, Input, Job, JobOutcome, Output, Reply, Urgency};
 pub use building::{Assembly, BlockCall, BlockRefusal};

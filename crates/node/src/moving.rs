@@ -19,11 +19,8 @@ use crate::return_job::ReturnJob;
 use crate::saved::Joined;
 use crate::{Job, Node, Output};
 
-/// The preparing that is done in one turn, in the pool's steps: about 2 ms.
-const PREPARE_STEPS: usize = 8_192;
-/// A node that is short of CPU has few turns, and does that much more for each such step of gossip's grace:
-/// at most four times as much. While its tip is behind, what spends the new block's coins is wasted work.
-const GRACE_STEP_MS: u128 = 600;
+/// The preparing that is done in one slice, in the pool's steps: about half a millisecond.
+const PREPARE_STEPS: usize = 2_048;
 /// The transactions that are tidied up in one turn, and told to the other parts: about 1 ms.
 const TIDY_TXS: usize = 1_024;
 
@@ -68,9 +65,8 @@ impl Node {
         if self.pool.wants_tidying() && !self.pool.may_prepare() {
             return self.pool.tidy(TIDY_TXS);
         }
-        let steps = PREPARE_STEPS * (1 + self.gossip.grace().as_millis() / GRACE_STEP_MS) as usize;
         let is_ready = |next: &mut Arc<NextTip>| {
-            self.pool.is_preparing() && self.pool.prepare_tip_change(&**next, steps)
+            self.pool.is_preparing() && self.pool.prepare_tip_change(&**next, PREPARE_STEPS)
         };
         if let Some(next) = self.next_tip.take_if(is_ready) {
             self.switch_to(&next);

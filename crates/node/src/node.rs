@@ -46,6 +46,8 @@ pub struct Node {
     pub(crate) next_tip: Option<Arc<NextTip>>,
     /// When the tip last moved, or else when the node started.
     pub(crate) tip_moved: Moment,
+    /// When the work on the tip last had a slice.
+    pub(crate) tip_reviewed: Moment,
     /// Writes and signature checks that ended while the chain was between tips. No new ones start meanwhile.
     postponed: VecDeque<Input>,
     pub(crate) intake: Intake,
@@ -148,6 +150,7 @@ impl Node {
             pool,
             next_tip: None,
             tip_moved: clock.now,
+            tip_reviewed: clock.now,
             postponed: VecDeque::new(),
             gossip: Gossip::new(settings.gossip, orders.can_sign(), seeds.random(), clock.now),
             blocks: Blocks::new(&chain, seeds.random()),
@@ -174,6 +177,7 @@ impl Node {
     /// Takes one input.
     pub fn handle(&mut self, clock: Clock, input: Input) {
         self.advance_clock(clock);
+        self.intake.set_time(clock.now);
         self.tick_group();
         let needs_chain = matches!(
             input,
@@ -192,7 +196,8 @@ impl Node {
 
     fn dispatch(&mut self, input: Input) {
         match input {
-            Input::Timer => self.handle_timeout(),
+            Input::Timer => self.work(|_| true),
+            Input::Work(chosen) => self.work(|work| work == chosen),
             Input::LinkUp { link, peer, address } => self.handle_link_up(link, peer, address),
             Input::LinkDown(link) => self.handle_link_down(link, None),
             Input::Message(link, message) => self.handle_message(link, message),
@@ -236,23 +241,6 @@ impl Node {
         })
     }
 
-    /// When the node next wants an [`Input::Timer`]. A moment that has passed means that it has
-    /// work left, and is only giving other inputs a turn.
-    pub fn poll_timeout(&self) -> Moment {
-        let saved_at = self.saved.poll_timeout(self.tends_records(), self.agreed_height);
-        let judging_at = self.intake.poll_timeout().min(saved_at);
-        self.peers
-            .poll_timeout()
-            .min(self.poll_chain_timeout())
-            .min(self.poll_move_timeout())
-            .min(if self.chain.is_between_tips() { Moment::NEVER } else { judging_at })
-            .min(self.poll_pool_timeout())
-            .min(self.delivery.poll_timeout())
-            .min(self.poll_group_timeout())
-            .min(self.poll_heartbeat_timeout())
-            .min(self.poll_pulse_timeout())
-    }
-
     /// How soon a job of this node is wanted. A builder answers its clients once their blocks are saved.
     pub fn urgency_of(&self, job: &Job) -> Urgency {
         match job {
@@ -269,26 +257,6 @@ impl Node {
     /// Names a link for an inbound connection.
     pub fn new_link(&mut self) -> LinkId {
         self.outbox.new_link()
-    }
-
-    fn handle_timeout(&mut self) {
-        self.handle_peers_timeout();
-        self.handle_chain_timeout();
-        self.advance_move();
-        self.publish_pool_changes();
-        let is_in_step = !self.chain.is_between_tips();
-        if is_in_step {
-            self.handle_intake_timeout();
-            self.publish_pool_changes();
-        }
-        self.handle_pool_timeout();
-        if is_in_step {
-            self.advance_watching();
-            self.drive_saved(Saved::handle_timeout);
-            self.carry_while_starting();
-        }
-        self.handle_delivery_timeout();
-        self.handle_heartbeat_timeout();
     }
 
     fn handle_call(&mut self, id: CallId, call: Call, sequence: Sequence) {

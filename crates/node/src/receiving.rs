@@ -1,7 +1,8 @@
 //! Remote packages: the intake judges them, and its verdicts go back to whoever received them.
 
 use ferro_relay::forks::Forks;
-use ferro_relay::intake::{Context, Intake, Origin, SignatureOutcome};
+use ferro_relay::intake::{Context, Intake, Origin, RescueTimes, SignatureOutcome};
+use ferro_relay::scheduler::Work;
 
 use crate::{Job, Node, Output};
 
@@ -21,9 +22,14 @@ impl Node {
         &self.forks
     }
 
-    pub(crate) fn handle_intake_timeout(&mut self) {
+    /// How long other nodes' rescues have taken here, since the last call.
+    pub fn take_rescue_times(&mut self) -> Vec<RescueTimes> {
+        self.intake.take_rescue_times()
+    }
+
+    pub(crate) fn judge_arrivals(&mut self, work: Work) {
         let (pool, view, outbox) = (&mut self.pool, &self.chain, &mut self.outbox);
-        self.intake.handle_timeout(&mut Context { clock: self.clock, pool, view, outbox });
+        self.intake.work(work, &mut Context { clock: self.clock, pool, view, outbox });
         self.pass_on_verdicts();
     }
 

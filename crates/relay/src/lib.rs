@@ -26,6 +26,8 @@ mod link;
 mod outbox;
 mod parts;
 pub mod peers;
+pub mod scheduler;
+mod shares;
 mod waiters;
 
 pub use budget::Budget;
@@ -33,4 +35,5 @@ pub use generations::Generations;
 pub use link::{CloseReason, Direction, Peer};
 pub use outbox::{CONNECT_AGAIN, LinkAction, Outbox};
 pub use parts::{childless, connected_parts};
+pub use shares::Shares;
 pub use waiters::Waiters;

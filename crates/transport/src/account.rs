@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferro_wire::Moment;
+use ferro_wire::{Moment, Purpose};
 
 use crate::credit::Credit;
 use crate::schedule::{Class, Position};
@@ -25,7 +25,8 @@ const BRIEF_BYTES: u64 = 2_000;
 pub(crate) struct Account {
     class: Class,
     opened: Moment,
-    is_gossip: bool,
+    /// A link counts as a courier's until it says otherwise.
+    purpose: Purpose,
     /// The logarithm of the microseconds used, where each weighs more the later it was used. So
     /// ranks taken at different times can be compared, and a queue never has to be sorted again.
     log_usage: f64,
@@ -37,8 +38,16 @@ pub(crate) struct Account {
 
 impl Account {
     pub(crate) fn new(class: Class, now: Moment) -> Self {
-        let (is_gossip, total, credit, burst) = Default::default();
-        Self { class, opened: now, is_gossip, log_usage: f64::NEG_INFINITY, total, credit, burst }
+        let (total, credit, burst) = Default::default();
+        Self {
+            class,
+            opened: now,
+            purpose: Purpose::Courier,
+            log_usage: f64::NEG_INFINITY,
+            total,
+            credit,
+            burst,
+        }
     }
 
     pub(crate) fn class(&self) -> Class {
@@ -50,14 +59,14 @@ impl Account {
         let is_new = self.total < NEWCOMER_TIME && now - self.opened < NEWCOMER_AGE;
         match self.class {
             Class::Newcomers if is_new => {}
-            Class::Newcomers if self.is_gossip => {
+            Class::Newcomers if self.is_gossip() => {
                 self.move_to(Class::Gossip, GOSSIP_ENTRY_TIME, now)
             }
             Class::Newcomers => self.move_to(Class::Strangers, self.total, now),
-            Class::Gossip if !self.is_gossip => {
+            Class::Gossip if !self.is_gossip() => {
                 self.move_to(Class::Strangers, GOSSIP_ENTRY_TIME, now)
             }
-            Class::Paying if self.credit.is_spent() && self.is_gossip => {
+            Class::Paying if self.credit.is_spent() && self.is_gossip() => {
                 self.move_to(Class::Gossip, GOSSIP_ENTRY_TIME, now)
             }
             Class::Paying if self.credit.is_spent() => {
@@ -65,10 +74,14 @@ impl Account {
             }
             _ => {}
         }
-        let is_brief = self.class == Class::Strangers
-            && self.burst.0 < BRIEF_TURNS
-            && self.burst.1 < BRIEF_BYTES;
-        let class = if is_brief { Class::Brief } else { self.class };
+        let is_brief = self.burst.0 < BRIEF_TURNS && self.burst.1 < BRIEF_BYTES;
+        let class = match (self.class, self.purpose) {
+            (Class::Strangers, Purpose::Rescue) if is_brief => Class::BriefRescues,
+            (Class::Strangers, _) if is_brief => Class::Brief,
+            (Class::Paying, Purpose::Courier) => Class::Couriers,
+            (Class::Paying | Class::Preferred, _) if !self.is_gossip() => Class::Rescues,
+            (class, _) => class,
+        };
         Position { class, rank: (self.log_usage * 1e6) as i64 }
     }
 
@@ -108,16 +121,19 @@ impl Account {
     }
 
     pub(crate) fn is_gossip(&self) -> bool {
-        self.is_gossip
+        self.purpose == Purpose::Gossip
     }
 
-    /// Says whether the link counts toward the node's cap on gossip links. Such a link has a balance
-    /// of its own, since others decide how much it carries in vain.
-    pub(crate) fn set_gossip(&mut self, is_gossip: bool) {
-        if is_gossip {
+    pub(crate) fn is_for_rescues(&self) -> bool {
+        self.purpose == Purpose::Rescue
+    }
+
+    /// A gossip link has a balance of its own, since others decide how much it carries in vain.
+    pub(crate) fn set_purpose(&mut self, purpose: Purpose) {
+        if purpose == Purpose::Gossip {
             self.credit = Credit::default();
         }
-        self.is_gossip = is_gossip;
+        self.purpose = purpose;
     }
 
     fn move_to(&mut self, class: Class, usage: Duration, now: Moment) {

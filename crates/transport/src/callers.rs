@@ -54,7 +54,7 @@ impl Callers {
         if !link.has_opened {
             return Position { class: Class::Listener, rank: -1 };
         } else if link.account.has_credit() {
-            return Position { class: Class::Paying, rank: 0 };
+            return Position { class: Class::Rescues, rank: 0 };
         }
         let is_in_crowd = self.unanswered.count_near(link.address) > CROWD;
         let rank = if link.has_sent() { 0 } else { 1 + i64::from(is_in_crowd) };

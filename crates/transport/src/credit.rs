@@ -1,4 +1,5 @@
-//! The time that fees have bought. It belongs to a courier's identity, and outlasts its links.
+//! The time that fees have bought. It belongs to a courier's identity, and outlasts its links. Its rescues
+//! have a balance of their own, which its repeats cannot spend.
 //!
 //! A link without credit cannot count on earning any: under a flood it is read so late that gossip has
 //! always brought its packages first. So a new link starts with what the last one had. An identity is
@@ -41,35 +42,50 @@ impl Credit {
     }
 }
 
+/// A courier's balances: the second is for its rescues.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Purse([Credit; 2]);
+
+impl Purse {
+    pub(crate) fn balance(&self, is_for_rescues: bool) -> Credit {
+        self.0[usize::from(is_for_rescues)].clone()
+    }
+
+    /// What a link draws on until it has said what it is for.
+    pub(crate) fn any_balance(&self) -> Credit {
+        self.balance(self.0[0].is_spent())
+    }
+}
+
 /// A builder's memory of the couriers that have brought fees.
 #[derive(Default)]
 pub(crate) struct Payers {
-    by_id: Generations<NodeId, Credit, COURIERS>,
-    by_pass: Generations<Handle, (PassChecker, Credit), COURIERS>,
+    by_id: Generations<NodeId, Purse, COURIERS>,
+    by_pass: Generations<Handle, (PassChecker, Purse), COURIERS>,
 }
 
 impl Payers {
     /// The credit of a courier that is bringing fees.
-    pub(crate) fn enrol(&mut self, id: NodeId, key: Option<PassKey>) -> Credit {
-        let credit = self.by_id.get(&id).cloned().unwrap_or_default();
-        self.by_id.insert(id, credit.clone());
+    pub(crate) fn enrol(&mut self, id: NodeId, key: Option<PassKey>) -> Purse {
+        let purse = self.by_id.get(&id).cloned().unwrap_or_default();
+        self.by_id.insert(id, purse.clone());
         if let Some(key) = key {
             let (handle, new) = (key.handle(), || PassChecker::new(key));
             let checker = self.by_pass.remove(&handle).map_or_else(new, |(checker, _)| checker);
-            self.by_pass.insert(handle, (checker, credit.clone()));
+            self.by_pass.insert(handle, (checker, purse.clone()));
         }
-        credit
+        purse
     }
 
     /// What a caller has left, now that it has proven its identity. Its key is new if it has restarted.
-    pub(crate) fn welcome(&mut self, id: NodeId, key: Option<PassKey>) -> Option<Credit> {
-        self.by_id.get(&id).filter(|credit| !credit.is_spent())?;
+    pub(crate) fn welcome(&mut self, id: NodeId, key: Option<PassKey>) -> Option<Purse> {
+        self.by_id.get(&id).filter(|purse| !purse.any_balance().is_spent())?;
         Some(self.enrol(id, key))
     }
 
     /// The credit behind a pass, the first time that it is shown.
     pub(crate) fn honour(&mut self, pass: &Pass) -> Option<Credit> {
-        let (checker, credit) = self.by_pass.get_mut(&pass.handle)?;
-        checker.redeem(pass).then(|| credit.clone())
+        let (checker, purse) = self.by_pass.get_mut(&pass.handle)?;
+        checker.redeem(pass).then(|| purse.any_balance())
     }
 }

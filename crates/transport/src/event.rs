@@ -41,3 +41,15 @@ pub enum Event {
         error: LinkError,
     },
 }
+
+impl Event {
+    pub(crate) fn link(&self) -> Option<LinkId> {
+        match self {
+            Self::Incoming(_) => None,
+            Self::Up { link, .. }
+            | Self::Message { link, .. }
+            | Self::Malformed { link, .. }
+            | Self::Down { link, .. } => Some(*link),
+        }
+    }
+}

@@ -18,6 +18,9 @@
 //! (`stopwatch`) and charged to its `account`, and the `schedule` shares the time out. The buffers of all
 //! links are inside one bound (`memory`), and so are the handshakes under way (`callers`). Fees buy
 //! a courier `credit`, which puts it before strangers on this link and on its next.
+//!
+//! A node uses its transport through [`Links`], which can move it to a `thread` of its own. Events then wait in
+//! a `mailbox`.
 
 mod account;
 mod backlog;
@@ -33,7 +36,9 @@ mod handshake;
 mod identity;
 mod lanes;
 mod link;
+mod links;
 mod listener;
+mod mailbox;
 mod memory;
 mod noise;
 mod pass;
@@ -41,6 +46,7 @@ mod ready;
 mod schedule;
 mod socket;
 mod stopwatch;
+mod thread;
 mod transport;
 mod world;
 
@@ -48,6 +54,7 @@ pub use config::Config;
 pub use error::LinkError;
 pub use event::Event;
 pub use identity::Identity;
+pub use links::Links;
 pub use listener::Incoming;
 pub use socket::Traffic;
 pub use transport::Transport;

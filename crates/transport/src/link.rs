@@ -7,7 +7,6 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use ferro_relay::Direction;
-use ferro_wire::peers::PeerMessage;
 use ferro_wire::{Message, NodeId, Purpose, WireError};
 use tokio::time::{Instant, Sleep, sleep_until};
 
@@ -49,11 +48,9 @@ pub(crate) struct Link {
     pub(crate) position: Option<Position>,
     /// Whether it is on the transport's list of links to flush.
     pub(crate) is_unflushed: bool,
-    /// Whether that is the list for the end of the rest.
-    pub(crate) is_put_off: bool,
     /// Whether it has an express message to flush.
     pub(crate) has_express: bool,
-    has_spoken: bool,
+    pub(crate) has_spoken: bool,
     handshake_turns: u8,
     stage: Stage,
     /// The end of the handshake's patience, of a pause, or of lingering, by stage.
@@ -105,7 +102,6 @@ impl Link {
             account,
             position: None,
             is_unflushed: false,
-            is_put_off: false,
             has_express: false,
             has_spoken: false,
             handshake_turns: 0,
@@ -133,16 +129,13 @@ impl Link {
             self.account.note_busy(self.meter.read().received_bytes - before);
         }
         let step = ready!(step)?;
-        // Only the first message counts, since the node holds a link to the purpose stated there.
-        if let Step::Received(message) = &step
-            && !std::mem::replace(&mut self.has_spoken, true)
-            && let Ok(Message::Peer(PeerMessage::Hello(hello))) = message
-        {
-            self.account.set_gossip(hello.purpose == Purpose::Gossip);
-            self.waker.set_gossip(hello.purpose == Purpose::Gossip);
-        }
         waker.wake();
         Poll::Ready(Ok(step))
+    }
+
+    pub(crate) fn set_purpose(&mut self, purpose: Purpose) {
+        self.account.set_purpose(purpose);
+        self.waker.set_gossip(purpose == Purpose::Gossip);
     }
 
     /// Queues for another turn without using this one.
@@ -180,7 +173,7 @@ impl Link {
     pub(crate) fn close(&mut self) {
         if let Stage::Open { phase: phase @ Phase::Talking, .. } = &mut self.stage {
             *phase = Phase::Finishing;
-            self.account.set_gossip(false);
+            self.account.set_purpose(Purpose::Courier);
             self.timer = Some(Box::pin(sleep_until(Instant::now() + LINGER)));
             self.waker().wake();
         }

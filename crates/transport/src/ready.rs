@@ -1,7 +1,7 @@
 //! Which links can make progress.
 //!
 //! Each link has a waker of its own, which puts it on one list. So a wake-up costs the same with ten
-//! thousand idle links as with ten. While the transport rests, gossip links go on a second list, and wake
+//! thousand idle links as with ten. While gossip gathers, its links go on a second list, and wake
 //! nobody.
 
 use std::collections::VecDeque;
@@ -20,7 +20,7 @@ struct Woken {
     links: VecDeque<LinkId>,
     /// The transport's task, while it waits for a link.
     sleeper: Option<Waker>,
-    /// The gossip links that were woken during the present rest, if there is one.
+    /// The gossip links that were woken while gossip gathers.
     gathered: Option<Vec<LinkId>>,
 }
 
@@ -33,17 +33,13 @@ impl ReadyLinks {
         waker
     }
 
-    pub(crate) fn start_rest(&self) {
+    pub(crate) fn start_gathering(&self) {
         lock(&self.0).gathered.get_or_insert_default();
     }
 
-    pub(crate) fn end_rest(&self) {
+    pub(crate) fn end_gathering(&self) {
         let Woken { links, gathered, .. } = &mut *lock(&self.0);
         links.extend(gathered.take().into_iter().flatten());
-    }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        lock(&self.0).links.is_empty()
     }
 
     /// Hands the oldest `limit` woken links to `take`, which must not wake any.

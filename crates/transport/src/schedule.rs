@@ -8,21 +8,29 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use ferro_relay::Shares;
+use ferro_relay::scheduler::Work;
 use ferro_wire::LinkId;
 
 /// Links that share one part of the time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Class {
+    /// Paying links that are for rescues, and the preferred ones that are not for gossip.
+    Rescues,
     /// Links that we dialled, and links from builders. No stranger can join these.
     Preferred,
     /// Inbound links that have credit left from the fees that they brought.
     Paying,
+    /// Paying links that bring couriers' repeats and questions.
+    Couriers,
     /// Other inbound gossip links, of which there are about a hundred at most.
     Gossip,
     /// Inbound links that have only just come up.
     Newcomers,
     /// Strangers that had nothing waiting, and now say something short, as a wallet does.
     Brief,
+    /// The same on a link for rescues.
+    BriefRescues,
     /// All other inbound links.
     Strangers,
     /// Inbound handshakes.
@@ -33,26 +41,76 @@ pub(crate) enum Class {
 
 impl Class {
     pub(crate) const COUNT: usize = Self::Listener as usize + 1;
+    pub(crate) const ALL: [Self; Self::COUNT] = {
+        use Class::*;
+        [
+            Rescues,
+            Preferred,
+            Paying,
+            Couriers,
+            Gossip,
+            Newcomers,
+            Brief,
+            BriefRescues,
+            Strangers,
+            Handshakes,
+            Listener,
+        ]
+    };
 
-    /// The classes that no free identity can join.
-    pub(crate) const PROVEN: [Self; 2] = [Self::Preferred, Self::Paying];
-
-    /// Its share of the time when all classes are busy. The links that we chose or that have
-    /// brought fees get four fifths, so that a node which is short of CPU spends little of it on a
-    /// flood. The listener must keep up, because nothing can overtake in the kernel's queue.
-    fn weight(self) -> u64 {
+    pub(crate) fn work(self) -> Work {
         match self {
-            Self::Preferred | Self::Paying => 48,
+            Self::Rescues => Work::Rescues,
+            Self::Preferred | Self::Paying => Work::Fresh,
+            Self::Couriers => Work::Repair,
+            _ => Work::Strangers,
+        }
+    }
+
+    /// Whether no free identity can join it.
+    pub(crate) fn is_proven(self) -> bool {
+        self.work() != Work::Strangers
+    }
+
+    /// What `time` takes of its share. The listener must keep up, because nothing can overtake in the
+    /// kernel's queue.
+    pub(crate) fn cost_of(self, time: Duration) -> u64 {
+        let weight = match self {
+            Self::Rescues | Self::Preferred | Self::Paying | Self::Couriers => 48,
             Self::Listener => 12,
             Self::Gossip => 4,
-            Self::Newcomers | Self::Brief | Self::Strangers | Self::Handshakes => 2,
-        }
+            _ => 2,
+        };
+        time.as_nanos() as u64 / weight
     }
 
     /// How long the time that a link took is held against it. That must be longer than a round of
     /// the whole class, or a flood's last turn would be forgotten before its next.
     pub(crate) fn memory(self) -> Duration {
         Duration::from_secs(if self == Self::Strangers { 8 } else { 1 })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ClassSet(u16);
+
+impl ClassSet {
+    pub(crate) const ALL: Self = Self(u16::MAX);
+
+    pub(crate) fn of(is_in: impl Fn(Class) -> bool) -> Self {
+        Self(Class::ALL.into_iter().map(|class| u16::from(is_in(class)) << class as u16).sum())
+    }
+
+    pub(crate) fn only(self, work: Work) -> Self {
+        Self(self.0 & Self::of(|class| class.work() == work).0)
+    }
+
+    pub(crate) fn has(self, class: Class) -> bool {
+        self.0 >> class as u16 & 1 == 1
+    }
+
+    pub(crate) fn is_empty(self) -> bool {
+        self.0 == 0
     }
 }
 
@@ -69,34 +127,28 @@ pub(crate) struct Position {
 #[derive(Default)]
 pub(crate) struct Schedule {
     queues: [Queue; Class::COUNT],
-    /// What the class that was served last had used by then.
-    clock: u64,
+    shares: Shares<{ Class::COUNT }>,
 }
 
 #[derive(Default)]
 struct Queue {
     links: BTreeSet<(i64, LinkId)>,
     is_oldests_turn: bool,
-    /// Nanoseconds used, divided by the class's weight.
-    used: u64,
 }
 
 impl Schedule {
     pub(crate) fn insert(&mut self, link: LinkId, position: Position) {
-        let queue = &mut self.queues[position.class as usize];
-        // A class cannot save up the time that it left unused.
-        queue.used = queue.used.max(self.clock);
-        queue.links.insert((position.rank, link));
+        self.queues[position.class as usize].links.insert((position.rank, link));
     }
 
     pub(crate) fn remove(&mut self, link: LinkId, position: Position) {
         self.queues[position.class as usize].links.remove(&(position.rank, link));
     }
 
-    pub(crate) fn pop(&mut self) -> Option<LinkId> {
-        let waiting = self.queues.iter_mut().filter(|queue| !queue.links.is_empty());
-        let queue = waiting.min_by_key(|queue| queue.used)?;
-        self.clock = queue.used;
+    pub(crate) fn pop(&mut self, among: ClassSet) -> Option<LinkId> {
+        let is_waiting =
+            |class: usize| among.has(Class::ALL[class]) && !self.queues[class].links.is_empty();
+        let queue = &mut self.queues[self.shares.next(is_waiting)?];
         queue.is_oldests_turn = !queue.is_oldests_turn;
         let mut next = *queue.links.first()?;
         if !queue.is_oldests_turn {
@@ -107,15 +159,11 @@ impl Schedule {
     }
 
     pub(crate) fn charge(&mut self, class: Class, time: Duration) {
-        self.queues[class as usize].used += time.as_nanos() as u64 / class.weight();
+        self.shares.spend(class as usize, class.cost_of(time));
     }
 
-    pub(crate) fn has_waiting(&self, class: Class) -> bool {
-        !self.queues[class as usize].links.is_empty()
-    }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.queues.iter().all(|queue| queue.links.is_empty())
+    pub(crate) fn waiting(&self) -> ClassSet {
+        ClassSet::of(|class| !self.queues[class as usize].links.is_empty())
     }
 }
 
@@ -123,7 +171,7 @@ impl Schedule {
 mod tests {
     use std::collections::HashMap;
 
-    use ferro_wire::Moment;
+    use ferro_wire::{Moment, Purpose};
 
     use super::*;
     use crate::account::{Account, NEWCOMER_TIME};
@@ -150,7 +198,11 @@ mod tests {
             let mut flood = Self { schedule, accounts, classes, now: Moment::START };
             for _ in 0..CROWD {
                 let link = flood.open(class);
-                flood.accounts[link].set_gossip(class == Class::Gossip);
+                flood.accounts[link].set_purpose(if class == Class::Gossip {
+                    Purpose::Gossip
+                } else {
+                    Purpose::Courier
+                });
                 flood.wake(link);
             }
             flood.pass(2 * CROWD);
@@ -169,7 +221,7 @@ mod tests {
         }
 
         fn turn(&mut self) -> usize {
-            let link = self.schedule.pop().unwrap().0 as usize;
+            let link = self.schedule.pop(ClassSet::ALL).unwrap().0 as usize;
             let time = if link < CROWD { DEAR } else { CHEAP };
             self.now += time;
             self.schedule.charge(self.classes[&link], time);
@@ -211,7 +263,7 @@ mod tests {
         for class in [Class::Preferred, Class::Gossip] {
             let mut flood = Flood::new();
             let link = flood.open(class);
-            flood.accounts[link].set_gossip(true);
+            flood.accounts[link].set_purpose(Purpose::Gossip);
             let took = flood.time_to_say(link, 10_000);
             assert!(took <= 2 * 10_000 * CHEAP + Duration::from_millis(2), "{class:?}: {took:?}");
         }
@@ -227,7 +279,7 @@ mod tests {
         // An attacker has just had a turn in the class of the quiet link, which is the last.
         schedule.charge(Class::Gossip, 5 * DEAR);
         (0..4).for_each(|link| schedule.insert(LinkId(link as u64), position(link)));
-        while let Some(link) = schedule.pop().filter(|link| link.0 < 3) {
+        while let Some(link) = schedule.pop(ClassSet::ALL).filter(|link| link.0 < 3) {
             cpu += DEAR;
             schedule.charge(classes[link.0 as usize], DEAR);
             schedule.insert(link, position(link.0 as usize));
@@ -259,10 +311,10 @@ mod tests {
     fn fresh_gossip_links_do_not_starve_a_busy_one() {
         let second = |n| Moment::START + Duration::from_secs(n);
         let mut busy = Account::new(Class::Gossip, Moment::START);
-        busy.set_gossip(true);
+        busy.set_purpose(Purpose::Gossip);
         (0..10).for_each(|n| busy.charge(2 * DEAR, second(n)));
         let mut fresh = Account::new(Class::Newcomers, second(9));
-        fresh.set_gossip(true);
+        fresh.set_purpose(Purpose::Gossip);
         fresh.charge(NEWCOMER_TIME, second(9));
         let [busy, fresh] = [busy, fresh].map(|mut it| it.position(second(9)));
         assert!(busy.class == fresh.class && busy.rank < fresh.rank);
@@ -283,7 +335,7 @@ mod tests {
         (1..=100).for_each(|n| {
             schedule.insert(LinkId(n), Position { class: Class::Handshakes, rank: 0 })
         });
-        assert_eq!([(); 4].map(|()| schedule.pop().unwrap().0), [1, 100, 2, 99]);
+        assert_eq!([(); 4].map(|()| schedule.pop(ClassSet::ALL).unwrap().0), [1, 100, 2, 99]);
     }
 
     #[test]

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use ferro_relay::scheduler::Work;
 use ferro_relay::{Direction, LinkAction};
+use ferro_wire::peers::PeerMessage;
 use ferro_wire::{Contact, Lane, LinkId, Message, Moment, NodeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
@@ -23,7 +25,7 @@ use crate::link::{Link, Step};
 use crate::listener::Listener;
 use crate::memory::Memory;
 use crate::ready::ReadyLinks;
-use crate::schedule::{Class, Position, Schedule};
+use crate::schedule::{Class, ClassSet, Position, Schedule};
 use crate::socket::Meter;
 use crate::stopwatch::Stopwatch;
 use crate::{Config, Event, Identity, Incoming, LinkError, Traffic};
@@ -46,7 +48,7 @@ const MAX_LINGERING: usize = 256;
 const PREFERRED_PER_BUILDER: usize = 4;
 
 /// The name under which the listener waits for its turns.
-const LISTENER: LinkId = LinkId(u64::MAX);
+pub(crate) const LISTENER: LinkId = LinkId(u64::MAX);
 
 /// Dials, accepts, reads and writes. It must be used inside a tokio runtime. The caller names the
 /// links, and whatever it asks of a link that is not up is ignored.
@@ -61,8 +63,6 @@ pub struct Transport {
     ready: ReadyLinks,
     schedule: Schedule,
     stopwatch: Stopwatch,
-    /// Who caused the last event.
-    last_served: Option<(LinkId, Class)>,
     callers: Callers,
     payers: Payers,
     dials: FxHashSet<LinkId>,
@@ -71,8 +71,6 @@ pub struct Transport {
     /// The inbound links that were closed last, oldest first.
     lingering: VecDeque<LinkId>,
     unflushed: Vec<LinkId>,
-    /// During a rest, the links with nothing to write that cannot wait for its end.
-    put_off: Option<Vec<LinkId>>,
     /// When the pretended delays of express messages end. None is further off than the longest.
     departures: BTreeSet<(Moment, LinkId)>,
     /// Ends to report, at most one for each link.
@@ -94,14 +92,12 @@ impl Transport {
             ready: ReadyLinks::default(),
             schedule: Schedule::default(),
             stopwatch: Stopwatch::new(),
-            last_served: None,
             callers: Callers::new(config.max_handshakes),
             payers: Payers::default(),
             dials: FxHashSet::default(),
             builders_links: FxHashMap::default(),
             lingering: VecDeque::new(),
             unflushed: Vec::new(),
-            put_off: None,
             departures: BTreeSet::new(),
             failures: VecDeque::new(),
             memory: Memory::new(config.max_total_bytes),
@@ -161,18 +157,25 @@ impl Transport {
         if message.is_express() {
             self.links.entry(link).and_modify(|link| link.has_express = true);
         }
-        self.queue(link, message.can_wait(), |lanes| lanes.send(message));
+        if let Message::Peer(PeerMessage::Hello(hello)) = message
+            && let Some(dialled) =
+                self.links.get_mut(&link).filter(|link| link.direction == Direction::Outbound)
+        {
+            dialled.has_spoken = true;
+            dialled.set_purpose(hello.purpose);
+        }
+        self.queue(link, |lanes| lanes.send(message));
     }
 
     /// Queues any bytes as a frame. This is for attacking nodes in tests.
     pub fn send_frame(&mut self, link: LinkId, lane: Lane, body: &[u8]) {
         let write = |frames: &mut Frames| frames.push(|bytes| bytes.extend_from_slice(body));
-        self.queue(link, false, |lanes| lanes.queue(lane).append(write));
+        self.queue(link, |lanes| lanes.queue(lane).append(write));
     }
 
     /// Queues bytes without framing them, so that an attacker can lie about a frame's length.
     pub fn send_unframed(&mut self, link: LinkId, lane: Lane, bytes: &[u8]) {
-        self.queue(link, false, |lanes| lanes.queue(lane).append(|frames| frames.extend(bytes)));
+        self.queue(link, |lanes| lanes.queue(lane).append(|frames| frames.extend(bytes)));
     }
 
     /// Writes what has been queued since the last call, as far as that is quick. The rest follows
@@ -209,17 +212,9 @@ impl Transport {
         self.unflushed = kept;
     }
 
-    /// Until [`end_rest`](Self::end_rest), gossip links are not read, and what
-    /// [can wait](Message::can_wait) is not written. Couriers and handshakes are served as ever.
-    pub fn start_rest(&mut self) {
-        self.ready.start_rest();
-        self.put_off.get_or_insert_default();
-    }
-
-    /// Lets all that has gathered go on.
-    pub fn end_rest(&mut self) {
-        self.ready.end_rest();
-        self.unflushed.extend(self.put_off.take().into_iter().flatten());
+    /// While gossip gathers, its links are not read. Couriers and handshakes are served as ever.
+    pub fn set_gathering(&mut self, is_gathering: bool) {
+        if is_gathering { self.ready.start_gathering() } else { self.ready.end_gathering() }
     }
 
     /// Reads nothing from a link for a while.
@@ -253,15 +248,23 @@ impl Transport {
 
     /// The next event, without flushing.
     pub fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<Event> {
-        self.last_served = None;
+        self.poll_among(ClassSet::ALL, cx).map(|(event, _)| event)
+    }
+
+    /// The next event of one of these classes, with that class, or else the end of a link.
+    pub(crate) fn poll_among(
+        &mut self,
+        among: ClassSet,
+        cx: &mut Context<'_>,
+    ) -> Poll<(Event, Option<Class>)> {
         self.stopwatch.start();
         let mut quiet_time = Duration::ZERO;
         while quiet_time < QUIET_TIME {
             if let Some((link, error)) = self.failures.pop_front() {
-                return Poll::Ready(Event::Down { link, error });
+                return Poll::Ready((Event::Down { link, error }, None));
             }
             self.schedule_woken();
-            let Some(id) = self.schedule.pop() else {
+            let Some(id) = self.schedule.pop(among) else {
                 self.ready.notify(cx.waker());
                 return Poll::Pending;
             };
@@ -270,31 +273,33 @@ impl Transport {
             let event = self.serve(id, class);
             quiet_time += self.charge(id, class);
             if let Some(event) = event {
-                self.last_served = Some((id, class));
-                return Poll::Ready(event);
+                return Poll::Ready((event, Some(class)));
             }
         }
         cx.waker().wake_by_ref();
         Poll::Pending
     }
 
-    /// Charges the time since the last event was returned to the link that caused it. Call it as
-    /// soon as the event has been handled, so that a message costs its sender all that it costs us.
-    pub fn charge_for_event(&mut self) {
-        if let Some((id, class)) = self.last_served.take() {
-            self.charge(id, class);
+    /// Is ready once polling would get somewhere without waiting for a socket.
+    pub(crate) fn poll_work(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        if self.waiting().is_empty() {
+            self.ready.notify(cx.waker());
+            return Poll::Pending;
         }
+        Poll::Ready(())
     }
 
-    /// Whether polling again would get somewhere without waiting for a socket.
-    pub fn has_work(&self) -> bool {
-        !self.failures.is_empty() || !self.schedule.is_empty() || !self.ready.is_empty()
+    /// The classes in which a link waits. A link that has ended counts as a preferred one.
+    pub(crate) fn waiting(&mut self) -> ClassSet {
+        self.schedule_woken();
+        let (waiting, has_ends) = (self.schedule.waiting(), !self.failures.is_empty());
+        ClassSet::of(|class| waiting.has(class) || has_ends && class == Class::Preferred)
     }
 
     /// Whether a link waits that we chose, or that has brought fees.
     pub fn has_proven_work(&mut self) -> bool {
-        self.schedule_woken();
-        Class::PROVEN.into_iter().any(|class| self.schedule.has_waiting(class))
+        let waiting = self.waiting();
+        waiting != waiting.only(Work::Strangers)
     }
 
     /// Whether a dial is under way. It may be a cold courier's, so polling should not be put off.
@@ -350,14 +355,12 @@ impl Transport {
         self.links.insert(id, Box::new(Link::new(end, meter, handshake, deadline, account, waker)));
     }
 
-    fn queue(&mut self, id: LinkId, can_wait: bool, write: impl FnOnce(&mut Lanes)) {
+    fn queue(&mut self, id: LinkId, write: impl FnOnce(&mut Lanes)) {
         let Some(link) = self.links.get_mut(&id) else { return };
         let Some(lanes) = link.lanes() else { return };
         write(lanes);
-        let put_off = self.put_off.as_mut().filter(|_| can_wait);
-        if !link.is_unflushed || link.is_put_off && put_off.is_none() {
-            (link.is_unflushed, link.is_put_off) = (true, put_off.is_some());
-            put_off.unwrap_or(&mut self.unflushed).push(id);
+        if !std::mem::replace(&mut link.is_unflushed, true) {
+            self.unflushed.push(id);
         }
         self.recount(id);
     }
@@ -367,7 +370,8 @@ impl Transport {
         let class = link.account.class();
         let is_courier = class != Class::Preferred && !link.account.is_gossip();
         if let Some((peer, pass_key)) = link.peer.filter(|_| is_courier) {
-            link.account.draw_on(self.payers.enrol(peer, pass_key), self.stopwatch.last_reading());
+            let credit = self.payers.enrol(peer, pass_key).balance(link.account.is_for_rescues());
+            link.account.draw_on(credit, self.stopwatch.last_reading());
         }
         link.account.credit(fee_sat, self.stopwatch.last_reading());
         if let Some(position) = link.position.as_mut().filter(|_| link.account.class() != class) {
@@ -395,11 +399,15 @@ impl Transport {
     /// held against the link that comes of it.
     fn charge(&mut self, id: LinkId, class: Class) -> Duration {
         let time = self.stopwatch.lap();
+        self.charge_time(id, class, time);
+        time
+    }
+
+    pub(crate) fn charge_time(&mut self, id: LinkId, class: Class, time: Duration) {
         self.schedule.charge(class, time);
         if let Some(link) = self.links.get_mut(&id).filter(|_| class != Class::Handshakes) {
             link.account.charge(time, self.stopwatch.last_reading());
         }
-        time
     }
 
     fn serve(&mut self, id: LinkId, class: Class) -> Option<Event> {
@@ -409,7 +417,10 @@ impl Transport {
         let link = self.links.get_mut(&id)?;
         let now = self.stopwatch.last_reading();
         // Otherwise one fee would buy a turn for each of an identity's links.
-        if class == Class::Paying && !link.account.has_credit() {
+        if class.is_proven()
+            && link.account.class() != Class::Preferred
+            && !link.account.has_credit()
+        {
             link.forgo_turn();
             return None;
         }
@@ -423,7 +434,7 @@ impl Transport {
                 // The pass is used up either way, but credit is not spent on overtaking nobody.
                 let credit = pass.and_then(|pass| self.payers.honour(&pass));
                 if let Some(credit) =
-                    credit.filter(|_| self.schedule.has_waiting(Class::Handshakes))
+                    credit.filter(|_| self.schedule.waiting().has(Class::Handshakes))
                 {
                     link.account.draw_on(credit, now);
                 }
@@ -435,8 +446,8 @@ impl Transport {
                 let class =
                     if is_dial || is_from_builder { Class::Preferred } else { Class::Newcomers };
                 link.account = Account::new(class, now);
-                if !is_dial && let Some(credit) = self.payers.welcome(peer.id, peer.pass_key) {
-                    link.account.draw_on(credit, now);
+                if !is_dial && let Some(purse) = self.payers.welcome(peer.id, peer.pass_key) {
+                    link.account.draw_on(purse.any_balance(), now);
                 }
                 self.callers.remove(id);
                 let remote = Contact { id: peer.id, address: link.address };
@@ -447,6 +458,17 @@ impl Transport {
                 Some(Event::Up { link: id, remote, direction })
             }
             Poll::Ready(Ok(Step::Received(Ok(message)))) => {
+                // Only the first message counts, since the node holds a link to the purpose stated there.
+                if !std::mem::replace(&mut link.has_spoken, true)
+                    && let Message::Peer(PeerMessage::Hello(hello)) = &message
+                {
+                    link.set_purpose(hello.purpose);
+                    let courier = link.peer.filter(|_| !link.account.is_gossip());
+                    if let Some(purse) = courier.and_then(|(id, key)| self.payers.welcome(id, key))
+                    {
+                        link.account.draw_on(purse.balance(link.account.is_for_rescues()), now);
+                    }
+                }
                 Some(Event::Message { link: id, message })
             }
             Poll::Ready(Ok(Step::Received(Err(error)))) => {
@@ -516,6 +538,8 @@ impl Transport {
 
 #[cfg(test)]
 mod tests {
+    use ferro_wire::Purpose;
+
     use super::*;
 
     #[tokio::test]
@@ -548,7 +572,11 @@ mod tests {
                     },
                 }
             }
-            node.links.get_mut(&link).unwrap().account.set_gossip(is_gossip(link.0));
+            node.links.get_mut(&link).unwrap().set_purpose(if is_gossip(link.0) {
+                Purpose::Gossip
+            } else {
+                Purpose::Courier
+            });
         }
         let is_preferred =
             |link: &u64| node.links[&LinkId(*link)].account.class() == Class::Preferred;

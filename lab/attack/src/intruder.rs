@@ -159,7 +159,7 @@ impl Attacker for Intruder {
     fn handle(&mut self, clock: Clock, input: Input) {
         self.hands.now = clock.now;
         match input {
-            Input::Timer => self.handle_timeout(),
+            Input::Timer | Input::Work(_) => self.handle_timeout(),
             Input::LinkUp { link, .. } => self.hands.greet(link),
             Input::LinkDown(link) => self.handle_link_down(link),
             Input::Message(link, message) => {

@@ -177,7 +177,7 @@ impl Traitor {
 impl Attacker for Traitor {
     fn handle(&mut self, clock: Clock, mut input: Input) {
         match &mut input {
-            Input::Timer => self.handle_timeout(clock.now),
+            Input::Timer | Input::Work(_) => self.handle_timeout(clock.now),
             Input::LinkDown(link) => {
                 self.tally.note("links_closed", self.open.remove(link).into());
             }

@@ -36,6 +36,8 @@ pub struct NodeFile {
     pub log_json: bool,
     /// How long a node lets gossip and lone payments gather before it wakes for them.
     pub gather_ms: u8,
+    /// When the links have a thread of their own.
+    pub link_thread: crate::LinkThread,
     /// How far the threads that validate and save a relay's blocks give way to others, as in `nice`.
     pub job_niceness: u8,
     /// Where clients connect.
@@ -157,6 +159,7 @@ impl Default for NodeFile {
             log: "info".to_owned(),
             log_json: false,
             gather_ms: 100,
+            link_thread: crate::LinkThread::Auto,
             job_niceness: 10,
             rpc: RpcSection::default(),
             group: GroupSection::default(),

@@ -234,7 +234,7 @@ fn courier(page: &mut Page, node: &Node) {
 #[rustfmt::skip]
 fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
     let (links, gossip) = (node.peers().stats(), node.gossip().stats());
-    let traffic = gauges.transport.total_traffic();
+    let traffic = gauges.links.total_traffic();
     let count = |purpose, direction| {
         let peers = node.peers().iter().map(|info| &info.peer);
         peers.filter(|peer| (peer.purpose, peer.direction) == (purpose, direction)).count() as u64
@@ -266,7 +266,9 @@ fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
 }
 
 #[rustfmt::skip]
-fn main_loop(page: &mut Page, Gauges { turns, transport, .. }: Gauges) {
+fn main_loop(page: &mut Page, Gauges { turns, links, .. }: Gauges) {
+    page.add("ferro_link_thread", "1 while the links have a thread of their own.",
+        f64::from(links.has_thread()));
     page.add("ferro_main_loop_turns_total", "Turns of the main loop.", turns.count as f64);
     page.add("ferro_main_loop_busy_seconds_total", "The length of all the main loop's turns.", turns.total.as_secs_f64());
     page.add("ferro_main_loop_longest_turn_seconds", "The main loop's longest turn.", turns.longest.as_secs_f64());
@@ -275,7 +277,7 @@ fn main_loop(page: &mut Page, Gauges { turns, transport, .. }: Gauges) {
     page.add("ferro_main_loop_costly_turns_total", "Turns of the main loop that took over 10 ms of CPU time.",
         turns.over_10_ms_of_cpu as f64);
     page.add("ferro_link_buffer_bytes", "Memory behind all links' buffers.",
-        transport.allocated_bytes() as f64);
+        links.allocated_bytes() as f64);
     page.turns = turns;
 }
 

@@ -96,7 +96,8 @@ impl Node {
         }
     }
 
-    pub(crate) fn is_group_link(&self, link: LinkId) -> bool {
+    /// Whether a link carries the group's log.
+    pub fn is_group_link(&self, link: LinkId) -> bool {
         self.group.as_ref().is_some_and(|group| group.links.owns(link))
     }
 

@@ -3,11 +3,13 @@
 use ferro_chain::{Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_pool::{PassedAtPrice, Pool, Reason, Refusal};
+use ferro_wire::Moment;
 use ferro_wire::gossip::Package;
 
 use super::meter::{BYTES_PER_OP, DECODE_TX_OPS, SIGNATURE_OPS};
 use super::{Arrival, Origin, Outcome, Verdict};
 use crate::parts::{relatives, spends};
+use crate::scheduler::Work;
 
 /// The memory of a package's place in a queue or the orphanage, beside its transactions.
 const OVERHEAD_BYTES: usize = 384;
@@ -34,6 +36,10 @@ pub(super) struct Candidate {
     pub spent_ops: u64,
     /// The work that its retries as an orphan have counted as.
     pub retry_ops: u64,
+    /// When it came, when it first had a turn, and the class of its last.
+    pub arrived: Moment,
+    pub judged: Moment,
+    pub work: Work,
     /// How often it has waited for a parent's signatures.
     pub waits: u8,
     /// Whether it is what was left of a refused package, and not something that anyone sent.
@@ -73,6 +79,9 @@ impl Candidate {
             size_ops: spent_ops + verifying_ops + MAIN_LOOP_WEIGHT * judging_ops,
             spent_ops,
             retry_ops: 0,
+            arrived: Moment::NEVER,
+            judged: Moment::NEVER,
+            work: Work::Fresh,
             waits: 0,
             is_remainder: false,
             is_to_carry: false,

@@ -1,6 +1,7 @@
 //! Origins that compete with each other. No class can take another's share of anything.
 
 use super::{Cargo, Origin};
+use crate::scheduler::Work;
 
 /// How packages come, and from whom.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +37,17 @@ impl Class {
 
     pub fn index(self) -> usize {
         self.way as usize * TRUSTS + self.trust as usize
+    }
+
+    /// Inbound gossip counts as new transactions, since it has been asked for, from a bounded number of links.
+    pub fn work(self) -> Work {
+        match (self.way, self.trust) {
+            (Way::Gossip, _) => Work::Fresh,
+            (_, Trust::Stranger) => Work::Strangers,
+            (Way::Rescue | Way::CarriedPackage, _) => Work::Rescues,
+            (Way::CarriedPayment, _) => Work::Fresh,
+            (Way::Courier | Way::Fork, _) => Work::Repair,
+        }
     }
 
     /// The memory that it can fill in one queue. Beyond that, an origin that is suspended loses its

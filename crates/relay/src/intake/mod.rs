@@ -2,7 +2,7 @@
 //! by a courier, kept as an orphan, or read from a fork.
 //!
 //! 1. [`Intake::submit`] only queues it, in its origin's own `line`.
-//! 2. On the node's timer, the `queue` picks packages until a slice of work is done.
+//! 2. When the scheduler gives its class of work a turn, the `queue` picks packages for one slice.
 //! 3. The pool applies every rule but the costly signatures (`judge`). Most junk ends here.
 //! 4. If only those are left, a job of the `verifier` checks them. The pool then commits the verdict that
 //!    it has kept, or is asked again if the package's clusters have changed.
@@ -24,7 +24,6 @@ mod relatives;
 mod settling;
 #[cfg(test)]
 mod tests;
-mod turns;
 mod unpaid;
 mod verdict;
 mod verifier;
@@ -40,20 +39,23 @@ use ferro_wire::{Clock, LinkId, Moment, Purpose};
 pub use self::candidate::receiving_ops;
 use self::candidate::{Candidate, MAIN_LOOP_WEIGHT, checking_ops};
 use self::class::Trust;
-use self::meter::{Meter, NANOS_PER_OP, SIGNATURE_OPS};
+use self::meter::{Meter, SIGNATURE_OPS};
 use self::orphanage::{Event, Orphanage};
 use self::queue::{Claim, Queue};
-use self::turns::Turns;
 use self::unpaid::Unpaid;
 pub use self::verdict::{Arrival, Cargo, Origin, Outcome, Verdict};
 use self::verifier::{Lane, Verifier, Waiter};
 pub use self::verifier::{MAX_LIGHT_JOBS, SignatureJob, SignatureOutcome};
-use crate::{Direction, Outbox, Peer};
+use crate::scheduler::Work;
+use crate::{Direction, Outbox, Peer, Shares};
 
 /// The [priority](Arrival::priority) of a package that a gossip peer sent unasked.
 pub const PUSHED_PRIORITY: u32 = u32::MAX;
-/// A slice starts no package after this much work, which is about 1.5 ms.
-const SLICE_OPS: u64 = 100_000;
+/// A slice starts no package after this much work, which is about 0.5 ms.
+const SLICE_OPS: u64 = 33_000;
+/// The light and the heavy checks that each class of work may have under way, however full the verifier is.
+/// Otherwise the earlier classes would take all its room.
+const LEAST_CHECKS: [usize; 2] = [16, 1];
 /// The intake's own work for one package, and that of whoever takes its verdict.
 const TURN_OPS: u64 = 150;
 /// Wasted work takes this many times as much of its class's share. So while the node is behind, most of
@@ -89,6 +91,8 @@ pub struct IntakeStats {
     pub useful_ops: u64,
     /// All other work that was charged to anyone.
     pub wasted_ops: u64,
+    /// Transactions that came by any way but gossip and forks.
+    pub parcel_txs: u64,
     /// Costly signatures that were verified.
     pub signatures: u64,
     /// Packages that were not judged, because the queue was full or their link closed.
@@ -97,22 +101,39 @@ pub struct IntakeStats {
     pub pauses: u64,
 }
 
+/// How long one rescue took.
+#[derive(Clone, Copy, Debug)]
+pub struct RescueTimes {
+    /// Until it was first judged.
+    pub queued: Duration,
+    /// From then until its verdict.
+    pub verifying: Duration,
+}
+
+/// What one class of work has under way.
+#[derive(Default)]
+struct Progress {
+    lane_turns: Shares<2>,
+    /// Its checks in each lane of the verifier.
+    checks: [usize; 2],
+    /// Packages whose check has come back. They have had their wait, and go first.
+    verified: VecDeque<(Candidate, Verified)>,
+}
+
 /// One node's intake.
 pub struct Intake {
     meter: Meter,
     /// One for each lane of the verifier.
     queues: [Queue; 2],
-    lane_turns: Turns<2>,
+    progress: [Progress; Work::ALL.len()],
     verifier: Verifier,
-    /// Packages whose check has come back. They have had their wait, and go first.
-    verified: VecDeque<(Candidate, Verified)>,
     /// The couriers that are over their share, and until when.
     suspended: BTreeMap<Origin, Moment>,
     resumptions: BTreeSet<(Moment, Origin)>,
     orphanage: Orphanage,
     unpaid: Unpaid,
-    /// No slice starts before this, so that waste never takes over half of the main loop.
-    rests_until: Moment,
+    now: Moment,
+    rescue_times: Vec<RescueTimes>,
     verdicts: Vec<Verdict>,
     stats: IntakeStats,
 }
@@ -125,14 +146,14 @@ impl Intake {
         Self {
             meter,
             queues: Default::default(),
-            lane_turns: Turns::default(),
+            progress: Default::default(),
             verifier: Verifier::new(seed),
-            verified: VecDeque::new(),
             suspended: BTreeMap::new(),
             resumptions: BTreeSet::new(),
             orphanage: Orphanage::new(seed),
             unpaid: Unpaid::default(),
-            rests_until: now,
+            now,
+            rescue_times: Vec::new(),
             verdicts: Vec::new(),
             stats: IntakeStats::default(),
         }
@@ -256,41 +277,57 @@ impl Intake {
         self.orphanage.handle_event(Event::Vacancy);
     }
 
-    /// When [`handle_timeout`](Self::handle_timeout) is next wanted.
-    pub fn poll_timeout(&self) -> Moment {
-        let has_work = Lane::ALL.into_iter().any(|lane| self.has_turn(lane))
-            || !self.verified.is_empty()
-            || !self.verdicts.is_empty()
-            || self.orphanage.has_woken();
-        let resumption = self.resumptions.first().map_or(Moment::NEVER, |(at, _)| *at);
-        self.rests_until.max(if has_work { Moment::START } else { resumption })
+    /// Says when whatever is submitted next has come.
+    pub fn set_time(&mut self, now: Moment) {
+        self.now = now;
     }
 
-    /// Does one slice of the work that waits.
-    pub fn handle_timeout(&mut self, cx: &mut Context<'_>) {
+    /// When a class of work next wants a [slice](Self::work).
+    pub fn poll_work(&self, work: Work) -> Moment {
+        let has_work = Lane::ALL.into_iter().any(|lane| self.has_turn(work, lane))
+            || !self.progress[work as usize].verified.is_empty()
+            || work == Work::Fresh && (!self.verdicts.is_empty() || self.orphanage.has_woken());
+        let resumption = self.resumptions.first().filter(|_| work == Work::Repair);
+        if has_work { Moment::START } else { resumption.map_or(Moment::NEVER, |(at, _)| *at) }
+    }
+
+    /// Does one slice of a class of work.
+    pub fn work(&mut self, work: Work, cx: &mut Context<'_>) {
         let now = cx.clock.now;
-        if now < self.rests_until {
+        if work == Work::Fresh {
+            self.orphanage.expire(ORPHANS_PER_SLICE, now);
+            for _ in 0..ORPHANS_PER_SLICE {
+                let Some(orphan) = self.orphanage.take_woken() else { break };
+                self.enqueue(orphan);
+            }
+        }
+        if self.poll_work(work) > now {
             return;
         }
         self.meter.advance(now);
         self.resume_due(now);
-        self.orphanage.expire(ORPHANS_PER_SLICE, now);
-        for _ in 0..ORPHANS_PER_SLICE {
-            let Some(orphan) = self.orphanage.take_woken() else { break };
-            self.enqueue(orphan);
-        }
-        let (mut spent_ops, wasted_ops) = (0, self.stats.wasted_ops);
-        let disk = DiskAllowance::new(cx.view);
+        let (mut spent_ops, disk) = (0, DiskAllowance::new(cx.view));
         while spent_ops < SLICE_OPS
             && disk.is_left(cx.view)
-            && let Some(ops) = self.take_turn(cx)
+            && let Some(ops) = self.take_turn(work, cx)
         {
             spent_ops += ops;
         }
-        let wasted_ops = spent_ops.min(self.stats.wasted_ops - wasted_ops);
-        if spent_ops >= SLICE_OPS {
-            self.rests_until = now + Duration::from_nanos(2 * NANOS_PER_OP * wasted_ops);
-        }
+    }
+
+    /// When any class next wants a slice.
+    pub fn poll_timeout(&self) -> Moment {
+        Work::ALL.into_iter().map(|work| self.poll_work(work)).fold(Moment::NEVER, Moment::min)
+    }
+
+    /// Does one slice of each class.
+    pub fn handle_timeout(&mut self, cx: &mut Context<'_>) {
+        Work::ALL.into_iter().for_each(|work| self.work(work, cx));
+    }
+
+    /// Takes the times of the latest rescues.
+    pub fn take_rescue_times(&mut self) -> Vec<RescueTimes> {
+        std::mem::take(&mut self.rescue_times)
     }
 
     /// Takes the next job. Its outcome must come back to [`handle_verified`](Self::handle_verified).
@@ -312,7 +349,9 @@ impl Intake {
                 Waiter::Remote(mut candidate, most_ops) => {
                     self.meter.note_verified(candidate.origin, most_ops);
                     candidate.spent_ops += checking_ops(verified.signatures(), &candidate.txs);
-                    self.verified.push_back((candidate, verified));
+                    let progress = &mut self.progress[candidate.work as usize];
+                    progress.checks[Lane::of(most_ops) as usize] -= 1;
+                    progress.verified.push_back((candidate, verified));
                 }
             }
         }
@@ -354,20 +393,20 @@ impl Intake {
     }
 
     /// Judges the next package, and returns the work that this took on the main loop.
-    fn take_turn(&mut self, cx: &mut Context<'_>) -> Option<u64> {
-        if let Some((candidate, verified)) = self.verified.pop_front() {
-            self.verified
-                .get(PREFETCH_TURNS)
-                .inspect(|(_, later)| cx.pool.prefetch_verified(later));
+    fn take_turn(&mut self, work: Work, cx: &mut Context<'_>) -> Option<u64> {
+        let line = &mut self.progress[work as usize].verified;
+        if let Some((candidate, verified)) = line.pop_front() {
+            line.get(PREFETCH_TURNS).inspect(|(_, later)| cx.pool.prefetch_verified(later));
             return Some(self.finish(candidate, verified, cx));
         }
-        let has_turn = Lane::ALL.map(|lane| self.has_turn(lane));
-        let lane = self.lane_turns.next(|lane| has_turn[lane])?;
-        let (candidate, turn) = self.queues[lane].pop()?;
+        let has_turn = Lane::ALL.map(|lane| self.has_turn(work, lane));
+        let lane = self.progress[work as usize].lane_turns.next(|lane| has_turn[lane])?;
+        let (mut candidate, turn) = self.queues[lane].pop(work)?;
+        (candidate.work, candidate.judged) = (work, candidate.judged.min(cx.clock.now));
         let wasted_ops = self.stats.wasted_ops;
         let (judging_ops, verifying_ops) = self.judge(candidate, true, cx);
         let weight = if self.stats.wasted_ops > wasted_ops { WASTE_WEIGHT } else { 1 };
-        self.lane_turns.spend(lane, weight * judging_ops);
+        self.progress[work as usize].lane_turns.spend(lane, weight * judging_ops);
         self.queues[lane].spend(turn, weight * judging_ops + verifying_ops);
         Some(judging_ops)
     }
@@ -422,6 +461,7 @@ impl Intake {
         if let Some(check) = check.filter(|_| may_verify) {
             // It stays in the lane that had room for it, even if less turned out to need verifying.
             most_ops = candidate.verifying_ops.max(SIGNATURE_OPS * check.signatures() as u64);
+            self.progress[candidate.work as usize].checks[Lane::of(most_ops) as usize] += 1;
             let waiter = Waiter::Remote(candidate, most_ops);
             self.verifier.push(Lane::of(most_ops), check, most_ops + ops, waiter);
         } else if let Some(check) = awaited {
@@ -450,7 +490,11 @@ impl Intake {
         self.meter.left_ops(origin).min(QUOTE_OPS).min(ranked_ops)
     }
 
-    fn enqueue(&mut self, candidate: Candidate) {
+    fn enqueue(&mut self, mut candidate: Candidate) {
+        if candidate.arrived == Moment::NEVER && candidate.origin.is_parcel() {
+            candidate.arrived = self.now;
+            self.stats.parcel_txs += candidate.txs.len() as u64;
+        }
         let Some(claim) = self.claim(candidate.origin) else {
             return self.drop_candidate(candidate);
         };
@@ -490,14 +534,15 @@ impl Intake {
         }
     }
 
-    fn has_turn(&self, lane: Lane) -> bool {
-        self.queues[lane as usize].has_turn()
-            && [true, false].into_iter().all(|is_urgent| self.verifier.has_room(lane, is_urgent))
+    fn has_turn(&self, work: Work, lane: Lane) -> bool {
+        self.queues[lane as usize].has_turn(work)
+            && (self.progress[work as usize].checks[lane as usize] < LEAST_CHECKS[lane as usize]
+                || self.verifier.has_room(lane, work == Work::Rescues))
     }
 
     fn rerank(&mut self, origin: Origin) {
         let (Some(claim), mut dropped) = (self.claim(origin), Vec::new()) else { return };
-        let queues = self.queues.iter_mut().filter(|queue| queue.bytes() > 0);
+        let queues = self.queues.iter_mut().filter(|queue| queue.may_hold(claim.standing.class));
         queues.for_each(|queue| queue.rerank(claim, &mut dropped));
         dropped.into_iter().for_each(|candidate| self.drop_candidate(candidate));
     }

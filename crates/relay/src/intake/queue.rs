@@ -1,8 +1,8 @@
 //! Whose package is judged next.
 //!
 //! Before its signatures are verified, all that a package says is free to fake: its fee, and the
-//! coins that it names. So the order goes only by what cannot be faked. The classes of origin share
-//! the work equally, and within a class two orders do:
+//! coins that it names. So the order goes only by what cannot be faked. The classes of origin that are
+//! one class of [`Work`] share it equally, and within a class two orders do:
 //!
 //! - **Cheapest first**: what an origin owes, plus the size of its next package. A small package
 //!   from a link with no debt, such as a new wallet's first rescue, waits only for others like it,
@@ -18,7 +18,8 @@ use super::candidate::Candidate;
 use super::class::{Class, Trust};
 use super::line::Line;
 use super::meter::Standing;
-use super::turns::Turns;
+use crate::Shares;
+use crate::scheduler::Work;
 
 /// The memory that one origin can fill. It holds the largest window of requests, and bounds the work of
 /// dropping what a closed link had queued.
@@ -28,12 +29,15 @@ const ORDERS: usize = 2;
 #[derive(Default)]
 pub(super) struct Queue {
     classes: [ClassQueue; Class::COUNT],
-    turns: Turns<{ Class::COUNT }>,
+    /// For each class of work, a bit for each of its classes that has a turn waiting, and their shares.
+    waiting: [u32; Work::ALL.len()],
+    turns: [Shares<{ Class::COUNT }>; Work::ALL.len()],
 }
 
 /// Says whom to charge for the work on a package that was taken.
 #[derive(Clone, Copy)]
 pub(super) struct Turn {
+    work: Work,
     class: usize,
     order: usize,
 }
@@ -43,7 +47,7 @@ struct ClassQueue {
     lines: BTreeMap<Origin, (Line, Rank)>,
     orders: [BTreeSet<(u64, Origin)>; ORDERS],
     by_load: BTreeSet<(u64, Origin)>,
-    turns: Turns<ORDERS>,
+    turns: Shares<ORDERS>,
     /// The work that a link which always had a package waiting would have had in the first order.
     round_ops: u64,
     bytes: usize,
@@ -77,11 +81,12 @@ impl Queue {
             dropped.extend(class.take(claim.origin, Line::pop_worst));
         }
         class.trim(claim.standing.class, &mut dropped);
+        self.review(claim.standing.class);
         dropped
     }
 
-    pub fn has_turn(&self) -> bool {
-        self.classes.iter().any(ClassQueue::has_turn)
+    pub fn has_turn(&self, work: Work) -> bool {
+        self.waiting[work as usize] != 0
     }
 
     /// How many origins of a class wait for a turn.
@@ -90,8 +95,9 @@ impl Queue {
     }
 
     /// Takes the next package. The caller then reports its work, and reranks its origin.
-    pub fn pop(&mut self) -> Option<(Candidate, Turn)> {
-        let index = self.turns.next(|class| self.classes[class].has_turn())?;
+    pub fn pop(&mut self, work: Work) -> Option<(Candidate, Turn)> {
+        let index = self.turns[work as usize]
+            .next(|class| self.waiting[work as usize] >> class & 1 == 1)?;
         let class = &mut self.classes[index];
         let order = class.turns.next(|_| true)?;
         let &(_, origin) = class.orders[order].first()?;
@@ -100,11 +106,13 @@ impl Queue {
             class.round_ops = class.round_ops.max(line.since_ops + line.peek()?.size_ops);
             line.since_ops = class.round_ops;
         }
-        Some((class.take(origin, Line::pop)?, Turn { class: index, order }))
+        let candidate = class.take(origin, Line::pop)?;
+        self.waiting[work as usize] &= !(u32::from(!class.has_turn()) << index);
+        Some((candidate, Turn { work, class: index, order }))
     }
 
     pub fn spend(&mut self, turn: Turn, ops: u64) {
-        self.turns.spend(turn.class, ops);
+        self.turns[turn.work as usize].spend(turn.class, ops);
         self.classes[turn.class].turns.spend(turn.order, ops);
     }
 
@@ -122,6 +130,7 @@ impl Queue {
         }
         class.rerank(claim);
         class.trim(claim.standing.class, dropped);
+        former.into_iter().chain([claim.standing.class]).for_each(|class| self.review(class));
     }
 
     /// Takes all that an origin has waiting.
@@ -130,7 +139,21 @@ impl Queue {
         origin: Origin,
         class: Class,
     ) -> impl Iterator<Item = Candidate> + use<> {
-        self.classes[class.index()].remove(origin).into_candidates()
+        let line = self.classes[class.index()].remove(origin);
+        self.review(class);
+        line.into_candidates()
+    }
+
+    fn review(&mut self, class: Class) {
+        let (waiting, index) = (&mut self.waiting[class.work() as usize], class.index());
+        *waiting = *waiting & !(1 << index) | u32::from(self.classes[index].has_turn()) << index;
+    }
+
+    /// Whether an origin of this class, or of the one that it may just have left, has anything here.
+    pub fn may_hold(&self, class: Class) -> bool {
+        [false, true]
+            .into_iter()
+            .any(|has_credit| self.classes[class.with_credit(has_credit).index()].bytes > 0)
     }
 
     pub fn bytes(&self) -> usize {
@@ -147,6 +170,7 @@ impl Queue {
                 assert!((1..=LINE_BYTES).contains(&line.bytes()));
                 let claim = claim(*origin).expect("a closed link has nothing queued");
                 assert_eq!(claim.standing.class.index(), class);
+                assert!(claim.is_suspended || self.has_turn(claim.standing.class.work()));
                 assert!(*bytes <= claim.standing.class.max_bytes());
                 assert!(rank.orders.iter().all(|key| key.is_none() == claim.is_suspended));
             }

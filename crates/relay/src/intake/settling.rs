@@ -7,7 +7,7 @@ use ferro_wire::gossip::Package;
 
 use super::candidate::Candidate;
 use super::judge::{invalid_member, lacking};
-use super::{Arrival, Context, Intake, Origin, Outcome};
+use super::{Arrival, Context, Intake, Origin, Outcome, RescueTimes};
 use crate::CloseReason;
 use crate::parts::{connected_parts, relatives, spends};
 
@@ -21,6 +21,8 @@ const LEAST_RETRY_OPS: u64 = RETRY_OPS / 8;
 const LINEAGES_BYTES: u32 = 512 << 10;
 /// Looking up one conflict, or one input's neighbours.
 const LOOKUP_OPS: u64 = 20;
+/// A driver need not take these.
+const MAX_RESCUE_TIMES: usize = 256;
 
 impl Intake {
     /// Charges for a judged package, issues its verdict, and queues any retry. Returns the work
@@ -32,6 +34,11 @@ impl Intake {
         cx: &mut Context<'_>,
     ) -> u64 {
         let origin = candidate.origin;
+        if origin.is_rescue() && self.rescue_times.len() < MAX_RESCUE_TIMES {
+            let Candidate { arrived, judged, .. } = candidate;
+            self.rescue_times
+                .push(RescueTimes { queued: judged - arrived, verifying: cx.clock.now - judged });
+        }
         let mut ops = 0;
         let outcome = match answer {
             Ok(accepted) => {

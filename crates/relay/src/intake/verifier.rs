@@ -12,6 +12,7 @@ use super::Origin;
 use super::candidate::Candidate;
 use super::dependents::Dependents;
 use super::meter::SIGNATURE_OPS;
+use crate::scheduler::Work;
 
 /// What the verifier expects unless it is told.
 const DEFAULT_THREADS: usize = 4;
@@ -177,7 +178,7 @@ impl Verifier {
             (Waiter::Local(_), Lane::Light) => Line::Local,
             (Waiter::Remote(candidate, _), Lane::Light) => {
                 self.dependents.lead(self.checks_made, candidate);
-                Line::of_remote(lane, candidate.origin.is_rescue())
+                Line::of_remote(lane, candidate.work == Work::Rescues)
             }
         };
         let unstarted = &mut self.lines[line as usize].unstarted;

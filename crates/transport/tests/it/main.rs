@@ -3,6 +3,7 @@
 mod credit;
 mod limits;
 mod links;
+mod threads;
 
 use std::net::Ipv4Addr;
 use std::time::Duration;

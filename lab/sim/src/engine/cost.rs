@@ -20,6 +20,8 @@ pub struct Costs {
     pub transaction: Duration,
     /// What that takes at a builder besides.
     pub builders_transaction: Duration,
+    /// The same as `transaction`, for one that a courier or a carrier brings.
+    pub parcel_transaction: Duration,
     /// One transaction entering or leaving the pool, for any reason.
     pub pool_change: Duration,
     /// One counted operation of the pool's graph.
@@ -46,6 +48,7 @@ impl Default for Costs {
             offer: Duration::from_nanos(60),
             transaction: Duration::from_micros(6),
             builders_transaction: Duration::ZERO,
+            parcel_transaction: Duration::from_micros(6),
             pool_change: Duration::from_nanos(700),
             linearizer_op: Duration::from_nanos(15),
             job_transaction: Duration::from_micros(3),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferro_wire::{Lane, LinkId, Moment};
 
-use super::event::{End, Frame};
+use super::event::{End, Frame, Scheduled};
 
 /// The transport cuts bulk messages into pieces this long, so an urgent one waits for one at most.
 const BULK_PIECE_BYTES: u32 = 16 << 10;
@@ -24,6 +24,12 @@ pub(super) struct Wire {
     /// What arrived during a pause, and its bytes.
     pub(super) unread: VecDeque<Frame>,
     pub(super) unread_bytes: u32,
+    /// Frames that are in the card, or wait for the processor. No later one may overtake them.
+    pub(super) frames_coming: u32,
+    /// The events that wait for the processor.
+    pub(super) due: VecDeque<Scheduled>,
+    /// The time that its fees have bought.
+    pub(super) credit: Duration,
 }
 
 impl Wire {

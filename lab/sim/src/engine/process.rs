@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ferro_attack::{Attacker, Move};
 use ferro_node::{Input, LogWrite, MemorySaved, Node, SavedReader, StorageError, StoredLog, Write};
+use ferro_relay::scheduler::Work;
 use ferro_wire::{Clock, Contact, LinkId, Moment};
 
 use super::Costs;
@@ -34,7 +35,10 @@ impl Process {
                 (work_done(node, costs) - work, Balance::of(node).unpaid_since(&before))
             }
             Self::Hostile(attacker) => {
-                attacker.handle(clock, input);
+                attacker.handle(
+                    clock,
+                    if matches!(input, Input::Work(_)) { Input::Timer } else { input },
+                );
                 (Duration::ZERO, None)
             }
         }
@@ -47,10 +51,12 @@ impl Process {
         }
     }
 
-    pub(super) fn poll_timeout(&self) -> Moment {
+    pub(super) fn poll_work(&self) -> [Moment; Work::ALL.len()] {
         match self {
-            Self::Honest(node) => node.poll_timeout(),
-            Self::Hostile(attacker) => attacker.poll_timeout(),
+            Self::Honest(node) => node.poll_work(),
+            Self::Hostile(attacker) => Work::ALL.map(|work| {
+                if work == Work::Strangers { attacker.poll_timeout() } else { Moment::NEVER }
+            }),
         }
     }
 
@@ -68,6 +74,7 @@ fn work_done(node: &Node, costs: &Costs) -> Duration {
     let times = |cost: Duration, count: u64| Duration::from_nanos(cost.as_nanos() as u64 * count);
     times(costs.offer, gossip.offers + gossip.chunks_named / 3)
         + times(costs.transaction, gossip.bodies)
+        + times(costs.parcel_transaction, node.intake().stats().parcel_txs)
         + times(costs.builders_transaction, gossip.bodies * u64::from(node.is_builder()))
         + times(costs.pool_change, pool.totals().stats.changes)
         + times(costs.linearizer_op, pool.spent_ops())

@@ -49,7 +49,7 @@ fn copy(node: &Node, gauges: Gauges) -> Links {
             address: info.peer.address,
             is_inbound: info.peer.direction == Direction::Inbound,
             is_builder: info.peer.is_builder,
-            age_s: (gauges.transport.now() - info.since).as_secs(),
+            age_s: (gauges.links.now() - info.since).as_secs(),
             round_trip_s: info.round_trip.map(|time| time.as_secs_f64()),
             received_bytes: 0,
             sent_bytes: 0,
@@ -60,7 +60,7 @@ fn copy(node: &Node, gauges: Gauges) -> Links {
     };
     let gossiping = node.peers().iter().filter(|info| info.peer.purpose == Purpose::Gossip);
     let mut peers: BTreeMap<_, _> = gossiping.map(|it| (it.peer.link, describe(it))).collect();
-    for (link, traffic) in gauges.transport.link_traffic() {
+    for (link, traffic) in gauges.links.link_traffic() {
         if let Some(peer) = peers.get_mut(&link) {
             (peer.received_bytes, peer.sent_bytes) = (traffic.received_bytes, traffic.sent_bytes);
         }

@@ -125,8 +125,8 @@ fn getnetworkinfo(node: &Node, _: Gauges) -> Outcome {
 }
 
 fn getpeerinfo(node: &Node, gauges: Gauges) -> Outcome {
-    let traffic: HashMap<_, _> = gauges.transport.link_traffic().collect();
-    let now = gauges.transport.now();
+    let traffic: HashMap<_, _> = gauges.links.link_traffic().into_iter().collect();
+    let now = gauges.links.now();
     let copy = |info: &PeerInfo| Link {
         info: *info,
         is_added: node.peers().is_added(info.peer.id),
@@ -196,7 +196,7 @@ impl Link {
 }
 
 fn getnettotals(_: &Node, gauges: Gauges) -> Outcome {
-    let traffic = gauges.transport.total_traffic();
+    let traffic = gauges.links.total_traffic();
     Answer::of(json!({
         "totalbytesrecv": traffic.received_bytes,
         "totalbytessent": traffic.sent_bytes,

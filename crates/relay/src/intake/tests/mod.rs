@@ -14,6 +14,7 @@ use ferro_chain::{Coin, MemoryView, SpendError, StandInVerifier, Tx, Verifier};
 use ferro_pool::{Limits, Pool};
 use ferro_wire::NodeId;
 
+use super::meter::NANOS_PER_OP;
 use super::*;
 use crate::LinkAction;
 

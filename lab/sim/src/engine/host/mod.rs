@@ -1,6 +1,7 @@
 //! One machine: runs its process against its events, and carries out what the process wants.
 
 mod calls;
+mod scheduling;
 mod siege;
 mod wiring;
 
@@ -13,6 +14,7 @@ use ferro_node::{Call, CallId, Input, Node, Output, Reply};
 use ferro_wire::{Clock, LinkId, MAX_MESSAGE_BYTES, Message, Moment, WireError};
 
 use self::calls::Calls;
+use self::scheduling::Backlog;
 pub use self::siege::Siege;
 use super::event::{End, Event, Scheduled};
 use super::links::{Links, Wire};
@@ -31,6 +33,7 @@ pub struct Host {
     /// How far its wall clock is off.
     pub skew_ms: i64,
     queue: BinaryHeap<Scheduled>,
+    backlog: Backlog,
     events_caused: u64,
     links: Links,
     siege: Option<Siege>,
@@ -83,6 +86,7 @@ impl Host {
             storage: Storage::default(),
             skew_ms: 0,
             queue: BinaryHeap::new(),
+            backlog: Backlog::default(),
             events_caused: 0,
             links: Links::default(),
             siege: None,
@@ -209,24 +213,19 @@ impl Host {
         notes: &mut Vec<(usize, Note)>,
     ) -> Moment {
         let world = &mut Surroundings { atlas, mail, notes };
-        let mut timer_ran_last = false;
         loop {
-            let timer = self.process.as_ref().map_or(Moment::NEVER, Process::poll_timeout);
+            let timers = self.process.as_ref().map_or([Moment::NEVER; _], Process::poll_work);
             let event = self.queue.peek().map_or(Moment::NEVER, |next| next.at);
-            let next = timer.min(event).max(self.now);
+            let event = if self.backlog.is_empty() { event } else { self.now };
+            let next = timers.into_iter().fold(event, Moment::min).max(self.now);
             // No turn is made for this, or it would let go of calls that the daemon would leave waiting.
             self.judge_calls(next.min(end), world);
             if next >= end {
                 return next.min(self.calls.next_due());
             }
             self.now = next;
-            // When both are due they take turns, as they do in the daemon.
-            timer_ran_last = timer <= next && (event > next || !timer_ran_last);
-            if timer_ran_last {
-                self.feed(Input::Timer, atlas.costs.turn, world);
-            } else if let Some(scheduled) = self.queue.pop() {
-                self.handle(*scheduled.event, scheduled.at, world);
-            }
+            self.collect_events(world);
+            self.take_turn(timers, world);
             self.release_held(world);
         }
     }

@@ -41,9 +41,11 @@ impl Host {
         at: Moment,
         world: &mut Surroundings<'_>,
     ) {
-        if self.wire(to).is_some_and(|wire| wire.paused_until > at || !wire.unread.is_empty()) {
+        let Some(wire) = self.wire(to) else { return };
+        if wire.frames_coming == 0 && (wire.paused_until > at || !wire.unread.is_empty()) {
             return self.hold(to, frame, world);
         }
+        wire.frames_coming += 1;
         let costs = &world.atlas.costs;
         let lane = frame.content.as_ref().map_or(Lane::Urgent, Message::lane);
         let through = self.links.downlink.pass(at, lane, |n| costs.on_the_wire(n), frame.bytes);
@@ -52,6 +54,7 @@ impl Host {
 
     pub(super) fn read(&mut self, to: End, frame: Frame, world: &mut Surroundings<'_>) {
         let now = self.now;
+        self.wire(to).into_iter().for_each(|wire| wire.frames_coming -= 1);
         match self.wire(to) {
             Some(wire) if wire.paused_until > now || !wire.unread.is_empty() => {
                 self.hold(to, frame, world)
@@ -138,8 +141,7 @@ impl Host {
                 let bytes = message.compact_len();
                 self.send(link, Ok(message), bytes, world);
             }
-            // Simulated links do not compete for the main loop as real ones do.
-            LinkAction::Credit { .. } => {}
+            LinkAction::Credit { link, fee_sat } => self.credit(link, fee_sat),
             LinkAction::Pause { link, until } => {
                 if let Some(wire) = self.links.wires.get_mut(&link) {
                     wire.paused_until = until;

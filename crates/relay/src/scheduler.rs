@@ -1,0 +1,131 @@
+//! What the pool's thread does next. The daemon and the simulator both ask this, between any two inputs.
+//!
+//! The classes of [`Work`] go in their order for bursts of some milliseconds. While several stay busy they share
+//! the time by weight, so none starves, and one that needs less than its share hardly waits.
+
+use std::time::Duration;
+
+use crate::Shares;
+
+/// How far a class may get ahead of a later one that waits, for each unit of its weight.
+const LEAD: Duration = Duration::from_micros(500);
+/// The same for the sources of one class, which share it equally. Inputs gather for this long, and are then
+/// judged, verified and answered together.
+const SOURCES_LEAD: Duration = Duration::from_millis(1);
+
+/// The classes of work, the most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Work {
+    /// The node's own clients, its group and its courier, and rescues from links that are proven.
+    Rescues,
+    /// Following the chain, and what that means for saved packages.
+    Tip,
+    /// New transactions.
+    Fresh,
+    /// Other nodes' repeats and questions, and forks.
+    Repair,
+    /// Whatever a free identity can cause.
+    Strangers,
+}
+
+/// Where work comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// A client's call, or the end of a job or a write.
+    Calls,
+    /// An event on a link.
+    Links,
+    /// A slice of what the node has queued.
+    Own,
+}
+
+/// One input's worth of work.
+pub type Turn = (Work, Source);
+
+/// Shares out one thread's time.
+#[derive(Debug, Default)]
+pub struct Scheduler {
+    classes: Shares<{ Work::ALL.len() }>,
+    sources: [Shares<{ Source::ALL.len() }>; Work::ALL.len()],
+}
+
+impl Work {
+    /// Each is at its own number.
+    pub const ALL: [Self; 5] =
+        [Self::Rescues, Self::Tip, Self::Fresh, Self::Repair, Self::Strangers];
+
+    fn weight(self) -> u64 {
+        match self {
+            Self::Rescues => 32,
+            Self::Tip => 24,
+            Self::Fresh => 12,
+            Self::Repair => 4,
+            Self::Strangers => 3,
+        }
+    }
+}
+
+impl Source {
+    /// Each is at its own number.
+    pub const ALL: [Self; 3] = [Self::Calls, Self::Links, Self::Own];
+}
+
+impl Scheduler {
+    /// Whose turn it is, if anything waits.
+    pub fn next(&mut self, is_waiting: impl Fn(Turn) -> bool) -> Option<Turn> {
+        let waiting = Work::ALL.map(|work| Source::ALL.map(|source| is_waiting((work, source))));
+        let work = self.classes.first_within(nanos(LEAD), |work| waiting[work].contains(&true))?;
+        let source =
+            self.sources[work].first_within(nanos(SOURCES_LEAD), |source| waiting[work][source])?;
+        Some((Work::ALL[work], Source::ALL[source]))
+    }
+
+    /// Notes how long a turn took.
+    pub fn charge(&mut self, (work, source): Turn, took: Duration) {
+        let took = nanos(took);
+        self.classes.spend(work as usize, took.div_ceil(work.weight()));
+        self.sources[work as usize].spend(source as usize, took);
+    }
+}
+
+fn nanos(time: Duration) -> u64 {
+    time.as_nanos() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLICE: Duration = Duration::from_micros(500);
+
+    fn take_turn(scheduler: &mut Scheduler, is_waiting: impl Fn(Turn) -> bool) -> Turn {
+        let turn = scheduler.next(is_waiting).unwrap();
+        scheduler.charge(turn, SLICE);
+        turn
+    }
+
+    #[test]
+    fn busy_classes_share_by_weight_and_their_sources_equally() {
+        let (mut scheduler, mut turns) = (Scheduler::default(), [[0u64; 3]; 5]);
+        for _ in 0..3 * 100 * Work::ALL.map(Work::weight).iter().sum::<u64>() {
+            let (work, source) = take_turn(&mut scheduler, |_| true);
+            turns[work as usize][source as usize] += 1;
+        }
+        for (work, turns) in Work::ALL.into_iter().zip(turns) {
+            assert!(
+                turns.iter().all(|count| count.abs_diff(100 * work.weight()) <= 5),
+                "{turns:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_burst_of_rescues_waits_for_no_backlog() {
+        let mut scheduler = Scheduler::default();
+        for backlog in 100..200 {
+            (0..backlog)
+                .for_each(|_| _ = take_turn(&mut scheduler, |turn| turn.0 != Work::Rescues));
+            assert!((0..20).all(|_| take_turn(&mut scheduler, |_| true).0 == Work::Rescues));
+        }
+    }
+}
