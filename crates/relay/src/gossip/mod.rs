@@ -299,12 +299,6 @@ impl Gossip {
         self.downloads.tracker.grace()
     }
 
-    /// The same, but it takes twenty seconds to halve. A starved node's ticks are on time while it sheds gossip,
-    /// and late again when it takes more on, or a block comes.
-    pub fn lasting_grace(&self) -> Duration {
-        self.downloads.tracker.lasting_grace()
-    }
-
     /// What the peer on a gossip link has brought, and cost.
     pub fn peer_stats(&self, link: LinkId) -> Option<PeerStats> {
         self.common.neighbours.slot_of(link).map(|slot| self.common.neighbours[slot].stats)

@@ -1,8 +1,7 @@
 //! A package on its way through the intake.
 
 use ferro_chain::{Tx, Txid};
-use ferro_linearize::FeeRate;
-use ferro_pool::{PassedAtPrice, Pool, Reason, Refusal};
+use ferro_pool::{Pool, Reason, Refusal};
 use ferro_wire::Moment;
 use ferro_wire::gossip::Package;
 
@@ -47,9 +46,6 @@ pub(super) struct Candidate {
     /// Whether its signatures are to be verified even if it is refused, and whether that has found them good.
     pub is_to_carry: bool,
     pub is_proven: bool,
-    /// What it is tested at if only the pool's floor or cap keeps it out, and whether it passed.
-    pub price: Option<FeeRate>,
-    pub bid: Option<Box<PassedAtPrice>>,
 }
 
 impl Candidate {
@@ -86,8 +82,6 @@ impl Candidate {
             is_remainder: false,
             is_to_carry: false,
             is_proven: false,
-            price: None,
-            bid: None,
             txs,
         }
     }
@@ -122,8 +116,8 @@ impl Candidate {
     }
 
     pub fn into_verdict(self, outcome: Outcome) -> Verdict {
-        let Self { origin, token, txs, target, spent_ops: cost_ops, is_proven, bid, .. } = self;
-        Verdict { origin, token, txs, target, outcome, cost_ops, is_proven, bid }
+        let Self { origin, token, txs, target, spent_ops: cost_ops, is_proven, .. } = self;
+        Verdict { origin, token, txs, target, outcome, cost_ops, is_proven }
     }
 }
 

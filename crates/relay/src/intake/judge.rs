@@ -57,11 +57,6 @@ fn try_each_way(
         if may_grow && add_relatives(candidate, &refusal, unpaid, cx.pool) {
             continue;
         }
-        if let (Reason::MempoolMinFee, Some(price)) = (refusal.reason, candidate.price) {
-            let answer = cx.pool.test_at_price(&candidate.txs, price, cx.view, options);
-            candidate.bid = answer.as_ref().ok().cloned().map(Box::new);
-            return Err(answer.err().filter(|other| !other.reason.is_fee()).unwrap_or(refusal));
-        }
         // Relatives that a peer sent to help may be the trouble.
         let may_shrink = matches!(candidate.origin, Origin::Gossip(_))
             && refusal.reason != Reason::Unverified

@@ -32,7 +32,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ferro_chain::{ChainView, DiskAllowance};
-use ferro_linearize::FeeRate;
 use ferro_pool::{Change, Pool, Reason, RemoveCause, SignatureCheck, Verified};
 use ferro_wire::{Clock, LinkId, Moment, Purpose};
 
@@ -199,12 +198,6 @@ impl Intake {
     /// As [`submit`](Self::submit), for a relay that will pass it on if it [is proven](Verdict::is_proven).
     pub fn submit_to_carry(&mut self, arrival: Arrival, pool: &Pool) {
         self.enqueue(Candidate { is_to_carry: true, ..Candidate::new(arrival, pool) });
-    }
-
-    /// As [`submit`](Self::submit), and the verdict also says whether it [beats](Verdict::bid)
-    /// `price`.
-    pub fn submit_bid(&mut self, arrival: Arrival, price: FeeRate, pool: &Pool) {
-        self.enqueue(Candidate { price: Some(price), ..Candidate::new(arrival, pool) });
     }
 
     /// Has the node's own signatures verified, ahead of everyone else's. The token comes back from

@@ -99,14 +99,7 @@ impl Intake {
         if retry_ops >= RETRY_OPS || refused.is_remainder {
             return;
         }
-        let retry = |candidate| Candidate {
-            token: None,
-            price: None,
-            bid: None,
-            spent_ops: 0,
-            retry_ops,
-            ..candidate
-        };
+        let retry = |candidate| Candidate { token: None, spent_ops: 0, retry_ops, ..candidate };
         let mut blockers = Blockers::default();
         blockers.add_refusal(&refused.txs, refusal, cx.pool);
         // Another child may pay for one of its ancestors.

@@ -1,7 +1,7 @@
 //! What goes into the intake, and what comes out.
 
 use ferro_chain::{Tx, Txid};
-use ferro_pool::{Accepted, PassedAtPrice, Refusal};
+use ferro_pool::{Accepted, Refusal};
 use ferro_wire::LinkId;
 use ferro_wire::gossip::{Package, Scope};
 
@@ -92,9 +92,6 @@ pub struct Verdict {
     /// Whether it was refused, and yet its coins and signatures are good. Only
     /// [`Intake::submit_to_carry`](super::Intake::submit_to_carry) finds that out.
     pub is_proven: bool,
-    /// What may be carried on, if it is valid and beats the price that came with it, and only this pool's floor or cap
-    /// keeps it out. See [`Intake::submit_bid`](super::Intake::submit_bid).
-    pub bid: Option<Box<PassedAtPrice>>,
 }
 
 /// The kinds of [`Verdict`].

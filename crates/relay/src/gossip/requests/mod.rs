@@ -88,7 +88,6 @@ pub(super) struct Tracker {
     /// Timers up to here are due. It is the time of the last tick, less the grace.
     horizon: Moment,
     grace: Duration,
-    lasting_grace: Duration,
     offers_seen: u32,
     /// The peers that have requests to be sent, and those whose queue can go on.
     unsent: PeerSlotSet,
@@ -163,7 +162,6 @@ impl Tracker {
             timers: BinaryHeap::new(),
             horizon: Moment::START,
             grace: Duration::ZERO,
-            lasting_grace: Duration::ZERO,
             offers_seen: 0,
             unsent: PeerSlotSet::default(),
             draining: PeerSlotSet::default(),
@@ -366,10 +364,6 @@ impl Tracker {
         self.grace
     }
 
-    pub(super) fn lasting_grace(&self) -> Duration {
-        self.lasting_grace
-    }
-
     /// Moves time on, at a tick that ran `late_by`. Reports each peer that has newly late requests,
     /// and returns those that have stopped answering altogether.
     pub(super) fn tick(
@@ -379,7 +373,6 @@ impl Tracker {
         mut report_late: impl FnMut(PeerSlot, u64),
     ) -> PeerSlotSet {
         self.grace = late_by.saturating_mul(GRACE.0).min(GRACE.1).max(self.grace * 15 / 16);
-        self.lasting_grace = self.grace.max(self.lasting_grace * 299 / 300);
         let mut silent = PeerSlotSet::default();
         // After a long stall of our own, the answers may be waiting unread.
         if late_by > GRACE.1 || !self.settings.move_on {
