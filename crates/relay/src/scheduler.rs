@@ -58,9 +58,9 @@ impl Work {
         match self {
             Self::Rescues => 32,
             Self::Tip => 24,
-            Self::Fresh => 12,
-            Self::Repair => 4,
-            Self::Strangers => 3,
+            // A courier's link also brings carried packages, and the rescues that a reorganization has undone.
+            Self::Fresh | Self::Repair => 12,
+            Self::Strangers => 4,
         }
     }
 }

@@ -146,8 +146,11 @@ impl Links {
 
     /// For each class of work, whether a link waits.
     pub fn waiting(&mut self) -> [bool; Work::ALL.len()] {
-        let mail =
-            self.has_mail.then(|| self.exchange.lock().mailbox.waiting()).unwrap_or_default();
+        let mail = if self.has_mail {
+            self.exchange.lock().mailbox.waiting()
+        } else {
+            ClassSet::default()
+        };
         self.has_mail = self.away.is_some() || !mail.is_empty();
         let here = self.here.as_mut().filter(|_| !self.has_mail);
         let classes = here.map_or(mail, |transport| transport.waiting());
