@@ -42,12 +42,13 @@ the B-trees were about 2.5 µs of the 4 that were saved.
 
 **We had expected more of the kept verdict.** The second judging had also been warming the cache for the commit, which now waits for the same memory itself.
 
-Gossip asked for the memory of a whole message's 2,048 offers at once. Asking for 64 at a time took its handling of messages from 3.5 and 3.7 µs to 3.0 and 2.4.
+Gossip asked for the memory of a whole message's 2,048 offers at once. Asking for 64 at a time took its handling of messages from 3.5 and 3.7 µs to 3.0 and 2.4. That change is not merged yet.
 
 ### Threads
 
 There were four verifying threads on any machine. Now there is one for each core, less one above four cores, and 16 at most. Wallets' calls and other nodes' rescues have lines and threads of their own.
 A batch of calls used to wake a thread for each of its first 16 calls. Now only two jobs of a line may leave before they are full. None of this could be timed by itself on so busy a machine.
+With all of it, `ferro bench --herd 15000 --nodes 5 --builders 1 --blocks 2 --block-interval 15 --rate 1000` had a p99 of 2.2 s for closes, and 1.0 s to their acknowledgement, in one run.
 
 ### Tried and dropped
 
