@@ -45,7 +45,7 @@ impl Planted {
             }
             Self::NoRestoration => {
                 (settings.pool.defences.restoration, settings.saved.restore) = (false, false);
-                settings.courier.enabled = false;
+                (settings.courier.enabled, settings.gossip.express) = (false, false);
             }
             Self::NoCourier => settings.courier.enabled = false,
             // The fault is in the host, and the node knows nothing of it.
