@@ -9,11 +9,11 @@
 
 ## Known issue
 
-An attacker with many links to two relays in a row can hold a payment in gossip for 20 s or more. Leave the courier on, or use `submitpackage`.
+An attacker with many links to two relays in a row can hold a payment in gossip for 20 s or more. That matters only if neither your node nor an honest outbound peer has a courier.
 
 ## Conditions
 
-An attacker with many links to two nodes in a row, on every path to the builders, can hold a rescue in gossip for 20 s or more with junk that imitates it. It must fill the second node's link, or keep its signature checks busy. Leave the courier on, which takes a payment after 8 s, or use `submitpackage`.
+An attacker with many links to two nodes in a row, on every path to the builders, can hold a rescue in gossip for 20 s or more with junk that imitates it. It must fill the second node's link, or keep its signature checks busy. A [carrier](../carriers.md) with a courier goes round those nodes.
 
 ## Cause
 
