@@ -42,7 +42,7 @@ the B-trees were about 2.5 µs of the 4 that were saved.
 
 **We had expected more of the kept verdict.** The second judging had also been warming the cache for the commit, which now waits for the same memory itself.
 
-Gossip asked for the memory of a whole message's 2,048 offers at once. Asking for 64 at a time took its handling of messages from 3.5 and 3.7 µs to 3.0 and 2.4. That change is not merged yet.
+Gossip asked for the memory of a whole message's 2,048 offers at once. Asking for 64 at a time took its handling of messages from 3.5 and 3.7 µs to 3.0 and 2.4.
 
 ### Threads
 

@@ -213,8 +213,11 @@ impl Tracker {
                 wants.push(want);
             }
         }
-        self.prefetch(wants.iter().map(|want| want.offer.id.prefix), needs);
-        wants.into_iter().for_each(|want| self.pursue(slot, want, needs, now));
+        // A whole message's worth would push its own start out of the cache.
+        for batch in wants.chunks(2 * ferro_chain::prefetch::BATCH) {
+            self.prefetch(batch.iter().map(|want| want.offer.id.prefix), needs);
+            batch.iter().for_each(|want| self.pursue(slot, *want, needs, now));
+        }
     }
 
     /// Drops a want, lets it wait, asks for it or queues it, whichever comes first.
