@@ -81,6 +81,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Waiting builders](waiting-builders.md) | Every pause makes a builder ask its peers again, and a courier replaces a silent link. Gossip alone can still be outrun. |
 | [Memory for records](memory-for-records.md) | The hour's growth was the load moving wallets. Evicted records did leak, and a waiting package now takes 206 bytes. |
 | [Entries](entries.md) | An entry is a call's effects. The leader pools a package as it proposes it, and whatever is not in the log is parked. |
+| [Firing](firing.md) | An armed record is offered before it is written, and ends no other. |
 | [One log](one-log.md) | A group shares one Raft log. Every start is suspect, and five members need more than three do to forget a dead run's promises. |
 | [The router](router.md) | A gateway finds the leader, parks what has no verdict, and never lets a retry take effect twice. |
 | [Watching and arming](watching.md) | Both are rows of one compact table. Each member finds spends for itself, a cursor is a block and a serial, and firing is a move. |

@@ -56,5 +56,4 @@ Two wrong answers of the group were found meanwhile, [a bump that took half effe
 
 ## What is left
 
-- Abandonments from before the group are not adopted. One that a node had missed at the upgrade does not stop that node's copy.
 - Each member hands each package to the builders, as each node behind the old gateway did. Nothing on this path has been tuned.

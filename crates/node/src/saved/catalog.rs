@@ -35,6 +35,8 @@ pub(super) struct Catalog {
     /// For each slot, whether its record has been waiting ever since it was first offered.
     is_refused: Vec<bool>,
     stats: SavedStats,
+    /// The fired records that have yet to be offered.
+    unoffered_fired: u64,
     /// No record has had a higher one since the start.
     highest_stamp: Stamp,
     /// Only a group's member has this.
@@ -265,6 +267,7 @@ impl Catalog {
             keep_blocks,
             is_refused: Vec::new(),
             stats: SavedStats::default(),
+            unoffered_fired: 0,
             highest_stamp: Stamp::default(),
             serials: is_member.then(Serials::default),
         }
@@ -334,6 +337,10 @@ impl Catalog {
     /// Whether a record is in the group's log. All of a lone node's count.
     pub(super) fn is_committed(&self, entry: &Entry) -> bool {
         entry.serial.is_logged() || !self.is_of_member()
+    }
+
+    pub(super) fn is_firing(&self) -> bool {
+        self.unoffered_fired > 0
     }
 
     pub(super) fn highest_stamp(&self) -> Stamp {
@@ -558,6 +565,9 @@ impl Catalog {
 
     fn count(&mut self, entry: &Entry, sign: i64) {
         self.highest_stamp = self.highest_stamp.max(entry.stamp);
+        if entry.was_armed && entry.is_wanted() && entry.state == State::Unjudged {
+            self.unoffered_fired = self.unoffered_fired.strict_add_signed(sign);
+        }
         let stats = &mut self.stats;
         let count = match entry.state {
             _ if !entry.is_wanted() => &mut stats.abandoned,

@@ -38,6 +38,8 @@ use crate::StorageError;
 /// The records whose signatures are being verified at once. A million imports must not queue ahead of
 /// every call and every peer.
 pub(super) const MAX_CHECKS: usize = 32;
+/// A block can fire thousands of rescues, and that many would be only one job for each turn.
+const MAX_FIRING_CHECKS: usize = 256;
 
 /// Owns the records, and keeps the pool, the courier and the clients' events in step with them.
 pub(super) struct Reconciler {
@@ -115,7 +117,8 @@ impl Reconciler {
 
     /// Whether another record's signatures can be verified now.
     pub(super) fn can_check(&self) -> bool {
-        self.checks.len() < MAX_CHECKS
+        let most = if self.records.catalog.is_firing() { MAX_FIRING_CHECKS } else { MAX_CHECKS };
+        self.checks.len() < most
     }
 
     /// Has every ladder looked at whose deadline calls for its top rung.
