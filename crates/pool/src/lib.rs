@@ -75,8 +75,8 @@ mod template;
 mod tip_change;
 
 pub use admission::{
-    Accepted, Bid, BidAccepted, Member, Options, PassedAtPrice, Replacement, Sender,
-    SignatureCheck, Standing, Verified,
+    Accepted, Bid, BidAccepted, Member, Options, Replacement, Sender, SignatureCheck, Standing,
+    Verified,
 };
 pub use change::{AddCause, Change, RemoveCause};
 pub use ferro_linearize::{FeeRate, TxSet};

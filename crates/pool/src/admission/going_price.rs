@@ -9,9 +9,8 @@ use std::collections::BTreeMap;
 use ferro_chain::{ChainView, Tx, Txid};
 use ferro_linearize::{FeeRate, TxSet};
 
-use super::inputs::Newcomer;
 use super::package::Package;
-use super::{Accepted, Options, Standing};
+use super::{Accepted, Options};
 use crate::eviction::Outlook;
 use crate::{Pool, Reason, Refusal};
 
@@ -37,16 +36,6 @@ pub struct BidAccepted {
     pub kept_out: Option<Refusal>,
 }
 
-/// A peer's package that would be accepted but for this pool's floor or cap.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PassedAtPrice {
-    /// What its new members pay together.
-    pub feerate: FeeRate,
-    /// Its unconfirmed members, parents first, with the witnesses that were judged. Those that were
-    /// sent for pooled or confirmed members may be forged, and must go no further.
-    pub txs: Vec<Tx>,
-}
-
 impl Pool {
     /// Judges a bid, and admits it if the pool's own rules allow. A refusal quotes the cheaper way.
     pub fn submit_bid(
@@ -66,29 +55,6 @@ impl Pool {
         options: Options,
     ) -> Result<BidAccepted, Refusal> {
         self.judge_bid(bid, chain, options, Self::test)
-    }
-
-    /// Judges a package as if there were no cap, and `price` for the floor.
-    pub fn test_at_price(
-        &mut self,
-        txs: &[Tx],
-        price: FeeRate,
-        chain: &dyn ChainView,
-        options: Options,
-    ) -> Result<PassedAtPrice, Refusal> {
-        let package = Package::new(txs, &self.limits)?;
-        let plan = self.judge(&package, chain, options, Outlook::uncapped(self.vbytes(), price))?;
-        let members =
-            Accepted::new(self, package.txs, &plan.resolved, plan.proposal.as_ref()).members;
-        let judged = |&position: &usize| match members[position].standing {
-            Standing::Added | Standing::Swapped | Standing::Pooled => Some(txs[position].clone()),
-            Standing::OtherWtxid(_) => self.twin_of(&txs[position]).cloned(),
-            Standing::Confirmed => None,
-        };
-        Ok(PassedAtPrice {
-            feerate: plan.resolved.newcomers.iter().map(Newcomer::feerate).sum(),
-            txs: package.order.iter().filter_map(judged).collect(),
-        })
     }
 
     fn judge_bid(

@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 
 pub use accepted::{Accepted, Member, Replacement, Standing};
 use fees::{FeeJudge, new_fee_sat};
-pub use going_price::{Bid, BidAccepted, PassedAtPrice};
+pub use going_price::{Bid, BidAccepted};
 use inputs::{Resolved, Resolver, Twin};
 use package::Package;
 use proposal::{Proposal, conflict_txids, stage_package};
