@@ -68,6 +68,8 @@ On 32 busy cores, without link-time optimization, and one run each:
 | Without it | 200,000 | 34 | 17,800 | 77 |
 | Without it | 900,000 | 54 | 7,500 | 131 |
 
+The first build also lacked optimization across the parts of a crate, so it overstates what the profile costs.
+
 The leader's main thread is the limit, and its profile is flat: a quarter judges calls, a sixth applies entries, and a tenth each gossips and looks at records. Two causes outside it were found. Neither's gain has been measured alone.
 
 - **A healthy group had its batches parked.** Four of 250 can take over 100 ms. The followers then judged them too, and handed them to the leader again, which slowed the commits further. A batch now waits 100 ms more for each 64 calls.
