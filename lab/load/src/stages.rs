@@ -87,6 +87,7 @@ impl NodeStages {
                 times.p99_s = times.p99_s.max(p99_s);
             }
         }
+        stages.retain(|_, times| times.count > 0.0);
         Self(stages)
     }
 }

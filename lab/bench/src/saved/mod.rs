@@ -6,6 +6,7 @@
 
 mod group;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -140,7 +141,7 @@ pub async fn run(
     let start = Instant::now();
     tower.restore(&backup).await?;
     say(format!("  and imported into an empty store in {:.1} s", start.elapsed().as_secs_f64()));
-    if !have_same_records(backup, tower.back_up().await?) {
+    if !have_same_records(&backup, &tower.back_up().await?) {
         return Err(WatchtowerError::Unequal);
     }
     Ok(())
@@ -175,8 +176,11 @@ struct Page {
     next: Option<String>,
 }
 
-#[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Deserialize)]
 struct Listed {
+    id: String,
+    stamp: u64,
+    txids: Vec<Txid>,
     record: String,
 }
 
@@ -317,9 +321,11 @@ impl Tower {
     }
 }
 
-fn have_same_records(mut before: Vec<Listed>, mut after: Vec<Listed>) -> bool {
-    before.sort_unstable();
-    after.sort_unstable();
+/// The bytes differ, since a record says how it came to its node.
+fn have_same_records(before: &[Listed], after: &[Listed]) -> bool {
+    let [before, after] = [before, after].map(|all| {
+        BTreeSet::from_iter(all.iter().map(|listed| (&listed.id, listed.stamp, &listed.txids)))
+    });
     before == after
 }
 
