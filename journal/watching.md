@@ -31,7 +31,8 @@ So the times by the clock are those of an overloaded node. [performance.md](../d
 | Both. A killed member lists spends after, s | 15.3 | 6.4 |
 | Both. Peak memory for an armed record, bytes | 89 | 59, 65 and 66 |
 | The log is compacted by bytes too. Peak memory for an outpoint, bytes | 95 | 44 |
-| A block is scanned in 6 turns, not 21. From the tip until 20 justices are at the builders, s | 0.58, 0.94, 0.78 | 0.25, 0.38, 0.81 |
+| A block is scanned in 6 turns, not 21. From the tip until 20 justices are at the builders, s | 0.58, 0.94, 0.78 | 0.25 to 0.81 in six blocks |
+| 512 records fire in a turn, not 64. The same for 15,000, s. [Firing](firing.md) has other tries | 7.9, 10.9, 11.1 | 7.3 |
 
 We first guessed that an outpoint's 95 bytes were the start's buffers. They were the group's log, which kept 1,024 entries however large.
 

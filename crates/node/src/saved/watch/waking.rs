@@ -25,9 +25,9 @@ use crate::saved::context::Context;
 use crate::saved::disk::Store;
 use crate::saved::reconciler::Reconciler;
 
-/// A slice is about 2 ms: so many checks of rows that sleep on, of which a firing counts as several.
+/// About 2 ms if the rows sleep on, and ten times that if all fire. Each slice more would keep the last justice
+/// waiting for a whole turn of the main loop.
 const CHECKS_PER_SLICE: usize = 512;
-const CHECKS_PER_FIRING: usize = 8;
 /// How long a fired row waits for its record to be durable, before that is asked again.
 const PAUSE: Duration = Duration::from_millis(250);
 /// A member that starts waits this long for a leader, who may know that its rows were abandoned.
@@ -97,17 +97,15 @@ impl Waking {
         {
             return self.held_until = now + PAUSE / 10;
         }
-        let mut checks = 0;
-        while checks < CHECKS_PER_SLICE && allowance.is_left(cx.chain) {
+        let chain = cx.chain;
+        for _ in (0..CHECKS_PER_SLICE).take_while(|_| allowance.is_left(chain)) {
             let Table { woken, unchecked_armed, .. } = parts.table;
             let Some(slot) = woken.pop_first().or_else(|| unchecked_armed.pop_first()) else {
                 return parts.scan.closings.clear();
             };
-            checks += if !parts.table.fired.contains(slot) && self.check(slot, parts, cx) {
-                CHECKS_PER_FIRING
-            } else {
-                1
-            };
+            if !parts.table.fired.contains(slot) {
+                self.check(slot, parts, cx);
+            }
         }
     }
 
@@ -154,11 +152,10 @@ impl Waking {
         (!ended.is_empty()).then(|| WatchChange::of(ended))
     }
 
-    /// Returns whether the row has fired.
-    fn check(&mut self, slot: Slot, parts: &mut Parts<'_>, cx: &mut Context<'_>) -> bool {
+    fn check(&mut self, slot: Slot, parts: &mut Parts<'_>, cx: &mut Context<'_>) {
         let (store, chain) = (&mut parts.reconciler.records.store, cx.chain);
-        let Some(row) = parts.scan.row(slot, store) else { return false };
-        let Some(armed) = row.item.armed() else { return false };
+        let Some(row) = parts.scan.row(slot, store) else { return };
+        let Some(armed) = row.item.armed() else { return };
         let noted = noted_block(slot, &row, store);
         let mut note = |block| {
             let finding = Finding { serial: row.serial, block, spender: None };
@@ -178,22 +175,20 @@ impl Waking {
                     height => _ = self.alarms[0].insert((height, slot)),
                 }
             }
-            return false;
+            return;
         }
         note(BlockId::at(0, chain));
-        let Ok(arming) = armed.open() else { return false };
+        let Ok(arming) = armed.open() else { return };
         match arming.lock(cx.pool, chain) {
-            Some(Lock::Height(height)) => self.alarms[0].insert((height, slot)),
-            Some(Lock::MedianTime(time)) => self.alarms[1].insert((time, slot)),
+            Some(Lock::Height(height)) => _ = self.alarms[0].insert((height, slot)),
+            Some(Lock::MedianTime(time)) => _ = self.alarms[1].insert((time, slot)),
             None => {
                 let after = parts.table.index_of(slot, &row);
                 parts.calls.fire(fired(arming, armed, after), parts.reconciler, cx);
                 parts.table.ending.insert(slot);
                 parts.table.fired.insert(slot);
-                return true;
             }
-        };
-        false
+        }
     }
 
     fn buried_at(&self, block: BlockId) -> u32 {
