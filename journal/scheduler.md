@@ -32,6 +32,20 @@ So a calm relay would pay 39% for a thread, which is why it gets none.
 With carriers, the rescues' links and the scheduler, two runs of `ferro bench --hostile` on 32 cores had rescues wait 1 ms in the intake. In the reorganization the first builder had one after 0.11 to 0.13 s
 at the median, but the last after 2.6 to 3.0 s, where it had been about 0.6 s before carriers and 1.5 to 1.9 s with them alone. The gates failed.
 
+Then retries got smaller budgets. These are three alternated runs of `ferro bench --hostile --seconds 10 --without split-relay,split-flush --seed 9202`, on 32 idle cores, without LTO.
+
+| p99, s | Without | With the scheduler and the thread |
+|---|---|---|
+| By courier: the storm | 0.78, 0.57, 1.07 | 0.28, 0.28, 0.35 |
+| flooded | 1.23, 0.66, 0.50 | 0.27, 0.32, 0.31 |
+| the reorganization | 7.41, 2.28, 1.72 | 0.97, 0.66, 1.52 |
+| The reply | 0.22, 0.16, 0.09 | **0.76**, 0.16, **1.20** |
+| One peer, and no courier | 3.2, 1.4, 1.2 | **4.4, 2.8, 3.9** |
+| `sendrawtransaction` in the reorganization | 9.5, 3.5, 5.2 | 7.3, 7.6, 8.7 |
+| Late payments, of about 500 | 94, 35, 0 | 24, 40, 43 |
+
+No rescue was late, but those payments still fail the gates. A builder took 202 µs for each transaction instead of 190, and read 7.7 bytes for each byte instead of 5.4.
+
 ## What went wrong
 
 - **Repair first had a third of gossip's weight.** But a rescue that is offered again, or carried, comes by the same links. It now has the same weight.
@@ -40,7 +54,7 @@ at the median, but the last after 2.6 to 3.0 s, where it had been about 0.6 s be
 
 ## What is left
 
-- Neither the scheduler nor the thread has been timed alone under `--hostile`, and the weights are not tuned.
+- The scheduler and the thread have not been timed apart under `--hostile`, and the weights are not tuned. What got worse there has not been traced.
 - Gossip's quota still sheds, requests still have a grace, and pool sync still paces its pages. Blocks are validated on other threads, which the scheduler cannot favour.
 - Pool sync counts as new transactions, and all of delivery's timers as rescues. So do all of a node's own clients, whose calls must keep their order.
 - Gossip still gathers for `gather_ms`, and the simulator does not run that.
