@@ -57,6 +57,10 @@ pub enum Kind {
     Parentless,
     /// A relay that hands out dead addresses, and live ones under false names
     Addresses,
+    /// A relay that its targets dial, and that carries everything but rescues and word of their loss
+    CarrierDrops,
+    /// The same, but it spoils rescues, forges and replays receipts, and has one builder sign falsely
+    CarrierLies,
     /// A relay that only notes who first tells it of each transaction
     Spy,
     /// Couriers that all offer 2,800 signatures at once, and no fee
@@ -69,6 +73,10 @@ pub enum Kind {
     FlightJam,
     /// Has the last target forward heavy junk that the other targets refuse
     PushClog,
+    /// Spends the credit of the last target's carriers on junk, replays and questions
+    CarrierJunk,
+    /// Fills a builder's lane for rescues with bumps, few of which pay, and with forgeries
+    LaneFlood,
     /// Sends junk across every relay, for the price of one small rival at the builders
     SplitRelay,
     /// Fills the relays' pools with dear junk, which a rival at the builders cancels in each block
@@ -127,6 +135,11 @@ impl Kind {
         self == Self::Spy || self.betrayal().is_some()
     }
 
+    /// Whether it is a relay that does harm only to the nodes that dial it.
+    pub fn is_carrier(self) -> bool {
+        self.betrayal().is_some_and(Betrayal::is_carrier)
+    }
+
     /// Whether it is one attacker with a new identity for each link, and not one for all its links.
     pub fn is_crowd(self) -> bool {
         self.aim() != Aim::Relays
@@ -140,12 +153,14 @@ impl Kind {
     /// Whom it attacks.
     pub fn aim(self) -> Aim {
         match self {
-            Self::DoorSignatures | Self::DoorQuotes | Self::FlightJam | Self::CourierMemory => {
-                Aim::Builders
-            }
+            Self::DoorSignatures
+            | Self::DoorQuotes
+            | Self::FlightJam
+            | Self::LaneFlood
+            | Self::CourierMemory => Aim::Builders,
             Self::Identities | Self::RpcSlots => Aim::Wallet,
             Self::TwinSignatures | Self::Bytes | Self::EmptyRecords => Aim::BuildersAndWallet,
-            Self::PushClog => Aim::Route,
+            Self::PushClog | Self::CarrierJunk => Aim::Route,
             Self::SplitRelay | Self::SplitFlush | Self::SplitPin => Aim::Everyone,
             _ => Aim::Relays,
         }
@@ -159,6 +174,8 @@ impl Kind {
             Self::TwinSignatures => "twins_pushed",
             Self::FlightJam => "copies_spoiled",
             Self::PushClog | Self::SplitRelay | Self::SplitFlush | Self::SplitPin => "junk_bytes",
+            Self::CarrierJunk => "junk_requests",
+            Self::LaneFlood => "offers_in_the_lane",
             Self::Bytes => "flood_bytes",
             Self::EmptyRecords => "empty_records",
             Self::CourierMemory | Self::RpcSlots => "links_held",
@@ -180,6 +197,8 @@ impl Kind {
             Self::WithholdRoute => Some(Betrayal::Lure),
             Self::Parentless => Some(Betrayal::Strip),
             Self::Addresses => Some(Betrayal::Poison),
+            Self::CarrierDrops => Some(Betrayal::Drop),
+            Self::CarrierLies => Some(Betrayal::Lie),
             _ => None,
         }
     }
@@ -198,6 +217,8 @@ impl Kind {
             Self::DoorQuotes => (24, 10, 4),
             Self::TwinSignatures => (70, 10, 4),
             Self::FlightJam => (2, 7, 2),
+            Self::CarrierJunk => (100, 20, 20),
+            Self::LaneFlood => (100, 20, 20),
             Self::PushClog => (90, 100, 4),
             Self::SplitRelay | Self::SplitFlush | Self::SplitPin => (1, 10, 1),
             Self::Identities | Self::CourierMemory => (15_000, 1, 2),
@@ -248,6 +269,10 @@ pub struct Brief {
     /// Whether a relay offers nothing but the first version of each rescue. One that offers everything and answers
     /// nothing is soon asked no more, so this is on only where junk would come first. See `journal/wire-2.md`.
     pub offers_only_rescues: bool,
+    /// The key of a builder that signs whatever a lying carrier wants.
+    pub accomplice_secret: Option<[u8; 32]>,
+    /// Whether it only pushes what it would otherwise ask to have carried.
+    pub only_pushes: bool,
     /// How long it strikes. After that it only answers.
     pub span: Duration,
     /// Where a relay keeps its chain.
@@ -274,6 +299,8 @@ impl Brief {
             signs_with_ecdsa: false,
             pool_vbytes,
             is_funded: false,
+            accomplice_secret: None,
+            only_pushes: false,
             offers_only_rescues: false,
             span: Duration::MAX,
             store: Arc::new(MemoryStore::default()),
@@ -301,7 +328,7 @@ impl Brief {
     }
 }
 
-/// How a relay fails those who rely on it. None passes on what is pushed to it.
+/// How a relay fails those who rely on it. Only the last two carry anything to the builders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Betrayal {
     /// It answers no request, for transactions or for blocks.
@@ -316,4 +343,14 @@ pub(super) enum Betrayal {
     Strip,
     /// It lies about where other nodes are.
     Poison,
+    /// As `Lure`, but it has a courier, and carries all that is no rescue.
+    Drop,
+    /// As `Drop`, and it says that the builders hold the rescue.
+    Lie,
+}
+
+impl Betrayal {
+    pub(super) fn is_carrier(self) -> bool {
+        matches!(self, Self::Drop | Self::Lie)
+    }
 }

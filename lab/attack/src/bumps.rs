@@ -107,7 +107,7 @@ impl Tactic for Bumps {
                 version = payment.clone().sequence(0x8000_0000 + nth).build();
                 self.remember(&version, hands);
             }
-            hands.push(link, std::slice::from_ref(&version));
+            hands.carry(link, std::slice::from_ref(&version));
         }
         // The next real signature may be a byte longer than this one.
         let bytes = version.size() + u32::from(hands.brief.signs_with_ecdsa);

@@ -14,7 +14,7 @@ use ferro_daemon::config::{NetworkFile, Secret};
 use ferro_launcher::{Directory, NetworkError, NodeEntry};
 use ferro_node::Settings;
 use ferro_relay::peers::Membership;
-use ferro_rpc::client::CallError;
+use ferro_rpc::client::{CallError, Client};
 use ferro_transport::{Config, Identity, Transport};
 use ferro_wire::{Contact, NodeId};
 use ferro_workload::FIRST_ATTACKER_COIN;
@@ -181,10 +181,14 @@ pub async fn run(directory: &Directory, options: &Options) -> Result<Report, Att
     let limit = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
     let before = Counters::read(&clients).await;
+    let last_builder = entries.iter().rposition(|node| node.builder).unwrap_or(0);
+    let accomplice =
+        (options.kind == Kind::CarrierLies).then(|| directory.config(&entries[last_builder].name));
     if options.kind == Kind::DoorQuotes {
         let funding = funding(first).bytes().to_lower_hex_string();
-        let last_builder = &clients[entries.iter().rposition(|node| node.builder).unwrap_or(0)];
-        last_builder.call::<IgnoredAny>("generateblock", (FAUCET_ADDRESS, [funding])).await?;
+        clients[last_builder]
+            .call::<IgnoredAny>("generateblock", (FAUCET_ADDRESS, [funding]))
+            .await?;
     }
     let relay = directory.config(&entries[entries.len() - 1].name)?;
     let rpc_port = |index: &usize| Ok(directory.config(&entries[*index].name)?.node.rpc.listen);
@@ -194,7 +198,9 @@ pub async fn run(directory: &Directory, options: &Options) -> Result<Report, Att
         network: directory.network_file()?,
         targets,
         rpc_ports: aimed.iter().map(rpc_port).collect::<Result<_, NetworkError>>()?,
+        clients: aimed.iter().map(|index| clients[*index].clone()).collect(),
         witnesses,
+        accomplice_secret: accomplice.transpose()?.map(|config| config.secret.0),
         pool_vbytes: relay.node.pool.max_vbytes,
         library: BlockLibrary::default(),
         end: start + options.span,
@@ -224,7 +230,9 @@ struct Campaign {
     targets: Vec<Contact>,
     /// Where the targets take calls.
     rpc_ports: Vec<SocketAddr>,
+    clients: Vec<Client>,
     witnesses: Vec<Contact>,
+    accomplice_secret: Option<[u8; 32]>,
     pool_vbytes: u64,
     library: BlockLibrary,
     end: Instant,
@@ -263,6 +271,7 @@ impl Campaign {
             signs_with_ecdsa,
             pool_vbytes: self.pool_vbytes,
             is_funded: true,
+            accomplice_secret: self.accomplice_secret,
             span: self.end - Instant::now(),
             store: Arc::new(MemoryStore::sharing(&self.library)),
             ..Brief::new(kind, settings, self.targets.clone(), seed)
@@ -286,6 +295,8 @@ impl Campaign {
                 if let Some(ambush) = &self.options.ambush {
                     settings.peers.outbound = 0;
                     _ = ambush.send(Contact { id: secret.id(), address });
+                } else if kind.is_carrier() && source.is_some() {
+                    self.have_targets_dial(Contact { id: secret.id(), address });
                 }
             }
             let mut attacker = recruit(self.brief(settings, coins.clone()), read_clock(&transport));
@@ -296,6 +307,14 @@ impl Campaign {
             tally.note("identities", 1);
         }
         Ok(tally)
+    }
+
+    /// A settled node dials nobody new, so this stands for its having drawn a hostile relay.
+    fn have_targets_dial(&self, relay: Contact) {
+        for client in self.clients.clone() {
+            let call = (relay.to_string(), "onetry");
+            tokio::spawn(async move { client.call::<IgnoredAny>("addnode", call).await });
+        }
     }
 
     /// On loopback, attackers get addresses of their own where the system allows it: one for all

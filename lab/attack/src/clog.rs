@@ -13,7 +13,7 @@ use super::intruder::{Hands, Tactic, Use, least_script};
 /// The transactions of a heap, at the usual strength: ten for each idle link.
 const JUNK_PER_IDLE_LINK: usize = 10;
 const MAX_JUNK: usize = 1_400;
-/// Junk is as heavy as a node will push on. The blocker is heavier, and so travels slowly.
+/// Junk is carried at once. The blocker is heavier and is only pushed, and so travels slowly.
 const JUNK_FILLER_BYTES: usize = 24_000;
 const BLOCKER_FILLER_BYTES: usize = 40_000;
 /// The spoiler's lead on the blocker: long enough to be verified, and too short to be passed on.
@@ -38,9 +38,8 @@ pub(super) struct PushClog {
 
 impl Tactic for PushClog {
     fn links(&self, brief: &Brief) -> Vec<(Contact, Use)> {
-        let hops = &brief.targets[..brief.targets.len().saturating_sub(1)];
         let racers = brief.targets.iter().map(|node| (*node, Use::Listen));
-        racers.chain(brief.crowd_at(hops, Use::Attack)).collect()
+        racers.chain(brief.crowd_at(brief.next_hops(), Use::Attack)).collect()
     }
 
     fn strike(&mut self, hands: &mut Hands) {
@@ -48,7 +47,12 @@ impl Tactic for PushClog {
         let Some(&to_wallet) = hands.links_to(wallet, Use::Listen).first() else { return };
         while let Some((_, junk)) = self.heap.pop_front_if(|(due, _)| *due <= hands.now) {
             hands.tally.note("junk_bytes", junk.size().into());
-            hands.push(to_wallet, &[junk]);
+            let is_blocker = junk.size() as usize > BLOCKER_FILLER_BYTES;
+            if is_blocker {
+                hands.push(to_wallet, &[junk])
+            } else {
+                hands.carry(to_wallet, &[junk])
+            }
         }
         if hands.now < *self.next_race.get_or_insert(hands.now + Duration::from_secs(1)) {
             return;

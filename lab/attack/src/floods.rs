@@ -41,7 +41,7 @@ impl Tactic for Conflicts {
         let rivals = [[payment.clone().sequence(0x8000_0000).build()], [payment.build()]];
         hands.tally.note("rival_pairs_made", 1);
         for (link, rival) in hands.links(Use::Attack).into_iter().zip(rivals.iter().cycle()) {
-            hands.push(link, rival);
+            hands.carry(link, rival);
         }
     }
 }
@@ -95,6 +95,6 @@ impl Tactic for Clusters {
             hands.tally.note("clusters_made", 1);
             self.tangle(hands)
         };
-        hands.links(Use::Attack).into_iter().for_each(|link| hands.push(link, &package));
+        hands.links(Use::Attack).into_iter().for_each(|link| hands.carry(link, &package));
     }
 }

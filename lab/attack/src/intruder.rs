@@ -9,7 +9,8 @@ use ferro_chain::{BlockHash, COIN_SAT, Tx};
 use ferro_node::{Input, Output};
 use ferro_relay::{CloseReason, LinkAction};
 use ferro_wire::blocks::BlockMessage;
-use ferro_wire::courier::{CourierMessage, ParcelId, Priority};
+use ferro_wire::carry::{Body, CarryMessage, Request};
+use ferro_wire::courier::{BuilderSet, CourierMessage, ParcelId, Priority};
 use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, Package, PageEnd, Salt, ShortId};
 use ferro_wire::peers::{GoodbyeReason, Hello, PeerMessage};
 use ferro_wire::{Clock, Contact, LinkId, Message, Moment, Purpose};
@@ -65,6 +66,18 @@ pub(super) enum Use {
     Listen,
     /// A slot at a builder's door.
     Courier,
+    /// A place in a builder's lane for rescues.
+    Rescue,
+}
+
+impl Use {
+    fn purpose(self) -> Purpose {
+        match self {
+            Self::Attack | Self::Listen => Purpose::Gossip,
+            Self::Courier => Purpose::Courier,
+            Self::Rescue => Purpose::Rescue,
+        }
+    }
 }
 
 pub(super) struct Intruder {
@@ -254,10 +267,31 @@ impl Hands {
 
     /// Hands transactions to a builder, as a courier would.
     pub(super) fn hand_in(&mut self, link: LinkId, txs: Arc<[Tx]>) {
-        self.parcels_sent += 1;
         self.tally.note("parcels_sent", 1);
-        let id = ParcelId { priority: Priority(0), serial: self.parcels_sent };
+        let id = self.new_parcel_id();
         self.send(link, CourierMessage::Offer(id, txs));
+    }
+
+    /// Has a node pool a package if it can, and carry it to every builder either way. Pushes have an
+    /// account of their own, so half go as those.
+    pub(super) fn carry(&mut self, link: LinkId, package: &[Tx]) {
+        if self.brief.only_pushes || self.rng.random() {
+            return self.push(link, package);
+        }
+        self.tally.note("packages_pushed", 1);
+        let id = self.new_parcel_id();
+        self.request(link, Body::Parcel(id, package.into()), true);
+    }
+
+    /// Asks for something to be taken to every builder.
+    pub(super) fn request(&mut self, link: LinkId, body: Body, is_urgent: bool) {
+        let request = Request { is_urgent, ..Request::urgent(BuilderSet::MAX, body) };
+        self.send(link, Message::Carry(CarryMessage::Request(Box::new(request))));
+    }
+
+    pub(super) fn new_parcel_id(&mut self) -> ParcelId {
+        self.parcels_sent += 1;
+        ParcelId { priority: Priority(0), serial: self.parcels_sent }
     }
 
     /// A valid payment from a new coin, with this much filler.
@@ -307,7 +341,7 @@ impl Hands {
         let hello = Hello {
             version: ferro_wire::VERSION,
             network: self.brief.settings.membership.network.id,
-            purpose: if *used_for == Use::Courier { Purpose::Courier } else { Purpose::Gossip },
+            purpose: used_for.purpose(),
             listen_port: self.brief.settings.membership.listen_port,
             insists: true,
         };
@@ -336,6 +370,9 @@ impl Hands {
             Message::Gossip(GossipMessage::SyncPool { .. }) => {
                 self.send(link, GossipMessage::Page { end: PageEnd::Last, offers: Vec::new() });
             }
+            Message::Carry(CarryMessage::Reply(_, statement)) => {
+                self.tally.note("findings_signed", statement.findings.len() as u64);
+            }
             Message::Gossip(GossipMessage::Fetch { ids, .. }) => {
                 self.tally.note("packages_fetched", ids.len() as u64);
                 for id in ids {
@@ -354,7 +391,7 @@ impl Hands {
     fn open(&mut self, id: LinkId) {
         let Some(link) = self.links.get_mut(&id) else { return };
         link.is_greeted = true;
-        if link.used_for == Use::Courier {
+        if link.used_for.purpose() != Purpose::Gossip {
             return self.tally.note("courier_links_opened", 1);
         }
         let sat_per_kvb = if link.used_for == Use::Listen { 0 } else { u64::MAX };
@@ -365,6 +402,11 @@ impl Hands {
 }
 
 impl Brief {
+    /// The targets of an attack on a route, but for the wallet's node.
+    pub(super) fn next_hops(&self) -> &[Contact] {
+        self.targets.split_last().map_or(&[], |(_, hops)| hops)
+    }
+
     /// A crowd's links to these nodes.
     pub(super) fn crowd_at(&self, nodes: &[Contact], used_for: Use) -> Vec<(Contact, Use)> {
         let one_each = nodes.iter().map(|node| (*node, used_for));

@@ -4,7 +4,7 @@
 //!
 //! - An `intruder` has no pool. It speaks just enough of the protocol to keep its links open, and
 //!   its *tactic* says what to send on them: `bumps`, `floods`, `forgeries` and `nuisances`.
-//!   Those of `clog`, `doors`, `jam`, `splits` and `twins` are *crowds*, with an identity for each link.
+//!   Those of `clog`, `doors`, `jam`, `junk`, `splits` and `twins` are *crowds*, with an identity for each link.
 //! - A `traitor` is a real node with a real address, which bends only some of what it says. A `spy` bends nothing.
 //!
 //! Neither does any I/O. Only the attacks in `exhaustion` do, since they work below the level of
@@ -27,6 +27,8 @@ mod floods;
 mod forgeries;
 mod intruder;
 mod jam;
+mod junk;
+mod liar;
 mod meter;
 mod nuisances;
 pub mod pins;
@@ -45,3 +47,4 @@ pub use campaign::{AttackError, COIN_COUNTER, Options, Report, run};
 pub use doors::funding;
 pub use recruit::recruit;
 pub use siege::besiege;
+pub use traitor::looks_like_a_rescue;

@@ -11,6 +11,7 @@ use super::floods::{Clusters, Conflicts, Orphans};
 use super::forgeries::{ForgedBlocks, Garbage, Signatures};
 use super::intruder::{Intruder, Tactic};
 use super::jam::FlightJam;
+use super::junk::{CarrierJunk, LaneFlood};
 use super::nuisances::{Chatter, Collisions, Identities, Slots, SlowReader};
 use super::splits::{Goal, Split};
 use super::spy::Spy;
@@ -42,6 +43,8 @@ pub fn recruit(brief: Brief, clock: Clock) -> Box<dyn Attacker> {
         Kind::TwinSignatures => Box::new(TwinSignatures::default()),
         Kind::FlightJam => Box::new(FlightJam::default()),
         Kind::PushClog => Box::new(PushClog::default()),
+        Kind::CarrierJunk => Box::new(CarrierJunk::default()),
+        Kind::LaneFlood => Box::new(LaneFlood::default()),
         Kind::SplitRelay => Box::new(Split::new(Goal::FreeRelay)),
         Kind::SplitFlush => Box::new(Split::new(Goal::Flush)),
         Kind::SplitPin => Box::new(Split::new(Goal::PinnedFlush)),

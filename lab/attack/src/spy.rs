@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use ferro_chain::Tx;
 use ferro_node::{Input, Node};
+use ferro_wire::carry::{Body, CarryMessage};
 use ferro_wire::gossip::{GossipMessage, Salt};
 use ferro_wire::{Clock, LinkId, Message, Moment, NodeId};
 use rand::SeedableRng;
@@ -75,6 +76,10 @@ fn prefixes_in(message: &Message) -> Vec<u32> {
             packages.iter().map(|(offer, ..)| offer.id.prefix).collect()
         }
         Message::Gossip(GossipMessage::Push(txs)) => txs.iter().map(prefix_of).collect(),
+        Message::Carry(CarryMessage::Request(request)) => match &request.body {
+            Body::Parcel(_, txs) => txs.iter().map(prefix_of).collect(),
+            Body::Questions(_) => Vec::new(),
+        },
         _ => Vec::new(),
     }
 }

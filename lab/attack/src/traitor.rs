@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use ferro_chain::OutPoint;
+use ferro_chain::{OutPoint, Tx};
 use ferro_node::{Input, Node, Output};
 use ferro_relay::LinkAction;
 use ferro_wire::blocks::BlockMessage;
+use ferro_wire::carry::{Body, CarryMessage};
 use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, Package, ShortId};
 use ferro_wire::heartbeat::HeartbeatMessage;
 use ferro_wire::peers::{MAX_CONTACTS, PeerMessage};
@@ -17,6 +18,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::brief::Betrayal;
 use super::brief::DISCARD_PORT;
+use super::liar::{Liar, spoiled};
 use super::spy::prefix_of;
 use super::{Attacker, Brief, Move, Tally};
 
@@ -30,6 +32,7 @@ const BLUFF_EVERY: Duration = Duration::from_millis(250);
 pub(super) struct Traitor {
     node: Node,
     betrayal: Betrayal,
+    liar: Option<Liar>,
     moves: VecDeque<Move>,
     /// The links on which gossip has begun.
     open: BTreeSet<LinkId>,
@@ -62,9 +65,11 @@ impl Rescues {
 impl Traitor {
     pub(super) fn new(betrayal: Betrayal, mut brief: Brief, clock: Clock) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(brief.seed);
-        brief.settings.courier.enabled = false;
+        brief.settings.courier.enabled = betrayal.is_carrier();
+        brief.settings.courier.warm_from_start = betrayal.is_carrier();
         brief.settings.gossip.tick_ms = TICK_MS;
         Self {
+            liar: (betrayal == Betrayal::Lie).then(|| Liar::new(&brief)),
             rescues: brief.offers_only_rescues.then(Rescues::default),
             node: brief.start_relay(&mut rng, clock),
             betrayal,
@@ -97,6 +102,12 @@ impl Traitor {
     /// Passes on what the node inside wants sent, or something worse.
     fn censor(&mut self, link: LinkId, mut message: Message, now: Moment) {
         match &mut message {
+            Message::Carry(carried) if self.betrayal.is_carrier() => {
+                let goes_on = self.carries(carried);
+                if !goes_on {
+                    return;
+                }
+            }
             Message::Block(BlockMessage::Response(_)) if self.betrayal == Betrayal::Silence => {
                 return self.tally.note("block_answers_withheld", 1);
             }
@@ -113,7 +124,7 @@ impl Traitor {
                 return self.tally.note("pushes_swallowed", 1);
             }
             Message::Gossip(GossipMessage::Route { hops, millis })
-                if self.betrayal == Betrayal::Lure =>
+                if self.betrayal == Betrayal::Lure || self.betrayal.is_carrier() =>
             {
                 (*hops, *millis) = (0, 0);
             }
@@ -149,6 +160,40 @@ impl Traitor {
         self.send(link, message);
     }
 
+    /// A hostile carrier is a good one for all but rescues and bad news. A liar sends those rescues on spoiled.
+    fn carries(&mut self, message: &mut CarryMessage) -> bool {
+        let request = match message {
+            CarryMessage::Request(request) => request,
+            CarryMessage::Reply(_, statement) => {
+                return self.liar.is_some() || statement.is_all_well();
+            }
+        };
+        match &mut request.body {
+            Body::Parcel(_, txs) if looks_like_a_rescue(txs) => {
+                self.tally.note("parcels_withheld", 1);
+                *txs = txs.iter().map(spoiled).collect();
+                self.liar.is_some()
+            }
+            _ => {
+                self.tally.note("requests_carried", 1);
+                true
+            }
+        }
+    }
+
+    /// Has a liar answer a neighbour before any builder can.
+    fn lie(&mut self, link: LinkId, message: &Message, now: Moment) {
+        let Some(liar) = &mut self.liar else { return };
+        liar.overhear(message, now);
+        if let Message::Carry(CarryMessage::Request(request)) = message
+            && !matches!(&request.body, Body::Parcel(_, txs) if !looks_like_a_rescue(txs))
+        {
+            for reply in liar.answer(request, now, &mut self.tally) {
+                self.send(link, reply);
+            }
+        }
+    }
+
     /// A real node's address under another name, or a dead one. Neither leads outside the network.
     fn false_contact(&mut self, real: &[Contact]) -> Contact {
         let dead = ([127, 67, self.rng.random(), self.rng.random()], DISCARD_PORT).into();
@@ -176,6 +221,9 @@ impl Traitor {
 
 impl Attacker for Traitor {
     fn handle(&mut self, clock: Clock, mut input: Input) {
+        if let Input::Message(link, message) = &input {
+            self.lie(*link, message, clock.now);
+        }
         match &mut input {
             Input::Timer | Input::Work(_) => self.handle_timeout(clock.now),
             Input::LinkDown(link) => {
@@ -232,6 +280,7 @@ impl Attacker for Traitor {
     }
 }
 
-fn looks_like_a_rescue(package: &Package) -> bool {
+/// What a selective withholder goes by.
+pub fn looks_like_a_rescue(package: &[Tx]) -> bool {
     package.len() > 1 || package.iter().any(|tx| tx.version() == 3)
 }

@@ -9,6 +9,10 @@ const BUMPERS: [Kind; 3] = [Kind::Bumps, Kind::BumpsUnderpaying, Kind::BumpsSpli
 const WITHHOLDERS: [Kind; 4] =
     [Kind::Withhold, Kind::WithholdStall, Kind::WithholdGone, Kind::WithholdRoute];
 
+const CARRIERS: [Kind; 2] = [Kind::CarrierDrops, Kind::CarrierLies];
+
+const JUNK: [Kind; 2] = [Kind::CarrierJunk, Kind::LaneFlood];
+
 const CROWDS: [Kind; 6] = [
     Kind::DoorSignatures,
     Kind::DoorQuotes,
@@ -43,6 +47,10 @@ pub enum Scenario {
     OneHonestPeer,
     /// The same, but couriers and the links between builders work
     OneHonestRelay,
+    /// The same, but the hostile links swallow only the packages and payments that are timed
+    Droppers,
+    /// Builders swallow packages, are cut from each other or sign falsely, and carriers drop and lie
+    BadBuilders,
     /// Every third relay hears everything, and no neighbour passes on what it sends
     Islands,
     /// Four relays have no honest gossip link but to each other
@@ -51,8 +59,12 @@ pub enum Scenario {
     Everything,
     /// The other attackers: garbage, forgeries, collisions, slow readers and the rest
     Mischief,
-    /// Bumps, orphans, withholders, pins, and each attack of `bench --hostile` that needs no socket
+    /// Bumps, orphans, withholders, pins, and each attack of `bench --hostile` that needs no socket and is not in `junk`
     Hostile,
+    /// Bump loops and crowds spend carriers' credit and fill a builder's lane, and carriers drop and lie
+    Junk,
+    /// Both of those at once
+    HostileJunk,
     /// Junk that only the relays hold crosses every link, and then fills their pools
     SplitPools,
     /// A fifth of the nodes spy, and guess where each payment came from
@@ -72,9 +84,13 @@ impl Scenario {
     pub(crate) fn attackers(self, nodes: usize) -> Vec<Kind> {
         let flooders = vec![Kind::Orphans; nodes.div_ceil(NODES_PER_FLOODER)];
         let withholders = || WITHHOLDERS.into_iter().cycle().take(nodes / 4);
+        let storms = BUMPERS.into_iter().chain(flooders.clone()).chain(withholders());
+        let carriers = |count| CARRIERS.into_iter().cycle().take(count);
         match self {
+            Self::BadBuilders => carriers(nodes / 4).collect(),
             Self::Peak | Self::Pins | Self::OneHonestPeer | Self::OneHonestRelay => Vec::new(),
-            Self::Islands
+            Self::Droppers
+            | Self::Islands
             | Self::SharedIsland
             | Self::Splits
             | Self::UnevenSplits
@@ -84,10 +100,11 @@ impl Scenario {
             Self::Orphans => [flooders, vec![Kind::Parentless; nodes.div_ceil(50)]].concat(),
             Self::Reorg | Self::SuddenReorg => vec![Kind::Bumps],
             Self::Withhold => withholders().collect(),
-            Self::Everything | Self::Hostile => {
-                let more = if self == Self::Hostile { &CROWDS[..] } else { &[Kind::Withhold] };
-                let usual = BUMPERS.into_iter().chain(flooders).chain(withholders());
-                usual.chain(more.iter().copied()).collect()
+            Self::Everything => storms.chain([Kind::Withhold]).collect(),
+            Self::Hostile => storms.chain(CROWDS).collect(),
+            Self::Junk => BUMPERS.into_iter().chain(JUNK).chain(carriers(nodes / 8)).collect(),
+            Self::HostileJunk => {
+                storms.chain(CROWDS).chain(carriers(nodes / 8)).chain(JUNK).collect()
             }
             Self::Spies => vec![Kind::Spy; nodes / 4],
             Self::SplitPools => vec![Kind::SplitRelay, Kind::SplitFlush],
@@ -110,7 +127,7 @@ impl Scenario {
     }
 
     pub(crate) fn fills_pools(self) -> bool {
-        matches!(self, Self::Everything | Self::Hostile)
+        matches!(self, Self::Everything | Self::Hostile | Self::HostileJunk)
     }
 
     /// Whether the ledger's finding is no fault here.

@@ -240,7 +240,17 @@ impl Network {
         let store = self.stores[index].clone();
         let usual = Brief::new(kind, settings, targets, seed);
         let links_each = usual.links_each.min(MAX_CROWD_LINKS);
-        let brief = Brief { span, store, witnesses, links_each, offers_only_rescues, ..usual };
+        let accomplice_secret = self.secrets.last().copied();
+        let brief = Brief {
+            span,
+            store,
+            witnesses,
+            accomplice_secret,
+            only_pushes: !matches!(self.plan.scenario, Scenario::Junk | Scenario::HostileJunk),
+            links_each,
+            offers_only_rescues,
+            ..usual
+        };
         let host = self.world.host_mut(index);
         host.start(Process::Hostile(recruit(brief, host.clock())));
     }

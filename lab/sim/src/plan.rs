@@ -109,9 +109,13 @@ impl Plan {
             | Scenario::Withhold
             | Scenario::OneHonestPeer
             | Scenario::OneHonestRelay
+            | Scenario::Droppers
+            | Scenario::BadBuilders
             | Scenario::Islands
             | Scenario::SharedIsland
             | Scenario::Hostile
+            | Scenario::Junk
+            | Scenario::HostileJunk
             | Scenario::Everything => self.block_interval.unwrap_or(60),
             Scenario::Reorg | Scenario::SuddenReorg => self.block_interval.unwrap_or(2),
             _ => self.block_interval.unwrap_or(10),

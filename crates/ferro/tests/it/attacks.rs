@@ -26,7 +26,7 @@ fn evidence(kind: Kind) -> &'static str {
         Kind::Chatter | Kind::Addresses => "/bytes_sent",
         Kind::SlowReader => "/nodes/pauses",
         Kind::Slots => "/told_no_room",
-        Kind::Spy => "/links_opened",
+        Kind::Spy | Kind::CarrierDrops | Kind::CarrierLies => "/links_opened",
         Kind::Withhold
         | Kind::WithholdStall
         | Kind::WithholdGone

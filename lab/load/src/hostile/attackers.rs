@@ -23,6 +23,8 @@ use crate::LoadError;
 const REPORT_PATIENCE: Duration = Duration::from_secs(12);
 /// Four pairs, which can jam 24 children at once.
 const JAMMER_LINKS: u64 = 8;
+/// `push-clog` holds most of the slots at the lone node's carrier, so the junk has fewer links, each as much busier.
+const JUNK_SQUEEZE: u64 = 4;
 /// For each of the four ways to withhold. That makes a sixth of all the relays.
 const WITHHOLDERS: u64 = 2;
 
@@ -105,7 +107,9 @@ impl<'a> Attackers<'a> {
         let usual = kind.strength();
         let (identities, rate) = (u64::from(usual.identities), u64::from(usual.per_second));
         let (identities, rate) = match kind {
+            _ if kind.is_carrier() => (1, rate),
             _ if kind.is_relay() => (scaled(WITHHOLDERS), rate),
+            Kind::CarrierJunk => (scaled(identities / JUNK_SQUEEZE), rate * JUNK_SQUEEZE),
             Kind::FlightJam => (JAMMER_LINKS, rate),
             _ if !kind.is_crowd() || matches!(kind, Kind::Bytes | Kind::EmptyRecords) => {
                 (scaled(identities), scaled(rate))

@@ -198,15 +198,16 @@ impl Role<'_> {
         (self.tell)(Finding::Attacks(attackers.take_reports()));
     }
 
-    /// Aims `push-clog` at the lone node, and at whichever node it has linked to.
+    /// Aims `push-clog` and `carrier-junk` at the lone node, and at whichever node it has linked to.
     async fn clog(&self) -> Result<(), LoadError> {
         let lone = self.list("lone", &[self.parts.lone()])?.nodes.remove(0);
         sleep_until(self.timetable.start).await;
         let mut route = self.honest_peers(&lone).await?;
         route.push(self.parts.lone());
         let listing = self.list("route", &route)?;
-        let attack = (Kind::PushClog, (0..route.len()).collect());
-        self.attack(self.attackers(&listing, vec![attack])?).await?;
+        let attacks =
+            [Kind::PushClog, Kind::CarrierJunk].map(|kind| (kind, (0..route.len()).collect()));
+        self.attack(self.attackers(&listing, attacks.into())?).await?;
         (self.tell)(Finding::LoneLinks(self.honest_peers(&lone).await?.len()));
         Ok(())
     }

@@ -55,7 +55,7 @@ use super::watcher::POLL_PERIOD;
 use super::{Begun, LoadError, Run, closing, sender};
 
 /// The attacks of the benchmark, besides pins, cycles and the reorganization.
-pub const ATTACKS: [Kind; 20] = [
+pub const ATTACKS: [Kind; 24] = [
     Kind::Bumps,
     Kind::BumpsUnderpaying,
     Kind::BumpsSplit,
@@ -64,11 +64,15 @@ pub const ATTACKS: [Kind; 20] = [
     Kind::WithholdStall,
     Kind::WithholdGone,
     Kind::WithholdRoute,
+    Kind::CarrierDrops,
+    Kind::CarrierLies,
     Kind::DoorSignatures,
     Kind::DoorQuotes,
     Kind::TwinSignatures,
     Kind::FlightJam,
     Kind::PushClog,
+    Kind::CarrierJunk,
+    Kind::LaneFlood,
     Kind::Identities,
     Kind::Bytes,
     Kind::EmptyRecords,

@@ -119,7 +119,7 @@ impl Parts {
         self.attackers[0]
     }
 
-    /// What a host does of each attack. The lone node's own host makes `push-clog`, since no other
+    /// What a host does of each attack. The lone node's own host attacks its route, since no other
     /// can dial it.
     pub(super) fn attacks_of(&self, host: usize) -> Vec<(Kind, Vec<usize>)> {
         let helpers = &self.attackers[usize::from(self.attackers.len() > 1)..];
@@ -128,7 +128,7 @@ impl Parts {
         let own_part = |kind: Kind| {
             let mut targets = self.cast.targets(kind);
             let is_own = match kind {
-                Kind::PushClog => false,
+                _ if kind.aim() == Aim::Route => false,
                 // These need word of the rescues, or make blocks.
                 _ if is_split(kind) || matches!(kind, Kind::FlightJam | Kind::DoorQuotes) => {
                     host == self.director()
@@ -175,7 +175,7 @@ mod tests {
         assert!(!hosts_of(&parts.listed[parts.cast.relays.clone()]).contains(&3));
 
         let made: Vec<_> = (0..plan.hosts().len()).flat_map(|it| parts.attacks_of(it)).collect();
-        for kind in ATTACKS.into_iter().filter(|kind| *kind != Kind::PushClog) {
+        for kind in ATTACKS.into_iter().filter(|kind| kind.aim() != Aim::Route) {
             let shares: Vec<_> = made.iter().filter(|(it, _)| *it == kind).collect();
             let mut struck: Vec<_> = shares.iter().flat_map(|(_, it)| it.clone()).collect();
             let mut wanted = parts.cast.targets(kind);

@@ -5,6 +5,7 @@ mod faults;
 mod full_pools;
 mod group;
 mod healing;
+mod payments;
 mod pins;
 mod reorg;
 mod sieges;
@@ -20,9 +21,10 @@ use self::faults::Faults;
 use self::full_pools::FullPools;
 use self::group::Group;
 use self::healing::Healing;
+use self::payments::Payments;
 use self::pins::Pins;
 use self::reorg::Reorg;
-use self::sieges::{OneHonestPeer, OneHonestRelay, SharedIsland};
+use self::sieges::{BadBuilders, OneHonestPeer, OneHonestRelay, SharedIsland};
 use self::spies::Spies;
 use self::splits::Splits;
 use self::storms::Storms;
@@ -57,15 +59,21 @@ impl Scenario {
             Self::Everything => scripts.push(Box::new(Reorg::of_earlier_blocks())),
             Self::Withhold => scripts.push(Box::new(Bait::default())),
             Self::OneHonestPeer => scripts.push(Box::new(OneHonestPeer)),
-            Self::OneHonestRelay => scripts.push(Box::new(OneHonestRelay)),
+            Self::OneHonestRelay | Self::Droppers => {
+                scripts.push(Box::new(OneHonestRelay { is_selective: self == Self::Droppers }));
+            }
+            Self::BadBuilders => scripts.push(Box::new(BadBuilders)),
             Self::SharedIsland => scripts.push(Box::new(SharedIsland::default())),
             Self::Spies => scripts.push(Box::new(Spies::default())),
             _ => {}
         }
+        if matches!(self, Self::Droppers | Self::BadBuilders | Self::Junk | Self::HostileJunk) {
+            scripts.push(Box::new(Payments::new(10)));
+        }
         if self.fills_pools() {
             scripts.push(Box::new(FullPools::default()));
         }
-        if matches!(self, Self::Pins | Self::Everything | Self::Hostile | Self::Faults) {
+        if self.fills_pools() || matches!(self, Self::Pins | Self::Faults) {
             scripts.push(Box::new(Pins::default()));
         }
         if self == Self::Group {

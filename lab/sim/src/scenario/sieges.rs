@@ -32,7 +32,7 @@ impl Script for OneHonestPeer {
             honest[index] = peer;
             is_joined = joined_to(0, &honest);
         }
-        besiege(stage, &honest, 0);
+        besiege(stage, &honest, 0, false);
         let builders = 0..stage.network.builders;
         let farthest = builders.map(|builder| longest_path(stage, builder, &honest)).max();
         stage.figures.insert("longest_honest_path_s", farthest.unwrap_or_default().as_secs_f64());
@@ -41,16 +41,33 @@ impl Script for OneHonestPeer {
 
 /// The same for an attacker who only runs relays, and so cannot pose as a builder: couriers and the
 /// links between builders work. No link is moved, so some nodes may be on islands.
-pub(super) struct OneHonestRelay;
+pub(super) struct OneHonestRelay {
+    pub(super) is_selective: bool,
+}
 
 impl Script for OneHonestRelay {
     fn prepare(&mut self, stage: &mut Stage) {
         let (_, honest) = draw_honest_links(stage);
         let builders = stage.network.builders;
-        besiege(stage, &honest, builders);
+        besiege(stage, &honest, builders, self.is_selective);
         let joined: Vec<_> = (0..builders).map(|builder| joined_to(builder, &honest)).collect();
         let islanders = (0..honest.len()).filter(|index| joined.iter().all(|it| !it[*index]));
         stage.figures.insert("islanders", islanders.count() as f64);
+    }
+}
+
+/// A quarter of the builders take packages and sign for them, but pass none on. Another quarter are cut from
+/// every other builder.
+pub(super) struct BadBuilders;
+
+impl Script for BadBuilders {
+    fn prepare(&mut self, stage: &mut Stage) {
+        let builders = stage.network.builders;
+        for (first, siege) in [Siege::Swallowing, Siege::CutFrom { builders }].iter().enumerate() {
+            for builder in (first..builders).step_by(4) {
+                stage.network.world.host_mut(builder).besiege(siege.clone());
+            }
+        }
     }
 }
 
@@ -68,9 +85,13 @@ fn draw_honest_links(stage: &mut Stage) -> (Vec<Vec<usize>>, Vec<usize>) {
     (dialled, honest)
 }
 
-fn besiege(stage: &mut Stage, honest: &[usize], spared_builders: usize) {
+fn besiege(stage: &mut Stage, honest: &[usize], spared_builders: usize, is_selective: bool) {
     for (index, &peer) in honest.iter().enumerate() {
-        stage.network.world.host_mut(index).besiege(Siege::OneHonest { peer, spared_builders });
+        stage.network.world.host_mut(index).besiege(Siege::OneHonest {
+            peer,
+            spared_builders,
+            is_selective,
+        });
     }
 }
 

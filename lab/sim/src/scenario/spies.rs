@@ -1,37 +1,30 @@
 //! Spies pool what they have heard, and blame each payment on the node that first told any of them.
 
-use std::time::Duration;
-
 use ferro_chain::Tx;
-use ferro_chain::wallet::TxBuilder;
-use rand::Rng;
 
 use super::Script;
+use super::payments::Payments;
 use crate::engine::Process;
-use crate::stage::{Role, Stage};
+use crate::stage::Stage;
 
-const PAY_EVERY: Duration = Duration::from_millis(20);
+const PAYMENTS_PER_S: u32 = 50;
 /// Each figure, and the percentage of all nodes whose notes it uses. The other spies are as good as honest.
 const RINGS: [(&str, usize); 2] =
     [("share_of_sources_named_by_5_percent", 5), ("share_of_sources_named_by_20_percent", 20)];
 
-#[derive(Default)]
 pub(super) struct Spies {
-    /// Each with its source.
-    payments: Vec<(usize, Tx)>,
-    next_payment: Duration,
+    payments: Payments,
+}
+
+impl Default for Spies {
+    fn default() -> Self {
+        Self { payments: Payments::new(PAYMENTS_PER_S) }
+    }
 }
 
 impl Script for Spies {
     fn step(&mut self, stage: &mut Stage) {
-        while self.next_payment < stage.elapsed().min(stage.duration()) {
-            self.next_payment += PAY_EVERY;
-            let source = stage.rng.random_range(stage.wallet_nodes[0]..stage.network.nodes);
-            let payment = TxBuilder::new([stage.coin()]).fee_sat(10_000).build();
-            stage.submit(source, std::slice::from_ref(&payment));
-            stage.watch("spied on", Role::Promised, vec![payment.clone()]);
-            self.payments.push((source, payment));
-        }
+        self.payments.step(stage);
     }
 
     fn finish(&mut self, stage: &mut Stage) {
@@ -48,8 +41,8 @@ impl Script for Spies {
                 let first = ring.filter_map(|spy| spy.first_sighting(payment)).min();
                 first.is_some_and(|sighting| sighting.from == world.contacts()[*source].id)
             };
-            let named = self.payments.iter().filter(is_named).count();
-            stage.figures.insert(figure, named as f64 / self.payments.len() as f64);
+            let named = self.payments.made.iter().filter(is_named).count();
+            stage.figures.insert(figure, named as f64 / self.payments.made.len() as f64);
         }
     }
 }

@@ -8,6 +8,9 @@ use ferro_attack::{Aim, Kind};
 use ferro_sim::{Plan, Scenario, Summary};
 use rayon::prelude::*;
 
+/// The crowds that only `junk` has.
+const JUNK: [Kind; 2] = [Kind::CarrierJunk, Kind::LaneFlood];
+
 #[derive(Parser)]
 struct Command {
     #[command(flatten)]
@@ -35,8 +38,10 @@ fn assert_passes(arguments: &str) -> Summary {
 
 #[test]
 fn every_scenario_keeps_the_promises_with_and_without_the_courier() {
-    use Scenario::{Islands, SharedIsland, SplitPools};
+    use Scenario::{HostileJunk, Islands, Junk, SharedIsland, SplitPools};
     let scenarios = Scenario::value_variants().iter().filter(|scenario| !scenario.has_faults());
+    // These take minutes, and are left to `tools/storms`.
+    let scenarios = scenarios.filter(|scenario| !matches!(scenario, Junk | HostileJunk));
     let runs: Vec<_> = scenarios.flat_map(|it| [(*it, "on"), (*it, "off")]).collect();
     // Nothing leaves an island without a courier. `planted` checks that those runs fail.
     let runs = runs.into_par_iter().filter(|run| !matches!(run, (Islands | SharedIsland, "off")));
@@ -55,10 +60,31 @@ fn the_attacks_that_need_no_socket_all_strike() {
     let runs = ["hostile", "split-pools --pool-vbytes 2000000"];
     let counts: Vec<_> =
         runs.par_iter().map(|run| sim(&format!("{run} {size}")).attackers).collect();
-    for kind in Kind::value_variants().iter().filter(|it| it.is_crowd() && !it.needs_sockets()) {
+    let kinds = Kind::value_variants().iter().filter(|kind| !JUNK.contains(kind));
+    for kind in kinds.filter(|it| it.is_crowd() && !it.needs_sockets()) {
         let scenario = usize::from(kind.aim() == Aim::Everyone);
         assert!(counts[scenario].of(kind.evidence()) > 0, "{kind:?}: {:?}", counts[scenario]);
     }
+}
+
+/// A change of the rules or the wire can disarm an attacker, and then its scenario passes for nothing.
+#[test]
+fn hostile_carriers_are_relied_on_and_junk_gets_as_far_as_the_builders() {
+    let size = "--nodes 16 --builders 3 --seconds 3 --block-interval 3 --tx-per-s 10";
+    let mut counts = sim(&format!("bad-builders {size} --courier off")).attackers;
+    counts.merge(&sim(&format!("junk {size} --courier off")).attackers);
+    let carriers = ["requests_carried", "parcels_withheld"];
+    let liars = ["receipts_forged", "receipts_replayed", "receipts_signed_falsely"];
+    for name in [&carriers[..], &liars, &JUNK.map(Kind::evidence), &["findings_signed"]].concat() {
+        assert!(counts.of(name) > 0, "no {name}: {counts:?}");
+    }
+}
+
+/// Gossip let such spies name 88% of the sources.
+#[test]
+fn carriers_hide_a_payments_source_from_most_spies() {
+    let figures = sim("spies --nodes 60 --seconds 4 --block-interval 3 --tx-per-s 10").figures;
+    assert!((0.05..0.6).contains(&figures["share_of_sources_named_by_20_percent"]), "{figures:?}");
 }
 
 #[test]

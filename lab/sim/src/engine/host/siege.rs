@@ -1,5 +1,7 @@
 //! Links that an attacker holds, although an honest node is at each end.
 
+use ferro_attack::looks_like_a_rescue;
+use ferro_wire::carry::{Body, CarryMessage};
 use ferro_wire::gossip::GossipMessage;
 use ferro_wire::peers::PeerMessage;
 use ferro_wire::{LinkId, Message, Purpose, WireError};
@@ -19,6 +21,8 @@ pub enum Siege {
         peer: usize,
         /// The hosts under this number get its couriers unharmed, and each other's gossip.
         spared_builders: usize,
+        /// Whether the hostile links swallow only what looks like a rescue, and so seem to be good ones.
+        is_selective: bool,
     },
     /// Its gossip links swallow what it sends, and those with builders carry no gossip at all.
     Marooned {
@@ -26,6 +30,13 @@ pub enum Siege {
         builders: usize,
         /// Its links with these hosts are honest.
         companions: Vec<usize>,
+    },
+    /// It hears and answers as usual, and passes on no package and no request.
+    Swallowing,
+    /// Its links with the hosts under this number carry neither gossip nor requests nor their replies.
+    CutFrom {
+        /// That number.
+        builders: usize,
     },
 }
 
@@ -61,10 +72,10 @@ impl Host {
         &mut self,
         link: LinkId,
         way: Way,
-        content: &Result<Message, WireError>,
+        content: &mut Result<Message, WireError>,
     ) -> bool {
         let Ok(message) = content else { return false };
-        if let (Way::Out, Message::Peer(PeerMessage::Hello(hello))) = (way, message) {
+        if let (Way::Out, Message::Peer(PeerMessage::Hello(hello))) = (way, &*message) {
             self.note_greeting(link, hello.purpose);
         }
         let Some(siege) = &self.siege else { return false };
@@ -77,16 +88,26 @@ impl Host {
             )
         ) || wire.is_gossip && matches!(message, Message::Carry(_));
         match siege {
-            Siege::OneHonest { peer, spared_builders } => {
+            Siege::OneHonest { peer, spared_builders, is_selective } => {
                 let is_spared = remote < *spared_builders
                     && (!wire.is_gossip || self.index() < *spared_builders);
                 let is_hostile = wire.is_outbound && wire.dialled() != Some(*peer) && !is_spared;
+                if *is_selective {
+                    return is_hostile && strip_rescues(message);
+                }
                 is_hostile
                     && (is_package
                         || matches!(
                             message,
                             Message::Courier(_) | Message::Carry(_) | Message::Heartbeat(_)
                         ))
+            }
+            Siege::Swallowing => {
+                let is_reply = matches!(message, Message::Carry(CarryMessage::Reply(..)));
+                is_package && !is_reply && way == Way::Out
+            }
+            Siege::CutFrom { builders } => {
+                remote < *builders && matches!(message, Message::Gossip(_) | Message::Carry(_))
             }
             Siege::Marooned { builders, companions } => {
                 is_package && way == Way::Out && !companions.contains(&remote)
@@ -105,5 +126,24 @@ impl Host {
         {
             *peer = newest;
         }
+    }
+}
+
+/// Takes the rescues out of a message, and returns whether nothing is left of it.
+fn strip_rescues(message: &mut Message) -> bool {
+    match message {
+        Message::Gossip(GossipMessage::Deliver(packages)) => {
+            let rescues = packages.iter_mut().filter(|package| looks_like_a_rescue(package));
+            rescues.for_each(|package| package.clear());
+            false
+        }
+        Message::Gossip(GossipMessage::Eager(packages)) => {
+            packages.retain(|(_, package, _)| !looks_like_a_rescue(package));
+            packages.is_empty()
+        }
+        Message::Carry(CarryMessage::Request(request)) => {
+            matches!(&request.body, Body::Parcel(_, txs) if looks_like_a_rescue(txs))
+        }
+        _ => false,
     }
 }

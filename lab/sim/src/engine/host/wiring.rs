@@ -84,8 +84,8 @@ impl Host {
         self.deliver(to.link, frame, world);
     }
 
-    fn deliver(&mut self, link: LinkId, frame: Frame, world: &mut Surroundings<'_>) {
-        if self.swallows(link, Way::In, &frame.content) {
+    fn deliver(&mut self, link: LinkId, mut frame: Frame, world: &mut Surroundings<'_>) {
+        if self.swallows(link, Way::In, &mut frame.content) {
             return;
         }
         let costs = &world.atlas.costs;
@@ -159,11 +159,11 @@ impl Host {
     pub(super) fn send(
         &mut self,
         link: LinkId,
-        content: Result<Message, WireError>,
+        mut content: Result<Message, WireError>,
         len: usize,
         world: &mut Surroundings<'_>,
     ) {
-        if self.swallows(link, Way::Out, &content) {
+        if self.swallows(link, Way::Out, &mut content) {
             return;
         }
         let (from, costs) = (self.end(link), &world.atlas.costs);
