@@ -32,6 +32,7 @@ pub use self::hosts::Host;
 pub use self::local::LocalNetwork;
 pub use self::options::{Options, on_or_off};
 pub use self::plan::{Layout, Lone, Member, Plan};
+pub use self::ports::claim_address;
 pub use self::process::Process;
 pub use self::scratch::ScratchNetwork;
 

@@ -40,6 +40,11 @@ pub(super) fn claim(nodes: usize) -> io::Result<Vec<Claim>> {
     Ok(claims)
 }
 
+/// Claims one address until this process ends.
+pub fn claim_address() -> io::Result<SocketAddr> {
+    Ok(claim(1)?.leak()[0].placement.listen)
+}
+
 /// The first port of each pair that lies outside the `outgoing` range, as the kernel prints it. If
 /// that leaves none, any pair has to do.
 fn usable_pairs(outgoing: &str) -> Vec<u16> {

@@ -1,7 +1,7 @@
 //! Real networks for the tests: `ferro net up` in a temporary directory, and blocking clients.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::ops::{Deref, RangeFrom};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -155,7 +155,7 @@ impl Network {
     }
 
     pub fn stopped_gateway(&self, nodes: &[NodeEntry], copies: usize, ms: u64) -> Node {
-        let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let listen = ferro_launcher::claim_address().unwrap();
         let mut settings = format!(
             "listen = '{listen}'\nauth = 'wallet:secret'\ncopies = {copies}\npatience_ms = {ms}\n"
         );

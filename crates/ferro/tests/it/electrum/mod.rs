@@ -7,7 +7,7 @@ mod protocol;
 use std::collections::VecDeque;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::process::{Child, Command, Stdio};
 
 use bitcoin::hex::DisplayHex;
@@ -35,7 +35,7 @@ fn scripthash(script: &[u8]) -> String {
 }
 
 fn free_address() -> SocketAddr {
-    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap()
+    ferro_launcher::claim_address().unwrap()
 }
 
 /// A server, which ends with the test.
