@@ -12,6 +12,7 @@ class Watching:
     def __init__(self, history: History, report: Report, replies: Replies) -> None:
         self.history, self.report, self.replies, self.world = history, report, replies, history.world
         self.watches, self.unwatched, self.told = defaultdict(list), {}, defaultdict(list)
+        self.passes = defaultdict(list)  # Each follower's pages, since the last that had no `more`.
         for line in history.of["watchoutpoints"]:
             self.watches[history.group(line["n"])[0]].append(line)
         for line in history.of["unwatchoutpoints"]:
@@ -22,7 +23,10 @@ class Watching:
             self.event(line)
         beliefs: dict[str, dict] = defaultdict(dict)
         for line in self.history.of["spends"]:
+            self.passes[line["follower"]].append(line)
             self.page(line, beliefs[line["follower"]])
+            if not line["more"]:
+                del self.passes[line["follower"]]
         for line in self.history.of["no-spends"]:
             if line["code"] not in (-28, "down", "lost", "timeout") or line["t"] > self.history.settled:
                 self.report.fail(
@@ -69,10 +73,11 @@ class Watching:
                 is_right = spender and row and ((row["by"], row["block"]) == (spender, chain.home(spender)["id"]) or (not row["by"] and may_not_know))
                 text = f"coin {vout} is spent by {spender} in node {n}'s chain, and a wallet that has read every page believes {row}"
                 self.report.judge("spend-listed", is_right, "not undone" if row else "missed", text, watch, line, once=vout)
+        pages = self.passes[line["follower"]]
         for row in line["pooled"]:
-            if row["vout"] in owed:
+            if row["vout"] in owed and owed[row["vout"]]["u"] < pages[0]["t"] and all(row in page["pooled"] for page in pages):
                 text = f"node {n} has pooled {row['by']}, and does not list it as spending coin {row['vout']}"
-                self.report.judge("spend-listed", row in line["rows"], "pooled", text, owed[row["vout"]], line, once=row["by"])
+                self.report.judge("spend-listed", any(row in page["rows"] for page in pages), "pooled", text, owed[row["vout"]], line, once=row["by"])
                 self.pooling(line, row, owed[row["vout"]])
 
     def pooling(self, line: dict, row: dict, watch: dict) -> None:
