@@ -43,3 +43,13 @@ Medians fell, and the rush and the reorganization got worse. So the budgets shra
 |---|---|---|
 | Sources that the first-seen guess names, with 5% and 20% of relays spying | 12% and 34%; by gossip, 42% and 88% | `ferro sim`'s spies |
 | From a pin at the builder to the status, with 200,000 packages open | 0.10 s at most, of 40 | two real nodes of the dev profile on a crowded machine, and a client that polls |
+| A builder's CPU at peak, with 720 and 9,600 links that each check a package | 157 and 216 ms a second | `tools/many-couriers --links 720 9600 --carrying --net "--nodes 4 --builders 2"`, likewise. It opens no links for rescues. |
+
+## What is left
+
+- Renewals grow with the open payments, at one question for each every four seconds. With scarce blocks and 12,000 nodes that is far more than builders tolerate, and it has not been run. A signed count of losses for each asker would replace them, as the count of lapses does for the courier.
+- Bump loops that are sent as requests load a builder's downlink more than pushes did: 368 late against 75, in that limit's test.
+- The courier keeps rounds and repeats of its own beside the loop, and its probes may be needless now that rescues have their own link.
+- No honest node sends gossip's Push. Tests and attackers still do.
+- Gossip is as quick and as costly as before, although it could slow down while receipts come.
+- Not measured: 12,000 simulated nodes, a busy builder's bytes, and how soon 9,600 couriers are back after its restart. Their dials are spread over 11 s.

@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-307 of 326 are fixed, and 8 are physical limits.
+308 of 327 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -205,6 +205,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [abandonment-misses-a-package-after-many-restarts](abandonment-misses-a-package-after-many-restarts.md) | 3 | wrong answer | fixed |
 | [backup-replaces-a-link](backup-replaces-a-link.md) | 3 | wrong answer | fixed |
 | [batch-is-run-twice-behind-an-unseen-package](batch-is-run-twice-behind-an-unseen-package.md) | 3 | wrong answer | fixed |
+| [builder-above-its-floor-is-not-asked](builder-above-its-floor-is-not-asked.md) | 3 | wrong answer | fixed |
 | [builder-calls-delivered-what-it-lacks](builder-calls-delivered-what-it-lacks.md) | 3 | wrong answer | fixed |
 | [builders-that-meet-only-at-relays](builders-that-meet-only-at-relays.md) | 3 | wrong answer | fixed |
 | [call-that-was-not-run-counts-as-refused](call-that-was-not-run-counts-as-refused.md) | 3 | wrong answer | fixed |

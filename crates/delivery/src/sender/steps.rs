@@ -280,13 +280,8 @@ impl Sender {
             && let Some(id) = self.asking.pop(|_| 1)
         {
             let shipment = self.shipments.get_mut(&id).expect("it is queued");
-            let takers = self.builders.audience(shipment.priority, cx.now).taking;
-            let holders = if takers == self.builders.others {
-                0
-            } else {
-                shipment.signed.holders(&self.builders, cx.now)
-            };
-            let wanted = (takers | holders) & !self.courier.answered(id, cx.now);
+            // Even a builder whose floor is above it may hold it, since a floor rises past what is pooled.
+            let wanted = self.builders.others & !self.courier.answered(id, cx.now);
             match Question::new(shipment.wire_id(), &shipment.contents.txs) {
                 _ if wanted == 0 => {}
                 Some(question) => {

@@ -277,3 +277,17 @@ fn a_payment_under_the_floors_is_not_sent_again_until_they_fall() {
     restart_with_floor(&mut star.rig, 1);
     assert_eq!(star.receipts_after(10_000, &tx), (1, 0));
 }
+
+#[test]
+fn a_refusal_ends_when_a_strangers_child_lifts_the_payment_over_the_floor() {
+    let (mut star, tx) = (Star::new(1, false), payment(0, 1_000));
+    star.rig.hosts[0].settings.pool.min_relay_sat_per_vbyte = ferro_pool::SatRate::whole(20);
+    star.rig.kill(0, 0);
+    star.rig.start(0);
+    run_ms(&mut star.rig, 20_000);
+    send_raw(&mut star.rig, star.wallet, &tx);
+    assert_eq!(star.receipts_after(10_000, &tx), (0, 1));
+    let child = TxBuilder::new([Utxo::of(&tx, 0)]).fee_sat(50_000).build();
+    star.rig.say_as_stranger(0, Purpose::Courier, [offer(&[tx.clone(), child])]);
+    assert_eq!(star.receipts_after(6_000, &tx), (1, 0));
+}
