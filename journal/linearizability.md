@@ -55,9 +55,29 @@ must line up three times for that, so `amnesia` does it in one step. At first it
 
 The history behind the S17 report of seed 80804 was not kept. Two earlier reports [were traced](runs/promises.md#overlapping-readings) to such an overlap, and two doctored histories now pin both sides of it.
 
+## After the old gateway
+
+The one-wallet judge went with the gateway's own replication. [These runs](runs/one-log.md) have what followed. A separate model review checked the rows that are marked looser.
+
+| Check | Change | As strict? |
+|---|---|---|
+| `linearizable` | A submission in doubt takes effect whole or never. The old model excused a bump that stayed open beside its predecessor, and so hid a wrong answer. | Stricter, but **looser in one clause**: such a bump may now end a cheaper record that was sent after its reply. |
+| Events at a gateway | They are owed for every acknowledged record, and not only a channel's first. | Stricter |
+| Stamps, S24 | Deleted with error -40 | |
+| G11 | One member is cut off from the others, which abandon its ladders. It must not climb, although blocks pass them over. A live ladder shows nothing, since gossip brings the others' rungs. | Stricter |
+| G5 | A member that lists nothing at the end fails. It used to be passed over. | Stricter |
+| S28 | Receipts must come for every call and node within 10 s. It used to say that `asked` is false for a payment. | Another promise |
+| S25 | A member may be over its quota if any member has seen a reorganization. | **Slightly looser.** The old check was wrong for one that was paused meanwhile. |
+| W1, W3 | A pooled spend may be on any page of one listing. An armed record's 5 s start no sooner than its call. | **Looser** than their first versions, which were wrong |
+| `delivery_cases.py` | The status of a conflicted record is not taken for its remainder's. | **Slightly looser**: that remainder's receipts go unjudged. |
+
+The wait for rest before an amnesia now leaves out a member that is isolated on purpose, and puts it in the minority.
+
+Taking the recovery rule out is no longer enough to lose a commit: the others refuse a new run that claims to have recovered, and the group only stalls. The plant must remove both.
+
 ## What is left
 
-- When the gateway's own replication goes, so do the one-wallet judge (`channels`, `model`, `unseen`) and the `gateway` profile. Move its check of `/events` to shared channels first.
-- With `stale-node`, the wait for rest before an amnesia can take most of a run. It should leave out the isolated member.
-- Shared channels have no large records, no lone children and no strangers. Power cuts need separate machines.
-- That a member climbs no ladder is checked while most are down, and not while it alone is cut off.
+- Shared channels have no lone children and no strangers. Power cuts need separate machines.
+- A cheaper submission in doubt may still be saved beside a dearer record, as far as the model goes.
+- Watches and armed records are not in the search for an order. Nobody watches the wire for an armed package.
+- A run whose members never agree waits two minutes at each of several steps.
