@@ -146,6 +146,8 @@ Each had 60 s, but seeds 6001, 6002, 8001 and 8002 had 40. Eight earlier starts 
 | 9827db0 | `scarce` | 10009 | 21 | 19,042 | 35 | **S28** | Receipts lag |
 | 9827db0 | `gossip+floors` | 9002 | 5 | 14,622 | 27 | **S28** | Receipts lag |
 | 9827db0 | `stacked` | 10020 | 7 | 154,380 | 10 | held |  |
+| 9827db0 | `calm` | 10022 | 0 | 24,987 | 22 | held |  |
+| 9827db0 | `builders` | 10021 | 4 | 135,656 | 27 | held |  |
 
 ## Random histories of delivery
 
