@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-308 of 327 are fixed, and 8 are physical limits.
+309 of 328 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -145,6 +145,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [restart-shortens-a-ladders-hold](restart-shortens-a-ladders-hold.md) | 2 | wrong answer | fixed |
 | [restarted-nodes-list-too-little](restarted-nodes-list-too-little.md) | 2 | wrong answer | fixed |
 | [short-bump-is-judged-by-a-node-that-lacks-its-package](short-bump-is-judged-by-a-node-that-lacks-its-package.md) | 2 | wrong answer | fixed |
+| [spend-confirms-between-two-pages](spend-confirms-between-two-pages.md) | 2 | wrong answer | fixed |
 | [unseen-package-stays-open](unseen-package-stays-open.md) | 2 | wrong answer | fixed |
 | [waiting-stays-the-last-word](waiting-stays-the-last-word.md) | 2 | wrong answer | fixed |
 | [blocked-log-hangs-the-node](blocked-log-hangs-the-node.md) | 2 | crash or hang | fixed |

@@ -165,7 +165,7 @@ impl Node {
     fn builders(&self, LocalStatus { status, parcel, own_refusal, .. }: &LocalStatus) -> Builders {
         let me = self.peers.membership();
         let total = me.network.builders.len();
-        let asked = self.delivery.asks_builders();
+        let asked = self.delivery.asks_builders() && status.state != PackageState::Armed;
         let mut holding = parcel.map_or(0, |id| self.delivery.receipts(id, self.clock.now).holding);
         let refusing =
             parcel.map(|id| self.delivery.refusals(id, self.clock.now)).unwrap_or_default();

@@ -80,7 +80,8 @@ fn a_channels_records_are_restored_listed_and_ended_together() {
     builder.accept([&cheat]);
     until("the justice", || builder.holds([&justice]) && armed_count(node, 1) == 2);
     network.mine(6);
-    assert_eq!(node.status(&revoked(1, 0)[1])["state"], "armed");
+    let status = node.status(&revoked(1, 0)[1]);
+    assert_eq!((&status["state"], &status["builders"]["asked"]), (&json!("armed"), &json!(false)));
     network.mine(1);
     until("the other states to end", || armed_count(node, 1) == 0);
     node.call("abandonpackage", ids([&revoked(2, 0)[1]]));

@@ -72,6 +72,25 @@ fn a_spend_is_told_when_it_is_pooled_confirmed_and_undone() {
 }
 
 #[test]
+fn a_spend_that_confirms_between_two_pages_is_listed_before_the_last() {
+    let network = Network::solo();
+    let (node, cheats) = (&network[0], [0, 1, 2].map(|coin| payment(coin, 500)));
+    node.call("watchoutpoints", outpoints(0..3));
+    for cheat in &cheats {
+        node.accept([cheat]);
+    }
+    let mut listing = node.call("listspends", json!([null, {"limit": 1}]));
+    let (block, mut heard) = (node.mine(1).remove(0), Vec::new());
+    while listing["more"] == true {
+        listing = node.call("listspends", json!([listing["cursor"]]));
+        heard.extend_from_slice(told(&listing).as_array().unwrap());
+    }
+    for (coin, cheat) in cheats.iter().enumerate() {
+        assert!(heard.contains(&json!([coin, id(cheat), block])), "{heard:?}");
+    }
+}
+
+#[test]
 fn a_cursor_outlasts_the_leader_and_every_members_disk() {
     let group = Group::start();
     let [early, late] = [payment(4_999, 500), payment(7, 500)];

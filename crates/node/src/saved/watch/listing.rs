@@ -104,6 +104,10 @@ impl SpendPage {
         items.extend(pooled.take(limit + 1).chain(confirmed.take(limit + 1)));
 
         let cursor = match items.keys().nth(limit).copied() {
+            // What has confirmed since the first page is no longer pooled, and lies beyond the goal.
+            None if goal.block != covered.block => {
+                SpendCursor { heard: goal, paging: Some((covered, 0)), ..start }
+            }
             None => SpendCursor { heard: goal, ..start },
             Some(next) => {
                 items.split_off(&next);
