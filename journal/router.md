@@ -86,7 +86,25 @@ The leader was paused twelve times under 3,000 tx/s, with a rescue sent at that 
 
 The monitor asked every 10 ms only once the old leader counted as down, which a paused one does after a second. And every call gave that leader 25 ms more, in case it had handed over. Now only payments do, which also puts rescues first.
 
+### With a renewed profile, and cores enough
+
+Release builds of 214f1368, beside a run of the tests. The fault runs had ten cores, and the batches 14. They were not alternated with 070efa2.
+
+| | Goal | Three runs |
+|---|--:|---|
+| Seeds 9311 to 9313: abandonments with no clear answer, % | 1 | 0.02, 0.06, 0.02 |
+| Abandonments with -20 and `committed`, % | | 33, 49, 37 |
+| Submissions with -20, %. None got -28 | | 0.10, 0.05, 0.08 |
+| A rescue's p99 to the builders, s | 0.3 | 0.12, 0.14, 0.10 |
+| The wallets' acknowledgements, p99, s | 0.45 | 0.16, 0.32, 0.29 |
+| Those of the 3,000 tx/s, from when each was due, p99, s | | 0.24, 0.25, 0.66 |
+| Seeds 9321 to 9323: packages saved a second, of 900,000 | 20,000 | **14,962, 16,430, 14,542** |
+| µs of CPU for each at the leader | | 109, 100, 106 |
+
+**The rate of batches is missed.** We had expected the profile to close the gap, and it gained nothing that shows. The leader judges, applies, pools and sends each package on one thread, which would have to do all that in 50 µs.
+No one part is over a quarter of its time, so the next step is to move whole parts off that thread.
+
 ## What is left
 
-- The profile must be renewed. The rate of batches, and the p99 of the fault run above, then need a quiet machine.
+- The rate of batches.
 - The leader judges a package twice, which is 3% of its time. The gateway spends 60% of its own on events, even if nobody listens.

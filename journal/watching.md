@@ -57,3 +57,21 @@ The scan itself was never slow: 21 slices of 2 ms. But each waited 40 ms for its
 - When a channel closes, each of its other rows is read and noted. One finding for the channel would do.
 - A transaction is looked up twice, in the pool and in its block. Tags of 32 bits cost about 1,000 needless reads of the disk for each full block, and as many for the pool.
 - The example arms only the cheat's own balance. LDK signs no justice for an HTLC ahead of time.
+
+## The first whole run
+
+`ferro bench-watch --seed 4` gives a group of three 900,000 outpoints and 5,000,000 armed records through its gateway, and cheats it under the main benchmark's traffic.
+Two builders, the members, the gateway and the load shared three cores of an overloaded machine, with warm caches. The justice is timed from when a member has the cheat until both builders hold it.
+
+| | Goal | One run |
+|---|--:|--:|
+| Justice for a cheat in the pool, p50 / p99, s | p99 0.5 | 0.016 / 0.11 |
+| For 20 cheats in each of three full blocks, s | 0.5 | **0.61**, **0.54**, 0.45 |
+| For 15,000 in one full block, s | 3 | **7.3** |
+| Peak memory for an outpoint / an armed record, bytes | 64 | 44 / **67** |
+| From a kill to the first `listspends`, s | 10 | 8.4 |
+| The same under traffic, just after those 15,000 | 10 | **22** |
+| From an emptied disk, s | | 42 |
+| Outpoints / records added a second | | 105,000 / 29,000 |
+
+[Performance](../docs/performance.md#watching-and-arming) has a run with cores enough.

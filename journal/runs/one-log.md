@@ -13,7 +13,7 @@ Builds were release builds without LTO, unless marked, and data was in memory, s
 | One piece of a refill in 256 was taken for a piece of watches, and that member applied nothing more | W1, and a member that never came to rest | Fixed in 031c846 |
 | A gateway dropped `saved` and `ended` without `missed` | One event in about 300,000 | Fixed in 6e29281 |
 | No event told of a refill, of damage under a running node, or that an armed record had ended or fired | E1 | Fixed |
-| An armed record's status says that the builders were `asked` | W4, from a80ca4e | Open when these runs ended |
+| An armed record's status says that the builders were `asked` | W4, from a80ca4e | Fixed after these runs. Then `watching` held with seed 9331, and `watching+group-of-five` with 10003. |
 | While builders' pools are full, receipts that come through carriers lag by 10 s and more | S27 and S28, from a80ca4e | 477fa42 cured S27, and cut S28 from 34 cases to 3 in one seed. The rest is open, and has no bug page or test: a simulated relay with 6,000 payments did not show it. |
 
 ## Linearizability
