@@ -85,6 +85,9 @@ impl Signer {
                 ));
             }
         }
+        if statements.is_empty() {
+            return;
+        }
         let tree = Tree::new(statements.iter().map(|(_, statement)| statement.leaf()).collect());
         let signature = self.key.sign_bytes(&Statement::signed_bytes(tree.root()));
         self.signatures += 1;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_node::{Call, EventKind, Reply, Submission};
-use ferro_wire::carry::{Body, CarryMessage, Finding};
+use ferro_wire::carry::{Body, CarryMessage, Finding, Request};
 use ferro_wire::gossip::{GossipMessage, Salt};
 use ferro_wire::{Message, Purpose};
 
@@ -290,4 +290,14 @@ fn a_refusal_ends_when_a_strangers_child_lifts_the_payment_over_the_floor() {
     let child = TxBuilder::new([Utxo::of(&tx, 0)]).fee_sat(50_000).build();
     star.rig.say_as_stranger(0, Purpose::Courier, [offer(&[tx.clone(), child])]);
     assert_eq!(star.receipts_after(6_000, &tx), (1, 0));
+}
+
+#[test]
+fn a_builder_outlives_a_request_with_no_question() {
+    let (mut star, tx) = (Star::new(1, false), payment(0, 5_000));
+    let request = Request::urgent(1, Body::Questions([].into()));
+    star.rig.say_as_stranger(0, Purpose::Courier, [request.into()]);
+    run_ms(&mut star.rig, 500);
+    star.submit(&tx);
+    assert_eq!(star.receipts_after(500, &tx), (1, 0));
 }
