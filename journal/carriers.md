@@ -45,6 +45,24 @@ Medians fell, and the rush and the reorganization got worse. So the budgets shra
 | From a pin at the builder to the status, with 200,000 packages open | 0.10 s at most, of 40 | two real nodes of the dev profile on a crowded machine, and a client that polls |
 | A builder's CPU at peak, with 720 and 9,600 links that each check a package | 157 and 216 ms a second | `tools/many-couriers --links 720 9600 --carrying --net "--nodes 4 --builders 2"`, likewise. It opens no links for rescues. |
 
+## Beside 070efa2
+
+`ferro bench --hostile --seed 9301` on 32 cores, alternately, with release builds. Each commit ran its own benchmark, and the newer has more attacks. The times are the worst class's p99, in seconds.
+
+| | 070efa2 | 9827db05 |
+|---|---|---|
+| By courier | 7.06, 2.44, 1.13 | 6.77, 1.79, 0.49 |
+| Without a courier | 12.8, 3.97, 1.81 | never, 9.17, 3.76 |
+| By `sendrawtransaction` | 13.1, 3.80, 2.02 | never, never, 4.27 |
+| The reply's p99, by courier | | 4.67, 0.98, 0.18 |
+| Late rescues | 12, 0, 0 | 41, 24, 0 |
+| Late ordinary payments | 57, 0, 0 | 382, 279, 23 |
+| Dead nodes | 0, 0, 0 | 1, 2, 1 |
+| A relay's µs a transaction; a builder's | 104, 95, 89; 167, 166, 171 | 111, 107, 100; 225, 201, 236 |
+| The gates | failed, passed, passed | failed three times |
+
+[A builder's crash](bugs/empty-batch-stops-a-builder.md), since fixed, spoils the newer column. Its third run had no reorganization, and counted seven wrong answers, which were not traced.
+
 ## What is left
 
 - Renewals grow with the open payments, at one question for each every four seconds. With scarce blocks and 12,000 nodes that is far more than builders tolerate, and it has not been run. A signed count of losses for each asker would replace them, as the count of lapses does for the courier.
