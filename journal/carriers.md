@@ -63,6 +63,8 @@ Medians fell, and the rush and the reorganization got worse. So the budgets shra
 
 [A builder's crash](bugs/empty-batch-stops-a-builder.md), since fixed, spoils the newer column. Its third run had no reorganization, and counted seven wrong answers, which were not traced.
 
+One run after the fix, without LTO or the two splits, had no dead node and no wrong answer. It still failed: 49 of 2,211 rescues and 289 of 1,015 ordinary payments were late. The worst p99 was 2.62 s by courier, 10.5 s without one, and never by `sendrawtransaction`.
+
 ## What is left
 
 - Renewals grow with the open payments, at one question for each every four seconds. With scarce blocks and 12,000 nodes that is far more than builders tolerate, and it has not been run. A signed count of losses for each asker would replace them, as the count of lapses does for the courier.
