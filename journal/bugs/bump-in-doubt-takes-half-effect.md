@@ -16,7 +16,7 @@ No order of those two calls gives that on one node.
 ## Cause
 
 Neither call was committed when the other began, so they have the same `after`. The ladder was in the leader's log, and is committed first. The parked bump
-[meets a later record](../../crates/node/src/saved/calls/member/parking.rs), which it may not end. The leader leaves it to its router for 1.5 s, but that has given up, so it is adopted
+[meets a later record](../../crates/saved/src/calls/member/parking.rs), which it may not end. The leader leaves it to its router for 1.5 s, but that has given up, so it is adopted
 and ends nothing.
 
 A bump that pays less than the ladder's top rung is dropped instead, as if it had come first.

@@ -16,7 +16,7 @@ The case sends such calls all through the reorganization. It failed in two runs 
 
 ## Cause
 
-[`offer_rivals`](../../crates/node/src/saved/calls/unpooled.rs) covered open records that had had no look, but not one that was still marked `conflicted`
+[`offer_rivals`](../../crates/saved/src/calls/unpooled.rs) covered open records that had had no look, but not one that was still marked `conflicted`
 when the tip had moved. It is a sibling of [cheaper-bump-passes-after-a-start](cheaper-bump-passes-after-a-start.md).
 
 ## Fix

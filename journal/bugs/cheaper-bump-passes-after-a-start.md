@@ -17,4 +17,4 @@ The pool judged the call before the saved record had been offered to it.
 
 ## Fix
 
-A call first [offers the records that it would supersede](../../crates/node/src/saved/calls/unpooled.rs), if they have had no look yet.
+A call first [offers the records that it would supersede](../../crates/saved/src/calls/unpooled.rs), if they have had no look yet.

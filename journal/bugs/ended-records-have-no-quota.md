@@ -17,10 +17,10 @@ Only open records counted toward a quota, and an abandoned one stays until a blo
 
 ## Fix
 
-Ended records have [a quota of their own](../../crates/node/src/saved/calls/quota.rs), twice that of open ones. Payments and abandonments of unknown txids stop at three quarters of it.
+Ended records have [a quota of their own](../../crates/saved/src/calls/quota.rs), twice that of open ones. Payments and abandonments of unknown txids stop at three quarters of it.
 Packages, ladders, bumps, and abandonments of what is saved always fit. Dropping the oldest was considered instead, but a repair would then bring back as open what only those had ended.
 
 ## Cost
 
 At first a full quota refused packages too, and so could cost a rescue. Then a wallet that submitted and abandoned packages in a loop could fill its own node's disk.
-No repair copies records any more, so beyond the quota a node now [forgets](../../crates/node/src/saved/trimmer.rs) ended records that are over a minute old. Only `--merge` can bring back what they had ended.
+No repair copies records any more, so beyond the quota a node now [forgets](../../crates/saved/src/trimmer.rs) ended records that are over a minute old. Only `--merge` can bring back what they had ended.

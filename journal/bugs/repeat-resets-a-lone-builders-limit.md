@@ -17,7 +17,7 @@ The mark was kept in memory, and a repeat, an import or a start made the ladder'
 
 ## Fix
 
-All of [a ladder's progress](../../crates/node/src/saved/disk/progress.rs) is in its note, and only a block that counts against the ladder clears the mark. An import keeps the lower of the two marks. Following a copy sets the mark first, or the builder could have had its halfway at each node in turn.
+All of [a ladder's progress](../../crates/saved/src/disk/progress.rs) is in its note, and only a block that counts against the ladder clears the mark. An import keeps the lower of the two marks. Following a copy sets the mark first, or the builder could have had its halfway at each node in turn.
 
 ## Cost
 

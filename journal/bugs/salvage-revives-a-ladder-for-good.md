@@ -18,7 +18,7 @@ A start ends a record again only if another lists its serial, and a repeat does 
 
 ## Fix
 
-A salvage leaves a mark in the new log, before it sets the old files aside. A start that finds it [relates every record afresh](../../crates/node/src/saved/calls/salvage.rs), by the rules for an import, and keeps only the latest of equal records.
+A salvage leaves a mark in the new log, before it sets the old files aside. A start that finds it [relates every record afresh](../../crates/saved/src/calls/salvage.rs), by the rules for an import, and keeps only the latest of equal records.
 The mark is deleted after all that follows from it is written.
 
 To have each repeat inherit the list would make a record grow with a loop of bumps, and would not help once the repeat in between is lost.

@@ -17,7 +17,7 @@ The first start after `--salvage` took 11 s with a loop of 1,500 bumps with fres
 
 ## Fix
 
-It [goes from each record to those that it ends](../../crates/node/src/saved/calls/salvage.rs), as the call did: by the coin that the fewest others spend. Those that spend that coin with the very same transaction are not read again.
+It [goes from each record to those that it ends](../../crates/saved/src/calls/salvage.rs), as the call did: by the coin that the fewest others spend. Those that spend that coin with the very same transaction are not read again.
 Only a record that several calls saved, and that a bump has seen in part, is still asked what ended it.
 
 Those three starts now take 0.2 s, 0.5 s and 0.2 s. The old way and the new ended the same records in 36,000 stores from random histories behind two gateways, with every note taken away.

@@ -18,7 +18,7 @@ Builders that lag would have met the same at a watchtower that needs over ten se
 
 ## Fix
 
-The records are [picked](../../crates/node/src/saved/resending.rs) once none is due for a look. A second cause for offering no longer cuts the first short.
+The records are [picked](../../crates/saved/src/resending.rs) once none is due for a look. A second cause for offering no longer cuts the first short.
 
 ## Cost
 

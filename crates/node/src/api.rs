@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ferro_chain::{Block, ChainJob, ChainOutcome, InvalidateError, StoreError, Tx, Txid};
 use ferro_group::{LogWrite, ResumeError};
 use ferro_linearize::FeeRate;
-use ferro_pool::{Accepted, Refusal, Returning};
+use ferro_pool::Returning;
 use ferro_relay::LinkAction;
 use ferro_relay::blocks::{BlockJob, BlockOutcome};
 use ferro_relay::forks::{ForkJob, ForkOutcome};
@@ -16,11 +16,10 @@ use ferro_relay::scheduler::Work;
 use ferro_wire::{Contact, LinkId, Message, NodeId, WireError};
 
 use crate::return_job::ReturnJob;
-use crate::storage::{StorageError, Write, WriteId};
 use crate::{
-    AbandonError, Arming, Assembly, BadLadder, BatchId, BlockCall, BlockRefusal, Event, Import,
-    ImportOutcome, LadderSubmission, LadderVerdict, PackageStatus, Routing, SearchJob,
-    SearchOutcome, Submission, WatchChange, WatchLimit,
+    Arming, Assembly, BatchId, BlockCall, BlockRefusal, CallId, Event, Import, LadderSubmission,
+    PackageStatus, Routing, SavedReply, SearchJob, SearchOutcome, StorageError, Submission,
+    WatchChange, Write, WriteId,
 };
 
 /// Something that happened.
@@ -86,9 +85,15 @@ pub enum Output {
     Restart,
 }
 
-/// Ties a [`Reply`] to its [`Call`]. The driver chooses it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct CallId(pub u64);
+impl From<ferro_saved::Output> for Output {
+    fn from(output: ferro_saved::Output) -> Self {
+        match output {
+            ferro_saved::Output::Reply(id, reply) => Self::Reply(id, Reply::Saved(reply)),
+            ferro_saved::Output::Write(write) => Self::Write(write),
+            ferro_saved::Output::Event(event) => Self::Event(event),
+        }
+    }
+}
 
 /// What a local client asks for, when reading the node is not enough.
 #[derive(Debug)]
@@ -135,7 +140,7 @@ pub enum Call {
     /// Become ready without evidence, as when a builder or a named node is gone for good.
     AssumeReady,
     /// Wait until this member shows all that its group had committed. If it cannot learn what that is, the
-    /// reply is [`Reply::NotLeader`].
+    /// reply is [`SavedReply::NotLeader`].
     ReadBarrier,
     /// The same, and the pool has been offered those records too.
     PoolBarrier,
@@ -154,40 +159,12 @@ pub enum Reply {
     NotReady(crate::Unready),
     /// The node has no record of that txid, but may have lost one.
     Incomplete(crate::Incomplete),
-    /// The call has had no effect, but the disk holds a write of it that it will not give back. If
-    /// the node is restarted before the disk recovers, the call may turn out to have succeeded.
-    InDoubt(StorageError),
-    /// This member may not judge the call. Nothing was logged or parked.
-    NotLeader,
-    /// A record that its router did not know of bears on the call. Nothing was saved or parked.
-    Void {
-        /// An index with which the call can be sent again.
-        committed: u64,
-        /// Whether that record would have ended the call, or may have.
-        has_ended: bool,
-    },
-    /// This member has accepted the call alone. It offers the package, and keeps it for the next leader.
-    Parked,
-    /// The call is in this member's log, and may or may not be committed.
-    Undecided,
-    /// The abandonment is committed, but these members are not known to have applied it.
-    Behind(Vec<NodeId>),
+    /// What became of a call to the saved packages.
+    Saved(SavedReply),
     /// Whether the member goes on without those that are silent.
     Resumed(Result<(), ResumeError>),
-    /// A record could not be read, or an import could not be saved. The call had no effect.
-    StorageFailed(StorageError),
-    /// The verdict on a package. One that was submitted and accepted is on disk.
-    Judged(Result<Accepted, Refusal>),
-    /// The verdict on the rung that a ladder starts on.
-    Ladder(Result<LadderVerdict, BadLadder>),
     /// The package's status, if one is saved.
     PackageStatus(Option<Box<PackageStatus>>),
-    /// Whether the abandonment is on disk.
-    Abandoned(Result<(), AbandonError>),
-    /// What became of an import.
-    Imported(ImportOutcome),
-    /// The change is on disk, and so many outpoints are watched.
-    Watching(Result<usize, WatchLimit>),
     /// The block that was made or added, or why not.
     Block(Result<Arc<Block>, BlockRefusal>),
     /// Whether the command about peers was carried out.

@@ -1,7 +1,8 @@
 //! What a node does differently while its saved packages are [incomplete](Incomplete).
 
-use crate::saved::Saved;
-use crate::{AbandonError, Incomplete, Node, Output, Reply, StoreId};
+use ferro_saved::Saved;
+
+use crate::{AbandonError, Incomplete, Node, Output, Reply, SavedReply, StoreId};
 
 impl Node {
     /// Tells this data directory's saved packages from every other's.
@@ -39,7 +40,8 @@ impl Node {
         match output {
             Output::Reply(
                 id,
-                Reply::PackageStatus(None) | Reply::Abandoned(Err(AbandonError::Unknown)),
+                Reply::PackageStatus(None)
+                | Reply::Saved(SavedReply::Abandoned(Err(AbandonError::Unknown))),
             ) if let Some(mark) = self.incomplete() => Output::Reply(id, Reply::Incomplete(mark)),
             other => other,
         }

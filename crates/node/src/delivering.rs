@@ -1,9 +1,9 @@
 //! Delivery's place in the node: saved packages go to it, and the builders' answers come back.
 
 use ferro_delivery::{Context, Courier, Delivery};
+use ferro_saved::Effect;
 
 use crate::Node;
-use crate::saved::Effect;
 
 impl Node {
     /// Delivery, for its totals.

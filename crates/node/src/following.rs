@@ -5,9 +5,9 @@ use std::time::Duration;
 use ferro_chain::{Chain, ChainEvent, ChainOutcome, ChainView, StoreError};
 use ferro_pool::Listing;
 use ferro_relay::blocks::{Blocks, Context};
+use ferro_saved::Saved;
 use ferro_wire::Moment;
 
-use crate::saved::Saved;
 use crate::{Job, Node, Output};
 
 /// The pace of [`Chain::tick`]: how soon a failed disk is tried again.

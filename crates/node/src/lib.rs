@@ -26,32 +26,31 @@ mod prices;
 mod readiness;
 mod receiving;
 mod return_job;
-mod saved;
 mod settings;
-mod storage;
 mod wallets;
 mod watching;
 mod work;
 
-pub use api::{Call, CallId, Input, Job, JobOutcome, Output, Reply, Urgency};
+pub use api::{Call, Input, Job, JobOutcome, Output, Reply, Urgency};
 pub use building::{Assembly, BlockCall, BlockRefusal};
 pub use ferro_group::{
     DamagedLog, GroupId, GroupRole, GroupStatus, GroupTrouble, LogLimits, LogWrite, MemberStatus,
     ResumeError, StoredLog,
 };
+pub use ferro_relay::heartbeats::{Freshness, HOLD};
+pub use ferro_saved::{
+    AbandonError, Ancestor, Armed, Arming, BadLadder, BatchId, BlockId, Builders, CallId, Ending,
+    Event, EventKind, Export, Import, ImportOutcome, Incomplete, LadderPosition, LadderSubmission,
+    LadderVerdict, Listed, Listing, LoadError, Loss, MemorySaved, PackageId, PackageState,
+    PackageStatus, Query, RecordKind, Reply as SavedReply, Routing, SALVAGE_MARK, SavedReader,
+    SavedSettings, SavedStats, SearchJob, SearchOutcome, Snapshot, Spend, SpendCursor, SpendPage,
+    SpendState, Spender, Stamp, StorageError, StoreId, Submission, WatchChange, WatchExport,
+    WatchLimit, WatchStats, Write, WriteId,
+};
 pub use group::GroupSettings;
 pub use node::{Disk, DiskError, Node};
 pub use pool_log::{PoolChange, PoolLog};
 pub use prices::{Confidence, estimate_feerate};
-pub use readiness::{Freshness, HOLD, Unready};
+pub use readiness::Unready;
 pub use return_job::ReturnJob;
-pub use saved::{
-    AbandonError, Ancestor, Armed, Arming, BadLadder, BatchId, BlockId, Builders, Ending, Event,
-    EventKind, Export, Import, ImportOutcome, Incomplete, LadderPosition, LadderSubmission,
-    LadderVerdict, Listed, Listing, LoadError, Loss, MemorySaved, PackageId, PackageState,
-    PackageStatus, Query, RecordKind, Routing, SALVAGE_MARK, SavedReader, SavedSettings,
-    SavedStats, SearchJob, SearchOutcome, Snapshot, Spend, SpendCursor, SpendPage, SpendState,
-    Spender, Stamp, StoreId, Submission, WatchChange, WatchExport, WatchLimit, WatchStats,
-};
 pub use settings::{ChainSettings, Settings};
-pub use storage::{StorageError, Write, WriteId};

@@ -13,10 +13,10 @@ use std::time::Duration;
 use ferro_chain::{Block, ChainView, NextTip, TipChange, UndoneTxs};
 use ferro_pool::{BlockTxs, Returning};
 use ferro_relay::blocks::Blocks;
+use ferro_saved::Joined;
 use ferro_wire::Moment;
 
 use crate::return_job::ReturnJob;
-use crate::saved::Joined;
 use crate::{Job, Node, Output};
 
 /// The preparing that is done in one slice, in the pool's steps: about half a millisecond.

@@ -15,6 +15,7 @@ use ferro_relay::heartbeats::{Beacon, Listener};
 use ferro_relay::intake::Intake;
 use ferro_relay::peers::Peers;
 use ferro_relay::{CloseReason, Outbox};
+use ferro_saved::{Question, Request, Saved, Sequence, Submitter, Test};
 use ferro_wire::courier::ParcelId;
 use ferro_wire::{Clock, Contact, LinkId, Moment};
 use rand::{Rng, SeedableRng};
@@ -26,7 +27,6 @@ use crate::group::Group;
 use crate::pool_log::PoolLog;
 use crate::prices::GoingPrice;
 use crate::readiness::Readiness;
-use crate::saved::{Question, Request, Saved, Sequence, Submitter, Test};
 use crate::{
     Call, CallId, ChainSettings, Input, Job, JobOutcome, LoadError, Output, Reply, SavedReader,
     Settings, Urgency,

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use ferro_chain::{BlockHash, ChainView, Tx, Txid};
 use ferro_delivery::BuilderRefusal;
-
-use crate::saved::{
+use ferro_saved::{
     Context, HeardHeights, LocalStatus, Question, Request, Saved, Sequence, Submitter, Test,
 };
+
 use crate::{
-    Builders, CallId, Listing, Node, PackageState, PackageStatus, Reply, SavedStats, StorageError,
+    Builders, CallId, Listing, Node, PackageState, PackageStatus, Reply, SavedReply, SavedStats,
+    StorageError,
 };
 
 impl Node {
@@ -133,7 +134,7 @@ impl Node {
             Ok(status) => Reply::PackageStatus(status.map(|local| {
                 Box::new(PackageStatus { builders: self.builders(&local), ..local.status })
             })),
-            Err(error) => Reply::StorageFailed(error),
+            Err(error) => Reply::Saved(SavedReply::StorageFailed(error)),
         };
         // Listeners hear of a change no later than a client is shown it.
         self.saved.drain_outputs(&mut self.outputs, self.clock.now);

@@ -1,11 +1,11 @@
 //! What local wallets ask the node to watch, and to keep armed.
 
 use ferro_chain::OutPoint;
+use ferro_saved::Sight;
 
-use crate::saved::Sight;
 use crate::{
-    Armed, Arming, CallId, Node, Output, Reply, Routing, SpendCursor, SpendPage, StorageError,
-    WatchChange, WatchStats,
+    Armed, Arming, CallId, Job, Node, Output, Reply, Routing, SavedReply, SpendCursor, SpendPage,
+    StorageError, WatchChange, WatchStats,
 };
 
 impl Node {
@@ -33,11 +33,11 @@ impl Node {
     pub(crate) fn handle_arming(&mut self, id: CallId, arming: Arming, routing: Option<Routing>) {
         match arming.vet(&self.pool, &self.chain) {
             Ok(Ok(armed)) => match self.saved.void_arming(&armed, routing) {
-                Some(void) => self.reply(id, void),
+                Some(void) => self.reply(id, Reply::Saved(void)),
                 None => self.saved.handle_watch(id, WatchChange::arm(armed), routing),
             },
-            Ok(Err(refusal)) => self.reply(id, Reply::Judged(Err(refusal))),
-            Err(why) => self.reply(id, Reply::Ladder(Err(why))),
+            Ok(Err(refusal)) => self.reply(id, Reply::Saved(SavedReply::Judged(Err(refusal)))),
+            Err(why) => self.reply(id, Reply::Saved(SavedReply::Ladder(Err(why)))),
         }
     }
 
@@ -48,6 +48,6 @@ impl Node {
         }
         let (is_ready, now) = (self.tends_records(), self.clock.now);
         let sight = Sight { chain: &self.chain, pool: &self.pool, is_ready, now };
-        self.outputs.extend(self.saved.advance_scan(&sight).map(Output::Job));
+        self.outputs.extend(self.saved.advance_scan(&sight).map(Job::Search).map(Output::Job));
     }
 }

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use ferro_relay::scheduler::Work;
+use ferro_saved::Saved;
 use ferro_wire::Moment;
 
 use crate::Node;
-use crate::saved::Saved;
 
 /// While the node is awake, its chain and its records get a slice this often, whether or not they ask.
 const TIP_REVIEW: Duration = Duration::from_millis(100);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ferro_chain::wallet::Utxo;
 use ferro_chain::{BlockHash, ChainView, Tx};
 use ferro_measure::quorum;
-use ferro_node::{Call, CallId, Node, Reply, Submission};
+use ferro_node::{Call, CallId, Node, Reply, SavedReply, Submission};
 use ferro_wire::Moment;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -159,7 +159,7 @@ impl Stage {
     /// Notes an answer, and says whether it is for the workload.
     pub(crate) fn note_reply(&mut self, id: CallId, reply: &Reply) -> bool {
         if let Some(submitted) = self.submissions.as_mut().and_then(|all| all.get_mut(&id)) {
-            submitted.is_acknowledged = matches!(reply, Reply::Judged(Ok(_)));
+            submitted.is_acknowledged = matches!(reply, Reply::Saved(SavedReply::Judged(Ok(_))));
         }
         id.0 < FIRST_CALL
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferro_chain::{BlockHash, ChainView, Tx, Txid};
 use ferro_measure::{Answer, Event, Ledger, Percentiles, Report, Setup};
-use ferro_node::{CallId, Node, Reply};
+use ferro_node::{CallId, Node, Reply, SavedReply};
 use ferro_wire::Moment;
 use ferro_workload::{Profile, Terrain, Workload};
 
@@ -111,9 +111,11 @@ impl Traffic {
         reply: Reply,
     ) {
         let answer = match reply {
-            Reply::Judged(Ok(_)) => Answer::Accepted,
-            Reply::Judged(Err(refusal)) => Answer::Refused(refusal.reason.as_str().into()),
-            Reply::InDoubt(error) => Answer::None(error.to_string()),
+            Reply::Saved(SavedReply::Judged(Ok(_))) => Answer::Accepted,
+            Reply::Saved(SavedReply::Judged(Err(refusal))) => {
+                Answer::Refused(refusal.reason.as_str().into())
+            }
+            Reply::Saved(SavedReply::InDoubt(error)) => Answer::None(error.to_string()),
             Reply::NotReady(_) => Answer::None("catching up".into()),
             other => Answer::Nonsense(format!("{other:?}")),
         };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use ferro_node::{Call, Node, Reply};
+use ferro_node::{Call, Node, Reply, SavedReply};
 use ferro_rpc::route::{Route, Setback};
 
 use super::Backend;
@@ -72,11 +72,13 @@ pub(super) fn require_all_records(
 /// The reply, unless it is a setback.
 pub(super) fn if_judged(reply: Reply) -> Result<Reply, RpcError> {
     Err(error_of(match reply {
-        Reply::NotLeader => Setback::NotLeader,
-        Reply::Void { committed, has_ended } => Setback::Void { after: committed, has_ended },
-        Reply::Parked => Setback::Parked,
-        Reply::Undecided => Setback::Undecided { committed: false },
-        Reply::Behind(ids) => Setback::Behind {
+        Reply::Saved(SavedReply::NotLeader) => Setback::NotLeader,
+        Reply::Saved(SavedReply::Void { committed, has_ended }) => {
+            Setback::Void { after: committed, has_ended }
+        }
+        Reply::Saved(SavedReply::Parked) => Setback::Parked,
+        Reply::Saved(SavedReply::Undecided) => Setback::Undecided { committed: false },
+        Reply::Saved(SavedReply::Behind(ids)) => Setback::Behind {
             committed: true,
             behind: ids.iter().map(ToString::to_string).collect(),
         },

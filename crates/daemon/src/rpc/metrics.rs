@@ -10,7 +10,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use ferro_node::{LadderVerdict, Node, Reply};
+use ferro_node::{LadderVerdict, Node, Reply, SavedReply};
 use ferro_pool::Reason;
 use ferro_relay::Direction;
 use ferro_wire::Purpose;
@@ -55,7 +55,8 @@ impl Submissions {
     }
 
     pub fn record(&self, reply: &Reply, took: Duration) {
-        let (Reply::Judged(verdict) | Reply::Ladder(Ok(LadderVerdict { verdict, .. }))) = reply
+        let (Reply::Saved(SavedReply::Judged(verdict))
+        | Reply::Saved(SavedReply::Ladder(Ok(LadderVerdict { verdict, .. })))) = reply
         else {
             return;
         };

@@ -6,7 +6,7 @@
 
 use std::ops::ControlFlow;
 
-use ferro_node::{Call, Node, Reply, StorageError, Unready};
+use ferro_node::{Call, Node, Reply, SavedReply, StorageError, Unready};
 use ferro_pool::{Entry, Pool, Survey};
 use ferro_rpc::text::Text;
 use futures_util::future::BoxFuture;
@@ -132,10 +132,10 @@ pub(super) fn if_ready(reply: Reply) -> Result<Reply, RpcError> {
     match reply {
         Reply::NotReady(why) => Err(RpcError::not_ready(why)),
         Reply::Incomplete(mark) => Err(Code::NotReady.because(mark.to_string())),
-        Reply::InDoubt(error) => Err(Code::Database.because(format!(
+        Reply::Saved(SavedReply::InDoubt(error)) => Err(Code::Database.because(format!(
             "The call may or may not have taken effect, which a restart will show: {error}"
         ))),
-        Reply::StorageFailed(error) => Err(storage_failed(&error)),
+        Reply::Saved(SavedReply::StorageFailed(error)) => Err(storage_failed(&error)),
         reply => member::if_judged(reply),
     }
 }

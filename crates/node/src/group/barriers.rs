@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferro_wire::Moment;
 
-use crate::{CallId, Reply};
+use crate::{CallId, Reply, SavedReply};
 
 /// About as long as an election. The caller can then ask another member.
 const PATIENCE: Duration = Duration::from_millis(400);
@@ -38,7 +38,7 @@ impl Barriers {
             let (id, token, limit) = *line.front()?;
             let is_passed = token <= self.confirmed && (!reads_pool || has_offered());
             line.pop_front_if(|_| is_passed || limit <= now)?;
-            Some((id, if is_passed { Reply::Done } else { Reply::NotLeader }))
+            Some((id, if is_passed { Reply::Done } else { Reply::Saved(SavedReply::NotLeader) }))
         })
     }
 }

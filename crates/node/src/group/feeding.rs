@@ -1,10 +1,10 @@
 //! The log as the saved packages see it, and its events on their way to them.
 
 use ferro_group::Event;
+use ferro_saved::{Log, Saved};
 use ferro_wire::NodeId;
 
 use super::Group;
-use crate::saved::{Log, Saved};
 use crate::{Node, Output};
 
 /// A member that catches up has much to apply, and does this much before other inputs get a turn.

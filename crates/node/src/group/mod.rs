@@ -13,7 +13,7 @@ use rand::Rng;
 
 use self::barriers::Barriers;
 use self::links::MemberLinks;
-use crate::{CallId, Node, Output, Reply, StorageError};
+use crate::{CallId, Node, Output, Reply, SavedReply, StorageError};
 
 /// A node's group.
 #[derive(Clone, Debug, Default)]
@@ -140,13 +140,15 @@ impl Node {
 
     pub(crate) fn handle_read_barrier(&mut self, id: CallId, reads_pool: bool) {
         match &mut self.group {
-            None if reads_pool && !self.saved.has_offered() => self.reply(id, Reply::NotLeader),
+            None if reads_pool && !self.saved.has_offered() => {
+                self.reply(id, Reply::Saved(SavedReply::NotLeader))
+            }
             None => self.reply(id, Reply::Done),
             // While a group is being formed, a package or its ending may be at one member only.
             Some(Group { member, .. })
                 if member.leader().is_none() || !member.is_log_complete() =>
             {
-                self.reply(id, Reply::NotLeader);
+                self.reply(id, Reply::Saved(SavedReply::NotLeader));
             }
             Some(group) => {
                 group.barriers.push(id, group.member.confirm(), reads_pool, self.clock.now)

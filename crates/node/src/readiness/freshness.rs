@@ -8,12 +8,11 @@ use std::time::Duration;
 
 use ferro_chain::ChainView;
 use ferro_pool::Reason;
-use ferro_relay::heartbeats::{FRESH_FOR, Words};
+use ferro_relay::heartbeats::{FRESH_FOR, Freshness, Words};
 use ferro_wire::Moment;
 
 use super::Unready;
-use super::label::Freshness;
-use crate::{LadderVerdict, Node, Reply};
+use crate::{LadderVerdict, Node, Reply, SavedReply};
 
 /// A relay whose tip has been below the builders' for this long is stale, although it hears them.
 const TRAILING: Duration = Duration::from_secs(30);
@@ -61,8 +60,9 @@ impl Node {
 
     /// The reply, unless it is a refusal that the blocks which a stale relay has missed could undo.
     pub(crate) fn unless_stale(&self, reply: Reply) -> Reply {
-        let (Reply::Judged(Err(refusal))
-        | Reply::Ladder(Ok(LadderVerdict { verdict: Err(refusal), .. }))) = &reply
+        let (Reply::Saved(SavedReply::Judged(Err(refusal)))
+        | Reply::Saved(SavedReply::Ladder(Ok(LadderVerdict { verdict: Err(refusal), .. })))) =
+            &reply
         else {
             return reply;
         };

@@ -6,7 +6,6 @@
 
 mod evidence;
 mod freshness;
-mod label;
 mod lagging_builders;
 mod marooning;
 mod seeking;
@@ -23,7 +22,6 @@ use ferro_wire::{Clock, Moment, NodeId};
 
 use crate::Node;
 use freshness::Hearing;
-pub use label::Freshness;
 use seeking::Seeking;
 
 /// A node whose timer comes this late has been paused.
@@ -40,9 +38,6 @@ const RUSH: (Duration, u32) = (Duration::from_secs(60), 12);
 const NEWS: Duration = Duration::from_secs(10);
 /// A start that takes longer than this does not keep the saved packages from the builders.
 const SLOW_START: Duration = Duration::from_secs(1);
-/// A driver keeps the clients of a node that has ceased to be ready waiting for this long, before they are told
-/// so. After a pause it is usually ready again within a round trip.
-pub const HOLD: Duration = Duration::from_secs(3);
 /// How often a node in doubt looks at its links again.
 const LOOK: Duration = Duration::from_millis(50);
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{ChainView, Script, Tx, Txid};
-use ferro_node::{BlockCall, Call, EventKind, LadderSubmission, Reply, Submission};
+use ferro_node::{BlockCall, Call, EventKind, LadderSubmission, Reply, SavedReply, Submission};
 
 use crate::rig::{Rig, network};
 
@@ -51,7 +51,10 @@ impl Scene {
     }
 
     fn submit(&mut self, tx: &Tx) {
-        assert!(matches!(self.call(LOSER, submission(tx)), Reply::Judged(Ok(_))));
+        assert!(matches!(
+            self.call(LOSER, submission(tx)),
+            Reply::Saved(SavedReply::Judged(Ok(_)))
+        ));
     }
 
     fn named(&mut self, name: Name, builder: TxBuilder) -> Tx {
@@ -197,6 +200,6 @@ fn a_call_whose_write_ends_at_a_stage_is_judged_on_the_new_tip() {
     scene.rig.finish_write(LOSER);
     scene.run_ms(5_000);
     let reply = scene.rig.replies.iter().find(|(id, _)| *id == call);
-    assert!(matches!(reply, Some((_, Reply::Judged(Ok(_))))), "{reply:?}");
+    assert!(matches!(reply, Some((_, Reply::Saved(SavedReply::Judged(Ok(_)))))), "{reply:?}");
     assert!(scene.rig.node(LOSER).pool().contains(&locked.txid()));
 }

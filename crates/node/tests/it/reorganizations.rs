@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{ChainView, Script, Tx};
-use ferro_node::{BlockCall, Call, PackageState, Reply, Submission};
+use ferro_node::{BlockCall, Call, PackageState, Reply, SavedReply, Submission};
 use ferro_wire::Moment;
 
 use crate::rig::{Rig, network};
@@ -40,7 +40,10 @@ fn make_block(rig: &mut Rig, txs: Vec<Tx>) {
 fn takes(rig: &mut Rig, coin: u32) -> bool {
     let tx = payment(coin, 1_000);
     let submission = Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: true };
-    let is_taken = matches!(call(rig, RELAY, Call::Submit(submission)), Reply::Judged(Ok(_)));
+    let is_taken = matches!(
+        call(rig, RELAY, Call::Submit(submission)),
+        Reply::Saved(SavedReply::Judged(Ok(_)))
+    );
     assert_eq!(rig.node(BUILDER).pool().contains(&tx.txid()), is_taken);
     is_taken
 }
@@ -236,7 +239,11 @@ fn pay_on_a_new_block(commit_time: Duration) -> (Rig, Tx) {
     }
     let submission = Submission { txs: vec![ours.clone()], max_feerate: None, by_courier: true };
     let id = rig.call(RELAY, Call::Submit(submission));
-    while !rig.replies.iter().any(|it| it.0 == id && matches!(it.1, Reply::Judged(Ok(_)))) {
+    while !rig
+        .replies
+        .iter()
+        .any(|it| it.0 == id && matches!(it.1, Reply::Saved(SavedReply::Judged(Ok(_)))))
+    {
         rig.turn(end).expect("it is acknowledged, whatever the chain's disk does");
     }
     (rig, ours)

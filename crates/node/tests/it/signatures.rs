@@ -5,7 +5,8 @@ use std::time::Duration;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{ChainView, Script, Tx};
 use ferro_node::{
-    BlockCall, BlockRefusal, Call, Import, LadderSubmission, Listing, Query, Reply, Submission,
+    BlockCall, BlockRefusal, Call, Import, LadderSubmission, Listing, Query, Reply, SavedReply,
+    Submission,
 };
 use ferro_pool::Reason;
 
@@ -52,7 +53,9 @@ fn calls_wait_for_their_checks_and_keep_their_order() {
     assert!(rig.replies.is_empty());
     run(&mut rig);
     let reason = |call| match rig.replies.iter().find(|(id, _)| *id == call) {
-        Some((_, Reply::Judged(verdict))) => verdict.as_ref().err().map(|it| it.reason),
+        Some((_, Reply::Saved(SavedReply::Judged(verdict)))) => {
+            verdict.as_ref().err().map(|it| it.reason)
+        }
         other => panic!("{other:?}"),
     };
     let failed = Some(Reason::ScriptFailed);

@@ -11,6 +11,7 @@
 //! builder checks no signature and adds nothing to gossip.
 
 mod beacon;
+mod freshness;
 mod listener;
 mod rounds;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use std::time::Duration;
 
 pub use beacon::Beacon;
 use ferro_wire::courier::BuilderSet;
+pub use freshness::{Freshness, HOLD};
 pub use listener::{Context, Listener};
 pub use rounds::Round;
 pub use tree::Tree;

@@ -4,7 +4,7 @@ use ferro_chain::{ChainView, Script, Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_node::{
     BlockCall, Call, CallId, Input, LadderSubmission, PackageState, PackageStatus, Reply,
-    Submission,
+    SavedReply, Submission,
 };
 use ferro_pool::Standing;
 
@@ -80,9 +80,9 @@ impl World {
         let is_payment = host.payments.remove(&id);
         match reply {
             // The wallet gets error -27 for this.
-            Reply::Judged(Ok(it))
+            Reply::Saved(SavedReply::Judged(Ok(it)))
                 if is_payment && it.members[0].standing == Standing::Confirmed => {}
-            Reply::Judged(Ok(_)) => host.promised.extend(txids),
+            Reply::Saved(SavedReply::Judged(Ok(_))) => host.promised.extend(txids),
             Reply::Block(Ok(block)) => self.blocks.push(block),
             Reply::PackageStatus(Some(status)) => self.check_status(index, &status),
             Reply::PackageStatus(None) => {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ferro_chain::wallet::TxBuilder;
 use ferro_chain::{ChainView, Script as Payout, Tx, Txid};
 use ferro_linearize::FeeRate;
-use ferro_node::{BlockCall, Call, Node, Reply};
+use ferro_node::{BlockCall, Call, Node, Reply, SavedReply};
 use ferro_pool::Pool;
 use ferro_wire::Purpose;
 use rand::Rng;
@@ -312,7 +312,8 @@ fn check_not_wanting(stage: &mut Stage, index: usize, txs: Vec<Tx>, what: &str) 
     if let Some(txid) = lacking
         && !host.keeps_out(&txs)
         && !host.finds_too_cheap(&txs)
-        && let Some(Reply::Judged(Ok(_))) = host.ask(Call::Test { txs, max_feerate: None })
+        && let Some(Reply::Saved(SavedReply::Judged(Ok(_)))) =
+            host.ask(Call::Test { txs, max_feerate: None })
     {
         stage.violations.push(format!("{what} is acceptable to node {index}, which lacks {txid}"));
     }

@@ -1,7 +1,7 @@
 //! Leaving packages with the node before their time.
 
 use ferro_chain::{Tx, Txid};
-use ferro_node::{Armed, Arming, Call, Reply, WatchChange};
+use ferro_node::{Armed, Arming, Call, Reply, SavedReply, WatchChange};
 use ferro_pool::{Reason, Refusal};
 use serde::Serialize;
 use serde_with::skip_serializing_none;
@@ -100,12 +100,14 @@ fn arm(args: &Args, txs: Vec<Tx>, ladder: Option<(Vec<Tx>, u32)>) -> Result<Plan
     let arming = Arming { txs, ladder, funding: args.optional("funding")? };
     Ok(Plan::submit(args.routed(Call::Arm(arming)), move |reply| {
         let verdict = match reply {
-            Reply::Watching(Ok(_)) => return Answer::of(verdict::Package::armed(&shown)),
-            Reply::Watching(Err(limit)) => {
+            Reply::Saved(SavedReply::Watching(Ok(_))) => {
+                return Answer::of(verdict::Package::armed(&shown));
+            }
+            Reply::Saved(SavedReply::Watching(Err(limit))) => {
                 Err(Refusal::new(Reason::StorageFailed, limit.to_string()))
             }
-            Reply::Judged(verdict) => verdict,
-            Reply::Ladder(Err(error)) => {
+            Reply::Saved(SavedReply::Judged(verdict)) => verdict,
+            Reply::Saved(SavedReply::Ladder(Err(error))) => {
                 return Err(Code::InvalidParameter.because(error.to_string()));
             }
             other => return Err(unexpected(&other)),

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use ferro_chain::Txid;
 use ferro_node::{
     Ancestor, Call, Ending, Import, Listed, Listing, Node, PackageId, PackageState, Query, Reply,
-    Snapshot, StorageError, WatchChange, WatchExport,
+    SavedReply, Snapshot, StorageError, WatchChange, WatchExport,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -186,8 +186,10 @@ fn importpackage(args: &Args) -> Result<Plan, RpcError> {
         None => Call::Import(Box::new(Import::decode(&bytes).map_err(not_a_record)?)),
     };
     Ok(Plan::submit(call, |reply| match reply {
-        Reply::Imported(outcome) => Answer::of(Imported { outcome: outcome.as_str() }),
-        Reply::Watching(_) => {
+        Reply::Saved(SavedReply::Imported(outcome)) => {
+            Answer::of(Imported { outcome: outcome.as_str() })
+        }
+        Reply::Saved(SavedReply::Watching(_)) => {
             watched_count(reply).and_then(|_| Answer::of(Imported { outcome: "saved" }))
         }
         other => Err(unexpected(&other)),

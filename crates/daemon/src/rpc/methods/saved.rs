@@ -1,6 +1,6 @@
 //! Asking after saved packages, and giving one up.
 
-use ferro_node::{AbandonError, Call, PackageStatus, Reply};
+use ferro_node::{AbandonError, Call, PackageStatus, Reply, SavedReply};
 use serde::Serialize;
 use serde_json::json;
 use serde_with::skip_serializing_none;
@@ -100,8 +100,8 @@ fn getpackagestatus(args: &Args) -> Result<Plan, RpcError> {
 fn abandonpackage(args: &Args) -> Result<Plan, RpcError> {
     let call = args.routed(Call::Abandon(args.required("txid")?));
     Ok(Plan::submit(call, |reply| match reply {
-        Reply::Abandoned(Ok(())) => Answer::of(()),
-        Reply::Abandoned(Err(error)) => Err(match error {
+        Reply::Saved(SavedReply::Abandoned(Ok(()))) => Answer::of(()),
+        Reply::Saved(SavedReply::Abandoned(Err(error))) => Err(match error {
             AbandonError::Unknown => Code::NotFound.because(error.to_string()),
             AbandonError::Storage(_) => Code::Database.because(error.to_string()),
         }),

@@ -1,7 +1,7 @@
 //! Handing packages to the node.
 
 use ferro_chain::{Output, ScriptKind, Tx};
-use ferro_node::{Call, LadderSubmission, LadderVerdict, Reply, Submission};
+use ferro_node::{Call, LadderSubmission, LadderVerdict, Reply, SavedReply, Submission};
 use ferro_pool::{Accepted, FeeRate, Reason, Refusal, Standing};
 use serde_json::value::RawValue;
 
@@ -132,11 +132,13 @@ fn submitladder(args: &Args) -> Result<Plan, RpcError> {
         deadline_height: args.required("deadline_height")?,
     };
     Ok(Plan::submit(args.routed(Call::Ladder(ladder)), move |reply| match reply {
-        Reply::Ladder(Ok(LadderVerdict { rung, verdict })) => {
+        Reply::Saved(SavedReply::Ladder(Ok(LadderVerdict { rung, verdict }))) => {
             txs.push(children[rung].clone());
             Answer::later(txs.len(), move || Ok(verdict::Package::new(&txs, &verdict)))
         }
-        Reply::Ladder(Err(error)) => Err(Code::InvalidParameter.because(error.to_string())),
+        Reply::Saved(SavedReply::Ladder(Err(error))) => {
+            Err(Code::InvalidParameter.because(error.to_string()))
+        }
         other => Err(unexpected(&other)),
     }))
 }
@@ -223,7 +225,7 @@ impl FromArg for FeeCap {
 
 fn judged(reply: Reply) -> Result<Result<Accepted, Refusal>, RpcError> {
     match reply {
-        Reply::Judged(verdict) => Ok(verdict),
+        Reply::Saved(SavedReply::Judged(verdict)) => Ok(verdict),
         other => Err(unexpected(&other)),
     }
 }

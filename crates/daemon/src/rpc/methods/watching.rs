@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ferro_chain::OutPoint;
-use ferro_node::{Call, Node, Reply, SpendCursor, SpendPage, WatchChange};
+use ferro_node::{Call, Node, Reply, SavedReply, SpendCursor, SpendPage, WatchChange};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
@@ -89,7 +89,9 @@ fn change(args: &Args, change_of: fn(Vec<OutPoint>) -> WatchChange) -> Result<Pl
 
 pub(super) fn watched_count(reply: Reply) -> Result<usize, RpcError> {
     match reply {
-        Reply::Watching(count) => count.map_err(|error| Code::Database.because(error.to_string())),
+        Reply::Saved(SavedReply::Watching(count)) => {
+            count.map_err(|error| Code::Database.because(error.to_string()))
+        }
         other => Err(unexpected(&other)),
     }
 }

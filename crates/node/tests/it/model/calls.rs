@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferro_chain::Tx;
 use ferro_node::{
-    Call, CallId, Import, LadderSubmission, LadderVerdict, Reply, Routing, Submission,
+    Call, CallId, Import, LadderSubmission, LadderVerdict, Reply, Routing, SavedReply, Submission,
 };
 use ferro_pool::{Accepted, Refusal, Standing};
 use rand::Rng;
@@ -148,17 +148,20 @@ impl History {
         }
         record.presence = match &reply {
             None => Presence::Unknown,
-            Some(Reply::InDoubt(_)) => Presence::InDoubt,
-            Some(Reply::Imported(_) | Reply::Abandoned(Ok(()))) => record.presence,
+            Some(Reply::Saved(SavedReply::InDoubt(_))) => Presence::InDoubt,
+            Some(
+                Reply::Saved(SavedReply::Imported(_)) | Reply::Saved(SavedReply::Abandoned(Ok(()))),
+            ) => record.presence,
             _ if is_saved => Presence::Saved,
             _ => Presence::gone(Cause::NeverSaved),
         };
         if let Some(climb) = &mut record.climb {
             match reply {
-                Some(Reply::Ladder(Ok(LadderVerdict { rung, verdict: Ok(_) }))) => {
-                    climb.highest = climb.highest.max(rung)
-                }
-                None | Some(Reply::InDoubt(_)) => climb.is_start_unknown = true,
+                Some(Reply::Saved(SavedReply::Ladder(Ok(LadderVerdict {
+                    rung,
+                    verdict: Ok(_),
+                })))) => climb.highest = climb.highest.max(rung),
+                None | Some(Reply::Saved(SavedReply::InDoubt(_))) => climb.is_start_unknown = true,
                 _ => {}
             }
         }
@@ -174,7 +177,8 @@ impl History {
 /// The verdict on a package or on a ladder's first rung, if the reply is one.
 pub fn verdict(reply: &Reply) -> Option<&Result<Accepted, Refusal>> {
     match reply {
-        Reply::Judged(verdict) | Reply::Ladder(Ok(LadderVerdict { verdict, .. })) => Some(verdict),
+        Reply::Saved(SavedReply::Judged(verdict))
+        | Reply::Saved(SavedReply::Ladder(Ok(LadderVerdict { verdict, .. }))) => Some(verdict),
         _ => None,
     }
 }
@@ -182,9 +186,11 @@ pub fn verdict(reply: &Reply) -> Option<&Result<Accepted, Refusal>> {
 fn summary(reply: Option<&Reply>) -> String {
     match (reply, reply.and_then(verdict)) {
         (_, Some(Err(refusal))) => refusal.reason.to_string(),
-        (Some(Reply::Ladder(Ok(LadderVerdict { rung, .. }))), _) => format!("rung {rung}"),
+        (Some(Reply::Saved(SavedReply::Ladder(Ok(LadderVerdict { rung, .. })))), _) => {
+            format!("rung {rung}")
+        }
         (_, Some(Ok(_))) => "saved".into(),
-        (Some(Reply::Ladder(Err(error))), _) => error.to_string(),
+        (Some(Reply::Saved(SavedReply::Ladder(Err(error)))), _) => error.to_string(),
         (Some(other), _) => format!("{other:?}"),
         (None, _) => "none".into(),
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{ChainView, Tx};
-use ferro_node::{Call, Input, Reply, Settings, Submission, Unready};
+use ferro_node::{Call, Input, Reply, SavedReply, Settings, Submission, Unready};
 use ferro_wire::heartbeat::{HeartbeatMessage, Nonce, Proof};
 use ferro_wire::{Message, Purpose};
 
@@ -57,15 +57,15 @@ fn a_relay_behind_a_cut_says_so_within_15_s_and_stops_its_reads_after_a_minute()
 fn a_relay_that_is_cut_off_saves_what_it_can_judge_and_refuses_nothing_for_its_tip() {
     let mut rig = chain_of(layout(1, 1, &[(1, 0)]), 1);
     let orphan = TxBuilder::new([Utxo::of(&payment(1, 1_000), 0)]).fee_sat(1_000).build();
-    assert!(matches!(rig.submit(1, &orphan, true), Reply::Judged(Err(_))));
+    assert!(matches!(rig.submit(1, &orphan, true), Reply::Saved(SavedReply::Judged(Err(_)))));
     rig.cut(0, 1);
     rig.run_s(120);
 
     assert!(matches!(rig.submit(1, &orphan, true), Reply::NotReady(Unready::Stale)));
     let forged = TxBuilder::new([Utxo::genesis(2)]).fee_sat(1_000).bad_signature().build();
-    assert!(matches!(rig.submit(1, &forged, true), Reply::Judged(Err(_))));
+    assert!(matches!(rig.submit(1, &forged, true), Reply::Saved(SavedReply::Judged(Err(_)))));
     let rescue = payment(0, 1_000);
-    assert!(matches!(rig.submit(1, &rescue, true), Reply::Judged(Ok(_))));
+    assert!(matches!(rig.submit(1, &rescue, true), Reply::Saved(SavedReply::Judged(Ok(_)))));
     let Reply::PackageStatus(Some(status)) = rig.ask(1, Call::PackageStatus(rescue.txid())) else {
         panic!("no status")
     };
@@ -81,7 +81,10 @@ fn a_relay_that_restarts_while_the_builders_are_down_saves_rescues_and_gives_no_
     rig.kill(0, 0);
     rig.restart(2);
     assert_eq!(rig.first_answer(2, 10), None);
-    assert!(matches!(rig.submit(2, &payment(0, 1_000), true), Reply::Judged(Ok(_))));
+    assert!(matches!(
+        rig.submit(2, &payment(0, 1_000), true),
+        Reply::Saved(SavedReply::Judged(Ok(_)))
+    ));
 }
 
 #[test]

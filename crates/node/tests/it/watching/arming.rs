@@ -3,7 +3,7 @@
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_node::PackageState::{Armed, Pooled, Waiting};
-use ferro_node::{AbandonError, Arming, Call, Reply, WatchChange};
+use ferro_node::{AbandonError, Arming, Call, Reply, SavedReply, WatchChange};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -136,8 +136,12 @@ impl World {
         self.insist(|world| {
             let host = world.any_relay();
             match world.call(host, call()) {
-                Reply::NotLeader | Reply::NotReady(_) | Reply::Undecided | Reply::Behind(_) => None,
-                Reply::Watching(Ok(_)) | Reply::Abandoned(Ok(()) | Err(AbandonError::Unknown)) => {
+                Reply::Saved(SavedReply::NotLeader)
+                | Reply::NotReady(_)
+                | Reply::Saved(SavedReply::Undecided)
+                | Reply::Saved(SavedReply::Behind(_)) => None,
+                Reply::Saved(SavedReply::Watching(Ok(_)))
+                | Reply::Saved(SavedReply::Abandoned(Ok(()) | Err(AbandonError::Unknown))) => {
                     Some(())
                 }
                 other => panic!("{other:?}"),

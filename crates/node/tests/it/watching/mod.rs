@@ -9,7 +9,8 @@ use std::time::Duration;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{BlockHash, ChainView, OutPoint, Script, Tx, Txid, genesis_outpoint};
 use ferro_node::{
-    BlockCall, Call, GroupSettings, LogLimits, Reply, SpendCursor, SpendState, WatchChange,
+    BlockCall, Call, GroupSettings, LogLimits, Reply, SavedReply, SpendCursor, SpendState,
+    WatchChange,
 };
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -148,7 +149,9 @@ impl World {
             if is_removal { WatchChange::unwatch(coins) } else { WatchChange::watch(coins) };
         let count = self.insist(|world| {
             let host = world.any_relay();
-            let Reply::Watching(count) = world.call(host, Call::Watch(change.clone())) else {
+            let Reply::Saved(SavedReply::Watching(count)) =
+                world.call(host, Call::Watch(change.clone()))
+            else {
                 return None;
             };
             Some(count)

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use ferro_check::gateway::history::Entry;
 use ferro_check::gateway::shared::{Answer, Ask, Exchange, Server};
-use ferro_node::{BatchId, Call, CallId, GroupRole, LadderVerdict, Node, Reply, Routing};
+use ferro_node::{
+    BatchId, Call, CallId, GroupRole, LadderVerdict, Node, Reply, Routing, SavedReply,
+};
 use ferro_wire::Moment;
 use rand::seq::IteratorRandom;
 
@@ -207,33 +209,39 @@ impl Routers {
             Reply::PackageStatus(Some(status)) => channel
                 .record_of(&status.txids)
                 .map_or(Answer::Unsure, |record| Answer::Found(vec![record])),
-            Reply::Judged(Ok(_))
-            | Reply::Ladder(Ok(LadderVerdict { verdict: Ok(_), .. }))
-            | Reply::Abandoned(Ok(())) => Answer::Done,
-            Reply::Behind(_) => Answer::Committed,
-            Reply::Judged(Err(refusal))
-            | Reply::Ladder(Ok(LadderVerdict { verdict: Err(refusal), .. })) => {
+            Reply::Saved(SavedReply::Judged(Ok(_)))
+            | Reply::Saved(SavedReply::Ladder(Ok(LadderVerdict { verdict: Ok(_), .. })))
+            | Reply::Saved(SavedReply::Abandoned(Ok(()))) => Answer::Done,
+            Reply::Saved(SavedReply::Behind(_)) => Answer::Committed,
+            Reply::Saved(SavedReply::Judged(Err(refusal)))
+            | Reply::Saved(SavedReply::Ladder(Ok(LadderVerdict {
+                verdict: Err(refusal), ..
+            }))) => {
                 if !attempt.is_parked {
                     job.refusal = Some(Answer::Refused(refusal.reason.as_str().into()));
                 }
                 return;
             }
             // A submission that has landed and not been ended is only repeated.
-            Reply::Void { committed, has_ended }
+            Reply::Saved(SavedReply::Void { committed, has_ended })
                 if !job.may_have_landed() || !has_ended && matches!(job.ask, Ask::Submit(_)) =>
             {
                 job.after = job.after.max(*committed);
                 job.asked_to_park.remove(&member);
                 return;
             }
-            Reply::Void { .. } if !attempt.is_parked => Answer::InDoubt,
-            Reply::Void { .. }
-            | Reply::NotLeader
+            Reply::Saved(SavedReply::Void { .. }) if !attempt.is_parked => Answer::InDoubt,
+            Reply::Saved(SavedReply::Void { .. })
+            | Reply::Saved(SavedReply::NotLeader)
             | Reply::NotReady(_)
             | Reply::Incomplete(_)
-            | Reply::StorageFailed(_) => return,
-            Reply::Parked | Reply::Undecided | Reply::InDoubt(_) => {
-                job.parked_at.extend(matches!(reply, Reply::Parked).then_some((member, now)));
+            | Reply::Saved(SavedReply::StorageFailed(_)) => return,
+            Reply::Saved(SavedReply::Parked)
+            | Reply::Saved(SavedReply::Undecided)
+            | Reply::Saved(SavedReply::InDoubt(_)) => {
+                job.parked_at.extend(
+                    matches!(reply, Reply::Saved(SavedReply::Parked)).then_some((member, now)),
+                );
                 return job.is_in_doubt = true;
             }
             other => Answer::Nonsense(format!("{other:?}")),

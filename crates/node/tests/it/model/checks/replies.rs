@@ -1,6 +1,6 @@
 //! A call is turned away as void or for the quota only when the specification says so.
 
-use ferro_node::Reply;
+use ferro_node::{Reply, SavedReply};
 use ferro_pool::Reason;
 
 use super::Violation;
@@ -21,7 +21,7 @@ impl History {
             return Ok(());
         }
         match (reply, verdict(reply)) {
-            (Reply::Void { .. }, _) if !record.may_be_void => {
+            (Reply::Saved(SavedReply::Void { .. }), _) if !record.may_be_void => {
                 Err(self.violation("a call that knows every record is void", record, ""))
             }
             (_, Some(Ok(_))) => self.check_within_quota(record),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferro_chain::ChainView;
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_node::{Call, Import, LadderSubmission, Reply, Submission};
+use ferro_node::{Call, Import, LadderSubmission, Reply, SavedReply, Submission};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -158,7 +158,7 @@ impl Hardships {
         );
         self.0.world.run_s(1);
         match self.0.world.rig.replies.iter().find(|it| it.0 == id) {
-            Some((_, Reply::Ladder(Ok(it)))) if it.verdict.is_ok() => Ok(()),
+            Some((_, Reply::Saved(SavedReply::Ladder(Ok(it))))) if it.verdict.is_ok() => Ok(()),
             other => Err(Violation {
                 kind: "a sound ladder is refused".into(),
                 detail: format!("{other:?}"),

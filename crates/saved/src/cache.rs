@@ -1,0 +1,321 @@
+//! The records whose transactions stay in memory, which are also those that are kept at the builders.
+//!
+//! A pooled record shares its transactions with the pool, so it is always here. Of the waiting ones
+//! only the best are, and a few others in turn. All others are read from the disk when their turn comes.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use ferro_chain::Tx;
+use ferro_chain::table::ShardedMap;
+use ferro_delivery::Contents;
+use ferro_relay::connected_parts;
+use ferro_wire::Moment;
+use ferro_wire::courier::{ParcelId, Priority};
+
+use super::catalog::{Catalog, Rank, RecordSlot, State};
+use super::context::Context;
+use super::record::Record;
+use super::visits::Visits;
+
+/// The memory for waiting records: about 15,000 commitments with their children. In tests it is so
+/// little that nearly all are read from the disk.
+const WAITING_BYTES: usize = if cfg!(test) { 2_000 } else { 16 << 20 };
+/// What a record takes beside its transactions.
+const RECORD_OVERHEAD_BYTES: usize = 400;
+
+/// What the other parts of the node must do for its saved packages.
+#[derive(Debug)]
+pub enum Effect {
+    /// Announce these pooled transactions again.
+    Reoffer(Arc<[Tx]>),
+    /// The same, once the new tip has had time to spread.
+    Remind(Arc<[Tx]>),
+    /// Keep this package at the builders. Unless it is new, they may have it already.
+    Package {
+        /// Its name in delivery.
+        id: ParcelId,
+        /// Its transactions.
+        contents: Contents,
+        /// Whether it has yet to leave this node.
+        is_new: bool,
+    },
+    /// The same for a payment, whose source is to stay hidden.
+    Payment {
+        /// Its name in delivery.
+        id: ParcelId,
+        /// Its transactions.
+        contents: Contents,
+        /// Whether it has yet to leave this node.
+        is_new: bool,
+    },
+    /// Our pool has taken this package back, so the builders that refuse it may too.
+    Retry(ParcelId),
+    /// Stop looking after this package.
+    Forget(ParcelId),
+    /// The same, once it has reached the builders that may be on another branch.
+    Confirmed(ParcelId),
+    /// A block has come, so ask the builders about the packages that it left.
+    Audit,
+}
+
+/// The open records that are in memory.
+#[derive(Debug)]
+pub(super) struct Cache {
+    held: ShardedMap<RecordSlot, Held>,
+    pooled: BTreeSet<Rank>,
+    next_in_turn: Option<Rank>,
+    waiting: BTreeSet<Rank>,
+    waiting_bytes: usize,
+    /// While one of these waits, it is in neither order.
+    visits: Visits,
+    departed: Vec<RecordSlot>,
+    parcels_made: u64,
+    effects: VecDeque<Effect>,
+}
+
+#[derive(Debug)]
+struct Held {
+    shown: Shown,
+    parcel: Option<ParcelId>,
+    /// Its share of `waiting_bytes`, which is 0 while it is pooled or visiting.
+    bytes: u32,
+}
+
+/// A record, and what the network is shown of it.
+#[derive(Clone, Debug)]
+pub(super) struct Shown {
+    pub(super) record: Arc<Record>,
+    pub(super) rung: usize,
+    /// The unconfirmed transactions of that rung, with their ancestors, as far as they are
+    /// [sendable](ferro_pool::Pool::sendable).
+    pub(super) txs: Arc<[Tx]>,
+    /// See [`Contents::joints`].
+    pub(super) joints: Box<[Tx]>,
+    /// Whether a member is left out, since it waits for a beaten ancestor.
+    pub(super) is_partial: bool,
+}
+
+impl Shown {
+    /// What may be sent of a rung of which these transactions are unconfirmed.
+    pub(super) fn new(record: Arc<Record>, rung: usize, txs: &[Tx], cx: &Context<'_>) -> Self {
+        let mut joints = Vec::new();
+        if txs.len() > 1 && connected_parts(txs).len() > 1 {
+            // What the chain has is valid, even if the record's own copy was never verified.
+            let proven = |tx: &Tx| match record.is_verified {
+                true => Some(tx.clone()),
+                false => cx.chain.confirmed_tx(&tx.txid(), 0),
+            };
+            let confirmed = record.package(rung).filter(|member| !txs.contains(member));
+            joints =
+                cx.pool.sendable(&Vec::from_iter(confirmed.filter_map(proven)), true, cx.chain);
+        }
+        let txs = cx.pool.sendable(txs, record.is_verified, cx.chain);
+        // With them the builders would refuse it as one package, although they take each part.
+        if txs.len() + joints.len() > cx.pool.limits().package_txs {
+            joints.clear();
+        }
+        Self { record, rung, txs: txs.into(), joints: joints.into(), is_partial: false }
+    }
+
+    fn contents(&self) -> Contents {
+        Contents { txs: self.txs.clone(), joints: self.joints.clone() }
+    }
+}
+
+impl Cache {
+    pub(super) fn new(seed: u64) -> Self {
+        Self {
+            held: ShardedMap::new(seed),
+            pooled: BTreeSet::new(),
+            next_in_turn: None,
+            waiting: BTreeSet::new(),
+            waiting_bytes: 0,
+            visits: Visits::default(),
+            departed: Vec::new(),
+            parcels_made: 0,
+            effects: VecDeque::new(),
+        }
+    }
+
+    pub(super) fn get(&self, slot: RecordSlot) -> Option<&Shown> {
+        self.held.get(&slot).map(|held| &held.shown)
+    }
+
+    pub(super) fn waiting_count(&self) -> usize {
+        self.waiting.len()
+    }
+
+    /// Its name in the hands of delivery, if it is there.
+    pub(super) fn parcel(&self, slot: RecordSlot) -> Option<ParcelId> {
+        self.held.get(&slot)?.parcel
+    }
+
+    /// The same, if what the builders say of that parcel is true of the whole record.
+    pub(super) fn whole_parcel(&self, slot: RecordSlot) -> Option<ParcelId> {
+        self.held.get(&slot).filter(|held| !held.shown.is_partial)?.parcel
+    }
+
+    /// Keeps an open record if it is pooled, visiting or among the best, and brings the courier up to date.
+    /// If it `is_news`, the builders are sent it without being asked first.
+    pub(super) fn hold(&mut self, rank: Rank, shown: Shown, is_pooled: bool, is_news: bool) {
+        let old = self.take(rank);
+        let is_unranked = is_pooled || self.visits.contains(rank.1);
+        let bytes = if is_unranked { 0 } else { size_bytes(&shown.record) };
+        let is_outranked = self.waiting_bytes + bytes > WAITING_BYTES
+            && self.waiting.last().is_some_and(|worst| *worst < rank);
+        if !is_unranked && !is_news && is_outranked {
+            self.effects.extend(old.and_then(|held| held.parcel).map(Effect::Forget));
+            return;
+        }
+        let parcel = self.hand_over(old, &shown, is_news);
+        self.held.insert(rank.1, Held { shown, parcel, bytes: bytes as u32 });
+        if is_pooled {
+            self.pooled.insert(rank);
+        }
+        if is_unranked {
+            return;
+        }
+        self.waiting.insert(rank);
+        self.waiting_bytes += bytes;
+        // The best stays, however large it is.
+        while self.waiting_bytes > WAITING_BYTES
+            && let Some(&worst) = self.waiting.last().filter(|_| self.waiting.len() > 1)
+        {
+            self.release(worst);
+        }
+    }
+
+    /// When another record may [`visit`](Self::visit).
+    pub(super) fn visit_at(&self) -> Moment {
+        self.visits.room_at()
+    }
+
+    /// Has the next look keep a record for a while, unless it is here already.
+    pub(super) fn visit(&mut self, slot: RecordSlot, catalog: &Catalog, now: Moment) {
+        while let Some(over) = self.visits.end_one(now) {
+            self.departed.push(over);
+        }
+        if self.get(slot).is_none() {
+            self.visits.begin(slot, catalog[slot].disk_bytes, now);
+        }
+    }
+
+    /// Some of a record has left the pool.
+    pub(super) fn note_departure(&mut self, slot: RecordSlot) {
+        self.departed.push(slot);
+    }
+
+    /// Moves records that have left the pool, or whose visits are over, into the memory limit for waiting ones, without
+    /// waiting for their next look. Calls can evict records faster than looks are done, and each
+    /// would keep its transactions in memory meanwhile.
+    pub(super) fn demote_departed(&mut self, catalog: &Catalog) {
+        while let Some(slot) = self.departed.pop() {
+            if let Some(held) = self.held.get(&slot).filter(|held| held.bytes == 0)
+                && catalog[slot].state == State::Waiting
+            {
+                self.hold(catalog.rank(slot), held.shown.clone(), false, false);
+            }
+        }
+    }
+
+    /// Lets go of a record, if it is here.
+    pub(super) fn release(&mut self, rank: Rank) {
+        let parcel = self.take(rank).and_then(|held| held.parcel);
+        self.effects.extend(parcel.map(Effect::Forget));
+    }
+
+    /// Lets go of a record that has confirmed, if it is here.
+    pub(super) fn release_confirmed(&mut self, rank: Rank) {
+        let parcel = self.take(rank).and_then(|held| held.parcel);
+        self.effects.extend(parcel.map(Effect::Confirmed));
+    }
+
+    /// Has the courier offer this to each builder until it has answered, whatever is held of the record.
+    pub(super) fn offer_once(&mut self, shown: &Shown) {
+        let id = self.new_parcel(shown);
+        let keep = Effect::Package { id, contents: shown.contents(), is_new: false };
+        self.effects.extend([keep, Effect::Confirmed(id)]);
+    }
+
+    /// Takes the new contents of a record, if it is here. Its next look counts their size.
+    pub(super) fn replace(&mut self, slot: RecordSlot, record: &Arc<Record>) {
+        if let Some(held) = self.held.get_mut(&slot) {
+            // A payment that has become a package must be handed over as one.
+            if held.shown.record.kind() != record.kind() {
+                self.effects.extend(held.parcel.take().map(Effect::Forget));
+            }
+            held.shown.record = record.clone();
+        }
+    }
+
+    pub(super) fn best_pooled(&self) -> impl Iterator<Item = &Shown> {
+        self.pooled.iter().filter_map(|(_, slot)| self.get(*slot))
+    }
+
+    /// The next `count` pooled records that beat `price`. Each call goes on where the last one ended, and after
+    /// the end starts again below the `count` best.
+    pub(super) fn pooled_in_turn(&mut self, count: usize, price: Priority) -> Vec<Arc<[Tx]>> {
+        let Some(&first) = self.pooled.iter().nth(count) else { return Vec::new() };
+        let from = self.next_in_turn.filter(|it| *it > first).unwrap_or(first);
+        let mut ranks = self.pooled.range(from..).take_while(|(it, _)| it.0 >= price);
+        let shown = ranks.by_ref().take(count).filter_map(|(_, slot)| self.get(*slot));
+        let packages = shown.map(|it| it.txs.clone()).collect();
+        self.next_in_turn = ranks.next().copied();
+        packages
+    }
+
+    /// The pooled records and then the waiting ones, each best first.
+    pub(super) fn slots(&self) -> impl Iterator<Item = RecordSlot> {
+        self.pooled.iter().chain(&self.waiting).map(|(_, slot)| *slot)
+    }
+
+    /// Adds to the effects, which must reach the node in order.
+    pub(super) fn ask_for(&mut self, effects: impl IntoIterator<Item = Effect>) {
+        self.effects.extend(effects);
+    }
+
+    pub(super) fn poll_effect(&mut self) -> Option<Effect> {
+        self.effects.pop_front()
+    }
+
+    fn take(&mut self, rank: Rank) -> Option<Held> {
+        let held = self.held.remove(&rank.1)?;
+        let order = if held.bytes == 0 { &mut self.pooled } else { &mut self.waiting };
+        order.remove(&rank);
+        self.waiting_bytes -= held.bytes as usize;
+        Some(held)
+    }
+
+    fn hand_over(&mut self, old: Option<Held>, new: &Shown, is_news: bool) -> Option<ParcelId> {
+        let mut carried = old.and_then(|held| Some((held.parcel?, held.shown)));
+        let is_over = |old: &Shown| old.rung != new.rung || new.txs.is_empty();
+        if let Some((id, _)) = carried.take_if(|(_, old)| is_over(old)) {
+            self.effects.push_back(Effect::Forget(id));
+        }
+        if new.txs.is_empty() {
+            return None;
+        }
+        let (id, is_up_to_date) = match carried {
+            Some((id, old)) => (id, old.txs == new.txs && old.joints == new.joints),
+            None => (self.new_parcel(new), false),
+        };
+        if is_news || !is_up_to_date {
+            let (contents, is_new) = (new.contents(), is_news);
+            self.effects.push_back(match new.record.kind().is_by_courier() {
+                true => Effect::Package { id, contents, is_new },
+                false => Effect::Payment { id, contents, is_new },
+            });
+        }
+        Some(id)
+    }
+
+    fn new_parcel(&mut self, shown: &Shown) -> ParcelId {
+        self.parcels_made += 1;
+        ParcelId { priority: shown.record.priority_of(shown.rung), serial: self.parcels_made }
+    }
+}
+
+fn size_bytes(record: &Record) -> usize {
+    RECORD_OVERHEAD_BYTES + record.all_txs().map(Tx::allocated_bytes).sum::<usize>()
+}

@@ -1,0 +1,373 @@
+//! A lone node's way from a draft to its effects: one write to its own disk, in the place of a log.
+//!
+//! Neither the pool nor any record is touched until the disk has synced. So a failed write changes
+//! nothing, and no peer hears of a package that a crash could lose. If the pool or the records have moved
+//! on by then, the write is taken back.
+
+use std::collections::VecDeque;
+
+use ferro_chain::Tx;
+use ferro_wire::Moment;
+use smallvec::SmallVec;
+
+use super::apply::{admit, apply, offer_added, revise_note};
+use super::draft::{Draft, Then};
+use super::effects::{Save, remainders};
+use super::horizon::Horizon;
+use super::line::Ticket;
+use super::pairing::Paired;
+use super::request::{ImportOutcome, Request};
+use super::stop::Stop;
+use super::{Calls, Checking, Halt, Step, Waiting, failure_of, import};
+use crate::catalog::Entry;
+use crate::context::Context;
+use crate::reconciler::Reconciler;
+use crate::records::Records;
+use crate::{CallId, Import, Reply, StorageError, WriteId};
+
+/// The most times that a ladder's note is rewritten before the reply, in case the price keeps
+/// moving. After that the reply goes first, and the note follows.
+const MAX_REVISIONS: u8 = 8;
+
+/// The calls that wait for this node's disks.
+#[derive(Default)]
+pub(super) struct Direct {
+    /// What to do when each unfinished write is done, oldest first.
+    pending: VecDeque<(WriteId, Pending)>,
+    /// Replies that wait until the chain's store has this many steps. Their records are in effect.
+    held: VecDeque<(u64, CallId, Reply)>,
+}
+
+enum Pending {
+    Save(Ticket, Box<Saving>),
+    /// Deletes the records of a package that the pool refused after its write. The refusal promises that
+    /// nothing is saved, so it waits. If they cannot be deleted, the call is in doubt.
+    Undo(CallId, Box<Reply>, Entries),
+    /// Deletes records that were drafted too early, so that their call can start again.
+    Retract(Ticket, Box<Saving>),
+    Ancestor(CallId),
+}
+
+/// That of a call's own record, and then those of its remainders.
+type Entries = SmallVec<[Entry; 1]>;
+
+/// A call whose records are being written.
+pub(super) struct Saving {
+    call: Waiting,
+    draft: Draft,
+    remainders: Vec<Save>,
+    entries: Entries,
+    /// How often its note has been written again. From the first time on, its record is on disk.
+    revisions: u8,
+    /// Whether it was drafted while others that bear on it may have been under way.
+    is_early: bool,
+    /// See [`Records::made_without_calls`]. The line knows nothing of those.
+    made_before: u64,
+}
+
+impl Saving {
+    /// Whether the other records are still as its draft found them.
+    fn still_holds(
+        &mut self,
+        horizon: &Horizon<'_>,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
+    ) -> bool {
+        let seen = std::mem::replace(&mut self.made_before, reconciler.records.made_without_calls);
+        if !std::mem::take(&mut self.is_early) && seen == self.made_before {
+            return true;
+        }
+        let Draft { body, note, relations, .. } = &self.draft;
+        let is_related_alike = match &self.call.request {
+            Request::Import(import) => draft_import(Import::clone(import), reconciler, cx)
+                .is_ok_and(|now| {
+                    (&now.relations, now.note.is_idle()) == (relations, note.is_idle())
+                }),
+            _ => horizon.relations(&body.record, reconciler, cx).is_ok_and(|now| now == *relations),
+        };
+        let names = |saves: &[Save]| {
+            Vec::from_iter(saves.iter().map(|save| (save.body.record.id(), save.repeats)))
+        };
+        is_related_alike
+            && remainders(&mut self.draft, usize::MAX, reconciler, cx)
+                .is_ok_and(|now| names(&now) == names(&self.remainders))
+    }
+}
+
+impl Calls {
+    /// Saves an ancestor for the records that will follow. It bears on no other call, so it skips the line.
+    pub(super) fn write_ancestor(
+        &mut self,
+        id: CallId,
+        tx: &Tx,
+        records: &mut Records,
+        now: Moment,
+    ) {
+        let Records { shared, store, .. } = records;
+        let key = shared.import(tx, store, now);
+        let reply = match key.map(|key| (key, store.unwritten(key).cloned())) {
+            Some((key, Some(bytes))) => {
+                let write = store.write(vec![(key, Some(bytes.to_vec()))]);
+                return self.direct.pending.push_back((write, Pending::Ancestor(id)));
+            }
+            Some((_, None)) => Reply::Imported(ImportOutcome::Known),
+            None => Reply::StorageFailed(StorageError::Failed("no room for more ancestors".into())),
+        };
+        self.replies.push_back((id, reply));
+    }
+
+    pub(crate) fn handle_written(
+        &mut self,
+        id: WriteId,
+        result: Result<(), StorageError>,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) {
+        let (oldest, pending) = self.direct.pending.pop_front().expect("a write was asked for");
+        assert_eq!(id, oldest, "writes finish in order");
+        match (pending, result) {
+            (Pending::Save(ticket, saving), Ok(())) => {
+                self.advance([(ticket, Step::Finish(saving))], reconciler, cx)
+            }
+            (Pending::Save(ticket, saving), Err(error)) => {
+                self.fail(*saving, error, reconciler, cx);
+                self.leave(ticket, reconciler, cx);
+            }
+            (Pending::Ancestor(id), result) => {
+                let saved = |()| Reply::Imported(ImportOutcome::Saved);
+                self.replies.push_back((id, result.map_or_else(Reply::StorageFailed, saved)));
+            }
+            (Pending::Undo(id, reply, _), Ok(())) => self.replies.push_back((id, *reply)),
+            (Pending::Undo(id, _, entries), Err(error)) => {
+                self.doubt(id, &entries, &error, reconciler, cx)
+            }
+            (Pending::Retract(ticket, saving), Ok(())) => {
+                self.advance([(ticket, Step::Judge(saving.call))], reconciler, cx)
+            }
+            (Pending::Retract(ticket, saving), Err(error)) => {
+                self.doubt(saving.call.id, &saving.entries, &error, reconciler, cx);
+                self.leave(ticket, reconciler, cx);
+            }
+        }
+    }
+
+    pub(crate) fn release_replies(&mut self, saved_steps: u64) {
+        while let Some((_, id, reply)) = self.direct.held.pop_front_if(|it| it.0 <= saved_steps) {
+            self.replies.push_back((id, reply));
+        }
+    }
+
+    /// Takes a call as far as its write. Returns whether it is over without one.
+    pub(super) fn start(
+        &mut self,
+        ticket: Ticket,
+        call: Waiting,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> bool {
+        let paired = match self.pair_and_verify(&call, reconciler, cx) {
+            Ok(paired) => paired,
+            Err(check) => {
+                self.checks.push(check, Checking::Call(ticket, Step::Judge(call)));
+                return false;
+            }
+        };
+        let draft = match (self.line.halt_of(ticket), paired) {
+            (Some(halt), _) => Err(halt.reply().into()),
+            (None, Paired { request: Request::Import(import), .. }) => {
+                draft_import(*import, reconciler, cx)
+            }
+            (None, paired) => {
+                let horizon = self.sequencer.horizon(call.position, reconciler);
+                Draft::of(paired, &horizon, reconciler, cx)
+            }
+        };
+        let reply = match draft.and_then(|draft| self.write(draft, call.is_free, reconciler, cx)) {
+            Ok((write, draft, remainders, entries)) => {
+                let is_early = !self.line.is_first(ticket) || !remainders.is_empty();
+                for entry in &entries {
+                    self.sequencer.note_index(call.position, entry.index());
+                }
+                let (revisions, made_before) = (0, reconciler.records.made_without_calls);
+                let saving =
+                    Saving { call, draft, remainders, entries, revisions, is_early, made_before };
+                self.direct.pending.push_back((write, Pending::Save(ticket, Box::new(saving))));
+                return false;
+            }
+            // An earlier call of its batch may yet take the obstacle away.
+            Err(_) if !self.line.is_first(ticket) => {
+                self.line.hold(ticket, Step::Judge(call));
+                return false;
+            }
+            Err(stop) => stop.into_reply(&call.request),
+        };
+        // Its router will send this call again, and those behind it must not have gone first.
+        if let Reply::Void { committed, .. } = reply {
+            self.line.halt_batch(ticket, Halt::Void { committed });
+        }
+        self.reply(call.id, reply, cx);
+        true
+    }
+
+    /// Lets a call whose record is on disk take effect. Returns whether it is over.
+    pub(super) fn finish(
+        &mut self,
+        ticket: Ticket,
+        mut saving: Box<Saving>,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> bool {
+        if !self.line.is_first(ticket) {
+            self.line.hold(ticket, Step::Finish(saving));
+            return false;
+        }
+        if let Some(halt) = self.line.halt_of(ticket) {
+            self.writing.remove(&saving.entries);
+            self.undo(saving.call.id, halt.reply(), saving.entries, reconciler, cx);
+            return true;
+        }
+        // Pairing gives a call members that it has not claimed, so the line may have let a rival by.
+        let horizon = self.sequencer.horizon(saving.call.position, reconciler);
+        if !saving.still_holds(&horizon, reconciler, cx) {
+            self.writing.remove(&saving.entries);
+            let write = delete(&saving.entries, reconciler);
+            self.direct.pending.push_back((write, Pending::Retract(ticket, saving)));
+            return false;
+        }
+        // The answers of its first check may have been lost meanwhile, or it may have come to need more.
+        if let Some(check) = cx.pool.signature_check(&saving.draft.unverified(), cx.chain) {
+            self.checks.push(check, Checking::Call(ticket, Step::Finish(saving)));
+            return false;
+        }
+        if saving.revisions < MAX_REVISIONS && revise_note(&mut saving.draft, reconciler, cx) {
+            (saving.entries[0].has_note, saving.revisions) = (true, saving.revisions + 1);
+            let note = (saving.entries[0].serial.note_key(), Some(saving.draft.note.encode()));
+            let write = reconciler.records.store.write(vec![note]);
+            self.direct.pending.push_back((write, Pending::Save(ticket, saving)));
+            return false;
+        }
+        self.writing.remove(&saving.entries);
+        self.take_effect(*saving, reconciler, cx);
+        true
+    }
+
+    fn take_effect(&mut self, saving: Saving, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
+        let Saving { call: Waiting { id, .. }, mut draft, remainders, entries, .. } = saving;
+        let written = draft.note;
+        let mut reply = match admit(&mut draft, reconciler, cx) {
+            Ok(reply) => reply,
+            Err(refusal) => return self.undo(id, *refusal, entries, reconciler, cx),
+        };
+        let Draft { body, note, relations, then, needs_blocks, .. } = draft;
+        let own = Save { body, note, repeats: relations.repeats };
+        let saves = entries.iter().copied().zip([own].into_iter().chain(remainders));
+        let added = apply(saves, &relations.ends, reconciler, cx);
+        let slot = added[0].0;
+        if note != written {
+            reconciler.records.write_note(slot, note);
+        }
+        if note.progress.is_above(&written.progress) {
+            reconciler.records.store.note_climb(entries[0].serial.note_key());
+        }
+        // An import waits for its turn, so that the best of many go first.
+        match then {
+            Then::Admit(_) | Then::Climb(..) => offer_added(added, reconciler, cx),
+            Then::Abandon | Then::Import { .. } => {
+                reconciler.records.share_ancestors(slot, &added[0].1)
+            }
+        }
+        // A kill would lose those blocks, and nobody sends a block again once it has been undone.
+        if needs_blocks && !cx.steps_being_saved.is_empty() {
+            self.note_reply(id, &mut reply, cx);
+            self.direct.held.push_back((cx.steps_being_saved.end, id, reply));
+        } else {
+            self.reply(id, reply, cx);
+        }
+    }
+
+    /// Ends a call whose write has failed.
+    fn fail(
+        &mut self,
+        Saving { call, entries, revisions, .. }: Saving,
+        error: StorageError,
+        reconciler: &mut Reconciler,
+        cx: &Context<'_>,
+    ) {
+        self.writing.remove(&entries);
+        let (id, failure) = (call.id, failure_of(&call.request));
+        match error {
+            _ if revisions > 0 => self.undo(id, failure(error), entries, reconciler, cx),
+            StorageError::InDoubt(_) => self.reply(id, Reply::InDoubt(error), cx),
+            StorageError::Failed(_) => self.reply(id, failure(error), cx),
+        }
+    }
+
+    /// Writes a call's record and its remainders together, so that a kill leaves all or none.
+    fn write(
+        &mut self,
+        mut draft: Draft,
+        is_free: bool,
+        reconciler: &mut Reconciler,
+        cx: &Context<'_>,
+    ) -> Result<(WriteId, Draft, Vec<Save>, Entries), Stop> {
+        let mut remainders = remainders(&mut draft, usize::MAX, reconciler, cx)?;
+        let (records, relations) = (&mut reconciler.records, &draft.relations);
+        draft.body.replaces = relations.repeats.iter().map(|old| old.serial).collect();
+        draft.body.ends = relations.ends.iter().map(|old| old.serial).collect();
+        let (entry, mut puts) = draft.body.puts(draft.note, records.next_serial);
+        if !is_free {
+            self.quota.check((&entry, &draft), &self.writing, records)?;
+        }
+        records.take_serial();
+        let mut entries = Entries::from_buf([entry]);
+        for Save { body, note, repeats } in &mut remainders {
+            body.replaces = repeats.iter().map(|old| old.serial).collect();
+            let (entry, more) = body.puts(*note, records.take_serial());
+            entries.push(entry);
+            puts.extend(more);
+        }
+        self.writing.add(&entries);
+        let changes = puts.into_iter().map(|(key, bytes)| (key, Some(bytes))).collect();
+        Ok((records.store.write(changes), draft, remainders, entries))
+    }
+
+    fn undo(
+        &mut self,
+        id: CallId,
+        mut reply: Reply,
+        entries: Entries,
+        reconciler: &mut Reconciler,
+        cx: &Context<'_>,
+    ) {
+        // The calls that waited for this one go on now, and may be its children.
+        self.note_reply(id, &mut reply, cx);
+        let write = delete(&entries, reconciler);
+        self.direct.pending.push_back((write, Pending::Undo(id, Box::new(reply), entries)));
+    }
+
+    /// Answers a call whose records cannot be deleted for now, and that a start would find.
+    fn doubt(
+        &mut self,
+        id: CallId,
+        entries: &[Entry],
+        error: &StorageError,
+        reconciler: &mut Reconciler,
+        cx: &Context<'_>,
+    ) {
+        entries
+            .iter()
+            .flat_map(Entry::keys)
+            .for_each(|key| reconciler.records.store.delete_later(key));
+        self.reply(id, Reply::InDoubt(StorageError::InDoubt(error.to_string())), cx);
+    }
+}
+
+fn draft_import(import: Import, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Draft, Stop> {
+    let survey = import::survey((&import.body.record, import.note), reconciler, cx)?;
+    import::draft(import, &survey, reconciler, cx)
+}
+
+fn delete(entries: &[Entry], reconciler: &mut Reconciler) -> WriteId {
+    let keys = entries.iter().flat_map(Entry::keys);
+    reconciler.records.store.write(keys.map(|key| (key, None)).collect())
+}

@@ -1,0 +1,445 @@
+//! The first step of a call: its dry run, and the record that it would save. No record changes here.
+
+use std::collections::BTreeSet;
+
+use ferro_chain::{Tx, Txid};
+use ferro_pool::Standing;
+use ferro_wire::courier::Priority;
+
+use super::horizon::Horizon;
+use super::pairing::Paired;
+use super::relations::Relations;
+use super::request::{AbandonError, LadderSubmission, LadderVerdict, Request, Submission};
+use super::stop::Stop;
+use super::unpooled::offer_rivals;
+use crate::ancestors::{find_tx, missing_from, parents, pooled_tx, recently_confirmed};
+use crate::catalog::{RecordSlot, State};
+use crate::context::{ClientPackage, Context, worst_chunk};
+use crate::disk::format::{Body, EncodedTxs, Note};
+use crate::disk::progress::Progress;
+use crate::fate::{Fate, Outlook, RungOutlook};
+use crate::ladder::choice::choose;
+use crate::ladder::climb::Climb;
+use crate::ladder::vetting::{BadLadder, vet, vet_confirmed};
+use crate::limits;
+use crate::reconciler::{Reconciler, at_least_made};
+use crate::record::{Record, RecordKind, Rung, Submitter, Terms};
+use crate::siblings::joined_to;
+use crate::status::{kept_out, latest};
+use crate::{Reply, StorageError};
+
+/// Who makes a call, and where it stands.
+#[derive(Clone, Copy)]
+struct Origin<'a> {
+    submitter: Submitter,
+    horizon: &'a Horizon<'a>,
+}
+
+/// A record to write, and what to do when it is on disk.
+#[derive(Debug)]
+pub(super) struct Draft {
+    pub body: Body,
+    pub note: Note,
+    pub relations: Relations,
+    pub then: Then,
+    /// Whether only the latest blocks can tell what some of its ancestors spend.
+    pub needs_blocks: bool,
+}
+
+/// The rest of a call.
+#[derive(Debug)]
+pub(super) enum Then {
+    Admit(ClientPackage),
+    /// Admit the rung to start on, with these ancestors that the pool lacks.
+    Climb(LadderSubmission, Vec<Tx>),
+    Abandon,
+    Import {
+        is_settled: bool,
+        /// What goes on of it, if a later record supersedes it.
+        parts: Vec<Body>,
+    },
+}
+
+impl Draft {
+    /// The wanted record that this one repeats, if it has not ended.
+    pub fn repeated(&self, reconciler: &Reconciler) -> Option<RecordSlot> {
+        repeated(&self.relations, reconciler)
+    }
+
+    /// The transactions whose signatures the pool may ask for when it admits the package.
+    pub fn unverified(&self) -> Vec<Tx> {
+        match &self.then {
+            Then::Admit(package) if !package.is_verified => {
+                [&*package.txs, &package.ancestors].concat()
+            }
+            Then::Climb(ladder, ancestors) => {
+                [&*ladder.parents, &ladder.children, ancestors].concat()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Judges any call but an import, which is another node's verdict already.
+    pub fn of(
+        Paired { request, ancestors, is_lone, submitter }: Paired,
+        horizon: &Horizon<'_>,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> Result<Self, Stop> {
+        let origin = Origin { submitter, horizon };
+        let outbid = offer_rivals(&request, submitter, reconciler, cx)?;
+        let mut draft = match request {
+            Request::Submit(submission) => {
+                Self::package(submission, is_lone, origin, reconciler, cx)
+            }
+            Request::Ladder(ladder) => Self::ladder(ladder, ancestors, origin, reconciler, cx),
+            Request::Abandon(txid) => Self::abandonment(txid, origin, reconciler, cx),
+            Request::Import(_) => unreachable!("an import is not judged"),
+        }?;
+        if let Some(refusal) = outbid.filter(|_| draft.repeated(reconciler).is_none()) {
+            let (record, verdict) = (&draft.body.record, Err(refusal));
+            if Outlook::of(record, cx.pool, cx.chain).fate() == Fate::Open {
+                return Err(Stop::from(match record.rungs().len().checked_sub(1) {
+                    Some(rung) => Reply::Ladder(Ok(LadderVerdict { rung, verdict })),
+                    None => Reply::Judged(verdict),
+                }));
+            }
+        }
+        if let Some(old) =
+            draft.relations.repeats.and_then(|old| old.slot(&reconciler.records.catalog))
+        {
+            keep_ancestors(&mut draft.body, &reconciler.records.read(old)?);
+        }
+        Ok(draft)
+    }
+
+    fn package(
+        Submission { txs, max_feerate, by_courier }: Submission,
+        is_lone: bool,
+        origin: Origin<'_>,
+        reconciler: &Reconciler,
+        cx: &mut Context<'_>,
+    ) -> Result<Self, Stop> {
+        let ancestors = ancestors_kept_out(&txs, reconciler, cx)?;
+        let mut client_package =
+            ClientPackage { is_lone, ..ClientPackage::new(txs, ancestors, max_feerate) };
+        let accepted =
+            cx.test_package(&client_package).map_err(|it| Reply::Judged(Err(it)))?.accepted;
+        if client_package.fails_as_confirmed(&accepted) {
+            return Err(Reply::Judged(Ok(accepted)).into());
+        }
+        let mut is_verified = true;
+        let members = client_package.txs.iter().zip(&accepted.members).map(|(tx, member)| {
+            good_witness(tx, member.standing == Standing::Confirmed, &mut is_verified, cx)
+        });
+        let members = members.collect();
+        let terms = if by_courier { Terms::Package } else { Terms::Payment };
+        let mut record = new_record(origin, terms, members, &client_package.ancestors, cx);
+        limits::check(&record).map_err(|it| Reply::Judged(Err(it.into())))?;
+        record.is_verified = is_verified;
+        client_package.is_verified = has_verified(&record, &client_package.txs);
+
+        let relations = origin.horizon.relate(&mut record, reconciler, cx)?;
+        let old = repeated(&relations, reconciler);
+        // A confirmed package has no chunk, and needs its priority again if its block is undone.
+        let kept = old.map(|old| reconciler.records.catalog[old].priority);
+        record.priority = worst_chunk(&accepted).map(Priority::from).or(kept).unwrap_or_default();
+        // If the earlier record used the courier, its repeat does too.
+        if old.is_some_and(|old| reconciler.records.catalog[old].kind == RecordKind::Package) {
+            record.terms = Terms::Package;
+        }
+        let note = old.map(|old| reconciler.note(old, cx.chain)).unwrap_or_default();
+        let (body, needs_blocks) = body_of(record, cx);
+        Ok(Self { body, note, relations, then: Then::Admit(client_package), needs_blocks })
+    }
+
+    fn ladder(
+        ladder: LadderSubmission,
+        remembered: Vec<Tx>,
+        origin: Origin<'_>,
+        reconciler: &Reconciler,
+        cx: &mut Context<'_>,
+    ) -> Result<Self, Stop> {
+        let refused = |rung, it| Reply::Ladder(Ok(LadderVerdict { rung, verdict: Err(it) }));
+        let all: Vec<Tx> = ladder.parents.iter().chain(&ladder.children).cloned().collect();
+        let ancestors = [ancestors_kept_out(&all, reconciler, cx)?, remembered].concat();
+        let mut record = ladder_record(&ladder, origin, &ancestors, cx);
+        limits::check(&record).map_err(|it| refused(0, it.into()))?;
+        let old = reconciler.records.repeat_of(&record)?;
+        let old = old.filter(|(slot, _)| reconciler.records.catalog[*slot].is_wanted());
+        match &old {
+            // Some of its rungs may have lost their coins since, so they are not vetted again. It may
+            // have ancestors that the pool has lost, and with them the values of coins.
+            Some((slot, _)) => {
+                let held = reconciler.records.read(*slot)?.record;
+                let held = mended(held, &record, cx);
+                let Record { stamp, seen, after, .. } = record;
+                let ancestors = missing_from(&held, |txid| find_tx(&record.ancestors, txid));
+                let ancestors = [&*held.ancestors, &ancestors].concat().into();
+                let (lost_after, is_remainder) = (0, false);
+                record = Record { stamp, seen, after, lost_after, ancestors, is_remainder, ..held };
+                record.fuse = None;
+                limits::shed_excess(&mut record);
+                if let Terms::Ladder { deadline_height, .. } = &mut record.terms {
+                    *deadline_height = ladder.deadline_height;
+                }
+            }
+            None => vet_rungs(&mut record, &ladder, &ancestors, cx)?,
+        }
+        let mut note = old.map(|(old, _)| reconciler.note(old, cx.chain)).unwrap_or_default();
+        let (rung, client_package) = first_rung(&record, &mut note, &ladder, &ancestors, cx);
+        cx.test_package(&client_package).map_err(|refusal| refused(rung, refusal))?;
+        // Last, so that a gateway does not try again a call that is refused in any case.
+        let relations = origin.horizon.relate(&mut record, reconciler, cx)?;
+        let (body, needs_blocks) = body_of(record, cx);
+        Ok(Self { body, note, relations, then: Then::Climb(ladder, ancestors), needs_blocks })
+    }
+
+    fn abandonment(
+        txid: Txid,
+        origin: Origin<'_>,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> Result<Self, Stop> {
+        // It is kept even then, if the package may be on its way here.
+        if latest(reconciler, txid, cx)?.is_none() && !origin.horizon.is_routed() {
+            return Err(Reply::Abandoned(Err(AbandonError::Unknown)).into());
+        }
+        let terms = Terms::Abandonment { txid: Box::new(txid), height: cx.tip_height() };
+        let mut record = new_record(origin, terms, Box::default(), &[], cx);
+        let mut holders = reconciler.records.named(txid, |_| true);
+        if let Some((_, holder)) = holders.next().transpose()? {
+            let outlook = RungOutlook::of([txid], &holder, cx.pool, cx.chain);
+            let mut family = [outlook.unconfirmed, outlook.withheld].concat();
+            family.retain(|tx| {
+                tx.txid() == txid || reconciler.records.shared.get(&tx.txid()).is_none()
+            });
+            record.ancestors = family.into();
+        }
+        let relations = origin.horizon.relate(&mut record, reconciler, cx)?;
+        let body = Body::new(record, EncodedTxs::default());
+        Ok(Self {
+            body,
+            note: Note::default(),
+            relations,
+            then: Then::Abandon,
+            needs_blocks: false,
+        })
+    }
+}
+
+/// The saved ancestors of `txs` that only the floor or the cap keeps out of the pool.
+pub(super) fn ancestors_kept_out(
+    txs: &[Tx],
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<Vec<Tx>, StorageError> {
+    let mut found: Vec<Tx> = Vec::new();
+    let is_among = |txs: &[Tx], txid: Txid| txs.iter().any(|tx| tx.txid() == txid);
+    let mut asked = BTreeSet::new();
+    for parent in txs.iter().flat_map(parents).filter(|parent| asked.insert(*parent)) {
+        let family = kept_out(reconciler, parent, cx.pool, cx.chain)?;
+        for tx in family {
+            if !is_among(txs, tx.txid()) && !is_among(&found, tx.txid()) {
+                found.push(tx);
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// The rung that a ladder starts on, or its dearest if none is acceptable. Moves `note` there.
+pub(super) fn first_rung(
+    record: &Record,
+    note: &mut Note,
+    ladder: &LadderSubmission,
+    ancestors: &[Tx],
+    cx: &mut Context<'_>,
+) -> (usize, ClientPackage) {
+    let mut climb = Climb::new(record, note.progress).expect("it is a ladder");
+    let outlook = Outlook::of(record, cx.pool, cx.chain);
+    let mut rung = record.rung_count() - 1;
+    match outlook.fate() {
+        Fate::Confirmed { rung: confirmed, .. } => rung = confirmed,
+        Fate::Conflicted => {}
+        Fate::Open => {
+            climb.catch_up(record, cx);
+            let siblings = ancestors.iter().filter(|tx| record.find(&tx.txid()).is_none());
+            let choice = choose(record, &outlook, &climb, &Vec::from_iter(siblings.cloned()), cx);
+            if choice.is_acceptable {
+                rung = choice.rung;
+                climb.show(rung, cx);
+                note.progress = climb.progress;
+            }
+        }
+    }
+    let client_package = rung_package(ladder, rung, ancestors);
+    (
+        rung,
+        ClientPackage { is_verified: has_verified(record, &client_package.txs), ..client_package },
+    )
+}
+
+/// Gives a repeat the ancestors of the record whose place it takes. Those that have confirmed since may
+/// be needed again, and be nowhere else.
+pub(super) fn keep_ancestors(Body { record, confirmed_ancestors, .. }: &mut Body, old: &Body) {
+    let lacking = old.record.ancestors.iter().filter(|tx| record.find(&tx.txid()).is_none());
+    let lacking = Vec::from_iter(lacking.cloned());
+    if !lacking.is_empty() {
+        record.ancestors = [&*record.ancestors, &lacking].concat().into();
+        record.is_verified &= old.record.is_verified;
+        limits::shed_excess(record);
+    }
+    record.beaten = old.record.beaten.clone();
+    let mut confirmed = old.confirmed_ancestors.decode();
+    confirmed.retain(|tx| record.find(&tx.txid()).is_none());
+    let recent = confirmed_ancestors.decode();
+    let is_recent = |tx: &Tx| recent.iter().any(|other| other.txid() == tx.txid());
+    if !confirmed.iter().all(is_recent) {
+        let mut room = limits::MAX_CONFIRMED_BYTES
+            - confirmed
+                .iter()
+                .map(|tx| tx.bytes().len())
+                .sum::<usize>()
+                .min(limits::MAX_CONFIRMED_BYTES);
+        for tx in recent {
+            if !confirmed.contains(&tx)
+                && let Some(left) = room.checked_sub(tx.bytes().len())
+            {
+                room = left;
+                confirmed.push(tx);
+            }
+        }
+        *confirmed_ancestors = EncodedTxs::new(&confirmed);
+    }
+}
+
+/// Where an imported ladder stands, if it repeats one that is here.
+pub(super) fn imported_progress(
+    note: Note,
+    repeats: Option<RecordSlot>,
+    reconciler: &Reconciler,
+) -> Progress {
+    let Some(mut climb) = repeats.and_then(|old| reconciler.ladders.get(old)) else {
+        return note.progress;
+    };
+    climb.import(note.progress);
+    climb.progress
+}
+
+fn repeated(relations: &Relations, reconciler: &Reconciler) -> Option<RecordSlot> {
+    relations.repeats?.wanted_slot(&reconciler.records.catalog)
+}
+
+/// A record with the ancestors that are pooled or among `kept_out`, and as yet no priority.
+fn new_record(
+    origin: Origin<'_>,
+    terms: Terms,
+    members: Box<[Tx]>,
+    kept_out: &[Tx],
+    cx: &Context<'_>,
+) -> Record {
+    let Origin { submitter, horizon } = origin;
+    let mut record = Record { submitter, is_verified: true, ..horizon.record(terms, members) };
+    let source = |txid: &Txid| pooled_tx(cx.pool, txid).or_else(|| find_tx(kept_out, txid));
+    record.ancestors = missing_from(&record, source).into();
+    record
+}
+
+fn ladder_record(
+    ladder: &LadderSubmission,
+    origin: Origin<'_>,
+    kept_out: &[Tx],
+    cx: &Context<'_>,
+) -> Record {
+    let mut is_verified = true;
+    let mut good = |tx: &Tx| {
+        good_witness(tx, cx.chain.confirmed_height(&tx.txid()).is_some(), &mut is_verified, cx)
+    };
+    let members = ladder.parents.iter().map(&mut good).collect();
+    let rung = |child: &Tx| Rung { child: good(child), priority: Priority::default() };
+    let rungs = ladder.children.iter().map(rung).collect();
+    let terms = Terms::Ladder { rungs, deadline_height: ladder.deadline_height };
+    Record { is_verified, ..new_record(origin, terms, members, kept_out, cx) }
+}
+
+/// `held`, with each witness that its repeat proves to be valid. An import's may be forged.
+fn mended(mut held: Record, repeat: &Record, cx: &Context<'_>) -> Record {
+    if !held.is_verified {
+        let offered = Vec::from_iter(repeat.all_txs().cloned());
+        let mut proven = cx.pool.sendable(&offered, false, cx.chain);
+        proven.extend(repeat.members.iter().filter_map(|tx| cx.chain.confirmed_tx(&tx.txid(), 0)));
+        held.take_witnesses(&proven);
+        limits::shed_excess(&mut held);
+    }
+    held
+}
+
+/// Checks that the pool would take each rung if it paid enough, and that they make a ladder.
+fn vet_rungs(
+    record: &mut Record,
+    ladder: &LadderSubmission,
+    ancestors: &[Tx],
+    cx: &mut Context<'_>,
+) -> Result<(), Stop> {
+    let outlook = Outlook::of(record, cx.pool, cx.chain);
+    if matches!(outlook.fate(), Fate::Confirmed { .. }) {
+        // The other rungs have lost their coins, so their signatures must wait for a reorganization.
+        record.is_verified = false;
+        return vet_confirmed(record).map_err(|bad| Reply::Ladder(Err(bad)).into());
+    }
+    for rung in 0..ladder.children.len() {
+        let answer = match cx.test_package(&rung_package(ladder, rung, ancestors)) {
+            Err(refusal) if refusal.reason.is_fee() => continue,
+            Ok(_) => continue,
+            Err(refusal) if rung == 0 => Ok(LadderVerdict { rung, verdict: Err(refusal) }),
+            Err(refusal) => Err(BadLadder::Invalid(rung, Box::new(refusal))),
+        };
+        return Err(Reply::Ladder(answer).into());
+    }
+    let priorities = vet(record, &outlook, cx.pool.limits(), cx.chain);
+    record.set_priorities(&priorities.map_err(|bad| Reply::Ladder(Err(bad)))?);
+    Ok(())
+}
+
+/// One rung, with those of `ancestors` that it descends from, or that pay for those.
+fn rung_package(ladder: &LadderSubmission, rung: usize, ancestors: &[Tx]) -> ClientPackage {
+    let txs = ladder.package(rung);
+    let ancestors = joined_to(&txs, ancestors);
+    ClientPackage { is_rung: true, ..ClientPackage::new(txs, ancestors, None) }
+}
+
+/// The version of a member to save. The pool skips one that is confirmed or pooled without looking at
+/// its witness, so the submitted one may be invalid.
+fn good_witness(tx: &Tx, is_confirmed: bool, is_verified: &mut bool, cx: &Context<'_>) -> Tx {
+    if is_confirmed {
+        let confirmed = cx.chain.confirmed_tx(&tx.txid(), 0);
+        *is_verified &= confirmed.is_some();
+        return confirmed.unwrap_or_else(|| tx.clone());
+    }
+    let twin = pooled_tx(cx.pool, &tx.txid());
+    twin.filter(|_| !cx.pool.has_heavier_twin(tx, cx.chain)).unwrap_or_else(|| tx.clone())
+}
+
+fn has_verified(record: &Record, txs: &[Tx]) -> bool {
+    record.is_verified && txs.iter().all(|tx| record.find(&tx.txid()) == Some(tx))
+}
+
+pub(super) fn body_of(record: Record, cx: &Context<'_>) -> (Body, bool) {
+    let (whole, is_partial) = recently_confirmed(&record, cx.chain);
+    (Body::new(record, EncodedTxs::new(&whole)), is_partial)
+}
+
+/// What the chain has made of the record, if anything.
+pub(super) fn settled_state(record: &Record, note: &Note, cx: &Context<'_>) -> State {
+    match Outlook::of(record, cx.pool, cx.chain).fate() {
+        Fate::Open => State::Unjudged,
+        Fate::Confirmed { height, .. } => {
+            State::Confirmed { height: at_least_made(height, record) }
+        }
+        Fate::Conflicted => {
+            let height = note.conflict_height(cx.chain).unwrap_or(cx.tip_height());
+            State::Conflicted { height: at_least_made(height, record) }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! What a call comes to once it is judged: records to save, and records to end.
+
+use super::draft::{Draft, Then};
+use super::relations::Handle;
+use super::survey::Survey;
+use crate::StorageError;
+use crate::catalog::Entry;
+use crate::context::Context;
+use crate::disk::format::{Body, Note, Serial};
+use crate::reconciler::Reconciler;
+use crate::record::RecordKind;
+use crate::remainder::Survivors;
+
+/// One record to save.
+#[derive(Clone, Debug)]
+pub(super) struct Save {
+    pub body: Body,
+    pub note: Note,
+    /// The record whose place it takes.
+    pub repeats: Option<Handle>,
+}
+
+impl Save {
+    pub fn new(body: Body, repeats: Option<Handle>) -> Self {
+        Self { body, note: Note::default(), repeats }
+    }
+}
+
+/// The [remainders](crate::remainder) that a draft leaves. Nearly always there are none. A record
+/// stays whole, and is not ended, if they would otherwise be more than `most`.
+pub(super) fn remainders(
+    Draft { body, relations, then, .. }: &mut Draft,
+    most: usize,
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<Vec<Save>, StorageError> {
+    let (records, mut saves) = (&reconciler.records, Vec::new());
+    if let Then::Import { parts, .. } = then {
+        save_parts(parts.clone(), &mut saves, reconciler, cx)?;
+    }
+    if body.record.kind() == RecordKind::Abandonment {
+        return Ok(saves);
+    }
+    for old in std::mem::take(&mut relations.ends) {
+        let Some(slot) = old.wanted_slot(&records.catalog) else { continue };
+        let survivors = Survivors::of_bump(&*records.get(slot)?, &body.record);
+        let count = saves.len();
+        if !survivors.is_empty() {
+            save_parts(records.read(slot)?.split(survivors, cx.chain), &mut saves, reconciler, cx)?;
+        }
+        if saves.len() <= most { relations.ends.push(old) } else { saves.truncate(count) }
+    }
+    Ok(saves)
+}
+
+/// Imports come in any order, so a later record may have ended a part already.
+fn save_parts(
+    mut parts: Vec<Body>,
+    saves: &mut Vec<Save>,
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<(), StorageError> {
+    let catalog = &reconciler.records.catalog;
+    while let Some(part) = parts.pop() {
+        let own = Entry::new(Serial(0), &part.record, 0).recency();
+        let survey = Survey::of(&part.record, &|entry| entry.recency() > own, reconciler, cx)?;
+        if survey.copy.is_some_and(|copy| catalog[copy].is_wanted())
+            || saves.iter().any(|other| other.body.record.is_same(&part.record))
+        {
+            continue;
+        }
+        match survey.ending(&part, reconciler, cx)? {
+            Some((_, smaller)) => parts.extend(smaller),
+            None => saves.push(Save::new(part, survey.relations(catalog).repeats)),
+        }
+    }
+    Ok(())
+}

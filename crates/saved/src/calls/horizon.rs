@@ -1,0 +1,159 @@
+//! Which records a call knows of, and so may end.
+//!
+//! Each committed record has an *index*: that of its entry in a group's log, or on a lone node one more than
+//! its serial. A router gives each call the highest that it knows. A call that a record with a higher index
+//! bears on is void, so one that was held up on its way undoes nothing that its client has done since.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use ferro_chain::Tx;
+use ferro_pool::blockers::Subject;
+use ferro_wire::Clock;
+
+use super::relations::{Handle, Relations};
+use super::stop::Stop;
+use super::survey::Survey;
+use crate::catalog::{Catalog, Entry};
+use crate::context::Context;
+use crate::reconciler::Reconciler;
+use crate::record::{Record, Terms};
+use crate::{BatchId, Reply, Routing, Stamp};
+
+/// More records than can be saved while one batch is under way.
+const MAX_BATCHED: usize = 1 << 17;
+
+/// Where a call stands among the others.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Position {
+    /// Without this it knows of every record.
+    pub routing: Option<Routing>,
+    /// It also knows of the records of the earlier calls of its batch.
+    pub batch: Option<BatchId>,
+    stamp: Stamp,
+}
+
+/// Gives calls their positions.
+#[derive(Debug, Default)]
+pub(super) struct Sequencer {
+    last_stamp: Stamp,
+    /// The indices of the latest routed calls that came in batches, and the same in order.
+    batched: BTreeSet<(BatchId, u64)>,
+    batched_in_order: VecDeque<(BatchId, u64)>,
+}
+
+/// A call's position, at the moment when it is judged.
+pub(super) struct Horizon<'a> {
+    position: Position,
+    batched: &'a BTreeSet<(BatchId, u64)>,
+    /// The highest index that a record can have by now.
+    highest: u64,
+    is_member: bool,
+}
+
+impl Position {
+    pub fn is_parked(self) -> bool {
+        self.routing.is_some_and(|routing| routing.is_parked)
+    }
+}
+
+impl Sequencer {
+    pub fn position(
+        &mut self,
+        routing: Option<Routing>,
+        batch: Option<BatchId>,
+        clock: Clock,
+    ) -> Position {
+        Position { routing, batch, stamp: self.stamp(clock) }
+    }
+
+    pub fn stamp(&mut self, clock: Clock) -> Stamp {
+        self.last_stamp = self.last_stamp.next().max(Stamp::at(clock));
+        self.last_stamp
+    }
+
+    /// The call at `position` is saving a record with this index.
+    pub fn note_index(&mut self, position: Position, index: u64) {
+        let Some(batch) = position.routing.and(position.batch) else { return };
+        self.batched.insert((batch, index));
+        self.batched_in_order.push_back((batch, index));
+        if self.batched_in_order.len() > MAX_BATCHED {
+            self.batched_in_order.pop_front().map(|oldest| self.batched.remove(&oldest));
+        }
+    }
+
+    pub fn horizon(&self, position: Position, reconciler: &Reconciler) -> Horizon<'_> {
+        let records = &reconciler.records;
+        let (highest, is_member) = (records.highest_index(), records.catalog.is_of_member());
+        Horizon { position, batched: &self.batched, highest, is_member }
+    }
+}
+
+impl Horizon<'_> {
+    /// A record of the call, with nothing but its members.
+    pub fn record(&self, terms: Terms, members: Box<[Tx]>) -> Record {
+        let Position { routing, stamp, .. } = self.position;
+        let after = self.is_member.then(|| routing.map_or(self.highest, |routing| routing.after));
+        Record { after, ..Record::new(stamp, terms, members) }
+    }
+
+    /// Whether a call that was made earlier may still be on its way here.
+    pub fn is_routed(&self) -> bool {
+        self.position.routing.is_some()
+    }
+
+    /// Finds the [`relations`](Self::relations) of the call's record, and makes it the newest of its kin.
+    pub fn relate(
+        &self,
+        record: &mut Record,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
+    ) -> Result<Relations, Stop> {
+        rise_above_kin(record, &reconciler.records.catalog);
+        self.relations(record, reconciler, cx)
+    }
+
+    /// What the call's record repeats and ends. It stops if the call is void.
+    pub fn relations(
+        &self,
+        record: &Record,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
+    ) -> Result<Relations, Stop> {
+        let catalog = &reconciler.records.catalog;
+        let survey = Survey::of(record, &|entry| self.is_later(entry), reconciler, cx)?;
+        // A router that has lost a reply sends the call again, and so meets its own record.
+        let is_live = survey.copy.is_some_and(|slot| catalog[slot].is_wanted());
+        // If a record that it outbids has been saved since, the call would take effect twice.
+        let outbids_any = !survey.spares.is_empty() || !survey.ends.is_empty();
+        let is_split = is_live && survey.is_copy_later && outbids_any;
+        let has_ended = is_split || !is_live && survey.ended_by.is_some();
+        if has_ended || !survey.spares.is_empty() {
+            return Err(Reply::Void { committed: self.highest, has_ended }.into());
+        }
+        let mut relations = survey.relations(catalog);
+        if self.is_member {
+            let repeated = reconciler.records.repeat_of(record)?;
+            relations.repeats = repeated.map(|(slot, _)| Handle::of(slot, catalog));
+        }
+        Ok(relations)
+    }
+
+    fn is_later(&self, entry: &Entry) -> bool {
+        let (Position { routing, batch, .. }, index) = (self.position, entry.index());
+        routing.is_some_and(|routing| index > routing.after)
+            && batch.is_none_or(|batch| !self.batched.contains(&(batch, index)))
+    }
+}
+
+/// Gives a record a higher stamp than those that share a txid or a coin with it. A status and a
+/// restore go by stamps, and a clock may have been ahead.
+pub(super) fn rise_above_kin(record: &mut Record, catalog: &Catalog) {
+    if catalog.highest_stamp() < record.stamp {
+        return;
+    }
+    let coins = record.submitted_txs().flat_map(Tx::outpoints).map(Subject::Coin);
+    let subjects = record.names().map(Subject::Tx).chain(coins);
+    let kin = subjects.flat_map(|subject| catalog.find(subject));
+    let stamps = kin.map(|(_, entry)| entry.stamp.next());
+    record.stamp = stamps.fold(record.stamp, Stamp::max);
+}

@@ -1,0 +1,131 @@
+//! The first step of an import: what the record comes to beside those that are here.
+//!
+//! It is from a backup, or from before its node joined a group, and so has no index. Stamps say which records
+//! came after it, since each is above those of the related records before it. One that has ended is saved too,
+//! idle, and ends what its call did. So the order of imports does not matter.
+
+use super::draft::{Draft, Then, imported_progress, keep_ancestors, settled_state};
+use super::request::ImportOutcome;
+use super::stop::Stop;
+use super::survey::Survey;
+use crate::catalog::{Catalog, Entry};
+use crate::context::Context;
+use crate::disk::format::{Note, Serial};
+use crate::event::Ending;
+use crate::limits::shed_excess;
+use crate::reconciler::Reconciler;
+use crate::record::{Record, RecordKind, Stamp, Terms};
+use crate::transfer::Import;
+use crate::{Reply, StorageError};
+
+/// A stamp that is this far ahead of our clock, ten minutes, comes from a clock that disagrees with ours.
+const MAX_SKEW_US: u64 = 600_000_000;
+
+/// Which records came before and after one from a backup.
+pub(super) fn survey(
+    (record, note): (&Record, Note),
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<Survey, StorageError> {
+    survey_trusting((record, note), Stamp(Stamp::at(cx.clock).0 + MAX_SKEW_US), reconciler, cx)
+}
+
+/// The same for a member's own. It and its leader must rule alike, so their clocks have no say.
+pub(super) fn survey_own(
+    import: (&Record, Note),
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<Survey, StorageError> {
+    survey_trusting(import, Stamp(u64::MAX), reconciler, cx)
+}
+
+fn survey_trusting(
+    (record, note): (&Record, Note),
+    highest: Stamp,
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<Survey, StorageError> {
+    let own = Entry { is_superseded: note.is_idle(), ..Entry::new(Serial(0), record, 0) };
+    let is_ahead = |entry: &Entry| entry.stamp > highest;
+    // A bump leaves something dearer in the place of what it ends. Any other ending would lose that.
+    let is_suspect = !own.is_wanted() && is_ahead(&own);
+    // A live copy outlasts an ended one that had not seen its call.
+    let catalog = &reconciler.records.catalog;
+    let unseen = reconciler.records.copies_of(record)?.into_iter().find(|(slot, copy)| {
+        let (ended, live) = if own.is_idle() { (record, &**copy) } else { (&**copy, record) };
+        catalog[*slot].is_idle() != own.is_idle() && !ended.may_follow(live)
+    });
+    let is_later = |entry: &Entry| match &unseen {
+        _ if entry.index() <= record.lost_after => false,
+        Some((slot, _)) if catalog[*slot].serial == entry.serial => own.is_idle(),
+        _ => {
+            entry.is_of_group || entry.recency() >= own.recency() || is_suspect && !is_ahead(entry)
+        }
+    };
+    Survey::of(record, &is_later, reconciler, cx)
+}
+
+/// The pool has no say: a client may have been told that the record is saved.
+pub(super) fn draft(
+    Import { mut body, mut note }: Import,
+    survey: &Survey,
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<Draft, Stop> {
+    let (records, catalog) = (&reconciler.records, &reconciler.records.catalog);
+    let stop = |outcome| Err(Reply::Imported(outcome).into());
+    if let Some(outcome) = needless(&body.record, survey, catalog) {
+        return stop(outcome);
+    }
+    let (ending, parts) = survey.ending(&body, reconciler, cx)?.unzip();
+    // If it had ended when it was listed, its remainders were listed too.
+    let parts = parts.filter(|_| !note.is_idle()).unwrap_or_default();
+    if !note.is_idle() {
+        note.is_abandoned = ending == Some(Ending::Abandoned);
+        note.is_superseded = ending == Some(Ending::Superseded);
+    }
+    let (relations, state) = (survey.relations(catalog), settled_state(&body.record, &note, cx));
+    let changes_others = relations.repeats.is_some() || !relations.ends.is_empty();
+    if !changes_others && catalog.would_be_buried(body.record.kind(), state, cx.agreed_height) {
+        return stop(ImportOutcome::Buried);
+    }
+    if let Some(copy) = survey.copy {
+        // Its node may not have seen the reorganization that gave this one its ancestors.
+        let held = records.read(copy)?;
+        keep_ancestors(&mut body, &held);
+        keep_witnesses(&mut body.record, &held.record, cx);
+        shed_excess(&mut body.record);
+        if catalog[copy].is_wanted() && catalog[copy].kind == RecordKind::Package {
+            body.record.terms = Terms::Package;
+        }
+    }
+    let then = Then::Import { is_settled: state.settled_height().is_some(), parts };
+    let mut draft = Draft { body, note, relations, then, needs_blocks: false };
+    draft.note.progress = imported_progress(note, draft.repeated(reconciler), reconciler);
+    Ok(draft)
+}
+
+/// The outcome, if the records that are here leave no place for this one.
+pub(super) fn needless(
+    record: &Record,
+    survey: &Survey,
+    catalog: &Catalog,
+) -> Option<ImportOutcome> {
+    if let Some(copy) = survey.copy.filter(|_| survey.is_copy_later) {
+        let is_hidden = catalog[copy].is_hidden();
+        return Some(if is_hidden { ImportOutcome::Superseded } else { ImportOutcome::Known });
+    }
+    // It would end that record in the next restore.
+    let is_below = |slot: &_| catalog[*slot].stamp <= record.stamp;
+    (record.kind() == RecordKind::Abandonment && survey.spares.iter().any(is_below))
+        .then_some(ImportOutcome::Superseded)
+}
+
+/// Gives an import the witnesses of `own` that are known to be valid. A forged one in their place would
+/// keep the package out for good.
+fn keep_witnesses(import: &mut Record, own: &Record, cx: &Context<'_>) {
+    let txs = Vec::from_iter(own.all_txs().cloned());
+    let proven = if own.is_verified { txs } else { cx.pool.sendable(&txs, false, cx.chain) };
+    import.take_witnesses(&proven);
+    import.is_verified = own.is_verified && import.all_txs().all(|tx| proven.contains(tx));
+}

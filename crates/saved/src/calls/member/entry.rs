@@ -1,0 +1,82 @@
+//! The entries of a group's log. Each is effects: applying one asks neither the pool nor the chain.
+//!
+//! A member's note to the leader has the same form. It is the entry that the member would like to see.
+
+use ferro_chain::Tx;
+use ferro_wire::{Reader, WireError, Writer};
+
+use crate::disk::format::{Body, Note, Serial};
+
+#[derive(Debug)]
+pub(super) enum LogEntry {
+    /// One call: its record and then any remainders, and the records that it ends. In a note, each of the
+    /// records is a parked one that waits to be adopted.
+    Save { records: Vec<(Body, Note)>, ends: Vec<Serial> },
+    /// Ladders may show these rungs.
+    Climb(Vec<(Serial, u8)>),
+    /// Blocks have buried these records.
+    Expire(Vec<Serial>),
+    /// Records may need these ancestors.
+    Share(Vec<Tx>),
+}
+
+impl LogEntry {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        match self {
+            Self::Save { records, ends } => (bytes.u8(1))
+                .list(records, |bytes, (body, note)| write_record(bytes, &body.encode(), note))
+                .list(ends, write_serial),
+            Self::Climb(climbs) => bytes
+                .u8(2)
+                .list(climbs, |bytes, (serial, rung)| write_serial(bytes, serial).u8(*rung)),
+            Self::Expire(serials) => bytes.u8(3).list(serials, write_serial),
+            Self::Share(ancestors) => bytes.u8(4).list(ancestors, Writer::tx),
+        };
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
+        let mut reader = Reader::new(bytes);
+        let entry = match reader.u8()? {
+            1 => Self::Save {
+                records: reader.list(Serial::MAX_PER_ENTRY, read_record)?,
+                ends: reader.list(usize::MAX, read_serial)?,
+            },
+            2 => Self::Climb(reader.list(usize::MAX, |it| Ok((read_serial(it)?, it.u8()?)))?),
+            3 => Self::Expire(reader.list(usize::MAX, read_serial)?),
+            4 => Self::Share(reader.list(usize::MAX, Reader::tx)?),
+            _ => return Err(WireError::Invalid("kind of entry")),
+        };
+        reader.finish().map(|()| entry)
+    }
+}
+
+/// `body` is encoded already.
+pub(super) fn write_record<'a>(
+    bytes: &'a mut Vec<u8>,
+    body: &[u8],
+    note: &Note,
+) -> &'a mut Vec<u8> {
+    let note = if *note == Note::default() { Vec::new() } else { note.encode() };
+    bytes.varint(body.len() as u64).bytes(body).varint(note.len() as u64).bytes(&note)
+}
+
+pub(super) fn read_record(reader: &mut Reader<'_>) -> Result<(Body, Note), WireError> {
+    let len = reader.varint()? as usize;
+    // Those lists are of the sender's own serials.
+    let Body { record, confirmed_ancestors, .. } = Body::decode(reader.bytes(len)?)?;
+    let note = match reader.varint()? as usize {
+        0 => Note::default(),
+        len => Note::decode(reader.bytes(len)?, record.rung_count())?,
+    };
+    Ok((Body::new(record, confirmed_ancestors), note))
+}
+
+pub(super) fn write_serial<'a>(bytes: &'a mut Vec<u8>, serial: &Serial) -> &'a mut Vec<u8> {
+    bytes.u64(serial.0)
+}
+
+pub(super) fn read_serial(reader: &mut Reader<'_>) -> Result<Serial, WireError> {
+    Some(Serial(reader.u64()?)).filter(|it| it.is_logged()).ok_or(WireError::Invalid("serial"))
+}

@@ -1,0 +1,363 @@
+//! The leader's part: it judges calls in one order, proposes their effects, and answers once it is sure.
+//!
+//! A package enters this pool as it is proposed, so the next call is judged against it. A call keeps its
+//! place in the line until its entry is applied, so one that bears on it is judged against its record too.
+
+use std::time::Duration;
+
+use ferro_chain::Tx;
+use ferro_wire::{Moment, NodeId};
+
+use super::entry::LogEntry;
+use super::{Member, log};
+use crate::calls::apply::admit;
+use crate::calls::draft::{Draft, Then};
+use crate::calls::effects::remainders;
+use crate::calls::line::{Halt, Ticket};
+use crate::calls::pairing::Paired;
+use crate::calls::request::{ImportOutcome, Request};
+use crate::calls::stop::Stop;
+use crate::calls::{Calls, Checking, Step, Waiting};
+use crate::catalog::Entry;
+use crate::context::Context;
+use crate::disk::format::Serial;
+use crate::reconciler::Reconciler;
+use crate::{CallId, Reply};
+
+/// How long a call waits for a majority. Its router has parked it long before.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// How long an abandonment then waits for the members that are linked and have yet to apply it.
+const PATIENCE_FOR_ALL: Duration = Duration::from_millis(300);
+/// A block can bury 100,000 records. Each that an entry ends costs a read of the disk.
+const EXPIRIES_PER_ENTRY: usize = 128;
+
+/// An entry that this leader has yet to apply.
+pub(super) struct Proposal {
+    bytes: Vec<u8>,
+    entry: LogEntry,
+    /// The place of its call in the line, and the reply that the commit releases.
+    ticket: Option<Ticket>,
+    reply: Option<(CallId, Reply)>,
+    /// What it takes of the quota.
+    size: Option<Entry>,
+    /// See [`Wishes::changing`](crate::wishes::Wishes::changing).
+    changing: Vec<Serial>,
+    pub until: Moment,
+}
+
+/// What has become of a call that the leader has judged.
+enum Outcome {
+    Proposed(u64, Reply),
+    /// It must be judged again after some proposal.
+    Blocked,
+}
+
+impl Member {
+    /// Whether a proposal has had no majority in time, and so later ones would only pile up.
+    fn is_stalled(&self) -> bool {
+        self.proposals.first_key_value().is_some_and(|(index, _)| *index < self.first_timely)
+    }
+
+    pub(super) fn can_expire(&self, reconciler: &Reconciler) -> bool {
+        let is_expiry = |proposal: &Proposal| matches!(proposal.entry, LogEntry::Expire(_));
+        self.may_judge
+            && !reconciler.wishes.buried.is_empty()
+            && !self.proposals.values().rev().any(is_expiry)
+    }
+
+    /// The entry at this index, decoded, if it is this leader's own.
+    pub(super) fn take_own_entry(&mut self, index: u64, bytes: &[u8]) -> Option<LogEntry> {
+        let proposal = self.proposals.get_mut(&index).filter(|it| it.bytes == bytes)?;
+        Some(std::mem::replace(&mut proposal.entry, LogEntry::Share(Vec::new())))
+    }
+}
+
+impl Calls {
+    /// Judges a call. Returns whether it has left the line. Otherwise it may have let others go on.
+    pub(in crate::calls) fn start_as_member(
+        &mut self,
+        (ticket, call): (Ticket, Waiting),
+        ready: &mut impl Extend<(Ticket, Step)>,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> bool {
+        let may_judge =
+            call.position.is_parked() || log(cx).may_judge() && !self.member.is_stalled();
+        let paired = match self.pair_and_verify(&call, reconciler, cx) {
+            Err(check) if may_judge => {
+                self.checks.push(check, Checking::Call(ticket, Step::Judge(call)));
+                return false;
+            }
+            _ if !self.line.is_first(ticket) => {
+                self.line.hold(ticket, Step::Judge(call));
+                return false;
+            }
+            paired => paired.ok().filter(|_| may_judge),
+        };
+        let outcome = match (self.line.halt_of(ticket), paired) {
+            (Some(halt), _) => Err(halt.reply().into()),
+            (None, None) => Err(Reply::NotLeader.into()),
+            (None, Some(paired)) => self.judge(paired, &call, reconciler, cx),
+        };
+        match outcome {
+            Ok(Outcome::Blocked) => self.member.blocked.push((ticket, Step::Judge(call))),
+            Ok(Outcome::Proposed(index, mut reply)) => {
+                let proposal = self.member.proposals.get_mut(&index).expect("it was just made");
+                proposal.ticket = Some(ticket);
+                if call.is_adoption {
+                    self.member.adoption.note_left_line();
+                } else {
+                    self.sequencer.note_index(call.position, index);
+                    self.note_reply(call.id, &mut reply, cx);
+                    self.member
+                        .proposals
+                        .entry(index)
+                        .and_modify(|it| it.reply = Some((call.id, reply)));
+                }
+                ready.extend(self.line.pass(ticket));
+            }
+            Err(stop) => {
+                self.answer(ticket, &call, stop.into_reply(&call.request), cx);
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Answers a call that has logged nothing.
+    fn answer(&mut self, ticket: Ticket, call: &Waiting, mut reply: Reply, cx: &mut Context<'_>) {
+        if call.is_adoption {
+            return self.member.adoption.note_left_line();
+        }
+        self.note_reply(call.id, &mut reply, cx);
+        match reply {
+            Reply::NotLeader => self.line.halt_batch(ticket, Halt::NotLeader),
+            Reply::Void { committed, .. } => self.line.halt_batch(ticket, Halt::Void { committed }),
+            Reply::Undecided => {}
+            _ if call.position.is_parked() => {}
+            // A leader that has been replaced without knowing it would answer from the past.
+            _ => {
+                let (token, until) = (log(cx).confirm(), cx.clock.now + PATIENCE);
+                return self.member.unconfirmed.push_back((token, until, call.id, reply));
+            }
+        }
+        self.replies.push_back((call.id, reply));
+    }
+
+    fn judge(
+        &mut self,
+        paired: Paired,
+        call: &Waiting,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> Result<Outcome, Stop> {
+        let is_for_the_log = matches!(paired.request, Request::Abandon(_) | Request::Import(_));
+        if call.position.is_parked() && is_for_the_log {
+            return Err(Reply::NotLeader.into());
+        }
+        let mut draft = match paired {
+            Paired { request: Request::Import(import), .. } => {
+                self.adopt(*import, call.is_adoption, reconciler, cx)?
+            }
+            paired => {
+                let horizon = self.sequencer.horizon(call.position, reconciler);
+                Draft::of(paired, &horizon, reconciler, cx)?
+            }
+        };
+        let touched = draft.relations.ends.iter().chain(&draft.relations.repeats);
+        let changing = Vec::from_iter(touched.map(|old| old.serial));
+        if !call.position.is_parked()
+            && changing.iter().any(|it| reconciler.wishes.changing.contains(it))
+        {
+            return Ok(Outcome::Blocked);
+        }
+        let size = Entry::new(Serial(0), &draft.body.record, draft.body.encode().len());
+        if !call.is_free {
+            self.quota.check((&size, &draft), &self.writing, &reconciler.records)?;
+        }
+        if call.position.is_parked() {
+            self.park_call(draft, reconciler, cx)?;
+            return Err(Reply::Parked.into());
+        }
+        let remainders = remainders(&mut draft, Serial::MAX_PER_ENTRY - 1, reconciler, cx)?;
+        let remainders = remainders.into_iter().map(|part| (part.body, part.note));
+        let ends = draft.relations.ends.iter().map(|old| old.serial).collect();
+        let reply = admit(&mut draft, reconciler, cx).map_err(Stop::Reply)?;
+        let Draft { body, mut note, then, .. } = draft;
+        note.logged_rung = note.logged_rung.max(note.progress.shown);
+        let records = [(body, note)].into_iter().chain(remainders).collect();
+        let Some(index) = self.propose(LogEntry::Save { records, ends }, cx) else {
+            let is_pooled = matches!(then, Then::Admit(_) | Then::Climb(..));
+            return Err(if is_pooled { Reply::Undecided } else { Reply::NotLeader }.into());
+        };
+        self.writing.add(&[size]);
+        reconciler.wishes.changing.extend(&changing);
+        self.member
+            .proposals
+            .entry(index)
+            .and_modify(|it| (it.size, it.changing) = (Some(size), changing));
+        Ok(Outcome::Proposed(index, reply))
+    }
+
+    /// Logs an ancestor for the records that a restore will bring.
+    pub(in crate::calls) fn propose_ancestor(&mut self, id: CallId, tx: &Tx, cx: &mut Context<'_>) {
+        match self.propose(LogEntry::Share(vec![tx.clone()]), cx) {
+            Some(index) => {
+                let reply = Some((id, Reply::Imported(ImportOutcome::Saved)));
+                self.member.proposals.entry(index).and_modify(|proposal| proposal.reply = reply);
+            }
+            None => self.replies.push_back((id, Reply::NotLeader)),
+        }
+    }
+
+    /// Takes what a member, which may be this one, would like to have logged.
+    pub(crate) fn handle_note(
+        &mut self,
+        from: NodeId,
+        note: &[u8],
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) {
+        let records = &reconciler.records;
+        match LogEntry::decode(note) {
+            _ if !log(cx).may_judge() || self.member.is_stalled() => {}
+            Ok(LogEntry::Save { records, .. }) => self.queue_adoptions(records, reconciler, cx),
+            Ok(LogEntry::Climb(mut climbs)) => {
+                climbs.retain(|climb| self.member.may_climb(*climb, records, cx.clock.now));
+                (!climbs.is_empty()).then(|| self.propose(LogEntry::Climb(climbs), cx));
+            }
+            Ok(LogEntry::Share(mut ancestors)) => {
+                ancestors.retain(|tx| records.shared.get(&tx.txid()).is_none());
+                (!ancestors.is_empty()).then(|| self.propose(LogEntry::Share(ancestors), cx));
+            }
+            Ok(LogEntry::Expire(_)) => {}
+            Err(error) => tracing::warn!(%from, %error, "a member's request cannot be read"),
+        }
+    }
+
+    pub(super) fn propose_expiry(&mut self, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
+        if !self.member.can_expire(reconciler) {
+            return;
+        }
+        let Reconciler { records, wishes, .. } = reconciler;
+        let due = std::iter::from_fn(|| wishes.buried.pop_first()).take(EXPIRIES_PER_ENTRY);
+        // A reorganization may have revived one since.
+        let is_buried = |serial: &Serial| {
+            records
+                .catalog
+                .slot_of(*serial)
+                .is_some_and(|slot| records.catalog.is_buried(slot, cx.agreed_height))
+        };
+        let due = Vec::from_iter(due.filter(is_buried));
+        if !due.is_empty() && self.propose(LogEntry::Expire(due.clone()), cx).is_none() {
+            wishes.buried.extend(due);
+            // Until the next change of leader, or the next entry that is applied.
+            self.member.may_judge = false;
+        }
+    }
+
+    fn propose(&mut self, entry: LogEntry, cx: &mut Context<'_>) -> Option<u64> {
+        let bytes = entry.encode();
+        let index = log(cx).may_judge().then(|| log(cx).propose(bytes.clone()))??;
+        let (ticket, reply, size, changing) = Default::default();
+        let until = cx.clock.now + PATIENCE;
+        let proposal = Proposal { bytes, entry, ticket, reply, size, changing, until };
+        self.member.proposals.insert(index, proposal);
+        self.member.first_timely = self.member.first_timely.min(index);
+        Some(index)
+    }
+
+    /// An entry has been applied. If it `is_own`, its call gets its reply.
+    pub(super) fn finish_proposal(
+        &mut self,
+        (index, is_own): (u64, bool),
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) {
+        self.member.may_judge = log(cx).may_judge();
+        let Some(mut proposal) = self.member.proposals.remove(&index) else { return };
+        match proposal.reply.take_if(|_| is_own) {
+            Some((id, Reply::Abandoned(Ok(())))) => {
+                self.member.abandoning.push_back((index, cx.clock.now + PATIENCE_FOR_ALL, id));
+            }
+            reply => self.replies.extend(reply),
+        }
+        self.forget_proposal(proposal, reconciler, cx);
+    }
+
+    /// Every open proposal may yet be committed, or be overwritten.
+    pub(super) fn give_up_proposals(&mut self, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
+        for proposal in std::mem::take(&mut self.member.proposals).into_values() {
+            if let LogEntry::Expire(serials) = &proposal.entry {
+                reconciler.wishes.buried.extend(serials);
+            }
+            self.forget_proposal(proposal, reconciler, cx);
+        }
+        let unconfirmed = self.member.unconfirmed.drain(..);
+        self.replies.extend(unconfirmed.map(|(_, _, id, _)| (id, Reply::NotLeader)));
+    }
+
+    fn forget_proposal(
+        &mut self,
+        mut proposal: Proposal,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) {
+        self.writing.remove(proposal.size.as_slice());
+        for serial in &proposal.changing {
+            reconciler.wishes.changing.remove(serial);
+            reconciler.records.catalog.slot_of(*serial).inspect(|slot| reconciler.make_due(*slot));
+        }
+        self.release_call(&mut proposal.reply, &mut proposal.ticket, reconciler, cx);
+    }
+
+    /// Lets the calls behind a proposal go on. If its own call has had no reply, that is in doubt.
+    fn release_call(
+        &mut self,
+        reply: &mut Option<(CallId, Reply)>,
+        ticket: &mut Option<Ticket>,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) {
+        self.replies.extend(reply.take().map(|(id, _)| (id, Reply::Undecided)));
+        let mut ready = std::mem::take(&mut self.member.blocked);
+        ready.extend(ticket.take().into_iter().flat_map(|ticket| self.line.leave(ticket)));
+        self.advance(ready, reconciler, cx);
+    }
+
+    /// Every call gets a reply, even from a leader whose followers' disks have hung.
+    pub(super) fn answer_overdue(&mut self, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
+        let now = cx.clock.now;
+        while let Some((index, proposal)) =
+            self.member.proposals.range_mut(self.member.first_timely..).next()
+            && proposal.until <= now
+        {
+            self.member.first_timely = index + 1;
+            let (mut reply, mut ticket) = (proposal.reply.take(), proposal.ticket.take());
+            self.release_call(&mut reply, &mut ticket, reconciler, cx);
+        }
+        while let Some((_, _, id, _)) = self.member.unconfirmed.pop_front_if(|it| it.1 <= now) {
+            self.replies.push_back((id, Reply::NotLeader));
+        }
+    }
+
+    pub(crate) fn handle_confirmed(&mut self, token: u64) {
+        while let Some((.., id, reply)) = self.member.unconfirmed.pop_front_if(|it| it.0 <= token) {
+            self.replies.push_back((id, reply));
+        }
+    }
+
+    /// An abandonment succeeds once no member can go on offering what it has ended.
+    pub(crate) fn handle_progress(&mut self, cx: &mut Context<'_>) {
+        while let Some(&(index, until, id)) = self.member.abandoning.front() {
+            let behind = log(cx).behind(index);
+            if cx.clock.now < until && behind.iter().any(|member| log(cx).is_linked(*member)) {
+                break;
+            }
+            self.member.abandoning.pop_front();
+            let reply =
+                if behind.is_empty() { Reply::Abandoned(Ok(())) } else { Reply::Behind(behind) };
+            self.replies.push_back((id, reply));
+        }
+    }
+}

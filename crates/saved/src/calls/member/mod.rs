@@ -1,0 +1,151 @@
+//! A group's way from a call to its effects: the leader judges it and proposes an entry, and every member
+//! applies the entries that are committed.
+//!
+//! | Part | What it does |
+//! |---|---|
+//! | [`entry`] | What an entry is. |
+//! | [`leading`] | Judges calls and notes, and holds their replies. |
+//! | [`applying`] | Changes the records as a committed entry says. |
+//! | [`parking`] | Keeps records beside the log while there is no leader, and has the next one adopt them. |
+//! | [`refilling`] | Gives a member that the log has left behind all the records. |
+
+mod applying;
+mod entry;
+mod leading;
+mod parking;
+mod refilling;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ferro_wire::Moment;
+
+use super::line::Ticket;
+use super::{Calls, Step};
+use crate::context::Context;
+use crate::disk::format::Serial;
+use crate::log::Log;
+use crate::reconciler::Reconciler;
+use crate::records::Records;
+use crate::{CallId, Reply};
+use entry::LogEntry;
+use leading::Proposal;
+use parking::Adoption;
+
+/// After an election, the bumps that only some members have parked get this long to end their ladders.
+const ADOPTIONS_FIRST: Duration = Duration::from_millis(600);
+
+/// What waits for the log. On a lone node that is nothing.
+#[derive(Default)]
+pub(super) struct Member {
+    /// This leader's entries that it has yet to apply, by index. The log bounds them.
+    proposals: BTreeMap<u64, Proposal>,
+    /// The first of them that has not outlasted its patience. While an earlier one is left, nothing is judged.
+    first_timely: u64,
+    /// Calls that wait for a proposal which changes the same record.
+    blocked: Vec<(Ticket, Step)>,
+    /// Answers that rest on the records alone. Each waits for its token, until its moment.
+    unconfirmed: VecDeque<(u64, Moment, CallId, Reply)>,
+    /// Abandonments that wait for every member to apply their entries, until their moments.
+    abandoning: VecDeque<(u64, Moment, CallId)>,
+    adoption: Adoption,
+    /// What the log said at its last change. A timer cannot ask it.
+    has_leader: bool,
+    may_judge: bool,
+    /// No ladder climbs before this.
+    climbs_from: Moment,
+    /// Whether it has yet to look at the log that it started with.
+    is_starting: bool,
+    /// Whether an entry could not be decoded. Nothing behind it may be applied.
+    is_stuck: bool,
+}
+
+impl Member {
+    pub(super) fn new(is_member: bool) -> Self {
+        Self { is_starting: is_member, ..Self::default() }
+    }
+
+    /// A ladder must not outbid its own wallet's bump, which is pooled before it is logged.
+    fn may_climb(&self, (serial, rung): (Serial, u8), records: &Records, now: Moment) -> bool {
+        let slot = records.catalog.slot_of(serial).filter(|_| self.climbs_from <= now);
+        slot.is_some_and(|slot| {
+            let entry = &records.catalog[slot];
+            entry.is_wanted() && entry.logged_rung < rung && !records.has_parked_bump(slot)
+        })
+    }
+}
+
+impl Calls {
+    pub(crate) fn can_apply(&self) -> bool {
+        !self.member.is_stuck
+    }
+
+    pub(crate) fn stop_applying(&mut self) {
+        self.member.is_stuck = true;
+    }
+
+    /// The leader, or what this member may do, has changed.
+    pub(crate) fn handle_leader_change(
+        &mut self,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) {
+        let (has_leader, may_judge) = (log(cx).leader().is_some(), log(cx).may_judge());
+        let member = &mut self.member;
+        (member.has_leader, member.may_judge, member.is_starting) = (has_leader, may_judge, false);
+        member.adoption.start_over();
+        member.climbs_from = cx.clock.now + ADOPTIONS_FIRST;
+        if !has_leader {
+            self.park_unapplied(reconciler, cx);
+        }
+        if !log(cx).is_leading() {
+            self.give_up_proposals(reconciler, cx);
+        }
+    }
+
+    pub(crate) fn handle_timeout(&mut self, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
+        if self.member.is_starting {
+            self.handle_leader_change(reconciler, cx);
+        }
+        self.answer_overdue(reconciler, cx);
+        self.handle_progress(cx);
+        self.propose_expiry(reconciler, cx);
+        self.ask_for_adoption(reconciler, cx);
+        if let Some(leader) = log(cx).leader() {
+            // A ladder asks again for as long as it needs to.
+            let mut climbs = Vec::from_iter(std::mem::take(&mut reconciler.wishes.climbs));
+            climbs.retain(|climb| self.member.may_climb(*climb, &reconciler.records, cx.clock.now));
+            if !climbs.is_empty() {
+                log(cx).send(leader, LogEntry::Climb(climbs).encode());
+            }
+            let ancestors = reconciler.wishes.take_ancestors();
+            if !ancestors.is_empty() {
+                log(cx).send(leader, LogEntry::Share(ancestors).encode());
+            }
+        } else {
+            self.member.has_leader = false;
+        }
+    }
+
+    pub(crate) fn poll_timeout(&self, reconciler: &Reconciler) -> Moment {
+        let member = &self.member;
+        if member.is_starting
+            || member.has_leader && reconciler.wishes.has_requests()
+            || member.can_expire(reconciler)
+        {
+            return Moment::START;
+        }
+        let has_parked = member.has_leader && reconciler.records.catalog.stats().parked > 0;
+        let moments = [
+            member.proposals.range(member.first_timely..).next().map(|(_, it)| it.until),
+            member.unconfirmed.front().map(|(_, until, ..)| *until),
+            member.abandoning.front().map(|(_, until, _)| *until),
+            has_parked.then_some(member.adoption.next_at),
+        ];
+        moments.into_iter().flatten().min().unwrap_or(Moment::NEVER)
+    }
+}
+
+fn log<'a>(cx: &'a mut Context<'_>) -> &'a mut dyn Log {
+    &mut **cx.log.as_mut().expect("a member has a log")
+}

@@ -1,0 +1,344 @@
+//! Records that a member keeps beside the log, until a leader adopts them.
+//!
+//! They are calls that found no leader, entries that may never be committed, and whatever the node had saved
+//! before it joined. Each is offered and meets its deadline like any record. It ends none, and it goes once
+//! the log has it, or has something later that ends it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ferro_chain::Tx;
+use ferro_pool::blockers::Subject;
+use ferro_wire::Moment;
+
+use super::entry::LogEntry;
+use super::log;
+use crate::calls::apply::{Added, add, admit, offer_added};
+use crate::calls::draft::{Draft, keep_ancestors};
+use crate::calls::effects::Save;
+use crate::calls::horizon::{Position, rise_above_kin};
+use crate::calls::relations::Handle;
+use crate::calls::request::{ImportOutcome, Request};
+use crate::calls::stop::Stop;
+use crate::calls::survey::Survey;
+use crate::calls::{Calls, Step, Waiting, import};
+use crate::catalog::RecordSlot;
+use crate::context::Context;
+use crate::disk::format::{Body, Note, Serial};
+use crate::event::Ending;
+use crate::reconciler::Reconciler;
+use crate::record::{Record, RecordKind};
+use crate::{CallId, Import, Reply, StorageError};
+
+/// One request has this many records or bytes, and the next follows after the pace: 12,800 a second.
+const RECORDS_PER_NOTE: usize = 128;
+const BYTES_PER_NOTE: usize = 1 << 20;
+const PACE: Duration = Duration::from_millis(10);
+/// A request may be lost, so a member goes through its parked records again after this long.
+const REST: Duration = Duration::from_millis(250);
+/// The adoptions that may wait in the leader's line. The others are asked for again.
+const MAX_IN_LINE: usize = 4_096;
+
+/// A member's round through its parked records, newest first.
+#[derive(Debug, Default)]
+pub(super) struct Adoption {
+    /// The round goes on below this one.
+    last: Option<Serial>,
+    pub next_at: Moment,
+    /// The leader's count of the adoptions that it has yet to judge.
+    in_line: usize,
+}
+
+/// What is to become of a record that is not in the log.
+enum Ruling {
+    Adopt(Survey),
+    /// The log has it.
+    Known,
+    /// The log has something later that ends it, or dearer that it would replace. These parts go on.
+    Ended(Ending, Vec<Body>),
+}
+
+impl Adoption {
+    pub fn start_over(&mut self) {
+        (self.last, self.next_at) = (None, Moment::START);
+    }
+
+    pub fn note_left_line(&mut self) {
+        self.in_line -= 1;
+    }
+}
+
+impl Calls {
+    /// Keeps and offers a call that this member has judged alone.
+    pub(super) fn park_call(
+        &mut self,
+        mut draft: Draft,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> Result<(), Stop> {
+        if !matches!(rule(&draft.body, reconciler, cx)?, Ruling::Known) {
+            admit(&mut draft, reconciler, cx).map_err(Stop::Reply)?;
+            let added = self.park(draft.body, draft.note, reconciler, cx)?;
+            offer_added(added, reconciler, cx);
+        }
+        Ok(())
+    }
+
+    /// Without a leader, nobody can say which of these entries are committed. So a sole survivor offers all.
+    pub(super) fn park_unapplied(&mut self, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
+        let (applied, mut ended) = (reconciler.records.store.applied(), BTreeSet::new());
+        for (index, bytes) in log(cx).unapplied().into_iter().rev() {
+            let Ok(LogEntry::Save { records, ends }) = LogEntry::decode(&bytes) else { continue };
+            // A remainder is needed only if its record is left out.
+            let count =
+                if ends.iter().any(|it| it.index() > Some(applied)) { usize::MAX } else { 1 };
+            for (nth, (mut body, note)) in records.into_iter().enumerate().take(count) {
+                body.record.is_verified &= !cx.is_builder;
+                if body.record.kind() != RecordKind::Abandonment
+                    && !note.is_idle()
+                    && !ended.contains(&Serial::logged(index, nth))
+                    && let Ok(Ruling::Adopt(_)) = rule(&body, reconciler, cx)
+                    && let Err(error) = self.park(body, note, reconciler, cx)
+                {
+                    tracing::error!(%error, "an uncommitted package cannot be offered");
+                }
+            }
+            ended.extend(ends);
+        }
+    }
+
+    /// Makes the records of an entry that the group has [lost](crate::divergence) this member's own.
+    /// Returns whether it is an entry about records.
+    pub(crate) fn park_lost(
+        &mut self,
+        entry: &[u8],
+        last: u64,
+        reconciler: &mut Reconciler,
+        cx: &Context<'_>,
+    ) -> bool {
+        let entry = LogEntry::decode(entry);
+        let Ok(LogEntry::Save { records, .. }) = entry else { return entry.is_ok() };
+        for (mut body, note) in records {
+            (body.record.after, body.record.lost_after) = (None, last);
+            body.record.is_verified &= !cx.is_builder;
+            if let Err(error) = self.park(body, note, reconciler, cx) {
+                tracing::error!(%error, "a record that the group may have lost cannot be kept");
+            }
+        }
+        true
+    }
+
+    /// Drops the parked records that a newly logged one makes needless.
+    pub(super) fn review_parked_around(
+        &mut self,
+        logged: &Record,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) {
+        let catalog = &reconciler.records.catalog;
+        if catalog.stats().parked == 0 {
+            return;
+        }
+        let coins = logged.submitted_txs().flat_map(Tx::outpoints).map(Subject::Coin);
+        let kin = logged.names().map(Subject::Tx).chain(coins).flat_map(|it| catalog.find(it));
+        let parked = kin.filter(|(_, entry)| entry.is_parked());
+        for serial in BTreeSet::from_iter(parked.map(|(_, entry)| entry.serial)) {
+            self.review(serial, reconciler, cx);
+        }
+    }
+
+    /// Sends the leader the next few parked records.
+    pub(super) fn ask_for_adoption(&mut self, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
+        let Adoption { last, next_at, .. } = self.member.adoption;
+        let is_due = next_at <= cx.clock.now && reconciler.records.catalog.stats().parked > 0;
+        let Some(leader) = log(cx).leader().filter(|_| is_due) else { return };
+        // Until then the log may have them, or what has ended them.
+        if !log(cx).is_caught_up() {
+            return self.member.adoption.next_at = cx.clock.now + PACE;
+        }
+        let serials =
+            Vec::from_iter(reconciler.records.catalog.parked_below(last).take(RECORDS_PER_NOTE));
+        let (mut records, mut bytes, mut last) = (Vec::new(), 0, None);
+        for &serial in &serials {
+            last = Some(serial);
+            let Some((slot, mut body)) = self.review(serial, reconciler, cx) else { continue };
+            reconciler.wishes.share(reconciler.records.shared.loans(slot));
+            body.replaces.clear();
+            records.push((body, reconciler.note(slot, cx.chain)));
+            bytes += reconciler.records.catalog[slot].disk_bytes as usize;
+            if bytes >= BYTES_PER_NOTE {
+                break;
+            }
+        }
+        if !records.is_empty() {
+            log(cx).send(leader, LogEntry::Save { records, ends: Vec::new() }.encode());
+        }
+        let next_at = cx.clock.now + if last.is_some() { PACE } else { REST };
+        (self.member.adoption.last, self.member.adoption.next_at) = (last, next_at);
+    }
+
+    /// Puts another member's parked records in the leader's line.
+    pub(super) fn queue_adoptions(
+        &mut self,
+        records: Vec<(Body, Note)>,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) {
+        for (mut body, note) in records {
+            if self.member.adoption.in_line >= MAX_IN_LINE {
+                return;
+            }
+            self.member.adoption.in_line += 1;
+            body.record.is_verified &= !cx.is_builder;
+            let submitter = body.record.submitter;
+            let request = Request::Import(Box::new(Import { body, note }));
+            let footprint = self.footprint(&request);
+            let (id, position) = (CallId(0), Position::default());
+            // The member that has parked it has let it in already.
+            let call =
+                Waiting { id, request, submitter, position, is_adoption: true, is_free: true };
+            let ready = self.line.enter(footprint, None, Step::Judge(call));
+            self.advance(ready, reconciler, cx);
+        }
+    }
+
+    /// The leader's draft of a parked or imported record.
+    pub(super) fn adopt(
+        &mut self,
+        Import { mut body, note }: Import,
+        is_parked: bool,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> Result<Draft, Stop> {
+        let stop = |outcome| Err(Reply::Imported(outcome).into());
+        if body.record.after.is_none() {
+            let survey = if is_parked { import::survey_own } else { import::survey };
+            let survey = survey((&body.record, note), reconciler, cx)?;
+            return import::draft(Import { body, note }, &survey, reconciler, cx);
+        }
+        let mut survey = match rule(&body, reconciler, cx)? {
+            Ruling::Adopt(survey) => survey,
+            Ruling::Known => return stop(ImportOutcome::Known),
+            Ruling::Ended(_, parts) => {
+                self.park_all(parts, reconciler, cx)?;
+                return stop(ImportOutcome::Superseded);
+            }
+        };
+        // The call takes effect now, and whole. So it also ends the cheaper records that it did not know of.
+        survey.ends.append(&mut survey.spares);
+        if !body.record.is_remainder {
+            rise_above_kin(&mut body.record, &reconciler.records.catalog);
+        }
+        import::draft(Import { body, note }, &survey, reconciler, cx)
+    }
+
+    /// Returns a parked record if it is still to be adopted, and otherwise drops it.
+    fn review(
+        &mut self,
+        serial: Serial,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> Option<(RecordSlot, Body)> {
+        let slot = reconciler.records.catalog.slot_of(serial)?;
+        let (body, record) =
+            (reconciler.records.read(slot).ok()?, reconciler.records.get(slot).ok()?);
+        let ruling = match body.record.after {
+            Some(_) => rule(&body, reconciler, cx),
+            None => rule_own(&body, reconciler.note(slot, cx.chain), reconciler, cx),
+        };
+        match ruling.ok()? {
+            Ruling::Adopt(survey) => {
+                if reconciler.records.catalog[slot].is_wanted()
+                    && let Some((ending, parts)) = survey.ending(&body, reconciler, cx).ok()?
+                {
+                    reconciler.retire(slot, ending, cx.chain);
+                    self.park_all(parts, reconciler, cx).ok()?;
+                }
+                return Some((slot, body));
+            }
+            Ruling::Known => reconciler.forget(slot, Some(&record)),
+            Ruling::Ended(ending, parts) => {
+                reconciler.end(slot, Some(&record), ending);
+                self.park_all(parts, reconciler, cx).ok()?;
+            }
+        }
+        None
+    }
+
+    fn park_all(
+        &mut self,
+        parts: Vec<Body>,
+        reconciler: &mut Reconciler,
+        cx: &Context<'_>,
+    ) -> Result<(), StorageError> {
+        parts
+            .into_iter()
+            .try_for_each(|part| self.park(part, Note::default(), reconciler, cx).map(drop))
+    }
+
+    /// It takes the place of any parked copy, and never that of a logged one.
+    fn park(
+        &mut self,
+        mut body: Body,
+        mut note: Note,
+        reconciler: &mut Reconciler,
+        cx: &Context<'_>,
+    ) -> Result<Added, StorageError> {
+        let records = &mut reconciler.records;
+        let mut copies = records.copies_of(&body.record)?.into_iter();
+        let parked = copies.find(|(slot, _)| !records.catalog[*slot].serial.is_logged());
+        if let Some((slot, old)) = &parked {
+            // What a client was told is saved must not become a call in doubt.
+            let stays = match (old.after, body.record.after) {
+                (None, Some(_)) => records.catalog[*slot].is_wanted(),
+                (None, None) => old.stamp >= body.record.stamp,
+                (Some(old), new) => new.is_some_and(|new| old > new),
+            };
+            if stays {
+                return Ok(Added::new());
+            }
+            keep_ancestors(&mut body, &records.read(*slot)?);
+        }
+        note.logged_rung = note.logged_rung.max(note.progress.shown);
+        let repeats = parked.map(|(slot, _)| Handle::of(slot, &records.catalog));
+        let serial = records.take_serial();
+        let entry = records.put_later(serial, &body, note);
+        self.member.adoption.start_over();
+        Ok(Added::from_buf([add(entry, Save { body, note, repeats }, reconciler, cx)]))
+    }
+}
+
+/// Every member that has applied the same entries rules alike, so the leader need not answer.
+fn rule(body: &Body, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Ruling, StorageError> {
+    let (record, records) = (&body.record, &reconciler.records);
+    let Some(after) = record.after else { return rule_own(body, Note::default(), reconciler, cx) };
+    let survey = Survey::of(record, &|entry| entry.index() > after, reconciler, cx)?;
+    if let Some(copy) = survey.copy.filter(|slot| !records.catalog[*slot].is_idle()) {
+        let terms =
+            |record: &Record| (record.kind(), record.deadline_height(), record.is_remainder);
+        let is_news = !survey.is_copy_later
+            && !record.is_remainder
+            && terms(record) != terms(&*records.get(copy)?);
+        return Ok(if is_news { Ruling::Adopt(survey) } else { Ruling::Known });
+    }
+    // A dearer record may have been abandoned by an entry that the call knew, and this member does not.
+    let has_all = after <= records.store.applied();
+    Ok(match survey.ending(body, reconciler, cx)? {
+        Some((ending, parts)) => Ruling::Ended(ending, parts),
+        None if survey.pays_too_little && has_all => Ruling::Ended(Ending::Superseded, Vec::new()),
+        None => Ruling::Adopt(survey),
+    })
+}
+
+/// A record from outside the log is adopted even if it has ended, since it may end others.
+fn rule_own(
+    body: &Body,
+    note: Note,
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<Ruling, StorageError> {
+    let survey = import::survey_own((&body.record, note), reconciler, cx)?;
+    let is_needless =
+        import::needless(&body.record, &survey, &reconciler.records.catalog).is_some();
+    Ok(if is_needless { Ruling::Known } else { Ruling::Adopt(survey) })
+}

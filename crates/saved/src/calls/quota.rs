@@ -1,0 +1,112 @@
+//! How much of the disk new records may take.
+
+use super::draft::{Draft, Then};
+use super::relations::Handle;
+use crate::StorageError;
+use crate::catalog::Entry;
+use crate::record::{RecordKind, Submitter};
+use crate::records::Records;
+use crate::settings::SavedSettings;
+
+/// A node that has no room for a record of this size counts as full. Most rescues are smaller.
+const USUAL_RECORD_BYTES: u64 = 4 << 10;
+
+pub(super) struct Quota {
+    wallet_bytes: u64,
+    stranger_bytes: u64,
+    ended_bytes: u64,
+}
+
+/// The records that have been let in, and are not yet in the catalog.
+#[derive(Default)]
+pub(crate) struct Writing {
+    /// By [`Submitter`].
+    bytes: [u64; 2],
+    pub ladders: u64,
+}
+
+impl Quota {
+    pub fn new(settings: &SavedSettings) -> Self {
+        Self {
+            wallet_bytes: settings.quota_bytes,
+            stranger_bytes: settings.stranger_quota_bytes,
+            ended_bytes: settings.ended_quota_bytes(),
+        }
+    }
+
+    /// Whether a wallet's new rescue would be refused.
+    pub fn is_full(&self, records: &Records) -> bool {
+        records.stats().open_bytes + USUAL_RECORD_BYTES > self.wallet_bytes
+    }
+
+    /// Refuses a draft that does not fit.
+    pub fn check(
+        &self,
+        (entry, draft): (&Entry, &Draft),
+        writing: &Writing,
+        records: &Records,
+    ) -> Result<(), StorageError> {
+        let bytes = writing.bytes[entry.submitter as usize] + u64::from(entry.disk_bytes);
+        let fits =
+            |what: &str, used_bytes: u64, quota_bytes: u64, (quarters, whose): (u64, &str)| {
+                let most = u128::from(quota_bytes) * u128::from(quarters) / 4;
+                let full = || format!("{what} records fill the {most} bytes that {whose}");
+                let is_within = u128::from(used_bytes + bytes) <= most;
+                is_within.then_some(()).ok_or_else(|| StorageError::Failed(full()))
+            };
+        let entry_of = |old: &Handle| old.slot(&records.catalog).map(|slot| records.catalog[slot]);
+        let repeated = draft.relations.repeats.as_ref().and_then(entry_of);
+        let is_bump = draft.relations.ends.iter().filter_map(entry_of).any(|old| old.is_wanted());
+        let (stats, is_import) = (records.stats(), matches!(draft.then, Then::Import { .. }));
+        if repeated.is_some_and(|old| old.is_open()) {
+            return Ok(());
+        }
+        // Strangers' bumps have room of their own, but not without end.
+        if entry.submitter == Submitter::Stranger {
+            let quarters = if is_import { 8 } else { 4 + u64::from(is_bump) };
+            let share = (quarters, "saved.stranger_quota_bytes allows");
+            return fits("strangers'", stats.stranger_bytes, self.stranger_bytes, share);
+        }
+        // A wallet's bump always fits, and so does the abandonment of what is here.
+        if is_bump {
+            return Ok(());
+        }
+        // Some node has accepted an import already, and bumps, abandonments and reorganizations may have
+        // taken that one over the same quota.
+        let share = match entry.kind {
+            _ if is_import => (5, "imports may use"),
+            RecordKind::Payment | RecordKind::Abandonment => (3, "payments may use"),
+            RecordKind::Package | RecordKind::Ladder => (4, "saved.quota_bytes allows"),
+        };
+        let is_settled = matches!(draft.then, Then::Import { is_settled: true, .. });
+        let is_wanted = entry.is_wanted() && !draft.note.is_idle();
+        if is_wanted && !is_settled {
+            fits("open", stats.open_bytes, self.wallet_bytes, share)?;
+        }
+        // Ended records never keep out a rescue. The trimmer makes room for those.
+        if repeated.is_none() && !(is_wanted && entry.kind.is_by_courier()) {
+            let share = if is_import { (8, share.1) } else { share };
+            fits("ended", stats.ended_bytes, self.ended_bytes, share)?;
+        }
+        Ok(())
+    }
+}
+
+impl Writing {
+    pub(super) fn add(&mut self, entries: &[Entry]) {
+        self.count(entries, 1);
+    }
+
+    pub(super) fn remove(&mut self, entries: &[Entry]) {
+        self.count(entries, -1);
+    }
+
+    fn count(&mut self, entries: &[Entry], sign: i64) {
+        for entry in entries {
+            let bytes = &mut self.bytes[entry.submitter as usize];
+            *bytes = bytes.strict_add_signed(sign * i64::from(entry.disk_bytes));
+            let ladders = sign * i64::from(entry.kind == RecordKind::Ladder);
+            self.ladders = self.ladders.strict_add_signed(ladders);
+        }
+    }
+}

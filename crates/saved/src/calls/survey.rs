@@ -1,0 +1,164 @@
+//! How a record stands to the committed ones, given which of those came after its call.
+
+use std::collections::BTreeSet;
+
+use ferro_chain::{OutPoint, Tx};
+
+use super::relations::{Handle, Relations, live_rivals, remainders_of, spenders, value_now};
+use crate::StorageError;
+use crate::catalog::{Catalog, Entry, RecordSlot};
+use crate::context::Context;
+use crate::disk::format::Body;
+use crate::event::Ending;
+use crate::reconciler::Reconciler;
+use crate::record::{Record, RecordKind};
+use crate::remainder::Survivors;
+use crate::supersede::{beats_a_member, margin_sat, supersedes};
+
+/// The committed records that bear on one.
+#[derive(Debug, Default)]
+pub(super) struct Survey {
+    /// The one with the same members.
+    pub copy: Option<RecordSlot>,
+    /// Whether that is of a later call.
+    pub is_copy_later: bool,
+    /// The earlier ones that it ends.
+    pub ends: Vec<RecordSlot>,
+    /// The later ones that it would end if it came after them.
+    pub spares: Vec<RecordSlot>,
+    /// Whether it falls short of the logged rung of an earlier one that is open.
+    pub pays_too_little: bool,
+    /// A later one that ends it, or its later copy if that has ended.
+    pub ended_by: Option<RecordSlot>,
+}
+
+impl Survey {
+    pub fn of(
+        record: &Record,
+        is_later: &dyn Fn(&Entry) -> bool,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
+    ) -> Result<Self, StorageError> {
+        let (records, catalog) = (&reconciler.records, &reconciler.records.catalog);
+        let copies = records.copies_of(record)?.into_iter().map(|(slot, _)| slot);
+        let copy = copies.filter(|slot| catalog.is_committed(&catalog[*slot])).max();
+        let is_copy_later = copy.is_some_and(|slot| is_later(&catalog[slot]));
+        let mut survey = Self { copy, is_copy_later, ..Self::default() };
+        if record.kind() == RecordKind::Abandonment {
+            survey.find_holders(record, is_later, reconciler)?;
+            return Ok(survey);
+        }
+        let is_abandonment = |entry: &Entry| {
+            entry.kind == RecordKind::Abandonment && catalog.is_committed(entry) && is_later(entry)
+        };
+        survey.ended_by = copy.filter(|slot| is_copy_later && catalog[*slot].is_idle());
+        for found in record.names().flat_map(|txid| records.named(txid, is_abandonment)) {
+            let (slot, abandonment) = found?;
+            survey.ended_by = survey.ended_by.or(abandonment.may_follow(record).then_some(slot));
+        }
+        survey.find_rivals(record, is_later, reconciler, cx)?;
+        Ok(survey)
+    }
+
+    pub fn relations(&self, catalog: &Catalog) -> Relations {
+        let handle = |slot: &RecordSlot| Handle::of(*slot, catalog);
+        Relations {
+            repeats: self.copy.as_ref().map(handle),
+            ends: self.ends.iter().map(handle).collect(),
+        }
+    }
+
+    /// How a later record has ended the one in `body`, if any has, and the parts of it that go on.
+    pub fn ending(
+        &self,
+        body: &Body,
+        Reconciler { records, .. }: &Reconciler,
+        cx: &Context<'_>,
+    ) -> Result<Option<(Ending, Vec<Body>)>, StorageError> {
+        let Some(slot) = self.ended_by else { return Ok(None) };
+        let later = &records.catalog[slot];
+        Ok(Some(match self.copy == Some(slot) {
+            // Whatever was left of the copy is saved already.
+            true if later.is_abandoned => (Ending::Abandoned, Vec::new()),
+            true => (Ending::Superseded, Vec::new()),
+            false if later.kind == RecordKind::Abandonment => (Ending::Abandoned, Vec::new()),
+            false => {
+                let survivors = Survivors::of_bump(&body.record, &*records.get(slot)?);
+                (Ending::Superseded, body.split(survivors, cx.chain))
+            }
+        }))
+    }
+
+    fn find_rivals(
+        &mut self,
+        record: &Record,
+        is_later: &dyn Fn(&Entry) -> bool,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
+    ) -> Result<(), StorageError> {
+        let (records, catalog) = (&reconciler.records, &reconciler.records.catalog);
+        let value_sat = |coin: &OutPoint| value_now(coin, reconciler, cx);
+        let coins = record.submitted_txs().flat_map(Tx::outpoints);
+        let mut rivals = coins.flat_map(|coin| spenders(coin, catalog)).peekable();
+        // Nearly always nobody else spends its coins.
+        if rivals.peek().is_none() {
+            return Ok(());
+        }
+        let later = rivals.filter(|(_, entry)| catalog.is_committed(entry) && is_later(entry));
+        // The earliest that ends it says what goes on of it.
+        let later = BTreeSet::from_iter(later.map(|(slot, entry)| (entry.recency(), slot)));
+        for (_, slot) in &later {
+            if self.ended_by.is_none() && supersedes(&*records.get(*slot)?, record, value_sat) {
+                self.ended_by = Some(*slot);
+            }
+        }
+        if self.ended_by.is_none() && self.copy.is_none() && !later.is_empty() {
+            let later = later.iter().map(|(_, slot)| *slot);
+            if let Some(heir) = catalog.heir_of_forgotten(record, later)
+                && beats_a_member(&*records.get(heir)?, record)
+            {
+                self.ended_by = Some(heir);
+            }
+        }
+        for slot in live_rivals(record, catalog) {
+            let entry = &catalog[slot];
+            if !catalog.is_committed(entry) || !entry.is_wanted() {
+                continue;
+            }
+            let rival = records.get(slot)?;
+            let outbids =
+                |rung: u8| Some(margin_sat(record, (&rival, rung.into()), value_sat)? > 0);
+            match (outbids(0), is_later(entry)) {
+                (None, _) | (Some(false), true) => {}
+                (Some(true), true) => self.spares.push(slot),
+                (Some(ends), false) => {
+                    self.ends.extend(ends.then_some(slot));
+                    let rung = entry.logged_rung;
+                    let falls_short = !ends || rung > 0 && outbids(rung) == Some(false);
+                    self.pays_too_little |= entry.is_open() && falls_short;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn find_holders(
+        &mut self,
+        abandonment: &Record,
+        is_later: &dyn Fn(&Entry) -> bool,
+        Reconciler { records, .. }: &Reconciler,
+    ) -> Result<(), StorageError> {
+        let is_live = |entry: &Entry| records.catalog.is_committed(entry) && entry.is_wanted();
+        let mut ends = BTreeSet::new();
+        for found in abandonment.names().flat_map(|txid| records.named(txid, is_live)) {
+            let (slot, holder) = found?;
+            if is_later(&records.catalog[slot]) {
+                self.spares.push(slot);
+            } else if abandonment.may_follow(&holder) {
+                ends.extend(remainders_of((slot, &holder), records)?.into_iter().chain([slot]));
+            }
+        }
+        self.ends.extend(ends.into_iter().filter(|slot| is_live(&records.catalog[*slot])));
+        Ok(())
+    }
+}

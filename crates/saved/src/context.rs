@@ -1,0 +1,154 @@
+//! What saved packages see of the rest of the node. Every verdict of the pool comes through here.
+
+use std::ops::Range;
+
+use ferro_chain::{BlockHash, ChainView, Tx};
+use ferro_linearize::FeeRate;
+use ferro_pool::{Accepted, Bid, BidAccepted, Options, Pool, Reason, Refusal, Standing};
+use ferro_wire::Clock;
+
+use super::ladder::base::Heights;
+use super::log::Log;
+
+/// The parts of the node that saved packages work on.
+pub struct Context<'a> {
+    /// The node's pool.
+    pub pool: &'a mut Pool,
+    /// The chain that the pool is in step with.
+    pub chain: &'a dyn ChainView,
+    /// Absent on a lone node.
+    pub log: Option<&'a mut dyn Log>,
+    /// The present time.
+    pub clock: Clock,
+    /// The heights that the builders have named.
+    pub heights: &'a dyn Heights,
+    /// Whether the node has caught up with the chain, or as far as its disk lets it.
+    pub is_ready: bool,
+    /// The height of the best header, while the disk keeps the tip from it.
+    pub held_back_from: Option<u32>,
+    /// The tip's moves that are on their way to the disk.
+    pub steps_being_saved: Range<u64>,
+    /// The height that depths are counted from before a record ends: most builders have our chain up to there.
+    pub agreed_height: u32,
+    /// The best block that it knows of, if that is above the tip and so still on its way.
+    pub coming: Option<BlockHash>,
+    /// Whether this pool's template is a builder's. A relay's says nothing about the next block.
+    pub is_builder: bool,
+    /// The least feerate that the builders take for their next block, as far as that is proved.
+    pub going_price: FeeRate,
+    /// The least at which a relay saves what its own floor refuses.
+    pub saving_price: FeeRate,
+}
+
+/// A client's package, as the pool is to judge it.
+#[derive(Clone, Debug)]
+pub(super) struct ClientPackage {
+    pub(super) txs: Vec<Tx>,
+    /// Its ancestors that are saved here, and that the floor keeps out of the pool.
+    pub(super) ancestors: Vec<Tx>,
+    pub(super) max_feerate: Option<FeeRate>,
+    /// Whether these very witnesses have been checked.
+    pub(super) is_verified: bool,
+    /// Whether it came by `sendrawtransaction`, which fails if its transaction is confirmed.
+    pub(super) is_lone: bool,
+    /// Whether it is a ladder's, and so goes by the [`rung_price`](Context::rung_price).
+    pub(super) is_rung: bool,
+}
+
+impl ClientPackage {
+    pub(super) fn new(txs: Vec<Tx>, ancestors: Vec<Tx>, max_feerate: Option<FeeRate>) -> Self {
+        Self { txs, ancestors, max_feerate, is_verified: false, is_lone: false, is_rung: false }
+    }
+
+    /// Whether the client is to be told that the call failed, although the pool has no objection.
+    pub(super) fn fails_as_confirmed(&self, accepted: &Accepted) -> bool {
+        self.is_lone && accepted.members.last().is_some_and(|it| it.standing == Standing::Confirmed)
+    }
+}
+
+impl Context<'_> {
+    /// Judges a client's package, with a quote if it is refused, and changes nothing.
+    pub(super) fn test_package(
+        &mut self,
+        client_package: &ClientPackage,
+    ) -> Result<BidAccepted, Refusal> {
+        let (bid, options) = self.terms_of(client_package);
+        self.pool.test_bid(bid, self.chain, options)
+    }
+
+    /// The same, and admits it if the pool has room.
+    pub(super) fn submit_package(
+        &mut self,
+        client_package: &ClientPackage,
+    ) -> Result<BidAccepted, Refusal> {
+        let (bid, options) = self.terms_of(client_package);
+        self.pool.submit_bid(bid, self.chain, options)
+    }
+
+    /// Whether the pool, or the builders at `price`, would take saved transactions, with siblings if they need
+    /// those. It changes nothing. A signature that has yet to be verified is given the benefit of the doubt.
+    pub(super) fn dry_run(
+        &mut self,
+        (txs, siblings): (&[Tx], &[Tx]),
+        is_verified: bool,
+        price: FeeRate,
+        quote: bool,
+    ) -> Result<BidAccepted, Refusal> {
+        let bid = Bid { txs, ancestors: siblings, going_price: self.second_way(price) };
+        let options = Options { quote, skip_signatures: is_verified, ..Options::default() };
+        match self.pool.test_bid(bid, self.chain, options) {
+            Err(it) if it.reason == Reason::Unverified && !is_verified => {
+                self.dry_run((txs, siblings), true, price, quote)
+            }
+            verdict => verdict,
+        }
+    }
+
+    /// Offers saved transactions to the pool.
+    pub(super) fn admit(&mut self, txs: &[Tx], is_verified: bool) -> Result<Accepted, Refusal> {
+        let unix_s = self.clock.unix_s().into();
+        let options = Options { unix_s, skip_signatures: is_verified, ..Options::default() };
+        self.pool.submit(txs, self.chain, options)
+    }
+
+    pub(super) fn is_pooled(&self, txs: &[Tx]) -> bool {
+        txs.iter().all(|tx| self.pool.contains(&tx.txid()))
+    }
+
+    pub(super) fn tip_height(&self) -> u32 {
+        self.chain.tip().height
+    }
+
+    /// The height that deadlines go by. They do not wait for our disk.
+    pub(super) fn reached_height(&self) -> u32 {
+        self.held_back_from.unwrap_or_else(|| self.tip_height())
+    }
+
+    /// The least at which a relay shows a rung that its own floor refuses. A price that is not proved must
+    /// not raise a ladder by ruling out its rung.
+    pub(super) fn rung_price(&self) -> FeeRate {
+        self.saving_price.lower(self.going_price)
+    }
+
+    fn second_way(&self, price: FeeRate) -> Option<FeeRate> {
+        (!self.is_builder).then_some(price)
+    }
+
+    fn terms_of<'t>(&self, client_package: &'t ClientPackage) -> (Bid<'t>, Options) {
+        let ClientPackage { txs, ancestors, max_feerate, is_verified, .. } = client_package;
+        let options = Options {
+            unix_s: self.clock.unix_s().into(),
+            max_feerate: *max_feerate,
+            quote: true,
+            skip_signatures: *is_verified,
+            ..Options::default()
+        };
+        let price = if client_package.is_rung { self.rung_price() } else { self.saving_price };
+        (Bid { txs, ancestors, going_price: self.second_way(price) }, options)
+    }
+}
+
+/// The lowest chunk feerate among the members that are unconfirmed.
+pub(super) fn worst_chunk(accepted: &Accepted) -> Option<FeeRate> {
+    accepted.members.iter().filter_map(|member| member.chunk_feerate).min_by(|a, b| a.cmp_rate(*b))
+}

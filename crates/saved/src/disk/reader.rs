@@ -1,0 +1,119 @@
+//! How a node reads its saved records.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use crate::StorageError;
+use crate::completeness::{Incomplete, Loss, StoreId};
+
+/// Reads what the node's [`Write`](crate::Write)s have stored.
+///
+/// It must see every write that was reported done, and must not wait for one that is under way: the
+/// node calls it between inputs.
+pub trait SavedReader: Debug + Send + Sync {
+    /// The value under `key`.
+    fn get(&self, key: u64) -> Result<Option<Vec<u8>>, StorageError>;
+
+    /// Shows `visit` every key and value, in the order of the keys. It may read others meanwhile.
+    fn scan(&self, visit: &mut dyn FnMut(u64, &[u8])) -> Result<(), StorageError>;
+
+    /// A reader of the same keys and values, which no later write changes.
+    fn frozen(&self) -> Arc<dyn SavedReader>;
+
+    /// What failed writes left as [spares](crate::Write::spares), in earlier runs. Some may be out of date.
+    fn spares(&self) -> Vec<(u64, Vec<u8>)>;
+
+    /// A number that every change has raised, in this run or an earlier one.
+    fn position(&self) -> u64;
+
+    /// Whose store it is.
+    fn id(&self) -> StoreId {
+        StoreId::default()
+    }
+
+    /// The mark that it was opened with. The node's driver clears that.
+    fn incomplete(&self) -> Option<Incomplete>;
+
+    /// Whether a record has been found damaged, so that nothing more can be saved.
+    fn is_damaged(&self) -> bool {
+        false
+    }
+}
+
+/// Saved records in memory, for tests and the simulator.
+#[derive(Debug, Default)]
+pub struct MemorySaved {
+    records: Mutex<BTreeMap<u64, Vec<u8>>>,
+    spares: Mutex<BTreeMap<u64, Vec<u8>>>,
+    changes: AtomicU64,
+    incomplete: Mutex<Option<Incomplete>>,
+}
+
+impl MemorySaved {
+    /// Makes the changes of a [`Write`](crate::Write).
+    pub fn apply(&self, changes: impl IntoIterator<Item = (u64, Option<Vec<u8>>)>) {
+        let mut records = lock(&self.records);
+        for (key, value) in changes {
+            self.changes.fetch_add(1, Ordering::Relaxed);
+            lock(&self.spares).remove(&key);
+            match value {
+                Some(bytes) => records.insert(key, bytes),
+                None => records.remove(&key),
+            };
+        }
+    }
+
+    /// Keeps the spares of a [`Write`](crate::Write) that has failed.
+    pub fn keep_spares(&self, spares: Vec<(u64, Vec<u8>)>) {
+        lock(&self.spares).extend(spares);
+    }
+
+    /// Sets the mark that the next start finds, or clears it.
+    pub fn set_loss(&self, loss: Option<Loss>) {
+        *lock(&self.incomplete) = loss.map(|loss| Incomplete { loss, position: self.position() });
+    }
+
+    /// A copy of every key and value.
+    pub fn records(&self) -> BTreeMap<u64, Vec<u8>> {
+        lock(&self.records).clone()
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while it holds the lock")
+}
+
+impl FromIterator<(u64, Vec<u8>)> for MemorySaved {
+    fn from_iter<T: IntoIterator<Item = (u64, Vec<u8>)>>(records: T) -> Self {
+        Self { records: Mutex::new(records.into_iter().collect()), ..Self::default() }
+    }
+}
+
+impl SavedReader for MemorySaved {
+    fn get(&self, key: u64) -> Result<Option<Vec<u8>>, StorageError> {
+        Ok(lock(&self.records).get(&key).cloned())
+    }
+
+    fn scan(&self, visit: &mut dyn FnMut(u64, &[u8])) -> Result<(), StorageError> {
+        self.records().iter().for_each(|(key, bytes)| visit(*key, bytes));
+        Ok(())
+    }
+
+    fn frozen(&self) -> Arc<dyn SavedReader> {
+        Arc::new(Self::from_iter(self.records()))
+    }
+
+    fn spares(&self) -> Vec<(u64, Vec<u8>)> {
+        lock(&self.spares).clone().into_iter().collect()
+    }
+
+    fn position(&self) -> u64 {
+        self.changes.load(Ordering::Relaxed)
+    }
+
+    fn incomplete(&self) -> Option<Incomplete> {
+        *lock(&self.incomplete)
+    }
+}

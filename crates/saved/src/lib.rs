@@ -1,0 +1,493 @@
+//! Saved packages: what a local client was told would not be lost.
+//!
+//! The rule is one sentence: **every open record that the pool would accept is in it, and every
+//! ladder is on the rung that the specification names.** The `reconciler` makes that true of one
+//! record, from scratch, each time it looks at it. All the rest is about looking soon enough and
+//! seldom enough.
+//!
+//! Each part uses only those listed before it.
+//!
+//! | Part | What it owns or does |
+//! |---|---|
+//! | `seen`, `record`, `limits`, `fate`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
+//! | `disk` | The format, and the writes that nobody waits for. |
+//! | `index`, `catalog`, `visits`, `cache` | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
+//! | `shared` | The large undone ancestors, once for all records. |
+//! | `records`, `siblings` | Those, in step; and who pays for a parent that is kept out. |
+//! | `bulky`, `work_queue`, `scanner`, `rechecker` | Who is due for a look: by blockers, by blocks, and in turn. |
+//! | `ladder` | Where each ladder stands, and which rung it should show. |
+//! | `census` | Who can wait, after a start. |
+//! | `log`, `wishes` | A group's log, and what a member's looks want from it. |
+//! | `checks` | Who waits for signatures to be verified. |
+//! | `reconciler`, `retirement`, `survivors`, `trimmer` | One look at one record, and how records end. |
+//! | `wakeups`, `loader`, `status`, `listing`, `snapshot` | News from the rest of the node, a start, and reads. |
+//! | `questions` | The statuses that wait for a climb to be written. |
+//! | `schedule` | The background work, a slice at a time. |
+//! | `calls` | Submitting, abandoning and importing. |
+//! | `watch` | Watched outpoints and armed packages. Only the loader and the snapshot use it before this. |
+//! | `membership`, `divergence`, `watching` | What a group's log tells its member, and what is asked of the watcher. |
+//!
+//! Only a start and a listing walk over all the records, because a watchtower has a million of them.
+
+mod ancestors;
+mod bulky;
+mod cache;
+mod calls;
+mod catalog;
+mod census;
+mod checks;
+mod completeness;
+mod context;
+mod disk;
+mod divergence;
+mod event;
+mod fate;
+mod index;
+mod ladder;
+mod limits;
+mod listing;
+mod loader;
+mod log;
+mod loss;
+mod membership;
+mod offer;
+mod output;
+mod questions;
+mod rechecker;
+mod reconciler;
+mod record;
+mod records;
+mod remainder;
+mod resending;
+mod retirement;
+mod scanner;
+mod schedule;
+mod seen;
+mod settings;
+mod shared;
+mod siblings;
+mod snapshot;
+mod status;
+mod storage;
+mod supersede;
+mod survivors;
+#[cfg(test)]
+mod tests;
+mod transfer;
+mod trimmer;
+mod visits;
+mod wakeups;
+mod watch;
+mod watching;
+mod wishes;
+mod work_queue;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use ferro_chain::{BlockReader, ChainView, Tx, Txid, UndoneTxs};
+use ferro_delivery::{News, Receipts};
+use ferro_pool::blockers::Subject;
+use ferro_pool::{Change, Pool, SignatureCheck};
+use ferro_relay::heartbeats::Round;
+use ferro_wire::{Clock, Moment};
+
+pub use cache::Effect;
+use calls::Calls;
+pub use calls::request::{
+    AbandonError, BatchId, ImportOutcome, LadderSubmission, LadderVerdict, Routing, Submission,
+};
+pub use calls::request::{Request, Sequence, Test};
+pub use catalog::SavedStats;
+use census::Census;
+pub use census::SALVAGE_MARK;
+use checks::{Checks, Owner};
+pub use completeness::{Incomplete, Loss, StoreId};
+pub use context::Context;
+use disk::format::APPLIED_KEY;
+pub use disk::{MemorySaved, SavedReader};
+pub use event::{Ending, Event, EventKind};
+pub use ladder::base::HeardHeights;
+pub use ladder::vetting::BadLadder;
+pub use listing::{LadderPosition, Listed, Listing, Query};
+pub use loader::LoadError;
+pub use log::Log;
+pub use output::{CallId, Output, Reply};
+use questions::HeldQuestions;
+pub use questions::Question;
+use reconciler::{Checked, Reconciler};
+pub use record::Submitter;
+pub use record::{PackageId, RecordKind, Stamp};
+use records::Records;
+pub use scanner::Joined;
+use schedule::Schedule;
+pub use settings::SavedSettings;
+pub use snapshot::Snapshot;
+pub use status::LocalStatus;
+pub use status::{Builders, PackageState, PackageStatus};
+pub use storage::{StorageError, Write, WriteId};
+pub use transfer::{Ancestor, Export, Import};
+pub use watch::Sight;
+use watch::Watcher;
+pub use watch::{
+    Armed, Arming, BlockId, SearchJob, SearchOutcome, Spend, SpendCursor, SpendPage, SpendState,
+    Spender, WatchChange, WatchExport, WatchLimit, WatchStats,
+};
+use watching::Disarming;
+use work_queue::WorkQueue;
+
+/// Every saved package of one node.
+pub struct Saved {
+    reconciler: Reconciler,
+    calls: Calls,
+    schedule: Schedule,
+    questions: HeldQuestions,
+    watcher: Watcher,
+    disarming: Disarming,
+}
+
+impl Saved {
+    /// Takes the records that the disk holds.
+    pub fn load(
+        settings: &SavedSettings,
+        reader: Arc<dyn SavedReader>,
+        chain: &dyn ChainView,
+        seed: u64,
+    ) -> Result<Self, LoadError> {
+        let mut reconciler = Reconciler {
+            incomplete: reader.incomplete(),
+            records: Records::new(reader, settings, seed),
+            ladders: Default::default(),
+            work_queue: WorkQueue::new(seed),
+            scanner: Default::default(),
+            events: Default::default(),
+            checks: Checks::new(Owner::Reconciler),
+            wishes: Default::default(),
+            restores: settings.restore,
+        };
+        reconciler.ladders.set_height(chain.tip().height);
+        let mut watcher = Watcher::new(settings, &reconciler.records.store, seed);
+        reconciler.records.next_serial = loader::load(&mut reconciler, &mut watcher, chain)?;
+        let calls = Calls::new(settings, seed);
+        if settings.is_member {
+            let store = &mut reconciler.records.store;
+            let is_salvaged = Census::is_salvage_mark(store)?;
+            watcher.join_group(store.get(APPLIED_KEY)?.is_none(), store)?;
+            store.join_group(!is_salvaged && reconciler.incomplete.is_none())?;
+            is_salvaged.then(|| store.delete_later(SALVAGE_MARK.0));
+        } else {
+            loader::leave_group(&mut reconciler, chain)?;
+            calls::salvage::end_again(&mut reconciler, chain)?;
+        }
+        let (questions, disarming) = Default::default();
+        Ok(Self {
+            reconciler,
+            calls,
+            schedule: Schedule::new(settings),
+            questions,
+            watcher,
+            disarming,
+        })
+    }
+
+    /// Takes a call.
+    pub fn handle_request(
+        &mut self,
+        id: CallId,
+        request: Request,
+        sequence: Sequence,
+        cx: &mut Context<'_>,
+    ) {
+        match request {
+            Request::Abandon(txid) if self.may_be_armed(txid) => self.disarm(id, txid, sequence),
+            _ => self.calls.handle_request(id, request, sequence, &mut self.reconciler, cx),
+        }
+    }
+
+    /// Saves an ancestor that the next imports will need.
+    pub fn import_ancestor(&mut self, id: CallId, Ancestor(tx): Ancestor, cx: &mut Context<'_>) {
+        self.calls.handle_ancestor(id, &tx, &mut self.reconciler, cx);
+        wakeups::ancestor_came(&mut self.reconciler, &tx);
+    }
+
+    /// An ancestor that an [`Export`] names and does not have.
+    pub fn export_ancestor(&self, txid: &Txid) -> Option<Ancestor> {
+        self.reconciler.records.shared.get(txid).cloned().map(Ancestor)
+    }
+
+    /// Takes the disk's answer to a [`Write`].
+    pub fn handle_written(
+        &mut self,
+        id: WriteId,
+        result: Result<(), StorageError>,
+        cx: &mut Context<'_>,
+    ) {
+        let store = &mut self.reconciler.records.store;
+        let is_awaited = store.handle_written(id, &result, cx.clock);
+        if self.watcher.awaits(id) {
+            self.watcher.handle_written(result, store, cx.chain);
+        } else if is_awaited {
+            self.calls.handle_written(id, result, &mut self.reconciler, cx);
+        }
+    }
+
+    /// Wakes the records and watches that a change of the pool bears on.
+    pub fn handle_pool_change(&mut self, change: &Change, pool: &Pool, now: Moment) {
+        if let Change::Added { tx, .. } = change {
+            self.watcher.handle_pooled(tx);
+        }
+        if !self.reconciler.records.catalog.is_empty() {
+            wakeups::pool_changed(&mut self.reconciler, change, pool, now);
+        }
+    }
+
+    /// Follows the chain to the tip of `cx`. Both lists are lowest block first.
+    pub fn handle_tip_change(
+        &mut self,
+        undone: Vec<Arc<dyn UndoneTxs>>,
+        connected: Vec<Joined>,
+        cx: &Context<'_>,
+    ) {
+        self.reconciler.ladders.set_height(cx.reached_height());
+        self.watcher.handle_tip_change(cx.tip_height() - connected.len() as u32, cx.chain);
+        // The block scanner must hear if a block that it holds is undone.
+        if !self.reconciler.records.catalog.is_empty() || !self.reconciler.scanner.is_idle() {
+            wakeups::tip_changed(&mut self.reconciler, undone, connected, cx);
+        }
+    }
+
+    /// Follows the headers while the disk holds the tip back.
+    pub fn handle_held_back(&mut self, cx: &mut Context<'_>) {
+        if self.reconciler.ladders.set_height(cx.reached_height()) {
+            self.reconciler.make_pressing_due();
+        }
+    }
+
+    /// Takes the courier's news of a package, with all that the builders now say about it.
+    pub fn handle_news(
+        &mut self,
+        news: News,
+        receipts: &Receipts,
+        builder_count: usize,
+        cx: &Context<'_>,
+    ) {
+        wakeups::builders_answered(&mut self.reconciler, news, receipts, builder_count, cx);
+    }
+
+    /// Treats `parent` as if it had just been refused for its fee.
+    pub fn remember_parent(&mut self, parent: Tx, submitter: Submitter, now: Moment) {
+        self.calls.pairing(submitter).remember(parent, now);
+    }
+
+    /// Hands the courier one slice of the records, at their saved rungs. It judges, climbs and ends nothing.
+    pub fn carry_unjudged(&mut self, cx: &mut Context<'_>) {
+        self.schedule.carry_slice(&mut self.reconciler, cx);
+    }
+
+    /// The builders lack our blocks above this height, and may have forgotten what those held.
+    pub fn resend_above(&mut self, height: u32) {
+        self.schedule.resending.begin(height);
+    }
+
+    /// Does one slice of the work that is due.
+    pub fn handle_timeout(&mut self, cx: &mut Context<'_>) {
+        if cx.log.is_some() {
+            self.calls.handle_timeout(&mut self.reconciler, cx);
+        }
+        self.abandon_disarmed(cx);
+        self.watcher.handle_timeout(&mut self.calls, &mut self.reconciler, cx);
+        self.reconciler.records.store.start_background_writes(cx.clock.now);
+        self.schedule.run_slice(&mut self.reconciler, cx);
+    }
+
+    /// The node is stopping, so a ladder's rung cannot wait for its turn to be written.
+    pub fn handle_stop(&mut self, now: Moment) {
+        self.reconciler.records.store.write_all_now(now);
+    }
+
+    /// When the next slice of work is due.
+    pub fn poll_timeout(&self, is_ready: bool, agreed_height: u32) -> Moment {
+        let writes_at =
+            self.reconciler.records.store.poll_timeout().min(self.questions.poll_timeout());
+        let writes_at =
+            writes_at.min(self.watcher.poll_timeout(is_ready)).min(self.disarming.poll_timeout());
+        writes_at.min(self.calls.poll_timeout(&self.reconciler)).min(self.schedule.poll_timeout(
+            &self.reconciler,
+            is_ready,
+            agreed_height,
+        ))
+    }
+
+    /// The chain's store has this many steps, or is not worth waiting for.
+    pub fn handle_chain_saved(&mut self, steps: u64) {
+        self.calls.release_replies(steps);
+    }
+
+    /// Adds its writes, events and replies to `outputs`. Call it once the pool's changes are told.
+    pub fn drain_outputs<T: From<Output>>(&mut self, outputs: &mut VecDeque<T>, now: Moment) {
+        let mut push = |output: Output| outputs.push_back(output.into());
+        let ladders = self.reconciler.ladders.count() + self.calls.writing.ladders;
+        let store = &mut self.reconciler.records.store;
+        std::iter::from_fn(|| store.poll_write(ladders, now))
+            .map(Output::Write)
+            .for_each(&mut push);
+        self.reconciler.events.drain().map(Output::Event).for_each(&mut push);
+        self.watcher.drain_events(store).map(Output::Event).for_each(&mut push);
+        std::iter::from_fn(|| self.calls.poll_reply())
+            .chain(self.watcher.drain_replies())
+            .filter_map(|reply| self.disarming.pass_on(reply))
+            .for_each(|(id, reply)| push(Output::Reply(id, reply)));
+    }
+
+    /// The next thing that gossip or delivery is to do.
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.reconciler.records.cache.poll_effect()
+    }
+
+    /// The next signatures to verify. The token must come back to [`handle_verified`](Self::handle_verified).
+    pub fn poll_check(&mut self) -> Option<(u64, SignatureCheck)> {
+        self.calls.poll_check().or_else(|| self.reconciler.checks.poll())
+    }
+
+    /// The pool has been told what a check found.
+    pub fn handle_verified(&mut self, token: u64, cx: &mut Context<'_>) {
+        self.calls.handle_verified(token, &mut self.reconciler, cx);
+        match self.reconciler.checks.finish(token) {
+            Some(Checked::Record(slot)) if self.reconciler.records.catalog.get(slot).is_some() => {
+                self.schedule.look(slot, &mut self.reconciler, cx);
+            }
+            _ => {}
+        }
+    }
+
+    /// Judges a package as a submission would be, changes nothing, and replies.
+    pub fn handle_test(&mut self, id: CallId, test: Test, cx: &mut Context<'_>) {
+        self.calls.handle_test(id, test, &self.reconciler, cx);
+    }
+
+    /// The status of the latest package that holds `txid`, and its name in the courier's hands.
+    pub fn status(
+        &mut self,
+        txid: Txid,
+        cx: &mut Context<'_>,
+    ) -> Result<Option<LocalStatus>, StorageError> {
+        match status::status(&mut self.reconciler, txid, cx)? {
+            None => self.armed_status(txid),
+            status => Ok(status),
+        }
+    }
+
+    /// Keeps a question while the climb in its `answer` is being written, and returns whether it has.
+    pub fn hold_question(&mut self, question: Question, answer: &LocalStatus, now: Moment) -> bool {
+        self.questions.hold(question, answer, &self.reconciler.records.store, now)
+    }
+
+    /// The held questions that need wait no longer.
+    pub fn release_questions(&mut self, is_ready: bool, now: Moment) -> Vec<Question> {
+        self.questions.release(&self.reconciler.records.store, is_ready, now)
+    }
+
+    /// Whether an open record may have this transaction, as a member or an ancestor.
+    pub fn holds(&self, txid: &Txid) -> bool {
+        self.reconciler.records.catalog.find(Subject::Tx(*txid)).any(|(_, entry)| entry.is_open())
+    }
+
+    /// A saved transaction that only the floor or the cap keeps out of the pool.
+    pub fn kept_out(
+        &self,
+        txid: Txid,
+        pool: &Pool,
+        chain: &dyn ChainView,
+    ) -> Result<Vec<Tx>, StorageError> {
+        status::kept_out(&self.reconciler, txid, pool, chain)
+    }
+
+    /// Does one slice of `listing`, and returns whether it is complete.
+    pub fn list(&self, listing: &mut Listing, chain: &dyn ChainView) -> Result<bool, StorageError> {
+        listing.advance(&self.reconciler, chain)
+    }
+
+    /// The records of this moment.
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot::of(&self.reconciler.records, self.watcher.snapshot())
+    }
+
+    /// A number that every change of the records raises.
+    pub fn position(&self) -> u64 {
+        self.reconciler.records.store.reader().position()
+    }
+
+    /// How many records there are, by state.
+    pub fn stats(&self) -> SavedStats {
+        let stats = self.reconciler.records.stats();
+        let parked = stats.parked + self.watcher.own_count() as u64;
+        SavedStats { parked, missed_wakeups: self.schedule.missed_wakeups(), ..stats }
+    }
+
+    /// Tells this store from every other.
+    pub fn store_id(&self) -> StoreId {
+        self.reconciler.records.store.reader().id()
+    }
+
+    /// The mark of a store that may have lost records.
+    pub fn incomplete(&self) -> Option<Incomplete> {
+        self.reconciler.incomplete
+    }
+
+    /// Clears the mark, and returns whether there was one.
+    pub fn mark_complete(&mut self) -> bool {
+        let Reconciler { incomplete, ladders, work_queue, .. } = &mut self.reconciler;
+        incomplete.take().inspect(|_| work_queue.make_all_due(ladders.climbing())).is_some()
+    }
+
+    /// Whether a record has been found damaged.
+    pub fn is_damaged(&self) -> bool {
+        self.reconciler.records.store.reader().is_damaged()
+    }
+
+    /// Whether the quota has no room for another rescue.
+    pub fn is_quota_full(&self) -> bool {
+        self.calls.is_quota_full(&self.reconciler)
+    }
+
+    /// When the last write failed, if it did. One that hangs is failing now.
+    pub fn failed_unix_s(&self, clock: Clock) -> Option<u32> {
+        self.reconciler.records.store.failed_unix_s(clock)
+    }
+
+    /// The last question to the builders that a ladder waits for. It may have yet to be asked.
+    pub fn awaited_round(&self) -> Option<Round> {
+        self.reconciler.ladders.awaited_round()
+    }
+
+    /// The builders have answered this question, or have had time to.
+    pub fn handle_answered(&mut self, round: Round) {
+        self.reconciler.work_queue.make_all_due(self.reconciler.ladders.take_answered(round));
+    }
+
+    /// The lowest deadline height among the open ladders.
+    pub fn nearest_deadline(&self) -> Option<u32> {
+        self.reconciler.ladders.nearest_deadline()
+    }
+
+    /// The lowest block whose undoing could revive a record, leaving confirmed payments aside, or that
+    /// the watcher has yet to read.
+    pub fn lowest_revivable_height(&self, tip_height: u32) -> Option<u32> {
+        let revivable = self.reconciler.records.catalog.lowest_revivable_height(tip_height);
+        revivable.into_iter().chain([self.watcher.first_unread_height()]).min()
+    }
+
+    /// The lowest undone block that may yet be read, in this run or after a kill.
+    pub fn lowest_undone_height(&self) -> Option<u32> {
+        let Reconciler { scanner, records, .. } = &self.reconciler;
+        scanner.lowest_undone_height().into_iter().chain(records.unwritten_from_height()).min()
+    }
+
+    /// Takes the blocks that earlier runs undid, with their heights. A kill may have come before the
+    /// records had saved their ancestors from these.
+    pub fn recall_undone(&mut self, blocks: Vec<(u32, BlockReader)>) {
+        if !self.reconciler.records.catalog.is_empty() {
+            self.reconciler.scanner.recall(blocks);
+        }
+    }
+}

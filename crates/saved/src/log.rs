@@ -1,0 +1,44 @@
+//! The log that a group's members share, as saved packages see it.
+
+use ferro_wire::NodeId;
+
+/// Puts entries in one order on every member. It does not look inside them.
+///
+/// It stands between judging a call and applying its effects. A lone node has none, and writes to its
+/// own disk in that place: unlike an entry, such a write can be taken back.
+pub trait Log {
+    /// `None` while this member is recovering or cut off, and during an election.
+    fn leader(&self) -> Option<NodeId>;
+
+    /// Whether this member leads, has applied every entry of earlier terms, and is not handing over.
+    fn may_judge(&self) -> bool;
+
+    /// Whether this member is the [`leader`](Self::leader), even if it may not judge.
+    fn is_leading(&self) -> bool;
+
+    /// Whether it has recovered, and has applied what was committed when it met a leader.
+    fn is_caught_up(&self) -> bool;
+
+    /// Whether no member has records of its own that the log has yet to adopt.
+    fn is_complete(&self) -> bool;
+
+    /// Appends an entry, and returns its index. `None` if nothing was logged.
+    fn propose(&mut self, entry: Vec<u8>) -> Option<u64>;
+
+    /// Asks a majority whether this member still leads. The token comes back once they have said so,
+    /// and all that was proposed before is applied.
+    fn confirm(&mut self) -> u64;
+
+    /// The members, this one included, that are not known to have the effects of `index` on disk.
+    fn behind(&self, index: u64) -> Vec<NodeId>;
+
+    /// Whether a member can be reached. This one always can.
+    fn is_linked(&self, member: NodeId) -> bool;
+
+    /// Sends a note to a member, which may be this one. It may be lost.
+    fn send(&mut self, to: NodeId, note: Vec<u8>);
+
+    /// The entries that this member holds and has not applied, with their indices. Of those that it knows to be
+    /// committed, only the latest are given.
+    fn unapplied(&self) -> Vec<(u64, Vec<u8>)>;
+}

@@ -1,0 +1,117 @@
+//! What a group's log tells the saved packages of its member. Each needs a context that has the log.
+
+use ferro_wire::NodeId;
+
+use super::Saved;
+use super::calls::Calls;
+use super::context::Context;
+use super::watch::CURSORS_END;
+use crate::StorageError;
+
+/// Opens a piece of packages, whose own first byte could pass for the watcher's.
+const PACKAGES_FOLLOW: &[u8] = &[0];
+
+impl Saved {
+    /// The index of the last entry that has been applied.
+    pub fn applied(&self) -> u64 {
+        self.reconciler.records.store.applied()
+    }
+
+    /// A call that knows of this index knows of every record that is here.
+    pub fn highest_index(&self) -> u64 {
+        self.reconciler.records.highest_index()
+    }
+
+    /// That of the last entry whose effects a start would find.
+    pub fn applied_on_disk(&self) -> u64 {
+        self.reconciler.records.store.applied_on_disk()
+    }
+
+    /// Whether there is room for the next committed entry.
+    pub fn can_apply(&self) -> bool {
+        self.calls.can_apply() && !self.reconciler.records.is_backed_up()
+    }
+
+    /// Whether every record has been offered to the pool.
+    pub fn has_offered(&self) -> bool {
+        self.reconciler.records.catalog.stats().unjudged == 0
+    }
+
+    /// Whether it has records from before it joined that the other members may lack.
+    pub fn has_unlogged(&self) -> bool {
+        self.reconciler.records.catalog.has_records_from_before() || self.watcher.own_count() > 0
+    }
+
+    /// Takes the next committed entry.
+    pub fn apply(&mut self, index: u64, entry: &[u8], cx: &mut Context<'_>) {
+        let is_watchers = self.give_to_watcher(entry, cx);
+        self.calls.apply((index, if is_watchers { &[] } else { entry }), &mut self.reconciler, cx);
+        self.watcher.handle_applied(index, entry);
+    }
+
+    /// Another member leads, or none does.
+    pub fn handle_leader_change(&mut self, cx: &mut Context<'_>) {
+        self.calls.handle_leader_change(&mut self.reconciler, cx);
+        if cx.log.as_ref().is_some_and(|log| !log.is_leading()) {
+            self.watcher.handle_deposed();
+        }
+    }
+
+    /// This token has come back from [`Log::confirm`](super::Log::confirm), and so have all before it.
+    pub fn handle_confirmed(&mut self, token: u64) {
+        self.calls.handle_confirmed(token);
+    }
+
+    /// Some member's link, or how far it has got, has changed.
+    pub fn handle_progress(&mut self, cx: &mut Context<'_>) {
+        self.calls.handle_progress(cx);
+    }
+
+    /// Takes what another member has sent beside the log.
+    pub fn handle_note(&mut self, from: NodeId, note: &[u8], cx: &mut Context<'_>) {
+        if !self.watcher.handle_note(note) {
+            self.calls.handle_note(from, note, &mut self.reconciler, cx);
+        }
+    }
+
+    /// One piece of the records that the entries up to `upto` have saved, and the cursor of the next. The
+    /// first cursor is 0.
+    pub fn snapshot_piece(
+        &self,
+        upto: u64,
+        cursor: u64,
+        cx: &Context<'_>,
+    ) -> Result<(Vec<u8>, Option<u64>), StorageError> {
+        if cursor < CURSORS_END {
+            return self.watcher.piece(cursor, &self.reconciler.records.store);
+        }
+        let (piece, next) = Calls::piece((upto, cursor), &self.reconciler, cx)?;
+        Ok(([PACKAGES_FOLLOW, &piece].concat(), next))
+    }
+
+    /// Takes a [piece](Self::snapshot_piece) of a refill.
+    pub fn apply_piece(&mut self, piece: &[u8], cx: &mut Context<'_>) {
+        if !self.give_to_watcher(piece, cx) {
+            let piece = piece.strip_prefix(PACKAGES_FOLLOW).unwrap_or_default();
+            self.calls.apply_piece(piece, &mut self.reconciler, cx);
+        }
+    }
+
+    /// The last piece has come.
+    pub fn finish_snapshot(&mut self, upto: u64) {
+        if self.calls.can_apply() {
+            self.reconciler.records.store.set_applied(upto);
+            self.watcher.handle_refilled(upto);
+        }
+    }
+
+    /// Returns whether an entry or a piece is the watcher's.
+    fn give_to_watcher(&mut self, bytes: &[u8], cx: &Context<'_>) -> bool {
+        let applied = self.watcher.apply(bytes, &mut self.reconciler.records.store, cx.chain);
+        if let Some(Err(error)) = &applied {
+            tracing::error!(%error, "the group's watches cannot be applied; restart or upgrade this node");
+            self.calls.stop_applying();
+        }
+        applied.is_some()
+    }
+}

@@ -1,0 +1,319 @@
+//! One saved package, ladder or abandonment.
+
+use ferro_chain::hashing::sha256;
+use ferro_chain::{ChainView, OutPoint, Tx, Txid};
+use ferro_linearize::FeeRate;
+use ferro_pool::blockers::Subject;
+use ferro_wire::Clock;
+use ferro_wire::courier::Priority;
+use smallvec::{SmallVec, smallvec};
+
+use super::seen::Seen;
+
+/// Every review may try every rung. Sixty-four that each pay half as much again span all the coins.
+pub(super) const MAX_RUNGS: usize = 64;
+
+/// Names a package, a ladder or an abandonment in the same way on every node. A repeat has the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PackageId(pub u64);
+
+/// When a call was made, in microseconds since 1970, or just after the stamps of the related records if
+/// those are higher.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stamp(pub u64);
+
+/// Which call made a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecordKind {
+    /// A submission that travels by gossip alone.
+    Payment,
+    /// A submission that the courier also takes to the builders.
+    Package,
+    /// Alternative children, which the courier carries too.
+    Ladder,
+    /// The end of every earlier record that has a certain member.
+    Abandonment,
+}
+
+/// Who made a call. Neither's records end or change the other's, but a wallet can abandon any.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Submitter {
+    /// Anybody at all, through a public server. A channel's counterparty may be one.
+    Stranger,
+    /// One of the node's own wallets, or its operator.
+    #[default]
+    Wallet,
+}
+
+/// What a call saved. Where it stands now is not part of it: that is worked out from the chain and
+/// the pool, so it cannot be stale.
+///
+/// Most code treats every record as a ladder. One that is not has a single rung, numbered 0.
+#[derive(Clone, Debug)]
+pub(super) struct Record {
+    pub(super) stamp: Stamp,
+    /// Only one from an earlier release has this.
+    pub(super) seen: Option<Seen>,
+    /// In a group, the last entry of the log that its call knew of.
+    pub(super) after: Option<u64>,
+    /// If its entry was [lost](super::divergence), the last one of the log that came before it. Otherwise 0.
+    pub(super) lost_after: u64,
+    pub(super) submitter: Submitter,
+    pub(super) terms: Terms,
+    /// What was submitted, in the order given, apart from a ladder's children.
+    pub(super) members: Box<[Tx]>,
+    /// Every ancestor that has been seen unconfirmed, in any order.
+    pub(super) ancestors: Box<[Tx]>,
+    /// Those of the ancestors that a later record has replaced. They are never offered, and what spends
+    /// from one waits until that is pooled or confirmed after all.
+    pub(super) beaten: Box<[Txid]>,
+    /// Whether it is [what is left](super::remainder) of a record. It then ends no other.
+    pub(super) is_remainder: bool,
+    /// Present if it was armed. It then ends no other, since it may be invalid.
+    pub(super) fuse: Option<Box<Fuse>>,
+    /// The feerate of its worst chunk when it was saved. For a ladder, that of its dearest rung.
+    pub(super) priority: Priority,
+    /// Whether this node has checked every witness in it, or taken it from a block.
+    pub(super) is_verified: bool,
+}
+
+/// What is particular to each [`RecordKind`].
+#[derive(Clone, Debug)]
+pub(super) enum Terms {
+    Payment,
+    Package,
+    Ladder {
+        /// Cheapest first.
+        rungs: Box<[Rung]>,
+        deadline_height: u32,
+    },
+    /// It has no members. If the abandoned transaction was known, that is among its ancestors, so
+    /// that a conflict in the chain can end this record too.
+    Abandonment {
+        txid: Box<Txid>,
+        /// The tip when it was made. It is kept as if it had been settled no earlier than this.
+        height: u32,
+    },
+}
+
+/// One of a ladder's alternatives.
+#[derive(Clone, Debug)]
+pub(super) struct Rung {
+    pub(super) child: Tx,
+    /// The feerate of the child with its unconfirmed ancestors, when it was saved.
+    pub(super) priority: Priority,
+}
+
+/// What the deadline of an armed ladder is counted from. That of a package is empty.
+#[derive(Clone, Debug)]
+pub(super) struct Fuse {
+    /// Those that were missing when it was armed.
+    pub(super) parents: Box<[Txid]>,
+    pub(super) blocks: u32,
+}
+
+impl Fuse {
+    /// A parent that is not in the chain counts as being in the next block. `None` if there is no parent.
+    pub(super) fn deadline_height(&self, chain: &dyn ChainView) -> Option<u32> {
+        let height = |txid| chain.confirmed_height(txid).unwrap_or(chain.tip().height + 1);
+        Some(self.parents.iter().map(height).max()?.saturating_add(self.blocks))
+    }
+}
+
+impl Terms {
+    /// Those of a ladder whose rungs have no priorities yet, or of a package if there are no children.
+    pub(super) fn of_children(children: &[Tx], deadline_height: u32) -> Self {
+        let rung = |child: &Tx| Rung { child: child.clone(), priority: Priority::default() };
+        match children {
+            [] => Self::Package,
+            _ => Self::Ladder { rungs: children.iter().map(rung).collect(), deadline_height },
+        }
+    }
+}
+
+impl Stamp {
+    pub(super) fn at(clock: Clock) -> Self {
+        Self(clock.unix_ms * 1_000)
+    }
+
+    pub(super) fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+impl RecordKind {
+    /// A stable name.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Payment => "payment",
+            Self::Package => "package",
+            Self::Ladder => "ladder",
+            Self::Abandonment => "abandonment",
+        }
+    }
+
+    /// Whether the courier carries it.
+    pub fn is_by_courier(self) -> bool {
+        matches!(self, Self::Package | Self::Ladder)
+    }
+}
+
+impl Record {
+    /// A wallet's record, with no ancestors and no priority, whose witnesses have yet to be checked.
+    pub(super) fn new(stamp: Stamp, terms: Terms, members: Box<[Tx]>) -> Self {
+        Self {
+            stamp,
+            seen: None,
+            after: None,
+            lost_after: 0,
+            submitter: Submitter::Wallet,
+            terms,
+            members,
+            ancestors: Box::default(),
+            beaten: Box::default(),
+            is_remainder: false,
+            fuse: None,
+            priority: Priority::default(),
+            is_verified: false,
+        }
+    }
+
+    pub(super) fn kind(&self) -> RecordKind {
+        match self.terms {
+            Terms::Payment => RecordKind::Payment,
+            Terms::Package => RecordKind::Package,
+            Terms::Ladder { .. } => RecordKind::Ladder,
+            Terms::Abandonment { .. } => RecordKind::Abandonment,
+        }
+    }
+
+    pub(super) fn id(&self) -> PackageId {
+        let hash = sha256(&[&self.identity()]);
+        PackageId(u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes")))
+    }
+
+    /// Whether one of the two calls repeats the other.
+    pub(super) fn is_same(&self, other: &Self) -> bool {
+        self.identity() == other.identity()
+    }
+
+    /// Whether a pool has judged it as it stands. Only such a record ends others.
+    pub(super) fn is_of_a_call(&self) -> bool {
+        !self.is_remainder && self.fuse.is_none()
+    }
+
+    /// Whether its call may have known of a record with a lower stamp.
+    pub(super) fn may_follow(&self, earlier: &Self) -> bool {
+        self.seen.as_ref().zip(earlier.seen.as_ref()).is_none_or(|(own, other)| own.covers(other))
+    }
+
+    /// A ladder's rungs, or nothing.
+    pub(super) fn rungs(&self) -> &[Rung] {
+        match &self.terms {
+            Terms::Ladder { rungs, .. } => rungs,
+            _ => &[],
+        }
+    }
+
+    pub(super) fn rung_count(&self) -> usize {
+        self.rungs().len().max(1)
+    }
+
+    pub(super) fn deadline_height(&self) -> Option<u32> {
+        match self.terms {
+            Terms::Ladder { deadline_height, .. } => Some(deadline_height),
+            _ => None,
+        }
+    }
+
+    pub(super) fn priority_of(&self, rung: usize) -> Priority {
+        self.rungs().get(rung).map_or(self.priority, |rung| rung.priority)
+    }
+
+    /// Takes one for each rung.
+    pub(super) fn set_priorities(&mut self, priorities: &[Priority]) {
+        if let Terms::Ladder { rungs, .. } = &mut self.terms {
+            rungs.iter_mut().zip(priorities).for_each(|(rung, priority)| rung.priority = *priority);
+        }
+        self.priority = priorities.iter().copied().max().unwrap_or_default();
+    }
+
+    /// The submitted transactions of one rung.
+    pub(super) fn package(&self, rung: usize) -> impl Iterator<Item = &Tx> + Clone {
+        self.members.iter().chain(self.rungs().get(rung).map(|rung| &rung.child))
+    }
+
+    /// Their txids. For an abandonment, the txid that it names.
+    pub(super) fn txids(&self, rung: usize) -> impl Iterator<Item = Txid> {
+        self.package(rung).map(Tx::txid).chain(self.abandoned_txid())
+    }
+
+    /// The txids by which a client can name it: those of every rung.
+    pub(super) fn names(&self) -> impl Iterator<Item = Txid> {
+        self.submitted_txs().map(Tx::txid).chain(self.abandoned_txid())
+    }
+
+    pub(super) fn submitted_txs(&self) -> impl Iterator<Item = &Tx> {
+        self.members.iter().chain(self.rungs().iter().map(|rung| &rung.child))
+    }
+
+    pub(super) fn all_txs(&self) -> impl Iterator<Item = &Tx> {
+        self.submitted_txs().chain(&self.ancestors)
+    }
+
+    pub(super) fn find(&self, txid: &Txid) -> Option<&Tx> {
+        self.all_txs().find(|tx| tx.txid() == *txid)
+    }
+
+    /// Puts each of `twins` in the place of the transaction that has its txid.
+    pub(super) fn take_witnesses(&mut self, twins: &[Tx]) {
+        let rungs = match &mut self.terms {
+            Terms::Ladder { rungs, .. } => &mut rungs[..],
+            _ => &mut [],
+        };
+        let children = rungs.iter_mut().map(|rung| &mut rung.child);
+        for tx in self.members.iter_mut().chain(children).chain(&mut self.ancestors) {
+            if let Some(twin) = twins.iter().find(|twin| twin.txid() == tx.txid()) {
+                *tx = twin.clone();
+            }
+        }
+    }
+
+    /// What it is indexed under: every txid in it, and every coin that it spends.
+    pub(super) fn subjects(&self) -> impl Iterator<Item = Subject> {
+        let txids = self.all_txs().map(Tx::txid).chain(self.abandoned_txid());
+        txids.map(Subject::Tx).chain(self.all_txs().flat_map(Tx::outpoints).map(Subject::Coin))
+    }
+
+    /// The fee of one of its transactions, unless a coin of that is spent in the chain or unknown.
+    pub(super) fn fee_sat(&self, tx: &Tx, chain: &dyn ChainView) -> Option<u64> {
+        let value_sat = |coin: OutPoint| match self.find(&coin.txid) {
+            Some(parent) => Some(parent.output(coin.vout)?.value_sat),
+            None => Some(chain.coin(&coin)?.value_sat),
+        };
+        let inputs_sat = tx.outpoints().try_fold(0, |sum, it| value_sat(it)?.checked_add(sum))?;
+        tx.outputs().try_fold(inputs_sat, |left: u64, output| left.checked_sub(output.value_sat))
+    }
+
+    /// The same, with its size. An unknown fee counts as none.
+    pub(super) fn feerate(&self, tx: &Tx, chain: &dyn ChainView) -> FeeRate {
+        FeeRate::new(self.fee_sat(tx, chain).unwrap_or_default().cast_signed(), tx.vsize())
+    }
+
+    fn abandoned_txid(&self) -> Option<Txid> {
+        match &self.terms {
+            Terms::Abandonment { txid, .. } => Some(**txid),
+            _ => None,
+        }
+    }
+
+    /// What a repeat has in common with it: not the order of members, witnesses or the deadline.
+    fn identity(&self) -> SmallVec<[u8; 128]> {
+        let mut txids: SmallVec<[Txid; 4]> = self.names().collect();
+        txids[..self.members.len()].sort_unstable();
+        let mut bytes: SmallVec<_> = smallvec![self.rungs().len() as u8, self.members.len() as u8];
+        txids.iter().for_each(|txid| bytes.extend_from_slice(txid.as_ref()));
+        bytes.extend((self.submitter == Submitter::Stranger).then_some(1));
+        bytes
+    }
+}

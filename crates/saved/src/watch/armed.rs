@@ -1,0 +1,203 @@
+//! A package or a ladder that sleeps until its parents exist and its locks have ended.
+
+use std::collections::BTreeSet;
+
+use ferro_chain::hashing::sha256;
+use ferro_chain::{ChainView, Coin, GENESIS_TXID, OutPoint, Tip, Tx, Txid, rules};
+use ferro_pool::{Pool, Refusal};
+use ferro_wire::{Reader, WireError};
+
+use super::codec::{Codec, codec_of_fields};
+use crate::ladder::vetting::{BadLadder, vet_unfunded};
+use crate::limits;
+use crate::record::MAX_RUNGS;
+
+/// What a row takes on the disk beside its transactions and their ids.
+const OVERHEAD_BYTES: usize = 96;
+/// A lock that is further off than this many blocks, or seconds, is looked at again then.
+const MAX_SLEEP: [u32; 2] = [1_440, 86_400];
+
+/// What a wallet asks to have armed.
+#[derive(Clone, Debug)]
+pub struct Arming {
+    /// A package, or a ladder's parents.
+    pub txs: Vec<Tx>,
+    /// A ladder's children, cheapest first, and how many blocks after its missing parent one must confirm.
+    pub ladder: Option<(Vec<Tx>, u32)>,
+    /// The output that its missing parent spends.
+    pub funding: Option<OutPoint>,
+}
+
+/// An [`Arming`] as its row holds it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Armed {
+    /// As it was given.
+    pub funding: Option<OutPoint>,
+    /// Those of all its transactions. A ladder's children come last.
+    pub txids: Vec<Txid>,
+    /// The parents that were missing when it was armed.
+    pub awaited: Vec<Txid>,
+    /// A ladder's number of children, and its blocks.
+    pub ladder: Option<(u32, u32)>,
+    /// Left encoded, so that a start need not hash them.
+    txs: Box<[u8]>,
+}
+
+codec_of_fields!(Armed: funding, txids, awaited, ladder, txs);
+
+/// What keeps an armed record from firing, once no awaited parent is missing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lock {
+    Height(u32),
+    MedianTime(u32),
+}
+
+impl Arming {
+    /// Refuses what can never be valid, as far as that shows without its parents.
+    pub fn vet(
+        self,
+        pool: &Pool,
+        chain: &dyn ChainView,
+    ) -> Result<Result<Armed, Refusal>, BadLadder> {
+        let children = self.ladder.as_ref().map_or(&[][..], |(children, _)| children);
+        if self.ladder.is_some() && !(1..=MAX_RUNGS).contains(&children.len()) {
+            return Err(BadLadder::Length);
+        }
+        let all = || self.txs.iter().chain(children);
+        if let Err(refusal) =
+            pool.vet(&self.package(0), chain).and_then(|()| Ok(limits::check_txs(all())?))
+        {
+            return Ok(Err(refusal));
+        }
+        for rung in 1..children.len() {
+            let verdict = pool.vet(&self.package(rung), chain);
+            verdict.map_err(|refusal| BadLadder::Invalid(rung, Box::new(refusal)))?;
+        }
+        vet_unfunded(children, pool.limits())?;
+        Ok(Ok(Armed {
+            funding: self.funding,
+            txids: all().map(Tx::txid).collect(),
+            awaited: self
+                .parents()
+                .into_iter()
+                .filter(|txid| is_missing(txid, pool, chain))
+                .collect(),
+            ladder: self.ladder.as_ref().map(|(children, blocks)| (children.len() as u32, *blocks)),
+            txs: Vec::from_iter(all().map(Tx::bytes)).concat().into(),
+        }))
+    }
+
+    /// The transactions outside it that its first rung spends.
+    pub(super) fn parents(&self) -> BTreeSet<Txid> {
+        let package = self.package(0);
+        let parents = package.iter().flat_map(Tx::outpoints).map(|coin| coin.txid);
+        parents
+            .filter(|txid| *txid != *GENESIS_TXID && package.iter().all(|tx| tx.txid() != *txid))
+            .collect()
+    }
+
+    /// When to look at it again, unless its time has come.
+    pub(super) fn lock(&self, pool: &Pool, chain: &dyn ChainView) -> Option<Lock> {
+        let tip = chain.tip();
+        // One that was there when it was armed has gone, and the index does not know it.
+        if self.parents().iter().any(|txid| is_missing(txid, pool, chain)) {
+            return Some(Lock::Height(tip.height + 1));
+        }
+        let coin = |outpoint: OutPoint| {
+            let height = || chain.confirmed_height(&outpoint.txid).unwrap_or(tip.height + 1);
+            chain.coin(&outpoint).unwrap_or_else(|| Coin { height: height(), ..Coin::genesis() })
+        };
+        let package = self.package(0);
+        // A member that waits for another to confirm must not keep that one from being sent.
+        let is_member = |outpoint: &OutPoint| package.iter().any(|tx| tx.txid() == outpoint.txid);
+        let coins = |tx: &Tx| {
+            Vec::from_iter(
+                tx.outpoints().map(|at| if is_member(&at) { Coin::genesis() } else { coin(at) }),
+            )
+        };
+        let spends = Vec::from_iter(package.iter().map(|tx| (tx, coins(tx))));
+        let is_open = |height, median_time| {
+            let (later, time_at) = (Tip { height, median_time, ..tip }, |at: u32| {
+                chain.median_time_at(at.min(tip.height))
+            });
+            spends.iter().all(|(tx, coins)| rules::check_locks(tx, coins, &later, time_at).is_ok())
+        };
+        if is_open(tip.height, tip.median_time) {
+            None
+        } else if is_open(tip.height, u32::MAX) {
+            Some(Lock::MedianTime(first_open(tip.median_time, MAX_SLEEP[1], |time| {
+                is_open(tip.height, time)
+            })))
+        } else {
+            Some(Lock::Height(first_open(tip.height, MAX_SLEEP[0], |height| {
+                is_open(height, u32::MAX)
+            })))
+        }
+    }
+
+    fn package(&self, rung: usize) -> Vec<Tx> {
+        let child = self.ladder.as_ref().and_then(|(children, _)| children.get(rung));
+        self.txs.iter().chain(child).cloned().collect()
+    }
+}
+
+impl Armed {
+    /// The txids of its package, or of its first rung.
+    pub fn shown_txids(&self) -> &[Txid] {
+        &self.txids[..self.txids.len() - self.child_txids().len().saturating_sub(1)]
+    }
+
+    /// Those of a ladder's children.
+    pub fn child_txids(&self) -> &[Txid] {
+        &self.txids[self.txids.len() - self.ladder.map_or(0, |(count, _)| count as usize)..]
+    }
+
+    /// Fails unless it is what [`Arming::vet`] could have made.
+    pub(super) fn open(&self) -> Result<Arming, WireError> {
+        let mut reader = Reader::new(&self.txs);
+        let next = |txid: &Txid| reader.tx().ok().filter(|tx| tx.txid() == *txid);
+        let txs: Option<Vec<Tx>> = self.txids.iter().map(next).collect();
+        let fits = |txs: &Vec<Tx>| {
+            let rungs = self.ladder.map_or(1, |(count, _)| count as usize);
+            (1..=txs.len().min(MAX_RUNGS)).contains(&rungs) && limits::check_txs(txs.iter()).is_ok()
+        };
+        let mut txs = txs.filter(fits).ok_or(WireError::Invalid("armed record"))?;
+        let ladder =
+            self.ladder.map(|(count, blocks)| (txs.split_off(txs.len() - count as usize), blocks));
+        reader.finish().map(|()| Arming { txs, ladder, funding: self.funding })
+    }
+
+    /// The same for the same transactions, in any order.
+    pub(super) fn id(&self) -> Txid {
+        let txids = Vec::from_iter(BTreeSet::from_iter(&self.txids).into_iter().map(AsRef::as_ref));
+        Reader::new(&sha256(&txids)).txid().expect("a hash has 32 bytes")
+    }
+
+    /// Whether it asks for the same, whichever parents have come meanwhile.
+    pub(super) fn repeats(&self, earlier: &Self) -> bool {
+        (self.funding, self.ladder, &self.txs) == (earlier.funding, earlier.ladder, &earlier.txs)
+    }
+
+    pub(super) fn lacks_parent(&self, pool: &Pool, chain: &dyn ChainView) -> bool {
+        self.awaited.iter().any(|txid| is_missing(txid, pool, chain))
+    }
+
+    pub(super) fn disk_bytes(&self) -> u64 {
+        (OVERHEAD_BYTES + size_of_val(&*self.txids) + size_of_val(&*self.awaited) + self.txs.len())
+            as u64
+    }
+}
+
+fn is_missing(txid: &Txid, pool: &Pool, chain: &dyn ChainView) -> bool {
+    !pool.contains(txid) && chain.confirmed_height(txid).is_none()
+}
+
+/// The least number above `now` at which a lock is open, or else the last within `span`.
+fn first_open(now: u32, span: u32, is_open: impl Fn(u32) -> bool) -> u32 {
+    let (mut shut, mut open) = (now, now.saturating_add(span));
+    while open - shut > 1 {
+        let middle = shut.midpoint(open);
+        *(if is_open(middle) { &mut open } else { &mut shut }) = middle;
+    }
+    open
+}

@@ -1,0 +1,258 @@
+//! Makes calls durable: by one write on a lone node, or by one entry of a group's log.
+//!
+//! One change is under way at a time, and takes all the calls that fit. So each is judged against a table that
+//! has every change before it. A long call goes in parts, with other work in between.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ferro_chain::Txid;
+use ferro_wire::Moment;
+
+use super::codec::Codec;
+use super::draft::{Draft, Quota};
+use super::entry::{Entry, Removals};
+use super::request::WatchChange;
+use super::row::Row;
+use super::slots::Slot;
+use super::table::Table;
+use crate::context::Context;
+use crate::disk::Store;
+use crate::records::Records;
+use crate::{AbandonError, CallId, Reply, Routing, SavedSettings, StorageError, WriteId};
+
+/// How long a call waits for a majority.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+pub(super) struct Changes {
+    /// The RPC server bounds these.
+    waiting: VecDeque<Waiting>,
+    under_way: Option<UnderWay>,
+    pub replies: Vec<(CallId, Reply)>,
+    quota: Quota,
+    /// For a table that has none yet.
+    fresh_id: u64,
+}
+
+struct Waiting {
+    /// Absent if the node ends or adopts rows by itself.
+    id: Option<CallId>,
+    after: Option<u64>,
+    /// What is left of it.
+    change: WatchChange,
+    /// Whether an earlier entry has taken a part of it.
+    is_begun: bool,
+}
+
+struct UnderWay {
+    way: Way,
+    /// The calls that it has parts of. Only the last may have more.
+    calls: Vec<Waiting>,
+    /// The transactions that it arms.
+    txids: Vec<Txid>,
+}
+
+enum Way {
+    Written(WriteId, Box<Judged>),
+    Logged { index: u64, bytes: Vec<u8>, until: Moment },
+}
+
+/// An entry, and the rows that it [replaces](Entry::replaced).
+pub(super) struct Judged(pub Entry, pub BTreeMap<Slot, Row>);
+
+impl Changes {
+    pub fn new(settings: &SavedSettings, seed: u64) -> Self {
+        let (waiting, under_way, replies) = Default::default();
+        Self { waiting, under_way, replies, quota: Quota::of(settings), fresh_id: seed | 1 }
+    }
+
+    pub fn push(&mut self, id: Option<CallId>, change: WatchChange, routing: Option<Routing>) {
+        let after = routing.map(|routing| routing.after);
+        self.waiting.push_back(Waiting { id, after, change, is_begun: false });
+    }
+
+    /// Whether a change that no client has asked for is not over.
+    pub fn has_own_change(&self) -> bool {
+        let under_way = self.under_way.iter().flat_map(|change| &change.calls);
+        under_way.chain(&self.waiting).any(|call| call.id.is_none())
+    }
+
+    /// Whether a record with this transaction is on its way into the table.
+    pub fn arms(&self, txid: Txid) -> bool {
+        self.under_way.as_ref().is_some_and(|change| change.txids.contains(&txid))
+            || self.waiting.iter().any(|call| call.change.arms(txid))
+    }
+
+    pub fn poll_timeout(&self) -> Moment {
+        match &self.under_way {
+            Some(UnderWay { way: Way::Logged { until, .. }, calls, .. })
+                if calls.len() + self.waiting.len() > 0 =>
+            {
+                *until
+            }
+            None if !self.waiting.is_empty() => Moment::START,
+            _ => Moment::NEVER,
+        }
+    }
+
+    /// Begins the next change, if one can begin.
+    pub fn advance(
+        &mut self,
+        table: &Table,
+        removals: &Removals,
+        records: &mut Records,
+        cx: &mut Context<'_>,
+    ) {
+        let mut may_judge = cx.log.as_ref().is_none_or(|log| log.may_judge());
+        if let Some(UnderWay { way: Way::Logged { until, .. }, calls, .. }) = &mut self.under_way
+            && *until <= cx.clock.now
+        {
+            self.replies.extend(calls.drain(..).filter_map(|call| call.fail(Reply::Undecided)));
+            may_judge = false;
+        }
+        if !may_judge {
+            self.replies
+                .extend(self.waiting.drain(..).filter_map(|call| call.fail(Reply::NotLeader)));
+        }
+        // A member may yet bring the row that such a call means.
+        if cx.log.as_ref().is_some_and(|log| !log.is_complete()) {
+            let is_unsure = |call: &Waiting| call.id.is_some() && call.change.is_removal();
+            let (unsure, others) = self.waiting.drain(..).partition::<VecDeque<_>, _>(is_unsure);
+            self.replies.extend(unsure.into_iter().filter_map(|call| call.fail(Reply::NotLeader)));
+            self.waiting = others;
+        }
+        if self.under_way.is_some() || self.waiting.is_empty() {
+            return;
+        }
+        self.quota.fired_bytes = records.stats().fired_bytes;
+        let judged_at = records.highest_index();
+        let (entry, calls) = self.draft((table, removals, &records.store), judged_at, cx);
+        if calls.is_empty() {
+            return;
+        }
+        let armed = entry.rows.iter().filter_map(|(_, row)| row.as_ref()?.item.armed());
+        let txids = armed.flat_map(|armed| &armed.txids).copied().collect();
+        let way = match &mut cx.log {
+            // Even an empty entry is logged: a leader that has been replaced would answer from the past.
+            Some(log) => {
+                let bytes = entry.shifted(-i64::from(table.own.end.0)).encode();
+                let until = cx.clock.now + PATIENCE;
+                let Some(index) = log.propose(bytes.clone()) else {
+                    return self.fail(calls, || Reply::NotLeader);
+                };
+                Way::Logged { index, bytes, until }
+            }
+            None if entry.rows.is_empty() && entry.findings.is_empty() => {
+                return self.succeed(calls, table);
+            }
+            None => match entry.replaced(table, &records.store) {
+                Ok(replaced) => {
+                    records.take_serial();
+                    Way::Written(
+                        records.store.write(entry.changes(&replaced)),
+                        Box::new(Judged(entry, replaced)),
+                    )
+                }
+                Err(error) => return self.fail(calls, || Reply::StorageFailed(error.clone())),
+            },
+        };
+        self.under_way = Some(UnderWay { way, calls, txids });
+    }
+
+    /// Whether this is the write of a change.
+    pub fn awaits(&self, write: WriteId) -> bool {
+        matches!(self.under_way, Some(UnderWay { way: Way::Written(id, _), .. }) if id == write)
+    }
+
+    /// That write has ended. `apply` changes the table.
+    pub fn handle_written<'a>(
+        &mut self,
+        result: Result<(), StorageError>,
+        apply: impl FnOnce(Judged) -> &'a Table,
+    ) {
+        let Some(UnderWay { way: Way::Written(_, judged), calls, .. }) = self.under_way.take()
+        else {
+            return;
+        };
+        match result {
+            Ok(()) => self.succeed(calls, apply(*judged)),
+            Err(error @ StorageError::Failed(_)) => {
+                self.fail(calls, || Reply::StorageFailed(error.clone()))
+            }
+            Err(error @ StorageError::InDoubt(_)) => {
+                self.fail(calls, || Reply::InDoubt(error.clone()))
+            }
+        }
+    }
+
+    /// An entry of the log, of any kind, has been applied.
+    pub fn handle_applied(&mut self, (applied, entry): (u64, &[u8]), table: &Table) {
+        let is_decided = |change: &mut UnderWay| matches!(change.way, Way::Logged { index, .. } if index <= applied);
+        match self.under_way.take_if(is_decided) {
+            Some(UnderWay { way: Way::Logged { bytes, .. }, calls, .. }) if bytes == entry => {
+                self.succeed(calls, table)
+            }
+            Some(UnderWay { calls, .. }) => self.fail(calls, || Reply::Undecided),
+            None => {}
+        }
+    }
+
+    /// This member no longer leads, so its entry may be committed or overwritten.
+    pub fn give_up(&mut self) {
+        if let Some(UnderWay { calls, .. }) = self.under_way.take() {
+            self.fail(calls, || Reply::Undecided);
+        }
+    }
+
+    fn draft(
+        &mut self,
+        (table, removals, store): (&Table, &Removals, &Store),
+        judged_at: u64,
+        cx: &Context<'_>,
+    ) -> (Entry, Vec<Waiting>) {
+        let mut draft = Draft::new((table, removals, store), (judged_at, self.fresh_id), cx);
+        let mut calls = Vec::<Waiting>::new();
+        while let Some(mut call) =
+            self.waiting.pop_front_if(|call| draft.has_room_for(&call.change))
+        {
+            let quota = (!call.is_begun && call.id.is_some()).then_some(self.quota);
+            match draft.add(&mut call.change, call.after, quota) {
+                Ok(()) => calls.push(call),
+                Err(reply) => self.replies.extend(call.fail(*reply)),
+            }
+        }
+        (draft.entry, calls)
+    }
+
+    fn succeed(&mut self, mut calls: Vec<Waiting>, table: &Table) {
+        if let Some(long) = calls.pop_if(|call| !call.change.steps.is_empty()) {
+            self.waiting.push_front(Waiting { is_begun: true, ..long });
+        }
+        self.replies.extend(
+            calls
+                .into_iter()
+                .filter_map(|call| Some((call.id?, Reply::Watching(Ok(table.watched_count()))))),
+        );
+    }
+
+    fn fail(&mut self, calls: Vec<Waiting>, reply: impl Fn() -> Reply) {
+        self.replies.extend(calls.into_iter().filter_map(|call| call.fail(reply())));
+    }
+}
+
+impl Waiting {
+    fn fail(self, reply: Reply) -> Option<(CallId, Reply)> {
+        Some((self.id?, if self.is_begun { after_some_effect(reply) } else { reply }))
+    }
+}
+
+/// A reply that promises no effect does not fit a call that has had some.
+pub(crate) fn after_some_effect(reply: Reply) -> Reply {
+    match reply {
+        Reply::StorageFailed(error) | Reply::Abandoned(Err(AbandonError::Storage(error))) => {
+            Reply::InDoubt(error)
+        }
+        Reply::NotLeader | Reply::Void { .. } => Reply::Undecided,
+        reply => reply,
+    }
+}

@@ -1,0 +1,171 @@
+//! One change of the table: an entry of a group's log, a piece of a refill, or a lone node's write.
+//!
+//! It says what some slots now hold, so applying entries again, over any later state, ends in the same table.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use ferro_chain::{ChainView, OutPoint};
+
+use super::adoption;
+use super::armed::Armed;
+use super::codec::{Codec, codec_of_fields};
+use super::row::{Finding, Head, Key, Row};
+use super::scan::Scan;
+use super::slots::Slot;
+use super::table::{Table, missing, read};
+use crate::disk::Store;
+use crate::{Ending, Event, EventKind, StorageError};
+
+const PIECE_BYTES: usize = 128 << 10;
+/// A few seconds of removals at any rate. A call that is older than those is sent again by its router.
+const MAX_REMEMBERED: usize = 1 << 16;
+
+#[derive(Debug, Default)]
+pub(super) struct Entry {
+    pub head: Head,
+    /// See [`Row::judged_at`].
+    pub judged_at: u64,
+    pub rows: Vec<(Slot, Option<Row>)>,
+    pub findings: Vec<(Slot, Finding)>,
+    /// The serials of the armed rows that end without having fired, and whether blocks have buried each.
+    pub endings: Vec<(u64, bool)>,
+    /// A piece empties the slots from the first of these up to the second, unless it has rows for them.
+    pub span: (Slot, Slot),
+}
+
+codec_of_fields!(Entry: head, judged_at, rows, findings, endings, span);
+
+/// The ids of the rows that were lately removed, so that a late copy of the call which added one does nothing.
+#[derive(Default)]
+pub(super) struct Removals {
+    judged_at: BTreeMap<OutPoint, u64>,
+    /// It knows nothing of the entries up to this index.
+    pub horizon: u64,
+}
+
+impl Entry {
+    /// The piece that begins at `start`. The last one ends at [`Slot::END`].
+    pub fn piece(start: Slot, table: &Table, store: &Store) -> Result<Self, StorageError> {
+        let (mut piece, mut bytes) =
+            (Self { head: table.head, span: (start, Slot::END), ..Self::default() }, 0);
+        for slot in table.slots.members_from(start) {
+            if bytes >= PIECE_BYTES {
+                piece.span.1 = slot;
+                break;
+            }
+            let row: Row = read(Key::Row(slot), store)?.ok_or_else(missing)?;
+            // The receiver may have blocks that this member lacks.
+            if table.findings.get(&row.serial).is_some_and(|found| found.has_spender) {
+                let finding: Finding = read(Key::Finding(slot), store)?.ok_or_else(missing)?;
+                bytes += finding.encode().len();
+                piece.findings.push((slot, finding));
+            }
+            bytes += row.encode().len();
+            piece.rows.push((slot, Some(row)));
+        }
+        Ok(piece)
+    }
+
+    /// Moves its slots, between those of the log and those of a member that has had [own rows](adoption).
+    pub fn shifted(mut self, by: i64) -> Self {
+        let Self { rows, findings, span: (start, end), .. } = &mut self;
+        let named =
+            rows.iter_mut().map(|(slot, _)| slot).chain(findings.iter_mut().map(|(slot, _)| slot));
+        for slot in named.chain([start, end]).filter(|slot| **slot != Slot::END) {
+            slot.0 = (i64::from(slot.0) + by) as u32;
+        }
+        self
+    }
+
+    /// The rows that it takes the place of. A lone node must read them before it writes.
+    pub fn replaced(
+        &self,
+        table: &Table,
+        store: &Store,
+    ) -> Result<BTreeMap<Slot, Row>, StorageError> {
+        let span: Range<Slot> = self.span.0..self.span.1;
+        let spanned = table.slots.members_from(span.start).take_while(|slot| span.contains(slot));
+        let named = self.rows.iter().map(|(slot, _)| *slot);
+        let mut rows = BTreeMap::new();
+        for slot in
+            named.filter(|slot| table.slots.contains(*slot) && !span.contains(slot)).chain(spanned)
+        {
+            rows.extend(read(Key::Row(slot), store)?.map(|row| (slot, row)));
+        }
+        Ok(rows)
+    }
+
+    /// What it makes of the store's keys.
+    pub fn changes(&self, replaced: &BTreeMap<Slot, Row>) -> Vec<(u64, Option<Vec<u8>>)> {
+        let mut rows = BTreeMap::from_iter(replaced.keys().map(|slot| (*slot, None)));
+        rows.extend(self.rows.iter().map(|(slot, row)| (*slot, row.as_ref())));
+        rows.retain(|slot, row| replaced.get(slot) != *row);
+        let rows =
+            rows.into_iter().map(|(slot, row)| (Key::Row(slot).number(), row.map(Row::encode)));
+        rows.chain([(Key::Head.number(), Some(self.head.encode()))]).collect()
+    }
+
+    /// Brings memory into step with those changes.
+    pub fn apply(
+        mut self,
+        mut replaced: BTreeMap<Slot, Row>,
+        (table, scan, removals): (&mut Table, &mut Scan, &mut Removals),
+        store: &mut Store,
+        chain: &dyn ChainView,
+    ) {
+        self.rows.retain(|(slot, row)| {
+            replaced.get(slot) != row.as_ref() || replaced.remove(slot).is_none()
+        });
+        let endings = BTreeMap::from_iter(self.endings);
+        for (slot, row) in replaced {
+            if let Some((armed, is_buried)) = row.item.armed().zip(endings.get(&row.serial))
+                && !table.fired.contains(slot)
+            {
+                scan.events.push(ended(
+                    armed,
+                    if *is_buried { Ending::Buried } else { Ending::Abandoned },
+                ));
+            }
+            table.remove(slot, &row, store);
+            scan.forget(row.serial);
+            removals.insert(row.item.id(), self.judged_at);
+        }
+        for (slot, row) in &self.rows {
+            let Some(row) = row else { continue };
+            adoption::drop_copy(&row.item, table, scan, store);
+            table.insert(*slot, row, store);
+        }
+        for (slot, finding) in &self.findings {
+            // After a refill, the slot may already hold a later row.
+            let row = read::<Row>(Key::Row(*slot), store).ok().flatten();
+            if row.is_some_and(|row| row.serial == finding.serial)
+                && table.record((*slot, finding), store, chain)
+            {
+                scan.forget(finding.serial);
+            }
+        }
+        table.head =
+            Head { last_serial: self.head.last_serial.max(table.head.last_serial), ..self.head };
+    }
+}
+
+impl Removals {
+    /// Whether a call that has seen the log up to `after` may have missed a removal of this id.
+    pub fn may_be_later(&self, id: &OutPoint, after: u64) -> bool {
+        after < self.horizon || self.judged_at.get(id).is_some_and(|judged_at| after <= *judged_at)
+    }
+
+    fn insert(&mut self, id: OutPoint, judged_at: u64) {
+        if self.judged_at.len() == MAX_REMEMBERED {
+            self.judged_at.clear();
+            self.horizon = self.horizon.max(judged_at + 1);
+        }
+        self.judged_at.insert(id, judged_at);
+    }
+}
+
+fn ended(armed: &Armed, ending: Ending) -> Event {
+    let children = armed.ladder.map(|_| armed.child_txids().into());
+    Event { txids: armed.shown_txids().into(), children, kind: EventKind::Ended(ending) }
+}

@@ -1,0 +1,346 @@
+//! Outpoints that wallets watch, and packages that they have armed.
+//!
+//! There are millions, and nearly all sleep for good. So they are not in the catalog, but are rows of a table
+//! of their own, in the same store and the same log. Each part uses only those listed before it.
+//!
+//! | Part | What it owns or does |
+//! |---|---|
+//! | [`slots`], [`codec`], [`armed`], [`row`], [`spend`] | What a row and a finding are, and their bytes. |
+//! | [`table`] | An index of the rows, and the findings. |
+//! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
+//! | [`listing`] | The spends since a cursor. |
+//! | [`request`], [`entry`], [`draft`], [`changes`], [`export`], [`adoption`] | Adding and removing rows, refills, backups and joining a group. |
+//! | [`waking`] | Firing and ending armed rows. |
+
+mod adoption;
+mod armed;
+mod changes;
+mod codec;
+mod draft;
+mod entry;
+mod export;
+mod listing;
+mod request;
+mod row;
+mod scan;
+mod search;
+mod slots;
+mod spend;
+mod table;
+mod waking;
+
+use ferro_chain::hashing::KeyedHasher;
+use ferro_chain::{Chain, ChainView, OutPoint, Tx, Txid};
+use ferro_pool::Pool;
+use ferro_wire::{Moment, WireError};
+
+use super::calls::Calls;
+use super::context::Context;
+use super::disk::Store;
+use super::reconciler::Reconciler;
+use crate::{CallId, Event, Reply, Routing, SavedSettings, Stamp, StorageError, WriteId};
+use adoption::{Adoption, Note};
+pub use armed::{Armed, Arming};
+pub(super) use changes::after_some_effect;
+use changes::{Changes, Judged};
+use codec::{Codec, VERSION};
+use entry::{Entry, Removals};
+pub use export::WatchExport;
+pub(super) use export::WatchSnapshot;
+pub use listing::{SpendCursor, SpendPage};
+pub use request::{WatchChange, WatchLimit};
+pub(super) use row::KEYS;
+pub use row::{BlockId, Spender};
+use row::{Key, Row};
+use scan::Scan;
+pub use scan::Sight;
+pub use search::{SearchJob, SearchOutcome};
+use slots::Slot;
+pub use spend::{Spend, SpendState};
+use table::Table;
+use waking::{Parts, Waking};
+
+/// A refill's cursors below this are slots. The packages' serials are all above it.
+pub(super) const CURSORS_END: u64 = Slot::END.0 as u64;
+
+/// How much is watched and armed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WatchStats {
+    /// The outpoints.
+    pub watched: usize,
+    /// The records.
+    pub armed: usize,
+    /// What those take of their quota.
+    pub armed_bytes: u64,
+}
+
+pub(super) struct Watcher {
+    table: Table,
+    scan: Scan,
+    removals: Removals,
+    changes: Changes,
+    waking: Waking,
+    adoption: Adoption,
+}
+
+impl Watcher {
+    pub fn new(settings: &SavedSettings, store: &Store, seed: u64) -> Self {
+        // Without its mark, a start checks every row.
+        let mark = table::read(Key::Mark, store).ok().flatten();
+        let changes = Changes::new(settings, KeyedHasher::new(seed).hash("the table's id"));
+        let (scan, removals) = Default::default();
+        Self {
+            table: Table::new(mark, seed),
+            scan,
+            removals,
+            changes,
+            adoption: Adoption::default(),
+            waking: Waking::new(settings.keep_blocks),
+        }
+    }
+
+    /// Takes the value of one of its [`KEYS`], at a start.
+    pub fn load(&mut self, key: u64, bytes: &[u8], store: &mut Store) -> Result<(), WireError> {
+        self.table.load(key, bytes, store)
+    }
+
+    pub fn finish_loading(&mut self) {
+        self.table.finish_loading();
+    }
+
+    /// All is loaded, and shows the changes up to `index`.
+    pub fn start(&mut self, index: u64, store: &mut Store, chain: &Chain) {
+        self.removals.horizon = index;
+        if store.reader().incomplete().is_some() {
+            self.table.doubt_all(store);
+        }
+        self.scan.start(&mut self.table, store, chain);
+    }
+
+    pub fn stats(&self) -> WatchStats {
+        let Table { armed, armed_bytes, .. } = &self.table;
+        WatchStats {
+            watched: self.table.watched_count(),
+            armed: armed.len(),
+            armed_bytes: *armed_bytes,
+        }
+    }
+
+    /// The latest armed record that holds `txid`, and when it was armed.
+    pub fn armed_with(
+        &self,
+        txid: Txid,
+        store: &Store,
+    ) -> Result<Option<(Armed, Stamp)>, StorageError> {
+        let rows = self.table.holding(txid, store)?.into_iter().map(|(_, row)| row);
+        Ok(rows
+            .max_by_key(|row| row.serial)
+            .and_then(|row| Some((row.item.armed()?.clone(), draft::stamp_of(row.serial)))))
+    }
+
+    /// At most `limit` of a funding outpoint's armed records from `start` on, and where the rest start.
+    pub fn channel(
+        &self,
+        funding: OutPoint,
+        (start, limit): (u32, usize),
+        store: &Store,
+    ) -> Result<(Vec<Armed>, Option<u32>), StorageError> {
+        let (mut slots, mut page) = (self.table.channel(funding, Slot(start)), Vec::new());
+        for slot in slots.by_ref().take(limit) {
+            let armed = table::read::<Row>(Key::Row(slot), store)?
+                .and_then(|row| row.item.armed().cloned());
+            page.extend(armed.filter(|armed| armed.funding == Some(funding)));
+        }
+        Ok((page, slots.next().map(|slot| slot.0)))
+    }
+
+    pub fn handle_call(&mut self, id: CallId, change: WatchChange, routing: Option<Routing>) {
+        self.changes.push(Some(id), change, routing);
+    }
+
+    pub fn awaits(&self, write: WriteId) -> bool {
+        self.changes.awaits(write)
+    }
+
+    /// The write that it [`awaits`](Self::awaits) has ended.
+    pub fn handle_written(
+        &mut self,
+        result: Result<(), StorageError>,
+        store: &mut Store,
+        chain: &dyn ChainView,
+    ) {
+        let Self { table, scan, removals, changes, .. } = self;
+        changes.handle_written(result, |Judged(entry, replaced)| {
+            entry.apply(replaced, (table, scan, removals), store, chain);
+            table
+        });
+    }
+
+    /// Takes an entry of the log or a piece of a refill. `None` if that is not the table's.
+    pub fn apply(
+        &mut self,
+        bytes: &[u8],
+        store: &mut Store,
+        chain: &dyn ChainView,
+    ) -> Option<Result<(), StorageError>> {
+        let Self { table, scan, removals, .. } = self;
+        (bytes.first() == Some(&VERSION)).then(|| {
+            let entry =
+                Entry::decode(bytes).map_err(|error| StorageError::Failed(error.to_string()))?;
+            let entry = entry.shifted(table.own.end.0.into());
+            let replaced = entry.replaced(table, store)?;
+            for (key, value) in entry.changes(&replaced) {
+                match value {
+                    Some(bytes) => store.put_later(key, bytes),
+                    None => store.delete_later(key),
+                }
+            }
+            entry.apply(replaced, (table, scan, removals), store, chain);
+            Ok(())
+        })
+    }
+
+    /// This entry, of any kind, has been applied.
+    pub fn handle_applied(&mut self, index: u64, entry: &[u8]) {
+        self.changes.handle_applied((index, entry), &self.table);
+    }
+
+    pub fn handle_refilled(&mut self, index: u64) {
+        self.removals.horizon = index;
+    }
+
+    /// All is loaded on a member. If it `is_new` to its group, every row is its own.
+    pub fn join_group(&mut self, is_new: bool, store: &mut Store) -> Result<(), StorageError> {
+        match table::read(Key::Own, store)? {
+            None if self.table.slots.is_empty() => {}
+            _ if is_new => self.disown(0, store),
+            own => self.table.set_own(own.unwrap_or_default()),
+        }
+        Ok(())
+    }
+
+    /// See [`adoption::disown`].
+    pub fn disown(&mut self, shared_index: u64, store: &mut Store) {
+        adoption::disown(shared_index, &mut self.table, store);
+    }
+
+    /// How many of its rows the group has yet to adopt.
+    pub fn own_count(&self) -> usize {
+        self.table.own_count
+    }
+
+    /// Takes a member's request. Returns whether that is the table's.
+    pub fn handle_note(&mut self, bytes: &[u8]) -> bool {
+        let Ok((change, last_serial)) = Note::open(bytes) else { return false };
+        // The member asks again.
+        if !self.changes.has_own_change() {
+            self.table.head.last_serial = self.table.head.last_serial.max(last_serial);
+            self.changes.push(None, change, None);
+        }
+        true
+    }
+
+    pub fn is_arming(&self, txid: Txid) -> bool {
+        self.changes.arms(txid)
+    }
+
+    pub fn handle_deposed(&mut self) {
+        self.changes.give_up();
+    }
+
+    /// The piece of a refill at a cursor below [`CURSORS_END`], and the next cursor.
+    pub fn piece(
+        &self,
+        cursor: u64,
+        store: &Store,
+    ) -> Result<(Vec<u8>, Option<u64>), StorageError> {
+        let Slot(base) = self.table.own.end;
+        let piece = Entry::piece(Slot(base + cursor as u32), &self.table, store)?;
+        let piece = piece.shifted(-i64::from(base));
+        Ok((piece.encode(), Some(piece.span.1.0.into())))
+    }
+
+    pub fn snapshot(&self) -> WatchSnapshot {
+        WatchSnapshot::of(&self.table)
+    }
+
+    pub fn handle_pooled(&mut self, tx: &Tx) {
+        if !self.table.slots.is_empty() {
+            self.scan.arrivals.push(tx.clone());
+        }
+    }
+
+    pub fn handle_tip_change(&mut self, fork_height: u32, chain: &dyn ChainView) {
+        let is_reorganization = self.scan.handle_tip_change(fork_height, &mut self.table, chain);
+        self.waking.handle_tip_change(is_reorganization, &mut self.table, chain);
+    }
+
+    pub fn handle_searched(&mut self, outcome: SearchOutcome) {
+        self.scan.handle_searched(outcome);
+    }
+
+    /// The lowest block that it has yet to read.
+    pub fn first_unread_height(&self) -> u32 {
+        self.table.scanned_height + 1
+    }
+
+    pub fn spends(
+        &self,
+        query: (Option<SpendCursor>, usize),
+        store: &Store,
+        chain: &Chain,
+        pool: &Pool,
+    ) -> Option<SpendPage> {
+        SpendPage::new(query, (&self.table, &self.scan, store), chain, pool)
+    }
+
+    pub fn poll_timeout(&self, is_ready: bool) -> Moment {
+        let waking_at =
+            if is_ready { self.waking.poll_timeout(&self.table) } else { Moment::NEVER };
+        self.changes
+            .poll_timeout()
+            .min(waking_at)
+            .min(self.adoption.poll_timeout(&self.table))
+            .min(self.scan.poll_timeout(&self.table, is_ready))
+    }
+
+    /// Fires what is due, and begins the next change.
+    pub fn handle_timeout(
+        &mut self,
+        calls: &mut Calls,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) {
+        if cx.is_ready {
+            let parts =
+                &mut Parts { table: &mut self.table, scan: &mut self.scan, calls, reconciler };
+            self.waking.run_slice(parts, cx);
+            let may_end = || {
+                cx.log.as_ref().is_none_or(|log| log.may_judge()) && !self.changes.has_own_change()
+            };
+            if let Some(ended) = self.waking.poll_ended(may_end, parts, cx) {
+                self.changes.push(None, ended, None);
+            }
+        }
+        self.adoption.run_slice((&mut self.table, &mut self.scan), &mut reconciler.records, cx);
+        self.changes.advance(&self.table, &self.removals, &mut reconciler.records, cx);
+    }
+
+    /// Does one slice of the scan. It may have a job to give.
+    pub fn advance_scan(&mut self, store: &mut Store, sight: &Sight<'_>) -> Option<SearchJob> {
+        self.scan.run_slice(&mut self.table, store, sight);
+        self.scan.save_mark(&mut self.table, store, sight.chain);
+        self.scan.search.poll_job(sight.chain)
+    }
+
+    pub fn drain_events(&mut self, store: &Store) -> impl Iterator<Item = Event> {
+        if !self.scan.arrivals.is_empty() {
+            self.scan.read_arrivals(&mut self.table, store);
+        }
+        self.scan.events.drain(..)
+    }
+
+    pub fn drain_replies(&mut self) -> impl Iterator<Item = (CallId, Reply)> {
+        self.changes.replies.drain(..)
+    }
+}

@@ -1,0 +1,308 @@
+//! The rows and their findings: on the disk, with just enough in memory to find them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ferro_chain::{ChainView, OutPoint, Txid, prefetch};
+use ferro_pool::blockers::Subject;
+use ferro_wire::WireError;
+
+use super::codec::Codec;
+use super::row::{BlockId, Finding, Head, Item, Key, Mark, Own, Row};
+use super::slots::{Slot, SlotSet};
+use crate::StorageError;
+use crate::disk::Store;
+use crate::index::SubjectIndex;
+
+/// Stands in the index for all the armed rows of a funding outpoint. A busy channel has too many for one tag.
+pub(super) const CHANNEL: Slot = Slot(Slot::END.0 - 1);
+
+pub(super) struct Table {
+    pub head: Head,
+    pub slots: SlotSet,
+    pub own: Own,
+    pub own_count: usize,
+    pub index: SubjectIndex,
+    /// Those of the slots that hold armed records, and the disk that those take.
+    pub armed: SlotSet,
+    pub armed_bytes: u64,
+    /// For each that has a funding outpoint, that outpoint's tag and then its slot.
+    by_funding: BTreeSet<u64>,
+    /// The same during a start, since a tree is quicker to build at once, and smaller then.
+    loaded_fundings: Vec<u64>,
+    /// What a start has yet to put in the index.
+    loaded_words: Vec<u64>,
+    /// Those of watched outpoints, by the serials of their rows.
+    pub findings: BTreeMap<u64, Found>,
+    /// The rows of which the coins have yet to be asked. Any other's spend is found by the scan.
+    pub unchecked: SlotSet,
+    /// The same for armed rows, which no listing waits for.
+    pub unchecked_armed: SlotSet,
+    /// Armed rows whose parents may just have come. They go before all else.
+    pub woken: SlotSet,
+    /// Those that have fired in this run.
+    pub fired: SlotSet,
+    /// Those, and the ones whose fundings have been spent for long enough.
+    pub ending: SlotSet,
+    /// What the next start may rely on.
+    pub mark: Option<Mark>,
+    /// The scan has read the active chain up to here.
+    pub scanned_height: u32,
+}
+
+/// What memory has of a [`Finding`].
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Found {
+    pub slot: Slot,
+    pub block: BlockId,
+    pub has_spender: bool,
+    /// Whether its block is among those that have been scanned.
+    pub is_active: bool,
+}
+
+impl Table {
+    pub fn new(mark: Option<Mark>, seed: u64) -> Self {
+        let (head, slots, armed, armed_bytes, by_funding, loaded_fundings, loaded_words) =
+            Default::default();
+        let (findings, unchecked, unchecked_armed, woken, fired, ending, scanned_height) =
+            Default::default();
+        Self {
+            head,
+            slots,
+            own: Own::default(),
+            own_count: 0,
+            index: SubjectIndex::new(seed),
+            armed,
+            armed_bytes,
+            by_funding,
+            loaded_fundings,
+            loaded_words,
+            findings,
+            unchecked,
+            unchecked_armed,
+            woken,
+            fired,
+            ending,
+            mark,
+            scanned_height,
+        }
+    }
+
+    /// Takes one value of the store, at a start.
+    pub fn load(&mut self, key: u64, bytes: &[u8], store: &mut Store) -> Result<(), WireError> {
+        match Key::of(key)? {
+            Key::Row(slot) => {
+                let row = Row::decode(bytes)?;
+                let word = self.add(slot, &row).map(|funding| self.funding_word(funding, slot));
+                self.loaded_fundings.extend(word);
+                self.loaded_words.extend(self.index.words(row.item.subjects(), slot.0));
+                if self.loaded_words.len() >= prefetch::BATCH {
+                    self.index.insert_words(&self.loaded_words);
+                    self.loaded_words.clear();
+                }
+            }
+            Key::Finding(slot) if self.armed.contains(slot) => self.unchecked_armed.insert(slot),
+            Key::Finding(slot) => {
+                let finding = Finding::decode(bytes)?;
+                match read::<Row>(Key::Row(slot), store) {
+                    Ok(Some(row)) if row.serial == finding.serial => {
+                        self.findings.insert(finding.serial, Found::new(slot, &finding, false));
+                    }
+                    _ => store.delete_later(key),
+                }
+            }
+            Key::Head => self.head = Head::decode(bytes)?,
+            Key::Mark | Key::Own => {}
+        }
+        Ok(())
+    }
+
+    pub fn watched_count(&self) -> usize {
+        self.slots.len() - self.armed.len()
+    }
+
+    pub fn finish_loading(&mut self) {
+        self.loaded_fundings.sort_unstable();
+        let channels =
+            self.loaded_fundings.chunk_by(|one, next| one >> u32::BITS == next >> u32::BITS);
+        self.loaded_words.extend(
+            channels.map(|words| words[0] >> u32::BITS << u32::BITS | u64::from(CHANNEL.0)),
+        );
+        self.index.insert_words(&std::mem::take(&mut self.loaded_words));
+        self.by_funding = std::mem::take(&mut self.loaded_fundings).into_iter().collect();
+    }
+
+    /// The rows that the index has under `subject`, and that `is_wanted` accepts.
+    pub fn find(
+        &self,
+        subject: Subject,
+        is_wanted: impl Fn(&Item) -> bool,
+        store: &Store,
+    ) -> Result<Vec<(Slot, Row)>, StorageError> {
+        let mut rows = Vec::new();
+        for slot in self.index.find(subject).map(Slot).filter(|slot| self.slots.contains(*slot)) {
+            let row = read::<Row>(Key::Row(slot), store)?;
+            rows.extend(row.filter(|row| is_wanted(&row.item)).map(|row| (slot, row)));
+        }
+        Ok(rows)
+    }
+
+    /// The rows with this item's id. Only a member can have two, of which one is its own.
+    pub fn copies_of(&self, item: &Item, store: &Store) -> Result<Vec<(Slot, Row)>, StorageError> {
+        let subject = item.subjects().next().expect("every row has one");
+        self.find(subject, |other| other.id() == item.id(), store)
+    }
+
+    pub fn is_own(&self, slot: Slot) -> bool {
+        slot < self.own.end
+    }
+
+    /// That of the change which added a row. An own one is earlier than the whole log.
+    pub fn index_of(&self, slot: Slot, row: &Row) -> u64 {
+        if self.is_own(slot) { 0 } else { row.judged_at + 1 }
+    }
+
+    pub fn has_own(&self) -> bool {
+        self.own_count > 0
+    }
+
+    pub fn set_own(&mut self, own: Own) {
+        self.own = own;
+        self.own_count =
+            self.slots.members_from(Slot(0)).take_while(|slot| *slot < own.end).count();
+    }
+
+    /// The armed rows that hold this transaction.
+    pub fn holding(&self, txid: Txid, store: &Store) -> Result<Vec<(Slot, Row)>, StorageError> {
+        self.find(Subject::Tx(txid), |item| item.holds(txid), store)
+    }
+
+    /// The slots from `start` on of the rows that name `funding`, and perhaps those of another.
+    pub fn channel(&self, funding: OutPoint, start: Slot) -> impl Iterator<Item = Slot> {
+        let [first, last] = [start, Slot::END].map(|slot| self.funding_word(funding, slot));
+        self.by_funding.range(first..=last).map(|word| Slot(*word as u32))
+    }
+
+    /// Has the coins asked about a row again.
+    pub fn doubt(&mut self, slot: Slot) {
+        match self.armed.contains(slot) {
+            true => self.unchecked_armed.insert(slot),
+            false => self.unchecked.insert(slot),
+        }
+    }
+
+    /// Takes a row for a free slot. The caller writes it.
+    pub fn insert(&mut self, slot: Slot, row: &Row, store: &mut Store) {
+        // A refill brings rows that are older than some which have been checked.
+        self.lower_mark(row.serial - 1, store);
+        self.index.insert(row.item.subjects(), slot.0);
+        if let Some(funding) = self.add(slot, row) {
+            if self.channel(funding, Slot(0)).next().is_none() {
+                self.index.insert_words(&[self.funding_word(funding, CHANNEL)]);
+            }
+            self.by_funding.insert(self.funding_word(funding, slot));
+        }
+    }
+
+    /// Forgets a row. The caller deletes it.
+    pub fn remove(&mut self, slot: Slot, row: &Row, store: &mut Store) {
+        self.own_count -= usize::from(self.is_own(slot));
+        let Self { slots, armed, unchecked, unchecked_armed, woken, fired, ending, .. } = self;
+        [slots, armed, unchecked, unchecked_armed, woken, fired, ending]
+            .into_iter()
+            .for_each(|set| set.remove(slot));
+        self.index.remove(row.item.subjects(), slot.0);
+        let armed = row.item.armed().inspect(|armed| self.armed_bytes -= armed.disk_bytes());
+        if let Some(funding) = armed.and_then(|armed| armed.funding) {
+            self.by_funding.remove(&self.funding_word(funding, slot));
+            if self.channel(funding, Slot(0)).next().is_none() {
+                self.index.remove([Subject::Coin(funding)].into_iter(), CHANNEL.0);
+            }
+        }
+        if self.findings.remove(&row.serial).is_some() || armed.is_some() {
+            store.delete_later(Key::Finding(slot).number());
+        }
+    }
+
+    /// Keeps a row's finding, unless it has a better one. Returns whether that is now its confirmed spend.
+    pub fn record(
+        &mut self,
+        (slot, finding): (Slot, &Finding),
+        store: &mut Store,
+        chain: &dyn ChainView,
+    ) -> bool {
+        let is_active =
+            finding.block.height <= self.scanned_height + 1 && finding.block.is_in(chain);
+        let new = Found::new(slot, finding, is_active);
+        let worth = |found: &Found| (found.is_active, found.has_spender);
+        if self.findings.get(&finding.serial).is_some_and(|old| worth(old) >= worth(&new)) {
+            return false;
+        }
+        self.findings.insert(finding.serial, new);
+        store.put_later(Key::Finding(slot).number(), finding.encode());
+        is_active
+    }
+
+    pub fn is_spent(&self, serial: u64) -> bool {
+        self.findings.get(&serial).is_some_and(|found| found.is_active)
+    }
+
+    /// Some blocks cannot be read, so no row's absence from the findings means anything.
+    pub fn doubt_all(&mut self, store: &mut Store) {
+        self.slots.clone().members_from(Slot(0)).for_each(|slot| self.doubt(slot));
+        self.lower_mark(0, store);
+    }
+
+    pub fn set_mark(&mut self, mark: Option<Mark>, store: &mut Store) {
+        match mark {
+            _ if self.mark == mark => {}
+            Some(mark) => store.put_later(Key::Mark.number(), mark.encode()),
+            None => store.delete_later(Key::Mark.number()),
+        }
+        self.mark = mark;
+    }
+
+    pub fn lower_mark(&mut self, serial: u64, store: &mut Store) {
+        self.set_mark(
+            self.mark.map(|mark| Mark { serial: mark.serial.min(serial), ..mark }),
+            store,
+        );
+    }
+
+    /// Does all but index it, and returns its funding.
+    fn add(&mut self, slot: Slot, row: &Row) -> Option<OutPoint> {
+        self.slots.insert(slot);
+        self.head.last_serial = self.head.last_serial.max(row.serial);
+        if let Some(armed) = row.item.armed() {
+            self.armed.insert(slot);
+            self.armed_bytes += armed.disk_bytes();
+        }
+        if self.mark.is_none_or(|mark| row.serial > mark.serial) {
+            self.doubt(slot);
+        }
+        row.item.armed()?.funding
+    }
+
+    fn funding_word(&self, funding: OutPoint, slot: Slot) -> u64 {
+        self.index.tag(Subject::Coin(funding)) | u64::from(slot.0)
+    }
+}
+
+impl Found {
+    fn new(slot: Slot, finding: &Finding, is_active: bool) -> Self {
+        Self { slot, block: finding.block, has_spender: finding.spender.is_some(), is_active }
+    }
+}
+
+pub(super) fn read<T: Codec>(key: Key, store: &Store) -> Result<Option<T>, StorageError> {
+    decode(store.get(key.number())?.as_deref())
+}
+
+pub(super) fn decode<T: Codec>(bytes: Option<&[u8]>) -> Result<Option<T>, StorageError> {
+    let damaged =
+        |why| StorageError::Failed(format!("a watched or armed record is damaged: {why}"));
+    bytes.map(T::decode).transpose().map_err(damaged)
+}
+
+pub(super) fn missing() -> StorageError {
+    StorageError::Failed("a watched or armed record is missing".into())
+}

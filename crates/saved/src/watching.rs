@@ -1,0 +1,142 @@
+//! What the rest of the node asks of the [`Watcher`](super::watch::Watcher), which shares the packages' store.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ferro_chain::{Chain, OutPoint, Txid};
+use ferro_pool::Pool;
+use ferro_wire::Moment;
+
+use super::watch::{
+    Armed, KEYS, SearchOutcome, Sight, SpendCursor, SpendPage, WatchChange, WatchStats,
+    after_some_effect,
+};
+use super::{
+    Builders, Context, LocalStatus, PackageState, PackageStatus, Request, Saved, Sequence,
+};
+use crate::{CallId, Reply, Routing, SearchJob, StorageError};
+
+/// Abandonments of armed records. Each ends the rows, and then any record that a member has fired meanwhile.
+/// The RPC server bounds them.
+#[derive(Default)]
+pub(super) struct Disarming {
+    at_rows: BTreeMap<CallId, (Txid, Sequence)>,
+    between: Vec<(CallId, (Txid, Sequence))>,
+    at_records: BTreeSet<CallId>,
+}
+
+impl Disarming {
+    /// Takes any reply, and returns what its client is to get now.
+    pub fn pass_on(&mut self, (id, reply): (CallId, Reply)) -> Option<(CallId, Reply)> {
+        match (self.at_rows.remove(&id), reply) {
+            (Some(call), Reply::Watching(Ok(_))) => {
+                self.between.push((id, call));
+                None
+            }
+            (_, reply) if self.at_records.remove(&id) => Some((id, after_some_effect(reply))),
+            (_, reply) => Some((id, reply)),
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Moment {
+        if self.between.is_empty() { Moment::NEVER } else { Moment::START }
+    }
+}
+
+impl Saved {
+    /// Has the scan for spends begin. Call it once, after a start.
+    pub fn start_watching(&mut self, chain: &Chain) {
+        self.watcher.start(self.highest_index(), &mut self.reconciler.records.store, chain);
+    }
+
+    /// Takes a call that watches, arms or ceases to.
+    pub fn handle_watch(&mut self, id: CallId, change: WatchChange, routing: Option<Routing>) {
+        self.watcher.handle_call(id, change, routing);
+    }
+
+    /// The reply to a late arming, if its wallet has abandoned one of its transactions since.
+    pub fn void_arming(&self, armed: &Armed, routing: Option<Routing>) -> Option<Reply> {
+        let has_ended = self.reconciler.records.is_abandoned_after(&armed.txids, routing?.after);
+        has_ended.then(|| Reply::Void { committed: self.highest_index(), has_ended })
+    }
+
+    /// Takes what a [`SearchJob`] found.
+    pub fn handle_searched(&mut self, outcome: SearchOutcome) {
+        self.watcher.handle_searched(outcome);
+    }
+
+    /// Looks for spends in what is new, and returns a search of older blocks if one is needed.
+    pub fn advance_scan(&mut self, sight: &Sight<'_>) -> Option<SearchJob> {
+        self.watcher.advance_scan(&mut self.reconciler.records.store, sight)
+    }
+
+    /// How much is watched and armed.
+    pub fn watch_stats(&self) -> WatchStats {
+        self.watcher.stats()
+    }
+
+    /// Only a start can make the watcher's index fit a disk that has lost some of its keys.
+    pub fn is_watchers(key: &u64) -> bool {
+        KEYS.contains(key)
+    }
+
+    /// A page of the armed records that name `funding`, and the start of the next.
+    pub fn armed_of(
+        &self,
+        funding: OutPoint,
+        page: (u32, usize),
+    ) -> Result<(Vec<Armed>, Option<u32>), StorageError> {
+        self.watcher.channel(funding, page, &self.reconciler.records.store)
+    }
+
+    pub(super) fn may_be_armed(&self, txid: Txid) -> bool {
+        self.watcher.is_arming(txid)
+            || self.watcher.armed_with(txid, &self.reconciler.records.store) != Ok(None)
+    }
+
+    pub(super) fn disarm(&mut self, id: CallId, txid: Txid, sequence: Sequence) {
+        self.watcher.handle_call(id, WatchChange::disarm(txid), sequence.routing);
+        self.disarming.at_rows.insert(id, (txid, sequence));
+    }
+
+    pub(super) fn abandon_disarmed(&mut self, cx: &mut Context<'_>) {
+        for (id, (txid, mut sequence)) in std::mem::take(&mut self.disarming.between) {
+            self.disarming.at_records.insert(id);
+            // With a route, it is saved although it finds no record.
+            let after = self.highest_index();
+            sequence.routing.get_or_insert(Routing { after, is_parked: false });
+            sequence.is_free = true;
+            self.calls.handle_request(
+                id,
+                Request::Abandon(txid),
+                sequence,
+                &mut self.reconciler,
+                cx,
+            );
+        }
+    }
+
+    pub(super) fn armed_status(&self, txid: Txid) -> Result<Option<LocalStatus>, StorageError> {
+        Ok(self.watcher.armed_with(txid, &self.reconciler.records.store)?.map(|(armed, stamp)| {
+            let status = PackageStatus {
+                state: PackageState::Armed,
+                txids: armed.shown_txids().into(),
+                stamp,
+                confirmations: 0,
+                refusal: None,
+                missing: None,
+                builders: Builders::default(),
+            };
+            LocalStatus { status, parcel: None, own_refusal: None, note_key: None }
+        }))
+    }
+
+    /// A page of the spends that the cursor does not cover. `None` while the scan has yet to look.
+    pub fn spends(
+        &self,
+        query: (Option<SpendCursor>, usize),
+        chain: &Chain,
+        pool: &Pool,
+    ) -> Option<SpendPage> {
+        self.watcher.spends(query, &self.reconciler.records.store, chain, pool)
+    }
+}
