@@ -23,7 +23,7 @@ A stranger's branch must be recent, or it could have every stale block in histor
 ## Tried
 
 At first nothing crossed once the sides had been apart for over 24 blocks, because a longer branch could not be stored: pruning would never have deleted it. That is cured. Such a branch is now
-[read without being stored](../../crates/relay/src/blocks/far.rs), a block at a time, and the peer's pool is synced at its own height. Of 1,400 payments 710 were lacking in the test, and now none is.
+[read without being stored](../../crates/sync/src/blocks/far.rs), a block at a time, and the peer's pool is synced at its own height. Of 1,400 payments 710 were lacking in the test, and now none is.
 A relay that has ruled a block out also answers the peers that it dialled at any height, so its pool crosses although they take it for a stranger.
 
 That costs one block in memory, and a restart reads the branch again. A node fetches in vain what a peer offers and its own side has confirmed: all of it from such a relay, and otherwise what is over 24 blocks old.

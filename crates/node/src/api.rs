@@ -8,11 +8,11 @@ use ferro_group::{LogWrite, ResumeError};
 use ferro_linearize::FeeRate;
 use ferro_pool::Returning;
 use ferro_relay::LinkAction;
-use ferro_relay::blocks::{BlockJob, BlockOutcome};
 use ferro_relay::forks::{ForkJob, ForkOutcome};
 use ferro_relay::intake;
 use ferro_relay::peers::{PeerCommand, PeerCommandError};
 use ferro_relay::scheduler::Work;
+use ferro_sync::blocks::{BlockJob, BlockOutcome};
 use ferro_wire::{Contact, LinkId, Message, NodeId, WireError};
 
 use crate::return_job::ReturnJob;

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use ferro_chain::{Chain, ChainEvent, ChainOutcome, ChainView, StoreError};
 use ferro_pool::Listing;
-use ferro_relay::blocks::{Blocks, Context};
 use ferro_saved::Saved;
+use ferro_sync::blocks::{Blocks, Context};
+use ferro_sync::readiness::Readiness;
 use ferro_wire::Moment;
 
 use crate::{Job, Node, Output};
@@ -26,17 +27,11 @@ pub(crate) struct Following {
     look_at: Moment,
     /// The pool's transactions so far, while a block waits to be matched against them.
     listing: Option<Listing>,
-    /// See [`Node::trails_for`].
-    trails_since: Moment,
 }
 
 impl Following {
-    pub(crate) const NEW: Self = Self {
-        tick_at: Moment::NEVER,
-        look_at: Moment::NEVER,
-        listing: None,
-        trails_since: Moment::NEVER,
-    };
+    pub(crate) const NEW: Self =
+        Self { tick_at: Moment::NEVER, look_at: Moment::NEVER, listing: None };
 }
 
 impl Node {
@@ -50,14 +45,9 @@ impl Node {
         &self.blocks
     }
 
-    /// For how long better blocks than the tip have been on their way, or waiting to be validated.
-    pub(crate) fn trails_for(&self) -> Duration {
-        self.clock.now - self.following.trails_since
-    }
-
-    /// Whether that is so long that blocks must come before gossip.
+    /// Whether better blocks than the tip have been awaited for so long that they must come before gossip.
     pub(crate) fn is_tip_late(&self) -> bool {
-        self.trails_for() >= LATE_TIP
+        self.readiness.trails_for(&self.situation()) >= LATE_TIP
     }
 
     /// Gives the block protocol an input, and acts on what that changed.
@@ -124,16 +114,12 @@ impl Node {
     pub(crate) fn follow(&mut self) {
         let now = self.clock.now;
         let blocks_until = self.blocks.awaits_blocks_until(&self.chain, now);
-        let trails = blocks_until.is_some() || !self.chain.is_settled();
-        self.following.trails_since =
-            if trails { self.following.trails_since.min(now) } else { Moment::NEVER };
-        let mut look_at = blocks_until.unwrap_or(Moment::NEVER).min(self.review_readiness());
+        let mut look_at =
+            blocks_until.unwrap_or(Moment::NEVER).min(self.drive_readiness(Readiness::review));
         if self.has_started() {
             look_at = look_at.min(self.advance_orders(blocks_until.is_some()));
         }
-        self.following.look_at =
-            look_at.min(self.review_marooning()).min(self.review_lagging_builders());
-        self.review_rival_builders();
+        self.following.look_at = look_at;
         self.plead();
         self.update_beacon();
 
@@ -141,10 +127,10 @@ impl Node {
         let is_in_doubt = self.orders.has_untrusted_block();
         let best = if is_in_doubt { self.chain.tip_id() } else { self.chain.best_block() };
         self.with_blocks(|blocks, context| blocks.announce(best, context));
-        let vouches = self.vouches();
+        let vouches = self.readiness.vouches(&self.situation());
         self.with_blocks(|blocks, context| blocks.announce_readiness(vouches, context));
         if self.chain.is_pruning() {
-            self.blocks.set_may_start_over(self.may_start_over(), now);
+            self.blocks.set_may_start_over(self.situation().may_start_over(), now);
         }
         if self.is_relaying() {
             self.follow_other_sides();

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use ferro_chain::{ChainView, HeaderId};
-use ferro_relay::blocks::Blocks;
+use ferro_chain::ChainView;
 use ferro_relay::heartbeats::{Context, Word, bit_of};
 use ferro_relay::{Direction, Peer};
+use ferro_sync::blocks::Blocks;
+use ferro_sync::readiness::Readiness;
 use ferro_wire::courier::BuildersTip;
 use ferro_wire::heartbeat::{Heartbeat, HeartbeatMessage, Proof};
 use ferro_wire::{LinkId, Moment, NodeId, Purpose};
@@ -13,14 +14,6 @@ use ferro_wire::{LinkId, Moment, NodeId, Purpose};
 use crate::Node;
 
 impl Node {
-    /// The last word of each other builder that has lately been heard, and was ready.
-    pub(crate) fn fresh_words(&self) -> impl Iterator<Item = &Word> + Clone {
-        let now = self.clock.now;
-        self.listener
-            .words()
-            .filter_map(move |words| words.last_ready().filter(|it| it.is_fresh(now)))
-    }
-
     pub(crate) fn listen_on(&mut self, peer: &Peer) {
         let builder = self.position_of(peer.id);
         self.listener.handle_peer_up(peer, builder, self.clock.now);
@@ -96,13 +89,6 @@ impl Node {
         heights.get(self.chain.params().builders.len() / 2).copied().unwrap_or(0)
     }
 
-    /// The last moment at which a block's builder was heard to have nothing as high. The block is newer than that.
-    pub(crate) fn last_lacked_at(&self, block: HeaderId) -> Option<Moment> {
-        let block = &self.chain.tree()[block];
-        let words = self.listener.words_of(block.header().builder())?;
-        words.last_at_most(block.height().checked_sub(1)?).map(|(_, at)| at)
-    }
-
     fn hear(&mut self, peer: &Peer, heartbeat: &Arc<Heartbeat>, proof: Option<&Proof>) {
         let (status, now) = (heartbeat.status, self.clock.now);
         if peer.purpose == Purpose::Courier && status.is_ready {
@@ -117,7 +103,7 @@ impl Node {
         {
             self.delivery.handle_word(heartbeat.builder, word);
         }
-        self.review_freshness();
+        self.drive_readiness(Readiness::review_freshness);
         if self.saved.awaited_round().is_some() {
             self.saved.handle_answered(self.listener.answered_round(now));
         }

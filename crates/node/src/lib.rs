@@ -47,10 +47,10 @@ pub use ferro_saved::{
     SpendState, Spender, Stamp, StorageError, StoreId, Submission, WatchChange, WatchExport,
     WatchLimit, WatchStats, Write, WriteId,
 };
+pub use ferro_sync::readiness::Unready;
 pub use group::GroupSettings;
 pub use node::{Disk, DiskError, Node};
 pub use pool_log::{PoolChange, PoolLog};
 pub use prices::{Confidence, estimate_feerate};
-pub use readiness::Unready;
 pub use return_job::ReturnJob;
 pub use settings::{ChainSettings, Settings};

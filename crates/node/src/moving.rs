@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use ferro_chain::{Block, ChainView, NextTip, TipChange, UndoneTxs};
 use ferro_pool::{BlockTxs, Returning};
-use ferro_relay::blocks::Blocks;
 use ferro_saved::Joined;
+use ferro_sync::blocks::Blocks;
+use ferro_sync::readiness::Readiness;
 use ferro_wire::Moment;
 
 use crate::return_job::ReturnJob;
@@ -80,7 +81,7 @@ impl Node {
         self.chain.move_tip(next);
         self.tip_moved = self.clock.now;
         self.agreed_height = self.find_agreed_height();
-        self.review_freshness();
+        self.drive_readiness(Readiness::review_freshness);
         self.follow_prices(change);
         let vbytes_before = self.pool.totals().vbytes;
         self.pool.commit_tip_change();

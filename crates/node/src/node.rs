@@ -8,7 +8,6 @@ use ferro_chain::{Chain, ChainStore, ChainView, NextTip, Retention, StandInVerif
 use ferro_delivery::{Delivery, News};
 use ferro_group::StoredLog;
 use ferro_pool::{Limits, Pool};
-use ferro_relay::blocks::Blocks;
 use ferro_relay::forks::Forks;
 use ferro_relay::gossip::Gossip;
 use ferro_relay::heartbeats::{Beacon, Listener};
@@ -16,6 +15,8 @@ use ferro_relay::intake::Intake;
 use ferro_relay::peers::Peers;
 use ferro_relay::{CloseReason, Outbox};
 use ferro_saved::{Question, Request, Saved, Sequence, Submitter, Test};
+use ferro_sync::blocks::Blocks;
+use ferro_sync::readiness::Readiness;
 use ferro_wire::courier::ParcelId;
 use ferro_wire::{Clock, Contact, LinkId, Moment};
 use rand::{Rng, SeedableRng};
@@ -26,7 +27,6 @@ use crate::following::Following;
 use crate::group::Group;
 use crate::pool_log::PoolLog;
 use crate::prices::GoingPrice;
-use crate::readiness::Readiness;
 use crate::{
     Call, CallId, ChainSettings, Input, Job, JobOutcome, LoadError, Output, Reply, SavedReader,
     Settings, Urgency,
@@ -35,8 +35,6 @@ use crate::{
 /// One node. See the [crate documentation](crate) for how to drive it.
 pub struct Node {
     pub(crate) clock: Clock,
-    /// After a pause, the blocks that the node lacks are no news until this moment.
-    pub(crate) in_touch_from: Moment,
     pub(crate) outbox: Outbox,
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) peers: Peers,
@@ -142,7 +140,6 @@ impl Node {
             Group::new(settings.group, me, (disk.log, saved.applied()), &mut seeds, clock.now);
         let mut node = Self {
             clock,
-            in_touch_from: Moment::START,
             outbox: Outbox::default(),
             outputs: VecDeque::new(),
             going: GoingPrice::new(minimum, builder_count, chain.recent_prices()),
@@ -285,7 +282,8 @@ impl Node {
                 self.reply(id, Reply::Done);
             }
             Call::AssumeReady => {
-                self.assume_ready();
+                self.drive_readiness(Readiness::assume_ready);
+                self.follow();
                 self.reply(id, Reply::Done);
             }
             Call::ReadBarrier => self.handle_read_barrier(id, false),

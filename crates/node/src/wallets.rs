@@ -152,7 +152,7 @@ impl Node {
 
     /// A node that is slow to start hands its packages to the courier as they were saved.
     pub(crate) fn carry_while_starting(&mut self) {
-        if self.is_slow_to_start() {
+        if self.readiness.is_slow_to_start(&self.situation()) {
             self.drive_saved(Saved::carry_unjudged);
         }
     }
@@ -175,7 +175,8 @@ impl Node {
             let (tree, height) =
                 (self.chain.tree(), self.chain.tip().height + 1 - status.confirmations);
             let block = self.chain.hash_at(height).and_then(|hash| tree.find(&hash));
-            let tips = self.fresh_words().filter_map(|word| tree.find(&word.status.tip.hash));
+            let tips =
+                self.situation().fresh_words().filter_map(|word| tree.find(&word.status.tip.hash));
             holding =
                 tips.filter(|tip| block.is_some_and(|block| tree.leads_to(block, *tip))).count();
         }

@@ -1,10 +1,9 @@
-//! The peer protocol, without sockets: links, gossip, blocks and heartbeats.
+//! The peer protocol, without sockets: links, gossip and heartbeats.
 //!
-//! The protocol has four parts. Each is a state machine with a family of messages of its own:
+//! Three of its parts are here, and blocks are in `ferro_sync`. Each is a state machine with a family of messages of its own:
 //!
 //! - [`peers`] finds other nodes, and opens, greets and closes links.
 //! - [`gossip`] spreads packages from pool to pool.
-//! - [`blocks`] spreads blocks and catches up with the chain.
 //! - [`heartbeats`] brings the builders' word of their tips and prices.
 //!
 //! Every package that they receive is judged by one [`intake`], and so is what [`forks`] reads from
@@ -15,7 +14,6 @@
 //! touches a socket, so the daemon and the simulator run the same code. [`ferro_wire`] turns messages
 //! into bytes; `docs/wire.md` describes those bytes.
 
-pub mod blocks;
 mod budget;
 pub mod forks;
 mod generations;

@@ -15,9 +15,9 @@ use ferro_chain::{
     Script, StandInVerifier, TipChange,
 };
 use ferro_pool::{Limits, Listing, Options, Pool, TemplateDraft};
-use ferro_relay::blocks::{Blocks, Context};
 use ferro_relay::{Direction, LinkAction, Outbox, Peer};
 use ferro_store::DiskChainStore;
+use ferro_sync::blocks::{Blocks, Context};
 use ferro_wire::{LinkId, Message, Moment, NodeId, Purpose};
 use ferro_workload::{FIRST_ATTACKER_COIN, Profile, Terrain, Workload};
 

@@ -16,13 +16,13 @@ use ferro_chain::{
 };
 use ferro_pool::{Template, TemplateDraft};
 use ferro_relay::gossip::Heard;
+use ferro_sync::readiness::PAUSE;
 use ferro_wire::Moment;
 
 use api::Source;
 pub use api::{Assembly, BlockCall, BlockRefusal};
 use schedule::Schedule;
 
-use crate::readiness::PAUSE;
 use crate::{CallId, Job, Node, Output, Reply};
 
 /// A builder does not sign a client's block that is dated further ahead than this.

@@ -186,7 +186,7 @@ impl Node {
         let work = self.chain.tree()[self.chain.tip_id()].chainwork();
         Fitness {
             is_ready: self.is_ready(),
-            hears_outside: !self.is_stale(),
+            hears_outside: !self.readiness.is_stale(&self.situation()),
             has_offered: self.saved.has_offered(),
             work,
         }

@@ -88,7 +88,10 @@ impl Node {
             // A builder will mine what it holds, whatever other builders do.
             if !self.is_builder() {
                 let builder = self.chain.tree()[block].header().builder();
-                let age_s = self.last_lacked_at(block).map(|at| (self.clock.now - at).as_secs());
+                let age_s = self
+                    .situation()
+                    .last_lacked_at(block)
+                    .map(|at| (self.clock.now - at).as_secs());
                 let unix_s =
                     age_s.map_or(0, |it| u64::from(self.clock.unix_s()).saturating_sub(it));
                 self.pool.note_evidence(BlockEvidence { builder, height, unix_s, prices });
@@ -102,7 +105,8 @@ impl Node {
     /// Takes the prices in the builders' fresh words. While no word and no block comes, the old ones stand.
     pub(crate) fn follow_reports(&mut self) {
         if !self.is_builder() {
-            let reports: Vec<_> = self.fresh_words().map(|word| word.status.report).collect();
+            let reports: Vec<_> =
+                self.situation().fresh_words().map(|word| word.status.report).collect();
             self.going.handle_reports(&reports);
         }
     }

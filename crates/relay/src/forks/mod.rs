@@ -1,7 +1,7 @@
 //! Carrying payments across a fork, without waiting for either side to give way.
 //!
 //! What has confirmed on one side is in no pool there, so nobody would offer it to the builders of
-//! the other. Instead each node takes it from the other side's blocks, which `blocks` fetches, and
+//! the other. Instead each node takes it from the other side's blocks, which `ferro_sync` fetches, and
 //! submits it to the [`Intake`] like any remote package. The best spread from there as usual.
 //!
 //! Most of a large branch is not announced, just as after a reorganization. Neighbours that are
@@ -26,15 +26,30 @@ use ferro_wire::LinkId;
 use self::backlog::Backlog;
 use self::reading::{ConfirmedSet, Found, Piece, Work};
 pub use self::reading::{ForkJob, ForkOutcome};
-use crate::blocks::{FarPeer, MAX_FORK_DEPTH};
 use crate::intake::{Arrival, Intake, Origin, Outcome, Verdict};
 
+/// Longer branches than this are not stored, whether they tie or stay apart.
+pub const MAX_FORK_DEPTH: u32 = 24;
 /// One job reads this much of a block, and none starts while as much is waiting. So a deep fork of
 /// full blocks takes no more memory than a shallow one.
 const TXS_PER_JOB: u32 = 8_192;
 /// This many of the transactions that one fork adds to the pool are announced: a second or so of peak
 /// traffic, and so all of them when two builders have merely made a block at once.
 const ANNOUNCED_TXS: u64 = 4_096;
+
+/// A peer that stays apart on a branch that is too long to be stored.
+#[derive(Clone, Copy, Debug)]
+pub struct FarPeer {
+    /// Its link.
+    pub link: LinkId,
+    /// Its tip.
+    pub tip: HeaderId,
+    /// Whether it has blocks that are still to be read.
+    pub has_unread: bool,
+    /// Whether it is worth listing our own side for, and waiting for. Anyone can show a stale header, so a stranger
+    /// is only if we have ruled its branch out, or while we hold a block of it.
+    pub is_heeded: bool,
+}
 
 /// One node's dealings with the other sides of forks.
 #[derive(Default)]
@@ -143,7 +158,7 @@ impl Forks {
         progress.is_idle()
     }
 
-    /// Notes which peers we have [ruled out](crate::blocks::Blocks::ruled_out).
+    /// Notes which peers stay on a branch that we have ruled out.
     pub fn set_ruled_out(&mut self, links: Vec<LinkId>) {
         self.ruled_out = links;
     }

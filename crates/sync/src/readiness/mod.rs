@@ -12,22 +12,21 @@ mod seeking;
 mod starting_over;
 mod words;
 
+use std::collections::VecDeque;
 use std::fmt;
 use std::time::Duration;
 
-use ferro_chain::ChainView;
-use ferro_relay::blocks::FAR_BEHIND;
-use ferro_relay::heartbeats::{FRESH_FOR, Round};
+use ferro_chain::{Chain, ChainView, StoreError};
+use ferro_relay::heartbeats::{Listener, Round};
+use ferro_relay::peers::Peers;
 use ferro_wire::{Clock, Moment, NodeId};
 
-use crate::Node;
+use crate::blocks::{Blocks, FAR_BEHIND};
 use freshness::Hearing;
 use seeking::Seeking;
 
 /// A node whose timer comes this late has been paused.
-pub(crate) const PAUSE: Duration = Duration::from_secs(1);
-/// An idle node runs this often, or it could not tell a short pause from its own sleep.
-const PULSE: Duration = Duration::from_millis(250);
+pub const PAUSE: Duration = Duration::from_secs(1);
 /// A node that catches up sooner than this does not become unready.
 const LAG: Duration = Duration::from_secs(1);
 /// The same for a rush of up to this many blocks, at a node that has not been away. Its tip is then no older
@@ -77,7 +76,41 @@ enum Doubt {
     Woken(Moment, Round),
 }
 
-pub(crate) struct Readiness {
+/// The rest of the node, as this part needs it.
+pub struct Context<'a> {
+    /// The chain.
+    pub chain: &'a Chain,
+    /// What peers have shown of theirs.
+    pub blocks: &'a Blocks,
+    /// Who they are.
+    pub peers: &'a Peers,
+    /// What builders have said.
+    pub listener: &'a Listener,
+    /// The time.
+    pub clock: Clock,
+    /// Whether this node signs blocks.
+    pub is_builder: bool,
+}
+
+/// What a review wants the node to do.
+#[derive(Debug)]
+pub enum Action {
+    /// See [`Peers::seek_a_source`].
+    SeekSource,
+    /// See [`Peers::stop_seeking`].
+    StopSeeking,
+    /// See [`Peers::call_the_roll`].
+    CallRoll,
+    /// See [`Peers::end_roll_call`].
+    EndRollCall,
+    /// Offer the builders once more the records that have confirmed above this height.
+    ResendAbove(u32),
+    /// Stop, so that the next start connects the chain again.
+    Stop(StoreError),
+}
+
+/// Whether one node has the tip of the chain.
+pub struct Readiness {
     doubt: Option<Doubt>,
     began_at: Moment,
     /// When there first was evidence against that doubt.
@@ -99,14 +132,15 @@ pub(crate) struct Readiness {
     seeking: Seeking,
     /// Since when a lost block has kept the node apart from a chain that it could fetch.
     marooned_since: Moment,
+    /// After a pause, the blocks that the node lacks are no news until this moment.
+    in_touch_from: Moment,
+    trails_since: Moment,
+    actions: VecDeque<Action>,
 }
 
 impl Readiness {
-    pub(crate) fn new(
-        (is_new_network, has_had_peers): (bool, bool),
-        seed: u64,
-        now: Moment,
-    ) -> Self {
+    /// Starts in doubt.
+    pub fn new((is_new_network, has_had_peers): (bool, bool), seed: u64, now: Moment) -> Self {
         Self {
             doubt: Some(Doubt::Starting),
             began_at: now,
@@ -121,157 +155,142 @@ impl Readiness {
             unoffered_height: 0,
             seeking: Seeking::new(seed, now),
             marooned_since: Moment::NEVER,
+            in_touch_from: Moment::START,
+            trails_since: Moment::NEVER,
+            actions: VecDeque::new(),
         }
     }
-}
 
-impl Node {
     /// Whether the node may judge and save packages, climb ladders and sign blocks. Reads have
     /// [a condition of their own](Self::why_no_reads).
-    pub fn is_ready(&self) -> bool {
-        self.why_not_ready().is_none()
+    pub fn is_ready(&self, cx: &Context<'_>) -> bool {
+        self.why_not_ready(cx).is_none()
     }
 
     /// Whether it has ever been ready.
     pub fn has_started(&self) -> bool {
-        self.readiness.doubt != Some(Doubt::Starting)
+        self.doubt != Some(Doubt::Starting)
     }
 
     /// Whether peers may take its tip for the network's.
-    pub(crate) fn vouches(&self) -> bool {
-        self.is_ready() && (self.is_builder() || self.readiness.hearing.has_confirmed)
+    pub fn vouches(&self, cx: &Context<'_>) -> bool {
+        self.is_ready(cx) && (cx.is_builder || self.hearing.has_confirmed)
     }
 
     /// Whether it gossips, and takes couriers' parcels. That does no harm on a tip which may be old.
-    pub(crate) fn is_relaying(&self) -> bool {
-        self.has_started() && !self.chain.is_between_tips()
+    pub fn is_relaying(&self, cx: &Context<'_>) -> bool {
+        self.has_started() && !cx.chain.is_between_tips()
     }
 
     /// What the node is waiting for, if it is not ready.
-    pub fn why_not_ready(&self) -> Option<Unready> {
-        let (tree, state) = (self.chain.tree(), &self.readiness);
-        let tip = tree[self.chain.tip_id()].height();
-        match state.doubt {
-            Some(Doubt::Starting) if self.chain.awaits_lost_body() => Some(Unready::Damaged),
-            Some(Doubt::Starting) if tree[self.chain.best_header()].height() > tip => {
+    pub fn why_not_ready(&self, cx: &Context<'_>) -> Option<Unready> {
+        let tree = cx.chain.tree();
+        let tip = tree[cx.chain.tip_id()].height();
+        match self.doubt {
+            Some(Doubt::Starting) if cx.chain.awaits_lost_body() => Some(Unready::Damaged),
+            Some(Doubt::Starting) if tree[cx.chain.best_header()].height() > tip => {
                 Some(Unready::Lacking)
             }
-            Some(Doubt::Starting) if self.is_set_back() => Some(Unready::SetBack),
-            Some(Doubt::Starting) if self.may_be_emptied() => Some(Unready::Empty),
-            Some(Doubt::Starting) if self.awaits_diallers() => Some(Unready::Undialled),
-            Some(Doubt::Starting) => {
-                Some(state.missing.map_or(Unready::Starting, Unready::Missing))
-            }
+            Some(Doubt::Starting) if self.is_set_back(cx) => Some(Unready::SetBack),
+            Some(Doubt::Starting) if self.may_be_emptied(cx) => Some(Unready::Empty),
+            Some(Doubt::Starting) if self.awaits_diallers(cx) => Some(Unready::Undialled),
+            Some(Doubt::Starting) => Some(self.missing.map_or(Unready::Starting, Unready::Missing)),
             Some(Doubt::Woken(..)) => Some(Unready::Woken),
-            None if self.chain.is_between_tips() => Some(Unready::Reorganizing),
-            None => state.is_behind.then_some(Unready::Behind),
+            None if cx.chain.is_between_tips() => Some(Unready::Reorganizing),
+            None => self.is_behind.then_some(Unready::Behind),
         }
     }
 
-    /// Whether the node has been paused since its last input. If so, give it one before reading from it.
-    pub fn was_paused(&self, clock: Clock) -> bool {
-        self.time_suspended(clock) > PAUSE || clock.now - self.clock.now > PAUSE
-    }
-
-    /// The monotonic clock stands still while a machine is suspended.
-    fn time_suspended(&self, clock: Clock) -> Duration {
-        let on_the_wall = Duration::from_millis(clock.unix_ms.saturating_sub(self.clock.unix_ms));
-        on_the_wall.saturating_sub(clock.now - self.clock.now)
-    }
-
-    pub(crate) fn poll_pulse_timeout(&self) -> Moment {
-        self.clock.now + PULSE
-    }
-
-    /// Moves the node's clock on, and notes any pause since the last input.
-    pub(crate) fn advance_clock(&mut self, clock: Clock) {
-        let was_paused = self.was_paused(clock);
-        if self.time_suspended(clock) >= FRESH_FOR {
-            self.listener.forget_words();
-            self.readiness.hearing.forget();
-        }
-        self.clock = clock;
-        if was_paused {
-            self.handle_pause();
-        }
-    }
-
-    fn handle_pause(&mut self) {
-        let now = self.clock.now;
+    /// Takes note that the node has been paused.
+    pub fn handle_pause(&mut self, cx: &Context<'_>) {
+        let now = cx.clock.now;
         self.in_touch_from = now + 2 * PAUSE;
-        self.orders.handle_pause();
-        let can_ask = !self.peers.roll().is_empty() || self.peers.iter().next().is_some();
-        if self.has_started() && self.other_builders() > 0 && can_ask {
-            self.readiness.doubt = Some(Doubt::Woken(now, self.listener.next_round()));
-            self.readiness.evidence_since = Moment::NEVER;
+        let can_ask = !cx.peers.roll().is_empty() || cx.peers.iter().next().is_some();
+        if self.has_started() && cx.other_builders() > 0 && can_ask {
+            self.doubt = Some(Doubt::Woken(now, cx.listener.next_round()));
+            self.evidence_since = Moment::NEVER;
         }
-        self.listener.handle_pause();
-        // Our word is void before we answer any question that has waited.
-        self.drive_blocks(ferro_relay::blocks::Blocks::advance);
     }
 
-    pub(crate) fn is_slow_to_start(&self) -> bool {
-        !self.has_started() && self.clock.now >= self.readiness.began_at + SLOW_START
+    /// Forgets when the builders were heard, after a suspension that the clock did not count.
+    pub fn forget_words(&mut self) {
+        self.hearing.forget();
+    }
+
+    /// For how long better blocks than the tip have been on their way, or waiting to be validated.
+    pub fn trails_for(&self, cx: &Context<'_>) -> Duration {
+        cx.clock.now - self.trails_since
+    }
+
+    /// Takes the oldest thing that the node is to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// Whether the start is taking so long that the saved packages should leave without waiting for it.
+    pub fn is_slow_to_start(&self, cx: &Context<'_>) -> bool {
+        !self.has_started() && cx.clock.now >= self.began_at + SLOW_START
     }
 
     /// The operator says that the chain as it stands here is all that there is.
-    pub(crate) fn assume_ready(&mut self) {
-        if self.readiness.doubt.take().is_some() {
-            tracing::warn!(height = self.chain.tip().height, "ready by the operator's order");
+    pub fn assume_ready(&mut self, cx: &Context<'_>) {
+        if self.doubt.take().is_some() {
+            tracing::warn!(height = cx.chain.tip().height, "ready by the operator's order");
         }
-        (self.readiness.hearing.is_assumed, self.readiness.hearing.has_confirmed) = (true, true);
-        self.agreed_height = self.find_agreed_height();
-        self.review_freshness();
-        self.follow();
+        (self.hearing.is_assumed, self.hearing.has_confirmed) = (true, true);
+        self.review_freshness(cx);
     }
 
     /// Brings readiness up to date, and says when to look again.
-    pub(crate) fn review_readiness(&mut self) -> Moment {
-        let (now, tip, best) = (self.clock.now, self.chain.tip().height, self.best_height());
-        if self.readiness.doubt.is_some_and(|doubt| self.is_dispelled(doubt)) {
+    pub fn review(&mut self, cx: &Context<'_>) -> Moment {
+        let now = cx.clock.now;
+        let trails =
+            cx.blocks.awaits_blocks_until(cx.chain, now).is_some() || !cx.chain.is_settled();
+        self.trails_since = if trails { self.trails_since.min(now) } else { Moment::NEVER };
+        let look_at = self
+            .review_doubt(cx)
+            .min(self.review_marooning(cx))
+            .min(self.review_lagging_builders(cx));
+        self.review_rival_builders(cx);
+        look_at
+    }
+
+    fn review_doubt(&mut self, cx: &Context<'_>) -> Moment {
+        let (now, tip, best) = (cx.clock.now, cx.chain.tip().height, cx.best_height());
+        if self.doubt.is_some_and(|doubt| self.is_dispelled(cx, doubt)) {
             if !self.has_started() {
                 tracing::info!(height = tip, "caught up with the chain");
-                self.readiness.unoffered_height = tip;
-                self.agreed_height = self.find_agreed_height();
+                self.unoffered_height = tip;
             }
-            self.readiness.doubt = None;
+            self.doubt = None;
         }
         // Strangers do not count: one builder could send them to every node, with a chain that has no end.
-        let is_fetching = self.blocks.is_fetching_far_chain(LAG, now)
-            && self.peers_words().any(|it| it.is_ahead() && it.counts());
-        let state = &mut self.readiness;
-        let lags = self.chain.held_back_from().unwrap_or(best) >= tip + FAR_BEHIND;
-        state.lags_since = if lags { state.lags_since.min(now) } else { Moment::NEVER };
-        let is_far = now >= state.lags_since + LAG || is_fetching;
-        self.readiness.is_behind = match state.is_behind {
+        let is_fetching = cx.blocks.is_fetching_far_chain(LAG, now)
+            && cx.peers_words().any(|it| it.is_ahead() && it.counts());
+        let lags = cx.chain.held_back_from().unwrap_or(best) >= tip + FAR_BEHIND;
+        self.lags_since = if lags { self.lags_since.min(now) } else { Moment::NEVER };
+        let is_far = now >= self.lags_since + LAG || is_fetching;
+        self.is_behind = match self.is_behind {
             true => is_far || best > tip,
-            false => is_far && !self.is_in_rush(),
+            false => is_far && !self.is_in_rush(cx),
         };
-        let seeks_at = self.seek();
-        if self.is_ready() && !lags { seeks_at } else { now + LOOK }
+        let seeks_at = self.seek(cx);
+        if self.is_ready(cx) && !lags { seeks_at } else { now + LOOK }
     }
 
     /// Whether the blocks that the node lacks are few, and are news.
-    fn is_in_rush(&self) -> bool {
-        let (tree, highest) = (self.chain.tree(), self.chain.best_header());
-        let fork = tree.fork(self.chain.tip_id(), highest);
+    fn is_in_rush(&self, cx: &Context<'_>) -> bool {
+        let (tree, highest) = (cx.chain.tree(), cx.chain.best_header());
+        let fork = tree.fork(cx.chain.tip_id(), highest);
         let first = tree.ancestor(highest, tree[fork].height() + 1);
-        let lacked_at = self.last_lacked_at(first);
-        self.readiness.doubt.is_none()
-            && self.chain.held_back_from().is_none()
-            && self.trails_for() < RUSH.0
-            && self.in_touch_from + self.trails_for() <= self.clock.now
-            && lacked_at.is_some_and(|at| self.clock.now - at <= self.trails_for() + NEWS)
-            && tree[highest].height() <= self.chain.tip().height + RUSH.1
-            && self.blocks.is_led_on_old_link(&self.chain, self.clock.now)
-    }
-
-    fn other_builders(&self) -> usize {
-        self.chain.params().builders.len() - usize::from(self.is_builder())
-    }
-
-    fn best_height(&self) -> u32 {
-        self.chain.tree()[self.chain.best_block()].height()
+        let lacked_at = cx.last_lacked_at(first);
+        self.doubt.is_none()
+            && cx.chain.held_back_from().is_none()
+            && self.trails_for(cx) < RUSH.0
+            && self.in_touch_from + self.trails_for(cx) <= cx.clock.now
+            && lacked_at.is_some_and(|at| cx.clock.now - at <= self.trails_for(cx) + NEWS)
+            && tree[highest].height() <= cx.chain.tip().height + RUSH.1
+            && cx.blocks.is_led_on_old_link(cx.chain, cx.clock.now)
     }
 }
 

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use ferro_chain::{Block, Chain, HeaderId};
+use ferro_relay::forks::FarPeer;
 use ferro_wire::{LinkId, Moment};
 
 use super::Blocks;
@@ -21,20 +22,6 @@ pub(super) struct FarReading {
     /// The block whose turn it is.
     next: Option<HeaderId>,
     body: Option<Arc<Block>>,
-}
-
-/// A peer that stays apart on such a branch.
-#[derive(Clone, Copy, Debug)]
-pub struct FarPeer {
-    /// Its link.
-    pub link: LinkId,
-    /// Its tip.
-    pub tip: HeaderId,
-    /// Whether it has blocks that are still to be read.
-    pub has_unread: bool,
-    /// Whether it is worth listing our own side for, and waiting for. Anyone can show a stale header, so a stranger
-    /// is only if we have ruled its branch out, or while we hold a block of it.
-    pub is_heeded: bool,
 }
 
 impl FarReading {

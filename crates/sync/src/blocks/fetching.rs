@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::{BlockReader, Chain, ChainView, Checked, HeaderId, Outline, Tx};
+use ferro_relay::CloseReason;
 use ferro_wire::blocks::{BlockMessage, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES};
 use ferro_wire::{LinkId, Moment};
 
@@ -14,7 +15,6 @@ use super::errand::Errand;
 use super::matching::{Matches, Matching};
 use super::neighbour::{Neighbour, SentRequest};
 use super::{Blocks, Context, Misbehaviour};
-use crate::CloseReason;
 
 /// Blocks fetched at once toward one tip, so that many small ones share each round trip.
 const MAX_BLOCKS_AHEAD: u32 = 64;

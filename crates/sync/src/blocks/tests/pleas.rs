@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::{Block, Plea};
+use ferro_relay::CloseReason;
 use ferro_wire::blocks::BlockMessage;
 
 use super::hostile::tip;
 use super::rig::{Net, Node, ONE_WAY, payments, seconds};
-use crate::CloseReason;
 
 const KEEPER: usize = 0;
 const ASKER: usize = 1;

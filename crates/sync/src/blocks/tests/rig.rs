@@ -9,11 +9,11 @@ use ferro_chain::{
     Block, BuilderKey, Chain, ChainParams, ChainView, Checked, Draft, MemoryStore, Script,
     StandInVerifier, Tx,
 };
+use ferro_relay::{CloseReason, Direction, LinkAction, Outbox, Peer};
 use ferro_wire::blocks::BlockMessage;
 use ferro_wire::{LinkId, MAX_MESSAGE_BYTES, Message, Moment, NodeId, Purpose};
 
 use crate::blocks::{Blocks, Context};
-use crate::{CloseReason, Direction, LinkAction, Outbox, Peer};
 
 const SECRET: [u8; 32] = [7; 32];
 pub const ONE_WAY: Duration = Duration::from_millis(50);

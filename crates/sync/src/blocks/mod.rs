@@ -42,23 +42,20 @@ use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{Chain, Checked, HeaderId, Tx};
+use ferro_relay::{CloseReason, Outbox, Peer};
 use ferro_wire::blocks::{BlockMessage, BlockRequest};
 use ferro_wire::{LinkId, Moment};
 
 use client::Pace;
 use errand::Errand;
-pub use far::FarPeer;
 use far::FarReading;
 use fetching::Fetch;
 use matching::{Matches, Matching};
-pub(crate) use neighbour::MAX_FORK_DEPTH;
 use neighbour::Neighbour;
 use pleas::Trail;
 pub use readiness::{FAR_BEHIND, Shown, Standing};
 use serving::{Answer, Task};
 use wait::Wait;
-
-use crate::{CloseReason, Outbox, Peer};
 
 /// A link that leaves a request unanswered for this long is given up, to make room for a better.
 const DEAD_AFTER: Duration = Duration::from_secs(60);
@@ -151,7 +148,7 @@ impl Blocks {
         }
     }
 
-    /// Takes gossip's [measure](crate::gossip::Gossip::grace) of how short of CPU this node is.
+    /// Takes gossip's [measure](ferro_relay::gossip::Gossip::grace) of how short of CPU this node is.
     pub fn set_grace(&mut self, grace: Duration) {
         self.grace = grace;
     }

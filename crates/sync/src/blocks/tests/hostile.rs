@@ -5,14 +5,14 @@ use std::sync::Arc;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{Block, BuilderKey, ChainParams, SignedHeader, StandInVerifier};
 use ferro_pool::{Limits, Pool};
+use ferro_relay::CloseReason::{self, Misbehaved, Unwanted};
+use ferro_relay::forks::Forks;
+use ferro_relay::intake::Intake;
 use ferro_wire::Fingerprint;
 use ferro_wire::blocks::BlockMessage::{self, Request, Response};
 use ferro_wire::blocks::{BlockRequest, BlockResponse, ShortId};
 
 use super::rig::{Net, Node, ONE_WAY, payments, seconds};
-use crate::CloseReason::{self, Misbehaved, Unwanted};
-use crate::forks::Forks;
-use crate::intake::Intake;
 
 const VICTIM: usize = 0;
 const ATTACKER: usize = 1;

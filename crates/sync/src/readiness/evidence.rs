@@ -9,14 +9,13 @@
 
 use std::time::Duration;
 
-use ferro_relay::blocks::{FAR_BEHIND, Standing};
 use ferro_relay::heartbeats::Round;
 use ferro_relay::peers::Trust;
 use ferro_wire::Purpose;
 
-use super::Doubt;
 use super::words::Word;
-use crate::Node;
+use super::{Context, Doubt, Readiness};
+use crate::blocks::{FAR_BEHIND, Standing};
 
 /// With good evidence in hand, those that have yet to answer get this long to show something better.
 const SHORT_GRACE: Duration = Duration::from_secs(2);
@@ -29,63 +28,68 @@ const REDIAL: Duration = Duration::from_secs(12);
 /// A chosen peer cannot vouch for a tip that is this many block intervals old. It cannot forge a newer one.
 const STALE_INTERVALS: u32 = 10;
 
-impl Node {
-    pub(super) fn is_dispelled(&mut self, doubt: Doubt) -> bool {
-        let now = self.clock.now;
+impl Readiness {
+    pub(super) fn is_dispelled(&mut self, cx: &Context<'_>, doubt: Doubt) -> bool {
+        let now = cx.clock.now;
         let since = if let Doubt::Woken(_, round) = doubt { round } else { Round::FIRST };
-        let mut words: Vec<_> = self.builders_words_since(since).collect();
-        let mut roll = self.peers.roll();
+        let mut words: Vec<_> = cx.builders_words_since(since).collect();
+        let mut roll = cx.peers.roll();
         match doubt {
-            Doubt::Starting => words.extend(self.peers_words().filter(|word| !word.is_builder)),
-            Doubt::Woken(..) => roll = self.peers.membership().network.builders.clone(),
+            Doubt::Starting => words.extend(cx.peers_words().filter(|word| !word.is_builder)),
+            Doubt::Woken(..) => roll = cx.peers.membership().network.builders.clone(),
         }
         let is_seen = |id| words.iter().any(|word| word.id == id && word.standing == Standing::Had);
-        let missing =
-            roll.into_iter().find(|id| !is_seen(*id) && *id != self.peers.membership().id);
-        self.readiness.missing = missing.filter(|_| self.is_builder());
+        let missing = roll.into_iter().find(|id| !is_seen(*id) && *id != cx.peers.membership().id);
+        self.missing = missing.filter(|_| cx.is_builder);
 
-        let is_coming = self.blocks.awaits_blocks_until(&self.chain, now).is_some();
-        let is_asking = self.peers.is_dialling(Purpose::Gossip)
-            || self.listener.awaits(since)
-            || self.peers_words().any(|word| word.counts() && word.standing == Standing::Unknown);
-        let grace = self.grace(&words, is_coming, is_asking);
+        let is_coming = cx.blocks.awaits_blocks_until(cx.chain, now).is_some();
+        let is_asking = cx.peers.is_dialling(Purpose::Gossip)
+            || cx.listener.awaits(since)
+            || cx.peers_words().any(|word| word.counts() && word.standing == Standing::Unknown);
+        let grace = self.grace(cx, &words, is_coming, is_asking);
         if grace.is_some() {
-            self.readiness.evidence_since = self.readiness.evidence_since.min(now);
+            self.evidence_since = self.evidence_since.min(now);
         }
-        let is_proven = grace.is_some_and(|it| now >= self.readiness.evidence_since + it);
+        let is_proven = grace.is_some_and(|it| now >= self.evidence_since + it);
         let limit = if is_asking || is_coming { WAKING_LIMIT } else { SHORT_GRACE };
-        let is_being_led = is_coming && self.words().iter().any(|word| word.says(Standing::Ahead));
+        let is_being_led = is_coming && cx.words().iter().any(|word| word.says(Standing::Ahead));
         let is_cut_off = matches!(doubt, Doubt::Woken(at, _) if now >= at + limit) && !is_being_led;
-        let is_still = self.chain.is_settled() || self.has_started() && self.chain.is_stuck();
+        let is_still = cx.chain.is_settled() || self.has_started() && cx.chain.is_stuck();
         (is_proven || is_cut_off) && is_still
     }
 
     /// `None` if there is no evidence that we have the tip. Otherwise how long to wait for better.
-    fn grace(&self, words: &[Word], is_coming: bool, is_asking: bool) -> Option<Duration> {
+    fn grace(
+        &self,
+        cx: &Context<'_>,
+        words: &[Word],
+        is_coming: bool,
+        is_asking: bool,
+    ) -> Option<Duration> {
         let saying = |standing| words.iter().filter(move |word| word.says(standing));
         let named = |standing| saying(standing).filter(|word| word.trust == Trust::Named).count();
         let (named_for, named_against) = (named(Standing::Had), named(Standing::Ahead));
         let vouchers = saying(Standing::Had).count();
-        let unserved = self.chain.tree()[self.chain.best_header()].height() - self.best_height();
+        let unserved = cx.chain.tree()[cx.chain.best_header()].height() - cx.best_height();
         // A builder that dies can take a block or two with it, of which the headers remain.
         let has_all = unserved == 0 || unserved < FAR_BEHIND && !is_coming;
-        let has_seen_all = self.is_builder()
-            && self.readiness.missing.is_none()
+        let has_seen_all = cx.is_builder
+            && self.missing.is_none()
             && has_all
-            && !self.is_set_back()
-            && !self.may_be_emptied()
-            && !self.awaits_diallers();
+            && !self.is_set_back(cx)
+            && !self.may_be_emptied(cx)
+            && !self.awaits_diallers(cx);
         // Those headers are its own, and nobody else can have gone on without them.
-        if self.is_set_back() && unserved > 0 && self.other_builders() == 0 {
+        if self.is_set_back(cx) && unserved > 0 && cx.other_builders() == 0 {
             return None;
         }
         let is_named = named_for >= named_against.max(1) || has_seen_all;
-        let is_chosen = vouchers > 0 && named_against == 0 && has_all && self.is_tip_recent();
+        let is_chosen = vouchers > 0 && named_against == 0 && has_all && self.is_tip_recent(cx);
         let lacks_builder = !has_seen_all
-            && self.other_builders() > 0
+            && cx.other_builders() > 0
             && !saying(Standing::Had).any(|word| word.is_builder);
         let is_firm = is_named && (vouchers > 1 || has_seen_all) || self.has_started();
-        let is_asking = is_asking || lacks_builder && self.peers.is_dialling(Purpose::Courier);
+        let is_asking = is_asking || lacks_builder && cx.peers.is_dialling(Purpose::Courier);
         let is_outdone = is_coming || saying(Standing::Ahead).next().is_some();
         (is_named || is_chosen).then_some(match () {
             () if is_outdone || is_asking && !is_firm => LONG_GRACE,
@@ -95,33 +99,30 @@ impl Node {
     }
 
     /// Whether it is starting with less of the chain than its disk once had. To have nobody to ask is then no evidence.
-    pub(super) fn is_set_back(&self) -> bool {
-        !self.has_started() && self.chain.is_set_back()
+    pub(super) fn is_set_back(&self, cx: &Context<'_>) -> bool {
+        !self.has_started() && cx.chain.is_set_back()
     }
 
     /// Whether it is a builder that is starting with no block. Only the operator can tell that from a new network.
-    pub(super) fn may_be_emptied(&self) -> bool {
-        self.is_builder()
-            && !self.has_started()
-            && self.best_height() == 0
-            && !self.readiness.is_new_network
+    pub(super) fn may_be_emptied(&self, cx: &Context<'_>) -> bool {
+        cx.is_builder && !self.has_started() && cx.best_height() == 0 && !self.is_new_network
     }
 
     /// Whether it is a builder with nobody to ask, whose disk its relays may yet show to be old. Their word counts for
     /// nothing, but the headers that they bring are signed. After a short outage they all dial at once.
-    pub(super) fn awaits_diallers(&self) -> bool {
-        let is_alone = || self.is_builder() && self.peers.roll().is_empty();
-        let is_dialled = || self.peers_words().any(|word| word.tip == Some(self.chain.tip_id()));
-        let wait = || if is_dialled() && self.is_tip_recent() { SHORT_GRACE } else { REDIAL };
-        self.readiness.has_had_peers
+    pub(super) fn awaits_diallers(&self, cx: &Context<'_>) -> bool {
+        let is_alone = || cx.is_builder && cx.peers.roll().is_empty();
+        let is_dialled = || cx.peers_words().any(|word| word.tip == Some(cx.chain.tip_id()));
+        let wait = || if is_dialled() && self.is_tip_recent(cx) { SHORT_GRACE } else { REDIAL };
+        self.has_had_peers
             && !self.has_started()
             && is_alone()
-            && self.clock.now < self.readiness.began_at + wait()
+            && cx.clock.now < self.began_at + wait()
     }
 
-    fn is_tip_recent(&self) -> bool {
-        let stale_s = STALE_INTERVALS.saturating_mul(self.chain.params().block_interval_s);
-        let made_s = self.chain.tree()[self.chain.best_block()].header().header().time;
-        stale_s == 0 || self.clock.unix_s().saturating_sub(made_s) <= stale_s
+    fn is_tip_recent(&self, cx: &Context<'_>) -> bool {
+        let stale_s = STALE_INTERVALS.saturating_mul(cx.chain.params().block_interval_s);
+        let made_s = cx.chain.tree()[cx.chain.best_block()].header().header().time;
+        stale_s == 0 || cx.clock.unix_s().saturating_sub(made_s) <= stale_s
     }
 }

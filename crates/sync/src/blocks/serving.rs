@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ferro_chain::{BlockHash, BlockReader, Chain, HeaderId, SignedHeader, StoreError, prefetch};
+use ferro_relay::Direction;
 use ferro_wire::blocks::{
     BlockMessage, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES, MAX_HEADERS, ShortId,
     batch_range,
@@ -12,7 +13,6 @@ use ferro_wire::{LinkId, Message, Moment};
 use super::errand::Errand;
 use super::neighbour::{Neighbour, WINDOW};
 use super::{BlockJob, Blocks, Context, Misbehaviour, Work};
-use crate::Direction;
 
 /// What one peer may make us send, so that asking for old blocks in a loop gains it little.
 const PEER_BYTES_PER_S: u64 = 32 << 20;

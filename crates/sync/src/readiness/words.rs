@@ -1,13 +1,13 @@
 //! What other nodes have said about the chain: builders in their heartbeats, and gossip peers on their links.
 
 use ferro_chain::HeaderId;
-use ferro_relay::blocks::{Shown, Standing};
-use ferro_relay::heartbeats::Round;
+use ferro_relay::heartbeats::{self, Round};
 use ferro_relay::peers::Trust;
-use ferro_wire::NodeId;
 use ferro_wire::courier::BuildersTip;
+use ferro_wire::{Moment, NodeId};
 
-use crate::Node;
+use super::Context;
+use crate::blocks::{Shown, Standing};
 
 /// What one of them has said.
 pub(super) struct Word {
@@ -36,7 +36,30 @@ impl Word {
     }
 }
 
-impl Node {
+impl<'a> Context<'a> {
+    /// The last word of each other builder that has lately been heard, and was ready.
+    pub fn fresh_words(&self) -> impl Iterator<Item = &'a heartbeats::Word> + Clone + use<'a> {
+        let now = self.clock.now;
+        self.listener
+            .words()
+            .filter_map(move |words| words.last_ready().filter(|it| it.is_fresh(now)))
+    }
+
+    /// The last moment at which a block's builder was heard to have nothing as high. The block is newer than that.
+    pub fn last_lacked_at(&self, block: HeaderId) -> Option<Moment> {
+        let block = &self.chain.tree()[block];
+        let words = self.listener.words_of(block.header().builder())?;
+        words.last_at_most(block.height().checked_sub(1)?).map(|(_, at)| at)
+    }
+
+    pub(super) fn other_builders(&self) -> usize {
+        self.chain.params().builders.len() - usize::from(self.is_builder)
+    }
+
+    pub(super) fn best_height(&self) -> u32 {
+        self.chain.tree()[self.chain.best_block()].height()
+    }
+
     /// One word for each node.
     pub(super) fn words(&self) -> Vec<Word> {
         let mut words: Vec<_> = self.peers_words().collect();
@@ -52,7 +75,7 @@ impl Node {
 
     /// What each gossip peer has said.
     pub(super) fn peers_words(&self) -> impl Iterator<Item = Word> {
-        self.blocks.shown(&self.chain).filter_map(|shown| {
+        self.blocks.shown(self.chain).filter_map(|shown| {
             let Shown { link, tip, standing, is_ready, is_whole } = shown;
             let peer = &self.peers.info(link)?.peer;
             let (id, trust, is_builder) = (peer.id, self.peers.trust(peer), peer.is_builder);

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use ferro_chain::{BlockError, BlockHash, Chain, HeaderId, SignedHeader};
+use ferro_relay::Direction;
 use ferro_wire::blocks::{BlockMessage, BlockRequest, MAX_LOCATOR_HASHES};
 use ferro_wire::{LinkId, Moment};
 
 use super::neighbour::{HeaderSearch, PATIENCE};
 use super::{Blocks, Context, Misbehaviour};
-use crate::Direction;
 
 /// The pause between telling one peer and the next, for each transaction in the block: about half
 /// the time that its short id takes at 100 Mbit/s. If all were told at once they would all finish

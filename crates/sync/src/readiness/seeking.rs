@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use ferro_relay::blocks::Standing;
 use ferro_wire::Moment;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::Node;
+use super::{Action, Context, Readiness};
+use crate::blocks::Standing;
 
 /// How long a start takes before others are dialled, and the pause between one and the next. That doubles
 /// up to a limit, since a whole network may be waiting for the same builders.
@@ -44,55 +44,55 @@ impl Seeking {
     }
 }
 
-impl Node {
+impl Readiness {
     /// Dials one more source if that is due, and says when to look again.
-    pub(super) fn seek(&mut self) -> Moment {
-        let (now, is_starting) = (self.clock.now, !self.has_started());
-        let (needed_at, why) = (self.source_needed_at(), self.why_not_ready());
-        let state = &mut self.readiness.seeking;
+    pub(super) fn seek(&mut self, cx: &Context<'_>) -> Moment {
+        let (now, is_starting) = (cx.clock.now, !self.has_started());
+        let (needed_at, why) = (self.source_needed_at(cx), self.why_not_ready(cx));
+        let state = &mut self.seeking;
         if now < needed_at {
             (state.gap, state.next_at) = (FIRST_GAP, now);
-            self.peers.stop_seeking();
+            self.actions.push_back(Action::StopSeeking);
         } else if now >= state.next_at {
             if let Some(why) = why.filter(|_| state.gap == LONGEST_GAP) {
                 tracing::warn!("the node is not ready: {why}");
             }
             state.next_at = now + state.gap.mul_f32(state.rng.random_range(1.0..2.0));
             state.gap = LONGEST_GAP.min(2 * state.gap);
-            match is_starting && self.orders.can_sign() {
-                true => self.peers.call_the_roll(),
-                false => self.peers.seek_a_source(),
+            match is_starting && cx.is_builder {
+                true => self.actions.push_back(Action::CallRoll),
+                false => self.actions.push_back(Action::SeekSource),
             }
         }
         if is_starting {
             state.roll_call_ends_at = now + ROLL_CALL_LINGERS;
         } else if state.roll_call_ends_at <= now {
             state.roll_call_ends_at = Moment::NEVER;
-            self.peers.end_roll_call(&mut self.outbox);
+            self.actions.push_back(Action::EndRollCall);
         }
         needed_at.max(state.next_at).min(state.roll_call_ends_at)
     }
 
     /// When the present peers will have had their chance, if nothing changes.
-    fn source_needed_at(&mut self) -> Moment {
-        let (now, height) = (self.clock.now, self.best_height());
-        let saying = |standing| self.builders_words().filter(|it| it.says(standing)).count();
+    fn source_needed_at(&mut self, cx: &Context<'_>) -> Moment {
+        let (now, height) = (cx.clock.now, cx.best_height());
+        let saying = |standing| cx.builders_words().filter(|it| it.says(standing)).count();
         let is_outrun = saying(Standing::Ahead) > saying(Standing::Had);
-        let (is_lacking, is_starting) = (self.lacks_blocks(), !self.has_started());
-        let silent_from = self.silent_from();
+        let (is_lacking, is_starting) = (self.lacks_blocks(cx), !self.has_started());
+        let silent_from = self.silent_from(cx);
         // The peers may have pruned a block that our disk has lost, or that a builder can get only from us.
-        let lacks_old_block = !self.chain.lost_bodies(1).is_empty()
-            || self.blocks.lacks_source_for_builder(&self.chain, now);
+        let lacks_old_block = !cx.chain.lost_bodies(1).is_empty()
+            || cx.blocks.lacks_source_for_builder(cx.chain, now);
 
-        let state = &mut self.readiness.seeking;
+        let state = &mut self.seeking;
         if std::mem::replace(&mut state.height, height) != height {
             (state.moved_at, state.outrun_since) = (now, Moment::NEVER);
         }
         state.outrun_since = if is_outrun { state.outrun_since.min(now) } else { Moment::NEVER };
-        if !self.chain.has_room() {
+        if !cx.chain.has_room() {
             Moment::NEVER
         } else if is_lacking {
-            self.blocks.needs_another_source_at()
+            cx.blocks.needs_another_source_at()
         } else if is_starting || lacks_old_block {
             state.moved_at + FIRST_GAP
         } else {
@@ -102,9 +102,9 @@ impl Node {
 
     /// Whether a peer has shown blocks that we lack. Any stranger can repeat the header of a lost block,
     /// so that counts only while no other peer vouches for our tip.
-    fn lacks_blocks(&self) -> bool {
-        let words = || self.peers_words();
-        self.chain.tree()[self.chain.best_header()].height() > self.best_height()
+    fn lacks_blocks(&self, cx: &Context<'_>) -> bool {
+        let words = || cx.peers_words();
+        cx.chain.tree()[cx.chain.best_header()].height() > cx.best_height()
             && words().any(|it| it.is_ahead())
             && (words().any(|it| it.is_ahead() && it.counts())
                 || !words().any(|it| it.says(Standing::Had)))

@@ -11,7 +11,7 @@ use ferro_relay::peers::Trust;
 use ferro_wire::Moment;
 
 use super::words::Word;
-use crate::{Node, Output};
+use super::{Action, Context, Readiness};
 
 /// How long a peer that has the block gets to show it.
 const SHOWING: Duration = Duration::from_secs(3);
@@ -24,12 +24,13 @@ const LOOK: Duration = Duration::from_millis(300);
 /// Lost blocks that are looked at. Peers ask for the lowest that they lack, so that one is found first.
 const MOST_LOST: usize = 64;
 
-impl Node {
+impl Readiness {
     /// Stops the node if it has been marooned for long enough, and says when to look again.
-    pub(crate) fn review_marooning(&mut self) -> Moment {
-        let (now, lost) = (self.clock.now, self.chain.lost_bodies(MOST_LOST));
-        let patience = lost.into_iter().filter_map(|it| Some((self.patience_for(it)?, it))).min();
-        let since = &mut self.readiness.marooned_since;
+    pub(super) fn review_marooning(&mut self, cx: &Context<'_>) -> Moment {
+        let (now, lost) = (cx.clock.now, cx.chain.lost_bodies(MOST_LOST));
+        let patience =
+            lost.into_iter().filter_map(|it| Some((self.patience_for(cx, it)?, it))).min();
+        let since = &mut self.marooned_since;
         let Some((patience, block)) = patience else {
             *since = Moment::NEVER;
             return Moment::NEVER;
@@ -38,17 +39,17 @@ impl Node {
         if now >= *since + patience {
             *since = Moment::NEVER;
             let why = "a block is lost that no peer has, and the others have gone on without it";
-            self.outputs.push_back(Output::Stop(self.chain.give_up(why, &[block])));
+            self.actions.push_back(Action::Stop(cx.chain.give_up(why, &[block])));
         }
         now + LOOK
     }
 
     /// How long to wait for this block, if the chain is to be given up otherwise.
-    fn patience_for(&self, block: HeaderId) -> Option<Duration> {
-        let (words, is_stuck) = (self.words(), self.chain.awaits_lost_body());
-        let is_marooned =
-            is_stuck && self.has_a_way_round(block, &words) || self.is_only_ours(block, &words);
-        is_marooned.then(|| match self.chain.loss_of(block) {
+    fn patience_for(&self, cx: &Context<'_>, block: HeaderId) -> Option<Duration> {
+        let (words, is_stuck) = (cx.words(), cx.chain.awaits_lost_body());
+        let is_marooned = is_stuck && self.has_a_way_round(cx, block, &words)
+            || self.is_only_ours(cx, block, &words);
+        is_marooned.then(|| match cx.chain.loss_of(block) {
             Some(Loss::MayPass) => OUTAGE,
             _ if is_stuck => SENDING,
             _ => SHOWING,
@@ -56,25 +57,31 @@ impl Node {
     }
 
     /// Whether a named node can give us as much as the tip is heading for.
-    fn has_a_way_round(&self, block: HeaderId, words: &[Word]) -> bool {
-        words.iter().any(|it| self.keeps_chain_without(it, block, self.best_height()))
+    fn has_a_way_round(&self, cx: &Context<'_>, block: HeaderId, words: &[Word]) -> bool {
+        words.iter().any(|it| self.keeps_chain_without(cx, it, block, cx.best_height()))
     }
 
     /// Whether no peer whose word counts may have this block, and builders go on without it, having had all that
     /// comes before. It takes two where there are two, so that one cannot lie. A sole builder has no rival
     /// to yield to.
-    fn is_only_ours(&self, block: HeaderId, words: &[Word]) -> bool {
-        let tree = self.chain.tree();
+    fn is_only_ours(&self, cx: &Context<'_>, block: HeaderId, words: &[Word]) -> bool {
+        let tree = cx.chain.tree();
         let may_have = |it: &Word| it.tip.is_none_or(|tip| tree.leads_to(block, tip));
         let goes_on = |it: &&Word| {
-            it.is_builder && self.keeps_chain_without(it, block, tree[block].height() - 1)
+            it.is_builder && self.keeps_chain_without(cx, it, block, tree[block].height() - 1)
         };
-        words.iter().filter(goes_on).count() >= self.other_builders().clamp(1, 2)
+        words.iter().filter(goes_on).count() >= cx.other_builders().clamp(1, 2)
             && !words.iter().any(|it| it.counts() && may_have(it))
     }
 
-    fn keeps_chain_without(&self, word: &Word, block: HeaderId, min_height: u32) -> bool {
-        let tree = self.chain.tree();
+    fn keeps_chain_without(
+        &self,
+        cx: &Context<'_>,
+        word: &Word,
+        block: HeaderId,
+        min_height: u32,
+    ) -> bool {
+        let tree = cx.chain.tree();
         let will_do = |tip: HeaderId| {
             tree[tip].height() >= min_height
                 && !tree[tip].is_invalid()

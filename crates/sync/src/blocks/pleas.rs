@@ -8,13 +8,13 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use ferro_chain::{BuilderKey, Chain, ChainView, HeaderId, Plea};
+use ferro_relay::Budget;
 use ferro_wire::blocks::BlockMessage;
 use ferro_wire::{LinkId, Moment};
 
 use super::errand::GIVE_UP_AFTER;
 use super::neighbour::Neighbour;
 use super::{Blocks, Context, Misbehaviour};
-use crate::budget::Budget;
 
 /// The least time between a builder's pleas, and after which it repeats one that has brought nothing.
 const GAP: Duration = Duration::from_secs(1);

@@ -6,12 +6,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ferro_chain::{Chain, HeaderId, SignedHeader};
+use ferro_relay::forks::MAX_FORK_DEPTH;
+use ferro_relay::{Budget, Direction, Peer};
 use ferro_wire::Moment;
 use ferro_wire::blocks::BlockRequest;
 
 use super::client::Client;
-use crate::budget::Budget;
-use crate::{Direction, Peer};
 
 /// Unanswered requests on a link. About a megabyte can then be in flight, which is a whole list of
 /// short ids. A peer that sends more is flooding.
@@ -34,8 +34,6 @@ const APART: Duration = Duration::from_secs(4);
 /// The same for one that may only be slow. In a rush of blocks or a reorganization most peers are, and to read
 /// their pools and branches then would hold up both them and us.
 const TRAILING: Duration = Duration::from_secs(30);
-/// Longer branches than this are not stored, whether they tie or stay apart.
-pub(crate) const MAX_FORK_DEPTH: u32 = 24;
 /// A stranger's branch is read only if it has grown since this many of our blocks ago. Otherwise it could go round
 /// all the stale blocks that there have ever been.
 const STRANGERS_HORIZON: u32 = 144;

@@ -1,0 +1,135 @@
+//! Readiness in the node: what it is shown, and what is done on its word.
+
+use std::time::Duration;
+
+use ferro_pool::Reason;
+use ferro_relay::heartbeats::{FRESH_FOR, Freshness};
+use ferro_sync::blocks::Blocks;
+use ferro_sync::readiness::{Action, Context, PAUSE, Readiness, Unready};
+use ferro_wire::{Clock, Moment};
+
+use crate::{LadderVerdict, Node, Output, Reply, SavedReply};
+
+/// An idle node runs this often, or it could not tell a short pause from its own sleep.
+const PULSE: Duration = Duration::from_millis(250);
+
+impl Node {
+    /// Whether the node may judge and save packages, climb ladders and sign blocks.
+    pub fn is_ready(&self) -> bool {
+        self.readiness.is_ready(&self.situation())
+    }
+
+    /// Whether it has ever been ready.
+    pub fn has_started(&self) -> bool {
+        self.readiness.has_started()
+    }
+
+    /// What the node is waiting for, if it is not ready.
+    pub fn why_not_ready(&self) -> Option<Unready> {
+        self.readiness.why_not_ready(&self.situation())
+    }
+
+    /// Why the node gives no reads of its chain and its pool, if it gives none.
+    pub fn why_no_reads(&self) -> Option<Unready> {
+        self.readiness.why_no_reads(&self.situation())
+    }
+
+    /// How many builders the node hears, and how lately.
+    pub fn freshness(&self) -> Freshness {
+        self.readiness.freshness(&self.situation())
+    }
+
+    /// Whether it gossips, and takes couriers' parcels.
+    pub(crate) fn is_relaying(&self) -> bool {
+        self.readiness.is_relaying(&self.situation())
+    }
+
+    /// What readiness goes by.
+    pub(crate) fn situation(&self) -> Context<'_> {
+        let Self { chain, blocks, peers, listener, .. } = self;
+        Context { chain, blocks, peers, listener, clock: self.clock, is_builder: self.is_builder() }
+    }
+
+    /// Gives readiness an input, and does what it then wants.
+    pub(crate) fn drive_readiness<T>(
+        &mut self,
+        input: impl FnOnce(&mut Readiness, &Context<'_>) -> T,
+    ) -> T {
+        let (clock, is_builder, had_started) = (self.clock, self.is_builder(), self.has_started());
+        let Self { chain, blocks, peers, listener, readiness, .. } = self;
+        let result =
+            input(readiness, &Context { chain, blocks, peers, listener, clock, is_builder });
+        while let Some(action) = self.readiness.poll_action() {
+            match action {
+                Action::SeekSource => self.peers.seek_a_source(),
+                Action::StopSeeking => self.peers.stop_seeking(),
+                Action::CallRoll => self.peers.call_the_roll(),
+                Action::EndRollCall => self.peers.end_roll_call(&mut self.outbox),
+                Action::ResendAbove(height) => self.saved.resend_above(height),
+                Action::Stop(error) => self.outputs.push_back(Output::Stop(error)),
+            }
+        }
+        if self.has_started() && !had_started {
+            self.agreed_height = self.find_agreed_height();
+        }
+        result
+    }
+
+    /// The reply, unless it is a refusal that the blocks which a stale relay has missed could undo.
+    pub(crate) fn unless_stale(&self, reply: Reply) -> Reply {
+        let (Reply::Saved(SavedReply::Judged(Err(refusal)))
+        | Reply::Saved(SavedReply::Ladder(Ok(LadderVerdict { verdict: Err(refusal), .. })))) =
+            &reply
+        else {
+            return reply;
+        };
+        let is_in_doubt =
+            depends_on_tip(refusal.reason) && self.readiness.doubts_refusals(&self.situation());
+        if is_in_doubt { Reply::NotReady(Unready::Stale) } else { reply }
+    }
+
+    /// Whether the node has been paused since its last input. If so, give it one before reading from it.
+    pub fn was_paused(&self, clock: Clock) -> bool {
+        self.time_suspended(clock) > PAUSE || clock.now - self.clock.now > PAUSE
+    }
+
+    /// The monotonic clock stands still while a machine is suspended.
+    fn time_suspended(&self, clock: Clock) -> Duration {
+        let on_the_wall = Duration::from_millis(clock.unix_ms.saturating_sub(self.clock.unix_ms));
+        on_the_wall.saturating_sub(clock.now - self.clock.now)
+    }
+
+    pub(crate) fn poll_pulse_timeout(&self) -> Moment {
+        self.clock.now + PULSE
+    }
+
+    /// Moves the node's clock on, and notes any pause since the last input.
+    pub(crate) fn advance_clock(&mut self, clock: Clock) {
+        let was_paused = self.was_paused(clock);
+        if self.time_suspended(clock) >= FRESH_FOR {
+            self.listener.forget_words();
+            self.readiness.forget_words();
+        }
+        self.clock = clock;
+        if was_paused {
+            self.orders.handle_pause();
+            self.drive_readiness(Readiness::handle_pause);
+            self.listener.handle_pause();
+            // Our word is void before we answer any question that has waited.
+            self.drive_blocks(Blocks::advance);
+        }
+    }
+}
+
+/// Whether a block could lift the refusal by itself. One for a fee comes with a quote, which a wallet can still use.
+fn depends_on_tip(reason: Reason) -> bool {
+    matches!(
+        reason,
+        Reason::MissingInputs
+            | Reason::PrematureCoinbaseSpend
+            | Reason::NonFinal
+            | Reason::NonBip68Final
+            | Reason::TrucViolation
+            | Reason::TooLargeCluster
+    )
+}

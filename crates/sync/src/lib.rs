@@ -1,0 +1,9 @@
+//! Keeping up with the chain, without sockets.
+//!
+//! - [`blocks`] spreads blocks and catches up with the chain.
+//! - [`readiness`] says whether the node has the tip, and so may answer.
+//!
+//! Like the parts of [`ferro_relay`], each is told the time and reads no clock.
+
+pub mod blocks;
+pub mod readiness;
