@@ -3,7 +3,9 @@
 use ferro_chain::BlockHash;
 use ferro_rpc::auth::Role;
 use ferro_rpc::client::{CallError, Client, Reply};
+use ferro_rpc::envelope;
 use ferro_rpc::error::{Code, RpcError};
+use ferro_rpc::methods::{Class, describe};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
@@ -17,41 +19,43 @@ pub struct Call {
     pub method: String,
     pub params: Option<Box<RawValue>>,
     pub role: Role,
+    pub class: Class,
 }
 
 impl Call {
+    /// A read of the gateway's own.
     pub fn new(method: &str, params: Value) -> Self {
         let params = Some(params).filter(|params| !params.is_null()).map(|params| raw(&params));
-        Self { method: method.to_owned(), params, role: Role::Operator }
+        Self { method: method.to_owned(), params, role: Role::Operator, class: Class::Plain }
     }
 
     pub fn tip() -> Self {
         Self::new("getblockchaininfo", Value::Null)
     }
 
+    /// A client's call, unless there is no such method or its role does not allow it.
+    pub fn admit(request: envelope::Request, role: Role) -> Result<Self, RpcError> {
+        let (access, class) = describe(&request.method)
+            .ok_or_else(|| Code::MethodNotFound.because("Method not found"))?;
+        role.require(access, &request.method)?;
+        let params = request.params.map(ToOwned::to_owned);
+        let call = Self { method: request.method.into_owned(), params, role, class };
+        Ok(if call.leaves_pool_out() { Self { class: Class::Plain, ..call } } else { call })
+    }
+
     /// Whether it saves or ends a record.
     pub fn is_change(&self) -> bool {
-        self.is_judged()
-            || [
-                "abandonpackage",
-                "importpackage",
-                "watchoutpoints",
-                "unwatchoutpoints",
-                "armpackage",
-                "armladder",
-                "abandonarmed",
-            ]
-            .contains(&self.method.as_str())
+        self.is_judged() || self.class == Class::Change
     }
 
     /// Whether it is a change that a node accepts or refuses by its tip and its pool.
     pub fn is_judged(&self) -> bool {
-        self.is_rescue() || self.method == "sendrawtransaction"
+        self.is_rescue() || self.class == Class::Payment
     }
 
     /// Whether it is a submission that goes by courier.
     pub fn is_rescue(&self) -> bool {
-        ["submitpackage", "submitladder"].contains(&self.method.as_str())
+        self.class == Class::Rescue
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -69,13 +73,12 @@ impl Call {
         self.param(place, "options").unwrap_or_default()[name].clone()
     }
 
-    /// Whether its answer would be wrong if the pool lacked an acknowledged change.
-    pub fn shows_pool(&self) -> bool {
+    /// Whether it is a read that could show the pool, and asks only for the chain.
+    fn leaves_pool_out(&self) -> bool {
         match self.method.as_str() {
-            "gettxout" => self.param(2, "include_mempool").is_none_or(|flag| flag != false),
-            "getrawtransaction" => self.param(2, "blockhash").is_none_or(|hash| !hash.is_string()),
-            "gettxspendingprevout" | "getpoolchanges" => true,
-            method => method.contains("mempool"),
+            "gettxout" => self.param(2, "include_mempool").is_some_and(|flag| flag == false),
+            "getrawtransaction" => self.param(2, "blockhash").is_some_and(|hash| hash.is_string()),
+            _ => false,
         }
     }
 

@@ -5,9 +5,9 @@ use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use ferro_daemon::rpc::GroupInfo;
 use ferro_rpc::client::CallError;
 use ferro_rpc::error::Code;
+use ferro_rpc::info::GroupInfo;
 use ferro_rpc::route::{Route, Setback};
 use futures_util::FutureExt;
 use futures_util::future::join_all;

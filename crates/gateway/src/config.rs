@@ -5,9 +5,9 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
 
-use ferro_daemon::config::{ConfigError, Source};
 use ferro_rpc::auth::{Auth, Authenticator, Role};
 use ferro_rpc::client::Client;
+use ferro_settings::{ConfigError, Source};
 use serde::Deserialize;
 
 /// Sets of nodes are kept as bits. Three to five is usual.

@@ -10,36 +10,26 @@ use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use ferro_rpc::auth::Role;
-use ferro_rpc::envelope::{self, Body, Replies};
+use ferro_rpc::envelope::{Body, Replies};
 use ferro_rpc::error::{Code, RpcError};
+use ferro_rpc::methods::Class;
 use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
 use ferro_rpc::room::may_go_on;
 use ferro_rpc::text::Budget;
 use prometheus::{IntCounterVec, Opts};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::call::{Call, Outcome, raw};
+use crate::members::Group;
+use crate::{changes, reads};
 
+/// Neighbouring changes in a client's batch go to the leader together, and share a sync there.
+const CHANGES_AT_ONCE: usize = 256;
+/// Neighbouring reads go to one member together, and share a read index.
+const READS_AT_ONCE: usize = 64;
 /// Calls that go together take no more than this, so that a verdict is as quick for large ones as for small.
 const BYTES_AT_ONCE: usize = 1 << 20;
-
-/// What carries calls out.
-pub trait Carrier: Sync {
-    /// Neighbours in a batch that are of one kind are carried out together.
-    type Kind: Copy + PartialEq + Send;
-    /// What it remembers from one part of a request to the next.
-    type Memory: Default + Send;
-
-    /// The call's kind, and how many of those go together at most. `None` if it concerns one node.
-    fn kind_of(call: &Call) -> Option<(Self::Kind, usize)>;
-
-    fn carry_out(
-        &self,
-        kind: Self::Kind,
-        calls: &[Call],
-        memory: &mut Self::Memory,
-    ) -> impl Future<Output = Vec<Outcome>> + Send;
-}
 
 /// The side of the gateway that faces clients.
 pub struct Front {
@@ -74,7 +64,7 @@ impl Front {
         }
     }
 
-    pub fn count_change(&self, outcome: &Outcome) {
+    fn count_change(&self, outcome: &Outcome) {
         let result = match outcome.as_ref().err().map(|error| error.code) {
             Some(Code::Database) => "in_doubt",
             Some(Code::NotReady) => "unsent",
@@ -84,7 +74,7 @@ impl Front {
     }
 
     /// Answers a `POST /`. Each call sees the effects of those before it.
-    pub async fn answer<C: Carrier>(&self, carrier: &C, role: Role, request: Request) -> Response {
+    pub async fn answer(&self, group: &Arc<Group>, role: Role, request: Request) -> Response {
         let requests = self.requests.lock().expect("a panic ends the process").clone();
         let (bytes, _room) = match requests.read(request).await {
             Ok(read) => read,
@@ -93,19 +83,15 @@ impl Front {
         let Body { is_batch, calls } = Body::parse(&bytes);
         let (envelopes, requests): (_, Vec<_>) = calls.into_iter().unzip();
         let mut replies = Replies::new(is_batch, envelopes, &self.budget);
-        let calls = Vec::from_iter(requests.into_iter().map(|request| admit(request?, role)));
-        let (mut calls, mut memory) = (calls.into_iter().peekable(), C::Memory::default());
+        let calls = Vec::from_iter(requests.into_iter().map(|request| Call::admit(request?, role)));
+        let (mut calls, mut waiting_since) = (calls.into_iter().peekable(), None);
         let mut leave_to_run = Ok(());
         while let Some(first) = calls.next() {
             let first = leave_to_run.and(replies.check_room(0)).and(first);
-            let outcomes = match first.map(|first| (C::kind_of(&first), first)) {
-                Ok((Some((kind, most)), first)) => {
-                    let run = take_run(first, &mut calls, most, |call| {
-                        C::kind_of(call) == Some((kind, most))
-                    });
-                    carrier.carry_out(kind, &run, &mut memory).await
+            let outcomes = match first {
+                Ok(first) => {
+                    self.carry_out(group, &take_run(first, &mut calls), &mut waiting_since).await
                 }
-                Ok((None, first)) => vec![self.answer_alone(&first.method)],
                 Err(error) => vec![Err(error)],
             };
             for outcome in outcomes {
@@ -120,6 +106,29 @@ impl Front {
         (status, [(CONTENT_TYPE, "application/json")], Bytes::from_owner(json)).into_response()
     }
 
+    /// `waiting_since` is since when the request's changes have had no verdict, if its last ones got none.
+    async fn carry_out(
+        &self,
+        group: &Arc<Group>,
+        calls: &[Call],
+        waiting_since: &mut Option<Instant>,
+    ) -> Vec<Outcome> {
+        match calls[0].class {
+            Class::Rescue | Class::Payment | Class::Change => {
+                let outcomes = changes::make(group, calls, waiting_since).await;
+                outcomes.iter().for_each(|outcome| self.count_change(outcome));
+                outcomes
+            }
+            Class::Status => reads::statuses(group, calls).await,
+            Class::Exact => reads::exact(group, calls).await,
+            Class::Plain => reads::plain(group, calls).await,
+            Class::Template => vec![reads::template(group, &calls[0]).await],
+            Class::BlockWait => vec![reads::next_block(group, &calls[0]).await],
+            Class::Building => vec![reads::build(group, &calls[0]).await],
+            Class::Local => vec![self.answer_alone(&calls[0].method)],
+        }
+    }
+
     fn answer_alone(&self, method: &str) -> Outcome {
         if method == "stop" {
             self.stopping.cancel();
@@ -131,12 +140,9 @@ impl Front {
 }
 
 /// `first`, with as many of the calls behind it as are alike and fit.
-fn take_run(
-    first: Call,
-    rest: &mut Peekable<vec::IntoIter<Result<Call, RpcError>>>,
-    most: usize,
-    is_alike: impl Fn(&Call) -> bool,
-) -> Vec<Call> {
+fn take_run(first: Call, rest: &mut Peekable<vec::IntoIter<Result<Call, RpcError>>>) -> Vec<Call> {
+    let (class, most) = company(&first);
+    let is_alike = |call: &Call| company(call) == (class, most);
     let (mut bytes, mut run) = (first.size_bytes(), vec![first]);
     let fits =
         |call: &Call, bytes: usize| is_alike(call) && bytes + call.size_bytes() <= BYTES_AT_ONCE;
@@ -150,10 +156,13 @@ fn take_run(
     run
 }
 
-fn admit(request: envelope::Request, role: Role) -> Result<Call, RpcError> {
-    let access = ferro_daemon::rpc::access(&request.method);
-    let access = access.ok_or_else(|| Code::MethodNotFound.because("Method not found"))?;
-    role.require(access, &request.method)?;
-    let params = request.params.map(ToOwned::to_owned);
-    Ok(Call { method: request.method.into_owned(), params, role })
+/// The class of the neighbours with which `call` is carried out, and how many go together at most.
+fn company(call: &Call) -> (Class, usize) {
+    match call.class {
+        _ if call.is_change() => (Class::Change, CHANGES_AT_ONCE),
+        Class::Status | Class::Exact | Class::Plain if !call.may_be_large() => {
+            (call.class, READS_AT_ONCE)
+        }
+        class => (class, 1),
+    }
 }

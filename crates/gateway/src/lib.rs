@@ -1,7 +1,7 @@
 //! One address in front of a group, or of a lone node. The members share one log, so the gateway only has to
 //! find their leader. It keeps one number, the highest index that it knows to be committed, and nothing on disk.
 //!
-//! - The `front` takes a client's request apart into each `call`, and the `router` hands those on.
+//! - The `front` takes a client's request apart into each `call`, and hands those on.
 //! - `monitor` keeps asking each of the `members` where it stands. The `view` says what follows: who
 //!   leads, which tip answers come from, and whose events count.
 //! - `changes` gives submissions and abandonments to the leader. If that takes long, it parks the

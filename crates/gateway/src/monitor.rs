@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::BlockHash;
-use ferro_daemon::rpc::NodeInfo;
+use ferro_rpc::info::NodeInfo;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 

@@ -4,9 +4,10 @@
 use std::time::Duration;
 
 use ferro_chain::BlockHash;
-use ferro_daemon::rpc::{BlockWait, LONG_POLL_LIMIT, Tip};
 use ferro_rpc::client::CallError;
 use ferro_rpc::error::{Code, RpcError};
+use ferro_rpc::info::Tip;
+use ferro_rpc::methods::{LONG_POLL_LIMIT, WAIT_FOR_NEW_BLOCK};
 use ferro_rpc::room::long_poll;
 use ferro_rpc::route::Route;
 use futures_util::StreamExt;
@@ -100,9 +101,17 @@ pub async fn plain(group: &Group, calls: &[Call]) -> Vec<Outcome> {
 
 /// `waitfornewblock`. However many clients wait, no member hears of them.
 pub async fn next_block(group: &Group, call: &Call) -> Outcome {
-    let BlockWait { patience, known } = BlockWait::parse(call.params.as_deref())?;
+    let mut args = WAIT_FOR_NEW_BLOCK.line_up(call.params.as_deref())?;
+    args.resize(2, None);
+    let Ok((timeout_ms, known)) =
+        serde_json::from_str::<(Option<u32>, Option<BlockHash>)>(raw(&args).get())
+    else {
+        // A member has the words for what is wrong with them.
+        return plain(group, std::slice::from_ref(call)).await.remove(0);
+    };
+    let patience = timeout_ms.filter(|ms| *ms > 0).map(|ms| Duration::from_millis(ms.into()));
     let known = known.map_or_else(|| served_tip(group).map(|tip| tip.hash), Ok)?;
-    long_poll(patience, until_tip_leaves(group, known)).await;
+    long_poll(patience.unwrap_or(Duration::MAX), until_tip_leaves(group, known)).await;
     let tip = served_tip(group)?;
     group.note(|view| view.show([tip; 2], tip.chainwork));
     Ok(raw(&json!({"hash": tip.hash, "height": tip.height})))

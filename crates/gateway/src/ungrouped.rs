@@ -3,8 +3,7 @@
 use std::net::SocketAddr;
 
 use axum::http::Uri;
-use ferro_daemon::config::GROUP_SIZES;
-use ferro_daemon::rpc::{GroupInfo, MemberInfo, MemberRole, NodeInfo};
+use ferro_rpc::info::{GROUP_SIZES, GroupInfo, MemberInfo, MemberRole, NodeInfo};
 
 use crate::view::View;
 

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use ferro_chain::BlockHash;
-use ferro_daemon::rpc::{GroupInfo, MemberRole, NodeInfo, Tip};
+use ferro_rpc::info::{GroupInfo, MemberRole, NodeInfo, Tip};
 use tokio::time::Instant;
 
 /// Where one member stands, from the worst to the best.

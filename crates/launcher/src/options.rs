@@ -2,8 +2,9 @@
 
 use clap::ArgAction;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use ferro_daemon::config::{GROUP_SIZES, NetworkFile, Override};
+use ferro_daemon::config::{NetworkFile, Override};
 use ferro_relay::peers;
+use ferro_rpc::info::GROUP_SIZES;
 use ferro_transport::Latency;
 use ferro_wire::Contact;
 

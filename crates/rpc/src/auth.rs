@@ -66,7 +66,7 @@ impl Authenticator {
 fn make_cookie(path: &Path) -> io::Result<String> {
     let mut secret = [0; 32];
     getrandom::fill(&mut secret).map_err(io::Error::other)?;
-    let credentials = format!("{COOKIE_PREFIX}{}", hex::encode(secret));
+    let credentials = format!("{COOKIE_PREFIX}{}", faster_hex::hex_string(&secret));
     let Err(error) = write_cookie(path, &credentials) else { return Ok(credentials) };
     tracing::warn!(?path, %error, "cannot write a new cookie: only the last one will do, if it is there");
     let is_whole = |it: &String| it.starts_with(COOKIE_PREFIX) && it.len() == credentials.len();

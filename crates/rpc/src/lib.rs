@@ -1,4 +1,5 @@
-//! JSON-RPC in Bitcoin Core's dialect, and server-sent events, over HTTP. It knows no method.
+//! JSON-RPC in Bitcoin Core's dialect, and server-sent events, over HTTP. It knows the [`methods`] by
+//! name, and carries out none.
 //!
 //! A node and a gateway serve their clients with the same parts: the [`server`] takes connections
 //! and checks credentials ([`auth`]), [`requests`] reads a body within bounds, the [`envelope`]
@@ -13,6 +14,9 @@ pub mod envelope;
 pub mod error;
 pub mod events;
 pub mod files;
+pub mod info;
+pub mod methods;
+pub mod params;
 pub mod requests;
 mod roles;
 pub mod room;

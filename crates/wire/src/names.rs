@@ -31,8 +31,7 @@ impl FromStr for NodeId {
     type Err = ParseNameError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let mut id = [0; 32];
-        hex::decode_to_slice(text, &mut id).map_err(|_| ParseNameError::Id)?;
+        let id = faster_hex::hex_decode_array(text.as_bytes()).map_err(|_| ParseNameError::Id)?;
         Ok(Self(id))
     }
 }

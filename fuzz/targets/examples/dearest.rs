@@ -35,7 +35,10 @@ fn main() {
     let (mut records, mut tried) = (Records::new(), 0);
     for text in args[2..].iter().map(|path| fs::read_to_string(path).expect("a corpus")) {
         for line in text.lines().filter(|line| !line.starts_with('#')) {
-            attempt(hex::decode(line).expect("a corpus is hexadecimal"), &mut records);
+            attempt(
+                faster_hex::hex_decode_vec(line.as_bytes()).expect("a corpus is hexadecimal"),
+                &mut records,
+            );
         }
     }
     while Instant::now() < end {
@@ -56,7 +59,7 @@ fn main() {
     for ((kind, is_paid, measure), (score, cost, input)) in records {
         let (paid, unit) = (if is_paid { "paid" } else { "free" }, MEASURES[measure]);
         println!("# {kind} {paid}: {score:.1} {unit}, {} bytes sent", cost.bytes);
-        println!("{}", hex::encode(input));
+        println!("{}", faster_hex::hex_string(&input));
     }
 }
 

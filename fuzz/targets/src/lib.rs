@@ -45,7 +45,7 @@ mod tests {
             let path = format!("{}/../corpus/{name}.hex", env!("CARGO_MANIFEST_DIR"));
             for (line, number) in fs::read_to_string(&path).unwrap().lines().zip(1..) {
                 if !line.starts_with('#') {
-                    let input = hex::decode(line).unwrap();
+                    let input = faster_hex::hex_decode_vec(line.as_bytes()).unwrap();
                     assert!(panic::catch_unwind(|| target(&input)).is_ok(), "{path}:{number}");
                 }
             }

@@ -64,7 +64,9 @@ fn expand(input: &[u8], node: &mut Daemon) -> Vec<u8> {
     while let Some(&byte) = template.next() {
         let mut tx = || wallet.txs.get(usize::from(template.next()? % 8) % wallet.txs.len().max(1));
         match byte {
-            b'@' => body.extend(tx().map(|tx| hex::encode(tx.bytes())).unwrap_or_default().bytes()),
+            b'@' => body.extend(
+                tx().map(|tx| faster_hex::hex_string(tx.bytes())).unwrap_or_default().bytes(),
+            ),
             b'#' => body.extend(tx().map(|tx| tx.txid().to_string()).unwrap_or_default().bytes()),
             b'%' => {
                 let (_, reply) = node.post(br#"{"method":"getbestblockhash"}"#);

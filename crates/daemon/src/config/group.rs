@@ -3,13 +3,11 @@
 use std::collections::HashSet;
 
 use ferro_relay::peers::MAX_ADDED;
+use ferro_rpc::info::GROUP_SIZES;
 use ferro_wire::NodeId;
 use serde::Deserialize;
 
 use super::{ConfigError, NodeAddress, Source};
-
-/// An even number survives no more failures than the odd one below it.
-pub const GROUP_SIZES: [usize; 2] = [3, 5];
 
 /// The `[group]` section.
 #[derive(Clone, Debug, Default, Deserialize)]

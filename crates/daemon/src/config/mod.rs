@@ -9,25 +9,22 @@ mod group;
 mod network;
 mod node;
 mod secret;
-mod source;
 #[cfg(test)]
 mod tests;
-mod text;
 
 use std::path::Path;
 use std::sync::Arc;
 
 use ferro_relay::peers::Membership;
+pub use ferro_settings::{ConfigError, Override, Source, read_text, text_reader};
 use ferro_wire::NodeId;
 
 pub use self::address::{Address, NodeAddress, ParseAddressError};
 pub use self::defences::DefenceOff;
-pub use self::group::{GROUP_SIZES, GroupSection};
+pub use self::group::GroupSection;
 pub use self::network::{Builder, NetworkFile};
 pub use self::node::{NodeFile, RpcSection};
 pub use self::secret::Secret;
-pub use self::source::{ConfigError, Override, Source};
-pub use self::text::{read_text, text_reader};
 
 /// Everything that a node is told.
 #[derive(Clone, Debug)]

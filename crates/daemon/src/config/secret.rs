@@ -26,15 +26,17 @@ impl Secret {
         if !fs::exists(path).map_err(failed)? {
             Self::random().create(path).map_err(failed)?;
         }
-        let mut secret = [0; 32];
-        hex::decode_to_slice(read_text(path).map_err(failed)?.trim(), &mut secret)
-            .map_err(|_| ConfigError::in_file(path, "a key file holds 64 hexadecimal digits"))?;
+        let secret =
+            faster_hex::hex_decode_array(read_text(path).map_err(failed)?.trim().as_bytes())
+                .map_err(|_| {
+                    ConfigError::in_file(path, "a key file holds 64 hexadecimal digits")
+                })?;
         Ok(Self(secret))
     }
 
     /// Writes a key file that only its owner can read. It never overwrites one.
     pub fn create(&self, path: &Path) -> io::Result<()> {
-        ferro_store::create_file(path, format!("{}\n", hex::encode(self.0)).as_bytes())
+        ferro_store::create_file(path, format!("{}\n", faster_hex::hex_string(&self.0)).as_bytes())
     }
 
     /// The identity that this secret proves.

@@ -1,7 +1,6 @@
 //! A call's arguments, positional or named, and their decoding.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 
 use bitcoin::address::NetworkUnchecked;
 use bitcoin::hashes::Hash;
@@ -9,6 +8,8 @@ use bitcoin::{Address, Network};
 use ferro_chain::{BlockHash, OutPoint, Script, Tx, Txid};
 use ferro_node::{Call, Routing};
 use ferro_rpc::auth::Role;
+pub(super) use ferro_rpc::params::parse;
+use ferro_rpc::params::{Signature, excerpt, wrong_kind};
 use ferro_rpc::route::Route;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -17,7 +18,6 @@ use super::amount::Coins;
 use super::envelope::string;
 use super::error::{Code, RpcError};
 use super::member::MemberRequest;
-use super::params::Signature;
 
 /// The arguments of one call, lined up with the method's parameters. Null counts as omitted.
 pub(super) struct Args<'a> {
@@ -33,18 +33,13 @@ pub(super) struct Args<'a> {
 
 impl<'a> Args<'a> {
     pub fn new(method: Signature, params: Option<&'a RawValue>) -> Result<Self, RpcError> {
-        let mut args =
-            Self { method, values: Vec::new(), route: None, member: None, role: Role::Stranger };
-        match params {
-            Some(params) if params.get().starts_with('[') => args.set_positional(params)?,
-            Some(params) => args.set_named(params)?,
-            None => {}
-        }
-        Ok(args)
+        let values = method.line_up(params)?;
+        Ok(Self { method, values, route: None, member: None, role: Role::Stranger })
     }
 
     pub fn required<T: FromArg>(&self, name: &str) -> Result<T, RpcError> {
-        self.optional(name)?.ok_or_else(|| self.misuse(&format!("Missing argument `{name}`")))
+        self.optional(name)?
+            .ok_or_else(|| self.method.misuse(&format!("Missing argument `{name}`")))
     }
 
     pub fn optional<T: FromArg>(&self, name: &str) -> Result<Option<T>, RpcError> {
@@ -67,40 +62,6 @@ impl<'a> Args<'a> {
     /// Says so if a call comes from a stranger.
     pub fn in_role(&self, call: Call) -> Call {
         if self.role == Role::Stranger { Call::FromStranger(Box::new(call)) } else { call }
-    }
-
-    fn set_positional(&mut self, list: &'a RawValue) -> Result<(), RpcError> {
-        self.values = parse(list, "an array")?;
-        if self.values.iter().skip(self.method.params.len()).any(Option::is_some) {
-            return Err(self.misuse("Too many arguments"));
-        }
-        Ok(())
-    }
-
-    /// As in Core, the name `args` carries positional arguments beside the named ones.
-    fn set_named(&mut self, object: &'a RawValue) -> Result<(), RpcError> {
-        let mut named: BTreeMap<Cow<str>, Option<&RawValue>> = parse(object, "an object")?;
-        if let Some(list) = named.remove("args").flatten() {
-            self.set_positional(list)?;
-        }
-        self.values.resize(self.method.params.len(), None);
-        for (name, value) in named {
-            let Some(position) = self.method.position_of(&name) else {
-                return Err(
-                    Code::InvalidParameter.because(format!("Unknown named parameter {name}"))
-                );
-            };
-            if value.is_some_and(|value| self.values[position].replace(value).is_some()) {
-                return Err(
-                    Code::InvalidParameter.because(format!("Parameter {name} is given twice"))
-                );
-            }
-        }
-        Ok(())
-    }
-
-    fn misuse(&self, problem: &str) -> RpcError {
-        Code::InvalidParams.because(format!("{problem}. Usage: {}", self.method.usage()))
     }
 }
 
@@ -228,14 +189,6 @@ impl FromArg for Verbosity {
     }
 }
 
-/// Reads an argument that serde can describe. `wanted` completes "expected …".
-pub(super) fn parse<'a, T: Deserialize<'a>>(
-    json: &'a RawValue,
-    wanted: &str,
-) -> Result<T, RpcError> {
-    serde_json::from_str(json.get()).map_err(|_| wrong_kind(json, wanted))
-}
-
 pub(super) fn text(json: &RawValue) -> Result<Cow<'_, str>, RpcError> {
     string(json).ok_or_else(|| wrong_kind(json, "a string"))
 }
@@ -247,16 +200,6 @@ fn hash<H: Hash<Bytes = [u8; 32]>>(json: &RawValue) -> Result<H, RpcError> {
     })?;
     bytes.reverse();
     Ok(H::from_byte_array(bytes))
-}
-
-fn wrong_kind(json: &RawValue, wanted: &str) -> RpcError {
-    Code::Type.because(format!("expected {wanted}, got {}", excerpt(json)))
-}
-
-/// Enough of an argument to recognize it, without echoing megabytes.
-fn excerpt(json: &RawValue) -> String {
-    let (shown, rest) = json.get().split_at(json.get().floor_char_boundary(80));
-    format!("{shown}{}", if rest.is_empty() { "" } else { "…" })
 }
 
 #[cfg(test)]

@@ -131,7 +131,7 @@ fn plan(request: Request, head: &Head) -> Result<Plan, RpcError> {
     let method = table::find(&request.method).ok_or_else(|| {
         Code::MethodNotFound.because(format!("Method not found: {:.80}", request.method))
     })?;
-    head.role.require(method.access, method.name)?;
+    head.role.require(method.access(), method.name)?;
     head.member.iter().for_each(|member| member.note(method.name));
     let mut args = Args::new(method.signature(), request.params)?;
     args.role = head.role;

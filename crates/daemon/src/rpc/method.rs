@@ -1,11 +1,11 @@
 //! One row of the method table.
 
-pub(super) use ferro_rpc::auth::Access;
+use ferro_rpc::auth::Access;
+use ferro_rpc::params::Signature;
+pub(super) use ferro_rpc::params::{Kind, Param};
 
 use super::args::Args;
 use super::error::RpcError;
-use super::params::Signature;
-pub(super) use super::params::{Kind, Param};
 use super::plan::Plan;
 
 pub(super) struct Group {
@@ -15,8 +15,6 @@ pub(super) struct Group {
 
 pub(super) struct Method {
     pub name: &'static str,
-    /// Who may call it.
-    pub access: Access,
     pub about: &'static str,
     pub params: &'static [Param],
     /// The shape of the result. A `?` marks a member that may be absent.
@@ -26,6 +24,11 @@ pub(super) struct Method {
 }
 
 impl Method {
+    /// Who may call it.
+    pub fn access(&self) -> Access {
+        ferro_rpc::methods::describe(self.name).expect("each method is listed there too").0
+    }
+
     pub fn signature(&self) -> Signature {
         Signature { name: self.name, params: self.params }
     }
@@ -38,8 +41,8 @@ impl Method {
     pub fn description(&self) -> String {
         let params: String = self.params.iter().map(Param::description).collect();
         let gap = if params.is_empty() { "" } else { "\n" };
-        let roles: Vec<&str> = self.access.roles().iter().map(<&str>::from).collect();
-        let roles = if self.access == Access::Public { "any".into() } else { roles.join(", ") };
+        let roles: Vec<&str> = self.access().roles().iter().map(<&str>::from).collect();
+        let roles = if self.access() == Access::Public { "any".into() } else { roles.join(", ") };
         format!("{} Roles: {roles}.\n\n{params}{gap}Result: {}", self.about, self.result)
     }
 }

@@ -30,7 +30,6 @@ mod member;
 mod method;
 mod methods;
 mod metrics;
-mod params;
 mod plan;
 mod reply;
 mod snapshots;
@@ -50,9 +49,7 @@ use tokio_util::sync::CancellationToken;
 
 pub(crate) use events::EventLog;
 pub(crate) use identity::NodeIdentity;
-pub use methods::group::{GroupInfo, MemberInfo, MemberRole, NodeInfo, Tip, Trouble};
-pub use methods::table::{access, method_names, parameters};
-pub use methods::{BlockWait, LONG_POLL_LIMIT};
+pub use methods::table::{method_names, parameters};
 pub(crate) use server::bind;
 pub use snapshots::Origin;
 

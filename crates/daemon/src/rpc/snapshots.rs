@@ -51,7 +51,9 @@ impl Origin {
         let complete =
             node.incomplete().is_none() && !member.is_some_and(MemberRequest::may_be_stale);
         let (id, position) = match node.group() {
-            Some(GroupStatus { id: Some(id), applied, .. }) => (hex::encode(id), applied),
+            Some(GroupStatus { id: Some(id), applied, .. }) => {
+                (faster_hex::hex_string(&id), applied)
+            }
             _ => (node.store_id().to_string(), node.saved_position()),
         };
         Self { id, position, complete }

@@ -12,7 +12,7 @@ use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Id, verdict};
 use crate::rpc::member::require_all_records;
-use crate::rpc::method::{Access, Kind, Method, Param};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan, long_look, storage_failed, unexpected};
 
 /// Each is one read of the disk, on the main loop.
@@ -30,7 +30,6 @@ const CHANNEL: Param = Param::required("funding", Kind::Object, "`{txid, vout}`"
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "armpackage",
-        access: Access::Wallet,
         about: "Saves a package whose parent is missing or whose lock has not ended, and shows it to \
                 nobody. Its state is `armed`. Once its parents are pooled or confirmed and its locks \
                 have ended, it becomes a saved package by itself, whatever the quota. It is refused \
@@ -46,7 +45,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "armladder",
-        access: Access::Wallet,
         about: "Does the same for a ladder. Its first rung decides when it fires.",
         params: &[
             Param::required("parents", Kind::Array, "in hex, without the one that it waits for"),
@@ -67,7 +65,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "listarmed",
-        access: Access::Wallet,
         about: "Lists a channel's records that are still armed, 1,000 at a time.",
         params: &[
             CHANNEL,
@@ -79,7 +76,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "abandonarmed",
-        access: Access::Wallet,
         about: "Ends those records. Any that have fired go on: `abandonpackage` ends one by its txid, \
                 fired or not.",
         params: &[CHANNEL],

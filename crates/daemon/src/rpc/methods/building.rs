@@ -1,11 +1,12 @@
 //! Templates, and making blocks.
 
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use ferro_chain::{Block, BlockError, ChainView, Script, Tip, Tx, Txid};
 use ferro_node::{BlockCall, BlockRefusal, Call, Node, Reply};
 use ferro_pool::TemplateDraft;
+use ferro_rpc::methods::LONG_POLL_LIMIT;
 use ferro_rpc::room::long_poll;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -16,16 +17,12 @@ use crate::rpc::Backend;
 use crate::rpc::args::{self, Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id, template};
-use crate::rpc::method::{Access, Kind, Method, Param};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan, if_ready, long_read, unexpected, when_ready};
-
-/// When `getblocktemplate` gives a new template although the tip has not moved.
-pub const LONG_POLL_LIMIT: Duration = Duration::from_secs(60);
 
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getblocktemplate",
-        access: Access::Read,
         about: "Fills the next block from the pool, best chunks first. Any node answers. The \
                 template and its `previousblockhash` are of one moment.",
         params: &[Param::required(
@@ -43,7 +40,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "submitblock",
-        access: Access::Operator,
         about: "Signs a block as this builder, checks it, and relays it. Error -1 on other nodes.",
         params: &[
             Param::required("hexdata", Kind::Text, "the block"),
@@ -54,7 +50,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "generatetoaddress",
-        access: Access::Operator,
         about: "Makes blocks from this builder's templates, at once. Error -1 on other nodes.",
         params: &[
             Param::required("nblocks", Kind::Number, "how many"),
@@ -66,7 +61,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "generateblock",
-        access: Access::Operator,
         about: "Makes a block of exactly the given transactions, and leaves their fees unclaimed. \
                 Error -25 if it would be invalid, and -1 on a node that is not a builder.",
         params: &[

@@ -8,13 +8,12 @@ use std::time::Instant;
 
 use ferro_chain::{BlockHash, BlockReader, Chain, ChainView, HeaderId, InvalidateError};
 use ferro_node::{BlockCall, Call, Node, Reply};
+use ferro_rpc::methods::WAIT_FOR_NEW_BLOCK;
 use ferro_rpc::room::long_poll;
 use serde::Serialize;
 use serde_json::json;
-use serde_json::value::RawValue;
 use serde_with::skip_serializing_none;
 
-use super::table;
 use crate::rpc::Backend;
 use crate::rpc::args::{Args, Verbosity};
 use crate::rpc::error::{Code, RpcError};
@@ -22,7 +21,7 @@ use crate::rpc::health::{Freshness, warnings};
 use crate::rpc::json::block::{Block, Header, Work, chainwork};
 use crate::rpc::json::transaction::Transaction;
 use crate::rpc::json::{Hex, Id, Lazy};
-use crate::rpc::method::{Access, Kind, Method, Param};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan, unexpected, when_ready};
 
 const BLOCKHASH: Param = Param::required("blockhash", Kind::Text, "the block's hash");
@@ -32,7 +31,6 @@ const LONG_POLL_STEP: Duration = Duration::from_millis(100);
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getblockchaininfo",
-        access: Access::Public,
         about: "Describes the tip. The chain is called `regtest`, so that wallets accept it.",
         params: &[],
         result: "`{chain, blocks, headers, bestblockhash, bits, target, difficulty, time, \
@@ -47,7 +45,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getdeploymentinfo",
-        access: Access::Public,
         about: "Names the soft forks whose transactions this chain takes, as LND asks at its start. \
                 All have been active since genesis.",
         params: &[Param::optional("blockhash", Kind::Text, "the tip", "the block to answer for")],
@@ -56,7 +53,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getbestblockhash",
-        access: Access::Public,
         about: "Names the tip.",
         params: &[],
         result: "its hash.",
@@ -64,7 +60,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getblockcount",
-        access: Access::Public,
         about: "Counts the blocks after genesis.",
         params: &[],
         result: "the tip's height.",
@@ -72,7 +67,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getblockhash",
-        access: Access::Public,
         about: "Names a block of the active chain. Error -8 above the tip.",
         params: &[Param::required("height", Kind::Number, "0 is genesis")],
         result: "its hash.",
@@ -80,7 +74,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getblockheader",
-        access: Access::Public,
         about: "Shows a header, also of a stale block, whose `confirmations` is -1.",
         params: &[BLOCKHASH, Param::optional("verbose", Kind::Boolean, "true", "false gives hex")],
         result: "`{hash, confirmations, height, version, versionHex, merkleroot, time, mediantime, \
@@ -90,7 +83,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getblock",
-        access: Access::Public,
         about: "Shows a block, also a stale one. Error -5 if it is unknown, and -1 if it is pruned.",
         params: &[
             BLOCKHASH,
@@ -106,7 +98,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getchaintips",
-        access: Access::Public,
         about: "Lists the ends of all known branches, the highest first.",
         params: &[],
         result: "`[{height, hash, branchlen, status}]`. `status` is `active`, `invalid`, \
@@ -116,23 +107,13 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "waitfornewblock",
-        access: Access::Public,
         about: "Returns once the tip has moved, or the time is up.",
-        params: &[
-            Param::optional("timeout", Kind::Number, "0", "milliseconds; 0 waits for ever"),
-            Param::optional(
-                "current_tip",
-                Kind::Text,
-                "the tip",
-                "the tip that the client knows, so that no block slips between two calls",
-            ),
-        ],
+        params: WAIT_FOR_NEW_BLOCK.params,
         result: "`{hash, height}` of the tip.",
         plan: waitfornewblock,
     },
     Method {
         name: "invalidateblock",
-        access: Access::Operator,
         about: "Rules out a block and its descendants, on this node only and for good. It returns \
                 once the tip and the pool have moved. If a block that it would undo cannot be \
                 read, it fails and rules out nothing.",
@@ -315,31 +296,10 @@ fn getchaintips(node: &Node) -> Outcome {
     Answer::of(tips.into_iter().map(describe).collect::<Vec<_>>())
 }
 
-/// The arguments of `waitfornewblock`.
-#[derive(Clone, Copy, Debug)]
-pub struct BlockWait {
-    /// How long to wait.
-    pub patience: Duration,
-    /// The tip that the client knows, if it has named one.
-    pub known: Option<BlockHash>,
-}
-
-impl BlockWait {
-    /// For a gateway, which waits by itself.
-    pub fn parse(params: Option<&RawValue>) -> Result<Self, RpcError> {
-        let method = table::find("waitfornewblock").expect("it is in this file");
-        Self::new(&Args::new(method.signature(), params)?)
-    }
-
-    fn new(args: &Args) -> Result<Self, RpcError> {
-        let timeout_ms = args.optional::<u32>("timeout")?.filter(|ms| *ms > 0);
-        let patience = timeout_ms.map_or(Duration::MAX, |ms| Duration::from_millis(ms.into()));
-        Ok(Self { patience, known: args.optional("current_tip")? })
-    }
-}
-
 fn waitfornewblock(args: &Args) -> Result<Plan, RpcError> {
-    let BlockWait { patience, known } = BlockWait::new(args)?;
+    let timeout_ms = args.optional::<u32>("timeout")?.filter(|ms| *ms > 0);
+    let patience = timeout_ms.map_or(Duration::MAX, |ms| Duration::from_millis(ms.into()));
+    let known: Option<BlockHash> = args.optional("current_tip")?;
     Ok(Plan::task(move |backend| async move {
         let read_tip = || backend.node.read(when_ready(|node| Ok(node.chain().tip())));
         let known = known.unwrap_or(read_tip().await??.hash);

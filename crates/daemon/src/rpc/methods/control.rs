@@ -3,13 +3,12 @@
 use super::table;
 use crate::rpc::args::Args;
 use crate::rpc::error::RpcError;
-use crate::rpc::method::{Access, Kind, Method, Param};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan};
 
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "help",
-        access: Access::Public,
         about: "Lists the methods, or describes one.",
         params: &[Param::optional("command", Kind::Text, "all", "the method to describe")],
         result: "text.",
@@ -17,7 +16,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "uptime",
-        access: Access::Public,
         about: "Tells how long the node has been running.",
         params: &[],
         result: "seconds.",
@@ -27,7 +25,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "stop",
-        access: Access::Operator,
         about: "Stops the node, once this reply has been sent.",
         params: &[],
         result: "text.",

@@ -18,7 +18,7 @@ use crate::rpc::args::{Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id};
 use crate::rpc::member::MemberRequest;
-use crate::rpc::method::{Access, Kind, Method, Param};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan, long_read, storage_failed, unexpected};
 use crate::rpc::reply::on_worker;
 use crate::rpc::snapshots::{Cursor, Origin};
@@ -31,7 +31,6 @@ const MAX_PAGE_BYTES: usize = 16 << 20;
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "listpackages",
-        access: Access::Operator,
         about: "Pages through the saved records: abandonments, then open records best first, then \
                 the rest. A record that changes during a listing may be in it twice or not at all. For one \
                 moment's records, give a `txid` or ask for a `snapshot`.",
@@ -59,7 +58,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "exportancestor",
-        access: Access::Operator,
         about: "Gives an ancestor that moves apart from its records. Error -5 if no record needs it.",
         params: &[Param::required("txid", Kind::Text, "one of an entry's `ancestors`")],
         result: "`{record}`, which `importpackage` takes.",
@@ -67,7 +65,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "importpackage",
-        access: Access::Operator,
         about: "Saves a record that some node has listed, with its stamp, whether or not this pool \
                 takes it now. The order of imports does not matter, and neighbours in a batch share \
                 a sync. Error -22 if it is damaged, and -20 if the disk refuses it or open records \

@@ -6,14 +6,13 @@ use serde::Serialize;
 use crate::rpc::amount::Coins;
 use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
-use crate::rpc::method::{Access, Kind, Method, Param};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan};
 
 const MAX_TARGET_BLOCKS: u32 = 1_008;
 
 pub(super) const METHODS: &[Method] = &[Method {
     name: "estimatesmartfee",
-    access: Access::Public,
     about: "Gives the feerate that should confirm a small package within `conf_target` blocks. It goes \
             by what recent blocks cost and by the backlog that most builders report, and not by this \
             node's pool. It always has an answer, also just after a restart, and this node accepts it.",

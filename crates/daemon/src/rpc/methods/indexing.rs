@@ -12,7 +12,7 @@ use super::chain::{body_of, find_block};
 use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::feed::{BlockScripts, MAX_POOL_ENTRIES, PackedScripts, PoolChanges, PoolEntry};
-use crate::rpc::method::{Access, Kind, Method, Param};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan};
 
 /// A page of a block covers about this much of it, and keeps a worker for some 20 ms.
@@ -23,7 +23,6 @@ const MAX_ENTRY_BYTES: usize = 1 << 20;
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getblockscripts",
-        access: Access::Public,
         about: "Lists a page of a block's transactions, each with the scripts that it pays and \
                 spends from. Error -5 unless the block is in the active chain, and -1 if it is pruned.",
         params: &[
@@ -36,7 +35,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getpoolchanges",
-        access: Access::Public,
         about: "Tells how the pool has changed since an earlier call, and names the tip of the same \
                 moment. With no cursor, another node's, or one that is over 524,288 changes old, it \
                 lists the whole pool as added, and sets `is_whole`.",

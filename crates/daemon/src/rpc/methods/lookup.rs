@@ -12,13 +12,12 @@ use crate::rpc::args::{Args, Verbosity};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::transaction::{ScriptPubKey, Transaction};
 use crate::rpc::json::{Hex, Id};
-use crate::rpc::method::{Access, Kind, Method, Param};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan, storage_failed};
 
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getrawtransaction",
-        access: Access::Public,
         about: "Finds a transaction in the pool or the active chain; no index has to be turned on. \
                 Error -5 if it is in neither, and -1 if its block is pruned.",
         params: &[
@@ -37,7 +36,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "gettxout",
-        access: Access::Public,
         about: "Describes an unspent output.",
         params: &[
             Param::required("txid", Kind::Text, "the transaction"),
@@ -56,7 +54,6 @@ pub(super) const METHODS: &[Method] = &[
     super::proofs::GETTXOUTPROOF,
     Method {
         name: "decoderawtransaction",
-        access: Access::Public,
         about: "Shows a transaction's parts, whether or not the node knows it.",
         params: &[
             Param::required("hexstring", Kind::Text, "the transaction"),
@@ -71,7 +68,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getindexinfo",
-        access: Access::Public,
         about: "Tells which indexes there are: only that of transactions, which is always in step.",
         params: &[Param::optional("index_name", Kind::Text, "all", "the index to show")],
         result: "`{txindex: {synced, best_block_height}}`.",

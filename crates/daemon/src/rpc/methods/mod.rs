@@ -19,9 +19,6 @@ mod submit;
 pub(super) mod table;
 mod watching;
 
-pub use building::LONG_POLL_LIMIT;
-pub use chain::BlockWait;
-
 use super::method::Group;
 
 pub(super) const GROUPS: &[Group] = &[

@@ -17,7 +17,7 @@ use crate::rpc::amount::Coins;
 use crate::rpc::args::Args;
 use crate::rpc::error::RpcError;
 use crate::rpc::health;
-use crate::rpc::method::{Access, Kind, Method, Param};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan};
 
 /// The release of Core whose interface this is. Clients choose their calls by it.
@@ -29,7 +29,6 @@ const SUBVERSION: &str = concat!("/Satoshi:31.0.0/ferro:", env!("CARGO_PKG_VERSI
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getnetworkinfo",
-        access: Access::Public,
         about: "Describes this node. `version` is the release of Core that it answers like, and \
                 `connections` counts gossip and courier links.",
         params: &[],
@@ -41,7 +40,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getpeerinfo",
-        access: Access::Read,
         about: "Lists the open links, with what each has brought and cost.",
         params: &[],
         result: "`[{id, addr, inbound, conntime, pingtime?, bytessent, bytesrecv, connection_type, \
@@ -51,7 +49,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getnettotals",
-        access: Access::Read,
         about: "Counts the bytes on the peer sockets, handshakes and encryption included.",
         params: &[],
         result: "`{totalbytesrecv, totalbytessent, timemillis, uploadtarget}`.",
@@ -59,7 +56,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "setnetworkactive",
-        access: Access::Operator,
         about: "Closes every link, gossip and courier, or opens them again. A restart forgets it.",
         params: &[Param::required("state", Kind::Boolean, "whether to have links")],
         result: "the new state.",
@@ -67,7 +63,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "assumeready",
-        access: Access::Operator,
         about: "Ends the node's start at its present tip, although no peer has confirmed it. A \
                 restart forgets it.",
         params: &[],

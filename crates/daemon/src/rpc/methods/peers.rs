@@ -15,7 +15,7 @@ use crate::hosts::{Ban, BanError, Bans, Origin, now_s};
 use crate::rpc::Backend;
 use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
-use crate::rpc::method::{Access, Kind, Method, Param};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan, unexpected};
 
 const DEFAULT_BAN_S: u64 = 24 * 60 * 60;
@@ -24,7 +24,6 @@ const NODE: &str = "`ID@IP:PORT` or `ID@NAME:PORT`";
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "addnode",
-        access: Access::Operator,
         about: "Keeps a gossip link to a node, besides the outbound ones, until the next restart. \
                 `peers.addnode` does the same at every start. At most eight can be added. Unlike \
                 Core's, it needs the node's id, and `remove` also closes the link.",
@@ -43,7 +42,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getaddednodeinfo",
-        access: Access::Read,
         about: "Lists the added nodes, and their links.",
         params: &[Param::optional("node", Kind::Text, "all", NODE)],
         result: "`[{addednode, connected, addresses: [{address, connected}]}]`.",
@@ -51,7 +49,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "disconnectnode",
-        access: Access::Operator,
         about: "Closes a link. Either end may open another.",
         params: &[
             Param::optional("address", Kind::Text, "none", "its `addr` in `getpeerinfo`"),
@@ -62,7 +59,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "setban",
-        access: Access::Operator,
         about: "Closes the links with a subnet and allows no more, or lifts that ban. It outlasts a \
                 restart. It holds for links of every kind, so banning a builder stops the courier \
                 from reaching it.",
@@ -77,7 +73,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "listbanned",
-        access: Access::Read,
         about: "Lists the bans that `setban` has made.",
         params: &[],
         result: "`[{address, ban_created, banned_until, ban_duration, time_remaining}]`.",
@@ -87,7 +82,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "clearbanned",
-        access: Access::Operator,
         about: "Lifts all of those bans.",
         params: &[],
         result: "null.",

@@ -13,7 +13,7 @@ use crate::rpc::args::{Args, Verbosity};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::entry::{Kin, Linked, Pooled, weight_of};
 use crate::rpc::json::{Id, Lazy, Object};
-use crate::rpc::method::{Access, Kind, Method, Param};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan};
 
 const TXID: Param = Param::required("txid", Kind::Text, "a pooled transaction");
@@ -23,7 +23,6 @@ const VERBOSE: Param =
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getmempoolinfo",
-        access: Access::Public,
         about: "Describes the pool. `bytes` and `maxmempool` are in vbytes, `usage` is memory, and \
                 `mempoolminfee` is the floor. A wallet's package under the floor is still saved and sent \
                 if it pays `goingprice`, which `pricereports` builders have vouched for. `blockprice` is \
@@ -37,7 +36,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getrawmempool",
-        access: Access::Public,
         about: "Lists the pool, in no particular order.",
         params: &[
             VERBOSE,
@@ -53,7 +51,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getmempoolentry",
-        access: Access::Public,
         about: "Describes a pooled transaction. Error -5 if it is not pooled.",
         params: &[TXID],
         result: "`{vsize, weight, time, height, descendantcount, descendantsize, ancestorcount, \
@@ -63,7 +60,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getmempoolancestors",
-        access: Access::Public,
         about: "Lists the pooled ancestors of a pooled transaction. Error -5 if it is not pooled.",
         params: &[TXID, VERBOSE],
         result: "`[txid…]`, or `{txid: entry}` if verbose.",
@@ -71,7 +67,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getmempooldescendants",
-        access: Access::Public,
         about: "Lists the pooled descendants of a pooled transaction. Error -5 if it is not pooled.",
         params: &[TXID, VERBOSE],
         result: "`[txid…]`, or `{txid: entry}` if verbose.",
@@ -79,7 +74,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getmempoolcluster",
-        access: Access::Public,
         about: "Shows the cluster of a pooled transaction, as chunks in the order that a builder \
                 would take them.",
         params: &[TXID],
@@ -88,7 +82,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getmempoolfeeratediagram",
-        access: Access::Public,
         about: "Gives the pool's running totals after each chunk, best first, starting from zero.",
         params: &[],
         result: "`[{weight, fee}]`.",

@@ -9,12 +9,11 @@ use super::chain::{body_of, find_block};
 use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::Hex;
-use crate::rpc::method::{Access, Kind, Method, Param};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan};
 
 pub(super) const GETTXOUTPROOF: Method = Method {
     name: "gettxoutproof",
-    access: Access::Public,
     about: "Proves that transactions are in one block, which it reads whole. Error -5 if they are not, \
             and -1 if it is pruned.",
     params: &[

@@ -10,7 +10,7 @@ use crate::rpc::error::{Code, RpcError};
 use crate::rpc::health::Freshness;
 use crate::rpc::json::Id;
 use crate::rpc::json::refusal::Refusal;
-use crate::rpc::method::{Access, Kind, Method, Param};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan, unexpected};
 
 const TXID: Param = Param::required("txid", Kind::Text, "any transaction of the package");
@@ -18,7 +18,6 @@ const TXID: Param = Param::required("txid", Kind::Text, "any transaction of the 
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getpackagestatus",
-        access: Access::Read,
         about: "Tells where the latest saved package that holds a transaction stands, here and at \
                 the builders. Error -5 if there is none, and -28 if the node may have lost it.",
         params: &[TXID],
@@ -35,7 +34,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "abandonpackage",
-        access: Access::Wallet,
         about: "Ends every earlier record that has this transaction as a member or a rung, so that \
                 this node no longer brings it back. Pools that hold it keep it, and it may still \
                 confirm: to cancel a payment, confirm a conflict with it. Error -5 if there is no \
@@ -46,7 +44,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getstoreinfo",
-        access: Access::Public,
         about: "Tells whose saved packages these are, and whether some may have been lost. It answers \
                 before the node is ready.",
         params: &[],
@@ -63,7 +60,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "markcomplete",
-        access: Access::Operator,
         about: "Clears `getstoreinfo`'s `incomplete`. Call it once the wallets have submitted again \
                 what the node lacks, or to accept the loss.",
         params: &[],

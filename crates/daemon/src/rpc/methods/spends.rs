@@ -11,7 +11,7 @@ use serde_with::skip_serializing_none;
 use crate::rpc::args::{self, Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id, Lazy};
-use crate::rpc::method::{Access, Kind, Method, Param};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan};
 
 /// Confirmed spends have no index, so blocks are read. Stops one call from reading the whole chain.
@@ -19,7 +19,6 @@ const MAX_BLOCKS_SEARCHED: u32 = 144;
 
 pub(super) const GETTXSPENDINGPREVOUT: Method = Method {
     name: "gettxspendingprevout",
-    access: Access::Public,
     about: "Finds the transactions that spend some outputs, all at one moment. In the pool alone, \
             this is the cheapest way to watch many payments.",
     params: &[

@@ -9,7 +9,7 @@ use crate::rpc::amount::Coins;
 use crate::rpc::args::{Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Id, refusal, verdict};
-use crate::rpc::method::{Access, Kind, Method, Param};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan, unexpected};
 
 const DEFAULT_MAX_FEERATE: Coins = Coins(10_000_000);
@@ -30,7 +30,6 @@ pub(super) const MAXBURNAMOUNT: Param = Param::optional(
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "submitpackage",
-        access: Access::Broadcast,
         about: "Judges a package as a whole. If it is accepted, it is on disk before the reply, goes \
                 to the builders by courier as well as by gossip, and is offered again until it \
                 confirms. A refusal is a normal result, and changes nothing. Submitting a package \
@@ -52,7 +51,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "submitladder",
-        access: Access::Wallet,
         about: "Saves alternative children of the same parents, and shows the network only the \
                 cheapest that is acceptable and would make the next block (the dearest acceptable, \
                 if none would). The ladder climbs when outbid, when over 5% of the builders refuse \
@@ -72,7 +70,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "sendrawtransaction",
-        access: Access::Broadcast,
         about: "Submits and saves one transaction, and sends it through one peer, which does not \
                 show builders where it came from. A refusal is error -25 (missing inputs, or the \
                 fee cap) or -26, with the refusal as its `data`. Error -27 if it is confirmed. \
@@ -88,7 +85,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "rememberparent",
-        access: Access::Broadcast,
         about: "For gateways: takes a `sendrawtransaction` that another node has refused for its \
                 fee, and remembers it as this node would have. It judges and saves nothing.",
         params: &[
@@ -105,7 +101,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "testmempoolaccept",
-        access: Access::Public,
         about: "Judges a package exactly as `submitpackage` would, replacements included, and \
                 changes nothing.",
         params: &[Param::required("rawtxs", Kind::Array, "the package, in hex"), MAXFEERATE],

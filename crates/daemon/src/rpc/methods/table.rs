@@ -4,18 +4,13 @@ use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use super::GROUPS;
-use crate::rpc::method::{Access, Group, Kind, Method};
+use crate::rpc::method::{Group, Kind, Method};
 
 pub(in crate::rpc) fn find(name: &str) -> Option<&'static Method> {
     static BY_NAME: LazyLock<HashMap<&str, &Method>> = LazyLock::new(|| {
         GROUPS.iter().flat_map(|group| group.methods).map(|method| (method.name, method)).collect()
     });
     BY_NAME.get(name).copied()
-}
-
-/// Who may call `method`, if there is one of that name.
-pub fn access(method: &str) -> Option<Access> {
-    find(method).map(|method| method.access)
 }
 
 /// Every method's name.

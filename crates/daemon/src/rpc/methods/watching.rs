@@ -17,7 +17,7 @@ use crate::rpc::health::Freshness;
 use crate::rpc::json::spend::Spend;
 use crate::rpc::json::{Hex, Lazy};
 use crate::rpc::member::{MemberRequest, require_all_records};
-use crate::rpc::method::{Access, Kind, Method, Param};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan, long_read, storage_failed, unexpected};
 
 const MAX_PAGE: usize = 100_000;
@@ -34,7 +34,6 @@ const WATCHED: &str = "`{watched}`: how many outpoints are now watched.";
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "watchoutpoints",
-        access: Access::Wallet,
         about: "Saves outpoints whose spends `listspends` and `/events` are to tell. They need not exist \
                 yet, and may be spent already. A repeat changes nothing. Error -20 if that would exceed \
                 `saved.max_watched`, or if the disk fails: some may then be saved, so call again.",
@@ -44,7 +43,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "unwatchoutpoints",
-        access: Access::Wallet,
         about: "Forgets outpoints and their spends. Nothing else does. One that is not watched is passed over.",
         params: &[OUTPOINTS],
         result: WATCHED,
@@ -52,7 +50,6 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "listspends",
-        access: Access::Read,
         about: "Lists the confirmed spends of watched outpoints that a cursor does not cover, and all \
                 that are in the pool. It may repeat a spend, and misses none. Error -28 if the node \
                 cannot be sure of that, or is behind the cursor.",

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use toml::de::DeTable;
 use toml::{Table, Value};
 
-use super::read_text;
+use crate::read_text;
 
 /// What is wrong with a setting, and where.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,7 +23,8 @@ pub struct ConfigError {
 }
 
 impl ConfigError {
-    pub(super) fn in_file(path: &Path, problem: impl ToString) -> Self {
+    /// Blames a whole file.
+    pub fn in_file(path: &Path, problem: impl ToString) -> Self {
         Self { place: path.display().to_string(), problem: problem.to_string() }
     }
 }
