@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferro_chain::BlockHash;
 use ferro_chain::wallet::FAUCET_ADDRESS;
 use ferro_launcher::Process;
-use ferro_measure::{Event, Ledger, PROMISED_S, Report, Usage};
+use ferro_measure::{Event, Ledger, PROMISED_S, Percentiles, Report, Usage};
 use ferro_rpc::client::CallError;
 use futures_util::future::join_all;
 use serde::Deserialize;
@@ -63,18 +63,21 @@ pub(super) async fn take_stock(run: &Run, meters: Vec<Option<Meter>>) -> Report 
     record_usage(run, meters).await;
     let pools = run.running_builders().map(|builder| record_pool(run, builder));
     _ = timeout(2 * patience, join_all(pools)).await;
-    let polling_gap = run.watchlist().polling_gap();
-    run.recorder.read(move |ledger| ledger.report_under_attack(polling_gap)).await
+    judge_by(run, Ledger::report_under_attack).await
+}
+
+pub(super) async fn judge(run: &Run) -> Report {
+    judge_by(run, Ledger::report).await
 }
 
 /// A block may come at any time, so the tips are compared and judged in one step.
-pub(super) async fn judge(run: &Run) -> Report {
+async fn judge_by(run: &Run, report: fn(&Ledger, Percentiles) -> Report) -> Report {
     let polling_gap = run.watchlist().polling_gap();
     let give_up = Instant::now() + AGREEMENT_PATIENCE;
     loop {
         let is_last_try = Instant::now() > give_up;
         let judge = move |ledger: &Ledger| {
-            (ledger.tips_agree() || is_last_try).then(|| ledger.report(polling_gap))
+            (ledger.tips_agree() || is_last_try).then(|| report(ledger, polling_gap))
         };
         match run.recorder.read(judge).await {
             Some(report) => return report,

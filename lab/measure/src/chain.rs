@@ -157,7 +157,10 @@ impl ChainLog {
             return BestChain::default();
         };
         for (node, hash) in tips.filter(|(_, hash)| *hash != best) {
-            violations.add(Violation::TipsDisagree, || format!("node {node} is on {hash}"));
+            let heights = [hash, best].map(height);
+            violations.add(Violation::TipsDisagree, || {
+                format!("node {node} is on {hash:.12}, not {best:.12}, at heights {heights:?}")
+            });
         }
 
         let parent = |block: &&Block| self.blocks.get(&block.previous);

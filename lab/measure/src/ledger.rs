@@ -332,7 +332,7 @@ impl Ledger {
     ) -> Traffic {
         let (mut refusals, mut unanswered) = (BTreeMap::new(), 0);
         for record in self.records.values() {
-            let Some((node, answer, _)) = &record.answer else {
+            let Some((node, answer, answered_us)) = &record.answer else {
                 unanswered += 1;
                 continue;
             };
@@ -344,7 +344,12 @@ impl Ledger {
             let is_excused = may_be_silent && answer.is_inconclusive();
             if !is_excused && !self.is_plausible(record, *node, answer, chain) {
                 let Submission { id, footing, .. } = record.submission;
-                let example = || format!("node {node}, submission {id} ({footing:?}): {answer:?}");
+                let (txid, at_s) = (record.txids[record.txids.len() - 1], seconds(*answered_us));
+                let example = || {
+                    format!(
+                        "node {node} at {at_s:.1} s, submission {id} ({footing:?}, {txid}): {answer:?}"
+                    )
+                };
                 violations.add(Violation::WrongAnswer, example);
             }
         }

@@ -216,7 +216,10 @@ pub enum Violation {
     NodeStopped,
 }
 
-/// For each kind of violation that occurred: how often, and the first case.
+/// The cases of one kind of violation that are described.
+const EXAMPLES: usize = 8;
+
+/// For each kind of violation that occurred: how often, and the first few cases.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Violations(pub BTreeMap<Violation, (usize, String)>);
 
@@ -227,6 +230,10 @@ impl Violations {
     }
 
     pub(super) fn add(&mut self, kind: Violation, example: impl FnOnce() -> String) {
-        self.0.entry(kind).or_insert_with(|| (0, example())).0 += 1;
+        let (count, examples) = self.0.entry(kind).or_default();
+        if *count < EXAMPLES {
+            examples.extend([if *count > 0 { "; " } else { "" }, &example()]);
+        }
+        *count += 1;
     }
 }

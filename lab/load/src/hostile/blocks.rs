@@ -35,8 +35,11 @@ impl Miner {
 
     /// Makes a block on the longest chain, and returns once it is in the ledger, or cannot be had.
     pub(super) async fn mine(&mut self) {
-        let builder =
-            &self.run.nodes[self.builders.start + self.turns % self.builders.len()].client;
+        let nodes = self.builders.clone().map(|builder| &self.run.nodes[builder]);
+        let Some(builder) = nodes.filter(|node| node.is_running()).cycle().nth(self.turns) else {
+            return;
+        };
+        let builder = &builder.client;
         self.turns += 1;
         let height = self.height().await;
         let mine = async {

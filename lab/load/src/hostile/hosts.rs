@@ -11,12 +11,10 @@ use std::time::Duration;
 
 use ferro_attack::Kind;
 use ferro_attack::reorg::{Undone, await_tip};
-use ferro_chain::wallet::FAUCET_ADDRESS;
 use ferro_launcher::{Directory, Gateway, Member, NetworkError, NodeEntry, Plan};
 use ferro_measure::{PROMISED_S, Setup};
 use ferro_rpc::client::CallError;
 use ferro_workload::FIRST_ATTACKER_COIN;
-use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::task::{JoinSet, block_in_place};
@@ -297,7 +295,7 @@ impl Role<'_> {
         sleep_until((*reorganization)?).await;
         bench.phases.end("main");
         let report = reorganization::run(bench, Undone::Small).await;
-        _ = outgrow(bench).await;
+        _ = reorganization::outgrow(bench).await;
         // A cycled rescue is sent some seconds before it is due.
         send(bench, Instant::now() + BEFORE_BLOCK, *end);
         Some(report)
@@ -355,22 +353,4 @@ async fn await_relays(bench: &Bench<'_>) -> Result<(), CallError> {
     let client = |node: usize| bench.run.nodes[node].client.clone();
     let tip = client(bench.cast.reorganizer()).call("getbestblockhash", ()).await?;
     await_tip(&bench.cast.relays.clone().map(client).collect::<Vec<_>>(), tip).await
-}
-
-/// If the schedule has added a block to the old branch meanwhile, the reorganizer must add one too,
-/// or it would stay on its own for ever.
-async fn outgrow(bench: &Bench<'_>) -> Result<(), CallError> {
-    let [old, new] = [bench.cast.spared_builders.start, bench.cast.reorganizer()]
-        .map(|builder| &bench.run.nodes[builder].client);
-    loop {
-        let height: u32 = old.call("getblockcount", ()).await?;
-        let tip: String = old.call("getblockhash", [height]).await?;
-        let own: u32 = new.call("getblockcount", ()).await?;
-        let is_undone =
-            new.call::<serde_json::Value>("getblockheader", [tip]).await?["confirmations"] == -1;
-        if own > height || !is_undone {
-            return Ok(());
-        }
-        new.call::<IgnoredAny>("generateblock", json!([FAUCET_ADDRESS, []])).await?;
-    }
 }

@@ -167,6 +167,9 @@ impl Report {
         write!(f, "{}/{} ordinary; ", ordinary.gates.late, ordinary.gates.eligible)?;
         write!(f, "past deadline {}; dead {}; ", gates.deadlines_missed, gates.dead_nodes)?;
         writeln!(f, "wrong {}; not run: {}", ordinary.violations.count(), join(self.not_run()))?;
+        for (kind, (count, examples)) in &ordinary.violations.0 {
+            writeln!(f, "wrong: {count} {kind:?}, such as {examples:.240}")?;
+        }
         let [courier, gossip, raw] = worst_by_path(&self.rows);
         let overall = Row::worst(&self.rows, &Path::ALL).map_or(f64::NAN, |row| row.time.p99_s);
         let size = match (self.hosts, self.is_full_size) {
