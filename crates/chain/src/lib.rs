@@ -15,6 +15,7 @@
 
 mod block;
 mod coin;
+mod generations;
 pub mod hashing;
 mod memory_store;
 mod positions;
@@ -37,6 +38,7 @@ pub use block::{
     witness_commitment_script,
 };
 pub use coin::{COIN_SAT, Coin, GENESIS_TXID, genesis_outpoint};
+pub use generations::Generations;
 pub use memory_store::{BlockLibrary, MemoryStore};
 pub use positions::PositionTable;
 pub use script::{FAUCET_KEY, Script, ScriptKind, dust_threshold_sat};

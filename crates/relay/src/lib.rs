@@ -14,9 +14,10 @@
 //! touches a socket, so the daemon and the simulator run the same code. [`ferro_wire`] turns messages
 //! into bytes; `docs/wire.md` describes those bytes.
 
+mod backoff;
 mod budget;
+mod fair_queue;
 pub mod forks;
-mod generations;
 pub mod gossip;
 pub mod heartbeats;
 pub mod intake;
@@ -28,8 +29,10 @@ pub mod scheduler;
 mod shares;
 mod waiters;
 
+pub use backoff::Backoff;
 pub use budget::Budget;
-pub use generations::Generations;
+pub use fair_queue::FairQueue;
+pub use ferro_chain::Generations;
 pub use link::{CloseReason, Direction, Peer};
 pub use outbox::{CONNECT_AGAIN, LinkAction, Outbox};
 pub use parts::{childless, connected_parts};

@@ -32,7 +32,7 @@ pub enum HeartbeatMessage {
 }
 
 /// Random bytes, or the root of a tree of them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Nonce(pub [u8; 16]);
 
 impl Nonce {

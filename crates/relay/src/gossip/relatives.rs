@@ -15,8 +15,8 @@ use super::pacer::LIGHT_SPEED;
 use super::ranking::{self, claimed_wait};
 use super::recent::Recents;
 use super::requests::REQUEST_BYTES;
+use crate::Generations;
 use crate::budget::Budget;
-use crate::generations::Generations;
 
 /// The rate, each second and at once. It covers all that can be asked about offers short of a flood.
 pub(super) const RELATIVES_BYTES: (u64, u64) = (4 << 20, 4 << 20);

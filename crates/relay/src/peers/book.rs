@@ -13,8 +13,8 @@ use ferro_wire::{Contact, Moment, NodeId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::backoff::Retry;
 use super::group::Group;
+use super::retry::Retry;
 
 /// The longest that we wait before dialling a contact again, after it has failed or said that it is
 /// busy.

@@ -7,8 +7,8 @@ use ferro_wire::peers::GoodbyeReason;
 use ferro_wire::{Contact, LinkId, Moment, NodeId};
 
 use super::Peers;
-use super::backoff::Retry;
 use super::link::Role;
+use super::retry::Retry;
 use crate::{Outbox, Peer};
 
 /// The most nodes that an operator may add. Their links must fit in

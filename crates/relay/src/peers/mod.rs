@@ -11,7 +11,6 @@
 //! - `witnesses` says whose word about the chain counts, and reaches them.
 //! - `link` pings, and notices a peer that is paused or cut off.
 
-mod backoff;
 mod bans;
 mod book;
 mod eviction;
@@ -21,6 +20,7 @@ mod inbound;
 mod link;
 mod manual;
 mod outbound;
+mod retry;
 mod settings;
 mod table;
 #[cfg(test)]

@@ -13,10 +13,10 @@ use ferro_wire::peers::{GoodbyeReason, PeerMessage};
 use ferro_wire::{Contact, LinkId, Moment, NodeId, Purpose};
 use rand::seq::IteratorRandom;
 
-use super::backoff::Retry;
 use super::group::Group;
 use super::link::{Link, Role, Stage};
 use super::manual::Added;
+use super::retry::Retry;
 use super::{Membership, Peers, Settings};
 use crate::{Direction, Outbox};
 

@@ -4,8 +4,8 @@ use ferro_wire::peers::GoodbyeReason;
 use ferro_wire::{Contact, Moment, NodeId, Purpose};
 use rand::seq::IndexedRandom;
 
-use super::backoff::Retry;
 use super::link::{Role, Stage};
+use super::retry::Retry;
 use super::{MAX_GOSSIP_LINKS, Peers};
 use crate::{Direction, Outbox, Peer};
 

@@ -1,15 +1,20 @@
 //! A map that forgets what has not been written for longest.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
+use std::hash::{BuildHasher, Hash, RandomState};
+
+use crate::hashing::KeyedHasher;
 
 /// Keeps at least the `N` entries that were written last, and at most twice as many.
+///
+/// The system chooses the key of its hash. It cannot be iterated, so that changes no result.
 #[derive(Debug)]
 pub struct Generations<K, V, const N: usize> {
-    newer: BTreeMap<K, V>,
-    older: BTreeMap<K, V>,
+    newer: HashMap<K, V, KeyedHasher>,
+    older: HashMap<K, V, KeyedHasher>,
 }
 
-impl<K: Ord, V, const N: usize> Generations<K, V, N> {
+impl<K: Hash + Eq, V, const N: usize> Generations<K, V, N> {
     /// Looks an entry up, which does not keep it for longer.
     pub fn get(&self, key: &K) -> Option<&V> {
         self.newer.get(key).or_else(|| self.older.get(key))
@@ -24,8 +29,14 @@ impl<K: Ord, V, const N: usize> Generations<K, V, N> {
     pub fn insert(&mut self, key: K, value: V) {
         self.newer.insert(key, value);
         if self.newer.len() >= N {
-            self.older = std::mem::take(&mut self.newer);
+            self.age();
         }
+    }
+
+    /// Forgets the older generation now, for an owner that also goes by time or by size.
+    pub fn age(&mut self) {
+        let empty = HashMap::with_hasher(self.newer.hasher().clone());
+        self.older = std::mem::replace(&mut self.newer, empty);
     }
 
     /// Takes an entry out.
@@ -37,7 +48,8 @@ impl<K: Ord, V, const N: usize> Generations<K, V, N> {
 
 impl<K, V, const N: usize> Default for Generations<K, V, N> {
     fn default() -> Self {
-        Self { newer: BTreeMap::new(), older: BTreeMap::new() }
+        let hasher = KeyedHasher::new(RandomState::new().hash_one(()));
+        Self { newer: HashMap::with_hasher(hasher.clone()), older: HashMap::with_hasher(hasher) }
     }
 }
 
