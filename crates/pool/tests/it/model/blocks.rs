@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use ferro_chain::{ChainView, FeeTally, Tx};
-use ferro_pool::{BlockTxs, Change, Options, Reason, RemoveCause};
+use ferro_chain::{ChainView, Checked, CheckedTxs, FeeTally, Tx};
+use ferro_pool::{BlockTxs, Change, Listing, Options, Reason, RemoveCause};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -147,6 +147,8 @@ impl Run {
         let returning =
             (!old.is_empty()).then(|| self.pool.reorganization(undone, shared(new)).run(next));
         self.pool.begin_tip_change(shared(new), returning, self.unix_s());
+        let checked = self.check_listing(new.first().map_or(&[], Vec::as_slice));
+        self.pool.expect_slots(checked);
         let steps = *[1, 10, 40, usize::MAX].choose(&mut self.traffic.rng).unwrap();
         let mut submissions = 0..8;
         loop {
@@ -166,6 +168,29 @@ impl Run {
                 return;
             }
         }
+    }
+
+    /// Holds the pool's word on each of its transactions against the model's chain, and returns what a node
+    /// would know of `block`. Slots go stale while a block is fetched, so a third of them are another's.
+    fn check_listing(&mut self, block: &[Tx]) -> CheckedTxs {
+        let mut listing = Listing::default();
+        let listed = std::iter::repeat_with(|| self.pool.advance_listing(&mut listing))
+            .flatten()
+            .next()
+            .unwrap();
+        let ledger = &self.model.ledger;
+        assert_eq!(Txids::from_iter(listed.iter().map(|(tx, _)| tx.txid())), ledger.txids());
+        for (tx, checked) in &listed {
+            let Checked::Pooled { fee_sat, is_alone, .. } = *checked else { panic!("{checked:?}") };
+            assert_eq!(self.chain.validate(tx, ledger.txs().filter(|_| !is_alone)), Ok(fee_sat));
+        }
+        let word_on = |(position, tx): (usize, &Tx)| match (position + self.step) % 3 {
+            0 => listed.get(position),
+            _ => listed.iter().find(|(pooled, _)| pooled == tx),
+        };
+        let words = block.iter().enumerate().map(word_on);
+        let txs = words.map(|word| word.map_or(Checked::Nothing, |(_, checked)| *checked));
+        CheckedTxs { pool_tip: Some(self.chain.tip().hash), txs: Arc::new(txs.collect()) }
     }
 
     fn mine(&mut self, candidates: &[Tx]) -> Vec<Tx> {
