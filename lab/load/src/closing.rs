@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferro_chain::BlockHash;
 use ferro_chain::wallet::FAUCET_ADDRESS;
 use ferro_launcher::Process;
-use ferro_measure::{Event, Ledger, PROMISED_S, Percentiles, Report, Usage};
+use ferro_measure::{Event, Ledger, PROMISED_S, Percentiles, Report, Usage, Violation};
 use ferro_rpc::client::CallError;
 use futures_util::future::join_all;
 use serde::Deserialize;
@@ -80,10 +80,30 @@ async fn judge_by(run: &Run, report: fn(&Ledger, Percentiles) -> Report) -> Repo
             (ledger.tips_agree() || is_last_try).then(|| report(ledger, polling_gap))
         };
         match run.recorder.read(judge).await {
-            Some(report) => return report,
+            Some(report) => return with_stragglers(run, report).await,
             None => sleep(MONITOR_PERIOD).await,
         }
     }
+}
+
+/// Adds what each node that is off the best tip says of itself.
+async fn with_stragglers(run: &Run, mut report: Report) -> Report {
+    let describe = async |node: usize| {
+        let client = run.nodes[node].client.clone().with_timeout(METER_PATIENCE);
+        match client.call::<serde_json::Value>("getblockchaininfo", ()).await {
+            Ok(info) => {
+                let (blocks, headers) = (&info["blocks"], &info["headers"]);
+                format!("; node {node} is ready, with {blocks} blocks and {headers} headers")
+            }
+            Err(error) => format!("; node {node}: {error}"),
+        }
+    };
+    if let Some((_, examples)) = report.violations.0.get_mut(&Violation::TipsDisagree)
+        && let Some((_, nodes)) = run.recorder.read(Ledger::stragglers).await
+    {
+        examples.extend(join_all(nodes.into_iter().map(&describe)).await);
+    }
+    report
 }
 
 /// Waits until each rescue has confirmed or passed its deadline, or until blocks stop coming.

@@ -143,6 +143,27 @@ impl ChainLog {
         })
     }
 
+    /// The highest tip of a running node, and the running nodes that are not on it.
+    pub(super) fn stragglers(
+        &self,
+        is_running: impl Fn(usize) -> bool,
+    ) -> Option<(BlockHash, Vec<usize>)> {
+        let tips = self.tips.iter().filter(|(node, _)| is_running(**node));
+        let height = |hash: &BlockHash| self.blocks.get(hash).map(|block| block.height);
+        let (_, best) = tips.clone().max_by_key(|(_, hash)| height(hash))?;
+        Some((*best, tips.filter(|(_, hash)| *hash != best).map(|(node, _)| *node).collect()))
+    }
+
+    /// Says where `tip` is, as seen from `best`.
+    fn place(&self, tip: &BlockHash, best: &BlockHash) -> String {
+        let Some((tip, best)) = self.blocks.get(tip).zip(self.blocks.get(best)) else {
+            return "and no builder was seen on that block or on the best".to_owned();
+        };
+        let mut chain = std::iter::successors(Some(best), |block| self.blocks.get(&block.previous));
+        let branch = if chain.any(|block| block.hash == tip.hash) { "the best" } else { "another" };
+        format!("at height {} of {} on {branch} branch", tip.height, best.height)
+    }
+
     /// Checks that the running nodes agree on a tip, and that its blocks hold parents before
     /// children, no transaction twice and no two rivals. With `alone`, they hold nothing foreign.
     pub(super) fn audit(
@@ -151,15 +172,13 @@ impl ChainLog {
         alone: bool,
         violations: &mut Violations,
     ) -> BestChain {
-        let tips = self.tips.iter().filter(|(node, _)| is_running(**node));
-        let height = |hash: &BlockHash| self.blocks.get(hash).map(|block| block.height);
-        let Some((_, best)) = tips.clone().max_by_key(|(_, hash)| height(hash)) else {
+        let Some((best, stragglers)) = &self.stragglers(is_running) else {
             return BestChain::default();
         };
-        for (node, hash) in tips.filter(|(_, hash)| *hash != best) {
-            let heights = [hash, best].map(height);
+        for node in stragglers {
+            let hash = &self.tips[node];
             violations.add(Violation::TipsDisagree, || {
-                format!("node {node} is on {hash:.12}, not {best:.12}, at heights {heights:?}")
+                format!("node {node} is on {hash:.12}, {}", self.place(hash, best))
             });
         }
 

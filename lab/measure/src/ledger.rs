@@ -195,6 +195,11 @@ impl Ledger {
         self.chain.tips_agree(|node| !self.stopped.contains(&node), self.setup.tip)
     }
 
+    /// The best tip, and the running nodes that are not on it.
+    pub fn stragglers(&self) -> Option<(ferro_chain::BlockHash, Vec<usize>)> {
+        self.chain.stragglers(|node| !self.stopped.contains(&node))
+    }
+
     /// Judges everything recorded so far. `polling_gap` is how finely arrivals were observed.
     pub fn report(&self, polling_gap: Percentiles) -> Report {
         self.judge(polling_gap, false)
