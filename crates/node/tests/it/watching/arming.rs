@@ -22,7 +22,17 @@ pub(super) struct Channel {
     lock_height: u32,
     /// Whether either spend has ever been in a block.
     is_closed: bool,
+    /// Whether that was the cheat, which pools have again once it is undone.
+    is_cheated: bool,
     is_abandoned: bool,
+    /// Whether the justice has ever been valid, on any branch.
+    has_been_due: bool,
+}
+
+impl Channel {
+    fn is_due(&self, cheat_height: u32, tip: u32) -> bool {
+        cheat_height + self.delay <= tip + 1 && self.lock_height <= tip
+    }
 }
 
 impl World {
@@ -55,7 +65,9 @@ impl World {
             delay,
             lock_height,
             is_closed: false,
+            is_cheated: false,
             is_abandoned: false,
+            has_been_due: false,
         });
         // The cheat may come first.
         if self.rng.random_bool(0.2) {
@@ -99,33 +111,52 @@ impl World {
         );
 
         let (spends, tip) = (self.spends(), self.blocks.len() as u32);
-        for Channel { cheat, rungs, delay, lock_height, is_abandoned, .. } in self.channels.clone()
-        {
+        for channel in self.channels.clone() {
+            let Channel { cheat, rungs, .. } = &channel;
             let allowed = match spends.get(&cheat.outpoint(0).unwrap()) {
-                _ if is_abandoned => [None; 2],
+                _ if channel.is_abandoned => [None; 2],
                 None => [Some(Armed); 2],
                 Some(&(txid, height)) if txid != cheat.txid() => [false, may_end_late]
                     .map(|is_late| (is_late || tip < height + KEEP_BLOCKS).then_some(Armed)),
-                Some((_, height)) if height + delay <= tip + 1 && lock_height <= tip => {
-                    [Some(Pooled); 2]
-                }
+                Some(&(_, height)) if channel.is_due(height, tip) => [Some(Pooled); 2],
                 // It may have fired on a branch where the cheat was older.
-                Some(_) => [Some(Armed), Some(Waiting)],
+                Some(_) if channel.has_been_due => [Some(Armed), Some(Waiting)],
+                Some(_) => [Some(Armed); 2],
             };
-            println!("the justice of {} should be {allowed:?}", cheat.txid());
-            self.insist(|world| {
-                let host = world.any_relay();
-                let Reply::PackageStatus(status) =
-                    world.call(host, Call::PackageStatus(rungs[0].txid()))
-                else {
-                    return None;
-                };
-                let (state, pool) =
-                    (status.map(|status| status.state), world.rig.node(BUILDER).pool());
-                let is_held = rungs.iter().any(|rung| pool.contains(&rung.txid()));
-                (allowed.contains(&state) && is_held == (state == Some(Pooled))).then_some(())
-            });
+            for host in 1..self.rig.hosts.len() {
+                println!("at {host}, the justice of {} should be {allowed:?}", cheat.txid());
+                self.until_sure(host);
+                self.insist(|world| {
+                    let call = Call::PackageStatus(rungs[0].txid());
+                    let Reply::PackageStatus(status) = world.call(host, call) else { return None };
+                    let state = status.map(|status| status.state);
+                    assert!(state.is_some() || allowed.contains(&None), "the record is denied");
+                    let is_held = world.builder_holds_any(rungs);
+                    (allowed.contains(&state) && is_held == (state == Some(Pooled))).then_some(())
+                });
+            }
         }
+    }
+
+    /// Notes which justices the newest block has made valid.
+    pub(super) fn note_due_channels(&mut self) {
+        let (spends, tip) = (self.spends(), self.blocks.len() as u32);
+        for channel in &mut self.channels {
+            let spend = spends.get(&channel.cheat.outpoint(0).unwrap());
+            let cheat = spend.filter(|(txid, _)| *txid == channel.cheat.txid());
+            channel.is_cheated |= cheat.is_some();
+            let cheat_height = cheat.map_or(tip + 1, |(_, height)| *height);
+            channel.has_been_due |= channel.is_cheated && channel.is_due(cheat_height, tip);
+        }
+    }
+
+    pub(super) fn check_that_nothing_abandoned_has_fired(&self) {
+        let mut abandoned = self.channels.iter().filter(|channel| channel.is_abandoned);
+        assert!(abandoned.all(|channel| !self.builder_holds_any(&channel.rungs)));
+    }
+
+    fn builder_holds_any(&self, rungs: &[Tx]) -> bool {
+        rungs.iter().any(|rung| self.rig.node(BUILDER).pool().contains(&rung.txid()))
     }
 
     fn any_open(&mut self) -> Option<&mut Channel> {

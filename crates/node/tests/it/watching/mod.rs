@@ -99,6 +99,7 @@ impl World {
             for _ in 0..self.rng.random_range(0..40) {
                 self.rig.turn(self.rig.now + Duration::from_millis(5));
             }
+            self.check_that_nothing_abandoned_has_fired();
         }
         self.catch_up();
         self.check_channels(true);
@@ -191,6 +192,7 @@ impl World {
             Some(block.unwrap())
         });
         self.blocks.push((block.hash(), txs));
+        self.note_due_channels();
     }
 
     fn reorganize(&mut self) {
