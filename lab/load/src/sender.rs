@@ -183,7 +183,7 @@ fn read_error(error: &RpcError, is_retry: bool) -> Answer {
     match (error.code, error.data.as_ref().and_then(|data| Refusal::deserialize(data).ok())) {
         // Only a gateway counts disks.
         _ if error.data.as_ref().is_some_and(|data| data["copies"].is_u64()) => {
-            Answer::Undecided(error.to_string())
+            Answer::None(error.to_string())
         }
         (RpcError::WARMING_UP, _) => Answer::None(error.to_string()),
         (ALREADY_IN_CHAIN, _) if is_retry => Answer::Accepted,

@@ -113,10 +113,8 @@ pub enum Answer {
     Accepted,
     /// The node refused them, for this reason.
     Refused(String),
-    /// The node was dead, starting or silent. It may have taken them all the same.
+    /// The node was dead, starting, silent or in doubt. It may have taken them all the same.
     None(String),
-    /// A gateway had no verdict from its nodes, which may have taken them all the same.
-    Undecided(String),
     /// The reply was neither an acknowledgement nor a refusal with a reason.
     Nonsense(String),
 }
@@ -124,7 +122,7 @@ pub enum Answer {
 impl Answer {
     /// Whether a wallet would send the call again.
     pub fn is_inconclusive(&self) -> bool {
-        matches!(self, Self::None(_) | Self::Undecided(_))
+        matches!(self, Self::None(_))
     }
 }
 

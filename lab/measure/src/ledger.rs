@@ -343,7 +343,7 @@ impl Ledger {
             };
             match answer {
                 Answer::Refused(reason) => *refusals.entry(reason.clone()).or_default() += 1,
-                Answer::None(_) | Answer::Undecided(_) => unanswered += 1,
+                Answer::None(_) => unanswered += 1,
                 Answer::Accepted | Answer::Nonsense(_) => {}
             }
             let is_excused = may_be_silent && answer.is_inconclusive();
@@ -384,8 +384,6 @@ impl Ledger {
         let reason = match answer {
             Answer::Accepted => return sent.footing.required_refusal().is_none(),
             Answer::None(_) => return self.ever_stopped.contains(&node),
-            // The faults of the nodes behind a gateway cannot be seen from here.
-            Answer::Undecided(_) => return !self.setup.alone,
             Answer::Nonsense(_) => return false,
             Answer::Refused(reason) => reason.as_str(),
         };

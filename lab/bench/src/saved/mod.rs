@@ -6,11 +6,12 @@
 
 mod group;
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use bitcoin::hex::DisplayHex;
+use bitcoin::consensus::deserialize_partial;
+use bitcoin::hex::{DisplayHex, FromHex};
+use bitcoin::{Transaction, Wtxid};
 use ferro_chain::Txid;
 use ferro_chain::wallet::FAUCET_ADDRESS;
 use ferro_chain::wallet::{TxBuilder, Utxo};
@@ -180,6 +181,7 @@ struct Page {
 struct Listed {
     id: String,
     stamp: u64,
+    kind: String,
     txids: Vec<Txid>,
     record: String,
 }
@@ -324,9 +326,22 @@ impl Tower {
 /// The bytes differ, since a record says how it came to its node.
 fn have_same_records(before: &[Listed], after: &[Listed]) -> bool {
     let [before, after] = [before, after].map(|all| {
-        BTreeSet::from_iter(all.iter().map(|listed| (&listed.id, listed.stamp, &listed.txids)))
+        let mut contents = Vec::from_iter(all.iter().map(|listed| {
+            (&listed.id, listed.stamp, &listed.kind, &listed.txids, wtxids_in(&listed.record))
+        }));
+        contents.sort_unstable();
+        contents
     });
-    before == after
+    before == after && after.iter().all(|(.., txids, wtxids)| wtxids.len() >= txids.len())
+}
+
+/// Those of its members and ancestors, wherever the format puts them. All of ours have witnesses.
+fn wtxids_in(record: &str) -> Vec<Wtxid> {
+    let bytes = Vec::from_hex(record).unwrap_or_default();
+    let starts = (0..bytes.len()).map(|offset| &bytes[offset..]);
+    let starts = starts.filter(|start| matches!(start, [2 | 3, 0, 0, 0, 0, 1, ..]));
+    let txs = starts.filter_map(|start| deserialize_partial::<Transaction>(start).ok());
+    txs.map(|(tx, _)| tx.compute_wtxid()).collect()
 }
 
 fn accepted(index: usize, Submitted { package_msg }: Submitted) -> Result<(), WatchtowerError> {

@@ -271,7 +271,7 @@ fn packages_of(pool: &Pool) -> impl Iterator<Item = (Vec<Tx>, FeeRate)> {
 }
 
 /// A saved package is pooled if the pool would take it. If it beats only the going price, it waits, and
-/// the courier must have brought it to every builder that would take it (§4).
+/// delivery must have brought it to every builder that would take it (§4).
 fn check_saved(stage: &mut Stage, saved: &Submitted, sent: &BTreeMap<Txid, Tx>, all: &[Submitted]) {
     let host = stage.network.world.host_mut(saved.host);
     let Some(node) = host.node() else { return };
@@ -285,7 +285,7 @@ fn check_saved(stage: &mut Stage, saved: &Submitted, sent: &BTreeMap<Txid, Tx>, 
     }
     if !host.keeps_out(&family) && !host.keeps_out(&with_siblings(&family, saved, all)) {
         check_not_wanting(stage, saved.host, saved.txs.clone(), "promise 4 or 6: a saved package");
-    } else if stage.plan.courier && saved.by_courier {
+    } else if stage.plan.courier {
         for builder in 0..stage.network.builders {
             check_not_wanting(stage, builder, family.clone(), "§4: a package that waits for room");
         }
