@@ -27,7 +27,8 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 
 | Entry | What was decided |
 |---|---|
-| [Carriers](carriers.md) | Any node carries a neighbour's parcel, builders sign for it, and one loop at its source retries and renews. |
+| [Carriers](carriers.md) | Any node carries a neighbour's parcel, builders sign for it, and one loop at its source retries. |
+| [One loop](one-loop.md) | A builder vouches for all its receipts at once, the courier and carriers share one ledger, and carriers copy only what pays. |
 | [Wire, version 2](wire-2.md) | The messages have a crate of their own and a kind each, other versions are refused, and a pass works once. |
 | [Heartbeats](heartbeats.md) | Builders sign their tips and prices over the askers' nonces. That one word gives freshness, readiness, the going price and a ladder's count of blocks. |
 | [Which relay](relay-design.md) | Announce to every link every 100 ms and push only a wallet's own packages, after building the alternatives. |

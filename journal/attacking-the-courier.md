@@ -40,7 +40,7 @@ block or a counterparty made it spend that. The estimate had been a second or tw
 | Credit in proportion to fees | A link has none after an eviction, or whenever gossip delivers first. We saw that in the real runs. |
 | Hold back the receipts of a link in debt | A ladder climbs on those receipts. |
 | A second link for repeats | It is the most complete, and doubles a builder's links. |
-| **Tell the sender, and let it leave** | Kept. The builder says how long to hold back. [Repeats](../crates/delivery/src/repeats.rs) start at four and double, so a flood finds few under way. If a rescue is stuck all the same, it takes a new link: identities are as free for a wallet as for its attacker. |
+| **Tell the sender, and let it leave** | Kept. The builder says how long to hold back. [Repeats](../crates/delivery/src/courier/route.rs) start at four and double, so a flood finds few under way. If a rescue is stuck all the same, it takes a new link: identities are as free for a wallet as for its attacker. |
 
 Only the last was built. Its price is that a run of repeats takes up to five more round trips to reach full speed.
 

@@ -18,7 +18,7 @@ Up to 1,024 offers waited in the link, in the order in which they were sent. Nea
 
 ## Fix
 
-The backlog now waits [at the sender](../../crates/delivery/src/backlog.rs), where the best go first. On a link that is read slowly, new parcels leave sixteen to a message, as checks.
+The backlog now waits [at the sender](../../crates/delivery/src/courier/route.rs), where the best go first. On a link that is read slowly, new parcels leave sixteen to a message, as checks.
 Only those that the builder lacks are offered, and those earn credit. A burst that left before the link was known to be slow is given up for a new link.
 
 A besieged intake or a full line also makes receipts late, and holding rescues back only harms there. So a link counts as slow only once two requests that left together are answered apart, and a late link is sent two checks to find that out.

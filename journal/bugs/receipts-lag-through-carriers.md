@@ -1,15 +1,11 @@
 # receipts-lag-through-carriers
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the promise check, as S27 and S28
 - **Cases:** `receipts_expire_while_another_builder_is_silent`, `refusal_stands_after_a_child_has_paid`
-- **Tests:** `receipts_expire_while_another_builder_is_silent`
-
-## Known issue
-
-For a payment, or at a node without a courier, `holding` can be too low for several seconds while a builder is silent or the builders' pools are full. Ask again before you raise a fee for that reason alone.
+- **Tests:** `a_few_questions_keep_thousands_of_receipts_standing_although_one_builder_is_silent`, `a_refusal_ends_when_a_strangers_child_lifts_the_payment_over_the_floor`
 
 ## Conditions
 
@@ -24,3 +20,7 @@ These answers are late, and none is invented: `holding` errs only downwards, and
 
 While a parcel waits for any builder, its retries go only to those that are missing, and it takes no part in the rounds that renew the others' receipts.
 A builder gives notice when a transaction leaves its pool, but not when one that it refused for the floor enters.
+
+## Fix
+
+[Receipts are no longer renewed one by one](../one-loop.md). Each builder vouches for all of its own, whatever the others do. It also gives a hint when a parcel that it lacked or refused enters its pool.

@@ -33,8 +33,8 @@ use crate::{NodeHandle, logs};
 
 /// File descriptors kept from couriers, for gossip, handshakes, RPC clients and the disk.
 const RESERVED_FILES: u64 = 4_800;
-/// One is for its rescues.
-const LINKS_PER_COURIER: u64 = 2;
+/// Where files are short, one in this many is kept for the second links of the couriers that send packages.
+const FILES_PER_RESCUE_LINK: usize = 5;
 
 /// Runs a node on this thread until SIGTERM, SIGINT or the `stop` call. The process should exit
 /// afterwards: the pool's memory is left for the system to reclaim.
@@ -86,8 +86,9 @@ fn serve(
     let (transport, address) = listen(&config, &identity)?;
 
     let mut settings = config.settings(address.port());
-    let couriers = &mut settings.peers.max_couriers;
-    *couriers = couriers_that_fit(*couriers, files, config.is_builder());
+    let [couriers, rescue_links] =
+        links_that_fit(settings.peers.max_couriers, files, config.is_builder());
+    (settings.peers.max_couriers, settings.peers.max_rescue_links) = (couriers, Some(rescue_links));
     let mut seed = [0; 32];
     getrandom::fill(&mut seed).map_err(|error| io::Error::other(error.to_string()))?;
     let mut node = Node::new(settings, disk, seed, clock_at(transport.now()))?;
@@ -205,19 +206,20 @@ pub fn raise_file_limit() -> u64 {
     if raised.is_ok() { limit.maximum } else { limit.current }.unwrap_or(u64::MAX)
 }
 
-/// Keeps couriers from using all the open files that are allowed.
-fn couriers_that_fit(wanted: usize, files: u64, is_builder: bool) -> usize {
-    let room = files.saturating_sub(RESERVED_FILES).max(spare_files() as u64 / 3).max(64)
-        / LINKS_PER_COURIER;
-    let fit = usize::try_from(room).map_or(wanted, |room| room.min(wanted));
+/// Keeps couriers from using all the open files that are allowed. Returns the main links, and those for rescues.
+fn links_that_fit(wanted: usize, files: u64, is_builder: bool) -> [usize; 2] {
+    let room = files.saturating_sub(RESERVED_FILES).max(spare_files() as u64 / 3).max(64);
+    let room = usize::try_from(room).unwrap_or(usize::MAX);
+    let fit = wanted.min(room - room / FILES_PER_RESCUE_LINK);
+    let rescue_links = fit.min(room - fit);
     if is_builder && fit < wanted {
         warn!(files, couriers = fit, "the open-file limit caps courier links: raise `ulimit -n`");
     }
     if is_builder {
         // Linux stops a thread for tens of milliseconds whenever its table of descriptors grows.
         // Asking for a high one grows the table now, and not while couriers arrive.
-        let highest = (LINKS_PER_COURIER * fit as u64 + RESERVED_FILES).min(files - 1);
+        let highest = ((fit + rescue_links) as u64 + RESERVED_FILES).min(files - 1);
         drop(fcntl_dupfd_cloexec(io::stderr(), highest.try_into().unwrap_or(0)));
     }
-    fit
+    [fit, rescue_links]
 }

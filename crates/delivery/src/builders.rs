@@ -31,13 +31,13 @@ struct Heard {
     ready_until: Moment,
 }
 
-/// The builders that one parcel is for.
-#[derive(Clone, Copy)]
-pub(crate) struct Audience {
-    /// Those whose floor is not known to keep it out.
-    pub taking: BuilderSet,
-    /// Those of them whose silence is a reason to try another way.
-    expected: BuilderSet,
+/// What a heartbeat has changed.
+pub(crate) struct Changes {
+    /// Its stamps have started anew.
+    pub has_restarted: bool,
+    pub has_new_tip: bool,
+    pub is_newly_ready: bool,
+    pub old_floor: Priority,
 }
 
 impl Builders {
@@ -55,13 +55,20 @@ impl Builders {
         }
     }
 
-    /// Returns whether the builder has moved to another tip.
-    pub fn handle_word(&mut self, builder: u16, word: &Word) -> bool {
+    pub fn handle_word(&mut self, builder: u16, word: &Word) -> Changes {
         let &Word { status, stamp, at, .. } = word;
         let ready_until = if status.is_ready { at + FRESH_FOR } else { Moment::START };
         let floor = status.report.floor.into();
         let heard = Heard { stamp, at, floor, ready_until, tip: status.tip };
-        self.words[usize::from(builder)].replace(heard).is_some_and(|old| old.tip != status.tip)
+        let is_same_run = self.date(builder, stamp, 2 * FRESH_FOR, at).is_some();
+        let old = self.words[usize::from(builder)].replace(heard);
+        Changes {
+            has_restarted: !is_same_run,
+            has_new_tip: old.is_some_and(|old| old.tip != status.tip),
+            is_newly_ready: status.is_ready
+                && old.is_none_or(|old| !is_same_run || old.ready_until <= at),
+            old_floor: old.map_or(floor, |old| old.floor),
+        }
     }
 
     pub fn note_signature(&mut self, builder: u16, at: Moment) {
@@ -82,13 +89,16 @@ impl Builders {
         self.those(|word| now < word.ready_until)
     }
 
-    /// A builder that is not heard is taken to be down, unless most are not: then this node may be cut off.
-    pub fn audience(&self, priority: Priority, now: Moment) -> Audience {
-        let taking =
-            self.others & !self.those(|word| now < word.ready_until && word.floor > priority);
+    /// Those that should answer. One that is not heard is taken to be down, unless most are not: then this node
+    /// may be cut off.
+    pub fn running(&self, now: Moment) -> BuilderSet {
         let ready = self.ready(now);
-        let hears_most = 2 * ready.count_ones() > self.others.count_ones();
-        Audience { taking, expected: if hears_most { taking & ready } else { taking } }
+        if 2 * ready.count_ones() > self.others.count_ones() { ready } else { self.others }
+    }
+
+    /// Those whose floors are not known to keep this out.
+    pub fn taking(&self, priority: Priority, now: Moment) -> BuilderSet {
+        self.others & !self.those(|word| now < word.ready_until && word.floor > priority)
     }
 
     /// When a builder gave something this stamp, unless that is further than `limit` from now. One from
@@ -112,13 +122,11 @@ impl Builders {
     }
 }
 
-impl Audience {
-    /// Those of `silent` that are worth another try. One in forty is not, so that no single builder can
-    /// have every parcel sent again.
-    pub fn missing(self, silent: BuilderSet) -> BuilderSet {
-        let missing = self.expected & silent;
-        if missing.count_ones() > u32::from(self.expected.count_ones() >= 20) { missing } else { 0 }
-    }
+/// Those of the `expected` builders that are `silent`, if that is worth another try. One in forty is not, so that no
+/// single builder can have every parcel sent again.
+pub(crate) fn missing(expected: BuilderSet, silent: BuilderSet) -> BuilderSet {
+    let missing = expected & silent;
+    if missing.count_ones() > u32::from(expected.count_ones() >= 20) { missing } else { 0 }
 }
 
 /// The positions in a set, lowest first.

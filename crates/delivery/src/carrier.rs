@@ -15,18 +15,25 @@ use ferro_wire::carry::{Body, Key, MAX_HOPS, Request, digest_of};
 use ferro_wire::courier::BuilderSet;
 use ferro_wire::{LinkId, Moment};
 
+use crate::contents::{MAX_REQUEST_BYTES, request_bytes};
 use crate::context::Context;
 use crate::neighbours::Neighbours;
-use crate::parcel::{MAX_REQUEST_BYTES, request_bytes};
 
-/// All that is carried, in bytes a second and at once: of payments and questions, and of packages.
-const CARRIED_BYTES: [(u64, u64); 2] = [(768 << 10, 2 << 20), (256 << 10, 2 << 20)];
+/// All that is carried, in bytes a second and at once: of what is patient, and of what is urgent.
+const CARRIED_BYTES: [(u64, u64); 2] = [(640 << 10, 1_536 << 10), (256 << 10, 1_536 << 10)];
 /// The copies beyond the first of each request. Without this allowance a request goes to one builder, which
 /// passes on only what it accepts.
 const COPIED_BYTES: (u64, u64) = (512 << 10, 2 << 20);
-/// A link's *load* is what it has lately had carried. It fades by this much a second, and goes no higher than this.
-/// All links together fade more slowly than an allowance fills, so no crowd can use one up and stay quiet.
-const LOAD_BYTES: (u64, u64) = (1 << 10, 128 << 10);
+/// A link's *load* is what it has lately had carried and not paid for. It fades by this much a second, and goes no
+/// higher than this. All links together fade more slowly than an allowance fills, so no crowd can use one up and stay quiet.
+const LOAD_BYTES: (u64, u64) = (1 << 10, 64 << 10);
+/// A parcel pays for a byte with this much that it adds to the carrier's pool. A bump loop adds less.
+const SAT_PER_BYTE: u64 = 4;
+/// What comes unpaid by a link with this load is taken for junk. It goes patiently and through one builder, out of an
+/// allowance of its own, in which each request counts as at least this large.
+const JUNK_LOAD_BYTES: u64 = 32 << 10;
+const JUNK_BYTES: (u64, u64) = (128 << 10, 1 << 20);
+const LEAST_JUNK_BYTES: u64 = 512;
 /// A request must leave this many times its link's load in an allowance. So junk holds back only what is as
 /// heavy, or comes by as busy a link.
 const LEFT_PER_LOAD: u64 = 8;
@@ -39,22 +46,17 @@ pub(crate) const REQUEST_OPS: u64 = 200;
 
 /// A relay's part in carrying.
 pub(crate) struct Carrier {
-    clients: BTreeMap<LinkId, Client>,
+    /// What each of a link's two loads lacks of the highest.
+    quietness: BTreeMap<LinkId, [Budget; 2]>,
     allowances: [Budget; 2],
     copied: Budget,
+    junk: Budget,
     /// The requests whose parcels the intake has, by token. Its queue bounds them.
     judging: BTreeMap<u64, Request>,
     tokens: u64,
     routed: Generations<(u64, BuilderSet), Moment, 4_096>,
     pub carried: u64,
     pub dropped: u64,
-}
-
-struct Client {
-    /// What each of its two loads lacks of the highest.
-    quietness: [Budget; 2],
-    /// Picks the builder that passes its requests on. Each retry picks the next.
-    turn: usize,
 }
 
 /// Where a request can go from here.
@@ -69,9 +71,10 @@ pub(crate) struct Ways<'a> {
 impl Carrier {
     pub fn new(now: Moment) -> Self {
         Self {
-            clients: BTreeMap::new(),
+            quietness: BTreeMap::new(),
             allowances: CARRIED_BYTES.map(|(rate, burst)| Budget::new(rate, burst, now)),
             copied: Budget::new(COPIED_BYTES.0, COPIED_BYTES.1, now),
+            junk: Budget::new(JUNK_BYTES.0, JUNK_BYTES.1, now),
             judging: BTreeMap::new(),
             tokens: 0,
             routed: Generations::default(),
@@ -80,14 +83,13 @@ impl Carrier {
         }
     }
 
-    /// `turn` must be random.
-    pub fn handle_peer_up(&mut self, link: LinkId, turn: u16, now: Moment) {
+    pub fn handle_peer_up(&mut self, link: LinkId, now: Moment) {
         let quietness = [LOAD_BYTES; 2].map(|(rate, burst)| Budget::new(rate, burst, now));
-        self.clients.insert(link, Client { quietness, turn: turn.into() });
+        self.quietness.insert(link, quietness);
     }
 
     pub fn handle_peer_down(&mut self, link: LinkId) {
-        self.clients.remove(&link);
+        self.quietness.remove(&link);
     }
 
     /// Returns the request if it can be passed on at once. Otherwise its parcel goes to the intake.
@@ -96,42 +98,48 @@ impl Carrier {
         link: LinkId,
         request: Request,
         cx: &mut Context<'_>,
-    ) -> Option<Request> {
+    ) -> Option<(Request, u64)> {
         let origin = origin_of(link, &request);
         let ops = match &request.body {
             Body::Questions(questions) => 10 * questions.len() as u64,
             Body::Parcel(_, txs) if is_pooled(txs, cx.pool) => receiving_ops(txs),
             Body::Parcel(_, txs) => {
                 self.tokens += 1;
-                cx.intake.submit_to_carry(arrival(link, &request, txs, self.tokens), cx.pool);
+                let (token, target, priority) = (self.tokens, txs[0].txid(), priority_of(&request));
+                let arrival = Arrival { origin, token, txs: txs[..].into(), target, priority };
+                cx.intake.submit_to_carry(arrival, cx.pool);
                 self.judging.insert(self.tokens, request);
                 return None;
             }
         };
         cx.intake.charge(origin, REQUEST_OPS + ops, cx.now, cx.outbox);
-        Some(request)
+        Some((request, 0))
     }
 
-    /// Returns the request with those of its transactions that no builder could blame us for, if it is valid.
-    pub fn handle_verdict(&mut self, verdict: &Verdict, cx: &mut Context<'_>) -> Option<Request> {
+    /// Returns the request with those of its transactions that no builder could blame us for, if it is valid, and
+    /// what it has added to the pool's fees.
+    pub fn handle_verdict(
+        &mut self,
+        verdict: &Verdict,
+        cx: &mut Context<'_>,
+    ) -> Option<(Request, u64)> {
         let mut request = self.judging.remove(&verdict.token?)?;
-        match &verdict.outcome {
-            Outcome::Accepted(accepted) => {
-                cx.outbox.credit(verdict.origin.link()?, accepted.fee_gain_sat());
-            }
-            _ if verdict.is_proven => {}
+        let paid_sat = match &verdict.outcome {
+            Outcome::Accepted(accepted) => accepted.fee_gain_sat(),
+            _ if verdict.is_proven => 0,
             _ => return None,
-        }
+        };
+        cx.outbox.credit(verdict.origin.link()?, paid_sat);
         let Body::Parcel(_, txs) = &mut request.body else { return None };
         *txs = Arc::from(cx.pool.sendable(txs, false, cx.view));
-        (!txs.is_empty()).then_some(request)
+        (!txs.is_empty()).then_some((request, paid_sat))
     }
 
     /// Sends a request on from the link `from`, as far as the allowances cover it.
     pub fn pass_on(
         &mut self,
         from: LinkId,
-        mut request: Request,
+        (mut request, paid_sat): (Request, u64),
         ways: Ways<'_>,
         cx: &mut Context<'_>,
     ) {
@@ -141,12 +149,20 @@ impl Carrier {
         {
             return;
         }
-        let Some(client) = self.clients.get_mut(&from) else { return };
+        let Some(quietness) = self.quietness.get_mut(&from) else { return };
+        let budget = &mut quietness[usize::from(request.is_urgent)];
+        let is_paid = paid_sat / SAT_PER_BYTE >= bytes;
+        // What the last carrier has taken for junk must not make that carrier seem busy.
+        let is_junk =
+            !is_paid && (request.rank == 0 || LOAD_BYTES.1 - budget.left(now) >= JUNK_LOAD_BYTES);
+        budget.spend(if request.rank > 0 { bytes.min(budget.left(now)) } else { 0 }, now);
+        budget.refund(paid_sat / SAT_PER_BYTE);
+        let quietness =
+            if is_paid { LOAD_BYTES.1 } else { budget.left(now) * u64::from(request.rank.min(1)) };
+        if is_junk {
+            (request.is_urgent, request.is_wide, request.rank) = (false, false, 0);
+        }
         let kind = usize::from(request.is_urgent);
-        // What came by a busy link to the last carrier must not make that carrier seem busy.
-        let (budget, is_vouched) = (&mut client.quietness[kind], request.rank > 0);
-        budget.spend(if is_vouched { bytes.min(budget.left(now)) } else { 0 }, now);
-        let quietness = if is_vouched { budget.left(now) } else { 0 };
         let take = |allowance: &mut Budget, bytes| {
             allowance.left(now) >= bytes + LEFT_PER_LOAD * (LOAD_BYTES.1 - quietness)
                 && allowance.try_spend(bytes, now)
@@ -156,14 +172,19 @@ impl Carrier {
             Body::Parcel(..) => 1,
             Body::Questions(questions) => questions.len() as u64,
         } * u64::from((request.wanted & ways.all).count_ones());
-        if !take(&mut self.allowances[kind], bytes.max(FINDING_BYTES * findings)) {
+        let (allowance, least) = if is_junk {
+            (&mut self.junk, LEAST_JUNK_BYTES)
+        } else {
+            (&mut self.allowances[kind], 0)
+        };
+        if !take(allowance, bytes.max(least).max(FINDING_BYTES * findings)) {
             self.dropped += 1;
             return;
         }
         let spares = if ways.builders.is_empty() { kind } else { reached.saturating_sub(1) };
-        client.turn += usize::from(request.is_wide);
         request.is_wide = request.is_wide && take(&mut self.copied, bytes * spares as u64);
         request.rank = request.rank.min((quietness * 255 / LOAD_BYTES.1) as u8);
+        request.turn = request.turn.wrapping_add(from.0 as u8);
         request.path.push(from.0);
         self.carried += 1;
         if ways.builders.is_empty() {
@@ -172,7 +193,7 @@ impl Carrier {
                 cx.outbox.send(link, request.clone());
             }
         } else {
-            send_to_builders(request, &ways.builders, client.turn, cx.outbox);
+            send_to_builders(request, &ways.builders, cx.outbox);
         }
     }
 
@@ -187,13 +208,9 @@ impl Carrier {
     }
 }
 
-/// Gives a wide request to each wanted builder that has a link. The one at `turn` is to reach the rest.
-fn send_to_builders(
-    request: Request,
-    links: &[(BuilderSet, LinkId)],
-    turn: usize,
-    outbox: &mut Outbox,
-) {
+/// Gives a wide request to each wanted builder that has a link. The one whose turn it is is to reach the rest.
+fn send_to_builders(request: Request, links: &[(BuilderSet, LinkId)], outbox: &mut Outbox) {
+    let turn = usize::from(request.turn);
     let mut wanted =
         Vec::from_iter(links.iter().copied().filter(|(bit, _)| bit & request.wanted != 0));
     let (_, entry) = if wanted.is_empty() {
@@ -214,10 +231,10 @@ pub(crate) fn origin_of(link: LinkId, request: &Request) -> Origin {
     Origin::Carried(link, if request.is_urgent { Cargo::Package } else { Cargo::Payment })
 }
 
-/// A request's parcel, for the intake.
-pub(crate) fn arrival(link: LinkId, request: &Request, txs: &[Tx], token: u64) -> Arrival {
-    let (origin, priority) = (origin_of(link, request), request.rank.into());
-    Arrival { origin, token, txs: txs.into(), target: txs[0].txid(), priority }
+/// Where a request's parcel goes in its link's line at the intake: by its rank, and then by what it claims to pay.
+pub(crate) fn priority_of(request: &Request) -> u32 {
+    let Body::Parcel(id, _) = request.body else { return 0 };
+    u32::from(request.rank) << 24 | id.priority.0.min((1 << 24) - 2)
 }
 
 /// Whether the pool has these very transactions.

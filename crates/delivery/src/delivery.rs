@@ -15,7 +15,6 @@ use rand::Rng;
 
 use crate::builders::Builders;
 use crate::carrier::{Carrier, Ways};
-use crate::exchange::Exchange;
 use crate::sender::{Permissions, Sender, SenderStats};
 use crate::{BuilderRefusal, Contents, Context, Courier, Endpoint, News, Receipts, Settings};
 
@@ -24,14 +23,8 @@ pub struct Delivery {
     sender: Sender,
     /// Only a builder's is ever used.
     endpoint: Endpoint,
-    role: Role,
-}
-
-enum Role {
-    Builder(Box<Exchange>),
-    Relay(Box<Carrier>),
-    /// A relay whose operator has it carry nothing.
-    Bystander,
+    /// A relay has one, unless its operator has it carry nothing.
+    carrier: Option<Box<Carrier>>,
 }
 
 /// Totals of the way through carriers, since the start.
@@ -68,14 +61,8 @@ impl Delivery {
         let builders = Builders::new(params.clone(), me.id);
         Self {
             sender: Sender::new(courier, builders, permissions, seeds.random(), now),
-            endpoint: Endpoint::new(seeds.random()),
-            role: match key {
-                Some((key, epoch)) => {
-                    Role::Builder(Box::new(Exchange::new(key, epoch, seeds.random(), now)))
-                }
-                None if carries => Role::Relay(Box::new(Carrier::new(now))),
-                None => Role::Bystander,
-            },
+            carrier: (carries && key.is_none()).then(|| Box::new(Carrier::new(now))),
+            endpoint: Endpoint::new(key, seeds.random(), now),
         }
     }
 
@@ -111,29 +98,28 @@ impl Delivery {
     pub fn retry(&mut self, id: ParcelId, now: Moment) {
         self.sender.retry(id);
         // A builder counts itself, so it may have been the one that was lacking.
-        if let Role::Builder(_) = self.role {
+        if self.endpoint.exchange.is_some() {
             self.sender.news.extend(self.sender.delivery(id, now));
         }
     }
 
     /// Stops looking after a parcel.
     pub fn forget(&mut self, id: ParcelId) {
-        self.sender.remove(id);
-        self.sender.courier.forget(id);
+        self.sender.forget(id);
     }
 
-    /// The same for one that has confirmed on our chain. See [`Courier::handle_confirmed`].
+    /// The same for one that has confirmed on our chain. The courier still takes it to the builders that have
+    /// not answered: one may be on another branch, and would otherwise get it only along with our whole block.
     pub fn handle_confirmed(&mut self, id: ParcelId, now: Moment) {
-        self.sender.remove(id);
-        self.sender.courier.handle_confirmed(id, now);
+        self.sender.handle_confirmed(id, now);
     }
 
     /// A link has been greeted.
     pub fn handle_peer_up(&mut self, peer: &Peer, cx: &mut Context<'_>) {
         let (link, sender) = (peer.link, &mut self.sender);
         if peer.purpose == Purpose::Gossip {
-            if let Role::Relay(carrier) = &mut self.role {
-                carrier.handle_peer_up(link, sender.rng.random(), cx.now);
+            if let Some(carrier) = &mut self.carrier {
+                carrier.handle_peer_up(link, cx.now);
             }
             if peer.direction == Direction::Outbound || peer.is_builder {
                 sender.neighbours.insert(builder_bit(&sender.builders.ids, peer.id), link);
@@ -142,7 +128,7 @@ impl Delivery {
             }
         } else if peer.direction == Direction::Outbound {
             sender.neighbours.expect_replies(link, cx.now);
-            sender.courier.handle_peer_up(link, cx.outbox, cx.now);
+            sender.handle_courier_up(link, cx);
         } else if peer.purpose == Purpose::Courier {
             self.endpoint.handle_peer_up(link, peer.id, cx.outbox);
         }
@@ -150,10 +136,9 @@ impl Delivery {
 
     /// A link is gone, or a dial has failed.
     pub fn handle_peer_down(&mut self, &Peer { link, id, .. }: &Peer, now: Moment) {
-        self.sender.neighbours.remove(link);
-        self.sender.courier.handle_peer_down(link, now);
+        self.sender.handle_peer_down(link, now);
         self.endpoint.handle_peer_down(link, id);
-        if let Role::Relay(carrier) = &mut self.role {
+        if let Some(carrier) = &mut self.carrier {
             carrier.handle_peer_down(link);
         }
     }
@@ -167,14 +152,10 @@ impl Delivery {
     ) {
         match (peer.direction, peer.purpose) {
             (Direction::Inbound, Purpose::Rescue) => {
-                return self.endpoint.handle_rescue((peer.link, peer.id), message, cx);
+                self.endpoint.handle_rescue((peer.link, peer.id), message, cx)
             }
-            (Direction::Inbound, _) => return self.endpoint.handle_message(peer.link, message, cx),
-            (Direction::Outbound, Purpose::Rescue) => return,
-            (Direction::Outbound, _) => {}
-        }
-        for news in self.sender.courier.handle_message(peer.link, message, cx.outbox, cx.now) {
-            self.sender.handle_news(news, cx.now);
+            (Direction::Inbound, _) => self.endpoint.handle_message(peer.link, message, cx),
+            (Direction::Outbound, _) => self.sender.handle_courier_message(peer.link, message, cx),
         }
     }
 
@@ -185,7 +166,7 @@ impl Delivery {
         message: CarryMessage,
         cx: &mut Context<'_>,
     ) {
-        match (message, &mut self.role) {
+        match (message, &mut self.carrier) {
             (CarryMessage::Reply(path, statement), _) if path.is_empty() => {
                 if self.sender.neighbours.admits_reply(link, 0, cx.now) {
                     self.sender.handle_statement(link, &statement, cx.now);
@@ -194,42 +175,39 @@ impl Delivery {
             (CarryMessage::Reply(path, statement), _) => self.pass_back(link, path, statement, cx),
             // A pool that is behind the chain would refuse good packages and hold spent ones.
             (CarryMessage::Request(_), _) if !cx.is_ready => {}
-            (CarryMessage::Request(request), Role::Builder(exchange)) => {
-                exchange.handle_request(link, *request, &self.sender.neighbours, cx);
-            }
-            (CarryMessage::Request(request), Role::Relay(carrier)) => {
+            (CarryMessage::Request(request), Some(carrier)) => {
                 let request = carrier.admit(link, *request, cx);
                 self.carry(link, request, cx);
             }
-            (CarryMessage::Request(_), Role::Bystander) => {}
+            (CarryMessage::Request(request), None) => {
+                self.endpoint.handle_request(link, request, &self.sender.neighbours, cx);
+            }
         }
     }
 
     /// Takes the intake's verdict on what a courier or a carrier has brought.
     pub fn handle_verdict(&mut self, verdict: Verdict, cx: &mut Context<'_>) {
-        match (verdict.origin, &mut self.role) {
-            (Origin::Carried(..), Role::Builder(exchange)) => {
-                exchange.handle_verdict(verdict, &self.sender.neighbours, cx);
-            }
-            (Origin::Carried(link, _), Role::Relay(carrier)) => {
-                let request = carrier.handle_verdict(&verdict, cx);
-                self.carry(link, request, cx);
-            }
-            _ => self.endpoint.handle_verdict(verdict, cx),
+        if let (Origin::Carried(link, _), Some(carrier)) = (verdict.origin, &mut self.carrier) {
+            let request = carrier.handle_verdict(&verdict, cx);
+            self.carry(link, request, cx);
+        } else {
+            self.endpoint.handle_verdict(verdict, &self.sender.neighbours, cx);
         }
     }
 
     /// Takes a builder's newest heartbeat, by whatever way it came.
-    pub fn handle_word(&mut self, builder: u16, word: &Word) {
-        if self.sender.builders.handle_word(builder, word) {
-            self.sender.handle_builders_block(builder);
-        }
+    pub fn handle_word(&mut self, builder: u16, word: &Word, now: Moment) {
+        self.sender.handle_word(builder, word, now);
+    }
+
+    /// A block has come, so the builders' pools have changed.
+    pub fn handle_block(&mut self) {
+        self.sender.hurry_round();
     }
 
     /// Notes whose last answer this change has put out of date.
     pub fn handle_pool_change(&mut self, change: &Change) {
-        if let Role::Builder(exchange) = &mut self.role {
-            exchange.handle_pool_change(change);
+        if self.endpoint.exchange.is_some() {
             self.endpoint.handle_pool_change(change);
         }
     }
@@ -237,27 +215,23 @@ impl Delivery {
     /// Blocks have been undone.
     pub fn handle_reorganization(&mut self) {
         self.endpoint.handle_reorganization();
-        if let Role::Builder(exchange) = &mut self.role {
-            exchange.notices.handle_reorganization();
-        }
     }
 
     /// When [`handle_timeout`](Self::handle_timeout) is next wanted.
     pub fn poll_timeout(&self) -> Moment {
-        let sending_at = self.sender.poll_timeout().min(self.sender.courier.poll_timeout());
-        let Role::Builder(exchange) = &self.role else { return sending_at };
-        sending_at.min(exchange.poll_timeout()).min(self.endpoint.poll_timeout())
+        self.sender.poll_timeout().min(self.endpoint.poll_timeout())
     }
 
     /// Does a slice of what is due.
     pub fn handle_timeout(&mut self, cx: &mut Context<'_>) {
         self.sender.handle_timeout(cx);
-        self.sender.courier.handle_timeout(cx.outbox, cx.now);
         self.pass_on_own(cx);
-        if let Role::Builder(exchange) = &mut self.role {
-            exchange.handle_timeout(cx.outbox, cx.now);
-            self.endpoint.handle_timeout(cx.outbox);
-        }
+        self.endpoint.handle_timeout(cx.outbox, cx.now);
+    }
+
+    /// Whether the builders' answers have lately come when they were due.
+    pub fn is_answered(&self, now: Moment) -> bool {
+        self.sender.is_answered(now)
     }
 
     /// Takes the receipts that the parcels' owner will want to hear of, oldest first.
@@ -308,18 +282,18 @@ impl Delivery {
 
     /// Totals since the start.
     pub fn stats(&self) -> DeliveryStats {
-        let (passed_on, dropped, signatures) = match &self.role {
-            Role::Builder(exchange) => {
+        let (passed_on, dropped, signatures) = match (&self.endpoint.exchange, &self.carrier) {
+            (Some(exchange), _) => {
                 (exchange.passed_on, exchange.dropped, exchange.signer.signatures)
             }
-            Role::Relay(carrier) => (carrier.carried, carrier.dropped, 0),
-            Role::Bystander => (0, 0, 0),
+            (None, Some(carrier)) => (carrier.carried, carrier.dropped, 0),
+            (None, None) => (0, 0, 0),
         };
         DeliveryStats { own: self.sender.stats, passed_on, dropped, signatures }
     }
 
-    fn carry(&mut self, from: LinkId, request: Option<Request>, cx: &mut Context<'_>) {
-        let (Role::Relay(carrier), Some(request)) = (&mut self.role, request) else { return };
+    fn carry(&mut self, from: LinkId, request: Option<(Request, u64)>, cx: &mut Context<'_>) {
+        let (Some(carrier), Some(request)) = (&mut self.carrier, request) else { return };
         let Sender { courier, builders, neighbours, .. } = &self.sender;
         let (all, builders) = (builders.others, courier.links_to(builders.ready(cx.now)));
         carrier.pass_on(from, request, Ways { builders, all, neighbours }, cx);
@@ -332,25 +306,25 @@ impl Delivery {
         statement: Arc<Statement>,
         cx: &mut Context<'_>,
     ) {
-        let (Some(to), is_urgent) = (path.pop().map(LinkId), !statement.is_all_well()) else {
+        let (Some(to), is_urgent) = (path.pop().map(LinkId), statement.is_urgent) else {
             return;
         };
         let reply = Message::from(CarryMessage::Reply(path, statement));
         // Any other kind of link would be ended for it.
         let may_ask = cx.intake.is_open(Origin::Gossip(to))
-            || matches!(self.role, Role::Builder(_)) && cx.intake.is_open(Origin::Courier(to));
+            || self.endpoint.exchange.is_some() && cx.intake.is_open(Origin::Courier(to));
         if may_ask && self.sender.neighbours.admits_reply(from, reply.encoded_len() as u64, cx.now)
         {
-            match &mut self.role {
-                Role::Builder(exchange) => exchange.send(to, reply, is_urgent, cx.outbox),
-                _ => cx.outbox.send(to, reply),
+            match &mut self.endpoint.exchange {
+                Some(exchange) => exchange.send(to, reply, is_urgent, cx.outbox),
+                None => cx.outbox.send(to, reply),
             }
         }
     }
 
     fn pass_on_own(&mut self, cx: &mut Context<'_>) {
         for request in self.sender.for_builders.drain(..) {
-            if let Role::Builder(exchange) = &mut self.role {
+            if let Some(exchange) = &mut self.endpoint.exchange {
                 exchange.pass_on(&request, &self.sender.neighbours, cx.outbox);
             }
         }

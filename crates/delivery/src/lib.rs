@@ -4,46 +4,35 @@
 //!
 //! | Part | What it does |
 //! |---|---|
-//! | `sender` | The loop: it sends each of the node's own *parcels*, waits for answers, tries the next way, and renews. |
+//! | `sender` | The node's own *parcels*, what the builders have said of them, and the one loop that sends, waits and tries the next way. |
 //! | [`Courier`] | The direct way. It has a *route* to each builder that publishes an address, so a slow, dead or lying builder spoils only its own. |
-//! | [`Endpoint`] | A builder's end of those links. The link proves who has answered, so it signs nothing. |
 //! | `carrier` | A relay passes its neighbours' parcels on, and the answers back. |
-//! | `exchange` | A builder signs for those, and passes them on to the other builders. |
+//! | [`Endpoint`] | A builder's end of both ways. It signs for what carriers bring, and passes that on to the other builders. |
 //!
-//! No answer is believed for long. Every few seconds each builder is asked about the parcels, whatever it last
-//! said, and what it lacks is sent again. A receipt that is not renewed expires. Events only make that quicker:
-//! a builder watches what it has answered, and gives notice when its pool changes its mind.
+//! A builder watches what it has answered, and gives notice when its pool changes its mind. Every few seconds it
+//! is asked about one or two parcels, and its answer says whether any notice has been missed. So one question keeps all
+//! its receipts standing, and without that they expire.
 
-mod answers;
-mod backlog;
 mod builders;
 mod carrier;
+mod contents;
 mod context;
 mod courier;
 mod delivery;
-mod dialer;
 mod endpoint;
-mod exchange;
 mod neighbours;
-mod notices;
 mod parcel;
-mod repeats;
-mod rounds;
-mod route;
 mod sender;
-mod signer;
 #[cfg(test)]
 mod tests;
-mod turns;
-mod watches;
+mod vouching;
 
+pub use contents::Contents;
 pub use context::Context;
-pub use courier::{BuilderRefusal, Courier, News, Receipts};
+pub use courier::{Courier, CourierStats};
 pub use delivery::{Delivery, DeliveryStats};
 pub use endpoint::{Endpoint, EndpointStats, heavier_twin};
-pub use parcel::Contents;
-pub use route::CourierStats;
-pub use sender::SenderStats;
+pub use sender::{BuilderRefusal, News, Receipts, SenderStats};
 
 /// Choices about the courier.
 #[derive(Clone, Debug, serde::Deserialize)]

@@ -32,6 +32,8 @@ pub(crate) struct Neighbours {
     for_payments: Option<Term>,
     /// The last that were first with a package's receipts, latest first.
     quickest: Links,
+    /// See [`Request::turn`](ferro_wire::carry::Request::turn).
+    pub turn: u8,
 }
 
 #[derive(Clone, Copy)]
@@ -88,6 +90,7 @@ impl Neighbours {
         if self.for_payments.is_none_or(|term| term.until <= now) {
             let relay = self.peers.iter().filter(|(bit, _)| *bit == 0).choose(rng);
             let &(_, link) = relay.or_else(|| self.peers.iter().choose(rng))?;
+            self.turn = rng.random();
             self.for_payments = Some(Term { link, until: now + TERM, has_delivered: false });
         }
         self.for_payments.map(|term| term.link)
@@ -106,7 +109,7 @@ impl Neighbours {
     }
 
     /// Most builders have signed for a parcel, and this link brought the last of those receipts.
-    pub fn note_success(&mut self, link: LinkId, is_package: bool, now: Moment) {
+    pub fn note_success(&mut self, link: LinkId, is_package: bool, is_retry: bool, now: Moment) {
         if is_package {
             self.quickest.retain(|other| *other != link);
             self.quickest.insert(0, link);
@@ -116,14 +119,16 @@ impl Neighbours {
             Some(term) if term.link == link => term.has_delivered = true,
             Some(Term { has_delivered: true, .. }) => {}
             // Only after a failure, or a spy could win the place by being quick.
-            _ if is_package => {}
+            _ if is_package || !is_retry => {}
             term => *term = Some(Term { link, until: now + TERM, has_delivered: true }),
         }
     }
 
     /// Most builders have not answered what went by this link.
     pub fn note_failure(&mut self, link: LinkId) {
-        self.for_payments.take_if(|term| term.link == link);
+        if self.for_payments.take_if(|term| term.link == link).is_some() {
+            self.turn = self.turn.wrapping_add(1);
+        }
         self.quickest.retain(|other| *other != link);
     }
 

@@ -1,97 +1,150 @@
-//! A package in the courier's hands.
+//! One of the node's own packages or payments, and what each builder has said of it.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
-use ferro_chain::Tx;
-use ferro_wire::MAX_MESSAGE_BYTES;
-use ferro_wire::carry::Body;
-use ferro_wire::courier::{BuilderSet, MAX_PARCEL_TXS};
+use ferro_pool::Refusal;
+use ferro_relay::heartbeats::bit_of;
+use ferro_wire::carry::{Finding, Key};
+use ferro_wire::courier::{BuilderSet, ParcelId, Priority};
+use ferro_wire::{LinkId, Moment};
+use smallvec::SmallVec;
 
-/// What a request and its answer cost beyond their contents.
-const REQUEST_COST_BYTES: u64 = 64;
-/// What each transaction adds to a check.
-const NAME_COST_BYTES: u64 = 16;
+use crate::Contents;
+use crate::builders::positions;
+use crate::vouching::Vouching;
 
-/// It leaves a message room for the longest path.
-pub(super) const MAX_REQUEST_BYTES: u64 = MAX_MESSAGE_BYTES as u64 - 256;
+/// Best first.
+pub(crate) type Parcels = BTreeMap<ParcelId, Box<Parcel>>;
 
-/// The transactions of a parcel.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Contents {
-    /// Those that the builders are to hold.
-    pub txs: Arc<[Tx]>,
-    /// Confirmed members without which those would be several packages, and could not pay for each other.
-    pub joints: Box<[Tx]>,
+/// What one builder has vouched for: on our own link, and in signed statements about payments and about packages.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Vouchings {
+    pub direct: Vouching,
+    pub signed: [Vouching; 2],
 }
 
-impl<T: Into<Arc<[Tx]>>> From<T> for Contents {
-    fn from(txs: T) -> Self {
-        Self { txs: txs.into(), joints: Box::default() }
-    }
+#[derive(Debug, Default)]
+pub(crate) struct Parcel {
+    pub contents: Contents,
+    /// A payment's source is to stay hidden.
+    pub is_package: bool,
+    /// Whether it may have a deadline.
+    pub is_urgent: bool,
+    /// Whether it has yet to be delivered for the first time.
+    pub is_new: bool,
+    /// Whether its wallet has been told that it is delivered.
+    pub is_told: bool,
+    /// Then it is kept only until the `direct` builders have answered.
+    pub is_confirmed: bool,
+    /// The builders that the courier may show it to.
+    pub direct: BuilderSet,
+    /// What it pays, which is more than its id says once a cheap ancestor has confirmed.
+    pub priority: Priority,
+    /// Its serial with carriers, which must not tie it to what the courier sends.
+    pub salt: u64,
+    /// Its names with carriers. It gets another each time that it sheds a confirmed member.
+    pub keys: SmallVec<[Key; 1]>,
+    pub answers: Answers,
+    pub attempt: Option<Box<Attempt>>,
 }
 
-impl Contents {
-    /// All that an offer has.
-    pub(super) fn whole(&self) -> Arc<[Tx]> {
-        if self.joints.is_empty() { self.txs.clone() } else { self.iter().cloned().collect() }
-    }
-
-    /// What an offer weighs in its sender's budget.
-    pub(super) fn cost_bytes(&self) -> u64 {
-        parcel_cost_bytes(self.iter())
-    }
-
-    /// Only a deep reorganization makes a package that fits no message, and no pool would take it whole.
-    pub(super) fn fits(&self) -> bool {
-        self.iter().count() <= MAX_PARCEL_TXS && self.cost_bytes() <= MAX_REQUEST_BYTES
-    }
-
-    pub(super) fn iter(&self) -> impl Iterator<Item = &Tx> {
-        self.joints.iter().chain(&*self.txs)
-    }
+/// Each builder's last answer.
+#[derive(Debug, Default)]
+pub(crate) struct Answers {
+    /// Those that have answered, those of them that hold it, and those that have signed.
+    pub given: BuilderSet,
+    pub holding: BuilderSet,
+    pub signed: BuilderSet,
+    /// The low half of each one's tick.
+    ticks: Vec<u32>,
+    /// Each stays until its builder gives another answer to the parcel itself.
+    pub refusals: Vec<(u16, Box<Refusal>, Moment)>,
 }
 
-/// What a check of this many transactions weighs in its sender's budget.
-pub(super) fn check_cost_bytes(names: usize) -> u64 {
-    REQUEST_COST_BYTES + NAME_COST_BYTES * names as u64
-}
-
-/// The same for a request through a carrier.
-pub(super) fn request_bytes(body: &Body) -> u64 {
-    match body {
-        Body::Parcel(_, txs) => parcel_cost_bytes(txs.iter()),
-        Body::Questions(all) => {
-            check_cost_bytes(all.iter().map(|question| 1 + question.names.len()).sum())
-        }
-    }
-}
-
-fn parcel_cost_bytes<'a>(txs: impl Iterator<Item = &'a Tx>) -> u64 {
-    REQUEST_COST_BYTES + txs.map(|tx| u64::from(tx.size())).sum::<u64>()
-}
-
-#[derive(Debug)]
-pub(super) struct Parcel {
-    pub(super) contents: Contents,
-    /// A small number that no other parcel has: its place in each route's receipts.
-    pub(super) place: usize,
-    /// It is kept only for the builders that have not answered.
-    pub(super) is_confirmed: bool,
-    /// A payment is shown only to the builders that carriers have not reached.
-    pub(super) builders: BuilderSet,
+/// The wait for some builders' answers.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Attempt {
+    /// Those that owe one, and those that have been sent the parcel again for saying that they lack it.
+    pub silent: BuilderSet,
+    pub resent: BuilderSet,
+    /// How many more answers make most of them.
+    pub answers_left: u32,
+    pub began_at: Moment,
+    pub due_at: Moment,
+    pub retries: u8,
+    /// The one carrier that it began with.
+    pub carrier: Option<LinkId>,
 }
 
 impl Parcel {
-    pub(super) fn is_package(&self) -> bool {
-        self.builders == BuilderSet::MAX
+    /// What carriers call it.
+    pub fn carried_id(&self) -> ParcelId {
+        ParcelId { priority: self.priority, serial: self.salt }
     }
 
-    pub(super) fn is_for(&self, bit: BuilderSet) -> bool {
-        includes(self.builders, bit)
+    /// The builders that owe an answer.
+    pub fn silent(&self) -> BuilderSet {
+        self.attempt.as_ref().map_or(0, |attempt| attempt.silent)
+    }
+
+    /// Those of `builders` whose answers still count, and those of them that need not be asked again.
+    pub fn answered(
+        &self,
+        builders: BuilderSet,
+        all: &[Vouchings],
+        now: Moment,
+    ) -> [BuilderSet; 2] {
+        let [mut counting, mut sure] = [0; 2];
+        for builder in positions(builders & self.answers.given) {
+            let (bit, Vouchings { direct, signed }) = (bit_of(builder), &all[usize::from(builder)]);
+            let way = if self.answers.signed & bit == 0 {
+                direct
+            } else {
+                &signed[usize::from(self.is_package)]
+            };
+            if let Some(is_sure) = way.is_sure(self.answers.ticks[usize::from(builder)], now) {
+                counting |= bit;
+                sure |= if is_sure { bit } else { 0 };
+            }
+        }
+        [counting, sure]
     }
 }
 
-/// The full set also has the builders that have no bit.
-pub(super) fn includes(builders: BuilderSet, bit: BuilderSet) -> bool {
-    builders == BuilderSet::MAX || builders & bit != 0
+impl Answers {
+    /// The builders whose refusals pass a test.
+    pub fn refusing(&self, is_chosen: impl Fn(&Refusal, Moment) -> bool) -> BuilderSet {
+        let chosen = self.refusals.iter().filter(|(_, refusal, at)| is_chosen(refusal, *at));
+        chosen.map(|(builder, ..)| bit_of(*builder)).sum()
+    }
+
+    /// Whether a builder has signed something of this stamp or a little later. No statement that is much older is read.
+    pub fn has_signed_since(&self, builder: u16, stamp: u64) -> bool {
+        self.signed & bit_of(builder) != 0
+            && self.ticks[usize::from(builder)].wrapping_sub(stamp as u32) < 1 << 16
+    }
+
+    /// Takes a finding from `at`, and returns whether it is a refusal that says something new.
+    pub fn note(
+        &mut self,
+        builder: u16,
+        (tick, is_signed): (u64, bool),
+        finding: Finding,
+        at: Moment,
+    ) -> bool {
+        let (bit, place) = (bit_of(builder), usize::from(builder));
+        self.ticks.resize(self.ticks.len().max(place + 1), 0);
+        self.ticks[place] = tick as u32;
+        self.given |= bit;
+        self.holding = self.holding & !bit | if finding == Finding::Holding { bit } else { 0 };
+        self.signed = self.signed & !bit | if is_signed { bit } else { 0 };
+        if !matches!(finding, Finding::Holding | Finding::Refused(..)) {
+            return false;
+        }
+        let old = self.refusals.extract_if(.., |(other, ..)| *other == builder).next();
+        let Finding::Refused(_, refusal) = finding else { return false };
+        let is_new = old.is_none_or(|(_, old, _)| old != refusal);
+        self.refusals.push((builder, refusal, at));
+        is_new
+    }
 }

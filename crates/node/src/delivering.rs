@@ -63,7 +63,7 @@ impl Node {
             Effect::Retry(id) => self.delivery.retry(id, now),
             Effect::Forget(id) => self.delivery.forget(id),
             Effect::Confirmed(id) => self.delivery.handle_confirmed(id, now),
-            Effect::Audit => self.delivery.courier_mut().handle_block(),
+            Effect::Audit => self.delivery.handle_block(),
             Effect::Remind(txs) => {
                 self.gossip.remind(txs.iter().filter_map(|tx| self.pool.key_of(&tx.txid())));
             }

@@ -91,9 +91,6 @@ impl Node {
 
     fn hear(&mut self, peer: &Peer, heartbeat: &Arc<Heartbeat>, proof: Option<&Proof>) {
         let (status, now) = (heartbeat.status, self.clock.now);
-        if peer.purpose == Purpose::Courier && status.is_ready {
-            self.delivery.courier_mut().handle_status(peer.link, &status, &mut self.outbox, now);
-        }
         let before = self.last_word_of(heartbeat.builder).filter(|word| word.is_fresh(now));
         let before = before.map(|word| word.status);
         if !self.is_news(peer.link, heartbeat, proof) {
@@ -101,7 +98,7 @@ impl Node {
         }
         if let Some(word) = self.listener.words_of(heartbeat.builder).and_then(|words| words.last())
         {
-            self.delivery.handle_word(heartbeat.builder, word);
+            self.delivery.handle_word(heartbeat.builder, word, now);
         }
         self.drive_readiness(Readiness::review_freshness);
         if self.saved.awaited_round().is_some() {

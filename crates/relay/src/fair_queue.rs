@@ -23,6 +23,11 @@ impl<K: Copy + Ord, V> FairQueue<K, V> {
         self.by_age.insert(arrival, key);
     }
 
+    /// Looks an entry up.
+    pub fn get(&self, key: K) -> Option<&V> {
+        self.entries.get(&key).map(|(_, value)| value)
+    }
+
     /// Takes an entry out of its turn.
     pub fn remove(&mut self, key: K) -> Option<V> {
         let (arrival, value) = self.entries.remove(&key)?;

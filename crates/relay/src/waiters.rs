@@ -5,13 +5,13 @@
 //! only marks its key, and the owner takes the waiters a few at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 /// Waiters, each filed under a few keyed hashes. `E` says what happened to a key.
 #[derive(Debug)]
 pub struct Waiters<W, E> {
     /// `None` is never stored. It is where the range of a key starts.
     by_key: BTreeSet<(u64, Option<W>)>,
-    key_count: usize,
     marked: BTreeMap<u64, E>,
 }
 
@@ -19,7 +19,6 @@ impl<W: Copy + Ord, E: Copy> Waiters<W, E> {
     /// Files a waiter under each key.
     pub fn insert(&mut self, waiter: W, keys: &[u64]) {
         for key in keys {
-            self.key_count += usize::from(self.first(*key).is_none());
             self.by_key.insert((*key, Some(waiter)));
         }
     }
@@ -27,14 +26,8 @@ impl<W: Copy + Ord, E: Copy> Waiters<W, E> {
     /// Undoes that.
     pub fn remove(&mut self, waiter: W, keys: &[u64]) {
         for key in keys {
-            let was_filed = self.by_key.remove(&(*key, Some(waiter)));
-            self.key_count -= usize::from(was_filed && self.first(*key).is_none());
+            self.by_key.remove(&(*key, Some(waiter)));
         }
-    }
-
-    /// How many keys have a waiter.
-    pub fn key_count(&self) -> usize {
-        self.key_count
     }
 
     /// How many filings there are.
@@ -69,13 +62,20 @@ impl<W: Copy + Ord, E: Copy> Waiters<W, E> {
             let waiter = self.first(key);
             self.by_key.remove(&(key, waiter));
             if self.first(key).is_none() {
-                self.key_count -= usize::from(waiter.is_some());
                 self.marked.remove(&key);
             }
             if let Some(waiter) = waiter {
                 return Some((waiter, event));
             }
         }
+    }
+
+    /// The filing that follows `last`, or else the first, with its key.
+    pub fn next_after(&self, last: Option<(u64, W)>) -> Option<(u64, W)> {
+        let start =
+            last.map_or(Bound::Unbounded, |(key, waiter)| Bound::Excluded((key, Some(waiter))));
+        let &(key, waiter) = self.by_key.range((start, Bound::Unbounded)).next()?;
+        Some((key, waiter?))
     }
 
     fn first(&self, key: u64) -> Option<W> {
@@ -85,6 +85,6 @@ impl<W: Copy + Ord, E: Copy> Waiters<W, E> {
 
 impl<W, E> Default for Waiters<W, E> {
     fn default() -> Self {
-        Self { by_key: BTreeSet::new(), key_count: 0, marked: BTreeMap::new() }
+        Self { by_key: BTreeSet::new(), marked: BTreeMap::new() }
     }
 }

@@ -43,12 +43,18 @@ pub enum CarryMessage {
 pub struct Request {
     /// The way back.
     pub path: Path,
+    /// A random number that stands for the source. Builders keep its notices under that.
+    pub asker: u64,
     /// The builders that the receiver is to reach.
     pub wanted: BuilderSet,
-    /// Whether it is a package, which waits for no batch.
+    /// Whether it may have a deadline, so that it waits for no batch.
     pub is_urgent: bool,
     /// Whether it should go to each of those builders, and not through one of them.
     pub is_wide: bool,
+    /// Whether the asker's notices are to come back this way from now on.
+    pub subscribes: bool,
+    /// Picks the builder that passes it on. The source picks another when that fails.
+    pub turn: u8,
     /// Higher goes first among the requests of one link. Each carrier lowers it for a busy neighbour.
     pub rank: u8,
     /// What is wanted.
@@ -77,6 +83,10 @@ pub enum Finding {
     Lacking,
     /// The pool refused the bytes that have this [`digest_of`], so a spoiled copy proves nothing.
     Refused(u64, Box<Refusal>),
+    /// Unasked: it was held, and has left the pool.
+    Lost,
+    /// Unasked: it was not held, and it or what stood in its way has come or gone.
+    Hint,
 }
 
 /// One builder's findings for one asker. They prove nothing until [`is_genuine`](Self::is_genuine) has passed.
@@ -86,6 +96,13 @@ pub struct Statement {
     pub builder: u16,
     /// When it was signed, by the [stamps](crate::heartbeat::Heartbeat::stamp) of that builder's heartbeats.
     pub stamp: u64,
+    /// That of the requests.
+    pub asker: u64,
+    /// Present on the way that the asker has subscribed by. What the builder has signed for it after this stamp is
+    /// still so, unless these findings say otherwise.
+    pub quiet_since: Option<u64>,
+    /// Whether it waits for no batch.
+    pub is_urgent: bool,
     /// Oldest first.
     pub findings: Vec<(Key, Finding)>,
     /// The way from its [`leaf`](Self::leaf) to the root of all the statements that were signed together.
@@ -102,22 +119,26 @@ impl Request {
 
     /// Anything else that starts at this node, for one builder to pass on.
     pub fn patient(wanted: BuilderSet, body: Body) -> Self {
-        Self { path: Path::new(), wanted, is_urgent: false, is_wide: false, rank: u8::MAX, body }
+        let (path, asker, is_urgent, is_wide, subscribes, turn) = Default::default();
+        Self { path, asker, wanted, is_urgent, is_wide, subscribes, turn, rank: u8::MAX, body }
     }
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        let (path, wanted) = (read_path(reader)?, BuilderSet::from_le_bytes(reader.array()?));
-        let (is_urgent, is_wide, rank) = (reader.flag()?, reader.flag()?, reader.u8()?);
+        let (path, asker) = (read_path(reader)?, reader.u64()?);
+        let wanted = BuilderSet::from_le_bytes(reader.array()?);
+        let (is_urgent, is_wide, subscribes) = (reader.flag()?, reader.flag()?, reader.flag()?);
+        let (turn, rank) = (reader.u8()?, reader.u8()?);
         let body = match reader.flag()? {
             false => Body::Parcel(ParcelId::read(reader)?, read_parcel(reader)?),
             true => Body::Questions(reader.list(MAX_ASKED, Question::read)?.into()),
         };
-        Ok(Self { path, wanted, is_urgent, is_wide, rank, body })
+        Ok(Self { path, asker, wanted, is_urgent, is_wide, subscribes, turn, rank, body })
     }
 
     fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
-        write_path(writer, &self.path).bytes(&self.wanted.to_le_bytes());
-        writer.flag(self.is_urgent).flag(self.is_wide).u8(self.rank);
+        write_path(writer, &self.path).u64(self.asker).bytes(&self.wanted.to_le_bytes());
+        writer.flag(self.is_urgent).flag(self.is_wide).flag(self.subscribes);
+        writer.u8(self.turn).u8(self.rank);
         match &self.body {
             Body::Parcel(id, txs) => id.write(writer.flag(false)).list(txs, Writer::tx),
             Body::Questions(questions) => writer.flag(true).list(questions, Question::write),
@@ -153,6 +174,12 @@ pub fn digest_of(txs: &[Tx]) -> u64 {
 }
 
 impl Statement {
+    /// One that is yet to be signed, and vouches for nothing else.
+    pub fn new(builder: u16, stamp: u64, asker: u64, findings: Vec<(Key, Finding)>) -> Self {
+        let (quiet_since, is_urgent, siblings, signature) = (None, false, Vec::new(), [0; 64]);
+        Self { builder, stamp, asker, quiet_since, is_urgent, findings, siblings, signature }
+    }
+
     /// The hash of what it says.
     pub fn leaf(&self) -> Nonce {
         let mut bytes = Vec::with_capacity(64 + 9 * self.findings.len());
@@ -182,28 +209,36 @@ impl Statement {
     }
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        let (builder, stamp) = (reader.u16()?, reader.u64()?);
+        let (builder, stamp, asker) = (reader.u16()?, reader.u64()?, reader.u64()?);
+        let quiet_since = reader.varint()?.checked_sub(1).map(|span| stamp.wrapping_sub(span));
+        let is_urgent = reader.flag()?;
         let findings = reader.list(MAX_FINDINGS, |reader| {
             let key = Key(reader.u64()?);
             match reader.u8()? {
                 0 => Ok((key, Finding::Holding)),
                 1 => Ok((key, Finding::Lacking)),
                 2 => Ok((key, Finding::Refused(reader.u64()?, read_refusal(reader)?))),
+                3 => Ok((key, Finding::Lost)),
+                4 => Ok((key, Finding::Hint)),
                 _ => Err(WireError::Invalid("finding")),
             }
         })?;
         let siblings = reader.list(MAX_SIBLINGS, |reader| reader.array().map(Nonce))?;
-        Ok(Self { builder, stamp, findings, siblings, signature: reader.array()? })
+        let signature = reader.array()?;
+        Ok(Self { builder, stamp, asker, quiet_since, is_urgent, findings, siblings, signature })
     }
 
     fn write_unsigned<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
-        writer.u16(self.builder).u64(self.stamp).list(&self.findings, |writer, (key, finding)| {
-            match finding {
-                Finding::Holding => writer.u64(key.0).u8(0),
-                Finding::Lacking => writer.u64(key.0).u8(1),
-                Finding::Refused(digest, refusal) => {
-                    write_refusal(writer.u64(key.0).u8(2).u64(*digest), refusal)
-                }
+        let quiet_for = self.quiet_since.map(|since| self.stamp.wrapping_sub(since));
+        writer.u16(self.builder).u64(self.stamp).u64(self.asker);
+        writer.varint(quiet_for.map_or(0, |span| span.saturating_add(1))).flag(self.is_urgent);
+        writer.list(&self.findings, |writer, (key, finding)| match finding {
+            Finding::Holding => writer.u64(key.0).u8(0),
+            Finding::Lacking => writer.u64(key.0).u8(1),
+            Finding::Lost => writer.u64(key.0).u8(3),
+            Finding::Hint => writer.u64(key.0).u8(4),
+            Finding::Refused(digest, refusal) => {
+                write_refusal(writer.u64(key.0).u8(2).u64(*digest), refusal)
             }
         })
     }

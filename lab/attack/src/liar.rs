@@ -52,12 +52,14 @@ impl Liar {
         tally.note("receipts_replayed", statements.len() as u64);
         for (&builder, &(stamp, heard_at)) in &self.stamps {
             let recorded = self.recorded.get(&builder);
+            let stamp = stamp + (now - heard_at).as_millis() as u64;
+            let findings = keys.iter().map(|key| (*key, Finding::Holding)).collect();
             let mut statement = Statement {
-                builder,
-                stamp: stamp + (now - heard_at).as_millis() as u64,
-                findings: keys.iter().map(|key| (*key, Finding::Holding)).collect(),
+                quiet_since: Some(0),
+                is_urgent: true,
                 siblings: recorded.map(|old| old.siblings.clone()).unwrap_or_default(),
                 signature: recorded.map_or([0; 64], |old| old.signature),
+                ..Statement::new(builder, stamp, request.asker, findings)
             };
             // A node may stop listening at the first forgery, so the good signature goes first.
             if let Some(key) = self.accomplice.as_ref().filter(|key| key.index() == builder) {

@@ -1,24 +1,34 @@
 //! The loop's steps, and the timers that lead from one to the next.
+//!
+//! A parcel that builders owe an answer has an *attempt*, whose timer leads to the next way. A *round* goes
+//! through all parcels, and asks wherever a builder is not known to have the last word. It also asks each builder
+//! about the best parcel that it has answered for, and about a few in turn, so that it vouches for the rest.
 
-use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::time::Duration;
 
-use ferro_relay::Budget;
-use ferro_relay::heartbeats::bit_of;
-use ferro_wire::carry::{Body, MAX_ASKED, Request};
-use ferro_wire::courier::{BuilderSet, ParcelId, Question};
+use ferro_wire::courier::{BuilderSet, ParcelId};
 use ferro_wire::{LinkId, Moment};
+use rand::Rng;
 
-use super::{DOUBTFUL_PAYMENTS, Sender, Shipment, WAIT};
-use crate::Context;
-use crate::neighbours::Links;
-use crate::parcel::request_bytes;
+use super::Sender;
+use crate::builders::missing;
+use crate::parcel::Attempt;
+use crate::{Context, Courier};
 
-/// The time between renewals. All of a node's go together, so that they share messages.
-pub(super) const ROUND: Duration = Duration::from_secs(4);
+/// The least that answers are waited for, for a patient parcel and for an urgent one, and the most. In between
+/// it is twice what they have lately taken.
+pub(super) const LEAST_WAITS: [Duration; 2] =
+    [Duration::from_millis(1_500), Duration::from_millis(800)];
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// The payments that go by courier before their time is up, or to builders that do sign for others. Those are
+/// overloaded, and would otherwise be sent all the traffic a second time. Half is kept for new payments.
+pub(super) const DOUBTFUL_PAYMENTS: (u64, u64) = (4, 128);
+/// The least and the most time between rounds. Nodes that a block has set going together drift apart.
+const ROUND: [Duration; 2] = [Duration::from_secs(3), Duration::from_millis(3_600)];
 /// The least time between the loop's turns, unless one leaves work undone.
-const TURN: Duration = Duration::from_millis(100);
-/// A parcel is sent again at most once in this time, however fast a rival's bump loop displaces it.
+const TURN: Duration = Duration::from_millis(50);
+/// A notice has a parcel sent again at most once in this time, however fast a rival's bump loop displaces it.
 const REST: Duration = Duration::from_millis(400);
 /// A payment goes by courier once builders have been silent for this long. That takes under two seconds more.
 const LAST_RESORT: Duration = Duration::from_millis(7_500);
@@ -26,322 +36,403 @@ const LAST_RESORT: Duration = Duration::from_millis(7_500);
 const LAST_RESORT_AGAIN: Duration = Duration::from_millis(4_500);
 /// No carrier leads to a builder that has signed nothing for us in this time.
 const UNREACHED: Duration = Duration::from_secs(7);
-/// The shipments that are looked at in one turn, and the parcels that are sent in one.
+/// What a package pays changes with its relatives. So each round offers this many that floors seem to keep out,
+/// and any other after this long.
+const LONG_SHOTS: (usize, Duration) = (16, Duration::from_secs(60));
+/// The parcels that a round asks after in turn, on average.
+const IN_TURN: u64 = 2;
+/// The attempts that one turn looks at, and the parcels that it takes a round through.
 const LOOKS_PER_TURN: usize = 512;
-const SENDS_PER_TURN: usize = 512;
-/// Each round looks at this many of the courier's best parcels, and at as many of the others in turn.
-const SWEPT: usize = 256;
+const REVIEWS_PER_TURN: usize = 4_096;
+
+#[derive(Default)]
+pub(super) struct Timers {
+    /// The builders for which a round is wanted before its time.
+    pub hurried: BuilderSet,
+    round: Option<Round>,
+    rounds: u64,
+    next_round_at: Moment,
+    next_turn_at: Moment,
+    rest_ends_at: Moment,
+    has_stalled: bool,
+    /// Until when the last attempt that most builders left unanswered is held against them.
+    unanswered_until: Moment,
+}
+
+struct Round {
+    builders: BuilderSet,
+    is_regular: bool,
+    last: Option<ParcelId>,
+    /// The builders that are yet to be asked: directly, and through carriers about a payment and about a package.
+    unasked: [BuilderSet; 3],
+    long_shots: usize,
+}
 
 impl Sender {
     pub fn poll_timeout(&self) -> Moment {
-        let timers = [
-            self.due.first().map(|(at, _)| *at),
-            self.on_trial.front().map(|(at, _)| *at),
-            (!self.asking.is_empty()).then(|| self.questions.solvent_at()),
-            (!self.lacked.is_empty()).then_some(self.next_resend_at),
-            (!self.courier.is_idle()).then_some(self.next_round_at),
-        ];
-        let turn_at = timers.into_iter().flatten().min().unwrap_or(Moment::NEVER);
-        turn_at.max(self.next_turn_at)
+        self.turn_at().min(self.courier.poll_timeout())
     }
 
     pub fn handle_timeout(&mut self, cx: &mut Context<'_>) {
-        let (now, due_at) = (cx.now, self.poll_timeout());
-        if now < due_at {
+        if self.turn_at() <= cx.now {
+            self.take_turn(cx);
+        }
+        self.courier.handle_timeout(&self.parcels, cx.outbox, cx.now);
+    }
+
+    /// Whether most builders have lately answered in time.
+    pub fn is_answered(&self, now: Moment) -> bool {
+        self.timers.unanswered_until <= now
+    }
+
+    /// Brings the next round forward.
+    pub fn hurry_round(&mut self) {
+        self.timers.next_round_at = Moment::START;
+    }
+
+    pub(super) fn plan_round(&mut self, now: Moment) {
+        self.timers.next_round_at = now + self.rng.random_range(ROUND[0]..ROUND[1]);
+        self.timers.hurried = 0;
+    }
+
+    pub(super) fn wait(&self, is_urgent: bool) -> Duration {
+        (2 * self.lags[usize::from(is_urgent)])
+            .clamp(LEAST_WAITS[usize::from(is_urgent)], LONGEST_WAIT)
+    }
+
+    /// Asks these builders about a parcel, each by the best way.
+    pub(super) fn ask(&mut self, id: ParcelId, builders: BuilderSet, now: Moment) {
+        if builders == 0 {
             return;
         }
-        self.next_turn_at = now + TURN;
-        // After a stall of ours, nobody counts as silent until the answers that waited have been read.
-        let look_at = self.due.first().map_or(now, |(at, _)| due_at.max(*at));
-        if now - look_at > 5 * TURN && !std::mem::replace(&mut self.has_stalled, true) {
-            self.next_turn_at = now + 3 * TURN;
-            return;
-        }
-        self.has_stalled = false;
-        if self.next_round_at <= now {
-            self.next_round_at = now + ROUND;
-            self.sweep(cx);
-        }
-        for looks in 1.. {
-            if let Some((_, id)) = self.on_trial.pop_front_if(|(at, _)| *at <= now) {
-                self.adopt(id, true, cx);
-            } else if let Some(&(_, id)) = self.due.first().filter(|(at, _)| *at <= now) {
-                self.look(id, cx);
-            } else {
-                break;
-            }
-            if looks == LOOKS_PER_TURN {
-                self.next_turn_at = now;
-                break;
-            }
-        }
-        self.resend(cx);
-        self.ask(cx);
+        let [direct, carried] = self.ways(id, builders, now);
+        self.courier.ask(id, direct);
+        let unreached = self.builders.unreached(carried, now.earlier_by(UNREACHED));
+        let running = self.builders.running(now);
+        self.ask_by_carrier(id, carried & running & !unreached | missing(running, unreached));
     }
 
-    /// A new link may end a partition, so the best packages that builders owe an answer cross it at once.
-    pub fn handle_carrier_up(&mut self, link: LinkId, cx: &mut Context<'_>) {
-        let is_stuck = |shipment: &&Shipment| {
-            shipment.is_package && shipment.attempt.is_some() && shipment.silent != 0
-        };
-        for shipment in self.shipments.values().take(LOOKS_PER_TURN).filter(is_stuck) {
-            send(&shipment.request(shipment.silent), &[link], &mut self.first[1], cx);
-        }
+    /// Sends a parcel to those of these builders that may take it. Returns the others.
+    pub(super) fn mend(&mut self, id: ParcelId, builders: BuilderSet, now: Moment) -> BuilderSet {
+        let parcel = &self.parcels[&id];
+        // A package's wallet wants the quote too.
+        let quoted = parcel.answers.refusing(|_, at| now - at < LONG_SHOTS.1);
+        let wanting = self.builders.taking(parcel.priority, now)
+            | if parcel.is_package { !quoted } else { 0 };
+        // A builder that goes on lacking it is left to the timer, or it could have the parcel sent without end.
+        let resent = parcel.attempt.as_ref().map_or(0, |attempt| attempt.resent);
+        let [direct, carried] = self.ways(id, builders & wanting, now);
+        self.courier.offer_again(id, direct);
+        self.resend_by_carrier(id, carried & !resent);
+        builders & !wanting
     }
 
-    /// A builder has a new tip, so the best packages that it has refused, or not answered, go to it again at once.
-    pub fn handle_builders_block(&mut self, builder: u16) {
-        let bit = bit_of(builder);
-        for (id, shipment) in self.shipments.iter_mut().take(4 * LOOKS_PER_TURN) {
-            let has_refused =
-                || shipment.signed.refusals.iter().any(|(other, ..)| *other == builder);
-            if shipment.is_package
-                && (shipment.is_new && shipment.silent & bit != 0 || has_refused())
-            {
-                (shipment.lacking, shipment.is_new) = (shipment.lacking | bit, true);
-                self.lacked.insert(*id);
-            }
-        }
+    /// Sends a parcel to one builder as if for the first time.
+    pub(super) fn send_anew(&mut self, id: ParcelId, builder: BuilderSet, now: Moment) {
+        let [direct, carried] = self.ways(id, builder, now);
+        self.parcels.entry(id).and_modify(|parcel| parcel.is_new |= carried != 0);
+        self.courier.offer_first(id, direct);
+        self.resend_by_carrier(id, carried);
     }
 
-    pub(super) fn send_first(&mut self, id: ParcelId, cx: &mut Context<'_>) {
-        let shipment = self.shipments.get_mut(&id).expect("it has just been made");
-        let request =
-            Request { is_wide: shipment.is_package, ..shipment.request(self.builders.others) };
-        let (budget, mut carrier) = (&mut self.first[usize::from(shipment.is_package)], None);
-        if self.builders.own != 0 {
-            self.for_builders.push(request);
-        } else if shipment.is_package {
-            send(&request, &self.neighbours.for_package(cx.routes), budget, cx);
-        } else {
-            let link = self.neighbours.for_payment(&mut self.rng, cx.now);
-            carrier = link.filter(|link| send(&request, &[*link], budget, cx));
-        }
-        shipment.is_new = true;
-        shipment.expect(self.builders.others, carrier, cx.now);
-        self.stats.sent += 1;
-    }
-
-    /// Finds the courier's parcels that some builders no longer answer it about.
-    fn sweep(&mut self, cx: &mut Context<'_>) {
-        if !self.permissions.packages_by_carrier {
-            return;
-        }
-        let lot = |after| Vec::from_iter(self.courier.open_after(after).take(SWEPT));
-        let best = lot(None);
-        let others = lot(self.last_swept.max(best.last().copied()));
-        self.last_swept = others.last().copied().filter(|_| others.len() == SWEPT);
-        best.into_iter().chain(others).for_each(|id| self.adopt(id, false, cx));
-    }
-
-    /// Makes one of the courier's parcels a shipment, if builders have not answered it.
-    fn adopt(&mut self, id: ParcelId, is_new: bool, cx: &mut Context<'_>) {
-        let contents = self.courier.contents(id).filter(|_| !self.shipments.contains_key(&id));
-        let Some(contents) = contents else { return };
-        let missing =
-            self.builders.audience(id.priority, cx.now).missing(!self.courier.answered(id, cx.now));
-        let was_delivered = missing != 0 && self.courier.delivery(id, cx.now).is_some();
-        if missing == 0 || !self.insert(id, contents.clone(), true, cx) {
-            return;
-        }
-        let shipment = self.shipments.get_mut(&id).expect("it has just been made");
-        (shipment.is_new, shipment.is_told) = (is_new, was_delivered);
-        if is_new {
-            shipment.expect(missing, None, cx.now);
-            self.send_to_all(id, missing, cx);
-        } else {
-            self.asking.insert(id);
-        }
-    }
-
-    /// Takes a shipment's next step.
-    fn look(&mut self, id: ParcelId, cx: &mut Context<'_>) {
-        let (now, wait) = (cx.now, self.wait());
-        let shipment = self.shipments.get_mut(&id).expect("it is due");
-        let (audience, answered) =
-            (self.builders.audience(shipment.priority, now), self.courier.answered(id, now));
-        if shipment.is_package && answered != 0 && audience.missing(!answered) == 0 {
-            self.review_delivery(id, now);
-            return self.remove(id);
-        }
-        let missing = audience.missing(shipment.silent & !answered);
-        let Some(attempt) = &mut shipment.attempt else {
-            self.asking.insert(id);
-            return self.look_again_at(id, self.next_round_at);
-        };
-        let age = now - attempt.began_at;
-        if missing == 0 {
-            (shipment.attempt, shipment.is_new, shipment.resent) = (None, false, 0);
-            return self.look_again_at(id, self.next_round_at);
-        }
-        let is_unheard = attempt.answers_left > 0;
-        if let Some(carrier) = attempt.carrier.take().filter(|_| is_unheard) {
-            self.neighbours.note_failure(carrier);
-        }
-        let unreached = self.builders.unreached(missing, now.earlier_by(UNREACHED));
-        if is_unheard && unreached == 0 && attempt.retries == 0 {
-            self.lag = (31 * self.lag + wait) / 32;
-        }
-        attempt.retries = attempt.retries.saturating_add(1);
-        let retries = attempt.retries;
-        let mut next_at = now + if retries > 3 { ROUND } else { wait };
-        if !shipment.is_package
-            && self.permissions.payments_by_courier
-            && self.courier.leaves_out(id, missing)
-        {
-            let patience = if shipment.is_new { LAST_RESORT } else { LAST_RESORT_AGAIN };
-            let is_overdue = age >= patience;
-            let kept = if shipment.is_new { 0 } else { DOUBTFUL_PAYMENTS.1 / 2 };
-            let has_turn = (is_overdue || retries > 1 && is_unheard)
-                && self.doubtful_payments.left(now) > kept
-                && self.doubtful_payments.try_spend(1, now);
-            let builders = if has_turn { missing } else { unreached };
-            if has_turn || is_overdue && unreached != 0 {
-                self.stats.payments_by_courier += u64::from(!self.courier.carries(id));
-                let payment = (id, shipment.contents.clone());
-                self.courier.send_payment(payment, builders, shipment.is_new, cx.outbox, now);
-            } else if !is_overdue {
-                next_at = next_at.min(attempt.began_at + patience);
-            }
-        }
-        if !shipment.is_package && shipment.is_new && is_unheard && retries == 2 {
-            self.slow_payments.push(shipment.contents.txs.clone());
-        }
-        // While builders that carriers do reach are slow, more copies of a payment would only slow them further.
-        if shipment.is_package || unreached != 0 || wait == WAIT[0] {
-            self.send_to_all(id, missing, cx);
-        } else {
-            self.asking.insert(id);
-        }
-        self.look_again_at(id, next_at);
-    }
-
-    fn look_again_at(&mut self, id: ParcelId, at: Moment) {
-        let shipment = self.shipments.get_mut(&id).expect("it is a shipment");
-        self.due.remove(&(std::mem::replace(&mut shipment.due_at, at), id));
-        self.due.insert((at, id));
-    }
-
-    /// Sends a parcel through every carrier. If the budget is spent, the builders are only asked about it.
-    fn send_to_all(&mut self, id: ParcelId, wanted: BuilderSet, cx: &mut Context<'_>) {
-        let shipment = &self.shipments[&id];
-        let budget = &mut self.retries[usize::from(shipment.is_package)];
-        // Half of the budget is kept for the parcels that builders are known to lack.
-        let has_room =
-            budget.left(cx.now) > super::RETRY_BYTES[usize::from(shipment.is_package)].1 / 2;
-        let links = if has_room { self.neighbours.for_retry(&mut self.rng) } else { Links::new() };
-        if send(&shipment.request(wanted), &links, budget, cx) {
-            self.stats.retries += 1;
-        } else {
-            self.asking.insert(id);
-        }
-    }
-
-    /// Sends the parcels that builders have said that they lack.
-    fn resend(&mut self, cx: &mut Context<'_>) {
-        if self.lacked.is_empty() || cx.now < self.next_resend_at {
-            return;
-        }
-        self.next_resend_at = cx.now + REST;
-        let mut unsent = Vec::new();
-        for _ in 0..SENDS_PER_TURN {
-            let Some(id) = self.lacked.pop(|id| self.shipments[&id].contents.cost_bytes()) else {
-                break;
-            };
-            let shipment = self.shipments.get_mut(&id).expect("it is queued");
-            let wanted =
-                shipment.lacking & self.builders.audience(shipment.priority, cx.now).taking;
-            let request = Request {
-                is_urgent: shipment.is_package && shipment.is_new,
-                ..shipment.request(wanted)
-            };
-            let budget = &mut self.retries[usize::from(shipment.is_package)];
-            if wanted != 0 && budget.solvent_at() > cx.now {
-                unsent.push(id);
-                continue;
-            }
-            (shipment.lacking, shipment.resent) = (0, shipment.resent | wanted);
-            if wanted != 0 {
-                budget.spend(request_bytes(&request.body), cx.now);
-                self.stats.retries += 1;
-                self.send_by_one(request, cx);
-                self.await_answers(id, wanted, None, cx.now);
-            }
-        }
-        unsent.into_iter().for_each(|id| self.lacked.insert(id));
-    }
-
-    /// Asks after as many shipments as the budget allows.
-    fn ask(&mut self, cx: &mut Context<'_>) {
-        // Slow answers mean busy builders, so fewer are asked for.
-        let price = if self.wait() > WAIT[0] { 4 } else { 1 };
-        let mut lots = BTreeMap::<BuilderSet, Vec<_>>::new();
-        while self.questions.solvent_at() <= cx.now
-            && let Some(id) = self.asking.pop(|_| 1)
-        {
-            let shipment = self.shipments.get_mut(&id).expect("it is queued");
-            // Even a builder whose floor is above it may hold it, since a floor rises past what is pooled.
-            let wanted = self.builders.others & !self.courier.answered(id, cx.now);
-            match Question::new(shipment.wire_id(), &shipment.contents.txs) {
-                _ if wanted == 0 => {}
-                Some(question) => {
-                    self.questions.spend(price * question.names.len() as u64, cx.now);
-                    lots.entry(wanted).or_default().push((id, question));
-                }
-                None => {
-                    shipment.lacking |= wanted;
-                    self.lacked.insert(id);
-                }
-            }
-        }
-        for (wanted, lot) in &lots {
-            for lot in lot.chunks(MAX_ASKED / 2) {
-                let questions = lot.iter().map(|(_, question)| question.clone()).collect();
-                let carrier =
-                    self.send_by_one(Request::patient(*wanted, Body::Questions(questions)), cx);
-                lot.iter().for_each(|(id, _)| self.await_answers(*id, *wanted, carrier, cx.now));
-            }
-        }
-    }
-
-    /// Sends a request through the carrier of payments, which it returns. A builder needs none.
-    fn send_by_one(&mut self, request: Request, cx: &mut Context<'_>) -> Option<LinkId> {
-        if self.builders.own != 0 {
-            self.for_builders.push(request);
-            return None;
-        }
-        self.neighbours
-            .for_payment(&mut self.rng, cx.now)
-            .inspect(|link| cx.outbox.send(*link, request))
-    }
-
-    fn await_answers(
+    /// Waits for the answers to a parcel that its wallet has just handed over.
+    pub(super) fn begin_delivery(
         &mut self,
         id: ParcelId,
         builders: BuilderSet,
         carrier: Option<LinkId>,
         now: Moment,
     ) {
-        let shipment = self.shipments.get_mut(&id).expect("it is a shipment");
-        if shipment.silent == 0 {
-            shipment.attempt = None;
+        self.parcels.entry(id).and_modify(|parcel| parcel.is_new = true);
+        self.expect(id, builders, carrier, now).silent |= builders;
+    }
+
+    /// Begins to wait for these builders, unless the parcel is waiting already.
+    pub(super) fn expect(
+        &mut self,
+        id: ParcelId,
+        silent: BuilderSet,
+        carrier: Option<LinkId>,
+        now: Moment,
+    ) -> &mut Attempt {
+        let waits = [false, true].map(|is_urgent| self.wait(is_urgent));
+        let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
+        let due_at = now + waits[usize::from(parcel.is_urgent && parcel.is_new)];
+        parcel.attempt.get_or_insert_with(|| {
+            self.due.insert((due_at, id));
+            let answers_left = silent.count_ones().div_ceil(2);
+            Box::new(Attempt {
+                silent,
+                answers_left,
+                began_at: now,
+                due_at,
+                carrier,
+                ..Attempt::default()
+            })
+        })
+    }
+
+    /// A builder holds or refuses a parcel.
+    pub(super) fn note_answered(
+        &mut self,
+        id: ParcelId,
+        builder: BuilderSet,
+        carrier: Option<LinkId>,
+        now: Moment,
+    ) {
+        let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
+        if parcel.is_confirmed {
+            parcel.direct &= !builder;
+            return if parcel.direct == 0 {
+                self.forget(id)
+            };
         }
-        match shipment.attempt {
-            Some(_) => shipment.silent |= builders & shipment.resent,
-            None => {
-                shipment.expect(builders, carrier, now);
-                self.look_again_at(id, now + self.wait());
+        let Some(attempt) = parcel.attempt.as_mut().filter(|attempt| attempt.silent & builder != 0)
+        else {
+            return;
+        };
+        (attempt.silent, attempt.resent) = (attempt.silent & !builder, attempt.resent & !builder);
+        if attempt.answers_left == 1 {
+            let lag = &mut self.lags[usize::from(parcel.is_urgent && parcel.is_new)];
+            *lag =
+                (7 * *lag + if attempt.retries == 0 { now - attempt.began_at } else { *lag }) / 8;
+            if let Some(link) = carrier {
+                self.neighbours.note_success(
+                    link,
+                    parcel.is_package && parcel.is_new,
+                    attempt.retries > 0,
+                    now,
+                );
             }
         }
+        attempt.answers_left = attempt.answers_left.saturating_sub(1);
+        if attempt.silent == 0 {
+            self.end_attempt(id);
+        }
     }
-}
 
-/// Returns whether there was a link, and the budget had anything left.
-fn send(request: &Request, links: &[LinkId], budget: &mut Budget, cx: &mut Context<'_>) -> bool {
-    let may_send = !links.is_empty() && budget.solvent_at() <= cx.now;
-    if may_send {
-        budget.spend(links.len() as u64 * request_bytes(&request.body), cx.now);
-        links.iter().for_each(|link| cx.outbox.send(*link, request.clone()));
+    pub(super) fn end_attempt(&mut self, id: ParcelId) {
+        let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
+        if let Some(attempt) = parcel.attempt.take() {
+            self.due.remove(&(attempt.due_at, id));
+            parcel.is_new = false;
+        }
     }
-    may_send
+
+    /// Those of `builders` to which the courier can take a parcel, and those for which it needs a carrier.
+    fn ways(&self, id: ParcelId, builders: BuilderSet, now: Moment) -> [BuilderSet; 2] {
+        let parcel = &self.parcels[&id];
+        let may_be_carried =
+            !parcel.is_confirmed && (!parcel.is_package || self.permissions.packages_by_carrier);
+        let carried =
+            if may_be_carried { !(parcel.direct & self.courier.answering(now)) } else { 0 };
+        [builders & parcel.direct & self.courier.linked(), builders & carried]
+    }
+
+    fn turn_at(&self) -> Moment {
+        let Timers { hurried, round, next_round_at, next_turn_at, rest_ends_at, .. } = &self.timers;
+        if self.parcels.is_empty() {
+            return Moment::NEVER;
+        }
+        let timers = [
+            self.due.first().map(|(at, _)| *at),
+            (!self.noticed.is_empty()).then_some(*rest_ends_at),
+            (*hurried != 0 || round.is_some()).then_some(Moment::START),
+        ];
+        timers
+            .into_iter()
+            .flatten()
+            .fold(self.carrying_at().min(*next_round_at), Moment::min)
+            .max(*next_turn_at)
+    }
+
+    fn take_turn(&mut self, cx: &mut Context<'_>) {
+        let now = cx.now;
+        let look_at = self.due.first().map_or(now, |(at, _)| self.timers.next_turn_at.max(*at));
+        self.timers.next_turn_at = now + TURN;
+        // After a stall of ours, nobody counts as silent until the answers that waited have been read.
+        if now - look_at > 10 * TURN && !std::mem::replace(&mut self.timers.has_stalled, true) {
+            self.timers.next_turn_at = now + 6 * TURN;
+            return;
+        }
+        self.timers.has_stalled = false;
+        for looks in 1.. {
+            let Some(&(_, id)) = self.due.first().filter(|(at, _)| *at <= now) else { break };
+            self.look(id, cx);
+            if looks == LOOKS_PER_TURN {
+                self.timers.next_turn_at = now;
+                break;
+            }
+        }
+        if !self.noticed.is_empty() && self.timers.rest_ends_at <= now {
+            self.heed_notices(now);
+        }
+        self.advance_round(now);
+        self.carry_queued(cx);
+    }
+
+    fn heed_notices(&mut self, now: Moment) {
+        for _ in 0..LOOKS_PER_TURN {
+            let Some((id, builders)) = self.noticed.pop_first() else {
+                self.timers.rest_ends_at = now + REST;
+                return;
+            };
+            let kept_out = self.mend(id, builders & !self.parcels[&id].answers.holding, now);
+            self.ask(id, kept_out, now);
+        }
+    }
+
+    fn advance_round(&mut self, now: Moment) {
+        let Some(mut round) = self.timers.round.take().or_else(|| self.begin_round(now)) else {
+            return;
+        };
+        let rest = self
+            .parcels
+            .range((round.last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        let reachable = round.builders & (self.builders.running(now) | self.courier.linked());
+        let (turns, mut found) = ((self.parcels.len() as u64).div_ceil(IN_TURN), Vec::new());
+        for (&id, parcel) in rest.take(REVIEWS_PER_TURN) {
+            round.last = Some(id);
+            let awaited = parcel
+                .attempt
+                .as_ref()
+                .filter(|attempt| attempt.retries == 0)
+                .map_or(0, |attempt| attempt.silent);
+            let (builders, answers) = (reachable & !awaited, &parcel.answers);
+            let [_, sure] = parcel.answered(builders, &self.vouchings, now);
+            let (mut asked, mut offered) = (builders & !sure, 0);
+            if round.is_regular && !parcel.is_confirmed {
+                let [direct, carried @ ..] = &mut round.unasked;
+                let carried = &mut carried[usize::from(parcel.is_package)];
+                let is_in_turn = id.serial.wrapping_add(self.timers.rounds).is_multiple_of(turns);
+                asked |= if is_in_turn {
+                    sure
+                } else {
+                    sure & (*direct & !answers.signed | *carried & answers.signed)
+                };
+                (*direct, *carried) =
+                    (*direct & !(sure & !answers.signed), *carried & !(sure & answers.signed));
+                if let absent @ 1.. = sure & !answers.holding {
+                    let taking = self.builders.taking(parcel.priority, now);
+                    let is_long_shot = parcel.is_package
+                        && absent & !taking != 0
+                        && round.long_shots < LONG_SHOTS.0;
+                    let aged = answers.refusing(|_, at| {
+                        is_long_shot || parcel.is_package && now - at >= LONG_SHOTS.1
+                    });
+                    round.long_shots += usize::from(is_long_shot);
+                    (asked, offered) = (asked | absent & taking, absent & !taking & aged);
+                }
+            }
+            found.extend((asked | offered != 0).then_some((id, asked, offered)));
+            if found.len() == LOOKS_PER_TURN {
+                break;
+            }
+        }
+        for (id, asked, offered) in found {
+            self.ask(id, asked & !offered, now);
+            self.courier.offer_again(id, self.ways(id, offered, now)[0]);
+            self.review_delivery(id, now);
+        }
+        let is_over = round.last.is_none_or(|last| self.parcels.keys().next_back() <= Some(&last));
+        self.timers.round = (!is_over).then_some(round);
+    }
+
+    fn begin_round(&mut self, now: Moment) -> Option<Round> {
+        let is_regular = self.timers.next_round_at <= now;
+        if is_regular {
+            self.timers.rounds += 1;
+            self.plan_round(now);
+            self.drop_confirmed(now);
+        }
+        let builders = if is_regular {
+            self.builders.others
+        } else {
+            std::mem::take(&mut self.timers.hurried)
+        };
+        (builders != 0).then_some(Round {
+            builders,
+            is_regular,
+            last: None,
+            unasked: [builders; 3],
+            long_shots: 0,
+        })
+    }
+
+    /// Takes the next step for a parcel whose attempt is due.
+    fn look(&mut self, id: ParcelId, cx: &mut Context<'_>) {
+        let (now, parcel) = (cx.now, &self.parcels[&id]);
+        let (is_hurried, mut attempt) =
+            (parcel.is_urgent && parcel.is_new, **parcel.attempt.as_ref().expect("it is due"));
+        let (wait, [direct, carried]) = (self.wait(is_hurried), self.ways(id, attempt.silent, now));
+        let may_be_carried = !parcel.is_package || self.permissions.packages_by_carrier;
+        let expected = self.builders.running(now) & self.builders.taking(parcel.priority, now);
+        // A new package goes through carriers even to a builder that answers us about others.
+        let missing =
+            missing(expected, if is_hurried && may_be_carried { attempt.silent } else { carried });
+        self.courier.ask(id, direct);
+        if missing == 0 {
+            return self.end_attempt(id);
+        }
+        let is_unheard = attempt.answers_left > 0;
+        if is_unheard && 2 * missing.count_ones() > expected.count_ones() {
+            self.timers.unanswered_until = now + 2 * ROUND[1];
+            attempt
+                .carrier
+                .take()
+                .into_iter()
+                .for_each(|carrier| self.neighbours.note_failure(carrier));
+        }
+        let unreached = self.builders.unreached(missing, now.earlier_by(UNREACHED));
+        if is_unheard && unreached == 0 && attempt.retries == 0 {
+            let lag = &mut self.lags[usize::from(is_hurried)];
+            *lag = (31 * *lag + wait) / 32;
+        }
+        self.due.remove(&(attempt.due_at, id));
+        attempt.retries = attempt.retries.saturating_add(1);
+        attempt.due_at = now + if attempt.retries > 3 { ROUND[1] } else { wait };
+        // While builders that carriers do reach are slow, more copies of a payment would only slow them further.
+        let is_worth_copies = parcel.is_urgent || unreached != 0 || wait == LEAST_WAITS[0];
+        if !parcel.is_package && parcel.is_new && is_unheard && attempt.retries == 2 {
+            self.slow_payments.push(parcel.contents.txs.clone());
+        }
+        if self.permissions.payments_by_courier
+            && missing & self.courier.reach & !parcel.direct != 0
+        {
+            self.weigh_last_resort(id, &mut attempt, [missing, unreached], now);
+        }
+        if !(is_worth_copies && self.send_to_all(id, missing, cx)) {
+            self.ask_by_carrier(id, missing & carried);
+        }
+        self.due.insert((attempt.due_at, id));
+        *self.expect(id, missing, None, now) = attempt;
+    }
+
+    /// Gives a payment to the courier if it is time to, or else has its attempt come due by then.
+    fn weigh_last_resort(
+        &mut self,
+        id: ParcelId,
+        attempt: &mut Attempt,
+        [missing, unreached]: [BuilderSet; 2],
+        now: Moment,
+    ) {
+        let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
+        let overdue_at =
+            attempt.began_at + if parcel.is_new { LAST_RESORT } else { LAST_RESORT_AGAIN };
+        let kept = if parcel.is_new { 0 } else { DOUBTFUL_PAYMENTS.1 / 2 };
+        let has_turn = (overdue_at <= now || attempt.retries > 1 && attempt.answers_left > 0)
+            && self.doubtful_payments.left(now) > kept
+            && self.doubtful_payments.try_spend(1, now);
+        if has_turn || overdue_at <= now && unreached != 0 {
+            let builders = self.courier.reach & if has_turn { missing } else { unreached };
+            self.stats.payments_by_courier += u64::from(parcel.direct == 0 && builders != 0);
+            parcel.direct |= builders;
+            self.courier.engage(builders, now);
+            let send = if parcel.is_new { Courier::offer_payment } else { Courier::ask };
+            let linked = self.courier.linked();
+            send(&mut self.courier, id, builders & linked);
+        } else if now < overdue_at {
+            attempt.due_at = attempt.due_at.min(overdue_at);
+        }
+    }
 }

@@ -50,8 +50,9 @@ impl Network {
 fn a_blocks_questions_do_not_get_a_courier_paused_in_a_flood() {
     let mut network = Network::new(1, &Settings::default());
     network.send_known(150);
+    network.builders[0].endpoint.handle_reorganization();
     network.flood();
-    network.courier.handle_block();
+    network.sender.hurry_round();
     network.run_ms(10_000);
     network.assert_rescue_arrives_within(50);
 }
@@ -83,7 +84,8 @@ fn a_rescue_takes_a_new_link_rather_than_wait_out_a_pause() {
 fn a_rescue_takes_a_new_link_rather_than_wait_behind_questions_that_are_not_read() {
     let mut network = Network::new(1, &Settings::default());
     network.send_known(1_000);
-    network.courier.handle_block();
+    network.builders[0].endpoint.handle_reorganization();
+    network.sender.hurry_round();
     network.run_ms(320);
     // The builder never reads this link again.
     network.builders[0].link = None;
@@ -96,7 +98,8 @@ fn a_rescue_takes_a_new_link_rather_than_wait_behind_questions_that_are_not_read
 fn a_dial_is_given_up_if_the_old_link_answers_first() {
     let mut network = Network::new(1, &Settings::default());
     network.send_known(1_000);
-    network.courier.handle_block();
+    network.builders[0].endpoint.handle_reorganization();
+    network.sender.hurry_round();
     network.run_ms(320);
     let (links, id) = (network.links(), network.send(0, &rescue(10_000, 1)));
     network.builders[0].is_crowded = true;
@@ -105,7 +108,7 @@ fn a_dial_is_given_up_if_the_old_link_answers_first() {
     network.run_ms(400);
     assert_eq!(network.dials, 2);
     network.run_ms(2_000);
-    network.deliver(Packet::Up(LinkId(links[0].0 + 1)));
+    network.deliver(Packet::Up(network.last_dial));
     assert_eq!((network.holding(id), network.dials, network.links()), (1, 2, links));
 }
 
@@ -131,7 +134,7 @@ fn a_replacement_that_fails_is_dialled_again() {
     network.deliver(Packet::ToCourier(link, CourierMessage::Paused(pause)));
     let id = network.send(0, &rescue(10_000, 1));
     network.run_ms(100);
-    network.cut(LinkId(link.0 + 1));
+    network.cut(network.last_dial);
     (network.builders[0].is_crowded, network.builders[0].is_frozen) = (false, false);
     network.run_ms(500);
     assert_eq!((network.holding(id), network.dials), (1, 3));
@@ -142,7 +145,7 @@ fn a_rescue_that_was_on_an_evicted_link_is_sent_again_at_once() {
     let mut network = Network::new(1, &Settings::default());
     let (link, id) = (network.builders[0].link.unwrap(), network.send(0, &rescue(10_000, 1)));
     network.run_ms(10);
-    network.courier.handle_dismissal(link);
+    network.sender.courier.handle_dismissal(link);
     network.cut(link);
     network.run_ms(250);
     assert_eq!(network.holding(id), 1);
@@ -151,7 +154,9 @@ fn a_rescue_that_was_on_an_evicted_link_is_sent_again_at_once() {
 #[test]
 fn a_pin_is_outlasted_though_strangers_hold_every_watch() {
     let mut network = Network::new(1, &Settings::default());
-    let pins: Vec<Tx> = (0..64).flat_map(|coin| payment(coin, 9_000)).collect();
+    let pins: Vec<Tx> = (0..64)
+        .map(|coin| TxBuilder::new([coin, 100 + coin].map(Utxo::genesis)).fee_sat(9_000).build())
+        .collect();
     pins.iter().for_each(|pin| network.plant(0, std::slice::from_ref(pin)));
     network.take_every_watch();
 
@@ -159,7 +164,7 @@ fn a_pin_is_outlasted_though_strangers_hold_every_watch() {
     let id = network.send(0, &[ours]);
     network.run_ms(1_000);
     assert_eq!(network.holding(id), 0);
-    network.builders[0].pool = Builder::new().pool;
+    (100..110).for_each(|coin| network.plant(0, &payment(coin, 90_000)));
     network.run_ms(600);
     assert_eq!(network.holding(id), 1);
 }
@@ -199,7 +204,7 @@ fn a_busy_courier_that_is_read_slowly_gets_a_rescue_through() {
         network.run_ms(200);
     }
     let id = ParcelId { priority: Priority(50_000), serial: 0 };
-    network.courier.send(id, rescue(10_000, 1).into(), &mut network.outbox, network.now);
+    network.keep(id, rescue(10_000, 1).into(), true);
     network.run_ms(10_000);
     assert_eq!(network.holding(id), 1);
 }
@@ -207,10 +212,11 @@ fn a_busy_courier_that_is_read_slowly_gets_a_rescue_through() {
 /// However long it goes on, and whatever the packages pay.
 #[test]
 fn a_busy_courier_that_is_read_slowly_keeps_up() {
-    for (read_ms, sent_ms, is_new_every) in
-        [(500, 200, 50), (500, 100, 100), (300, 100, 20), (50, 10, 20)]
+    let paces = [(500, 200, 50), (500, 100, 100), (300, 100, 20), (50, 10, 20)];
+    for ((read_ms, sent_ms, is_new_every), has_lanes) in
+        paces.into_iter().flat_map(|pace| [(pace, false), (pace, true)])
     {
-        let mut network = Network::new(1, &Settings::default());
+        let mut network = Network::start(1, &Settings::default(), has_lanes);
         network.builders[0].reads_every = Duration::from_millis(read_ms);
         let mut ids = VecDeque::new();
         for coin in 0..120_000 / sent_ms as u32 {
@@ -227,7 +233,7 @@ fn a_busy_courier_that_is_read_slowly_keeps_up() {
                     "{read_ms}, {sent_ms}: {id:?}, {} dials",
                     network.dials
                 );
-                network.courier.forget(id);
+                network.sender.forget(id);
             }
         }
     }
@@ -248,7 +254,7 @@ fn a_rescue_does_not_wait_behind_a_burst_that_is_read_slowly() {
 /// Its receipts are late too, but what is held back loses its turn for nothing.
 #[test]
 fn a_besieged_intake_that_reads_promptly_does_not_hold_rescues_back() {
-    let mut network = Network::new(1, &Settings::default());
+    let mut network = Network::with_lane();
     network.builders[0].backlog = Duration::from_secs(3);
     for coin in 0..2_000 {
         network.send(coin.into(), &payment(coin, 1_000));
@@ -274,14 +280,14 @@ fn rescues_reach_a_slow_builder_that_has_restarted() {
 
 /// How long a rescue takes to a builder whose line is full, from a node that sends a payment every `sent_ms`.
 fn rescue_ms_with_a_lag_of_five_seconds(sent_ms: u64) -> u64 {
-    let mut network = Network::new(1, &Settings::default());
+    let mut network = Network::with_lane();
     let txs = rescue(10_000, 1);
     for step in 1..=60_000 / sent_ms {
         let millis = step * sent_ms;
         network.builders[0].lag = Duration::from_millis((millis / 2).min(5_000));
         network.send(step, &payment(100 + step as u32, 1_000));
         if let Some(serial) = step.checked_sub(6_000 / sent_ms).filter(|it| *it > 0) {
-            network.courier.forget(ParcelId { serial, ..FIRST });
+            network.sender.forget(ParcelId { serial, ..FIRST });
         }
         if millis == 30_000 {
             network.send(0, &txs);
@@ -304,7 +310,7 @@ fn a_link_that_is_late_but_not_slow_holds_no_rescue_back() {
 /// 3 s after `begin`. Also returns the most dials.
 fn slowest_rescue_ms(begin: impl Fn(&mut Network)) -> (u64, usize) {
     let time = |after_ms| {
-        let mut network = Network::new(1, &Settings::default());
+        let mut network = Network::with_lane();
         network.builders[0].reads_every = Duration::from_millis(5);
         begin(&mut network);
         network.run_ms(after_ms);
@@ -337,7 +343,7 @@ fn burst(network: &mut Network, count: u32) -> Vec<(ParcelId, Contents)> {
 #[test]
 fn a_rescue_does_not_wait_behind_what_a_reorganization_has_revived() {
     let revive = |network: &mut Network| {
-        burst(network, 2_000).into_iter().for_each(|(id, it)| network.courier.resume(id, it))
+        burst(network, 2_000).into_iter().for_each(|(id, it)| network.keep(id, it, false))
     };
     let (millis, dials) = slowest_rescue_ms(revive);
     assert!(millis <= 250 && dials == 1, "{millis} ms, {dials} dials");
@@ -353,13 +359,10 @@ fn a_rescue_does_not_wait_behind_what_a_reorganization_has_revived() {
 fn a_rescue_does_not_wait_behind_payments_that_gossip_has_delivered_after_all() {
     let fall_back = |network: &mut Network| {
         for (id, contents) in burst(network, 256) {
-            network.courier.send_payment(
-                (id, contents),
-                BuilderSet::MAX,
-                true,
-                &mut network.outbox,
-                network.now,
-            );
+            network.drive(|sender, cx| sender.keep_payment(id, contents, true, cx));
+        }
+        while network.sender.stats.payments_by_courier < 256 {
+            network.run_ms(1);
         }
     };
     let (millis, _) = slowest_rescue_ms(fall_back);
@@ -369,5 +372,5 @@ fn a_rescue_does_not_wait_behind_payments_that_gossip_has_delivered_after_all() 
     fall_back(&mut network);
     network.run_ms(250);
     assert_eq!(network.builders[0].pool.len(), 256);
-    assert!(network.courier.stats().offers < 128);
+    assert!(network.sender.courier.stats().offers < 128);
 }

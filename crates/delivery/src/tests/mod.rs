@@ -9,13 +9,17 @@ use std::time::Duration;
 
 use ferro_chain::ChainView;
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{MemoryView, StandInVerifier, Tx};
+use ferro_chain::{ChainParams, MemoryView, StandInVerifier, Tx};
 use ferro_pool::{Limits, Options, Pool, Reason};
 use ferro_wire::courier::{BuilderSet, CourierMessage, ParcelId, Priority, Question, Report};
 use ferro_wire::heartbeat::BuilderStatus;
 use ferro_wire::{Clock, Contact, LinkId, Message, Moment, NodeId, Purpose};
 
 use super::*;
+use crate::builders::Builders;
+use crate::neighbours::Neighbours;
+use crate::sender::{Permissions, Sender};
+use ferro_relay::heartbeats::{Round, Word};
 use ferro_relay::intake::{self, Intake};
 use ferro_relay::{Direction, LinkAction, Outbox, Peer};
 
@@ -27,6 +31,7 @@ struct Builder {
     intake: Intake,
     pool: Pool,
     link: Option<LinkId>,
+    lane: Option<LinkId>,
     is_ready: bool,
     is_frozen: bool,
     /// Whether dials go unanswered.
@@ -35,9 +40,9 @@ struct Builder {
     backlog: Duration,
     /// How long every message waits on its way there.
     lag: Duration,
-    /// The least time between the messages that it reads, and when it reads the last that was sent.
+    /// The least time between the messages that it reads from a link, and when it reads the last that was sent.
     reads_every: Duration,
-    reads_last_at: Moment,
+    reads_last_at: [Moment; 2],
 }
 
 enum Packet {
@@ -47,39 +52,48 @@ enum Packet {
 }
 
 struct Network {
-    courier: Courier,
+    sender: Sender,
+    /// The sender's own node, of which only an empty pool is used.
+    home: Builder,
+    /// Without this no link for rescues comes up.
+    has_lanes: bool,
     outbox: Outbox,
     builders: Vec<Builder>,
     chain: MemoryView,
     packets: VecDeque<(Moment, Packet)>,
     now: Moment,
     dials: usize,
+    last_dial: LinkId,
 }
 
 impl Builder {
     fn new() -> Self {
         let pool = Pool::new(Limits::default(), Arc::new(StandInVerifier::new(0)), 1);
-        let (endpoint, intake) = (Endpoint::new(1), Intake::new(1, Moment::START));
+        let (endpoint, intake) =
+            (Endpoint::new(None, 1, Moment::START), Intake::new(1, Moment::START));
         Self {
             endpoint,
             intake,
             pool,
             link: None,
+            lane: None,
             is_ready: true,
             is_frozen: false,
             is_crowded: false,
             backlog: Duration::ZERO,
             lag: Duration::ZERO,
             reads_every: Duration::ZERO,
-            reads_last_at: Moment::START,
+            reads_last_at: [Moment::START; 2],
         }
+    }
+
+    fn has(&self, link: LinkId) -> bool {
+        [self.link, self.lane].contains(&Some(link))
     }
 
     /// Returns its greeting.
     fn open(&mut self, link: LinkId, now: Moment) -> Option<LinkAction> {
-        let (id, address) = (NodeId([0; 32]), ([127, 0, 0, 1], 1).into());
-        let (direction, purpose) = (Direction::Inbound, Purpose::Courier);
-        let peer = Peer { link, id, address, direction, purpose, is_builder: false };
+        let peer @ Peer { id, .. } = caller(link, Purpose::Courier);
         let mut outbox = Outbox::default();
         self.intake.handle_peer_up(&peer, now);
         self.endpoint.handle_peer_up(link, id, &mut outbox);
@@ -93,14 +107,15 @@ impl Builder {
         view: &MemoryView,
         now: Moment,
     ) -> Vec<LinkAction> {
-        let Self { endpoint, intake, pool, is_ready, .. } = self;
+        let Self { endpoint, intake, pool, is_ready, lane, .. } = self;
         let (is_ready, outbox) = (*is_ready, &mut Outbox::default());
         if let Some((link, message)) = message {
-            endpoint.handle_message(
-                link,
-                message,
-                &mut Context { routes: &[], now, intake, pool, view, is_ready, outbox },
-            );
+            let cx = &mut Context { routes: &[], now, intake, pool, view, is_ready, outbox };
+            if *lane == Some(link) {
+                endpoint.handle_rescue((link, NodeId([0; 32])), message, cx);
+            } else {
+                endpoint.handle_message(link, message, cx);
+            }
         }
         intake.handle_timeout(&mut intake::Context {
             clock: Clock { now, unix_ms: 0 },
@@ -111,11 +126,12 @@ impl Builder {
         for verdict in intake.take_verdicts() {
             endpoint.handle_verdict(
                 verdict,
+                &Neighbours::default(),
                 &mut Context { routes: &[], now, intake, pool, view, is_ready, outbox },
             );
         }
         pool.drain_changes().iter().for_each(|change| endpoint.handle_pool_change(change));
-        endpoint.handle_timeout(outbox);
+        endpoint.handle_timeout(outbox, now);
         intake.assert_invariants();
         let is_credit = |action: &LinkAction| matches!(action, LinkAction::Credit { .. });
         std::iter::from_fn(|| outbox.poll()).filter(|action| !is_credit(action)).collect()
@@ -124,33 +140,69 @@ impl Builder {
 
 impl Network {
     fn new(builders: u8, settings: &Settings) -> Self {
+        Self::start(builders, settings, false)
+    }
+
+    /// One builder, with both links.
+    fn with_lane() -> Self {
+        Self::start(1, &Settings::default(), true)
+    }
+
+    fn start(builders: u8, settings: &Settings, has_lanes: bool) -> Self {
         let contact = |k| Contact { id: NodeId([k; 32]), address: ([127, 0, 0, k], 1).into() };
         let contacts = (0..builders).map(|k| (contact(k), 1 << k)).collect();
+        let courier = Courier::new(settings, contacts, 1, Moment::START);
+        let params = ChainParams {
+            builders: (0..builders).map(|k| [k; 32]).collect(),
+            ..ChainParams::default()
+        };
+        let known = Builders::new(params, NodeId([255; 32]));
+        let permissions = Permissions { packages_by_carrier: false, payments_by_courier: true };
         let mut network = Self {
-            courier: Courier::new(settings, contacts, 1, Moment::START),
+            sender: Sender::new(courier, known, permissions, [1; 32], Moment::START),
+            home: Builder::new(),
+            has_lanes,
             outbox: Outbox::default(),
             builders: (0..builders).map(|_| Builder::new()).collect(),
             chain: MemoryView::new(),
             packets: VecDeque::new(),
             now: Moment::START,
             dials: 0,
+            last_dial: LinkId(0),
         };
+        if has_lanes {
+            network.sender.courier.warm_up(Moment::START);
+        }
         network.run_ms(1_000);
         network
     }
 
     fn send(&mut self, serial: u64, txs: &[Tx]) -> ParcelId {
         let id = ParcelId { priority: Priority(0), serial };
-        self.courier.send(id, txs.into(), &mut self.outbox, self.now);
+        self.keep(id, txs.into(), true);
         id
+    }
+
+    fn keep(&mut self, id: ParcelId, contents: Contents, is_new: bool) {
+        self.drive(|sender, cx| sender.keep_package(id, contents, is_new, cx));
+    }
+
+    fn drive<T>(&mut self, input: impl FnOnce(&mut Sender, &mut Context<'_>) -> T) -> T {
+        let Self { sender, home: Builder { intake, pool, .. }, chain: view, outbox, .. } = self;
+        input(
+            sender,
+            &mut Context { routes: &[], now: self.now, intake, pool, view, is_ready: true, outbox },
+        )
     }
 
     /// The builder on this link sends a heartbeat.
     fn say_ready(&mut self, link: LinkId) {
-        let builder = self.builders.iter().find(|builder| builder.link == Some(link)).unwrap();
-        let (tip, report) = (self.chain.tip().into(), Report::of(&builder.pool));
+        let at = self.builders.iter().position(|builder| builder.link == Some(link)).unwrap();
+        let (tip, report) = (self.chain.tip().into(), Report::of(&self.builders[at].pool));
         let status = BuilderStatus { is_ready: true, tip, report, fellows: 0 };
-        self.courier.handle_status(link, &status, &mut self.outbox, self.now);
+        let word =
+            Word { status, round: Round::FIRST, at: self.now, stamp: self.now.as_micros() / 1_000 };
+        self.sender.handle_word(at as u16, &word, self.now);
     }
 
     fn run_ms(&mut self, span_ms: u64) {
@@ -162,7 +214,7 @@ impl Network {
                 .iter()
                 .map(|builder| builder.endpoint.poll_timeout().min(builder.intake.poll_timeout()));
             let packet = self.packets.front().map(|(at, _)| *at);
-            let next = doors.chain(packet).fold(self.courier.poll_timeout(), Moment::min);
+            let next = doors.chain(packet).fold(self.sender.poll_timeout(), Moment::min);
             self.now = self.now.max(next).min(end);
             if next > end {
                 return;
@@ -170,7 +222,7 @@ impl Network {
             match self.packets.pop_front_if(|(at, _)| *at <= self.now) {
                 Some((_, packet)) => self.deliver(packet),
                 None => {
-                    self.courier.handle_timeout(&mut self.outbox, self.now);
+                    self.drive(Sender::handle_timeout);
                     (0..self.builders.len()).for_each(|at| self.at_endpoint(at, None));
                 }
             }
@@ -180,15 +232,22 @@ impl Network {
     fn carry_out_couriers_actions(&mut self) {
         while let Some(action) = self.outbox.poll() {
             let packet = match action {
-                // These tests are of the main link, so no link for rescues comes up.
-                LinkAction::Dial { link, .. } if self.outbox.take_rescue_dial(link) => continue,
+                LinkAction::Dial { link, contact } if self.outbox.take_rescue_dial(link) => {
+                    let builder = &mut self.builders[usize::from(contact.id.0[0])];
+                    if builder.is_crowded || !self.has_lanes {
+                        continue;
+                    }
+                    (builder.lane, builder.reads_last_at[1]) = (Some(link), self.now);
+                    builder.intake.handle_peer_up(&caller(link, Purpose::Rescue), self.now);
+                    Packet::Up(link)
+                }
                 LinkAction::Dial { link, contact } => {
-                    self.dials += 1;
+                    (self.dials, self.last_dial) = (self.dials + 1, link);
                     let builder = &mut self.builders[usize::from(contact.id.0[0])];
                     if builder.is_crowded {
                         continue;
                     }
-                    (builder.link, builder.reads_last_at) = (Some(link), self.now);
+                    (builder.link, builder.reads_last_at[0]) = (Some(link), self.now);
                     if let Some(LinkAction::Send { message, .. }) = builder.open(link, self.now) {
                         let packet = Packet::ToCourier(link, over_the_wire(&message));
                         self.post(self.now + 3 * ONE_WAY, packet);
@@ -197,10 +256,13 @@ impl Network {
                 }
                 LinkAction::Send { link, message } => {
                     let (message, mut at) = (over_the_wire(&message), self.now + ONE_WAY);
-                    if let Some(builder) = self.builders.iter_mut().find(|it| it.link == Some(link))
+                    if let Some(builder) =
+                        self.builders.iter_mut().find(|builder| builder.has(link))
                     {
-                        at = (at + builder.lag).max(builder.reads_last_at + builder.reads_every);
-                        builder.reads_last_at = at;
+                        let last_at =
+                            &mut builder.reads_last_at[usize::from(builder.lane == Some(link))];
+                        at = (at + builder.lag).max(*last_at + builder.reads_every);
+                        *last_at = at;
                         at += builder.backlog
                             * u32::from(matches!(message, CourierMessage::Offer(..)));
                     }
@@ -223,12 +285,12 @@ impl Network {
 
     fn deliver(&mut self, packet: Packet) {
         match packet {
-            Packet::Up(link) => self.courier.handle_peer_up(link, &mut self.outbox, self.now),
+            Packet::Up(link) => self.drive(|sender, cx| sender.handle_courier_up(link, cx)),
             Packet::ToCourier(link, message) => {
-                self.courier.handle_message(link, message, &mut self.outbox, self.now);
+                self.drive(|sender, cx| sender.handle_courier_message(link, message, cx));
             }
             Packet::ToEndpoint(link, message) => {
-                let hears = |builder: &Builder| builder.link == Some(link) && !builder.is_frozen;
+                let hears = |builder: &Builder| builder.has(link) && !builder.is_frozen;
                 if let Some(at) = self.builders.iter().position(hears) {
                     self.at_endpoint(at, Some((link, message)));
                 }
@@ -252,9 +314,10 @@ impl Network {
     }
 
     fn cut(&mut self, link: LinkId) {
-        self.courier.handle_peer_down(link, self.now);
+        self.sender.handle_peer_down(link, self.now);
         for builder in &mut self.builders {
-            builder.link.take_if(|it| *it == link);
+            builder.link.take_if(|main| *main == link);
+            builder.lane.take_if(|lane| *lane == link);
             builder.intake.handle_peer_down(link);
             builder.endpoint.handle_peer_down(link, NodeId([0; 32]));
         }
@@ -262,16 +325,22 @@ impl Network {
 
     fn restart(&mut self, at: usize) {
         self.cut(self.builders[at].link.unwrap());
+        self.builders[at].lane.into_iter().for_each(|lane| self.cut(lane));
         self.builders[at] = Builder::new();
     }
 
     fn links(&self) -> Vec<LinkId> {
-        self.courier.links_to(BuilderSet::MAX).into_iter().map(|(_, link)| link).collect()
+        self.sender.courier.links_to(BuilderSet::MAX).into_iter().map(|(_, link)| link).collect()
     }
 
     fn holding(&self, id: ParcelId) -> usize {
-        self.courier.receipts(id, self.now).holding
+        self.sender.receipts(id, self.now).holding
     }
+}
+
+fn caller(link: LinkId, purpose: Purpose) -> Peer {
+    let (id, address) = (NodeId([0; 32]), ([127, 0, 0, 1], 1).into());
+    Peer { link, id, address, direction: Direction::Inbound, purpose, is_builder: false }
 }
 
 fn over_the_wire(message: &Message) -> CourierMessage {
@@ -301,7 +370,9 @@ fn a_parcel_takes_one_way_and_its_receipts_a_round_trip() {
     network.run_ms(50);
     assert_eq!(network.holding(id), 3);
     network.run_ms(60_000);
-    let CourierStats { offers: 3, asks, notices: 0 } = network.courier.stats() else { panic!() };
+    let CourierStats { offers: 3, asks, notices: 0 } = network.sender.courier.stats() else {
+        panic!()
+    };
     assert!(asks <= 3 * 24, "one question for each round");
 }
 
@@ -313,11 +384,11 @@ fn a_confirmed_parcel_is_kept_for_a_builder_that_was_cut_off_but_not_for_ever() 
         let txs = payment(coin, 1_000);
         let id = network.send(coin.into(), &txs);
         network.run_ms(100);
-        network.courier.handle_confirmed(id, network.now);
-        let asks = network.courier.stats().asks;
-        network.courier.handle_block();
+        network.sender.handle_confirmed(id, network.now);
+        let asks = network.sender.courier.stats().asks;
+        network.sender.hurry_round();
         network.run_ms(1_000);
-        assert_eq!(network.courier.stats().asks, asks, "the others are left in peace");
+        assert_eq!(network.sender.courier.stats().asks, asks, "the others are left in peace");
         network.run_ms(cut_off_ms);
         network.restart(2);
         network.run_ms(3_000);
@@ -325,7 +396,7 @@ fn a_confirmed_parcel_is_kept_for_a_builder_that_was_cut_off_but_not_for_ever() 
     }
     let id = network.send(2, &payment(2, 1_000));
     network.run_ms(100);
-    network.courier.handle_confirmed(id, network.now);
+    network.sender.handle_confirmed(id, network.now);
     assert_eq!(network.holding(id), 0);
 }
 
@@ -337,7 +408,7 @@ fn a_pin_that_only_one_builder_sees_is_reported_and_outlasted() {
     network.run_ms(100);
     network.plant(1, &pin);
     network.run_ms(150);
-    let Receipts { holding: 2, refusing } = network.courier.receipts(id, network.now) else {
+    let Receipts { holding: 2, refusing } = network.sender.receipts(id, network.now) else {
         panic!()
     };
     let [(NodeId([1, ..]), refusal)] = &refusing[..] else { panic!("{refusing:?}") };
@@ -347,16 +418,19 @@ fn a_pin_that_only_one_builder_sees_is_reported_and_outlasted() {
     );
     assert_eq!(refusal.shortfall_sat, Some(1_000 + u64::from(ours[1].size())));
 
-    let offers = network.courier.stats().offers;
+    let offers = network.sender.courier.stats().offers;
     for bump in 1..=1_000 {
         network.plant(1, &rescue(11_000 + 300 * bump, 2));
         network.run_ms(2);
     }
-    assert!(network.courier.stats().offers - offers <= 6, "a bump loop is not our bandwidth");
+    assert!(
+        network.sender.courier.stats().offers - offers <= 6,
+        "a bump loop is not our bandwidth"
+    );
     network.plant(1, &payment(2, 900_000));
     network.run_ms(600);
     assert_eq!(
-        network.courier.receipts(id, network.now),
+        network.sender.receipts(id, network.now),
         Receipts { holding: 3, refusing: Vec::new() }
     );
 }
@@ -371,11 +445,11 @@ fn a_refusal_stays_with_its_age_until_the_builder_answers_anew() {
     network.builders[0].is_ready = false;
     network.run_ms(60_000);
     let ages_s = |network: &Network| {
-        Vec::from_iter(network.courier.refusals(id, network.now).iter().map(|it| it.age.as_secs()))
+        Vec::from_iter(network.sender.refusals(id, network.now).iter().map(|it| it.age.as_secs()))
     };
     assert_eq!(ages_s(&network), [60]);
     assert_eq!(
-        network.courier.receipts(id, network.now),
+        network.sender.receipts(id, network.now),
         Receipts::default(),
         "it raises no ladder"
     );
@@ -395,7 +469,7 @@ fn a_restarted_builder_loses_its_receipt_and_gives_none_until_it_has_caught_up()
     assert_eq!(network.holding(id), 1);
     network.run_ms(5_000);
     assert_eq!(
-        network.courier.receipts(id, network.now),
+        network.sender.receipts(id, network.now),
         Receipts { holding: 1, refusing: Vec::new() }
     );
     network.builders[0].is_ready = true;
@@ -409,7 +483,7 @@ fn a_block_uncovers_a_loss_that_was_not_reported() {
     network.send(0, &rescue(10_000, 1));
     network.run_ms(100);
     network.builders[0].pool = Builder::new().pool;
-    network.courier.handle_block();
+    network.sender.hurry_round();
     network.run_ms(200);
     assert_eq!(network.builders[0].pool.len(), 2);
 }
@@ -421,12 +495,12 @@ fn a_parcel_is_offered_again_when_a_report_shows_the_floor_below_it() {
     network.builders[0].pool = Pool::new(limits, Arc::new(StandInVerifier::new(0)), 1);
     (100..130).for_each(|coin| network.plant(0, &payment(coin, 1_000 * u64::from(coin))));
     let id = ParcelId { priority: Priority(30_000), serial: 0 };
-    network.courier.send(id, rescue(10_000, 1).into(), &mut network.outbox, network.now);
+    network.keep(id, rescue(10_000, 1).into(), true);
     let report = |network: &mut Network| {
         network.run_ms(200);
         network.say_ready(network.builders[0].link.unwrap());
         network.run_ms(1_000);
-        (network.courier.stats().offers, network.holding(id))
+        (network.sender.courier.stats().offers, network.holding(id))
     };
     assert_eq!(report(&mut network), (1, 0));
     network.builders[0].pool = Builder::new().pool;
@@ -444,10 +518,13 @@ fn a_frozen_builder_delays_nobody_and_gets_everything_when_it_thaws() {
     network.run_ms(60_000);
     assert!(ids.iter().all(|id| network.holding(*id) == 2));
 
-    let asks = network.courier.stats().asks;
-    network.courier.handle_block();
+    let asks = network.sender.courier.stats().asks;
+    network.sender.hurry_round();
     network.run_ms(2_400);
-    assert!(network.courier.stats().asks - asks <= 2 * 2_048, "a round does not cost them all");
+    assert!(
+        network.sender.courier.stats().asks - asks <= 2 * 2_048,
+        "a round does not cost them all"
+    );
 }
 
 #[test]
@@ -489,16 +566,16 @@ fn links_open_when_needed_and_an_evicted_sender_stays_away_until_then() {
         ..Settings::default()
     };
     let mut network = Network::new(1, &cold);
-    network.courier.keep_warm(network.now);
+    network.sender.courier.keep_warm(network.now);
     network.run_ms(1_000);
     assert_eq!(network.dials, 0);
     let id = network.send(0, &payment(0, 1_000));
     network.run_ms(150);
     assert_eq!(network.holding(id), 1);
 
-    network.courier.forget(id);
+    network.sender.forget(id);
     let link = network.builders[0].link.unwrap();
-    network.courier.handle_dismissal(link);
+    network.sender.courier.handle_dismissal(link);
     network.cut(link);
     network.run_ms(300_000);
     assert_eq!(network.dials, 1);
@@ -506,9 +583,9 @@ fn links_open_when_needed_and_an_evicted_sender_stays_away_until_then() {
     network.run_ms(150);
     assert_eq!(network.holding(id), 1);
 
-    network.courier.forget(id);
+    network.sender.forget(id);
     network.run_ms(601_000);
-    assert_eq!((network.dials, network.courier.links()), (2, 0));
+    assert_eq!((network.dials, network.sender.courier.links()), (2, 0));
 }
 
 #[test]

@@ -513,6 +513,7 @@ fn a_builder_that_was_long_away_soon_counts_as_holding_a_confirmed_package() {
 fn a_rescue_needs_only_one_of_its_two_links_to_be_read() {
     for (unread, millis) in [(Purpose::Courier, 0), (Purpose::Rescue, 600)] {
         let (mut rig, tx) = (settled(island()), payment(0, 5_000));
+        submit(&mut rig, &[&payment(1, 5_000)]);
         rig.drops_offers_on = Some(unread);
         submit(&mut rig, &[&tx]);
         run_ms(&mut rig, millis);

@@ -13,7 +13,7 @@ use ferro_wire::gossip::{GossipMessage, Salt};
 use ferro_wire::{Message, Purpose};
 
 use crate::fallback::{offer, payment, run_ms, send_raw};
-use crate::rig::{Rig, contact, network};
+use crate::rig::{Rig, contact, network, request};
 
 const LINK_MS: u64 = 30;
 
@@ -300,4 +300,72 @@ fn a_builder_outlives_a_request_with_no_question() {
     run_ms(&mut star.rig, 500);
     star.submit(&tx);
     assert_eq!(star.receipts_after(500, &tx), (1, 0));
+}
+
+#[test]
+fn a_few_questions_keep_thousands_of_receipts_standing_although_one_builder_is_silent() {
+    let mut star = Star::new(3, false);
+    let txs = Vec::from_iter((0..2_000).map(|coin| payment(coin, 1_000 + u64::from(coin))));
+    txs.iter().for_each(|tx| send_raw(&mut star.rig, star.wallet, tx));
+    let questions = |star: &Star| star.rig.node(star.wallet).delivery().stats().own.questions;
+    assert_eq!(star.receipts_after(10_000, &txs[0]), (3, 0));
+    let before = questions(&star);
+    (0..30).for_each(|_| assert_eq!(star.receipts_after(1_000, &txs[0]), (3, 0)));
+    assert!(questions(&star) - before <= 40, "{}", questions(&star) - before);
+
+    star.rig.tamper = Some(Box::new(
+        |_, message| !matches!(message, CarryMessage::Reply(_, statement) if statement.builder == 0),
+    ));
+    (0..30).for_each(|_| assert!(star.receipts_after(1_000, &txs[0]).0 >= 2));
+    assert_eq!(star.receipts_after(0, &txs[0]), (2, 0));
+}
+
+#[test]
+fn a_carrier_that_swallows_a_notice_keeps_no_receipt_alive() {
+    let mut star = Star::new(3, false);
+    let txs = Vec::from_iter((0..200).map(|coin| payment(coin, 1_000 + u64::from(coin))));
+    txs.iter().for_each(|tx| send_raw(&mut star.rig, star.wallet, tx));
+    assert_eq!(star.receipts_after(10_000, &txs[100]), (3, 0));
+    star.rig.tamper = Some(Box::new(|_, _| false));
+    star.hand_to_builders(payment(100, 50_000));
+    assert_eq!(star.receipts_after(300, &txs[100]), (3, 0), "the control");
+    star.rig.tamper = None;
+    assert_eq!(star.receipts_after(5_000, &txs[100]).0, 0);
+    assert_eq!(star.receipts_after(0, &txs[99]), (3, 0));
+}
+
+#[test]
+fn a_contract_s_payment_goes_through_one_carrier_straight_to_every_builder() {
+    let mut star = Star::new(3, true);
+    let (tx, passed_on) = (
+        TxBuilder::new([Utxo::genesis(0)]).version(3).fee_sat(5_000).build(),
+        star.count_passed_on(),
+    );
+    send_raw(&mut star.rig, star.wallet, &tx);
+    assert_eq!(star.holders_after(2 * LINK_MS + 5, &tx), 3);
+    assert_eq!(star.receipts_after(3 * LINK_MS, &tx), (3, 0));
+    let carried =
+        (star.builders..star.wallet).map(|host| star.rig.node(host).delivery().stats().passed_on);
+    assert_eq!((carried.sum::<u64>(), passed_on.take(), star.direct_offers()), (1, 0, 0));
+}
+
+#[test]
+fn a_link_that_pays_nothing_soon_gets_no_copies() {
+    let mut star = Star::new(8, false);
+    let (copies, builders) = (Rc::new(RefCell::new(0)), star.builders);
+    let counter = copies.clone();
+    star.rig.tamper = Some(Box::new(move |[_, to], message| {
+        *counter.borrow_mut() += usize::from(to < builders && is_parcel(message));
+        true
+    }));
+    let link = star.rig.send_on_as_stranger(builders, &[]);
+    let mut replay = |times| {
+        for _ in 0..times {
+            star.rig.say_on(builders, link, request(&[payment(0, 5_000)]));
+            run_ms(&mut star.rig, 10);
+        }
+        copies.take()
+    };
+    assert!(replay(200) > 800, "the control");
+    assert!(replay(200) <= 200);
 }

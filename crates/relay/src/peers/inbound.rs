@@ -120,7 +120,8 @@ impl Peers {
             return Err(GoodbyeReason::Refused);
         }
         let couriers = self.links.inbound_couriers(purpose);
-        if couriers.count() < self.settings.max_couriers {
+        let fewer = self.settings.max_rescue_links.filter(|_| purpose == Purpose::Rescue);
+        if couriers.count() < fewer.unwrap_or(self.settings.max_couriers) {
             return Ok(());
         }
         let victim = couriers.victim().filter(|_| self.settings.evict_inbound);

@@ -26,6 +26,9 @@ pub struct Settings<C = Contact> {
     pub max_inbound: usize,
     /// Courier links that a builder takes.
     pub max_couriers: usize,
+    /// Their second links, for rescues, if the limit on open files allows fewer than that.
+    #[serde(skip)]
+    pub max_rescue_links: Option<usize>,
     /// Whether a full node makes room for a newcomer. Off, whoever fills the slots keeps them.
     pub evict_inbound: bool,
     /// Whether an outbound peer that brings nothing is replaced.
@@ -43,6 +46,7 @@ impl<C> Settings<C> {
             outbound,
             max_inbound,
             max_couriers,
+            max_rescue_links: self.max_rescue_links,
             evict_inbound,
             rotate_outbound,
         }
@@ -57,6 +61,7 @@ impl<C> Default for Settings<C> {
             outbound: 8,
             max_inbound: 100,
             max_couriers: 16_000,
+            max_rescue_links: None,
             evict_inbound: true,
             rotate_outbound: true,
         }

@@ -24,7 +24,8 @@ pub struct Question {
 /// The start of a txid, which is too long to forge, and the most vbytes that its transaction may have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Name {
-    pub(crate) start: u64,
+    /// See [`start_of`].
+    pub start: u64,
     pub(crate) vsize: u32,
 }
 

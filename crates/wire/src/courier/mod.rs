@@ -31,8 +31,10 @@ pub enum CourierMessage {
     Offer(ParcelId, Arc<[Tx]>),
     /// The builder's answer.
     Receipt(ParcelId, Answer),
-    /// The last answer is out of date: the package was dropped, or what stood in its way has moved.
+    /// The package was held, and has left the pool.
     Notice(ParcelId),
+    /// It was not held, and it or what stood in its way has come or gone.
+    Hint(ParcelId),
     /// The sender has used much of the waste that the builder tolerates. It should send only new parcels
     /// for this long, in whole milliseconds.
     SlowDown(Duration),
@@ -116,6 +118,7 @@ impl CourierMessage {
             0 => Self::Offer(ParcelId::read(reader)?, read_parcel(reader)?),
             2 => Self::Receipt(ParcelId::read(reader)?, Answer::read(reader)?),
             3 => Self::Notice(ParcelId::read(reader)?),
+            4 => Self::Hint(ParcelId::read(reader)?),
             9 => Self::Check(reader.list(MAX_QUESTIONS, Question::read)?),
             10 => Self::Checked(Checked { held: reader.u16()?, lapses: reader.varint()? }),
             15 => Self::SlowDown(Duration::from_millis(reader.u32()?.into())),
@@ -131,6 +134,7 @@ impl CourierMessage {
             Self::Checked(Checked { held, lapses }) => writer.u8(10).u16(*held).varint(*lapses),
             Self::Receipt(id, answer) => answer.write(id.write(writer.u8(2))),
             Self::Notice(id) => id.write(writer.u8(3)),
+            Self::Hint(id) => id.write(writer.u8(4)),
             Self::SlowDown(span) => write_span(writer.u8(15), *span),
             Self::Paused(span) => write_span(writer.u8(16), *span),
         };

@@ -284,6 +284,7 @@ impl World {
         match if kind < 224 { kind % 8 } else { 8 + kind % 2 } {
             8 => CourierMessage::SlowDown(Duration::from_millis(choices.number())),
             9 => CourierMessage::Paused(Duration::from_millis(choices.number())),
+            0 if choices.flag() => CourierMessage::Hint(id),
             0 => CourierMessage::Notice(id),
             1 => CourierMessage::Receipt(id, self.receipt(choices)),
             2 | 3 => {

@@ -142,6 +142,9 @@ impl World {
             wanted: choices.byte().into(),
             is_urgent: choices.flag(),
             is_wide: choices.flag(),
+            subscribes: choices.flag(),
+            asker: choices.byte().into(),
+            turn: choices.byte(),
             rank: choices.byte(),
             body,
         }
@@ -153,9 +156,11 @@ impl World {
             Body::Parcel(id, txs) => (vec![Key::of(*id, txs)], digest_of(txs)),
             Body::Questions(questions) => (questions.iter().map(Key::asked_by).collect(), 0),
         };
-        let finding = |key| match choices.below(3) {
+        let finding = |key| match choices.below(5) {
             0 => (key, Finding::Holding),
             1 => (key, Finding::Lacking),
+            2 => (key, Finding::Lost),
+            3 => (key, Finding::Hint),
             _ => {
                 let plain = Refusal::new(Reason::InsufficientFee, String::new());
                 let shortfall_sat = Some(choices.number().max(1));
@@ -163,8 +168,8 @@ impl World {
             }
         };
         let (findings, key) = (keys.into_iter().map(finding).collect(), self.puppets_key());
-        let (builder, stamp, siblings) = (key.index(), choices.number(), Vec::new());
-        let mut statement = Statement { builder, stamp, findings, siblings, signature: [0; 64] };
+        let mut statement = Statement::new(key.index(), choices.number(), request.asker, findings);
+        statement.quiet_since = choices.flag().then(|| choices.number().min(statement.stamp));
         statement.signature = key.sign_bytes(&Statement::signed_bytes(statement.root()));
         CarryMessage::Reply(request.path.clone(), Arc::new(statement))
     }

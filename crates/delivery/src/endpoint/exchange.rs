@@ -3,45 +3,35 @@
 //! Only what has just entered its pool goes on whole. Of anything else the others are only asked whether they
 //! hold it, so neither junk nor replays are multiplied.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::{BuilderKey, Tx};
-use ferro_pool::{Change, Refusal};
-use ferro_relay::intake::{Outcome, Verdict, receiving_ops};
-use ferro_relay::{Budget, Outbox};
+use ferro_chain::BuilderKey;
+use ferro_relay::intake::receiving_ops;
+use ferro_relay::{Budget, Outbox, childless};
 use ferro_wire::carry::{Body, Finding, Key, MAX_HOPS, Request, digest_of};
-use ferro_wire::courier::{BuilderSet, Question, abridged, start_of};
+use ferro_wire::courier::{Answer, BuilderSet, Question};
 use ferro_wire::{LinkId, Message, Moment};
 
-use crate::carrier::{REQUEST_OPS, arrival, is_pooled, origin_of};
+use super::judge::{Judge, NAME_OPS, Offer};
+use super::signer::{Address, Signer};
+use super::watches::{Watch, Watches};
+use crate::carrier::{REQUEST_OPS, is_pooled, origin_of, priority_of};
+use crate::contents::{MAX_REQUEST_BYTES, request_bytes};
 use crate::context::Context;
-use crate::endpoint::heavier_twin;
 use crate::neighbours::Neighbours;
-use crate::notices::Notices;
-use crate::parcel::{MAX_REQUEST_BYTES, request_bytes};
-use crate::signer::{Address, Signer};
 
-/// Looking one name up and watching it, in the intake's operations.
-const NAME_OPS: u64 = 40;
-/// Passing it on to one builder, and that one's answer back.
+/// Passing one name on to one builder, and that one's answer back, in the intake's operations.
 const PASSED_NAME_OPS: u64 = 8;
 /// The parcels that are passed on, in bytes a second and at once: this much of packages, and as much of
 /// payments. It bounds what a bump loop makes us send. The rest are left to their senders and to gossip.
 const PASSED_BYTES: (u64, u64) = (4 << 20, 16 << 20);
 /// The least time between the batches of all that is not urgent.
 const BATCH: Duration = Duration::from_millis(50);
-/// The conflicts of a refused parcel whose leaving its sender is told of.
-const WATCHED_CONFLICTS: usize = 8;
 
 pub(crate) struct Exchange {
     pub signer: Signer,
-    pub notices: Notices,
     own: BuilderSet,
-    /// The requests whose parcels the intake has, by token. Its queue bounds them.
-    judging: BTreeMap<u64, Request>,
-    tokens: u64,
     passed: [Budget; 2],
     batch: Vec<(LinkId, Message)>,
     next_batch_at: Moment,
@@ -50,13 +40,10 @@ pub(crate) struct Exchange {
 }
 
 impl Exchange {
-    pub fn new(key: BuilderKey, epoch: u64, seed: u64, now: Moment) -> Self {
+    pub fn new(key: BuilderKey, epoch: u64, now: Moment) -> Self {
         Self {
             own: ferro_relay::heartbeats::bit_of(key.index()),
             signer: Signer::new(key, epoch),
-            notices: Notices::new(seed),
-            judging: BTreeMap::new(),
-            tokens: 0,
             passed: [PASSED_BYTES; 2].map(|(rate, burst)| Budget::new(rate, burst, now)),
             batch: Vec::new(),
             next_batch_at: now,
@@ -65,52 +52,76 @@ impl Exchange {
         }
     }
 
-    pub fn handle_request(
+    pub(super) fn handle_request(
         &mut self,
-        link: LinkId,
-        request: Request,
+        (link, request): (LinkId, Box<Request>),
+        judge: &mut Judge,
         neighbours: &Neighbours,
         cx: &mut Context<'_>,
     ) {
-        match &request.body {
-            Body::Parcel(_, txs) if !is_pooled(txs, cx.pool) => {
-                self.tokens += 1;
-                cx.intake.submit(arrival(link, &request, txs, self.tokens), cx.pool);
-                self.judging.insert(self.tokens, request);
-            }
-            Body::Parcel(_, txs) => {
-                if self.pay(link, &request, receiving_ops(txs), cx) {
-                    self.answer_parcel(link, &request, None, cx);
-                    self.ask_others(link, request, neighbours, cx);
+        let Request { asker, is_urgent, .. } = *request;
+        let origin = origin_of(link, &request);
+        let watch = |key| Watch::Carried { asker, key, is_urgent };
+        let found = |is_held| if is_held { Finding::Holding } else { Finding::Lacking };
+        self.signer.subscribe((link, &request), false, &mut judge.watches, cx.now);
+        match request.body.clone() {
+            Body::Parcel(id, txs) if !is_pooled(&txs, cx.pool) => {
+                let offer = Offer::new(
+                    origin,
+                    watch(Key::of(id, &txs)),
+                    priority_of(&request),
+                    Some(request),
+                );
+                if !judge.submit(offer, &txs, cx) {
+                    cx.intake.charge(origin, REQUEST_OPS + receiving_ops(&txs), cx.now, cx.outbox);
                 }
+                return;
             }
-            Body::Questions(questions) => {
-                if self.pay(link, &request, NAME_OPS * names(questions), cx) {
-                    self.answer_questions(link, &request, questions, cx);
-                    self.ask_others(link, request, neighbours, cx);
-                }
+            Body::Parcel(id, txs) if self.pay(link, &request, receiving_ops(&txs), cx) => {
+                let key = Key::of(id, &txs);
+                self.answer(
+                    link,
+                    &request,
+                    [(key, found(judge.holds(watch(key), &childless(&txs), cx)))],
+                );
             }
+            Body::Questions(_) if request.wanted & self.own == 0 => {}
+            Body::Questions(questions)
+                if self.pay(link, &request, NAME_OPS * names(&questions), cx) =>
+            {
+                let findings = questions.iter().map(|question| {
+                    let key = Key::asked_by(question);
+                    (key, found(judge.answer(watch(key), question, cx.pool)))
+                });
+                self.answer(link, &request, findings);
+            }
+            _ => return,
         }
+        self.ask_others(link, *request, neighbours, cx);
     }
 
-    pub fn handle_verdict(
+    pub(super) fn handle_judged(
         &mut self,
-        verdict: Verdict,
+        offer: Offer,
+        watches: &mut Watches,
         neighbours: &Neighbours,
         cx: &mut Context<'_>,
     ) {
-        let request = verdict.token.and_then(|token| self.judging.remove(&token));
-        let Some((link, mut request)) = verdict.origin.link().zip(request) else { return };
-        let (refusal, is_new) = match verdict.outcome {
-            Outcome::Accepted(accepted) => {
-                cx.outbox.credit(link, accepted.fee_gain_sat());
-                let twin = heavier_twin(&verdict.txs, cx.pool);
-                (twin.map(|(_, refusal)| refusal), accepted.has_added())
-            }
-            Outcome::Refused { refusal, .. } | Outcome::Invalid(refusal) => (Some(refusal), false),
-            Outcome::Dropped => return,
+        let Some((link, mut request)) = offer.origin.link().zip(offer.request) else { return };
+        let (Watch::Carried { key, .. }, Body::Parcel(_, txs)) = (offer.watch, &request.body)
+        else {
+            return;
         };
-        self.answer_parcel(link, &request, refusal.as_ref(), cx);
+        let finding = match offer.answer {
+            Answer::Holding => Finding::Holding,
+            Answer::Refused(refusal) => Finding::Refused(digest_of(txs), refusal),
+            Answer::Later => return,
+        };
+        let is_new = offer.fee_gain_sat.is_some();
+        if is_new {
+            self.signer.subscribe((link, &request), true, watches, cx.now);
+        }
+        self.answer(link, &request, [(key, finding)]);
         let copies = neighbours.builders(request.wanted).count() as u64;
         if let Body::Parcel(_, txs) = &mut request.body
             && is_new
@@ -125,7 +136,7 @@ impl Exchange {
                 return self.pass_on(&request, neighbours, cx.outbox);
             }
         }
-        self.ask_others(link, request, neighbours, cx);
+        self.ask_others(link, *request, neighbours, cx);
     }
 
     /// Gives a request to each of its wanted builders that we have a link to.
@@ -147,19 +158,13 @@ impl Exchange {
         if is_urgent { outbox.send(link, message) } else { self.batch.push((link, message)) }
     }
 
-    pub fn handle_pool_change(&mut self, change: &Change) {
-        for (to, key) in self.notices.handle_change(change).into_iter().flatten() {
-            self.signer.add(to, [(key, Finding::Lacking)], true);
-        }
-    }
-
-    pub fn poll_timeout(&self) -> Moment {
+    pub(super) fn poll_timeout(&self) -> Moment {
         let batch_at = if self.batch.is_empty() { Moment::NEVER } else { self.next_batch_at };
         self.signer.poll_timeout().min(batch_at)
     }
 
-    pub fn handle_timeout(&mut self, outbox: &mut Outbox, now: Moment) {
-        self.signer.handle_timeout(outbox, now);
+    pub(super) fn handle_timeout(&mut self, watches: &Watches, outbox: &mut Outbox, now: Moment) {
+        self.signer.handle_timeout(watches, outbox, now);
         if !self.batch.is_empty() && self.next_batch_at <= now {
             self.next_batch_at = now + BATCH;
             self.batch.sort_by_key(|(link, _)| *link);
@@ -167,52 +172,14 @@ impl Exchange {
         }
     }
 
-    fn answer_parcel(
+    fn answer(
         &mut self,
         link: LinkId,
         request: &Request,
-        refusal: Option<&Refusal>,
-        cx: &Context<'_>,
+        findings: impl IntoIterator<Item = (Key, Finding)>,
     ) {
-        let Body::Parcel(id, txs) = &request.body else { return };
-        let (to, key) = (Address { link, path: request.path.clone() }, Key::of(*id, txs));
-        let mut watch_if_pooled = |txid| {
-            cx.pool.contains(&txid).then(|| self.notices.watch(start_of(&txid), &to, key)).is_some()
-        };
-        let finding = if let Some(refusal) = refusal {
-            refusal
-                .conflicts
-                .iter()
-                .take(WATCHED_CONFLICTS)
-                .for_each(|txid| _ = watch_if_pooled(*txid));
-            Finding::Refused(digest_of(txs), abridged(refusal))
-        } else {
-            // A later package of the same slice may have displaced it already.
-            let is_held = |txid| watch_if_pooled(txid) || cx.view.confirmed_height(&txid).is_some();
-            if txs.iter().map(Tx::txid).all(is_held) { Finding::Holding } else { Finding::Lacking }
-        };
-        let is_urgent = request.is_urgent || finding != Finding::Holding;
-        self.signer.add(to, [(key, finding)], is_urgent);
-    }
-
-    fn answer_questions(
-        &mut self,
-        link: LinkId,
-        request: &Request,
-        questions: &[Question],
-        cx: &Context<'_>,
-    ) {
-        if request.wanted & self.own == 0 {
-            return;
-        }
         let to = Address { link, path: request.path.clone() };
-        let findings = questions.iter().map(|question| {
-            let key = Key::asked_by(question);
-            let held = question.find_in(cx.pool, |start| self.notices.has_confirmed(start));
-            held.iter().flatten().for_each(|tx| self.notices.watch(start_of(&tx.txid()), &to, key));
-            (key, if held.is_some() { Finding::Holding } else { Finding::Lacking })
-        });
-        self.signer.add(to.clone(), findings, request.is_urgent);
+        self.signer.add((request.asker, Some(to)), findings, request.is_urgent);
     }
 
     /// Asks the other wanted builders whether they hold what a request is about.

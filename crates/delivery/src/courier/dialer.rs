@@ -81,11 +81,6 @@ impl Dialer {
         Self { is_for_rescues: true, idle_wait: Duration::ZERO, spread: Duration::ZERO, ..*self }
     }
 
-    /// The link is being closed, and is not to be used meanwhile.
-    pub(super) fn retire(&mut self, now: Moment) {
-        (self.is_up, self.since) = (false, now);
-    }
-
     pub(super) fn owns(&self, link: LinkId) -> bool {
         [self.link, self.replacement].contains(&Some(link))
     }
@@ -106,7 +101,7 @@ impl Dialer {
         if let Some(dial) = self.replacement.take_if(|_| !is_wanted) {
             outbox.close(dial, CloseReason::Unwanted("the old link has recovered"));
         } else if is_wanted && now >= self.may_replace_at() {
-            self.replacement = Some(outbox.dial(self.contact));
+            self.replacement = Some(self.dial(outbox));
             self.next_replacement_at = now + CONNECT_AGAIN;
         }
     }
@@ -177,10 +172,16 @@ impl Dialer {
             Some(link) => outbox.close(link, CloseReason::Unwanted("the courier is idle")),
             None => {
                 (self.since, self.is_dismissed) = (now, false);
-                let dial =
-                    if self.is_for_rescues { Outbox::dial_for_rescues } else { Outbox::dial };
-                self.link = Some(dial(outbox, self.contact));
+                self.link = Some(self.dial(outbox));
             }
+        }
+    }
+
+    fn dial(&self, outbox: &mut Outbox) -> LinkId {
+        if self.is_for_rescues {
+            outbox.dial_for_rescues(self.contact)
+        } else {
+            outbox.dial(self.contact)
         }
     }
 }

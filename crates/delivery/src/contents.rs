@@ -1,0 +1,88 @@
+//! The transactions of a parcel, and what they weigh in budgets.
+
+use std::sync::Arc;
+
+use ferro_chain::{Input, Tx};
+use ferro_wire::MAX_MESSAGE_BYTES;
+use ferro_wire::carry::Body;
+use ferro_wire::courier::MAX_PARCEL_TXS;
+
+/// What a request and its answer cost beyond their contents.
+const REQUEST_COST_BYTES: u64 = 64;
+/// What each transaction adds to a check.
+const NAME_COST_BYTES: u64 = 16;
+/// What a builder's intake counts for a waiting package, beside its transactions.
+const QUEUED_BYTES: u64 = 384;
+/// The last item of a witness that spends by a key.
+const KEY_BYTES: usize = 33;
+
+/// It leaves a message room for the longest path.
+pub(super) const MAX_REQUEST_BYTES: u64 = MAX_MESSAGE_BYTES as u64 - 256;
+
+/// The transactions of a parcel.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Contents {
+    /// Those that the builders are to hold.
+    pub txs: Arc<[Tx]>,
+    /// Confirmed members without which those would be several packages, and could not pay for each other.
+    pub joints: Box<[Tx]>,
+}
+
+impl<T: Into<Arc<[Tx]>>> From<T> for Contents {
+    fn from(txs: T) -> Self {
+        Self { txs: txs.into(), joints: Box::default() }
+    }
+}
+
+impl Contents {
+    /// All that an offer has.
+    pub(super) fn whole(&self) -> Arc<[Tx]> {
+        if self.joints.is_empty() { self.txs.clone() } else { self.iter().cloned().collect() }
+    }
+
+    /// What an offer weighs in its sender's budget.
+    pub(super) fn cost_bytes(&self) -> u64 {
+        parcel_cost_bytes(self.iter())
+    }
+
+    /// Only a deep reorganization makes a package that fits no message, and no pool would take it whole.
+    pub(super) fn fits(&self) -> bool {
+        self.iter().count() <= MAX_PARCEL_TXS && self.cost_bytes() <= MAX_REQUEST_BYTES
+    }
+
+    /// What it takes of its link's line at a builder.
+    pub(super) fn queued_bytes(&self) -> u64 {
+        QUEUED_BYTES + self.iter().map(Tx::allocated_bytes).sum::<usize>() as u64
+    }
+
+    /// Whether it is a contract's, and so may have a deadline: it has version 3, or spends by a script.
+    pub(super) fn is_of_a_contract(&self) -> bool {
+        let is_by_script = |Input { witness, .. }| {
+            witness.len() > 2 || witness.iter().nth(1).is_some_and(|key| key.len() != KEY_BYTES)
+        };
+        self.txs.iter().any(|tx| tx.version() == 3 || tx.inputs().any(is_by_script))
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Tx> {
+        self.joints.iter().chain(&*self.txs)
+    }
+}
+
+/// What a check of this many transactions weighs in its sender's budget.
+pub(super) fn check_cost_bytes(names: usize) -> u64 {
+    REQUEST_COST_BYTES + NAME_COST_BYTES * names as u64
+}
+
+/// The same for a request through a carrier.
+pub(super) fn request_bytes(body: &Body) -> u64 {
+    match body {
+        Body::Parcel(_, txs) => parcel_cost_bytes(txs.iter()),
+        Body::Questions(all) => {
+            check_cost_bytes(all.iter().map(|question| 1 + question.names.len()).sum())
+        }
+    }
+}
+
+fn parcel_cost_bytes<'a>(txs: impl Iterator<Item = &'a Tx>) -> u64 {
+    REQUEST_COST_BYTES + txs.map(|tx| u64::from(tx.size())).sum::<u64>()
+}

@@ -1,0 +1,164 @@
+//! One of a route's two links, and the requests on it that have no answer yet.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ferro_relay::{CloseReason, Outbox};
+use ferro_wire::Moment;
+use ferro_wire::courier::{CourierMessage, ParcelId, Question};
+
+use super::dialer::Dialer;
+use crate::Contents;
+use crate::contents::check_cost_bytes;
+
+/// A link that has been silent about a new parcel for this long, which is well over any round trip, may
+/// have been cut. When its path is back, a new dial gets through sooner than TCP sends lost bytes again.
+const SILENCE: Duration = Duration::from_secs(1);
+/// The same for any other request. With the time between rounds, it leaves a second or so of the ten to mend a
+/// loss whose notice was lost too.
+const SILENCE_ON_REPEATS: Duration = Duration::from_secs(5);
+/// A builder that owes answers and is silent for this long is dialled afresh.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+#[derive(Debug)]
+pub(super) struct Link {
+    pub dialer: Dialer,
+    offers: BTreeMap<ParcelId, Request>,
+    /// Oldest first.
+    checks: VecDeque<(Vec<ParcelId>, Request)>,
+    /// What those take at the builder.
+    pub bytes: u64,
+    /// How many of them are first offers.
+    pub new_parcels: usize,
+    silent_since: Moment,
+    /// Present while a first offer is behind what may hold it up: when it has waited too long for that.
+    pub blocked_at: Option<Moment>,
+    /// Whether this link took the place of a silent one, and has owed answers ever since. Then the builder
+    /// is slow, and yet another link would only lose our place.
+    is_second_try: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Request {
+    pub sent_at: Moment,
+    pub bytes: u64,
+    is_first: bool,
+}
+
+impl Link {
+    pub fn new(dialer: Dialer) -> Self {
+        let (offers, checks, bytes, new_parcels, silent_since, is_second_try) = Default::default();
+        Self {
+            dialer,
+            offers,
+            checks,
+            bytes,
+            new_parcels,
+            silent_since,
+            blocked_at: None,
+            is_second_try,
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.dialer.link().is_some()
+    }
+
+    pub fn unanswered(&self) -> usize {
+        self.offers.len() + self.checks.len()
+    }
+
+    pub fn has_offered(&self, id: ParcelId) -> bool {
+        self.offers.contains_key(&id)
+    }
+
+    /// Whether answers are overdue.
+    pub fn is_silent(&self, now: Moment) -> bool {
+        self.is_second_try || self.silent_at() <= now
+    }
+
+    pub fn offer(
+        &mut self,
+        (id, contents): (ParcelId, &Contents),
+        is_first: bool,
+        outbox: &mut Outbox,
+        now: Moment,
+    ) {
+        let request = Request { sent_at: now, bytes: contents.queued_bytes(), is_first };
+        self.send(request, CourierMessage::Offer(id, contents.whole()), outbox);
+        self.offers.insert(id, request);
+    }
+
+    pub fn check(&mut self, questions: Vec<Question>, outbox: &mut Outbox, now: Moment) {
+        let bytes = check_cost_bytes(questions.iter().map(|question| question.names.len()).sum());
+        let request = Request { sent_at: now, bytes, is_first: false };
+        let ids = questions.iter().map(|question| question.id).collect();
+        self.send(request, CourierMessage::Check(questions), outbox);
+        self.checks.push_back((ids, request));
+    }
+
+    /// Returns the offer that a receipt answers, if it was made here.
+    pub fn end_offer(&mut self, id: ParcelId, now: Moment) -> Option<Request> {
+        self.offers.remove(&id).inspect(|request| self.end(*request, now))
+    }
+
+    /// Returns the oldest check.
+    pub fn end_check(&mut self, now: Moment) -> Option<(Vec<ParcelId>, Request)> {
+        self.checks.pop_front().inspect(|(_, request)| self.end(*request, now))
+    }
+
+    /// No more answers will come. Returns the parcels whose first offers are lost.
+    pub fn give_up(&mut self, now: Moment) -> impl Iterator<Item = ParcelId> + use<> {
+        self.is_second_try = !self.is_second_try && self.silent_at() <= now;
+        (self.checks, self.bytes, self.new_parcels, self.blocked_at) = Default::default();
+        let offers = std::mem::take(&mut self.offers).into_iter();
+        offers.filter(|(_, request)| request.is_first).map(|(id, _)| id)
+    }
+
+    /// Dials a replacement for a silent link, and in the end hangs up.
+    pub fn review(&mut self, outbox: &mut Outbox, now: Moment) {
+        let Some(link) = self.dialer.link() else { return };
+        if self.unanswered() > 0 && now - self.silent_since >= PATIENCE {
+            return outbox.close(link, CloseReason::Unwanted("the builder does not answer"));
+        }
+        self.dialer.seek_replacement(!self.is_second_try && self.silent_at() <= now, now, outbox);
+    }
+
+    /// When that is next wanted.
+    pub fn poll_timeout(&self) -> Moment {
+        if self.unanswered() == 0 {
+            return Moment::NEVER;
+        }
+        let replace_at = self.silent_at().max(self.dialer.may_replace_at());
+        (self.silent_since + PATIENCE).min(if self.is_second_try {
+            Moment::NEVER
+        } else {
+            replace_at
+        })
+    }
+
+    fn silent_at(&self) -> Moment {
+        match (self.unanswered(), self.new_parcels) {
+            (0, _) => Moment::NEVER,
+            (_, 0) => self.silent_since + SILENCE_ON_REPEATS,
+            _ => self.blocked_at.unwrap_or(self.silent_since + SILENCE),
+        }
+    }
+
+    fn send(&mut self, request: Request, message: CourierMessage, outbox: &mut Outbox) {
+        if self.unanswered() == 0 {
+            self.silent_since = request.sent_at;
+        }
+        self.bytes += request.bytes;
+        self.new_parcels += usize::from(request.is_first);
+        outbox.send(self.dialer.link().expect("it is up"), message);
+    }
+
+    fn end(&mut self, request: Request, now: Moment) {
+        self.bytes -= request.bytes;
+        self.new_parcels -= usize::from(request.is_first);
+        self.silent_since = now;
+        self.blocked_at.take_if(|_| request.is_first);
+        self.is_second_try &= self.new_parcels > 0;
+    }
+}

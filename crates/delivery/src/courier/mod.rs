@@ -1,0 +1,397 @@
+//! The direct way: the node's routes to the builders. The sender says what goes by them.
+
+mod dialer;
+mod link;
+mod route;
+
+use std::time::Duration;
+
+use ferro_relay::{CloseReason, Outbox};
+use ferro_wire::carry::Finding;
+use ferro_wire::courier::{Answer, BuilderSet, Checked, CourierMessage, ParcelId};
+use ferro_wire::{Contact, LinkId, Moment};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::{IteratorRandom, index};
+use smallvec::SmallVec;
+
+use self::dialer::{Dialer, Need};
+use self::route::Route;
+use crate::Settings;
+use crate::parcel::Parcels;
+
+/// The links that are kept for good.
+const STANDING: usize = 3;
+
+/// Keeps one node's links to the builders, and paces what it sends on them.
+#[derive(Debug)]
+pub struct Courier {
+    builders: Vec<(Contact, BuilderSet)>,
+    /// Those builders, and the ones that a parcel has been for since there were no parcels.
+    pub(crate) reach: BuilderSet,
+    in_use: BuilderSet,
+    /// One for each builder, from the first time that links are needed.
+    routes: Vec<Route>,
+    /// The routes whose links are kept for good, so that no dial shows when a payment was made.
+    standing: Vec<usize>,
+    warm_for: Duration,
+    /// Present while links are kept without any parcel.
+    warm_until: Option<Moment>,
+    /// Whether a package has come in that time. Most nodes never see one, and so spare the builders a second link.
+    wants_lanes: bool,
+    is_active: bool,
+    /// No later than the first timer of any route, so that asking costs nothing.
+    next_timeout: Moment,
+    stats: CourierStats,
+    rng: SmallRng,
+}
+
+/// Totals since the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CourierStats {
+    /// Packages sent, once for each builder.
+    pub offers: u64,
+    /// Packages asked after, once for each builder.
+    pub asks: u64,
+    /// Times that a builder said its answer was out of date.
+    pub notices: u64,
+}
+
+/// What a builder has said in one message.
+pub(crate) struct Heard {
+    pub builder: u16,
+    pub findings: SmallVec<[(ParcelId, Finding); 1]>,
+    /// Present if it vouches for its answers: whether it does for the earlier ones too.
+    pub vouches: Option<bool>,
+}
+
+impl Courier {
+    /// A courier to `builders`, each with its bit, among which the node itself must not be.
+    pub(crate) fn new(
+        settings: &Settings,
+        builders: Vec<(Contact, BuilderSet)>,
+        seed: u64,
+        now: Moment,
+    ) -> Self {
+        let warm_for = Duration::from_secs(settings.warm_s);
+        let builders = if settings.enabled { builders } else { Vec::new() };
+        let standing = if settings.when_gossip_fails { STANDING.min(builders.len()) } else { 0 };
+        let mut rng = SmallRng::seed_from_u64(seed);
+        Self {
+            standing: index::sample(&mut rng, builders.len(), standing).into_vec(),
+            reach: builders.iter().map(|(_, bit)| bit).sum(),
+            builders,
+            in_use: 0,
+            routes: Vec::new(),
+            warm_for,
+            warm_until: settings.warm_from_start.then_some(now + warm_for),
+            wants_lanes: false,
+            is_active: true,
+            next_timeout: now,
+            stats: CourierStats::default(),
+            rng,
+        }
+    }
+
+    /// A wallet is using the node, so open links stay open. Closed ones are not dialled: that would
+    /// tell the builders when, and so where, a payment without the courier began.
+    pub fn keep_warm(&mut self, now: Moment) {
+        if self.warm_until.is_some() || self.in_use != 0 {
+            self.warm_until = Some(now + self.warm_for);
+        }
+    }
+
+    /// A package may come at any moment, so links are opened.
+    pub fn warm_up(&mut self, now: Moment) {
+        self.warm_until = Some(now + self.warm_for);
+        if !std::mem::replace(&mut self.wants_lanes, true) {
+            self.next_timeout = now;
+        }
+    }
+
+    /// A wallet wants to know the builders' tips, so links that are wanted come back soon.
+    pub fn seek_tips(&mut self) {
+        self.routes.iter_mut().for_each(|route| route.main.dialer.shorten_wait());
+        self.next_timeout = Moment::START;
+    }
+
+    /// Turns dialling off, or on again.
+    pub fn set_active(&mut self, is_active: bool) {
+        self.is_active = is_active;
+        self.routes.iter_mut().for_each(|route| route.main.dialer.hurry());
+        self.next_timeout = Moment::START;
+    }
+
+    /// The number of builders that it may dial.
+    pub fn builder_count(&self) -> usize {
+        self.builders.len()
+    }
+
+    /// How many of them it wants a link to now.
+    pub fn wanted_links(&self) -> usize {
+        (0..self.routes.len()).filter(|index| self.need(*index) != Need::None).count()
+    }
+
+    /// The number of builders that a link is open to.
+    pub fn links(&self) -> usize {
+        self.linked().count_ones() as usize
+    }
+
+    /// Whether a payment can come to go by it.
+    pub fn may_take_payments(&self) -> bool {
+        !self.standing.is_empty()
+    }
+
+    /// Totals since the start.
+    pub fn stats(&self) -> CourierStats {
+        self.stats
+    }
+
+    /// The builders that a link is open to.
+    pub(crate) fn linked(&self) -> BuilderSet {
+        self.routes.iter().filter(|route| route.main.is_up()).map(|route| route.bit).sum()
+    }
+
+    /// Those of them whose answers are not overdue.
+    pub(crate) fn answering(&self, now: Moment) -> BuilderSet {
+        let is_answering = |route: &&Route| route.main.is_up() && !route.main.is_silent(now);
+        self.routes.iter().filter(is_answering).map(|route| route.bit).sum()
+    }
+
+    /// The open links to these builders, each with its builder's bit.
+    pub(crate) fn links_to(&self, builders: BuilderSet) -> Vec<(BuilderSet, LinkId)> {
+        let routes =
+            self.routes.iter().filter(|route| route.bit & builders != 0 && route.lapses.is_some());
+        routes.filter_map(|route| Some((route.bit, route.main.dialer.link()?))).collect()
+    }
+
+    /// A parcel is for these builders, so they are dialled at once.
+    pub(crate) fn engage(&mut self, builders: BuilderSet, now: Moment) {
+        let new = builders & self.reach & !self.in_use;
+        self.in_use |= new;
+        self.open_routes(now);
+        self.queue(new, |route| route.main.dialer.hurry());
+    }
+
+    /// There are no parcels.
+    pub(crate) fn release(&mut self) {
+        (self.in_use, self.next_timeout) = (0, Moment::START);
+    }
+
+    /// Queues a package for these builders, ahead of all that follows. They must have been engaged.
+    pub(crate) fn offer_first(&mut self, id: ParcelId, builders: BuilderSet) {
+        self.queue(builders, |route| route.offer_first(id));
+    }
+
+    /// Queues a question for these builders, which must be linked.
+    pub(crate) fn ask(&mut self, id: ParcelId, builders: BuilderSet) {
+        self.queue(builders, |route| route.ask(id));
+    }
+
+    /// The same for the parcel itself.
+    pub(crate) fn offer_again(&mut self, id: ParcelId, builders: BuilderSet) {
+        self.queue(builders, |route| route.offer_again(id));
+    }
+
+    /// The same for a payment that carriers have failed.
+    pub(crate) fn offer_payment(&mut self, id: ParcelId, builders: BuilderSet) {
+        self.queue(builders, |route| route.offer_payment(id));
+    }
+
+    /// Takes a parcel out of all queues.
+    pub(crate) fn withdraw(&mut self, id: ParcelId) {
+        self.routes.iter_mut().for_each(|route| route.withdraw(id));
+    }
+
+    /// A link is up, whether or not it is ours. If it is a main link, returns its builder.
+    pub(crate) fn handle_peer_up(
+        &mut self,
+        link: LinkId,
+        outbox: &mut Outbox,
+        now: Moment,
+    ) -> Option<u16> {
+        let (index, is_main) = self.route_of(link)?;
+        let route = &mut self.routes[index];
+        if let Some(old) =
+            if is_main { &mut route.main } else { &mut route.lane }.dialer.handle_up(link)
+        {
+            outbox.close(old, CloseReason::Unwanted("a parcel is stuck on the link"));
+            route.handle_link_down(is_main, now);
+        }
+        route.lane.dialer.hurry();
+        self.next_timeout = Moment::START;
+        is_main.then(|| route.bit.trailing_zeros() as u16)
+    }
+
+    /// The other end said goodbye: it is full, and wants the place for someone else.
+    pub fn handle_dismissal(&mut self, link: LinkId) {
+        if let Some((index, is_main)) = self.route_of(link) {
+            let Route { main, lane, .. } = &mut self.routes[index];
+            if is_main { main } else { lane }.dialer.handle_dismissal();
+        }
+    }
+
+    /// A link is gone, or a dial failed, whether or not it was ours. If it was a main link, returns its builder.
+    pub(crate) fn handle_peer_down(&mut self, link: LinkId, now: Moment) -> Option<u16> {
+        let (index, is_main) = self.route_of(link)?;
+        self.next_timeout = Moment::START;
+        let Route { main, lane, .. } = &mut self.routes[index];
+        let was_up = main.is_up();
+        if !if is_main { main } else { lane }.dialer.handle_down(link, now, &mut self.rng) {
+            return None;
+        }
+        self.routes[index].handle_link_down(is_main, now);
+        // Another builder may be easier to reach.
+        let others = (0..self.routes.len()).filter(|other| !self.standing.contains(other));
+        if let Some(at) = self.standing.iter().position(|standing| is_main && *standing == index)
+            && let Some(other) = others.choose(&mut self.rng)
+        {
+            self.standing[at] = other;
+        }
+        (is_main && was_up).then(|| self.routes[index].bit.trailing_zeros() as u16)
+    }
+
+    /// A builder has said which others it has a gossip link to.
+    pub(crate) fn handle_fellows(&mut self, builder: BuilderSet, fellows: Option<BuilderSet>) {
+        for route in
+            self.routes.iter_mut().filter(|route| route.bit == builder && route.fellows != fellows)
+        {
+            (route.fellows, self.next_timeout) = (fellows, Moment::START);
+        }
+    }
+
+    /// Takes a message from a builder that we dialled. Its route is then to be [driven](Self::drive).
+    pub(crate) fn handle_message(
+        &mut self,
+        link: LinkId,
+        message: CourierMessage,
+        outbox: &mut Outbox,
+        now: Moment,
+    ) -> Option<Heard> {
+        let route = self.routes.iter_mut().find(|route| route.main.dialer.link() == Some(link))?;
+        let (mut findings, mut vouches) = (SmallVec::new(), None);
+        match message {
+            CourierMessage::Receipt(id, answer) if route.handle_receipt(id, &answer, now) => {
+                findings.push(match answer {
+                    Answer::Holding => (id, Finding::Holding),
+                    Answer::Refused(refusal) => (id, Finding::Refused(0, refusal)),
+                    Answer::Later => (id, Finding::Lost),
+                });
+            }
+            CourierMessage::Receipt(..) => {}
+            CourierMessage::Checked(Checked { held, lapses }) => {
+                // A builder greets us with an answer to no check.
+                let before = route.lapses.replace(lapses);
+                vouches = Some(before == Some(lapses));
+                for (bit, id) in
+                    before.map(|_| route.handle_checked(now)).into_iter().flatten().enumerate()
+                {
+                    let is_held = held >> bit & 1 == 1;
+                    is_held.then(|| route.withdraw(id));
+                    findings.push((id, if is_held { Finding::Holding } else { Finding::Lacking }));
+                }
+            }
+            CourierMessage::Notice(id) => {
+                self.stats.notices += 1;
+                findings.push((id, Finding::Lost));
+            }
+            CourierMessage::Hint(id) => findings.push((id, Finding::Hint)),
+            CourierMessage::SlowDown(span) => route.slow_down(span, now),
+            CourierMessage::Paused(span) => {
+                route.paused_until = now + span;
+                route.slow_down(span, now);
+            }
+            CourierMessage::Offer(..) | CourierMessage::Check(_) => {
+                outbox.close(link, CloseReason::Misbehaved("a builder sent a parcel"));
+            }
+        }
+        Some(Heard { builder: route.bit.trailing_zeros() as u16, findings, vouches })
+    }
+
+    /// When [`handle_timeout`](Self::handle_timeout) is next wanted.
+    pub(crate) fn poll_timeout(&self) -> Moment {
+        self.next_timeout
+    }
+
+    /// Does what is due, and sends what has been queued.
+    pub(crate) fn handle_timeout(&mut self, parcels: &Parcels, outbox: &mut Outbox, now: Moment) {
+        if now < self.next_timeout {
+            return;
+        }
+        self.warm_until.take_if(|until| *until <= now);
+        self.wants_lanes &= self.warm_until.is_some();
+        self.next_timeout = self.warm_until.unwrap_or(Moment::NEVER);
+        self.open_routes(now);
+        self.drive(self.reach, parcels, outbox, now);
+    }
+
+    /// Dials, sends and hangs up on the routes to these builders.
+    pub(crate) fn drive(
+        &mut self,
+        builders: BuilderSet,
+        parcels: &Parcels,
+        outbox: &mut Outbox,
+        now: Moment,
+    ) {
+        for index in (0..self.routes.len()).filter(|index| self.builders[*index].1 & builders != 0)
+        {
+            let need = self.need(index);
+            let route = &mut self.routes[index];
+            route.main.dialer.act(need, now, outbox);
+            let is_greeted = route.lapses.is_some() || route.main.is_up() && route.lane.is_up();
+            let expects_rescues = self.wants_lanes && self.is_active && is_greeted;
+            let lane_need = if expects_rescues { Need::Standing } else { Need::None };
+            route.lane.dialer.act(lane_need, now, outbox);
+            route.send(parcels, &mut self.stats, outbox, now);
+            let dials_at =
+                route.main.dialer.poll_timeout(need).min(route.lane.dialer.poll_timeout(lane_need));
+            self.next_timeout = self.next_timeout.min(dials_at).min(route.poll_timeout());
+        }
+    }
+
+    fn queue(&mut self, builders: BuilderSet, add: impl FnMut(&mut Route)) {
+        if builders != 0 {
+            self.routes.iter_mut().filter(|route| route.bit & builders != 0).for_each(add);
+            self.next_timeout = Moment::START;
+        }
+    }
+
+    fn open_routes(&mut self, now: Moment) {
+        let is_needed = self.warm_until.is_some() || !self.standing.is_empty() || self.in_use != 0;
+        if self.routes.is_empty() && is_needed {
+            let route = |&(contact, bit): &(Contact, _)| {
+                Route::new(Dialer::new(contact, self.builders.len(), now, &mut self.rng), bit, now)
+            };
+            self.routes = self.builders.iter().map(route).collect();
+        }
+    }
+
+    fn need(&self, index: usize) -> Need {
+        match self.warm_until {
+            _ if !self.is_active => Need::None,
+            _ if self.in_use & self.builders[index].1 != 0 => Need::InUse,
+            _ if self.standing.contains(&index) => Need::Standing,
+            _ if self.is_apart(index) => Need::Listening,
+            Some(_) => Need::Warm,
+            None => Need::None,
+        }
+    }
+
+    /// Whether most of the standing links' builders say that they have no gossip link to this one.
+    fn is_apart(&self, index: usize) -> bool {
+        let (_, bit) = self.builders[index];
+        let linked =
+            self.standing.iter().map(|at| &self.routes[*at]).filter(|route| route.main.is_up());
+        2 * linked.filter(|route| route.fellows.is_some_and(|fellows| fellows & bit == 0)).count()
+            > self.standing.len()
+    }
+
+    /// The route that has this link, and whether that is its main one.
+    fn route_of(&self, link: LinkId) -> Option<(usize, bool)> {
+        let index = self
+            .routes
+            .iter()
+            .position(|route| route.main.dialer.owns(link) || route.lane.dialer.owns(link))?;
+        Some((index, self.routes[index].main.dialer.owns(link)))
+    }
+}

@@ -1,0 +1,201 @@
+//! Turns offers and questions into answers, by whatever way they came, and watches what each answer depends on.
+
+use std::collections::BTreeMap;
+
+use ferro_chain::{ChainView, Tx, Txid};
+use ferro_pool::{Pool, Reason, Refusal};
+use ferro_relay::intake::{Arrival, Origin, Outcome, Verdict};
+use ferro_relay::{childless, connected_parts};
+use ferro_wire::carry::Request;
+use ferro_wire::courier::{Answer, Question, start_of};
+
+use super::watches::{Watch, Watches};
+use crate::Context;
+
+/// The most childless members of an offer, and the most transactions in its way that are watched. No package has
+/// more, and a pin of 64 fits. Without this bound, each of thousands of links could have 512 kept for one request.
+pub(super) const MAX_TXIDS: usize = 64;
+/// Looking for one transaction in the pool and the chain, or setting and ending a watch on one, in the intake's operations.
+const TXID_OPS: u64 = 100;
+/// Looking for one in the pool alone, with a watch that mostly is there already.
+pub(super) const NAME_OPS: u64 = 40;
+/// The last members of a parcel that is not held, whose coming brings a hint.
+const AWAITED: usize = 2;
+
+pub(super) struct Judge {
+    pub watches: Watches,
+    /// The offers that the intake has parts of, by token. Its queue bounds them.
+    offers: BTreeMap<u64, Offer>,
+    tokens: u64,
+}
+
+/// An offer, and what has become of it so far.
+pub(super) struct Offer {
+    pub origin: Origin,
+    pub watch: Watch,
+    /// Present if a carrier has brought it.
+    pub request: Option<Box<Request>>,
+    /// That of the first part that did not get in.
+    pub answer: Answer,
+    /// Present if it has added to the pool.
+    pub fee_gain_sat: Option<u64>,
+    /// What watching it has cost.
+    pub ops: u64,
+    priority: u32,
+    childless: Vec<Txid>,
+    blockers: Vec<Txid>,
+    parts_left: usize,
+}
+
+impl Judge {
+    pub fn new(seed: u64) -> Self {
+        Self { watches: Watches::new(seed), offers: BTreeMap::new(), tokens: 0 }
+    }
+
+    /// Hands each connected part to the intake. Returns false if there are too many childless transactions.
+    pub fn submit(&mut self, mut offer: Offer, txs: &[Tx], cx: &mut Context<'_>) -> bool {
+        offer.childless = childless(txs);
+        if offer.childless.len() > MAX_TXIDS {
+            return false;
+        }
+        self.tokens += 1;
+        offer.submit_parts(self.tokens, connected_parts(txs), cx);
+        self.offers.insert(self.tokens, offer);
+        true
+    }
+
+    /// Takes the verdict on one part of an offer, and returns the offer if that was the last.
+    pub fn handle_verdict(&mut self, verdict: Verdict, cx: &mut Context<'_>) -> Option<Offer> {
+        let token = verdict.token?;
+        let offer = self.offers.get_mut(&token).expect("each part gets one verdict");
+        offer.note(token, verdict, cx);
+        if offer.parts_left > 0 {
+            return None;
+        }
+        let mut offer =
+            self.offers.remove(&token).filter(|offer| cx.intake.is_open(offer.origin))?;
+        match offer.answer {
+            // A part that was accepted may have been displaced again before the last was judged.
+            Answer::Holding if !self.holds(offer.watch, &offer.childless, cx) => {
+                offer.answer = Answer::Later;
+            }
+            Answer::Holding | Answer::Later => {}
+            Answer::Refused(_) => {
+                for txid in offer.childless.iter().rev().take(AWAITED).chain(&offer.blockers) {
+                    self.watches.watch_for_hint(offer.watch, start_of(txid));
+                }
+            }
+        }
+        offer.ops = TXID_OPS * offer.childless.len().max(offer.blockers.len()) as u64;
+        Some(offer)
+    }
+
+    /// Whether the pool or the chain has these. A pool never drops a parent and keeps its child, so the
+    /// `childless` are all that need watching.
+    pub fn holds(&mut self, watch: Watch, childless: &[Txid], cx: &Context<'_>) -> bool {
+        childless.iter().all(|txid| {
+            let is_pooled = cx.pool.contains(txid);
+            if is_pooled {
+                self.watches.watch_held(watch, start_of(txid));
+            }
+            is_pooled || cx.view.confirmed_height(txid).is_some()
+        })
+    }
+
+    /// Whether the parcel of a question is held.
+    pub fn answer(&mut self, watch: Watch, question: &Question, pool: &Pool) -> bool {
+        let Some(txs) = question.find_in(pool, |start| self.watches.has_confirmed(start)) else {
+            for name in question.names.iter().rev().take(AWAITED) {
+                self.watches.watch_for_hint(watch, name.start);
+            }
+            return false;
+        };
+        childless(&txs).iter().for_each(|txid| self.watches.watch_held(watch, start_of(txid)));
+        true
+    }
+}
+
+impl Offer {
+    /// The `priority` orders it among those of its origin.
+    pub fn new(origin: Origin, watch: Watch, priority: u32, request: Option<Box<Request>>) -> Self {
+        let (fee_gain_sat, ops, childless, blockers, parts_left) = Default::default();
+        let answer = Answer::Holding;
+        Self {
+            origin,
+            watch,
+            request,
+            answer,
+            fee_gain_sat,
+            ops,
+            priority,
+            childless,
+            blockers,
+            parts_left,
+        }
+    }
+
+    fn submit_parts(&mut self, token: u64, parts: Vec<Vec<Tx>>, cx: &mut Context<'_>) {
+        let Self { origin, priority, .. } = *self;
+        self.parts_left += parts.len();
+        for part in parts {
+            let target = part[0].txid();
+            cx.intake
+                .submit(Arrival { origin, token, txs: part.into(), target, priority }, cx.pool);
+        }
+    }
+
+    fn note(&mut self, token: u64, verdict: Verdict, cx: &mut Context<'_>) {
+        self.parts_left -= 1;
+        match verdict.outcome {
+            Outcome::Accepted(accepted) => {
+                if let Some(link) = self.origin.link().filter(|_| accepted.has_added()) {
+                    *self.fee_gain_sat.get_or_insert(0) += accepted.fee_gain_sat();
+                    cx.outbox.credit(link, accepted.fee_gain_sat());
+                }
+                if let Some((txid, refusal)) = heavier_twin(&verdict.txs, cx.pool) {
+                    self.fail(Answer::refused(&refusal), [txid]);
+                }
+            }
+            Outcome::Refused { refusal, .. } | Outcome::Invalid(refusal) => {
+                let missing = refusal.missing.iter().map(|outpoint| outpoint.txid);
+                self.fail(
+                    Answer::refused(&refusal),
+                    refusal.conflicts.iter().copied().chain(missing),
+                );
+                // What is joined only by confirmed members need not wait for the rest.
+                let parts = unconfirmed_parts(&verdict.txs, cx.view);
+                if parts.len() > 1 && cx.intake.is_open(self.origin) {
+                    self.submit_parts(token, parts, cx);
+                }
+            }
+            Outcome::Dropped => {
+                cx.intake.charge(self.origin, verdict.cost_ops, cx.now, cx.outbox);
+                self.fail(Answer::Later, []);
+            }
+        }
+    }
+
+    fn fail(&mut self, answer: Answer, blockers: impl IntoIterator<Item = Txid>) {
+        if self.answer == Answer::Holding {
+            (self.answer, self.blockers) = (answer, blockers.into_iter().take(MAX_TXIDS).collect());
+        }
+    }
+}
+
+/// The parts that a package falls into without its confirmed members. The chain is asked only about
+/// one that has the shape for it, and that a pool could take.
+fn unconfirmed_parts(txs: &[Tx], view: &dyn ChainView) -> Vec<Vec<Tx>> {
+    if txs.len() > MAX_TXIDS || childless(txs).len() < 2 {
+        return Vec::new();
+    }
+    let is_unconfirmed = |tx: &&Tx| view.confirmed_height(&tx.txid()).is_none();
+    connected_parts(&txs.iter().filter(is_unconfirmed).cloned().collect::<Vec<_>>())
+}
+
+/// One of `txs` that the pool has at a lower feerate than its sender meant, and what a builder says of that.
+pub fn heavier_twin(txs: &[Tx], pool: &Pool) -> Option<(Txid, Refusal)> {
+    let pooled = |tx: &Tx| pool.tx(pool.key_of(&tx.txid())?);
+    let tx = txs.iter().find(|tx| pooled(tx).is_some_and(|twin| twin.vsize() > tx.vsize()))?;
+    let detail = format!("it has {} with a heavier witness", tx.txid());
+    Some((tx.txid(), Refusal::new(Reason::InsufficientFee, detail)))
+}

@@ -1,0 +1,258 @@
+//! The receiving end: a builder takes parcels from anyone, and says what became of them.
+//!
+//! This file serves couriers, whose links prove who has answered. The `exchange` serves carriers, and signs.
+
+mod exchange;
+mod judge;
+mod signer;
+mod watches;
+
+use std::collections::BTreeMap;
+
+use ferro_chain::{BuilderKey, Tx};
+use ferro_pool::{Change, Reason, Refusal};
+use ferro_relay::intake::{Origin, Verdict, receiving_ops};
+use ferro_relay::{CloseReason, Outbox};
+use ferro_wire::carry::{Finding, Request};
+use ferro_wire::courier::{Answer, Checked, CourierMessage, ParcelId, Question};
+use ferro_wire::{LinkId, Moment, NodeId};
+
+use self::exchange::Exchange;
+pub use self::judge::heavier_twin;
+use self::judge::{Judge, MAX_TXIDS, NAME_OPS, Offer};
+use self::watches::{Asker, Notice, Watch};
+use crate::Context;
+use crate::neighbours::Neighbours;
+
+/// Reading a request and writing its receipt, in the intake's operations.
+const REQUEST_OPS: u64 = 600;
+
+/// A builder's end of every courier link, and of every carrier's request.
+pub struct Endpoint {
+    judge: Judge,
+    /// Only a builder has one, and nobody comes to any other node's endpoint.
+    pub(crate) exchange: Option<Box<Exchange>>,
+    /// The newest main link of each sender, which also takes the answers to its rescues.
+    main_links: BTreeMap<NodeId, LinkId>,
+    stats: EndpointStats,
+}
+
+/// Totals of what couriers have brought, since the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EndpointStats {
+    /// Offers that brought the pool something new.
+    pub accepted: u64,
+    /// Offers of what it held already.
+    pub duplicates: u64,
+    /// Offers that it refused.
+    pub refused: u64,
+    /// Requests that were told to come back later.
+    pub postponed: u64,
+}
+
+impl Endpoint {
+    /// A builder has its key, with the epoch of its heartbeats. `seed` must be secret.
+    pub(crate) fn new(key: Option<(BuilderKey, u64)>, seed: u64, now: Moment) -> Self {
+        let exchange = key.map(|(key, epoch)| Box::new(Exchange::new(key, epoch, now)));
+        let (main_links, stats) = Default::default();
+        Self { judge: Judge::new(seed), exchange, main_links, stats }
+    }
+
+    /// Tells a sender that has dialled us where our count of lapses starts.
+    pub(crate) fn handle_peer_up(&mut self, link: LinkId, sender: NodeId, outbox: &mut Outbox) {
+        self.main_links.insert(sender, link);
+        self.judge.watches.add_asker(Asker::Courier(link));
+        self.send_checked(link, 0, outbox);
+    }
+
+    /// A link is gone, whether or not it was ours.
+    pub(crate) fn handle_peer_down(&mut self, link: LinkId, sender: NodeId) {
+        if self.main_links.get(&sender) == Some(&link) {
+            self.main_links.remove(&sender);
+        }
+        self.judge.watches.remove_asker(Asker::Courier(link));
+    }
+
+    /// Takes a message from a sender's main link.
+    pub(crate) fn handle_message(
+        &mut self,
+        link: LinkId,
+        message: CourierMessage,
+        cx: &mut Context<'_>,
+    ) {
+        match message {
+            CourierMessage::Offer(id, txs) => {
+                self.submit(Origin::Courier(link), (link, id), &txs, cx)
+            }
+            CourierMessage::Check(questions) => self.answer_check(link, &questions, cx),
+            _ => cx.outbox.close(link, CloseReason::Misbehaved("an answer from a sender")),
+        }
+    }
+
+    /// Takes a message from a sender's link for rescues. Unless it has a main link too, it gets no answer.
+    pub(crate) fn handle_rescue(
+        &mut self,
+        (link, sender): (LinkId, NodeId),
+        message: CourierMessage,
+        cx: &mut Context<'_>,
+    ) {
+        let main = *self.main_links.get(&sender).unwrap_or(&link);
+        match message {
+            CourierMessage::Offer(id, txs) => {
+                self.submit(Origin::Rescue(link), (main, id), &txs, cx)
+            }
+            _ => cx.outbox.close(link, CloseReason::Misbehaved("no offer on a link for rescues")),
+        }
+    }
+
+    /// Takes what a carrier has brought.
+    pub(crate) fn handle_request(
+        &mut self,
+        link: LinkId,
+        request: Box<Request>,
+        neighbours: &Neighbours,
+        cx: &mut Context<'_>,
+    ) {
+        if let Some(exchange) = &mut self.exchange {
+            exchange.handle_request((link, request), &mut self.judge, neighbours, cx);
+        }
+    }
+
+    /// Takes the verdict on one part of an offer, and answers if that was the last.
+    pub(crate) fn handle_verdict(
+        &mut self,
+        verdict: Verdict,
+        neighbours: &Neighbours,
+        cx: &mut Context<'_>,
+    ) {
+        let Some(offer) = self.judge.handle_verdict(verdict, cx) else { return };
+        if let Watch::Courier(link, id) = offer.watch {
+            // A rescue also pays for its own checks and repeats.
+            if let Some(fee_sat) = offer.fee_gain_sat.filter(|_| offer.origin.link() != Some(link))
+            {
+                cx.outbox.credit(link, fee_sat);
+                cx.intake.reward(Origin::Courier(link));
+            }
+            if offer.fee_gain_sat.is_none() {
+                charge(Origin::Courier(link), offer.ops, cx);
+            }
+            self.send_receipt((link, id), offer.answer, offer.fee_gain_sat.is_some(), cx);
+        } else if let Some(exchange) = &mut self.exchange {
+            exchange.handle_judged(offer, &mut self.judge.watches, neighbours, cx);
+        }
+    }
+
+    /// Notes whose last answer this change has put out of date.
+    pub(crate) fn handle_pool_change(&mut self, change: &Change) {
+        self.judge.watches.handle_change(change);
+    }
+
+    /// Blocks have been undone.
+    pub(crate) fn handle_reorganization(&mut self) {
+        self.judge.watches.handle_reorganization();
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Moment {
+        match &self.exchange {
+            _ if self.judge.watches.has_work() => Moment::START,
+            Some(exchange) => exchange.poll_timeout(),
+            None => Moment::NEVER,
+        }
+    }
+
+    /// Sends some of the notices that are due, and signs.
+    pub(crate) fn handle_timeout(&mut self, outbox: &mut Outbox, now: Moment) {
+        for (watch, notice) in self.judge.watches.fire_some() {
+            match (watch, notice, &mut self.exchange) {
+                (Watch::Courier(link, id), Notice::Lost, _) => {
+                    outbox.send(link, CourierMessage::Notice(id))
+                }
+                (Watch::Courier(link, id), Notice::Hint, _) => {
+                    outbox.send(link, CourierMessage::Hint(id))
+                }
+                (Watch::Carried { asker, key, is_urgent }, _, Some(exchange)) => {
+                    let finding =
+                        if notice == Notice::Lost { Finding::Lost } else { Finding::Hint };
+                    exchange.signer.add((asker, None), [(key, finding)], is_urgent);
+                }
+                (Watch::Carried { .. }, _, None) => {}
+            }
+        }
+        if let Some(exchange) = &mut self.exchange {
+            exchange.handle_timeout(&self.judge.watches, outbox, now);
+        }
+    }
+
+    /// Totals since the start.
+    pub fn stats(&self) -> EndpointStats {
+        self.stats
+    }
+
+    fn submit(
+        &mut self,
+        origin: Origin,
+        (link, id): (LinkId, ParcelId),
+        txs: &[Tx],
+        cx: &mut Context<'_>,
+    ) {
+        let offer = Offer::new(origin, Watch::Courier(link, id), id.priority.0, None);
+        // A pool that is behind the chain would refuse good packages and hold spent ones.
+        let answer = if !cx.is_ready {
+            Answer::Later
+        } else if self.judge.submit(offer, txs, cx) {
+            return;
+        } else {
+            let detail = format!("over {MAX_TXIDS} of its transactions have no child");
+            Answer::refused(&Refusal::new(Reason::PackageTooManyTransactions, detail))
+        };
+        charge(origin, receiving_ops(txs), cx);
+        self.send_receipt((link, id), answer, false, cx);
+    }
+
+    fn send_receipt(
+        &mut self,
+        (link, id): (LinkId, ParcelId),
+        answer: Answer,
+        has_added: bool,
+        cx: &mut Context<'_>,
+    ) {
+        *match answer {
+            Answer::Holding if has_added => &mut self.stats.accepted,
+            Answer::Holding => &mut self.stats.duplicates,
+            Answer::Refused(_) => &mut self.stats.refused,
+            Answer::Later => &mut self.stats.postponed,
+        } += 1;
+        if cx.intake.is_open(Origin::Courier(link)) {
+            cx.outbox.send(link, CourierMessage::Receipt(id, answer));
+        }
+    }
+
+    fn answer_check(&mut self, link: LinkId, questions: &[Question], cx: &mut Context<'_>) {
+        let (mut held, mut ops) = (0, 0);
+        for (bit, question) in questions.iter().enumerate() {
+            ops += NAME_OPS * question.names.len() as u64;
+            held |=
+                u16::from(self.judge.answer(Watch::Courier(link, question.id), question, cx.pool))
+                    << bit;
+        }
+        charge(Origin::Courier(link), ops, cx);
+        self.send_checked(link, held, cx.outbox);
+    }
+
+    fn send_checked(&self, link: LinkId, held: u16, outbox: &mut Outbox) {
+        let lapses = self.judge.watches.lapses(Asker::Courier(link));
+        outbox.send(link, CourierMessage::Checked(Checked { held, lapses }));
+    }
+}
+
+/// Charges the sender for an answered request that added nothing to the pool, plus `ops`. Other
+/// senders can shrink its share, so it is warned when little is left, and before the answer makes it send more.
+fn charge(origin: Origin, ops: u64, cx: &mut Context<'_>) {
+    cx.intake.charge(origin, REQUEST_OPS + ops, cx.now, cx.outbox);
+    let Origin::Courier(link) = origin else { return };
+    if let Some(until) = cx.intake.paused_until(origin) {
+        cx.outbox.send(link, CourierMessage::Paused(until - cx.now));
+    } else if let Some(span) = cx.intake.time_to_repay(origin) {
+        cx.outbox.send(link, CourierMessage::SlowDown(span));
+    }
+}

@@ -1,0 +1,204 @@
+//! The node's own requests to carriers, and their budgets.
+
+use ferro_relay::{Budget, FairQueue};
+use ferro_wire::carry::{Body, Key, MAX_ASKED, Request};
+use ferro_wire::courier::{BuilderSet, ParcelId, Question};
+use ferro_wire::{LinkId, Moment};
+use rand::Rng;
+
+use super::Sender;
+use super::steps::LEAST_WAITS;
+use crate::Context;
+use crate::contents::request_bytes;
+
+/// First sends, in bytes a second and at once. Urgent parcels have this much, and so have the others.
+pub(super) const FIRST_BYTES: (u64, u64) = (1 << 20, 4 << 20);
+/// The same for retries. It keeps them from feeding the overload that makes answers late.
+pub(super) const RETRY_BYTES: [(u64, u64); 2] = [(16 << 10, 128 << 10), (128 << 10, 1 << 20)];
+/// The transactions that questions name.
+pub(super) const QUESTIONS: (u64, u64) = (2_000, 512);
+/// The attempts that a new carrier is tried for.
+const TRIED_ON_NEW_LINK: usize = 512;
+
+/// The name under which builders keep our notices. It changes whenever no parcel has it, so that it ties together
+/// no more than their questions would.
+#[derive(Default)]
+pub(super) struct Asker {
+    pub id: u64,
+    pub parcels: usize,
+}
+
+impl Sender {
+    /// A new link may end a partition, so the packages that builders owe an answer cross it at once.
+    pub fn handle_carrier_up(&mut self, link: LinkId, cx: &mut Context<'_>) {
+        let is_stuck =
+            |id: &ParcelId| self.parcels[id].is_package && !self.parcels[id].keys.is_empty();
+        for id in Vec::from_iter(
+            self.due.iter().map(|(_, id)| *id).take(TRIED_ON_NEW_LINK).filter(is_stuck),
+        ) {
+            let request = self.offer(id, self.parcels[&id].silent());
+            send(&request, &[link], &mut self.first[1], cx);
+        }
+    }
+
+    /// Sends a new parcel on its way. If that is through one carrier, returns it.
+    pub(super) fn send_first(&mut self, id: ParcelId, cx: &mut Context<'_>) -> Option<LinkId> {
+        self.stats.sent += 1;
+        let carrier = self.neighbours.for_payment(&mut self.rng, cx.now);
+        let mut request = self.offer(id, self.builders.others);
+        request.is_wide = request.is_urgent;
+        let budget = &mut self.first[usize::from(request.is_urgent)];
+        if self.builders.own != 0 {
+            self.for_builders.push(request);
+        } else if self.parcels[&id].is_package {
+            send(&request, &self.neighbours.for_package(cx.routes), budget, cx);
+        } else {
+            request.subscribes = !request.is_wide;
+            return carrier.filter(|link| send(&request, &[*link], budget, cx));
+        }
+        None
+    }
+
+    /// Sends a parcel through every carrier. Returns false if the budget is spent.
+    pub(super) fn send_to_all(
+        &mut self,
+        id: ParcelId,
+        wanted: BuilderSet,
+        cx: &mut Context<'_>,
+    ) -> bool {
+        let urgency = usize::from(self.parcels[&id].is_urgent);
+        // Half of the budget is kept for the parcels that builders are known to lack.
+        if self.retries[urgency].left(cx.now) <= RETRY_BYTES[urgency].1 / 2 {
+            return false;
+        }
+        let request = Request { turn: self.rng.random(), ..self.offer(id, wanted) };
+        let is_sent = send(
+            &request,
+            &self.neighbours.for_retry(&mut self.rng),
+            &mut self.retries[urgency],
+            cx,
+        );
+        self.stats.retries += u64::from(is_sent);
+        is_sent
+    }
+
+    pub(super) fn ask_by_carrier(&mut self, id: ParcelId, builders: BuilderSet) {
+        add(&mut self.asking, id, builders);
+    }
+
+    pub(super) fn resend_by_carrier(&mut self, id: ParcelId, builders: BuilderSet) {
+        add(&mut self.lacked[usize::from(self.parcels[&id].is_urgent)], id, builders);
+    }
+
+    /// When the budgets next allow any of those.
+    pub(super) fn carrying_at(&self) -> Moment {
+        let queues = self.lacked.iter().zip(&self.retries).chain([(&self.asking, &self.questions)]);
+        let waiting = queues.filter(|(queue, _)| !queue.is_empty());
+        waiting.map(|(_, budget)| budget.solvent_at()).fold(Moment::NEVER, Moment::min)
+    }
+
+    /// Sends the parcels that builders lack, and then questions, as far as the budgets allow.
+    pub(super) fn carry_queued(&mut self, cx: &mut Context<'_>) {
+        for urgency in [1, 0] {
+            while self.retries[urgency].solvent_at() <= cx.now
+                && let Some((id, wanted)) =
+                    self.lacked[urgency].pop(|id, _| self.parcels[&id].contents.cost_bytes())
+            {
+                let mut request = self.offer(id, wanted);
+                request.is_urgent &= self.parcels[&id].is_new;
+                self.retries[urgency].spend(request_bytes(&request.body), cx.now);
+                self.stats.retries += 1;
+                self.send_by_one(request, cx);
+                let attempt = self.expect(id, wanted, None, cx.now);
+                (attempt.silent, attempt.resent) =
+                    (attempt.silent | wanted, attempt.resent | wanted);
+            }
+        }
+        self.send_questions(cx);
+    }
+
+    fn send_questions(&mut self, cx: &mut Context<'_>) {
+        // Slow answers mean busy builders, so fewer are asked for.
+        let price = if self.wait(false) > LEAST_WAITS[0] { 4 } else { 1 };
+        let mut lots: [Vec<_>; 2] = Default::default();
+        while self.questions.solvent_at() <= cx.now
+            && let Some((id, wanted)) = self.asking.pop(|_, _| 1)
+        {
+            let parcel = &self.parcels[&id];
+            if let Some(question) = Question::new(parcel.carried_id(), &parcel.contents.txs) {
+                self.questions.spend(price * question.names.len() as u64, cx.now);
+                lots[usize::from(parcel.is_package)].push((id, wanted, question));
+            } else {
+                self.resend_by_carrier(id, wanted);
+            }
+        }
+        for lot in lots.iter().flat_map(|lot| lot.chunks(MAX_ASKED / 2)) {
+            let asker = lot.iter().fold(0, |_, (id, ..)| self.enrol(*id));
+            let wanted = lot.iter().fold(0, |all, (_, wanted, _)| all | wanted);
+            let body = Body::Questions(lot.iter().map(|(.., question)| question.clone()).collect());
+            let carrier = self.send_by_one(
+                Request { asker, subscribes: true, ..Request::patient(wanted, body) },
+                cx,
+            );
+            lot.iter().for_each(|(id, wanted, _)| _ = self.expect(*id, *wanted, carrier, cx.now));
+            self.stats.questions += lot.len() as u64;
+        }
+    }
+
+    /// A parcel, for each of these builders.
+    fn offer(&mut self, id: ParcelId, wanted: BuilderSet) -> Request {
+        let (asker, parcel) = (self.enrol(id), &self.parcels[&id]);
+        let body = Body::Parcel(parcel.carried_id(), parcel.contents.txs.clone());
+        Request {
+            asker,
+            is_urgent: parcel.is_urgent,
+            turn: self.neighbours.turn,
+            ..Request::urgent(wanted, body)
+        }
+    }
+
+    /// Has statements find a parcel by its key, and returns its asker.
+    fn enrol(&mut self, id: ParcelId) -> u64 {
+        let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
+        let (key, asker) = (
+            Key::of(parcel.carried_id(), &parcel.contents.txs),
+            &mut self.askers[usize::from(parcel.is_package)],
+        );
+        if asker.parcels == 0 {
+            asker.id = self.rng.random();
+        }
+        asker.parcels += usize::from(parcel.keys.is_empty());
+        if !parcel.keys.contains(&key) {
+            parcel.keys.push(key);
+            self.by_key.insert(key, id);
+        }
+        asker.id
+    }
+
+    /// Sends a request through the carrier of payments, which it returns. A builder needs none.
+    fn send_by_one(&mut self, request: Request, cx: &mut Context<'_>) -> Option<LinkId> {
+        if self.builders.own != 0 {
+            self.for_builders.push(request);
+            return None;
+        }
+        let link = self.neighbours.for_payment(&mut self.rng, cx.now)?;
+        cx.outbox.send(link, Request { turn: self.neighbours.turn, ..request });
+        Some(link)
+    }
+}
+
+fn add(queue: &mut FairQueue<ParcelId, BuilderSet>, id: ParcelId, builders: BuilderSet) {
+    if builders != 0 {
+        queue.insert(id, builders | queue.get(id).unwrap_or(&0));
+    }
+}
+
+/// Returns whether there was a link, and the budget had anything left.
+fn send(request: &Request, links: &[LinkId], budget: &mut Budget, cx: &mut Context<'_>) -> bool {
+    let may_send = !links.is_empty() && budget.solvent_at() <= cx.now;
+    if may_send {
+        budget.spend(links.len() as u64 * request_bytes(&request.body), cx.now);
+        links.iter().for_each(|link| cx.outbox.send(*link, request.clone()));
+    }
+    may_send
+}

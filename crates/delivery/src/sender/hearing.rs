@@ -1,0 +1,221 @@
+//! What the builders say, on the courier's links, through carriers and in their heartbeats.
+
+use ferro_pool::Reason;
+use ferro_relay::childless;
+use ferro_relay::heartbeats::{Word, bit_of};
+use ferro_wire::carry::{Finding, Statement, digest_of};
+use ferro_wire::courier::{CourierMessage, ParcelId};
+use ferro_wire::{LinkId, Moment};
+
+use super::{News, Sender};
+use crate::Context;
+use crate::courier::Heard;
+use crate::parcel::Answers;
+use crate::vouching::LIFE;
+
+/// The refusals that are kept, each of up to 4 kB. Beyond that only packages' are, and those up to twice as many.
+const MAX_REFUSALS: usize = 32_768;
+/// The refused parcels that a builder's new tip or lower floor has sent to it at once. The others wait for a round.
+const RETRIED_AT_ONCE: usize = 128;
+
+/// Who has said something, and when.
+#[derive(Clone, Copy)]
+struct Source {
+    builder: u16,
+    tick: u64,
+    at: Moment,
+    /// Present if it is signed.
+    carrier: Option<LinkId>,
+}
+
+impl Sender {
+    /// A link that we dialled is up, and is not for gossip.
+    pub fn handle_courier_up(&mut self, link: LinkId, cx: &mut Context<'_>) {
+        if let Some(builder) = self.courier.handle_peer_up(link, cx.outbox, cx.now) {
+            self.vouchings[usize::from(builder)].direct.void();
+            self.timers.hurried |= bit_of(builder);
+        }
+    }
+
+    /// Any link is gone, or a dial has failed.
+    pub fn handle_peer_down(&mut self, link: LinkId, now: Moment) {
+        self.neighbours.remove(link);
+        if let Some(builder) = self.courier.handle_peer_down(link, now) {
+            self.vouchings[usize::from(builder)].direct.void();
+        }
+    }
+
+    /// Takes a message from a builder that we dialled.
+    pub fn handle_courier_message(
+        &mut self,
+        link: LinkId,
+        message: CourierMessage,
+        cx: &mut Context<'_>,
+    ) {
+        let Some(heard) = self.courier.handle_message(link, message, cx.outbox, cx.now) else {
+            return;
+        };
+        let (Heard { builder, findings, vouches }, now) = (heard, cx.now);
+        let vouching = &mut self.vouchings[usize::from(builder)].direct;
+        let tick = vouching.own_tick(now);
+        if vouches == Some(true) {
+            vouching.extend(0, tick);
+        } else if vouches == Some(false) && vouching.lapse(tick, tick) {
+            self.timers.hurried |= bit_of(builder);
+        }
+        let source = Source { builder, tick: vouching.own_tick(now), at: now, carrier: None };
+        findings.into_iter().for_each(|(id, finding)| self.note(id, finding, source, now));
+        self.courier.drive(bit_of(builder), &self.parcels, cx.outbox, now);
+    }
+
+    /// Takes a statement that has come back to this node by `link`.
+    pub fn handle_statement(&mut self, link: LinkId, statement: &Statement, now: Moment) {
+        let &Statement { builder, stamp, asker, quiet_since, .. } = statement;
+        let Some(at) = self.builders.date(builder, stamp, LIFE, now) else { return };
+        let Some(kind) = self.askers.iter().position(|ours| ours.id == asker && ours.parcels > 0)
+        else {
+            return;
+        };
+        // A forgery is nobody's fault: carriers check no signature.
+        let batch = (builder, statement.root());
+        if self.verified.get(&batch).is_none() && !statement.is_genuine(&self.builders.params) {
+            return;
+        }
+        self.verified.insert(batch, ());
+        self.builders.note_signature(builder, at);
+        let vouching = &mut self.vouchings[usize::from(builder)].signed[kind];
+        let is_latest = vouching.note_tick(stamp, at);
+        if quiet_since.is_some_and(|since| vouching.extend(since, stamp)) {
+            self.timers.hurried |= bit_of(builder);
+        }
+        let (source, bit) =
+            (Source { builder, tick: stamp, at, carrier: Some(link) }, bit_of(builder));
+        let is_linked = self.courier.answering(now) & bit != 0;
+        for (key, finding) in statement.findings.iter().rev() {
+            let Some(&id) = self.by_key.get(key) else { continue };
+            let parcel = &self.parcels[&id];
+            let is_of_this = usize::from(parcel.is_package) == kind
+                && match finding {
+                    Finding::Refused(digest, _) => *digest == digest_of(&parcel.contents.txs),
+                    Finding::Lacking => parcel.keys.last() == Some(key),
+                    _ => true,
+                };
+            // What it has said on our own link comes first, and nothing that may be older follows that.
+            let direct = parcel.answers.given & !parcel.answers.signed & bit;
+            let is_overruled = direct != 0
+                && (!is_latest || is_linked && parcel.answered(bit, &self.vouchings, now)[1] != 0);
+            if is_of_this
+                && !is_overruled
+                && (*finding == Finding::Hint || !parcel.answers.has_signed_since(builder, stamp))
+            {
+                self.note(id, finding.clone(), source, now);
+            }
+        }
+    }
+
+    /// Takes a builder's newest heartbeat.
+    pub fn handle_word(&mut self, builder: u16, word: &Word, now: Moment) {
+        let (changes, bit) = (self.builders.handle_word(builder, word), bit_of(builder));
+        self.courier.handle_fellows(bit, word.status.is_ready.then_some(word.status.fellows));
+        if changes.has_restarted {
+            self.vouchings[usize::from(builder)].signed = Default::default();
+        }
+        if changes.is_newly_ready {
+            self.timers.hurried |= bit;
+        }
+        let has_refused = |id: &&ParcelId, is_for_floor: bool| {
+            let answers = &self.parcels[*id].answers;
+            answers.refusing(|refusal, _| (refusal.reason == Reason::MempoolMinFee) == is_for_floor)
+                & bit
+                != 0
+        };
+        let below = self.refused.range(ParcelId { priority: changes.old_floor, serial: 0 }..);
+        let lifted = below
+            .take_while(|id| id.priority > word.status.report.floor.into())
+            .take(RETRIED_AT_ONCE);
+        for id in lifted.filter(|id| has_refused(id, true)) {
+            *self.noticed.entry(*id).or_default() |= bit;
+        }
+        if changes.has_new_tip {
+            // What it has refused on another tip, or could not be given, is as good as new.
+            let is_unlinked = self.courier.linked() & bit == 0;
+            let is_owed = |id: &&ParcelId| {
+                is_unlinked && self.parcels[*id].is_new && self.parcels[*id].silent() & bit != 0
+            };
+            let owed = self.due.iter().map(|(_, id)| id).take(8 * RETRIED_AT_ONCE).filter(is_owed);
+            let refused =
+                self.refused.iter().take(8 * RETRIED_AT_ONCE).filter(|id| has_refused(id, false));
+            let urgent = refused.chain(owed).copied().filter(|id| self.parcels[id].is_urgent);
+            for id in Vec::from_iter(urgent.take(RETRIED_AT_ONCE)) {
+                self.send_anew(id, bit, now);
+            }
+        }
+    }
+
+    /// Changes a parcel's answers, and keeps the count of refusals.
+    pub(super) fn change_answers<T>(
+        &mut self,
+        id: ParcelId,
+        change: impl FnOnce(&mut Answers) -> T,
+    ) -> T {
+        let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
+        let before = parcel.answers.refusals.len();
+        let (outcome, refusals) = (change(&mut parcel.answers), &mut parcel.answers.refusals);
+        if self.refusals >= MAX_REFUSALS << u8::from(parcel.is_package) {
+            refusals.truncate(before);
+        }
+        if refusals.len() != before {
+            self.refusals = self.refusals + refusals.len() - before;
+            _ = if refusals.is_empty() {
+                self.refused.remove(&id)
+            } else {
+                self.refused.insert(id)
+            };
+        }
+        outcome
+    }
+
+    fn note(&mut self, id: ParcelId, finding: Finding, source: Source, now: Moment) {
+        let (Source { builder, tick, at, carrier }, bit) = (source, bit_of(source.builder));
+        let Some(parcel) = self.parcels.get(&id) else { return };
+        let (was_held, is_package) = (parcel.answers.holding & bit != 0, parcel.is_package);
+        if finding == Finding::Hint {
+            if !was_held {
+                *self.noticed.entry(id).or_default() |= bit;
+            }
+            return;
+        }
+        if finding == Finding::Lacking
+            && was_held
+            && parcel.answered(bit, &self.vouchings, now)[1] != 0
+        {
+            // One loss that brought no notice casts doubt on all.
+            let vouchings = &mut self.vouchings[usize::from(builder)];
+            let signed = carrier.map(|_| &mut vouchings.signed[usize::from(is_package)]);
+            if signed.unwrap_or(&mut vouchings.direct).lapse(tick.saturating_sub(1), tick) {
+                self.timers.hurried |= bit;
+            }
+        }
+        let news = match &finding {
+            Finding::Refused(_, refusal) if is_package => {
+                let refusal = Some((self.id_of(builder), (**refusal).clone()));
+                Some(News { id, txid: childless(&parcel.contents.txs)[0], refusal })
+            }
+            _ => None,
+        };
+        let (is_lacking, is_lost) = (finding == Finding::Lacking, finding == Finding::Lost);
+        if self.change_answers(id, |answers| {
+            answers.note(builder, (tick, carrier.is_some()), finding, at)
+        }) {
+            self.news.extend(news);
+        }
+        if is_package {
+            self.review_delivery(id, now);
+        }
+        if is_lost {
+            *self.noticed.entry(id).or_default() |= bit;
+        } else if !is_lacking || self.mend(id, bit, now) != 0 {
+            self.note_answered(id, bit, carrier, now);
+        }
+    }
+}
