@@ -45,6 +45,10 @@ pub struct LoadArgs {
     /// With --hostile: how long before the start the pools begin to be filled
     #[arg(long, value_name = "S", default_value_t = 50, requires = "hostile")]
     fill: u32,
+    /// With --hostile: how many channels close at once with the second block, at four operators
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "hostile")]
+    #[arg(value_parser = value_parser!(u32).range(..=900_000))]
+    herd: u32,
     /// With --hostile: the size of the attacks
     #[arg(long, value_name = "PERCENT", default_value_t = 100, requires = "hostile")]
     #[arg(value_parser = value_parser!(u32).range(2..=100))]
@@ -86,6 +90,9 @@ impl fmt::Display for Verdict {
 pub fn load(args: LoadArgs) -> anyhow::Result<ExitCode> {
     let (plan, host) = args.share.load()?;
     let options = args.traffic.options(Duration::from_secs(args.seconds.into()));
+    let has_two_blocks =
+        plan.block_interval().is_some_and(|gap| 2 * gap <= options.profile.duration);
+    anyhow::ensure!(args.herd == 0 || has_two_blocks, "--herd needs a run of two block intervals");
     let script = Script {
         start_unix_s: args.start.into(),
         profile: options.profile,
@@ -95,6 +102,7 @@ pub fn load(args: LoadArgs) -> anyhow::Result<ExitCode> {
         reorg_at: args.reorg_at.map(|at_s| Duration::from_secs(at_s.into())),
         hostility: args.hostile.then(|| Hostility {
             fill: Duration::from_secs(args.fill.into()),
+            herd: args.herd,
             scale_percent: args.scale,
         }),
     };

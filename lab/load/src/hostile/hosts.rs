@@ -5,7 +5,7 @@
 //! [`Timetable`] and never talk. The ordinary traffic is left to [`spread`](crate::spread).
 
 use std::env::current_exe;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,14 +15,16 @@ use ferro_launcher::{Directory, Gateway, Member, NetworkError, NodeEntry, Plan};
 use ferro_measure::{PROMISED_S, Setup};
 use ferro_rpc::client::CallError;
 use ferro_workload::FIRST_ATTACKER_COIN;
+use futures_util::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tokio::task::{JoinSet, block_in_place};
+use tokio::task::{JoinHandle, JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::attackers::{Arsenal, AttackReport, Attackers};
 use super::blocks::Miner;
 use super::class::Class;
+use super::leaders;
 pub use super::parts::Parts;
 use super::reorganization::{self, Reorganization};
 use super::report::{Gates, Phases, Report, Row};
@@ -31,6 +33,7 @@ use super::splits::{self, Splits};
 use super::{ATTACKS, Bench, FLOODS_FOLLOW, HEAD_START, Listing, OVERTIME, fill, is_flood};
 use crate::lookout::Lookout;
 use crate::recorder::Recorder;
+use crate::rush::{self, Stage, herd};
 use crate::{LoadError, Node, Run, monitor, starting_tip};
 
 /// What this form of the benchmark lacks, for its report.
@@ -45,6 +48,8 @@ const POLL_PERIOD: Duration = Duration::from_millis(10);
 const BEFORE_REORGANIZATION: Duration = Duration::from_secs(15);
 /// The split attacks wait this long for relays that are behind, whose hosts are still taking stock.
 const CATCHING_UP: Duration = Duration::from_secs(60);
+/// The herd waits from this long before its block is due.
+const BEFORE_HERD: Duration = Duration::from_secs(2);
 /// Each host's attackers have this many coins.
 const COINS_PER_HOST: u32 = 1 << 21;
 
@@ -62,6 +67,8 @@ pub struct Timetable {
     pub blocks: Vec<Instant>,
     /// When six blocks are made, to be undone.
     pub reorganization: Option<Instant>,
+    /// How many channels close at once, with the second of the `blocks`.
+    pub herd: u32,
     /// The size of the attacks.
     pub scale_percent: u32,
 }
@@ -74,6 +81,8 @@ pub enum Finding {
     Attacks(Vec<AttackReport>),
     /// How many honest links the lone node had at the end.
     LoneLinks(usize),
+    /// From this second on, the gateway's group was led from this host.
+    Leader(u64, IpAddr),
     /// How the rescues have fared so far. A later one replaces it.
     Rescues(Box<Rescues>),
 }
@@ -85,6 +94,7 @@ pub struct Rescues {
     signature_extra_hashes: u32,
     rows: Vec<Row>,
     rows_before_block: Vec<Row>,
+    herd: Vec<rush::Row>,
     gates: Gates,
     contests_staked_sat: u64,
     reorganization: Option<Reorganization>,
@@ -124,8 +134,10 @@ pub fn report(
     ordinary: ferro_measure::Report,
 ) -> Option<Report> {
     let (mut made, mut lone_links, mut rescues) = (Vec::new(), None, None);
+    let mut leaders = Vec::new();
     for finding in findings {
         match finding {
+            Finding::Leader(at_s, host) => leaders.push((at_s, host)),
             Finding::Attacks(attacks) => made.extend(attacks),
             Finding::LoneLinks(links) => lone_links = Some(links),
             Finding::Rescues(latest) => rescues = Some(*latest),
@@ -149,6 +161,8 @@ pub fn report(
         lone_links,
         rows: it.rows,
         rows_before_block: it.rows_before_block,
+        herd: it.herd,
+        leaders,
         gates: Gates { dead_nodes, ..it.gates },
         attacks: ATTACKS.map(whole).into(),
         contests_staked_sat: it.contests_staked_sat,
@@ -172,7 +186,10 @@ impl Role<'_> {
         let listing = self.list("cast", &self.parts.listed)?;
         let attackers = self.attackers(&listing, self.parts.attacks_of(self.host))?;
         match self.host == self.parts.director() {
-            true => self.direct(&listing, attackers, setup).await,
+            true => tokio::select! {
+                done = self.direct(&listing, attackers, setup) => done,
+                failed = self.follow_leaders() => failed,
+            },
             false => self.attack(attackers).await,
         }
     }
@@ -240,12 +257,14 @@ impl Role<'_> {
         let lookout = Lookout::start(&run, POLL_PERIOD, &mut observers);
         let wallets = Wallets::new(&run, &entries, cast, lookout, attackers.informer());
         let miner = Miner::new(&run, cast);
+        let herd = self.start_herd(&run, &mut observers);
         let mut bench = Bench { listing, cast, run, wallets, miner, phases };
         let reorganization = self.send_rescues(&mut bench).await;
         self.end(&mut attackers).await;
 
         // The run has a report even if it is ended before the split attacks are.
         sleep_until(timetable.settled).await;
+        let herd = herd.await;
         let victim = listing.directory.config(&listing.nodes[0].name)?;
         let tell = async |bench: &mut Bench<'_>, splits| {
             let outcomes = bench.wallets.await_all().await.to_vec();
@@ -257,6 +276,7 @@ impl Role<'_> {
                 signature_extra_hashes: victim.node.chain.signature_extra_hashes,
                 rows: Row::all(outcomes.iter()),
                 rows_before_block: Row::all(early),
+                herd: herd.clone(),
                 gates: Gates::new(&outcomes, deadlines_missed, 0),
                 contests_staked_sat: bench.wallets.staked_sat(),
                 reorganization,
@@ -280,6 +300,46 @@ impl Role<'_> {
         (self.tell)(Finding::Attacks(attackers.take_reports()));
         tell(&mut bench, splits).await;
         Ok(())
+    }
+
+    /// Plays the herd beside all the rest. If it is not over when it is awaited, all of it is late.
+    fn start_herd(
+        &self,
+        run: &Arc<Run>,
+        observers: &mut JoinSet<()>,
+    ) -> impl Future<Output = Vec<rush::Row>> + use<> {
+        let Timetable { herd: closes, ref blocks, .. } = self.timetable;
+        let playing = blocks.get(1).filter(|_| closes > 0).map(|block| {
+            let lookout = Lookout::start(run, herd::POLL_PERIOD, observers);
+            let stage = Stage { run: run.clone(), lookout, block_interval: *block - blocks[0] };
+            let relays = &self.parts.cast.relays;
+            let operators = [0, 1, 2, 3].map(|nth| relays.start + nth * relays.len() / 4);
+            tokio::spawn(herd::play_once(stage, closes, operators, *block - BEFORE_HERD))
+        });
+        async move {
+            match OptionFuture::from(playing.filter(JoinHandle::is_finished)).await {
+                Some(Ok(Ok(rows))) => rows,
+                _ if closes == 0 => Vec::new(),
+                outcome => {
+                    eprintln!("the herd was not seen through: {outcome:?}");
+                    let mut row = rush::Row::new("closes", &[]);
+                    (row.sent, row.late) = (closes as usize, closes as usize);
+                    vec![row]
+                }
+            }
+        }
+    }
+
+    /// Tells of each new leader of the gateway's group, so that its power can be cut.
+    async fn follow_leaders(&self) -> Result<(), LoadError> {
+        let members = &self.parts.gateway_nodes;
+        let listing = self.list("group", members)?;
+        leaders::follow(&listing.nodes, |nth| {
+            let host = members[nth].placement.listen.ip();
+            eprintln!("the group's leader is on {host}");
+            (self.tell)(Finding::Leader(self.timetable.start.elapsed().as_secs(), host));
+        })
+        .await
     }
 
     /// Sends every class from the attackers' head start to the end, but around the reorganization.

@@ -17,6 +17,7 @@ mod channel;
 mod class;
 mod fill;
 pub mod hosts;
+mod leaders;
 mod parts;
 mod probe;
 mod reorganization;
@@ -215,6 +216,8 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
         lone_links,
         rows: Row::all(outcomes.iter()),
         rows_before_block: Row::all(outcomes.iter().filter(|it| it.due + BEFORE_BLOCK < block_at)),
+        herd: Vec::new(),
+        leaders: Vec::new(),
         gates: Gates::new(&outcomes, deadlines_missed, dead_nodes),
         attacks: attackers.take_reports(),
         contests_staked_sat: bench.wallets.staked_sat(),

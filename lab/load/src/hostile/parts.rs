@@ -19,7 +19,7 @@ pub struct Parts {
     /// The nodes that the cast's places refer to: every builder, some relays, and the wallets' nodes.
     pub(super) listed: Vec<Member>,
     pub(super) cast: Cast,
-    /// On different hosts where there are enough, and the first on one that loses power, if any does.
+    /// On different hosts where there are enough. Those that may lose power come first, since any member may lead.
     pub(super) gateway_nodes: Vec<Member>,
     /// The hosts that attack. The first one sends and times the rescues.
     attackers: Vec<usize>,
@@ -49,10 +49,10 @@ impl Parts {
         let relays = relays.iter().copied().filter(|node| !plan.lacks_courier(node.index));
         let (mut safe, doomed): (Vec<_>, Vec<_>) = relays.partition(is_safe);
         let mut seen = BTreeSet::new();
-        let firsts = safe.iter().filter(|node| seen.insert(node.host));
+        let firsts = doomed.iter().chain(&safe).filter(|node| seen.insert(node.host));
         let others = safe.iter().rev().take(GATEWAY_NODES - 1);
         let mut gateway_nodes = Vec::new();
-        for node in doomed.first().into_iter().chain(firsts).chain(others) {
+        for node in firsts.chain(others) {
             if gateway_nodes.len() < GATEWAY_NODES && !gateway_nodes.contains(node) {
                 gateway_nodes.push(*node);
             }

@@ -1,6 +1,7 @@
 //! The figures of a hostile run. `table` shows them to people, and serde to programs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 
 use ferro_measure::{PROMISED_S, Percentiles};
 use serde::{Deserialize, Serialize};
@@ -37,6 +38,10 @@ pub struct Report {
     /// The rescues that were due well before the first full block. All the nodes on one machine
     /// connect a block at once, so these show better what the attacks alone do.
     pub(super) rows_before_block: Vec<Row>,
+    /// Only a run on many hosts has a herd beside the attacks.
+    pub(super) herd: Vec<crate::rush::Row>,
+    /// Likewise: the second at which each leader of the gateway's group took over, and its host.
+    pub(super) leaders: Vec<(u64, IpAddr)>,
     pub(super) gates: Gates,
     pub(super) attacks: Vec<AttackReport>,
     /// The fees of the pins and the cycles.
@@ -89,7 +94,8 @@ impl Report {
     pub fn passed(&self) -> bool {
         let Gates { late, deadlines_missed, dead_nodes, .. } = self.gates;
         let ordinary = self.ordinary.gates.late + self.ordinary.violations.count();
-        late + deadlines_missed + dead_nodes + ordinary == 0 && self.not_run().is_empty()
+        let herd: usize = self.herd.iter().map(|row| row.late).sum();
+        late + deadlines_missed + dead_nodes + ordinary + herd == 0 && self.not_run().is_empty()
     }
 
     /// The longest that any rescue took, in seconds.

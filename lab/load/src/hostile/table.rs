@@ -19,6 +19,13 @@ impl fmt::Display for Report {
         if !self.victims.is_empty() {
             self.write_victims(f)?;
         }
+        if !self.leaders.is_empty() {
+            let leaders = self.leaders.iter().map(|(at_s, host)| format!("{host} from {at_s} s"));
+            writeln!(f, "the group's leader: {}", join(leaders))?;
+        }
+        if !self.herd.is_empty() {
+            writeln!(f, "The herd\n{}", crate::rush::Table(&self.herd))?;
+        }
         self.write_times(f)?;
         self.write_costs(f)?;
         self.write_verdict(f)

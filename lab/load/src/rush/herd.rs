@@ -5,11 +5,12 @@
 //! be a greater load than the herd. That the builders hold all the others is checked ten seconds later.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::wallet::{FAUCET_ADDRESS, TxBuilder, Utxo};
 use ferro_chain::{Tx, Txid};
-use ferro_measure::PROMISED_S;
+use ferro_measure::{Ledger, PROMISED_S};
 use ferro_rpc::client::{CallError, Client, Reply};
 use futures_util::future::{join_all, try_join_all};
 use futures_util::{FutureExt, TryFutureExt};
@@ -29,8 +30,9 @@ use super::report::Row;
 use crate::LoadError;
 use crate::hostile::{Channel, Path, hex_all};
 use crate::stages::Timeline;
+use crate::watcher::{BuilderView, Watched};
 
-pub(super) const POLL_PERIOD: Duration = Duration::from_millis(25);
+pub(crate) const POLL_PERIOD: Duration = Duration::from_millis(25);
 /// Which operator has each channel, by its number modulo 15. Each is half as large as the one before.
 const OPERATORS: [usize; 15] = [0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 3];
 const CALLS_PER_BATCH: usize = 100;
@@ -39,6 +41,9 @@ const CONNECTIONS_PER_OPERATOR: usize = 8;
 const TIMED_CLOSES: u32 = 300;
 const CHILD_FEE_SAT: std::ops::Range<u64> = 5_000..15_000;
 const SWEEP_FEE_SAT: u64 = 2_000;
+const CALLS_PER_POLL: usize = 1_000;
+/// Clear of the hostile benchmark's channels.
+const FIRST_CHANNEL: u32 = 1 << 24;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Class {
@@ -66,7 +71,7 @@ struct Call {
 /// What became of a call.
 struct Sent {
     class: Class,
-    txid: Txid,
+    watched: Arc<Watched>,
     is_late: bool,
     timeline: Option<Timeline>,
 }
@@ -80,8 +85,7 @@ struct Herd {
 
 pub(super) async fn play(stage: &Stage, closes: u32, blocks: u32) -> Result<Vec<Row>, LoadError> {
     let (run, promised) = (&stage.run, Duration::from_secs_f64(PROMISED_S));
-    let rng = ChaCha8Rng::seed_from_u64(run.setup.seed);
-    let (mut herd, mut all) = (Herd { rng, closes, channels: 0, open: Vec::new() }, Vec::new());
+    let (mut herd, mut all) = (Herd::new(run.setup.seed, closes), Vec::new());
     for round in 0..blocks {
         let (left_out, calls) = block_in_place(|| herd.sign_round());
         sleep_until(run.start + stage.block_interval * round + stage.block_interval / 6).await;
@@ -93,12 +97,36 @@ pub(super) async fn play(stage: &Stage, closes: u32, blocks: u32) -> Result<Vec<
         let operators = join_all(operators);
         run.nodes[0].client.call::<IgnoredAny>("generateblock", (FAUCET_ADDRESS, block)).await?;
         let promised_by = Instant::now() + promised;
-        let sent = operators.await.into_iter().flat_map(|sent| sent.expect("no operator panics"));
+        let sent = operators.await.into_iter().flat_map(|sent| sent.expect("no operator panics").1);
         let mut sent = Vec::from_iter(sent);
         sleep_until(promised_by).await;
         mark_missing(stage, &mut sent).await?;
         all.extend(sent);
     }
+    Ok(rows(&all))
+}
+
+/// One herd at `operators`, with the first block that the network's own schedule makes after `at`.
+pub(crate) async fn play_once(
+    stage: Stage,
+    closes: u32,
+    operators: [usize; 4],
+    at: Instant,
+) -> Result<Vec<Row>, CallError> {
+    let (_, calls) = block_in_place(|| Herd::new(stage.run.setup.seed, closes).sign_round());
+    sleep_until(at).await;
+    let height = stage.run.recorder.read(Ledger::height).await + 1;
+    let play = async |(calls, node)| -> Result<_, CallError> {
+        let (due, mut sent) = operate(stage.clone(), node, height, calls).await;
+        sleep_until(due + Duration::from_secs_f64(PROMISED_S)).await;
+        mark_missing(&stage, &mut sent).await?;
+        Ok(sent)
+    };
+    let sent = try_join_all(calls.into_iter().zip(operators).map(play)).await?;
+    Ok(rows(&Vec::from_iter(sent.into_iter().flatten())))
+}
+
+fn rows(all: &[Sent]) -> Vec<Row> {
     let classes = [(Class::Close, "closes"), (Class::Bump, "bumps"), (Class::Sweep, "sweeps")];
     let row = |(class, name)| {
         let own = all.iter().filter(|sent| sent.class == class);
@@ -106,10 +134,15 @@ pub(super) async fn play(stage: &Stage, closes: u32, blocks: u32) -> Result<Vec<
         (row.sent, row.late) = (own.clone().count(), own.filter(|sent| sent.is_late).count());
         row
     };
-    Ok(classes.into_iter().map(row).filter(|row| row.sent > 0).collect())
+    classes.into_iter().map(row).filter(|row| row.sent > 0).collect()
 }
 
 impl Herd {
+    fn new(seed: u64, closes: u32) -> Self {
+        let rng = ChaCha8Rng::seed_from_u64(seed);
+        Self { rng, closes, channels: FIRST_CHANNEL, open: Vec::new() }
+    }
+
     /// What the next block is to leave out, and what each operator then sends.
     fn sign_round(&mut self) -> (HashSet<Txid>, [Vec<Call>; 4]) {
         let mut cheapest = std::mem::take(&mut self.open);
@@ -175,8 +208,8 @@ async fn choose_block(
     Ok(chosen.map(|entry| entry.data).collect())
 }
 
-/// Waits until `node` is at `height`, and sends it `calls`.
-async fn operate(stage: Stage, node: usize, height: u32, calls: Vec<Call>) -> Vec<Sent> {
+/// Waits until `node` is at `height`, and sends it `calls`. Also returns when they were due.
+async fn operate(stage: Stage, node: usize, height: u32, calls: Vec<Call>) -> (Instant, Vec<Sent>) {
     let client = &stage.run.nodes[node].client;
     while client.call::<u32>("getblockcount", ()).await.is_ok_and(|count| count < height) {
         sleep(crate::watcher::POLL_PERIOD).await;
@@ -185,7 +218,7 @@ async fn operate(stage: Stage, node: usize, height: u32, calls: Vec<Call>) -> Ve
     let batches = calls.chunks(CALLS_PER_BATCH);
     let batches =
         Vec::from_iter(batches.map(|batch| send(&stage, client, &connections, due, batch)));
-    join_all(batches).await.into_iter().flatten().collect()
+    (due, join_all(batches).await.into_iter().flatten().collect())
 }
 
 async fn send(
@@ -214,7 +247,8 @@ async fn send(
         let timeline = call.is_timed.then(|| timelines.next()).flatten();
         let is_slow = timeline.is_some_and(|timeline| timeline.arrived_s > PROMISED_S);
         let is_late = is_slow || accepted.get(place) != Some(&true);
-        Sent { class: call.class, txid: call.last.txid(), is_late, timeline }
+        let watched = Arc::new(Watched::of(0, 0, std::slice::from_ref(&call.last)));
+        Sent { class: call.class, watched, is_late, timeline }
     });
     sent.collect()
 }
@@ -222,10 +256,13 @@ async fn send(
 /// Counts as late what any builder lacks now.
 async fn mark_missing(stage: &Stage, sent: &mut [Sent]) -> Result<(), CallError> {
     let builders = &stage.run.nodes[..stage.run.setup.builders];
-    let pools =
-        builders.iter().map(|builder| builder.client.call::<HashSet<Txid>>("getrawmempool", ()));
-    for pool in try_join_all(pools).await? {
-        sent.iter_mut().for_each(|sent| sent.is_late |= !pool.contains(&sent.txid));
+    let all = Vec::from_iter(sent.iter().map(|sent| sent.watched.clone()));
+    let poll = async |client, part| BuilderView::default().poll(client, part).await;
+    let polls = builders.iter().map(|builder| {
+        try_join_all(all.chunks(CALLS_PER_POLL).map(|part| poll(&builder.client, part)))
+    });
+    for held in try_join_all(Vec::from_iter(polls)).await? {
+        sent.iter_mut().zip(held.concat()).for_each(|(sent, is_held)| sent.is_late |= !is_held);
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 //! Each starts a network whose blocks are made on request, and plays its part beside the ordinary traffic.
 //! All its rescues have real signatures.
 
-mod herd;
+pub(crate) mod herd;
 mod outages;
 mod report;
 
@@ -19,6 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 pub use self::report::Report;
+pub(crate) use self::report::{Row, Table};
 use crate::lookout::Lookout;
 use crate::stages::NodeStages;
 use crate::{Begun, LoadError, Run, closing, sender};
@@ -54,10 +55,10 @@ pub struct Options {
 
 /// What a load is played on.
 #[derive(Clone)]
-struct Stage {
-    run: Arc<Run>,
-    lookout: Lookout,
-    block_interval: Duration,
+pub(crate) struct Stage {
+    pub run: Arc<Run>,
+    pub lookout: Lookout,
+    pub block_interval: Duration,
 }
 
 /// Starts a network, puts the load on it, and cleans up. Dropping the future does that too.

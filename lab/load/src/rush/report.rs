@@ -3,7 +3,7 @@
 use std::fmt;
 
 use ferro_measure::{PROMISED_S, Percentiles, Seconds};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::stages::{NodeStages, Stages, Timeline};
 
@@ -15,9 +15,12 @@ pub struct Report {
     pub(super) ordinary: ferro_measure::Report,
 }
 
-#[derive(Clone, Debug, Serialize)]
-pub(super) struct Row {
-    class: &'static str,
+/// Shows some rows under their heading.
+pub(crate) struct Table<'a>(pub &'a [Row]);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Row {
+    class: String,
     #[serde(flatten)]
     time: Percentiles,
     stages: Stages,
@@ -28,10 +31,10 @@ pub(super) struct Row {
 }
 
 impl Row {
-    pub fn new(class: &'static str, timelines: &[Timeline]) -> Self {
+    pub fn new(class: &str, timelines: &[Timeline]) -> Self {
         let times_s = timelines.iter().map(|timeline| timeline.arrived_s);
         Self {
-            class,
+            class: class.to_owned(),
             time: times_s.clone().collect(),
             stages: Stages::of(timelines.iter().copied()),
             sent: timelines.len(),
@@ -48,16 +51,22 @@ impl Report {
     }
 }
 
-impl fmt::Display for Report {
+impl fmt::Display for Table<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { rows, node_stages, ordinary } = self;
         writeln!(f, "class       late/sent  p50/p99/max s        {} (p50/p99)", Stages::HEADING)?;
-        for Row { class, time, stages, sent, late } in rows {
+        for Row { class, time, stages, sent, late } in self.0 {
             let [p50, p99, max] = [time.p50_s, time.p99_s, time.max_s].map(Seconds);
             let (counts, time) = (format!("{late}/{sent}"), format!("{p50}/{p99}/{max}"));
             writeln!(f, "{class:<10}{counts:>11}  {time:<21}{stages}")?;
         }
-        writeln!(f, "{node_stages}")?;
+        Ok(())
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { rows, node_stages, ordinary } = self;
+        writeln!(f, "{}{node_stages}", Table(rows))?;
         for (kind, (count, example)) in &ordinary.violations.0 {
             writeln!(f, "{kind:?} {count} times, first: {example}")?;
         }

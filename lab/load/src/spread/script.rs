@@ -48,6 +48,8 @@ pub struct Script {
 pub struct Hostility {
     /// How long before the start the pools begin to be filled.
     pub fill: Duration,
+    /// How many channels close at once, with the second block.
+    pub herd: u32,
     /// The size of the attacks.
     pub scale_percent: u32,
 }
@@ -70,7 +72,7 @@ impl Script {
 
     /// For a hostile run that starts at `start`.
     pub(super) fn timetable(&self, plan: &Plan, start: Instant) -> Option<Timetable> {
-        let Hostility { fill, scale_percent } = self.hostility?;
+        let Hostility { fill, herd, scale_percent } = self.hostility?;
         let is_due = |after_s: &u64| {
             let interval = plan.block_interval();
             interval.is_some_and(|it| (self.start_unix_s + after_s).is_multiple_of(it.as_secs()))
@@ -83,6 +85,7 @@ impl Script {
             settled: start + self.length(),
             blocks: blocks.map(|after_s| start + Duration::from_secs(after_s)).collect(),
             reorganization: self.reorg_at.map(|at| start + at),
+            herd,
             scale_percent,
         })
     }
