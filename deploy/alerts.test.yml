@@ -166,3 +166,24 @@ tests:
           - exp_labels: { severity: page, instance: timed }
             exp_annotations:
               summary: No block for ten intervals. Deadlines may be nearer than this node thinks.
+
+  - name: a disk and a certificate that run out
+    interval: 1m
+    input_series:
+      - { series: 'ferro_disk_left_seconds', values: 900000 200000x60 }
+      - { series: 'ferro_certificate_expiry_timestamp_seconds', values: 606000x60 }
+    alert_rule_test:
+      - { alertname: FerroDiskFilling, eval_time: 10m }
+      - { alertname: FerroCertificateExpiring, eval_time: 10m }
+      - alertname: FerroDiskFilling
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations:
+              summary: Blocks like the latest will fill the disk within three days.
+      - alertname: FerroCertificateExpiring
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations:
+              summary: The certificate in use expires within a week.

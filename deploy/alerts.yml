@@ -78,3 +78,16 @@ groups:
         labels: { severity: page }
         annotations:
           summary: No block for ten intervals. Deadlines may be nearer than this node thinks.
+
+      - alert: FerroDiskFilling
+        expr: ferro_disk_left_seconds < 3 * 86400
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: Blocks like the latest will fill the disk within three days.
+
+      - alert: FerroCertificateExpiring
+        expr: ferro_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: The certificate in use expires within a week.

@@ -165,6 +165,8 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 
 | Entry | What was decided |
 |---|---|
+| [TLS](tls.md) | One port with `rustls`, certificates that follow their files, and no clear text off loopback unasked. |
+| [`ferro status`](status.md) | The server gathers the figures in one method, and the disk's days come from the latest blocks. |
 | [Roles](roles.md) | Each method names who may call it, and a server in between lowers its role by a header. |
 | [Layout](layout.md) | The lab has its own folder and feature, defence switches keep their names, and host names stay outside the node. |
 | [Words](words.md) | The code uses the field's words. Its table translates those of earlier entries. |

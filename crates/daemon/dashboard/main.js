@@ -18,7 +18,7 @@ const cluster = new Cluster(element("cluster"), sought);
 const diagram = new Diagram(element("diagram"), seek, (txid) => cluster.suggest(txid) && refresh(cluster));
 const packages = new Packages(element("packages"), sought, seek, () => refresh(packages));
 const peers = new Peers(element("peers"), element("identity"));
-const overview = new Overview(element("figures"), element("refusals"), (it) => packages.count(it));
+const overview = new Overview(element("figures"), element("refusals"), element("group"), (it) => packages.count(it));
 
 const feeds = new Map(
   [overview, diagram, cluster, packages, peers].map((panel) => [
@@ -31,7 +31,7 @@ const feeds = new Map(
 function report() {
   feeds.forEach((feed, panel) => panel.root.classList.toggle("stale", !!feed.failure));
   const isDown = !!feeds.get(overview).failure;
-  element("refusals").classList.toggle("stale", isDown);
+  for (const id of ["refusals", "group"]) element(id).classList.toggle("stale", isDown);
 
   const failures = new Set([...feeds.values()].map((feed) => feed.failure).filter(Boolean));
   const notices = [...failures].map((why) => ["bad", `${why}. What is faded is out of date. Trying again…`]);

@@ -23,8 +23,6 @@ export async function read(name, query) {
   throw new Error(response.status === 503 ? "The node is not ready" : `Error ${response.status}`);
 }
 
-export const readHealth = async () => (await get("health")).json();
-
 /** Maps each name to its value, or to its values by label. `now` is the node's own clock. */
 export async function readMetrics() {
   const response = await get("metrics");

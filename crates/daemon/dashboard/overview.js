@@ -1,12 +1,14 @@
-// What `/metrics` and `/health` say: the headline figures, the warnings, and the refusals.
+// What `/metrics` and the status say: the headline figures, the group, the warnings, and the refusals.
 
-import { readHealth, readMetrics } from "./node.js";
+import { drawGroup } from "./group.js";
+import { read, readMetrics } from "./node.js";
 import { bar, duration, empty, html, plural, rate, scaled, show, table, whole } from "./view.js";
 
 /** Rates are taken over this long. */
 const WINDOW_MS = 20000;
 /** A ladder is on its top rung from here on, and can do no more. */
 const LAST_BLOCKS = 2;
+const FEW_DAYS = 3;
 const STATUSES = { ok: ["good", "healthy"], starting: ["warn", "catching up"] };
 
 export class Overview {
@@ -14,11 +16,11 @@ export class Overview {
   warnings = [];
   #samples = [];
 
-  constructor(root, refusals, share) {
-    Object.assign(this, { root, refusals, share });
+  constructor(root, refusals, group, share) {
+    Object.assign(this, { root, refusals, group, share });
   }
 
-  load = () => Promise.all([readMetrics(), readHealth()]);
+  load = () => Promise.all([readMetrics(), read("status")]);
 
   draw([metrics, health]) {
     const sample = { ...metrics, at: performance.now() };
@@ -27,7 +29,8 @@ export class Overview {
     this.#samples = [...this.#samples.filter(isRecent), sample];
     this.status = STATUSES[health.status] ?? ["bad", health.status];
     this.warnings = this.#warnings(sample, health);
-    show(this.root, this.#figures(sample).map(figure));
+    show(this.root, this.#figures(sample, health.node).map(figure));
+    drawGroup(this.group, health);
     show(this.refusals.querySelector(".body"), refusals(sample));
     this.share(sample);
   }
@@ -38,7 +41,7 @@ export class Overview {
     return first === last ? undefined : (1000 * (last[name] - first[name])) / (last.at - first.at);
   }
 
-  #figures(it) {
+  #figures(it, node) {
     const accepted = this.#perSecond("ferro_accepted_transactions_total");
     const cpu = this.#perSecond("process_cpu_seconds_total");
     const memory = it.process_resident_memory_bytes;
@@ -53,8 +56,9 @@ export class Overview {
       ["Accepted", accepted === undefined ? "–" : rate(accepted), "tx/s",
         `${plural(it.ferro_replacements_total, "replacement")} so far`],
       ["Tip", whole(it.ferro_chain_height), "", it.ferro_chain_height ? tipAge : "no blocks yet"],
-      ["Courier", builders ? whole(it.ferro_links.courier_out) : "–", builders ? `of ${builders}` : "",
-        builders ? "builders linked" : "off, or no builder to dial"],
+      ["Builders heard", whole(node.builders_heard), `of ${node.builders}`,
+        builders ? `${whole(it.ferro_links.courier_out)} linked directly` : "none linked directly"],
+      diskFigure(node.disk),
       ["CPU", cpu === undefined ? "–" : whole(100 * cpu), "% of a core",
         `${memory ? `${scaled(memory, "B")}, ` : ""}up ${duration(it.now - it.process_start_time_seconds)}`],
     ];
@@ -66,6 +70,8 @@ export class Overview {
     const recent = this.#samples.slice(-3);
     const poorlyHeld = recent.length > 1 && Math.min(...recent.map((old) => old.ferro_courier_poorly_held_packages));
     return [
+      health.node.catching_up && ["warn", `Catching up: ${health.node.catching_up}.`],
+      (health.node.disk?.days_left ?? Infinity) < FEW_DAYS && ["warn", `The disk will be full within ${FEW_DAYS} days.`],
       ...health.warnings.map((text) => ["bad", `${text[0].toUpperCase()}${text.slice(1)}.`]),
       left <= LAST_BLOCKS && ["bad", left > 0
         ? `An unconfirmed ladder is ${plural(left, "block")} from its deadline.`
@@ -73,6 +79,13 @@ export class Overview {
       poorlyHeld > 0 && ["warn", `Fewer than half of the builders hold ${plural(poorlyHeld, "saved package")}.`],
     ].filter(Boolean);
   }
+}
+
+function diskFigure(disk) {
+  if (!disk) return ["Disk", "–", "", "unknown"];
+  const days = disk.days_left ?? Infinity;
+  const outlook = days > 3650 ? "enough for years" : `full in ${days ? `about ${plural(days, "day")}` : "under a day"}`;
+  return ["Disk", scaled(disk.free_bytes, "B"), "free", outlook];
 }
 
 const figure = ([title, value, unit, note]) =>

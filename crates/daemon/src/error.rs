@@ -50,6 +50,9 @@ pub enum StartError {
         /// What the system said.
         error: io::Error,
     },
+    /// The certificate cannot be used.
+    #[error(transparent)]
+    Certificate(#[from] ferro_settings::ConfigError),
     /// The system refused a thread, a signal handler or randomness.
     #[error("cannot start: {0}")]
     System(#[from] io::Error),

@@ -26,7 +26,7 @@ use crate::headroom::Headroom;
 use crate::hosts::{Bans, Hosts, Names, Origin};
 use crate::main_loop::{Exit, MainLoop, clock_at};
 use crate::pace::Pace;
-use crate::rpc::{self, EventLog, NodeIdentity, Server};
+use crate::rpc::{EventLog, NodeIdentity, Server};
 use crate::storage::Storage;
 use crate::workers::{Workers, verifying_threads};
 use crate::{NodeHandle, logs};
@@ -102,7 +102,7 @@ fn serve(
     let run = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
     let own = NodeIdentity { network, id, run, listen: address, is_member: node.group().is_some() };
     let events = EventLog::default();
-    let rpc = start_rpc(&config, own, &handle, &events, hosts.clone())?;
+    let rpc = Server::start(&config, own, handle.clone(), events.clone(), hosts.clone())?;
 
     info!(id = %identity.id(), %address, is_builder = config.is_builder(), "started");
     let gather = Duration::from_millis(config.node.gather_ms.into());
@@ -147,32 +147,6 @@ fn listen(config: &Config, identity: &Identity) -> Result<(Transport, SocketAddr
     let address =
         listening.map_err(|error| StartError::Listen { setting: "listen", address, error })?;
     Ok((transport, address))
-}
-
-fn start_rpc(
-    config: &Config,
-    identity: NodeIdentity,
-    node: &NodeHandle,
-    events: &EventLog,
-    hosts: Arc<Hosts>,
-) -> Result<Server, StartError> {
-    let address = config.node.rpc.listen;
-    let listener = rpc::bind(address).map_err(|error| StartError::Listen {
-        setting: "rpc.listen",
-        address,
-        error,
-    })?;
-    let authenticator = config.node.authenticator()?;
-    let block_vbytes = config.is_builder().then_some(config.network.block_vbytes);
-    Ok(Server::start(
-        listener,
-        authenticator,
-        node.clone(),
-        identity,
-        events.clone(),
-        hosts,
-        block_vbytes,
-    )?)
 }
 
 fn handle_signals(handle: &NodeHandle) -> io::Result<()> {

@@ -4,21 +4,32 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use ferro_daemon::config::{ConfigError, Override, Source};
-use ferro_rpc::client::Client;
+use ferro_rpc::client::{CallError, parse_url};
+use ferro_rpc::tls::CertificateFiles;
 use serde::Deserialize;
 
 /// Everything that a server is told.
 #[derive(Clone, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// The `http://host:port` of a node or a gateway.
+    /// The `https://host:port` of a node or a gateway.
     pub url: String,
     /// A `user:password` of it.
     pub auth: String,
+    /// The authorities that sign its certificate, if not the system's.
+    pub ca: Option<PathBuf>,
+    /// Whether `url` may be `http` although it is on another machine.
+    ///
+    /// It spares a test network its certificates. It is off because whoever reads that traffic has the passwords. Turn
+    /// it on only on a network that you trust. See `journal/tls.md`.
+    pub allow_cleartext_url: bool,
     /// Where the index is kept.
     pub dir: PathBuf,
     /// Where clients connect over plain TCP.
     pub listen: SocketAddr,
+    /// Whether that may be off loopback. It is off because wallets would show their scripts and transactions to the
+    /// network. Turn it on for wallets that lack TLS.
+    pub allow_cleartext: bool,
     /// Where they connect over TLS, if anywhere.
     pub tls: Option<Tls>,
     /// What clients may take.
@@ -55,13 +66,22 @@ pub struct Limits {
     pub client_bytes: usize,
 }
 
+impl Tls {
+    pub(crate) fn files(&self) -> CertificateFiles {
+        CertificateFiles { certificate: self.certificate.clone(), key: self.key.clone() }
+    }
+}
+
 impl Default for Config {
     fn default() -> Self {
         Self {
             url: "http://127.0.0.1:18643".to_owned(),
             auth: String::new(),
+            ca: None,
+            allow_cleartext_url: false,
             dir: PathBuf::new(),
             listen: SocketAddr::from(([127, 0, 0, 1], 60401)),
+            allow_cleartext: false,
             tls: None,
             limits: Limits::default(),
             log: "info".to_owned(),
@@ -90,11 +110,18 @@ impl Config {
         source.require_password("auth", &config.auth)?;
         source.require_log_filter(&config.log)?;
         if !config.url.contains("://") {
-            config.url.insert_str(0, "http://");
+            config.url.insert_str(0, if config.ca.is_some() { "https://" } else { "http://" });
         }
-        let is_url = config.url.starts_with("http://") && Client::new(&config.url, "").is_ok();
-        let fix = "must be like \"http://host:port\", with the password in `auth`";
-        source.require(is_url && !config.url.contains('@'), "url", fix)?;
+        if let Err(error) = parse_url(&config.url, config.allow_cleartext_url) {
+            let fix = matches!(error, CallError::Cleartext(_))
+                .then_some(". Use https://, or set `allow_cleartext_url = true`");
+            source.require(
+                false,
+                "url",
+                &format!("is wrong: {error}{}", fix.unwrap_or_default()),
+            )?;
+        }
+        source.require_private("", config.listen, config.allow_cleartext)?;
         let Limits { connections, subscriptions, history, client_bytes } = config.limits;
         source.require_in(1..=1_000_000, "limits.connections", connections)?;
         source.require_in(1..=10_000_000, "limits.subscriptions", subscriptions)?;
@@ -102,7 +129,10 @@ impl Config {
         source.require_in(16 << 20..=1 << 40, "limits.client_bytes", client_bytes)?;
         let home = path.and_then(Path::parent).unwrap_or(Path::new(""));
         let files = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
-        files.chain([&mut config.dir]).for_each(|file| *file = home.join(&file));
+        files
+            .chain(&mut config.ca)
+            .chain([&mut config.dir])
+            .for_each(|file| *file = home.join(&file));
         Ok(config)
     }
 }

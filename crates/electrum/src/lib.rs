@@ -24,7 +24,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use ferro_rpc::auth::Role;
-use ferro_rpc::client::Client;
+use ferro_rpc::client::{Client, Security};
+use ferro_rpc::tls::Trust;
 use futures_util::future::join_all;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
@@ -32,7 +33,7 @@ use tokio_util::sync::CancellationToken;
 pub use crate::config::{Config, Limits, Tls};
 use crate::follower::Follower;
 use crate::index::{Index, Store};
-use crate::listener::{Listener, load_tls};
+use crate::listener::Listener;
 use crate::server::Server;
 
 /// Subscribers take silence to mean that nothing has changed. Once the index has been stale for this
@@ -51,7 +52,8 @@ pub enum Exit {
 
 /// Checks the files that `config` names.
 pub fn check(config: &Config) -> anyhow::Result<()> {
-    config.tls.iter().try_for_each(|tls| load_tls(tls).map(drop))
+    Trust::authorities(config.ca.as_deref())?;
+    Ok(config.tls.iter().try_for_each(|tls| tls.files().check())?)
 }
 
 /// Serves clients until `stopping` is cancelled. It needs a runtime of several threads.
@@ -61,14 +63,18 @@ pub async fn run(config: Config, stopping: CancellationToken) -> anyhow::Result<
         store.with_context(|| format!("cannot open the index in {}", config.dir.display()))?;
     let mut listeners = vec![Listener::bind(config.listen, None)?];
     if let Some(tls) = &config.tls {
-        listeners.push(Listener::bind(tls.listen, Some(load_tls(tls)?))?);
+        listeners.push(Listener::bind(tls.listen, Some(tls.files().load()?))?);
     }
     let connections = config.limits.connections.min(ferro_rpc::files::spare_files().max(16));
     if connections < config.limits.connections {
         tracing::warn!(connections, "the limit on open files allows only so many connections");
     }
     let limits = Limits { connections, ..config.limits };
-    let node = || anyhow::Ok(Client::new(&config.url, &config.auth)?.with_role(Role::Stranger));
+    let trust = Trust::authorities(config.ca.as_deref())?;
+    let security = Security { trust, allow_cleartext: config.allow_cleartext_url };
+    let node = || {
+        anyhow::Ok(Client::secured(&config.url, &config.auth, &security)?.with_role(Role::Stranger))
+    };
     let server = Arc::new(Server {
         index: Index::new(store),
         freshness: freshness::Freshness::new(),

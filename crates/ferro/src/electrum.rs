@@ -23,6 +23,9 @@ pub struct Args {
     /// A password of it, best the strangers'. The variable keeps it out of the process list
     #[arg(long, value_name = "USER:PASSWORD", env = "FERRO_AUTH", hide_env_values = true)]
     auth: Option<String>,
+    /// The authority that has signed its certificate [default: the system's]
+    #[arg(long, value_name = "FILE")]
+    ca: Option<PathBuf>,
     /// Where wallets connect over plain TCP [default: 127.0.0.1:60401]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -45,6 +48,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let flags = [
         ("url", args.url),
         ("auth", args.auth),
+        ("ca", args.ca.map(path::absolute).transpose()?.map(|ca| ca.display().to_string())),
         ("listen", args.listen.map(|address| address.to_string())),
         ("dir", args.dir.map(path::absolute).transpose()?.map(|dir| dir.display().to_string())),
     ];

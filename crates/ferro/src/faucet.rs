@@ -37,14 +37,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let address =
         args.address.require_network(Network::Regtest).context("give a `bcrt` address")?;
     ensure!(args.amount <= MAX_AMOUNT, "ask for at most {} coins", MAX_AMOUNT.to_btc());
-    let (url, credentials) = args.target.resolve()?;
-    let node = Client::new(&url, &credentials.load()?)?;
+    let server = args.target.resolve()?;
+    let node = server.client()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let script = Script::new(address.script_pubkey().as_bytes());
     if script.kind().burns() {
         eprintln!("warning: this chain cannot spend from that kind of address");
     }
-    let payment = runtime.block_on(pay(&node, script, args.amount.to_sat())).context(url)?;
+    let payment = runtime.block_on(pay(&node, script, args.amount.to_sat())).context(server.url)?;
     // The change comes first.
     println!("{}", OutPoint::new(payment.txid(), 1));
     Ok(ExitCode::SUCCESS)

@@ -11,6 +11,7 @@ mod node;
 mod packages;
 mod rpc;
 mod share;
+mod status;
 mod target;
 
 use std::process::ExitCode;
@@ -31,7 +32,9 @@ enum Command {
     Gateway(gateway::Args),
     /// Serve Electrum and Lightning wallets from a node or a gateway
     Electrum(electrum::Args),
-    /// Call a node
+    /// Show how a node or a gateway is doing. It exits with 0 only if that is `ok`
+    Status(status::Args),
+    /// Call a node or a gateway
     Rpc(rpc::Args),
     /// Pay an address from the genesis coins, and print the new coin as TXID:VOUT
     Faucet(faucet::Args),
@@ -54,6 +57,7 @@ fn main() -> ExitCode {
         Command::Gateway(args) => gateway::run(args),
         Command::Electrum(args) => electrum::run(args),
         Command::Packages(args) => packages::run(args),
+        Command::Status(args) => status::run(args),
         Command::Rpc(args) => rpc::run(args),
         Command::Faucet(args) => faucet::run(args),
         Command::Net(args) => net::run(args),

@@ -12,12 +12,12 @@ use clap::builder::{PossibleValue, StringValueParser, TypedValueParser};
 use ferro_daemon::config::text_reader;
 use ferro_daemon::rpc::{method_names, parameters};
 use ferro_launcher::NetworkError;
-use ferro_rpc::client::{CallError, Client};
+use ferro_rpc::client::CallError;
 use serde_json::value::{RawValue, to_raw_value};
 
-use crate::target::{Credentials, Target, read};
+use crate::target::{Credentials, Server, Target, read};
 
-const RETRY: Duration = Duration::from_millis(200);
+pub const RETRY: Duration = Duration::from_millis(200);
 
 const EXAMPLES: &str = "\
 Examples:
@@ -66,19 +66,20 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         std::thread::sleep(RETRY);
     };
     let result = loop {
-        let (url, credentials) = match args.target.resolve() {
+        let server = match args.target.resolve() {
             Err(error) if args.wait && is_not_running(&error) => {
                 wait(format!("the network: {error}"));
                 continue;
             }
             resolved => resolved?,
         };
-        if args.wait && matches!(&credentials, Credentials::Cookie(path) if !path.exists()) {
+        let Server { url, credentials, .. } = &server;
+        if args.wait && matches!(credentials, Credentials::Cookie(path) if !path.exists()) {
             wait(format!("{url}: the node has not written its cookie yet"));
             continue;
         }
         let auth = credentials.load()?;
-        let client = Client::new(&url, &auth)?.with_timeout(Duration::from_secs(args.timeout));
+        let client = server.client_as(&auth)?.with_timeout(Duration::from_secs(args.timeout));
         match runtime.block_on(client.call::<Box<RawValue>>(&args.method, &params)) {
             Err(error) if args.wait && error.node_is_down() => wait(format!("{url}: {error}")),
             Err(CallError::Http(..)) if credentials.differ_from(&auth) => {}
@@ -96,13 +97,19 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Ok(Some(text)) => text,
         Err(_) => indent(result.get()),
     };
+    print(&text)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Prints a line. A reader that has seen enough, as `head` has, is no failure.
+pub fn print(text: &str) -> io::Result<()> {
     match writeln!(io::stdout(), "{text}") {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(ExitCode::SUCCESS),
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        outcome => outcome,
     }
 }
 
-fn is_not_running(error: &anyhow::Error) -> bool {
+pub fn is_not_running(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(NetworkError::NotRunning(_)))
 }
 

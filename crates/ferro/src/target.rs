@@ -1,10 +1,13 @@
 //! The flags that say which node or gateway a command calls.
 
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
-use ferro_daemon::config::{NodeFile, RpcSection, read_text};
+use ferro_daemon::config::{NodeFile, RpcSection, Source, read_text};
 use ferro_launcher::NodeEntry;
+use ferro_rpc::client::{CallError, Client, Security};
+use ferro_rpc::tls::Trust;
 
 #[derive(Debug, clap::Args)]
 pub struct Target {
@@ -14,10 +17,10 @@ pub struct Target {
     /// Which of its nodes, by name or position [default: the first builder]
     #[arg(long, requires = "dir")]
     node: Option<String>,
-    /// Instead of --dir, a node's own settings, which give its address and credentials
+    /// Instead of --dir, a node's or a gateway's own settings, which give its address and credentials
     #[arg(long, value_name = "FILE", conflicts_with_all = ["node", "cookie"])]
     config: Option<PathBuf>,
-    /// Or its address [default: 127.0.0.1:18643]
+    /// Or its address, such as https://host:18643 [default: 127.0.0.1:18643]
     #[arg(long, conflicts_with = "node")]
     url: Option<String>,
     /// Its credentials. The variable keeps them out of the process list
@@ -26,6 +29,20 @@ pub struct Target {
     /// Or the cookie file in its data directory
     #[arg(long, value_name = "FILE")]
     cookie: Option<PathBuf>,
+    /// The authority that has signed its certificate, or that certificate itself [default: the system's]
+    #[arg(long, value_name = "FILE", env = "FERRO_CA")]
+    ca: Option<PathBuf>,
+    /// Send the password to another machine without TLS
+    // It is off for the same reason as a node's `rpc.allow_cleartext`.
+    #[arg(long, env = "FERRO_ALLOW_CLEARTEXT", value_parser = clap::builder::BoolishValueParser::new())]
+    allow_cleartext: bool,
+}
+
+/// A node or a gateway, and how to call it.
+pub struct Server {
+    pub url: String,
+    pub credentials: Credentials,
+    security: Security,
 }
 
 /// What a client must know, or where to read it.
@@ -36,25 +53,30 @@ pub enum Credentials {
 }
 
 impl Target {
-    /// The node's URL and credentials.
-    pub fn resolve(&self) -> anyhow::Result<(String, Credentials)> {
-        let file = self.config.as_ref().map(|path| NodeFile::load(path, &[])).transpose()?;
-        let credentials = match (&file, &self.cookie, &self.dir, &self.auth) {
-            (Some(file), ..) => match &file.rpc.auth {
-                Some(auth) => Credentials::Given(auth.clone()),
-                None => Credentials::Cookie(file.cookie_file()),
-            },
-            (_, Some(cookie), ..) => Credentials::Cookie(cookie.clone()),
+    pub fn resolve(&self) -> anyhow::Result<Server> {
+        let (port, credentials) = match (&self.config, &self.cookie, &self.dir, &self.auth) {
+            (Some(path), ..) => read_settings(path)?,
+            (_, Some(cookie), ..) => (RpcSection::default(), Credentials::Cookie(cookie.clone())),
             (_, _, Some(dir), _) if self.url.is_none() => return self.resolve_in(dir),
-            (.., Some(auth)) => Credentials::Given(auth.clone()),
+            (.., Some(auth)) => (RpcSection::default(), Credentials::Given(auth.clone())),
             _ => bail!("give a network with --dir, or a node with --config, --cookie or --auth"),
         };
-        let listen = file.map_or_else(RpcSection::default, |file| file.rpc).listen;
-        let url = self.url.clone().unwrap_or_else(|| listen.to_string());
-        Ok((if url.contains("://") { url } else { format!("http://{url}") }, credentials))
+        let trust = match (&self.ca, &port.tls) {
+            (None, Some(tls)) => Trust::only(&tls.certificate)?,
+            // The address in its file need not be one that the certificate names.
+            (_, Some(tls)) if self.url.is_none() => Trust::only(&tls.certificate)?,
+            (ca, _) => Trust::authorities(ca.as_deref())?,
+        };
+        let mut url = self.url.clone().unwrap_or_else(|| own_address(port.listen).to_string());
+        if !url.contains("://") {
+            let has_tls = port.tls.is_some() || self.ca.is_some() && self.config.is_none();
+            url.insert_str(0, if has_tls { "https://" } else { "http://" });
+        }
+        let allow_cleartext = self.allow_cleartext || port.allow_cleartext && self.url.is_none();
+        Ok(Server { url, credentials, security: Security { trust, allow_cleartext } })
     }
 
-    fn resolve_in(&self, dir: &Path) -> anyhow::Result<(String, Credentials)> {
+    fn resolve_in(&self, dir: &Path) -> anyhow::Result<Server> {
         let nodes = NodeEntry::load_all(dir)?;
         let wanted = self.node.as_deref().unwrap_or("0");
         let by_name = nodes.iter().find(|node| node.name == wanted);
@@ -62,7 +84,58 @@ impl Target {
             let names: Vec<&str> = nodes.iter().map(|node| node.name.as_str()).collect();
             bail!("there is no node `{wanted}`; the nodes are {}", names.join(", "));
         };
-        Ok((node.rpc.clone(), Credentials::Given(node.auth.clone())))
+        // A network is off loopback only if its plan has asked for that.
+        let security =
+            Security { trust: Trust::authorities(self.ca.as_deref())?, allow_cleartext: true };
+        Ok(Server {
+            url: node.rpc.clone(),
+            credentials: Credentials::Given(node.auth.clone()),
+            security,
+        })
+    }
+}
+
+impl Server {
+    pub fn client(&self) -> anyhow::Result<Client> {
+        self.client_as(&self.credentials.load()?)
+    }
+
+    pub fn client_as(&self, auth: &str) -> anyhow::Result<Client> {
+        match Client::secured(&self.url, auth, &self.security) {
+            Err(error @ CallError::Cleartext(_)) => {
+                bail!("{error}: use https://, or add --allow-cleartext")
+            }
+            client => Ok(client?),
+        }
+    }
+}
+
+/// How the node or the gateway with these settings takes clients.
+fn read_settings(path: &Path) -> anyhow::Result<(RpcSection, Credentials)> {
+    let source = Source::read(path, &[])?;
+    if source.has("nodes") || source.has("copies") {
+        let ferro_gateway::Config { listen, tls, allow_cleartext, auth, .. } =
+            ferro_gateway::Config::load(path)?;
+        return Ok((
+            RpcSection { listen, tls, allow_cleartext, ..RpcSection::default() },
+            Credentials::Given(auth),
+        ));
+    }
+    let file = NodeFile::load(path, &[])?;
+    let credentials = file
+        .rpc
+        .auth
+        .clone()
+        .map_or_else(|| Credentials::Cookie(file.cookie_file()), Credentials::Given);
+    Ok((file.rpc, credentials))
+}
+
+/// Where this machine reaches a server of its own that listens on `listen`.
+fn own_address(listen: SocketAddr) -> SocketAddr {
+    match listen {
+        _ if !listen.ip().is_unspecified() => listen,
+        SocketAddr::V4(_) => (Ipv4Addr::LOCALHOST, listen.port()).into(),
+        SocketAddr::V6(_) => (Ipv6Addr::LOCALHOST, listen.port()).into(),
     }
 }
 

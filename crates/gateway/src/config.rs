@@ -3,10 +3,11 @@
 use std::collections::HashSet;
 use std::io;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use ferro_rpc::auth::{Auth, Authenticator, Role};
-use ferro_rpc::client::Client;
+use ferro_rpc::client::{CallError, Client, Security, parse_url};
+use ferro_rpc::tls::{CertificateFiles, Trust};
 use ferro_settings::{ConfigError, Source};
 use serde::Deserialize;
 
@@ -19,6 +20,16 @@ const MAX_NODES: usize = 32;
 pub struct Config {
     /// Where clients connect.
     pub listen: SocketAddr,
+    /// With these, clients must use TLS.
+    pub tls: Option<CertificateFiles>,
+    /// Whether other machines may connect without.
+    ///
+    /// It spares a test network its certificates. It is off because whoever reads that traffic has the passwords. Turn
+    /// it on only on a network that you trust. See `journal/tls.md`.
+    #[serde(default)]
+    pub allow_cleartext: bool,
+    /// The authorities that sign the nodes' certificates, if not the system's.
+    pub ca: Option<PathBuf>,
     /// The `user:password` that allows every call.
     pub auth: String,
     /// A `user:password` for the wallet role.
@@ -50,17 +61,28 @@ pub struct Config {
 #[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeAddress {
-    /// Its `http://host:port`.
+    /// Its `https://host:port`.
     pub rpc: String,
     /// Its `user:password`.
     pub auth: String,
+    /// Whether `rpc` may be `http` although the node is on another machine. It is off as the gateway's own is.
+    #[serde(default)]
+    pub allow_cleartext: bool,
+}
+
+impl NodeAddress {
+    /// A client for it.
+    pub fn client(&self, trust: &Trust) -> Result<Client, CallError> {
+        let security = Security { trust: trust.clone(), allow_cleartext: self.allow_cleartext };
+        Client::secured(&self.rpc, &self.auth, &security)
+    }
 }
 
 impl Config {
     /// Reads the file at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let source = Source::read(path, &[])?;
-        let config: Self = source.parse()?;
+        let mut config: Self = source.parse()?;
         source.require_passwords(config.passwords().map(|(key, _, password)| (key, password)))?;
         source.require_log_filter(&config.log)?;
         let urls: HashSet<&str> =
@@ -72,17 +94,26 @@ impl Config {
             "nodes",
             "lists a node twice, and one disk is not two",
         )?;
-        let are_urls =
-            urls.iter().all(|url| url.starts_with("http://") && Client::new(url, "").is_ok());
-        let has_login = urls.iter().any(|url| url.contains('@'));
-        source.require(
-            !has_login,
-            "nodes",
-            "must have their passwords in `auth`, and not in `rpc`, which is shown",
-        )?;
-        source.require(are_urls, "nodes", "must each have an `rpc` like \"http://host:port\"")?;
+        for node in &config.nodes {
+            let problem = match parse_url(&node.rpc, node.allow_cleartext) {
+                Ok(_) => continue,
+                Err(error @ CallError::Cleartext(_)) => {
+                    format!("{error}. Use https://, or give that node `allow_cleartext = true`")
+                }
+                Err(error) => error.to_string(),
+            };
+            source.require(false, "nodes", &format!("has a wrong `rpc`: {problem}"))?;
+        }
         source.require_in(1..=count, "copies", config.copies)?;
         source.require_in(10..=10_000, "patience_ms", config.patience_ms)?;
+        source.require_private(
+            "",
+            config.listen,
+            config.tls.is_some() || config.allow_cleartext,
+        )?;
+        let home = path.parent().unwrap_or(path);
+        config.tls = config.tls.map(|tls| tls.within(home));
+        config.ca = config.ca.map(|ca| home.join(ca));
         Ok(config)
     }
 

@@ -2,7 +2,6 @@
 
 use std::io::Write;
 use std::iter::Peekable;
-use std::sync::{Arc, Mutex};
 use std::vec;
 
 use axum::body::Bytes;
@@ -13,16 +12,12 @@ use ferro_rpc::auth::Role;
 use ferro_rpc::envelope::{Body, Replies};
 use ferro_rpc::error::{Code, RpcError};
 use ferro_rpc::methods::Class;
-use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
 use ferro_rpc::room::may_go_on;
-use ferro_rpc::text::Budget;
-use prometheus::{IntCounterVec, Opts};
 use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
 
 use crate::call::{Call, Outcome, raw};
-use crate::members::Group;
-use crate::{changes, reads};
+use crate::shared::Gateway;
+use crate::{changes, reads, report};
 
 /// Neighbouring changes in a client's batch go to the leader together, and share a sync there.
 const CHANGES_AT_ONCE: usize = 256;
@@ -31,111 +26,65 @@ const READS_AT_ONCE: usize = 64;
 /// Calls that go together take no more than this, so that a verdict is as quick for large ones as for small.
 const BYTES_AT_ONCE: usize = 1 << 20;
 
-/// The side of the gateway that faces clients.
-pub struct Front {
-    requests: Mutex<Arc<Requests>>,
-    /// For the replies that come from the nodes, and those that go to clients.
-    pub budget: Budget,
-    /// What clients were told of their changes.
-    pub changes: IntCounterVec,
-    pub stopping: CancellationToken,
+/// Answers a `POST /`. Each call sees the effects of those before it.
+pub async fn answer(gateway: &Gateway, role: Role, request: Request) -> Response {
+    let requests = gateway.requests.lock().expect("a panic ends the process").clone();
+    let (bytes, _room) = match requests.read(request).await {
+        Ok(read) => read,
+        Err(rejection) => return rejection.into_response(),
+    };
+    let Body { is_batch, calls } = Body::parse(&bytes);
+    let (envelopes, requests): (_, Vec<_>) = calls.into_iter().unzip();
+    let mut replies = Replies::new(is_batch, envelopes, &gateway.budget);
+    let calls = Vec::from_iter(requests.into_iter().map(|request| Call::admit(request?, role)));
+    let (mut calls, mut waiting_since) = (calls.into_iter().peekable(), None);
+    let mut leave_to_run = Ok(());
+    while let Some(first) = calls.next() {
+        let first = leave_to_run.and(replies.check_room(0)).and(first);
+        let outcomes = match first {
+            Ok(first) => carry_out(gateway, &take_run(first, &mut calls), &mut waiting_since).await,
+            Err(error) => vec![Err(error)],
+        };
+        for outcome in outcomes {
+            replies.push(|json| {
+                let written = json.write_all(outcome?.get().as_bytes());
+                written.map_err(|why| Code::Misc.because(why.to_string()))
+            });
+        }
+        leave_to_run = may_go_on();
+    }
+    let (status, json) = replies.finish();
+    (status, [(CONTENT_TYPE, "application/json")], Bytes::from_owner(json)).into_response()
 }
 
-impl Front {
-    pub fn new(stopping: CancellationToken) -> Self {
-        let help =
-            "Submissions, abandonments and imports, by whether the client got a clear answer.";
-        let changes =
-            IntCounterVec::new(Opts::new("ferro_gateway_changes_total", help), &["result"]);
-        let changes = changes.expect("valid names");
-        // A series that starts at zero lets an alert see its first increase.
-        for result in ["answered", "in_doubt", "unsent"] {
-            changes.with_label_values(&[result]);
+/// `waiting_since` is since when the request's changes have had no verdict, if its last ones got none.
+async fn carry_out(
+    gateway: &Gateway,
+    calls: &[Call],
+    waiting_since: &mut Option<Instant>,
+) -> Vec<Outcome> {
+    let (group, method) = (&gateway.group, &calls[0].method);
+    match calls[0].class {
+        Class::Rescue | Class::Payment | Class::Change => {
+            let outcomes = changes::make(group, calls, waiting_since).await;
+            outcomes.iter().for_each(|outcome| gateway.count_change(outcome));
+            outcomes
         }
-        let requests = Mutex::new(Arc::new(Requests::new(MAX_REQUEST_BYTES)));
-        Self { requests, budget: Budget::default(), changes, stopping }
-    }
-
-    /// A node takes requests of this length, as a builder does for `submitblock`.
-    pub fn allow_requests_of(&self, bytes: usize) {
-        let mut requests = self.requests.lock().expect("a panic ends the process");
-        if bytes > requests.limit_bytes() {
-            *requests = Arc::new(Requests::new(bytes));
+        Class::Status => reads::statuses(group, calls).await,
+        Class::Exact => reads::exact(group, calls).await,
+        Class::Plain => reads::plain(group, calls).await,
+        Class::Template => vec![reads::template(group, &calls[0]).await],
+        Class::BlockWait => vec![reads::next_block(group, &calls[0]).await],
+        Class::Building => vec![reads::build(group, &calls[0]).await],
+        Class::Local if method == "getstatus" => vec![Ok(raw(&report::status(gateway).await))],
+        Class::Local if method == "stop" => {
+            gateway.stopping.cancel();
+            vec![Ok(raw(&"ferro gateway stopping"))]
         }
-    }
-
-    fn count_change(&self, outcome: &Outcome) {
-        let result = match outcome.as_ref().err().map(|error| error.code) {
-            Some(Code::Database) => "in_doubt",
-            Some(Code::NotReady) => "unsent",
-            _ => "answered",
-        };
-        self.changes.with_label_values(&[result]).inc();
-    }
-
-    /// Answers a `POST /`. Each call sees the effects of those before it.
-    pub async fn answer(&self, group: &Arc<Group>, role: Role, request: Request) -> Response {
-        let requests = self.requests.lock().expect("a panic ends the process").clone();
-        let (bytes, _room) = match requests.read(request).await {
-            Ok(read) => read,
-            Err(rejection) => return rejection.into_response(),
-        };
-        let Body { is_batch, calls } = Body::parse(&bytes);
-        let (envelopes, requests): (_, Vec<_>) = calls.into_iter().unzip();
-        let mut replies = Replies::new(is_batch, envelopes, &self.budget);
-        let calls = Vec::from_iter(requests.into_iter().map(|request| Call::admit(request?, role)));
-        let (mut calls, mut waiting_since) = (calls.into_iter().peekable(), None);
-        let mut leave_to_run = Ok(());
-        while let Some(first) = calls.next() {
-            let first = leave_to_run.and(replies.check_room(0)).and(first);
-            let outcomes = match first {
-                Ok(first) => {
-                    self.carry_out(group, &take_run(first, &mut calls), &mut waiting_since).await
-                }
-                Err(error) => vec![Err(error)],
-            };
-            for outcome in outcomes {
-                replies.push(|json| {
-                    let written = json.write_all(outcome?.get().as_bytes());
-                    written.map_err(|why| Code::Misc.because(why.to_string()))
-                });
-            }
-            leave_to_run = may_go_on();
+        Class::Local => {
+            let advice = format!("`{method}` concerns one node; call that node, not a gateway");
+            vec![Err(Code::Misc.because(advice))]
         }
-        let (status, json) = replies.finish();
-        (status, [(CONTENT_TYPE, "application/json")], Bytes::from_owner(json)).into_response()
-    }
-
-    /// `waiting_since` is since when the request's changes have had no verdict, if its last ones got none.
-    async fn carry_out(
-        &self,
-        group: &Arc<Group>,
-        calls: &[Call],
-        waiting_since: &mut Option<Instant>,
-    ) -> Vec<Outcome> {
-        match calls[0].class {
-            Class::Rescue | Class::Payment | Class::Change => {
-                let outcomes = changes::make(group, calls, waiting_since).await;
-                outcomes.iter().for_each(|outcome| self.count_change(outcome));
-                outcomes
-            }
-            Class::Status => reads::statuses(group, calls).await,
-            Class::Exact => reads::exact(group, calls).await,
-            Class::Plain => reads::plain(group, calls).await,
-            Class::Template => vec![reads::template(group, &calls[0]).await],
-            Class::BlockWait => vec![reads::next_block(group, &calls[0]).await],
-            Class::Building => vec![reads::build(group, &calls[0]).await],
-            Class::Local => vec![self.answer_alone(&calls[0].method)],
-        }
-    }
-
-    fn answer_alone(&self, method: &str) -> Outcome {
-        if method == "stop" {
-            self.stopping.cancel();
-            return Ok(raw(&"ferro gateway stopping"));
-        }
-        Err(Code::Misc
-            .because(format!("`{method}` concerns one node; call that node, not a gateway")))
     }
 }
 

@@ -8,7 +8,7 @@
 //!   submissions at every member. The `ledger` says what each call has come to.
 //! - `reads` asks the leader, or for the chain any member on the tip.
 //! - `ungrouped` makes a lone node look like a group of one, and tells several what to add.
-//! - `events` merges the members' `streams`, and `report` serves health and metrics.
+//! - `events` merges the members' `streams`, and `report` serves health, status and metrics.
 
 mod call;
 mod changes;
@@ -20,7 +20,6 @@ mod members;
 mod monitor;
 mod reads;
 mod report;
-mod router;
 mod shared;
 mod streams;
 mod ungrouped;
@@ -29,19 +28,61 @@ mod view;
 use std::io;
 use std::sync::Arc;
 
+use axum::extract::{Query, State};
+use axum::http::HeaderMap;
+use axum::response::Response;
+use axum::routing::get;
+use ferro_rpc::events::Filter;
 use ferro_rpc::server;
 use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 pub use config::{Config, NodeAddress};
-use front::Front;
+use shared::Gateway;
+use view::View;
 
 /// Serves clients until `stopping` is cancelled, which the `stop` call does too.
 pub async fn run(config: Config, stopping: CancellationToken) -> io::Result<()> {
     let listener = server::bind(config.listen).map_err(|error| {
         io::Error::new(error.kind(), format!("cannot listen on {}: {error}", config.listen))
     })?;
-    router::run(&config, TcpListener::from_std(listener)?, Arc::new(Front::new(stopping))).await?;
+    let listener = TcpListener::from_std(listener)?;
+    let gateway = Arc::new(Gateway::new(&config, stopping.clone())?);
+    let group = gateway.group.clone();
+    let mut tasks = JoinSet::new();
+    for member in 0..group.count() {
+        tasks.spawn(monitor::run(gateway.clone(), member));
+        tasks.spawn(monitor::follow_branches(gateway.clone(), member));
+        tasks.spawn(streams::follow(gateway.clone(), member));
+    }
+    // Otherwise the first calls would take members that have yet to be asked for dead.
+    _ = timeout(group.patience, group.until(View::has_heard_all)).await;
+    tasks.spawn(streams::report_gaps(gateway.clone()));
+    tasks.spawn(monitor::log_advice(gateway.clone()));
+
+    tracing::info!(address = %config.listen, nodes = group.count(), "started");
+    let routes = axum::Router::new()
+        .route("/events", get(stream))
+        .route("/health", get(report::health))
+        .route("/metrics", get(report::metrics))
+        .with_state(gateway.clone());
+    let (certificate, budget) = (gateway.certificate.clone(), gateway.budget.clone());
+    let answer = move |(), role, request| {
+        let gateway = gateway.clone();
+        async move { front::answer(&gateway, role, request).await }
+    };
+    server::serve(listener, certificate, config.authenticator()?, answer, routes, budget, stopping)
+        .await;
     tracing::info!("stopped");
     Ok(())
+}
+
+async fn stream(
+    State(gateway): State<Arc<Gateway>>,
+    Query(filter): Query<Filter>,
+    headers: HeaderMap,
+) -> Response {
+    gateway.events.log.stream(&headers, filter, gateway.stopping.clone())
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use ferro_rpc::client::{CallError, Client};
 use ferro_rpc::route::Route;
 use ferro_rpc::text::Budget;
+use ferro_rpc::tls::Trust;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
@@ -61,9 +62,9 @@ pub struct Answers {
 }
 
 impl Group {
-    pub fn new(config: &Config, budget: &Budget) -> Result<Self, CallError> {
+    pub fn new(config: &Config, trust: &Trust, budget: &Budget) -> Result<Self, CallError> {
         let ports = config.nodes.iter().map(|node| {
-            let client = Client::new(&node.rpc, &node.auth)?.with_timeout(LONGEST_CALL);
+            let client = node.client(trust)?.with_timeout(LONGEST_CALL);
             let (url, client) = (node.rpc.clone(), client.with_budget(budget.clone()).into());
             Ok(Port { url, client, lanes: REQUESTS_PER_LANE.map(Semaphore::new) })
         });
@@ -96,8 +97,20 @@ impl Group {
         ungrouped::advice(self.ports.iter().map(|port| port.url.as_str()), view)
     }
 
-    /// Why a call cannot be served. It is `usual`, unless the nodes are no group.
+    /// Why a call cannot be served. It is `usual`, unless the nodes are no group, or turn the gateway away.
     pub fn excuse(&self, usual: &str) -> String {
+        let refusal = self.view(|view| {
+            let mut members = view.all.iter().enumerate().filter(|_| view.leader.is_none());
+            members.find_map(|(at, member)| match &member.error {
+                Some(error @ (CallError::Tls(_) | CallError::Http(..))) => {
+                    Some((at, error.clone()))
+                }
+                _ => None,
+            })
+        });
+        if let Some((member, error)) = refusal {
+            return format!("The gateway cannot use {}: {error}", self.url(member));
+        }
         self.view(|view| match &view.all[..] {
             [only] if only.health <= Health::Starting => "The node is down, or not ready".into(),
             [_] if view.size() == 1 => {
@@ -162,7 +175,7 @@ impl Group {
         // A machine that has rebooted closes its old connections only as each is used.
         self.ports[member].client.lock().expect("a panic ends the process").forget_connections();
         self.update(member, |standing| {
-            if standing.error.replace(error.to_string()).is_none() {
+            if standing.error.replace(error.clone()).is_none() {
                 tracing::warn!(node = self.url(member), %error, "a node is down");
             }
             standing.outages += u64::from(standing.info.take().is_some());
@@ -224,5 +237,5 @@ impl Lane {
 
 /// Whether a request that has failed in this way is sure to have had no effect.
 pub fn was_unsent(error: &CallError) -> bool {
-    matches!(error, CallError::NotConnected(_) | CallError::Http(..))
+    matches!(error, CallError::NotConnected(_) | CallError::Tls(_) | CallError::Http(..))
 }

@@ -29,7 +29,7 @@ pub async fn run(gateway: Arc<Gateway>, member: usize) {
                 if group.count() == 1 && info.group.is_none() {
                     info.group = Some(ungrouped::group_of_one(&info));
                 }
-                gateway.front.allow_requests_of(info.max_request_bytes);
+                gateway.allow_requests_of(info.max_request_bytes);
                 let was_leader = group.view(|view| view.is_leader(member));
                 group.update(member, |standing| {
                     if standing.info.is_none() {

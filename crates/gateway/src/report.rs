@@ -1,4 +1,4 @@
-//! `GET /health` and `GET /metrics`: whether the group commits, and how much more it can stand.
+//! `GET /health`, `getstatus` and `GET /metrics`: whether the group commits, and how much more it can stand.
 
 use std::sync::Arc;
 
@@ -7,6 +7,9 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use ferro_rpc::info::{MemberState, MemberStatus, Status};
+use ferro_rpc::tls::Certificate;
+use futures_util::future::join_all;
 use prometheus::{Gauge, GaugeVec, Opts, Registry, TextEncoder};
 use serde_json::{Value, json};
 
@@ -18,18 +21,11 @@ use crate::view::{Health, Standing, View};
 /// with warnings if something needs mending.
 pub async fn health(State(gateway): State<Arc<Gateway>>) -> (StatusCode, Json<Value>) {
     let (group, view) = (&gateway.group, gateway.group.view(View::clone));
-    let members = || view.all.iter().enumerate().map(|(at, member)| (group.url(at), member));
-    let mut warnings = Vec::from_iter(members().flat_map(|(url, member)| troubles(url, member)));
-    warnings.extend(risks(group, &view));
-    let failure = failure(group, &view);
-    let (code, status) = match failure {
-        Some(_) => (StatusCode::SERVICE_UNAVAILABLE, "failing"),
-        None => (StatusCode::OK, if warnings.is_empty() { "ok" } else { "degraded" }),
-    };
-    warnings.extend(failure);
-    let nodes = Vec::from_iter(members().map(|(url, member)| {
+    let (status, warnings) = diagnose(&gateway, &view);
+    let code = if status == "failing" { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
+    let nodes = Vec::from_iter(view.all.iter().enumerate().map(|(at, member)| {
         json!({
-            "node": url, "up": member.is_up(), "role": member.group().map(|group| group.role),
+            "node": group.url(at), "up": member.is_up(), "role": member.group().map(|group| group.role),
             "refilled": is_refilled(member), "missing": missing(&view, member),
         })
     }));
@@ -37,11 +33,65 @@ pub async fn health(State(gateway): State<Arc<Gateway>>) -> (StatusCode, Json<Va
     (code, Json(json!({"status": status, "warnings": warnings, "leader": leader, "nodes": nodes})))
 }
 
+/// Asks every member for its figures. One that is slow to answer is shown without.
+pub async fn status(gateway: &Gateway) -> Status {
+    let group = &gateway.group;
+    let ask = async |at| {
+        let client = group.client(at).with_timeout(group.silence());
+        group.while_up(at, client.call::<Status>("getstatus", ())).await.ok()?.node
+    };
+    let (figures, view) = (join_all((0..group.count()).map(ask)).await, group.view(View::clone));
+    let node = view.best_first().into_iter().find_map(|at| figures[at].clone());
+    let members = view.all.iter().zip(figures).enumerate().map(|(at, (member, node))| {
+        let state = match member.health {
+            _ if view.is_leader(at) => MemberState::Leader,
+            Health::Down | Health::Foreign => MemberState::Down,
+            _ if is_refilled(member) => MemberState::Follower,
+            _ => MemberState::CatchingUp,
+        };
+        let behind = member.is_up().then(|| lag(&view, member));
+        MemberStatus {
+            id: member.node_id.clone(),
+            address: group.url(at).into(),
+            state,
+            behind,
+            node,
+        }
+    });
+    let (status, warnings) = diagnose(gateway, &view);
+    let certificate_expiry = gateway.certificate.as_ref().map(Certificate::expiry_unix_s);
+    Status { status: status.into(), warnings, certificate_expiry, node, members: members.collect() }
+}
+
+/// The members are asked at different moments, so only the leader can compare those that are in step.
+fn lag(view: &View, member: &Standing) -> u64 {
+    let by_leader = view.leaders_group().and_then(|group| {
+        let known =
+            group.members.iter().find(|known| Some(&known.id) == member.node_id.as_ref())?;
+        Some(group.committed.saturating_sub(known.applied?))
+    });
+    by_leader.unwrap_or_else(|| missing(view, member))
+}
+
+/// One word for the whole, and what needs mending.
+fn diagnose(gateway: &Gateway, view: &View) -> (&'static str, Vec<String>) {
+    let (group, members) = (&gateway.group, view.all.iter().enumerate());
+    let mut warnings =
+        Vec::from_iter(members.flat_map(|(at, member)| troubles(group.url(at), member)));
+    warnings.extend(risks(group, view));
+    warnings.extend(gateway.certificate.iter().flat_map(Certificate::warnings));
+    warnings.extend(gateway.trust.warning());
+    match failure(group, view) {
+        Some(failure) => ("failing", [warnings, vec![failure]].concat()),
+        None => (if warnings.is_empty() { "ok" } else { "degraded" }, warnings),
+    }
+}
+
 fn troubles(url: &str, member: &Standing) -> Vec<String> {
     let Some(info) = &member.info else {
         return vec![format!(
             "{url} is down: {}",
-            member.error.as_deref().unwrap_or("no answer yet")
+            member.error.as_ref().map_or("no answer yet".into(), ToString::to_string)
         )];
     };
     let trouble = member.group().and_then(|group| group.trouble.as_ref());
@@ -135,11 +185,19 @@ pub async fn metrics(State(gateway): State<Arc<Gateway>>) -> Response {
 fn page(gateway: &Gateway) -> prometheus::Result<String> {
     let (group, view, registry) =
         (&gateway.group, gateway.group.view(View::clone), Registry::new());
-    registry.register(Box::new(gateway.front.changes.clone()))?;
+    registry.register(Box::new(gateway.changes.clone()))?;
     let needed =
         Gauge::new("ferro_gateway_copies_needed", "The disks that an acknowledgement takes.")?;
     needed.set(group.copies.max(view.size() / 2 + 1) as f64);
     registry.register(Box::new(needed))?;
+    if let Some(certificate) = &gateway.certificate {
+        let expiry = Gauge::new(
+            "ferro_certificate_expiry_timestamp_seconds",
+            "When the certificate in use expires.",
+        )?;
+        expiry.set(certificate.expiry_unix_s() as f64);
+        registry.register(Box::new(expiry))?;
+    }
     for (name, help, figure) in GAUGES {
         let gauges = GaugeVec::new(Opts::new(name, help), &["node"])?;
         for member in 0..group.count() {

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use ferro_chain::BlockHash;
+use ferro_rpc::client::CallError;
 use ferro_rpc::info::{GroupInfo, MemberRole, NodeInfo, Tip};
 use tokio::time::Instant;
 
@@ -38,7 +39,7 @@ pub struct Standing {
     /// A tip with more work than that, which a read has found since the last probe began.
     pub read_tip: Option<Tip>,
     /// Why it does not, once it has been asked.
-    pub error: Option<String>,
+    pub error: Option<CallError>,
     /// Who last answered at its address.
     pub node_id: Option<String>,
     /// Since when a probe has been waiting for its answer.

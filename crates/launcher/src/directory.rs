@@ -210,6 +210,9 @@ impl Directory {
         if settings.get("rpc").and_then(|rpc| rpc.get("auth")).is_none() {
             own.push(Override::new("rpc.auth", format!("ferro:{}", password.0[..16].as_hex())));
         }
+        if !placement.rpc.ip().is_loopback() {
+            own.push(Override::new("rpc.allow_cleartext", true));
+        }
         own.iter().try_for_each(|setting| setting.apply(&mut table))?;
         let home = self.path.join(name);
         fs::create_dir_all(&home).map_err(at(&home))?;

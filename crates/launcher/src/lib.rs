@@ -23,6 +23,7 @@ use std::path::{Path, PathBuf};
 
 use ferro_daemon::config::ConfigError;
 pub use ferro_daemon::config::Override;
+use ferro_rpc::client::{CallError, Client, Security};
 pub use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
@@ -71,9 +72,13 @@ impl NodeEntry {
         self.auth.as_str().into()
     }
 
-    /// A client for its JSON-RPC.
-    pub fn client(&self) -> Result<ferro_rpc::client::Client, ferro_rpc::client::CallError> {
-        ferro_rpc::client::Client::new(&self.rpc, &self.auth)
+    /// A client for its JSON-RPC. Only `--remote-rpc` puts that off loopback, and so asks for clear text.
+    pub fn client(&self) -> Result<Client, CallError> {
+        Client::secured(
+            &self.rpc,
+            &self.auth,
+            &Security { allow_cleartext: true, ..Security::default() },
+        )
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! The kernel's queue is in order, so a wallet waits for every connection before it. Serving one that
 //! never finishes its request costs several times as much as closing it. So when we are behind, and
-//! strangers have no room left anyway, only those that have sent a whole head are served.
+//! strangers have no room left anyway, only those that have sent a whole head, or TLS's first record, are served.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
@@ -10,6 +10,8 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::fd::AsFd;
 
 use tokio::task::yield_now;
+
+use crate::tls::HANDSHAKE_RECORD;
 
 /// A head that is longer than this is served as if it were whole.
 const PEEK_BYTES: usize = 2_048;
@@ -72,7 +74,10 @@ impl AcceptQueue {
 fn has_head(stream: &TcpStream) -> bool {
     let mut bytes = [0; PEEK_BYTES];
     let len = stream.peek(&mut bytes).unwrap_or(0);
-    len == PEEK_BYTES || bytes[..len].windows(3).any(|end| end == b"\n\r\n")
+    let [kind, _, _, high, low, ..] = bytes;
+    let has_hello =
+        kind == HANDSHAKE_RECORD && len >= 5 + usize::from(u16::from_be_bytes([high, low]));
+    has_hello || len == PEEK_BYTES || bytes[..len].windows(3).any(|end| end == b"\n\r\n")
 }
 
 #[cfg(test)]

@@ -3,9 +3,12 @@
 //! Connections are kept alive and opened on demand, so concurrent calls never wait for each other.
 
 use std::collections::VecDeque;
-use std::error::Error as _;
+use std::error::Error;
+use std::io;
+use std::net::IpAddr;
 use std::time::Duration;
 
+use backon::{ConstantBuilder, Retryable};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use http_body_util::{BodyExt, Full};
@@ -13,27 +16,44 @@ use hyper::body::{Body as _, Bytes, Incoming};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::http::request::Builder;
 use hyper::{Request, Response, StatusCode, Uri};
+use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
+use tokio_rustls::rustls;
 
 use crate::auth::{ROLE_HEADER, Role};
 use crate::route::{COMMITTED_HEADER, ROUTE_HEADER, Route};
 use crate::text::{Budget, NO_ROOM};
+use crate::tls::{self, Trust};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Short, so that we close an idle connection before the node does and no call races the close.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many connections a call may try, if each proves to have been closed before it was used.
 const MAX_TRIES: usize = 8;
+/// So many tries, this far apart, outlast the time that a server takes to notice a renewal.
+const RENEWAL_PAUSE: Duration = Duration::from_millis(250);
+
+/// To whom a client may give its password.
+#[derive(Clone, Debug, Default)]
+pub struct Security {
+    /// The servers that it takes over `https`.
+    pub trust: Trust,
+    /// Whether it takes `http` to another machine.
+    pub allow_cleartext: bool,
+}
+
+type Connector = HttpsConnector<HttpConnector>;
 
 /// A handle on one node's RPC port. Clones share their connections.
 #[derive(Clone, Debug)]
 pub struct Client {
-    http: legacy::Client<HttpConnector, Full<Bytes>>,
+    connector: Connector,
+    http: legacy::Client<Connector, Full<Bytes>>,
     url: Uri,
     authorization: HeaderValue,
     role: Option<Role>,
@@ -42,13 +62,23 @@ pub struct Client {
 }
 
 impl Client {
-    /// A client for `url` (`http://host:port`) that logs in as `auth` (`user:password`).
+    /// A client for `url` that logs in as `auth` (`user:password`), with the default [`Security`].
     pub fn new(url: &str, auth: &str) -> Result<Self, CallError> {
+        Self::secured(url, auth, &Security::default())
+    }
+
+    /// The same with any other. It does not connect yet.
+    pub fn secured(url: &str, auth: &str, security: &Security) -> Result<Self, CallError> {
         let authorization = HeaderValue::try_from(format!("Basic {}", BASE64.encode(auth)))
             .expect("base64 is a valid header value");
-        let url = url.parse().map_err(|_| CallError::BadUrl(url.to_owned()))?;
+        let url = parse_url(url, security.allow_cleartext)?;
+        let mut tcp = HttpConnector::new();
+        tcp.set_nodelay(true);
+        tcp.enforce_http(false);
+        let connector = Connector::from((tcp, security.trust.client_config()));
         Ok(Self {
-            http: empty_pool(),
+            http: empty_pool(&connector),
+            connector,
             url,
             authorization,
             role: None,
@@ -59,7 +89,7 @@ impl Client {
 
     /// Goes on with new connections. Clones that were made before keep the old ones.
     pub fn forget_connections(&mut self) {
-        self.http = empty_pool();
+        self.http = empty_pool(&self.connector);
     }
 
     /// The same client, giving up on each call after `timeout` instead of 30 seconds.
@@ -161,20 +191,26 @@ impl Client {
             .header(CONTENT_TYPE, HeaderValue::from_static("application/json"))
             .body(Full::from(body))
             .expect("every part of the request was parsed before");
-        let mut outcome = self.http.request(request.clone()).await;
+        let attempt = || {
+            (|| self.http.request(request.clone()))
+                .retry(ConstantBuilder::new().with_delay(RENEWAL_PAUSE).with_max_times(MAX_TRIES))
+                .when(|error| {
+                    root_cause(error).downcast_ref().is_some_and(tls::is_awaiting_renewal)
+                })
+        };
+        let mut outcome = attempt().await;
         for _ in 1..MAX_TRIES {
             if !was_never_read(&outcome) {
                 break;
             }
-            outcome = self.http.request(request.clone()).await;
+            outcome = attempt().await;
         }
         outcome.map_err(|error| {
-            let causes = std::iter::successors(error.source(), |cause| (*cause).source());
-            let cause = causes.last().unwrap_or(&error).to_string();
-            if error.is_connect() {
-                CallError::NotConnected(cause)
-            } else {
-                CallError::Unreachable(cause)
+            let cause = root_cause(&error);
+            match cause.downcast_ref::<rustls::Error>() {
+                _ if !error.is_connect() => CallError::Unreachable(cause.to_string()),
+                Some(refusal) => CallError::Tls(tls::explain(refusal)),
+                None => CallError::NotConnected(cause.to_string()),
             }
         })
     }
@@ -201,13 +237,32 @@ impl Client {
     }
 }
 
-fn empty_pool() -> legacy::Client<HttpConnector, Full<Bytes>> {
-    let mut connector = HttpConnector::new();
-    connector.set_nodelay(true);
+/// Checks that a password may be sent to `url`.
+pub fn parse_url(url: &str, allow_cleartext: bool) -> Result<Uri, CallError> {
+    let parsed: Uri = url.parse().ok().filter(|_| !url.contains('@')).ok_or(CallError::BadUrl)?;
+    let host = parsed.host().unwrap_or_default().trim_matches(['[', ']']);
+    let is_here = host.eq_ignore_ascii_case("localhost")
+        || host.parse().is_ok_and(|ip: IpAddr| tls::is_loopback(ip) || ip.is_unspecified());
+    match parsed.scheme_str() {
+        Some("http") if !is_here && !allow_cleartext => Err(CallError::Cleartext(url.to_owned())),
+        Some("http" | "https") => Ok(parsed),
+        _ => Err(CallError::BadUrl),
+    }
+}
+
+/// An `io::Error` does not give what it wraps as its source.
+fn root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a (dyn Error + 'static) {
+    match error.downcast_ref().and_then(io::Error::get_ref) {
+        Some(wrapped) => root_cause(wrapped),
+        None => error.source().map_or(error, root_cause),
+    }
+}
+
+fn empty_pool(connector: &Connector) -> legacy::Client<Connector, Full<Bytes>> {
     legacy::Client::builder(TokioExecutor::new())
         .pool_idle_timeout(IDLE_TIMEOUT)
         .pool_timer(TokioTimer::new())
-        .build(connector)
+        .build(connector.clone())
 }
 
 /// Whether a request met a connection that the node had closed for staying silent. The pool keeps
@@ -355,9 +410,17 @@ pub enum CallError {
     /// The reply was too large to be read just now.
     #[error("{NO_ROOM}")]
     NoRoom,
-    /// The node's address does not parse.
-    #[error("`{0}` is not a URL")]
-    BadUrl(String),
+    /// The node's address does not parse. It is not shown, since it may hold a password.
+    #[error(
+        "the address must be like https://host:port or http://host:port, with no password in it"
+    )]
+    BadUrl,
+    /// The password would cross the network unencrypted, so the call was not sent.
+    #[error("{0} would get the password in the clear")]
+    Cleartext(String),
+    /// The server is not one that the client trusts, so the call was not sent.
+    #[error("TLS failed: {0}")]
+    Tls(String),
 }
 
 impl CallError {

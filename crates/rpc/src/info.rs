@@ -1,5 +1,6 @@
 //! What a node tells of itself. Gateways and commands read the same types.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use ferro_chain::BlockHash;
@@ -98,4 +99,87 @@ pub struct Trouble {
     pub reason: String,
     /// What the operator should do.
     pub advice: String,
+}
+
+/// The result of `getstatus`, from a node or a gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// As at `/health`.
+    pub status: String,
+    /// What an operator must see to.
+    pub warnings: Vec<String>,
+    /// When the server's certificate expires, in seconds since 1970, if it has one.
+    pub certificate_expiry: Option<i64>,
+    /// The node's own. A gateway gives those of its leader, or else of the best member that answers.
+    pub node: Option<Figures>,
+    /// The group, or a gateway's nodes. A lone node has none.
+    pub members: Vec<MemberStatus>,
+}
+
+/// Where one node stands.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Figures {
+    /// Its key.
+    pub id: String,
+    /// While it is not ready: what it waits for, how far it has come, and the time left.
+    pub catching_up: Option<String>,
+    /// Its tip.
+    pub tip: Tip,
+    /// Absent before the first block.
+    pub tip_age_s: Option<u64>,
+    /// How many the network has.
+    pub builders: usize,
+    /// How many of them were heard in the last 14 s.
+    pub builders_heard: usize,
+    /// How many records are in each state.
+    pub records: BTreeMap<String, u64>,
+    /// How many outpoints are watched.
+    pub watched: usize,
+    /// The lowest deadline of an unconfirmed ladder.
+    pub nearest_deadline_height: Option<u32>,
+    /// Absent if the system does not tell.
+    pub disk: Option<Disk>,
+}
+
+/// The disk of a node's data directory.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Disk {
+    /// What the chain and the records take.
+    pub used_bytes: u64,
+    /// What the node may still write.
+    pub free_bytes: u64,
+    /// What blocks like the latest add.
+    pub growth_bytes_per_day: u64,
+    /// Until it is full at that pace. Absent if nothing is added.
+    pub days_left: Option<u64>,
+}
+
+/// One member, as the node or the gateway that answers sees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberStatus {
+    /// Its key, unless it has never answered the gateway.
+    pub id: Option<String>,
+    /// As in the file of whoever answers.
+    pub address: String,
+    /// What it is doing.
+    pub state: MemberState,
+    /// How many committed changes it lacks, if that is known.
+    pub behind: Option<u64>,
+    /// Its own figures, which only a gateway asks for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub node: Option<Figures>,
+}
+
+/// What a member is doing, as far as another can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum MemberState {
+    /// It judges the group's changes.
+    Leader,
+    /// It answers, and does not lead.
+    Follower,
+    /// It has yet to catch up with the chain or the log.
+    CatchingUp,
+    /// It does not answer.
+    Down,
 }

@@ -5,7 +5,7 @@
 //! and checks credentials ([`auth`]), [`requests`] reads a body within bounds, the [`envelope`]
 //! splits it into calls and addresses each reply or [`error`], whose [`text`] is bounded too, and
 //! [`events`] streams a log. When clients crowd it, [`room`] says who makes way.
-//! The [`client`] is the other end.
+//! The [`client`] is the other end, and [`tls`] encrypts both.
 
 mod accept_queue;
 pub mod auth;
@@ -14,6 +14,7 @@ pub mod envelope;
 pub mod error;
 pub mod events;
 pub mod files;
+mod handshakes;
 pub mod info;
 pub mod methods;
 pub mod params;
@@ -25,6 +26,7 @@ pub mod server;
 mod stalls;
 mod strangers;
 pub mod text;
+pub mod tls;
 
 /// A reply's header that gives the node's clock, in microseconds since 1970.
 pub const CLOCK_HEADER: &str = "ferro-clock";

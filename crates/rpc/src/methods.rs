@@ -43,7 +43,7 @@ pub enum Class {
     BlockWait,
     /// Makes a block.
     Building,
-    /// Concerns only the node that is called.
+    /// Concerns only the node or the gateway that is called.
     Local,
 }
 
@@ -112,6 +112,7 @@ pub fn describe(name: &str) -> Option<(Access, Class)> {
         "listbanned" => (Access::Read, Class::Local),
         "clearbanned" => (Access::Operator, Class::Local),
         "help" => (Access::Public, Class::Plain),
+        "getstatus" => (Access::Read, Class::Local),
         "uptime" => (Access::Public, Class::Plain),
         "stop" => (Access::Operator, Class::Local),
         "gettxspendingprevout" => (Access::Public, Class::Exact),

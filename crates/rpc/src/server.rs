@@ -14,13 +14,15 @@ use axum::http::header::{AUTHORIZATION, CONNECTION, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{HttpService, Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::io::AsyncReadExt;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -28,11 +30,13 @@ use tokio_util::sync::CancellationToken;
 use crate::accept_queue::AcceptQueue;
 use crate::auth::{Access, Authenticator, Role};
 use crate::files::room_for_strangers;
+use crate::handshakes::{self, Stream};
 use crate::roles::Denial;
 use crate::room::{GUEST, Guest, Place, Room, may_go_on};
 use crate::stalls::Impatient;
 use crate::strangers::{Caller, Dismissal, Strangers};
 use crate::text::Budget;
+use crate::tls::Certificate;
 
 /// Stops clients from using up the file descriptors that peers and the disk need. Strangers come on
 /// top.
@@ -69,9 +73,11 @@ pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
 }
 
 /// Serves clients until `stopping` is cancelled. `POST /` goes straight to `call`, with a `C` that is
-/// the connection's own, and all else to `routes`. `budget` is that of the replies.
+/// the connection's own, and all else to `routes`. `budget` is that of the replies. With a `certificate`
+/// it takes only TLS.
 pub async fn serve<C, F>(
     listener: TcpListener,
+    certificate: Option<Certificate>,
     authenticator: Authenticator,
     call: impl Fn(C, Role, Request) -> F + Clone + Send + Unpin + 'static,
     routes: Router,
@@ -81,27 +87,7 @@ pub async fn serve<C, F>(
     C: Clone + Default + Send + Unpin + 'static,
     F: Future<Output = Response> + Send + 'static,
 {
-    let routes = TowerToHyperService::new(routes.fallback(NO_SUCH_PATH));
-    let authenticator = Arc::new(authenticator);
-    let respond = move |caller: &Caller, context: &C, request: Request<Incoming>| {
-        let (method, path) = (request.method(), request.uri().path());
-        let role = admit(&authenticator, caller, request.headers());
-        match role.map(|role| role.lowered_by(request.headers())) {
-            // `/health` is open, because the probes that ask it rarely carry credentials, and it
-            // shows nothing private.
-            _ if path == "/health" => routes.call(request).map(|Ok(response)| response).boxed(),
-            None => turn_away().boxed(),
-            Some(Err(denial)) => ready(denial.into_response()).boxed(),
-            Some(Ok(role)) if method == Method::POST && is_rpc_path(path) => {
-                call(context.clone(), role, request.map(Body::new)).boxed()
-            }
-            Some(Ok(role)) if role.may(Access::Read) => {
-                routes.call(request).map(|Ok(response)| response).boxed()
-            }
-            Some(Ok(_)) => ready(ONLY_CALLS.into_response()).boxed(),
-        }
-    };
-
+    let respond = responder(authenticator, call, routes);
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).title_case_headers(true);
     http.max_header_size(MAX_HEAD_BYTES);
@@ -136,18 +122,55 @@ pub async fn serve<C, F>(
                 finish(response, asker.clone(), held.clone(), served.clone()).boxed()
             });
             let stream = Impatient::new(stream, IDLE_TIMEOUT, budget.clone());
-            let connection = http.serve_connection(TokioIo::new(stream), service);
-            let attend = attend(connection, caller, slot, guest.clone(), stopping.child_token());
-            tokio::spawn(GUEST.scope(guest, attend));
+            let opening = handshakes::open(stream, certificate.clone());
+            let (http, stopping) = (http.clone(), stopping.child_token());
+            tokio::spawn(GUEST.scope(guest.clone(), async move {
+                let stream = tokio::select! {
+                    biased;
+                    stream = opening => stream.ok(),
+                    _ = stopping.run_until_cancelled(caller.overstayed_handshake()) => None,
+                };
+                let Some(stream) = stream else { return };
+                let connection = http.serve_connection(TokioIo::new(stream), service);
+                attend(connection, caller, slot, guest, stopping).await;
+            }));
         }
     };
     stopping.run_until_cancelled(accept).await;
     timeout(SHUTDOWN_GRACE, slots.until_empty()).await.ok();
 }
 
+/// Checks a request's password, and hands it on.
+fn responder<C: Clone, F: Future<Output = Response> + Send + 'static>(
+    authenticator: Authenticator,
+    call: impl Fn(C, Role, Request) -> F + Clone,
+    routes: Router,
+) -> impl Fn(&Caller, &C, Request<Incoming>) -> BoxFuture<'static, Response> + Clone {
+    let routes = TowerToHyperService::new(routes.fallback(NO_SUCH_PATH));
+    let authenticator = Arc::new(authenticator);
+    move |caller: &Caller, context: &C, request: Request<Incoming>| {
+        let (method, path) = (request.method(), request.uri().path());
+        let role = admit(&authenticator, caller, request.headers());
+        match role.map(|role| role.lowered_by(request.headers())) {
+            // `/health` is open, because the probes that ask it rarely carry credentials, and it
+            // shows nothing private.
+            _ if path == "/health" => routes.call(request).map(|Ok(response)| response).boxed(),
+            None => turn_away().boxed(),
+            Some(Err(denial)) => ready(denial.into_response()).boxed(),
+            Some(Ok(role)) if method == Method::POST && is_rpc_path(path) => {
+                call(context.clone(), role, request.map(Body::new)).boxed()
+            }
+            Some(Ok(role)) if role.may(Access::Read) => {
+                routes.call(request).map(|Ok(response)| response).boxed()
+            }
+            Some(Ok(_)) => ready(ONLY_CALLS.into_response()).boxed(),
+        }
+    }
+}
+
 /// Serves one connection until it ends, or must go.
 async fn attend<S>(
-    mut connection: http1::Connection<TokioIo<Impatient<TcpStream>>, S>,
+    mut connection: http1::Connection<TokioIo<Stream>, S>,
     caller: Arc<Caller>,
     _slot: Arc<Place>,
     guest: Guest,
@@ -160,7 +183,7 @@ async fn attend<S>(
         biased;
         end = &mut connection => {
             if caller.was_refused() || end.is_err_and(|error| error.is_parse()) {
-                let stream = connection.into_parts().io.into_inner().stream;
+                let stream = connection.into_parts().io.into_inner();
                 tokio::select! {
                     () = linger(stream) => {}
                     _ = caller.overstayed() => {}
@@ -182,13 +205,14 @@ async fn attend<S>(
         }
     };
     if is_silent && !stopping.is_cancelled() {
-        connection.into_parts().io.inner().stream.try_write(NO_REQUEST).ok();
+        let mut stream = connection.into_parts().io.into_inner();
+        _ = unconstrained(stream.write_all(NO_REQUEST)).now_or_never();
     }
 }
 
 /// Throws away the rest of a refused request. A socket that is closed with bytes unread is reset, and
 /// its client would see a broken connection in place of the reason.
-async fn linger(mut stream: TcpStream) {
+async fn linger(mut stream: Stream) {
     let mut scrap = vec![0; 16 << 10];
     let discard =
         async { while let Ok(Ok(1..)) = timeout(LINGER_SILENCE, stream.read(&mut scrap)).await {} };
@@ -236,7 +260,7 @@ mod tests {
     use std::io::Write;
 
     use futures_util::future::join_all;
-    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpStream;
 
     use super::*;
     use crate::auth::Auth;
@@ -269,7 +293,7 @@ mod tests {
             }
         };
         let (routes, budget, stopping) = Default::default();
-        tokio::spawn(serve(listener, authenticator, call, routes, budget, stopping));
+        tokio::spawn(serve(listener, None, authenticator, call, routes, budget, stopping));
         address
     }
 

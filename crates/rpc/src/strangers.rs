@@ -18,6 +18,8 @@ const HEAD_PATIENCE: Duration = Duration::from_secs(2);
 const LAST_LOOK: Duration = Duration::from_millis(100);
 /// How much longer it may stay for the answer, if that head had no valid password.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(8);
+/// How long a handshake of TLS may take before that. One that is cut off cannot be told to try again.
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// All such connections.
 #[derive(Clone)]
@@ -129,6 +131,11 @@ impl Caller {
     pub(crate) async fn overstayed(&self) -> Dismissal {
         let dismissal = self.eviction.run_until_cancelled(self.patience()).await;
         if self.is_admitted() { pending().await } else { dismissal.unwrap_or(Dismissal::Unwanted) }
+    }
+
+    /// The same during its handshake.
+    pub(crate) async fn overstayed_handshake(&self) {
+        self.eviction.run_until_cancelled(sleep(HANDSHAKE_PATIENCE)).await;
     }
 
     async fn patience(&self) -> Dismissal {

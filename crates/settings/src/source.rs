@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::fmt::Display;
+use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -134,6 +135,30 @@ impl<'a> Source<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Requires the unencrypted port `listen` to be on loopback, unless the operator `allows` another. The
+    /// names of its settings start with `section`.
+    pub fn require_private(
+        &self,
+        section: &str,
+        listen: SocketAddr,
+        allows: bool,
+    ) -> Result<(), ConfigError> {
+        let fix = format!(
+            "would take clients from other machines in the clear. Give those `[{section}tls]`, with a `certificate` and \
+             its `key`. On a network that you trust, set `{section}allow_cleartext = true` instead"
+        );
+        self.require(
+            allows || listen.ip().to_canonical().is_loopback(),
+            &format!("{section}listen"),
+            &fix,
+        )
+    }
+
+    /// Whether the file has the dotted `key`.
+    pub fn has(&self, key: &str) -> bool {
+        self.offset_of(key).is_some()
     }
 
     /// Requires `filter`, the value of `log`, to say which events are logged.

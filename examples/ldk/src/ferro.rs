@@ -59,7 +59,15 @@ pub struct Refusal {
 
 impl Ferro {
     /// `credentials` is `user:password`, or the contents of the node's cookie file.
+    ///
+    /// # Panics
+    ///
+    /// Unless `address` is on loopback, since they are sent in the clear. A [`tunnel`](crate::tunnel()) reaches others.
     pub fn new(address: SocketAddr, credentials: &str) -> Self {
+        assert!(
+            address.ip().is_loopback(),
+            "{address} would get the password in the clear: use `tunnel`"
+        );
         let endpoint = HttpEndpoint::for_host(address.ip().to_string()).with_port(address.port());
         Self {
             rpc: Arc::new(RpcClient::new(&BASE64_STANDARD.encode(credentials), endpoint)),

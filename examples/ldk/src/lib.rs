@@ -19,6 +19,7 @@ mod node;
 mod store;
 mod sweeper;
 mod tower;
+mod tunnel;
 mod wallet;
 
 pub use bumper::Bumper;
@@ -27,4 +28,5 @@ pub use node::{LightningNode, Log};
 pub use store::Store;
 pub use sweeper::Sweeper;
 pub use tower::Tower;
+pub use tunnel::tunnel;
 pub use wallet::Wallet;

@@ -16,6 +16,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use ferro_relay::peers::Membership;
+use ferro_rpc::tls::CertificateFiles;
 pub use ferro_settings::{ConfigError, Override, Source, read_text, text_reader};
 use ferro_wire::NodeId;
 
@@ -44,6 +45,7 @@ impl Config {
     /// file that does not exist is created.
     pub fn load(path: &Path, overrides: &[Override]) -> Result<Self, ConfigError> {
         let mut node = NodeFile::load(path, overrides)?;
+        node.rpc.tls.iter().try_for_each(CertificateFiles::check)?;
         let network = NetworkFile::load(&node.network)?;
         let secret = Secret::load_or_create(&node.key_file)?;
         let joined = node.group.join(secret.id(), &mut node.peers.addnode);

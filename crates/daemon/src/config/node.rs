@@ -10,6 +10,7 @@ use ferro_pool::Limits;
 use ferro_relay::gossip;
 use ferro_relay::peers::{self, MAX_ADDED, MAX_OUTBOUND};
 use ferro_rpc::auth::{Auth, Authenticator, Role};
+use ferro_rpc::tls::CertificateFiles;
 use serde::Deserialize;
 
 use super::defences::{self, DefenceOff};
@@ -64,6 +65,13 @@ pub struct NodeFile {
 pub struct RpcSection {
     /// Where clients connect.
     pub listen: SocketAddr,
+    /// With these, clients must use TLS.
+    pub tls: Option<CertificateFiles>,
+    /// Whether other machines may connect without.
+    ///
+    /// It spares a test network its certificates. It is off because whoever reads that traffic has the passwords. Turn
+    /// it on only on a network that you trust. See `journal/tls.md`.
+    pub allow_cleartext: bool,
     /// `user:password`. Without it, a fresh password goes into `.cookie` in the data directory.
     pub auth: Option<String>,
     /// A `user:password` that submits, abandons and reads, but neither steers the node nor lists its
@@ -98,9 +106,11 @@ impl NodeFile {
         let mut file: Self = source.parse()?;
         file.check(&source)?;
         let path = path::absolute(path).map_err(|error| ConfigError::in_file(path, error))?;
+        let home = path.parent().unwrap_or(&path);
         for relative in [&mut file.network, &mut file.key_file, &mut file.datadir] {
-            *relative = path.parent().unwrap_or(&path).join(&relative);
+            *relative = home.join(&relative);
         }
+        file.rpc.tls = file.rpc.tls.map(|tls| tls.within(home));
         Ok(file)
     }
 
@@ -134,6 +144,11 @@ impl NodeFile {
         let overlap = peers.ip() == clients.ip() || peers.ip().is_unspecified();
         let is_apart = !overlap || peers.port() != clients.port() || peers.port() == 0;
         source.require(is_apart, "listen", "must have a different port from `rpc.listen`")?;
+        source.require_private(
+            "rpc.",
+            clients,
+            self.rpc.tls.is_some() || self.rpc.allow_cleartext,
+        )?;
         source.require_log_filter(&self.log)?;
         self.group.check(source)?;
         source.require(self.pool.max_vbytes > 0, "pool.max_vbytes", "must be at least 1")?;
@@ -177,6 +192,8 @@ impl Default for RpcSection {
     fn default() -> Self {
         Self {
             listen: (Ipv4Addr::LOCALHOST, 18_643).into(),
+            tls: None,
+            allow_cleartext: false,
             auth: None,
             wallet_auth: None,
             read_only_auth: None,

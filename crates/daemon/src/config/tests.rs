@@ -53,6 +53,13 @@ fn a_wrong_setting_is_refused_with_its_place_and_its_fix() {
         ("[peers]\nbootstrap = ['10.0.0.1:1']", &[], "line 2", "ID@IP:PORT"),
         ("listen = 'localhost:1'", &[], "line 1", "an IP address and a port"),
         ("listen = '0.0.0.0:18643'", &[], "line 1", "a different port from `rpc.listen`"),
+        ("[rpc]\nlisten = '0.0.0.0:1'", &[], "line 2", "`rpc.allow_cleartext = true`"),
+        (
+            "[rpc.tls]\ncertificate = 'network.toml'\nkey = 'node.toml'",
+            &[],
+            "network.toml",
+            "BEGIN CERTIFICATE",
+        ),
         ("job_niceness = 20", &[], "line 1", "must be from 0 to 19"),
         ("[pool]\nmax_vbytes = '75MB'", &[], "line 2", "no sign, unit or quotes"),
         ("[pool]\ncluster_txs = 0", &[], "line 2", "unknown field"),

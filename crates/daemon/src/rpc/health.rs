@@ -6,6 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use ferro_node::{GroupRole, Node};
+use ferro_rpc::tls::Certificate;
 use ferro_wire::Purpose;
 use serde::Serialize;
 
@@ -21,11 +22,11 @@ const FAILED_SAVE_S: u64 = 60;
 
 #[derive(Serialize)]
 pub(super) struct Health {
-    status: &'static str,
-    warnings: Vec<String>,
+    pub status: &'static str,
+    pub warnings: Vec<String>,
     /// Why the node is not ready.
     #[serde(skip_serializing_if = "Option::is_none")]
-    reason: Option<String>,
+    pub reason: Option<String>,
     #[serde(flatten)]
     heights: Option<Heights>,
     #[serde(flatten)]
@@ -69,20 +70,26 @@ pub(super) async fn report(State(backend): State<Backend>) -> (StatusCode, Json<
     let _turn = backend.health_reads.lock().await;
     let (warnings, reason, heights, freshness) = Default::default();
     let stopping = Health { status: "stopping", warnings, reason, heights, freshness };
-    let health = backend.node.read(health_of).await.unwrap_or(stopping);
+    let shared = backend.clone();
+    let health = backend.node.read(move |node| Health::of(node, &shared)).await.unwrap_or(stopping);
     let code = if health.status == "ok" { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     (code, Json(health))
 }
 
-fn health_of(node: &Node) -> Health {
-    let (reason, warnings) = (node.why_not_ready().map(|why| why.to_string()), with_groups(node));
-    let status = match reason {
-        Some(_) => "starting",
-        None if warnings.iter().all(|warning| warning == FEW_BUILDERS) => "ok",
-        None => "degraded",
-    };
-    let heights = reason.is_some().then(|| Heights::of(node));
-    Health { status, warnings, reason, heights, freshness: Some(node.freshness().into()) }
+impl Health {
+    pub fn of(node: &Node, backend: &Backend) -> Self {
+        let (reason, mut warnings) =
+            (node.why_not_ready().map(|why| why.to_string()), with_groups(node));
+        let status = match reason {
+            Some(_) => "starting",
+            None if warnings.iter().all(|warning| warning == FEW_BUILDERS) => "ok",
+            None => "degraded",
+        };
+        // Whoever reads this has taken the certificate, so it does not count against the node.
+        warnings.extend(backend.certificate.iter().flat_map(Certificate::warnings));
+        let heights = reason.is_some().then(|| Heights::of(node));
+        Self { status, warnings, reason, heights, freshness: Some(node.freshness().into()) }
+    }
 }
 
 /// What an operator should hear about. `getblockchaininfo` and `getnetworkinfo` show these too.

@@ -10,7 +10,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use ferro_node::{LadderVerdict, Node, Reply, SavedReply};
+use ferro_node::{GroupRole, LadderVerdict, Node, Reply, SavedReply};
 use ferro_pool::Reason;
 use ferro_relay::Direction;
 use ferro_wire::Purpose;
@@ -24,6 +24,7 @@ use rustix::time::{ClockId, clock_gettime};
 use super::Backend;
 use super::amount::sat_per_vbyte;
 use super::health::saving_troubles;
+use super::status::DiskUse;
 use crate::Gauges;
 use crate::gauges::TurnTimes;
 
@@ -74,11 +75,13 @@ pub(super) async fn scrape(State(backend): State<Backend>) -> Response {
         courier(&mut page, node);
         peers(&mut page, node, gauges);
         main_loop(&mut page, gauges);
-        page
+        group(&mut page, node);
+        (page, DiskUse::of(node))
     });
-    let Ok(mut page) = snapshot.await else {
+    let Ok((mut page, disk_use)) = snapshot.await else {
         return StatusCode::SERVICE_UNAVAILABLE.into_response();
     };
+    host(&mut page, disk_use, &backend);
     process(&mut page, backend.started.elapsed());
     match page.encode(&backend.submissions) {
         Ok(text) => ([(CONTENT_TYPE, TEXT_FORMAT)], text).into_response(),
@@ -128,6 +131,7 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
     let (chain, saved) = (node.chain(), node.saved_stats());
     let tip = &chain.tree()[chain.shown_tip()];
     page.add("ferro_ready", "Whether the node has caught up, and answers.", node.why_no_reads().is_none());
+    page.add("ferro_builders", "The network's builders.", node.freshness().builders as f64);
     page.add("ferro_builders_heard", "Ready builders that were heard in the last 14 s.",
         node.freshness().heard as f64);
     page.add("ferro_may_be_stale", "Whether the node may have missed blocks.", node.freshness().is_stale);
@@ -280,6 +284,29 @@ fn main_loop(page: &mut Page, Gauges { turns, links, .. }: Gauges) {
     page.add("ferro_link_buffer_bytes", "Memory behind all links' buffers.",
         links.allocated_bytes() as f64);
     page.turns = turns;
+}
+
+#[rustfmt::skip]
+fn group(page: &mut Page, node: &Node) {
+    let Some(group) = node.group() else { return };
+    page.add("ferro_group_members", "The size of the node's group.", group.members.len() as f64);
+    page.add("ferro_group_linked_members", "Members that answer this one, itself included.",
+        group.members.iter().filter(|member| member.is_linked).count() as f64);
+    page.add("ferro_group_leading", "Whether this member leads.", group.role == GroupRole::Leader);
+    let furthest = group.members.iter().filter_map(|member| member.applied).fold(group.committed, u64::max);
+    page.add("ferro_group_behind_changes", "Committed changes that this member has not applied.",
+        furthest.saturating_sub(group.applied) as f64);
+}
+
+#[rustfmt::skip]
+fn host(page: &mut Page, disk_use: DiskUse, backend: &Backend) {
+    if let Some(disk) = disk_use.on(&backend.file.datadir) {
+        page.add("ferro_disk_free_bytes", "What the node may still write to its disk.", disk.free_bytes as f64);
+        page.add("ferro_disk_left_seconds", "Until blocks like the latest have filled the disk; +Inf with none.",
+            86_400. * (disk.free_bytes + 1) as f64 / disk.growth_bytes_per_day as f64);
+    }
+    page.add("ferro_certificate_expiry_timestamp_seconds", "When the certificate in use expires; +Inf with none.",
+        backend.certificate.as_ref().map_or(f64::INFINITY, |certificate| certificate.expiry_unix_s() as f64));
 }
 
 fn process(page: &mut Page, uptime: Duration) {

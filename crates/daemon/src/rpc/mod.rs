@@ -33,16 +33,15 @@ mod metrics;
 mod plan;
 mod reply;
 mod snapshots;
+mod status;
 
-use std::io;
-use std::net::TcpListener;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use ferro_rpc::auth::Authenticator;
 use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
 use ferro_rpc::text::Budget;
+use ferro_rpc::tls::{Certificate, CertificateFiles};
 use ferro_rpc::{envelope, error, server};
 use tokio::sync::{Mutex, Semaphore};
 use tokio_util::sync::CancellationToken;
@@ -50,9 +49,10 @@ use tokio_util::sync::CancellationToken;
 pub(crate) use events::EventLog;
 pub(crate) use identity::NodeIdentity;
 pub use methods::table::{method_names, parameters};
-pub(crate) use server::bind;
 pub use snapshots::Origin;
 
+use crate::config::{Config, NodeFile};
+use crate::error::StartError;
 use crate::hosts::Hosts;
 use crate::{NodeHandle, Stopped};
 
@@ -74,6 +74,8 @@ struct Backend(Arc<Shared>);
 struct Shared {
     node: NodeHandle,
     identity: NodeIdentity,
+    file: NodeFile,
+    certificate: Option<Certificate>,
     events: EventLog,
     hosts: Arc<Hosts>,
     admission: admission::Admission,
@@ -93,23 +95,31 @@ struct Shared {
 }
 
 impl Server {
-    /// Serves `node` on `listener`. A builder gives `block_vbytes`, so that requests may be large
-    /// enough to hold a block.
+    /// Serves `node` where `config` says.
     pub fn start(
-        listener: TcpListener,
-        authenticator: Authenticator,
-        node: NodeHandle,
+        config: &Config,
         identity: NodeIdentity,
+        node: NodeHandle,
         events: EventLog,
         hosts: Arc<Hosts>,
-        block_vbytes: Option<u64>,
-    ) -> io::Result<Self> {
-        // A vbyte is at most four bytes, and a byte is two hex digits.
-        let block_digits = block_vbytes.map_or(0, |vbytes| 8 * vbytes as usize);
+    ) -> Result<Self, StartError> {
+        let address = config.node.rpc.listen;
+        let listener = server::bind(address).map_err(|error| StartError::Listen {
+            setting: "rpc.listen",
+            address,
+            error,
+        })?;
+        let certificate = config.node.rpc.tls.as_ref().map(CertificateFiles::load).transpose()?;
+        let authenticator = config.node.authenticator()?;
+        // A builder's requests may hold a block. A vbyte is at most four bytes, and a byte is two hex digits.
+        let block_digits =
+            if config.is_builder() { 8 * config.network.block_vbytes as usize } else { 0 };
         let stopping = CancellationToken::new();
         let backend = Backend(Arc::new(Shared {
             node,
             identity,
+            file: config.node.clone(),
+            certificate: certificate.clone(),
             events,
             hosts,
             admission: admission::Admission::new(),
@@ -140,6 +150,7 @@ impl Server {
                 move |pattern, role, request| http::call(backend.clone(), pattern, role, request);
             runtime.block_on(server::serve(
                 listener,
+                certificate,
                 authenticator,
                 call,
                 routes,

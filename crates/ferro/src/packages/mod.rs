@@ -44,8 +44,8 @@ pub struct Transfer {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (Args::Backup(transfer) | Args::Restore { transfer, .. }) = &args;
     let Transfer { target, file } = transfer;
-    let (url, credentials) = target.resolve()?;
-    let client = Client::new(&url, &credentials.load()?)?;
+    let server = target.resolve()?;
+    let (client, url) = (server.client()?, &server.url);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let summary = match args {

@@ -19,6 +19,8 @@ async function call(node, method, ...params) {
   return result;
 }
 
+// As `ferro demo --stay` prints it.
+const address = (node) => node.rpc.replace("://", `://${node.auth}@`);
 const sees = (page, where, text) => page.locator(where).filter({ hasText: text, visible: true }).first().waitFor();
 const counts = (page, selector, count) =>
   page.waitForFunction(([it, count]) => document.querySelectorAll(it).length === count, [selector, count]);
@@ -30,6 +32,9 @@ const STEPS = {
     await sees(page, "#packages", "Nothing is saved");
     await sees(page, "#refusals", "Nothing has been refused");
     await sees(page, "#peers td", "builder");
+    await sees(page, "#figures div", /Builders heard2of 2/);
+    await sees(page, "#figures div", /Disk.*Bfree/);
+    await counts(page, "#group[hidden]", 1);
   },
 
   async paging(page) {
@@ -123,6 +128,15 @@ const STEPS = {
     await sees(page, "#notices", "The node does not answer");
     for (const panel of ["figures", "diagram", "packages", "peers"]) await counts(page, `#${panel}.stale`, 1);
   },
+
+  async group(page) {
+    await page.goto(address(scene.members[0]));
+    await sees(page, "#group .summary", "Saving goes on if 1 machine fails");
+    await sees(page, "#group tr", /leads.*is up to date/);
+    await call(scene.members[1], "stop");
+    await sees(page, "#group td", "does not answer");
+    await sees(page, "#group .summary", "Saving stops if one more machine fails");
+  },
 };
 
 async function main() {
@@ -134,11 +148,10 @@ async function main() {
     page.on("pageerror", (error) => faults.push(error.stack));
     page.on("console", (line) => /Failed to load resource/.test(line.text()) || faults.push(line.text()));
     page.on("request", (request) => {
-      const isOurs = new URL(request.url()).host === new URL(wallet.rpc).host;
+      const isOurs = [wallet, scene.members[0]].some((node) => new URL(request.url()).host === new URL(node.rpc).host);
       if (!isOurs || request.method() !== "GET") faults.push(`${request.method()} ${request.url()}`);
     });
-    // The address as `ferro demo --stay` prints it.
-    await page.goto(wallet.rpc.replace("://", `://${wallet.auth}@`));
+    await page.goto(address(wallet));
     for (const [name, step] of Object.entries(STEPS)) {
       console.log(name);
       await step(page);

@@ -70,7 +70,9 @@ fn the_page_works_in_a_browser() {
     let rungs = [2_000, 4_000].map(|fee_sat| bump(&laddered, 4, fee_sat).build());
     let payments: Vec<Tx> = (20..30).map(|coin| payment(coin, 500)).collect();
     let entry = |node: &Node| json!({"rpc": node.entry.rpc, "auth": node.entry.auth});
+    let group = Network::start("--nodes 4 --builders 1 --group 3");
     let scene = json!({
+        "members": [entry(&group[1]), entry(&group[2])],
         "builder": entry(&network[0]),
         "wallet": entry(&network[2]),
         "payments": hexes(&payments),

@@ -53,14 +53,18 @@ fn a_check_refuses_an_address_that_the_start_would() {
     let sample = include_str!("../../../../docs/gateway.toml");
     fs::write(&file, sample.replace("192.0.2.1:", "192.0.2.1 :")).unwrap();
     let mut check = tools::command(FERRO);
-    let output = check.args(["gateway", "--check", "--config"]).arg(file.path()).output().unwrap();
+    let output = check
+        .args(["gateway", "--check", "--offline", "--config"])
+        .arg(file.path())
+        .output()
+        .unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("http://host:port"));
 }
 
 #[test]
 fn the_sample_settings_load_and_the_alerts_name_real_metrics() {
     let mut check = tools::command(FERRO);
-    tools::output(check.args(["gateway", "--check", "--config", "docs/gateway.toml"]));
+    tools::output(check.args(["gateway", "--check", "--offline", "--config", "docs/gateway.toml"]));
     let page = Network::solo().gateway(0.., 1).http("GET /metrics", "", "").text();
     let alerts = include_str!("../../../../deploy/gateway-alerts.yml");
     for name in crate::operating::words(alerts, "ferro_") {

@@ -214,7 +214,7 @@ pub struct Node {
 }
 
 impl Node {
-    fn new(entry: NodeEntry) -> Self {
+    pub fn new(entry: NodeEntry) -> Self {
         let client = Client::new(&entry.rpc, &entry.auth).unwrap().with_timeout(PATIENCE);
         Self { entry, client, restarted: Mutex::default() }
     }

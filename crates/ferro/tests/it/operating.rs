@@ -161,3 +161,33 @@ fn bash_completes_a_subcommand_and_a_method() {
     assert_eq!(complete(&["de"]), "demo\n");
     assert_eq!(complete(&["rpc", "submitl"]), "submitladder\n");
 }
+
+#[test]
+fn each_query_of_the_grafana_board_names_real_metrics() {
+    let network = Network::start("--nodes 4 --builders 1 --group 3");
+    let pages = [&network[1], &network.gateway(1.., 2)]
+        .map(|server| server.http("GET /metrics", "", "").text())
+        .concat();
+    let is_real =
+        |name: &str| pages.lines().any(|line| line.split([' ', '{']).next() == Some(name));
+    let board: Value =
+        serde_json::from_str(include_str!("../../../../deploy/grafana.json")).unwrap();
+    let targets = board["panels"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .flat_map(|panel| panel["targets"].as_array().unwrap());
+    let queries = Vec::from_iter(targets.map(|target| target["expr"].as_str().unwrap()));
+    for query in queries.iter().copied().chain(board["templating"]["list"][1]["query"].as_str()) {
+        let names = Vec::from_iter(words(query, "ferro_").chain(words(query, "process_")));
+        assert!(!names.is_empty() && names.into_iter().all(is_real), "{query}");
+    }
+    if tools::has("promtool", &["promtool", "--version"]) {
+        let rule = |(nth, query): (usize, &&str)| json!({"record": format!("query{nth}"), "expr": query.replace("$__rate_interval", "1m")});
+        let (rules, file) =
+            (Value::from_iter(queries.iter().enumerate().map(rule)), network.dir().join("rules"));
+        fs::write(&file, json!({"groups": [{"name": "board", "rules": rules}]}).to_string())
+            .unwrap();
+        tools::output(tools::command("promtool").args(["check", "rules"]).arg(file));
+    }
+}

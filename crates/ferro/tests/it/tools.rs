@@ -41,3 +41,11 @@ pub fn output(command: &mut Command) -> String {
     assert!(output.status.success(), "{:?} failed:\n{out}{err}", command.get_program());
     out.into_owned()
 }
+
+/// Runs the program in `dir`. Returns its output if it succeeds, and otherwise that and its complaints.
+pub fn ferro(dir: &Path, words: &str) -> Result<String, String> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_ferro"));
+    let output = command.current_dir(dir).args(words.split_whitespace()).output().unwrap();
+    let [out, err] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    if output.status.success() { Ok(out) } else { Err(out + &err) }
+}

@@ -141,7 +141,7 @@ async fn start_peers(
     let mut peers = JoinSet::new();
     for (&node, number) in nodes.iter().flat_map(|it| (0..options.feeders).map(move |n| (it, n))) {
         let feeder = Feeder::new(Link::open(node, hello, number).await?, traffic.clone());
-        peers.spawn(feeder.run(start, TURN * number.into() / options.feeders.into()));
+        peers.spawn(feeder.run(start, TURN * u32::from(number) / u32::from(options.feeders)));
     }
     for (number, receipts) in (options.feeders..).zip(receipts) {
         let link = Link::open(nodes[nodes.len() - 1], hello, number).await?;

@@ -1,6 +1,6 @@
 //! `GET /`: the operator's dashboard. Its files are in this crate's `dashboard` folder.
 //!
-//! The page only reads: `/metrics`, `/health`, and the routes here, which are its own and may change
+//! The page only reads: `/metrics`, and the routes here, which are its own and may change
 //! with it. What they cost the main loop at a time does not grow with the pool or the saved packages.
 
 mod cluster;
@@ -8,13 +8,16 @@ mod diagram;
 mod packages;
 mod peers;
 
-use axum::Router;
+use axum::extract::State;
 use axum::http::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS,
 };
 use axum::routing::get;
+use axum::{Json, Router};
+use ferro_rpc::info::Status;
 
-use super::Backend;
+use super::error::RpcError;
+use super::{Backend, status};
 
 /// The browser itself then refuses outside requests, and scripts that a builder hid in a refusal.
 const POLICY: &str =
@@ -39,6 +42,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     asset!("main.js", SCRIPT),
     asset!("cluster.js", SCRIPT),
     asset!("diagram.js", SCRIPT),
+    asset!("group.js", SCRIPT),
     asset!("node.js", SCRIPT),
     asset!("overview.js", SCRIPT),
     asset!("packages.js", SCRIPT),
@@ -53,7 +57,8 @@ pub(super) fn routes() -> Router<Backend> {
         .route("/dashboard/cluster", get(cluster::show))
         .route("/dashboard/diagram", get(diagram::show))
         .route("/dashboard/packages", get(packages::show))
-        .route("/dashboard/peers", get(peers::show));
+        .route("/dashboard/peers", get(peers::show))
+        .route("/dashboard/status", get(show_status));
     ASSETS.iter().fold(data, |routes, &(route, media_type, text)| {
         let headers = [
             (CONTENT_TYPE, media_type),
@@ -63,4 +68,8 @@ pub(super) fn routes() -> Router<Backend> {
         ];
         routes.route(route, get(async move || (headers, text)))
     })
+}
+
+async fn show_status(State(backend): State<Backend>) -> Result<Json<Status>, RpcError> {
+    Ok(Json(status::read(&backend).await?))
 }

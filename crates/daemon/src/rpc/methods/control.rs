@@ -5,6 +5,7 @@ use crate::rpc::args::Args;
 use crate::rpc::error::RpcError;
 use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan};
+use crate::rpc::status;
 
 pub(super) const METHODS: &[Method] = &[
     Method {
@@ -13,6 +14,20 @@ pub(super) const METHODS: &[Method] = &[
         params: &[Param::optional("command", Kind::Text, "all", "the method to describe")],
         result: "text.",
         plan: help,
+    },
+    Method {
+        name: "getstatus",
+        about: "Gives what `ferro status` shows, also while the node is not ready.",
+        params: &[],
+        result: "`{status, warnings, certificate_expiry, node: {id, catching_up, tip, tip_age_s, builders, \
+                 builders_heard, records, watched, nearest_deadline_height, disk: {used_bytes, free_bytes, \
+                 growth_bytes_per_day, days_left}}, members: [{id, address, state, behind, node?}]}`. What is unknown \
+                 or does not apply is null. `status` is as at `/health`. `records` counts each state. A member's \
+                 `state` is `leader`, `follower`, `catching-up` or `down`, and `behind` counts the committed \
+                 changes that it lacks. A gateway gives each member's `node`, and the leader's as its own.",
+        plan: |_| {
+            Ok(Plan::task(|backend| async move { Answer::of(status::read(&backend).await?) }))
+        },
     },
     Method {
         name: "uptime",

@@ -1,14 +1,15 @@
 //! Where a node stands in its group.
 
 use ferro_node::{Call, GroupRole, GroupStatus, Node, Reply};
-use ferro_rpc::info::{GroupInfo, MemberInfo, MemberRole, NodeInfo, Tip, Trouble};
+use ferro_rpc::info::{GroupInfo, MemberInfo, MemberRole, NodeInfo, Trouble};
+use ferro_rpc::tls::Certificate;
 
 use crate::rpc::NodeIdentity;
 use crate::rpc::error::Code;
 use crate::rpc::health::warnings;
-use crate::rpc::json::block::chainwork;
 use crate::rpc::method::Method;
 use crate::rpc::plan::{Answer, Plan, unexpected};
+use crate::rpc::status;
 
 pub(super) const METHODS: &[Method] = &[
     Method {
@@ -25,7 +26,10 @@ pub(super) const METHODS: &[Method] = &[
         plan: |_| {
             Ok(Plan::task(|backend| async move {
                 let (identity, limit) = (backend.identity, backend.requests.limit_bytes());
-                Answer::of(backend.node.read(move |node| node_info(node, identity, limit)).await?)
+                let mut info =
+                    backend.node.read(move |node| node_info(node, identity, limit)).await?;
+                info.warnings.extend(backend.certificate.iter().flat_map(Certificate::warnings));
+                Answer::of(info)
             }))
         },
     },
@@ -47,7 +51,6 @@ pub(super) const METHODS: &[Method] = &[
 ];
 
 fn node_info(node: &Node, identity: NodeIdentity, max_request_bytes: usize) -> NodeInfo {
-    let tip = &node.chain().tree()[node.chain().tip_id()];
     NodeInfo {
         node_id: identity.id.to_string(),
         listen: identity.listen,
@@ -57,11 +60,7 @@ fn node_info(node: &Node, identity: NodeIdentity, max_request_bytes: usize) -> N
         ready: node.is_ready(),
         readable: node.why_no_reads().is_none(),
         may_be_stale: node.freshness().is_stale,
-        tip: Tip {
-            hash: tip.hash(),
-            height: tip.height(),
-            chainwork: chainwork(tip.chainwork()).0,
-        },
+        tip: status::tip(node),
         max_request_bytes,
         warnings: warnings(node).into_iter().map(String::from).collect(),
         group: node.group().map(|group| group_info(group, node.saved_stats().parked)),

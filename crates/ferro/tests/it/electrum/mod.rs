@@ -39,7 +39,7 @@ fn free_address() -> SocketAddr {
 }
 
 /// A server, which ends with the test.
-struct Server {
+pub struct Server {
     address: SocketAddr,
     dir: TempDir,
     process: Option<Child>,
@@ -47,7 +47,7 @@ struct Server {
 
 impl Server {
     /// Its settings are in a file, which ends with `more`.
-    fn start(node: &Node, more: &str) -> Self {
+    pub fn start(node: &Node, more: &str) -> Self {
         let (address, dir) = (free_address(), TempDir::new().unwrap());
         let (url, auth) = (&node.entry.rpc, &node.entry.auth);
         let settings =
@@ -69,7 +69,7 @@ impl Server {
         self.process = Some(command.stderr(Stdio::null()).spawn().unwrap());
     }
 
-    fn connect(&self) -> Wallet {
+    pub fn connect(&self) -> Wallet {
         let mut stream = None;
         until("the server", || {
             stream = TcpStream::connect(self.address).ok();
@@ -89,7 +89,7 @@ impl Drop for Server {
 }
 
 /// One connection.
-struct Wallet {
+pub struct Wallet {
     stream: BufReader<TcpStream>,
     notifications: VecDeque<Value>,
 }
@@ -113,7 +113,7 @@ impl Wallet {
 
     /// The result, or the error.
     #[track_caller]
-    fn try_call(&mut self, method: &str, params: Value) -> Result<Value, Value> {
+    pub fn try_call(&mut self, method: &str, params: Value) -> Result<Value, Value> {
         self.send(request(7, method, params));
         loop {
             let mut message = self.read().expect("the connection is open");

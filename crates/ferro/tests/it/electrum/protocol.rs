@@ -198,9 +198,7 @@ fn bad_settings_and_a_directory_in_use_are_refused() {
     };
     assert_eq!(complaint("--check --config docs/electrum.toml"), "");
     assert!(complaint("--check --auth a:b").contains("--dir"));
-    assert!(
-        complaint("--check --auth a:b --dir d --url https://host").contains("http://host:port")
-    );
+    assert!(complaint("--check --auth a:b --dir d --url ftp://host").contains("http://host:port"));
     assert!(complaint("--check --auth a:b --dir d --set limits.history=0").contains("from 1 to"));
 
     let network = Network::solo();

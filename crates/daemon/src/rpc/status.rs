@@ -1,0 +1,132 @@
+//! `getstatus`: all that an operator asks first, at one moment.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use ferro_node::{GroupRole, GroupStatus, Node};
+use ferro_rpc::info::{Disk, Figures, MemberState, MemberStatus, Status, Tip};
+use ferro_rpc::tls::Certificate;
+
+use super::Backend;
+use super::health::Health;
+use super::json::block::chainwork;
+use crate::Stopped;
+use crate::config::NodeAddress;
+
+/// The disk's growth is that of so many blocks.
+const RECENT_BLOCKS: u32 = 144;
+/// What a transaction leaves in the coins and their index: 16 MB for a full block. See `journal/status.md`.
+const COINS_BYTES_PER_TX: u64 = 90;
+const DAY_S: u64 = 86_400;
+
+pub(super) async fn read(backend: &Backend) -> Result<Status, Stopped> {
+    let shared = backend.clone();
+    let read = move |node: &Node| {
+        let (Health { status, warnings, reason, .. }, id) =
+            (Health::of(node, &shared), shared.identity.id);
+        let (tip, freshness) = (tip(node), node.freshness());
+        let figures = Figures {
+            id: id.to_string(),
+            catching_up: reason,
+            tip,
+            tip_age_s: (tip.height > 0).then(|| node.tip_age().as_secs()),
+            builders: freshness.builders,
+            builders_heard: freshness.heard,
+            records: records(node),
+            watched: node.watch_stats().watched,
+            nearest_deadline_height: node.nearest_deadline(),
+            disk: None,
+        };
+        let members = node.group().map_or_else(Vec::new, |group| {
+            shared
+                .file
+                .group
+                .members
+                .iter()
+                .map(|listed| member(listed, listed.id == id, &group))
+                .collect()
+        });
+        (status, warnings, members, figures, DiskUse::of(node))
+    };
+    let (status, warnings, members, figures, disk_use) = backend.node.read(read).await?;
+    let node = Some(Figures { disk: disk_use.on(&backend.file.datadir), ..figures });
+    let certificate_expiry = backend.certificate.as_ref().map(Certificate::expiry_unix_s);
+    Ok(Status { status: status.into(), warnings, certificate_expiry, node, members })
+}
+
+pub(super) fn tip(node: &Node) -> Tip {
+    let tip = &node.chain().tree()[node.chain().tip_id()];
+    Tip { hash: tip.hash(), height: tip.height(), chainwork: chainwork(tip.chainwork()).0 }
+}
+
+fn records(node: &Node) -> BTreeMap<String, u64> {
+    let saved = node.saved_stats();
+    let counts = [
+        ("unjudged", saved.unjudged),
+        ("pooled", saved.pooled),
+        ("waiting", saved.waiting),
+        ("confirmed", saved.confirmed),
+        ("conflicted", saved.conflicted),
+        ("abandoned", saved.abandoned),
+        ("armed", node.watch_stats().armed as u64),
+    ];
+    counts.into_iter().map(|(state, count)| (state.to_owned(), count)).collect()
+}
+
+fn member(listed: &NodeAddress, is_own: bool, group: &GroupStatus) -> MemberStatus {
+    let known = group.members.iter().find(|member| member.id == listed.id && member.is_linked);
+    let state = match group.role {
+        _ if known.is_none() => MemberState::Down,
+        _ if group.leader == Some(listed.id) => MemberState::Leader,
+        GroupRole::Recovering | GroupRole::CatchingUp if is_own => MemberState::CatchingUp,
+        _ => MemberState::Follower,
+    };
+    let behind = known.and_then(|member| Some(group.committed.saturating_sub(member.applied?)));
+    MemberStatus {
+        id: Some(listed.id.to_string()),
+        address: listed.address.to_string(),
+        state,
+        behind,
+        node: None,
+    }
+}
+
+/// What the node knows of its disk without asking the system.
+pub(super) struct DiskUse {
+    bytes: u64,
+    growth_bytes_per_day: u64,
+}
+
+impl DiskUse {
+    /// It goes by the blocks, and not by the directory's size over time, so it is right just after a start, and
+    /// neither catching up nor a compaction sways it.
+    pub fn of(node: &Node) -> Self {
+        let (chain, tree) = (node.chain(), node.chain().tree());
+        let (mut block, mut added) = (&tree[chain.tip_id()], 0);
+        let count = block.height().min(RECENT_BLOCKS);
+        for _ in 0..count {
+            let body = if chain.is_pruning() { 0 } else { block.size() };
+            added += u64::from(body) + COINS_BYTES_PER_TX * u64::from(block.tx_count());
+            block = &tree[block.parent()];
+        }
+        // Blocks that come on request are taken to come once a minute.
+        let interval_s =
+            Some(chain.params().block_interval_s).filter(|seconds| *seconds > 0).unwrap_or(60);
+        Self {
+            bytes: chain.size_on_disk() + node.saved_stats().bytes + node.watch_stats().armed_bytes,
+            growth_bytes_per_day: added * DAY_S / (u64::from(count.max(1)) * u64::from(interval_s)),
+        }
+    }
+
+    pub fn on(self, datadir: &Path) -> Option<Disk> {
+        let Self { bytes: used_bytes, growth_bytes_per_day } = self;
+        let disk = rustix::fs::statvfs(datadir).ok()?;
+        let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
+        Some(Disk {
+            used_bytes,
+            free_bytes,
+            growth_bytes_per_day,
+            days_left: free_bytes.checked_div(growth_bytes_per_day),
+        })
+    }
+}

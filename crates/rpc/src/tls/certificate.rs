@@ -1,0 +1,106 @@
+//! The server's side.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use ferro_settings::ConfigError;
+use serde::Deserialize;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::{Error, ServerConfig};
+
+use super::pem::{Claims, PemFile};
+use super::provider;
+use super::renewal::{self, Renewable, Renewed};
+
+/// The `[tls]` section of a server's file.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CertificateFiles {
+    /// A PEM file of the server's certificate, followed by its chain.
+    pub certificate: PathBuf,
+    /// A PEM file of its key. It may be the same file.
+    pub key: PathBuf,
+}
+
+/// What a server shows its clients. Clones share it.
+#[derive(Clone)]
+pub struct Certificate(Arc<Renewed<Identity>>);
+
+struct Identity {
+    acceptor: TlsAcceptor,
+    claims: Claims,
+}
+
+impl CertificateFiles {
+    /// The same files, with relative paths starting at `home`.
+    pub fn within(&self, home: &Path) -> Self {
+        Self { certificate: home.join(&self.certificate), key: home.join(&self.key) }
+    }
+
+    /// Fails if [`load`](Self::load) would.
+    pub fn check(&self) -> Result<(), ConfigError> {
+        Identity::from_files(&renewal::read(&self.paths())?, None).map(drop)
+    }
+
+    /// Reads them, and goes on following them.
+    pub fn load(&self) -> Result<Certificate, ConfigError> {
+        let certificate = Certificate(Renewed::load(self.paths())?);
+        certificate.warnings().for_each(|warning| tracing::warn!("{warning}"));
+        Ok(certificate)
+    }
+
+    fn paths(&self) -> Vec<PathBuf> {
+        vec![self.certificate.clone(), self.key.clone()]
+    }
+}
+
+impl Certificate {
+    /// For the next connection. Those that are open outlast a renewal.
+    pub fn acceptor(&self) -> TlsAcceptor {
+        self.0.get().acceptor.clone()
+    }
+
+    /// When the one in use expires.
+    pub fn expiry_unix_s(&self) -> i64 {
+        self.0.get().claims.validity.not_after.timestamp()
+    }
+
+    /// What the operator must see to.
+    pub fn warnings(&self) -> impl Iterator<Item = String> + use<> {
+        self.0.get().claims.lapse().into_iter().chain(self.0.warning())
+    }
+}
+
+impl Renewable for Identity {
+    fn from_files(files: &[PemFile], old: Option<&Self>) -> Result<Self, ConfigError> {
+        let (chain, key) = (files[0].certificates()?, files[1].key()?);
+        let claims = chain.iter().map(Claims::of).collect::<Option<Vec<_>>>();
+        let claims =
+            claims.ok_or_else(|| files[0].error("a certificate in it is damaged"))?.remove(0);
+        // A start takes one that has lapsed: a node must look after its packages even if no client can call.
+        if let Some(old) = old.map(|old| &old.claims) {
+            if let Some(lapse) = claims.lapse() {
+                return Err(files[0].error(lapse));
+            }
+            if let Some(name) =
+                old.names.difference(&claims.names).next().filter(|_| old.lapse().is_none())
+            {
+                return Err(files[0]
+                    .error(format!("it lacks the name {name:?}, which only a restart gives up")));
+            }
+        }
+        let config = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+            .map_err(|error| match error {
+                Error::InconsistentKeys(_) => {
+                    files[1].error("this is not the key of the first certificate in `certificate`")
+                }
+                Error::InvalidCertificate(why) => files[0]
+                    .error(format!("it must be of version 3, with a subjectAltName ({why})")),
+                error => files[1]
+                    .error(format!("the key must be RSA, P-256, P-384 or Ed25519 ({error})")),
+            })?;
+        Ok(Self { acceptor: Arc::new(config).into(), claims })
+    }
+}
