@@ -39,13 +39,13 @@ pub use ferro_group::{
 };
 pub use ferro_relay::heartbeats::{Freshness, HOLD};
 pub use ferro_saved::{
-    AbandonError, Ancestor, Armed, Arming, BadLadder, BatchId, BlockId, Builders, CallId, Ending,
-    Event, EventKind, Export, Import, ImportOutcome, Incomplete, LadderPosition, LadderSubmission,
-    LadderVerdict, Listed, Listing, LoadError, Loss, MemorySaved, PackageId, PackageState,
-    PackageStatus, Query, RecordKind, Reply as SavedReply, Routing, SALVAGE_MARK, SavedReader,
-    SavedSettings, SavedStats, SearchJob, SearchOutcome, Snapshot, Spend, SpendCursor, SpendPage,
-    SpendState, Spender, Stamp, StorageError, StoreId, Submission, WatchChange, WatchExport,
-    WatchLimit, WatchStats, Write, WriteId,
+    AbandonError, Ancestor, Armed, ArmedPage, ArmedQuery, Arming, BadLadder, BatchId, BlockId,
+    Builders, CallId, Ending, Event, EventKind, Export, Import, ImportOutcome, Incomplete,
+    LadderPosition, LadderSubmission, LadderVerdict, Listed, Listing, LoadError, Loss, MemorySaved,
+    PackageId, PackageState, PackageStatus, Query, RecordKind, Reply as SavedReply, Routing,
+    SALVAGE_MARK, SavedReader, SavedSettings, SavedStats, SearchJob, SearchOutcome, Snapshot,
+    Spend, SpendCursor, SpendPage, SpendState, Spender, Stamp, StorageError, StoreId, Submission,
+    WatchChange, WatchExport, WatchLimit, WatchStats, Write, WriteId,
 };
 pub use ferro_sync::readiness::Unready;
 pub use group::GroupSettings;

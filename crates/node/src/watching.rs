@@ -1,11 +1,10 @@
 //! What local wallets ask the node to watch, and to keep armed.
 
-use ferro_chain::OutPoint;
 use ferro_saved::Sight;
 
 use crate::{
-    Armed, Arming, CallId, Job, Node, Output, Reply, Routing, SavedReply, SpendCursor, SpendPage,
-    StorageError, WatchChange, WatchStats,
+    ArmedPage, ArmedQuery, Arming, CallId, Job, Node, Output, Reply, Routing, SavedReply,
+    SpendCursor, SpendPage, StorageError, WatchChange, WatchStats,
 };
 
 impl Node {
@@ -14,14 +13,9 @@ impl Node {
         self.saved.watch_stats()
     }
 
-    /// At most `limit` of the armed records that name `funding`, and the `start` of the next page.
-    pub fn armed_of(
-        &self,
-        funding: OutPoint,
-        start: u32,
-        limit: usize,
-    ) -> Result<(Vec<Armed>, Option<u32>), StorageError> {
-        self.saved.armed_of(funding, (start, limit))
+    /// A page of the armed records.
+    pub fn armed_page(&self, query: ArmedQuery) -> Result<ArmedPage, StorageError> {
+        self.saved.armed_page(query)
     }
 
     /// At most `limit` of the spends that `cursor` does not cover. `None` while the node has yet to look.

@@ -130,8 +130,8 @@ pub use transfer::{Ancestor, Export, Import};
 pub use watch::Sight;
 use watch::Watcher;
 pub use watch::{
-    Armed, Arming, BlockId, SearchJob, SearchOutcome, Spend, SpendCursor, SpendPage, SpendState,
-    Spender, WatchChange, WatchExport, WatchLimit, WatchStats,
+    Armed, ArmedPage, ArmedQuery, Arming, BlockId, SearchJob, SearchOutcome, Spend, SpendCursor,
+    SpendPage, SpendState, Spender, WatchChange, WatchExport, WatchLimit, WatchStats,
 };
 use watching::Disarming;
 use work_queue::WorkQueue;

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ferro_chain::{Chain, OutPoint, Txid};
+use ferro_chain::{Chain, Txid};
 use ferro_pool::Pool;
 use ferro_wire::Moment;
 
 use super::watch::{
-    Armed, KEYS, SearchOutcome, Sight, SpendCursor, SpendPage, WatchChange, WatchStats,
-    after_some_effect,
+    Armed, ArmedPage, ArmedQuery, KEYS, SearchOutcome, Sight, SpendCursor, SpendPage, WatchChange,
+    WatchStats, after_some_effect,
 };
 use super::{
     Builders, Context, LocalStatus, PackageState, PackageStatus, Request, Saved, Sequence,
@@ -79,13 +79,9 @@ impl Saved {
         KEYS.contains(key)
     }
 
-    /// A page of the armed records that name `funding`, and the start of the next.
-    pub fn armed_of(
-        &self,
-        funding: OutPoint,
-        page: (u32, usize),
-    ) -> Result<(Vec<Armed>, Option<u32>), StorageError> {
-        self.watcher.channel(funding, page, &self.reconciler.records.store)
+    /// A page of the armed records.
+    pub fn armed_page(&self, query: ArmedQuery) -> Result<ArmedPage, StorageError> {
+        self.watcher.armed_page(query, &self.reconciler.records.store)
     }
 
     pub(super) fn may_be_armed(&self, txid: Txid) -> bool {

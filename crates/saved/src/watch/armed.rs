@@ -168,7 +168,7 @@ impl Armed {
     }
 
     /// The same for the same transactions, in any order.
-    pub(super) fn id(&self) -> Txid {
+    pub fn id(&self) -> Txid {
         let txids = Vec::from_iter(BTreeSet::from_iter(&self.txids).into_iter().map(AsRef::as_ref));
         Reader::new(&sha256(&txids)).txid().expect("a hash has 32 bytes")
     }

@@ -75,14 +75,24 @@ impl WatchSnapshot {
             }
             items.push((row.item, finding));
         }
-        let (armed, bytes) =
-            (items[0].0.armed().cloned(), sealed([&START[..1], &items.encode()].concat()));
+        let (armed, bytes) = (items[0].0.armed().cloned(), record_of(&items));
         Ok(WatchExport { outpoints: items.len() - usize::from(is_armed), armed, bytes })
     }
 
     fn watches_from(&self, start: Slot) -> impl Iterator<Item = Slot> {
         self.slots.members_from(start).filter(|slot| !self.armed.contains(*slot))
     }
+}
+
+impl Armed {
+    /// What [`WatchChange::import`] takes to arm it elsewhere.
+    pub fn export(&self) -> Vec<u8> {
+        record_of(&vec![(Item::Armed(Box::new(self.clone())), None)])
+    }
+}
+
+fn record_of(items: &Vec<(Item, Option<Finding>)>) -> Vec<u8> {
+    sealed([&START[..1], &items.encode()].concat())
 }
 
 impl WatchChange {

@@ -11,9 +11,11 @@
 //! | [`listing`] | The spends since a cursor. |
 //! | [`request`], [`entry`], [`draft`], [`changes`], [`export`], [`adoption`] | Adding and removing rows, refills, backups and joining a group. |
 //! | [`waking`] | Firing and ending armed rows. |
+//! | [`armed_page`] | Listing them. |
 
 mod adoption;
 mod armed;
+mod armed_page;
 mod changes;
 mod codec;
 mod draft;
@@ -30,7 +32,7 @@ mod table;
 mod waking;
 
 use ferro_chain::hashing::KeyedHasher;
-use ferro_chain::{Chain, ChainView, OutPoint, Tx, Txid};
+use ferro_chain::{Chain, ChainView, Tx, Txid};
 use ferro_pool::Pool;
 use ferro_wire::{Moment, WireError};
 
@@ -41,6 +43,7 @@ use super::reconciler::Reconciler;
 use crate::{CallId, Event, Reply, Routing, SavedSettings, Stamp, StorageError, WriteId};
 use adoption::{Adoption, Note};
 pub use armed::{Armed, Arming};
+pub use armed_page::{ArmedPage, ArmedQuery};
 pub(super) use changes::after_some_effect;
 use changes::{Changes, Judged};
 use codec::{Codec, VERSION};
@@ -50,8 +53,8 @@ pub(super) use export::WatchSnapshot;
 pub use listing::{SpendCursor, SpendPage};
 pub use request::{WatchChange, WatchLimit};
 pub(super) use row::KEYS;
+use row::Key;
 pub use row::{BlockId, Spender};
-use row::{Key, Row};
 use scan::Scan;
 pub use scan::Sight;
 pub use search::{SearchJob, SearchOutcome};
@@ -138,20 +141,8 @@ impl Watcher {
             .and_then(|row| Some((row.item.armed()?.clone(), draft::stamp_of(row.serial)))))
     }
 
-    /// At most `limit` of a funding outpoint's armed records from `start` on, and where the rest start.
-    pub fn channel(
-        &self,
-        funding: OutPoint,
-        (start, limit): (u32, usize),
-        store: &Store,
-    ) -> Result<(Vec<Armed>, Option<u32>), StorageError> {
-        let (mut slots, mut page) = (self.table.channel(funding, Slot(start)), Vec::new());
-        for slot in slots.by_ref().take(limit) {
-            let armed = table::read::<Row>(Key::Row(slot), store)?
-                .and_then(|row| row.item.armed().cloned());
-            page.extend(armed.filter(|armed| armed.funding == Some(funding)));
-        }
-        Ok((page, slots.next().map(|slot| slot.0)))
+    pub fn armed_page(&self, query: ArmedQuery, store: &Store) -> Result<ArmedPage, StorageError> {
+        ArmedPage::read(query, &self.table, store)
     }
 
     pub fn handle_call(&mut self, id: CallId, change: WatchChange, routing: Option<Routing>) {

@@ -62,6 +62,17 @@ impl SlotSet {
         words.flat_map(members).filter(move |slot| *slot >= start)
     }
 
+    pub fn count_from(&self, start: Slot) -> usize {
+        let (first, bit) = place(start);
+        let masks = std::iter::once(!(bit - 1)).chain(std::iter::repeat(u64::MAX));
+        self.words
+            .iter()
+            .skip(first)
+            .zip(masks)
+            .map(|(word, mask)| (word & mask).count_ones() as usize)
+            .sum()
+    }
+
     /// The slots from `start` on that it lacks, lowest first and without end.
     pub fn gaps(&self, start: Slot) -> impl Iterator<Item = Slot> {
         let words = self.words.iter().map(|word| !word).chain(std::iter::repeat(u64::MAX));
@@ -101,6 +112,7 @@ mod tests {
                 _ => _ = (set.insert(slot), model.insert(slot)),
             }
             assert_eq!(set.len(), model.len());
+            assert_eq!(set.count_from(slot), model.range(slot..).count());
             assert!(set.members_from(slot).eq(model.range(slot..).copied()));
             assert_eq!(
                 set.gaps(slot).nth(2),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use ferro_chain::Txid;
 use ferro_chain::wallet::FAUCET_ADDRESS;
 use ferro_launcher::NodeEntry;
@@ -27,7 +27,6 @@ pub(super) struct Cheater {
     builders: Vec<Client>,
     members: Vec<Client>,
     channels: Channels,
-    next_state: u32,
     /// By channel.
     cheats: BTreeMap<u32, Txid>,
 }
@@ -44,6 +43,14 @@ struct Templated {
     weight: u64,
 }
 
+/// The most that a run can publish.
+pub(super) fn most_cheats(options: &Options) -> usize {
+    let length = Duration::from_secs(((options.blocks + 1) * options.block_interval).into());
+    (options.cheats + options.blocks * FEW) as usize
+        + length.div_duration_f64(BETWEEN_CHEATS) as usize
+        + 1
+}
+
 impl Cheater {
     pub fn new(
         nodes: &[NodeEntry],
@@ -52,19 +59,18 @@ impl Cheater {
     ) -> anyhow::Result<Self> {
         let mut builders = nodes.iter().map(NodeEntry::client).collect::<Result<Vec<_>, _>>()?;
         let members = builders.split_off(builder_count);
-        Ok(Self { builders, members, channels, next_state: 0, cheats: BTreeMap::new() })
+        Ok(Self { builders, members, channels, cheats: BTreeMap::new() })
     }
 
     pub async fn run(&mut self, options: &Options, say: &impl Fn(String)) -> anyhow::Result<()> {
         let (start, mut pooled) = (Instant::now(), Vec::new());
         for round in 0..=options.blocks {
             while start.elapsed().as_secs() < u64::from((round + 1) * options.block_interval) {
-                let states = self.choose(1, options)?;
+                let states = self.choose(1)?;
                 pooled.push(self.time_pooled(&states).await?[1]);
                 sleep(BETWEEN_CHEATS).await;
             }
-            let states =
-                self.choose(if round < options.blocks { FEW } else { options.cheats }, options)?;
+            let states = self.choose(if round < options.blocks { FEW } else { options.cheats })?;
             let (txs, [fired_s, held_s]) = self.time_block(&states).await?;
             say(format!(
                 "{} cheats in a block of {txs}: a member has fired all after {fired_s:.3} s, and the builders hold all after {held_s:.3} s",
@@ -100,20 +106,10 @@ impl Cheater {
         Ok(())
     }
 
-    fn choose(&mut self, count: u32, options: &Options) -> anyhow::Result<Vec<State>> {
-        let mut states = Vec::new();
-        while states.len() < count as usize {
-            ensure!(self.next_state < options.armed, "too few channels are left to cheat in");
-            // A large prime spreads them over the store.
-            let state = self.channels.state(
-                (u64::from(self.next_state) * 2_654_435_761 % u64::from(options.armed)) as u32,
-            );
-            self.next_state += 1;
-            if *self.cheats.entry(state.channel).or_insert(state.cheat.txid()) == state.cheat.txid()
-            {
-                states.push(state);
-            }
-        }
+    fn choose(&mut self, count: u32) -> anyhow::Result<Vec<State>> {
+        let states: Option<Vec<State>> = (0..count).map(|_| self.channels.next_cheat()).collect();
+        let states = states.context("too few channels are left to cheat in")?;
+        self.cheats.extend(states.iter().map(|state| (state.channel, state.cheat.txid())));
         Ok(states)
     }
 

@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use ferro_launcher::{Gateway, LocalNetwork, NodeEntry, Process};
 use ferro_rpc::client::Client;
+use ferro_rpc::info::Status;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -53,6 +54,9 @@ pub struct Options {
     /// How many builders there are
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=40))]
     pub builders: u8,
+    /// At the end, time a backup, and its restore to a new group. That needs about 5 GB more of disk
+    #[arg(long)]
+    pub restore: bool,
     /// Decides the traffic, the channels and the cheats
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -67,18 +71,9 @@ enum Disk {
 /// Runs the benchmark with `program` as the nodes, the gateway and the load, and gives each finding to `say`.
 pub async fn run(program: &Path, options: &Options, say: impl Fn(String)) -> anyhow::Result<()> {
     let (scratch, builders) = (TempDir::with_prefix("ferro-")?, usize::from(options.builders));
-    let shape = ferro_launcher::Options {
-        nodes: builders + 3,
-        builders,
-        group: Some(3),
-        block_interval_s: 0,
-        ..Default::default()
-    };
-    let mut network = block_in_place(|| LocalNetwork::start(program, scratch.path(), &shape))?;
-    let nodes = network.nodes().to_vec();
-    let gateway =
-        block_in_place(|| Gateway::start(program, scratch.path(), &nodes[builders..], 2))?;
-    let (wallet, channels) = (gateway.entry().client()?, Channels::new(options));
+    let (mut network, gateway) = start_network(program, scratch.path(), builders)?;
+    let (nodes, wallet) = (network.nodes().to_vec(), gateway.entry().client()?);
+    let channels = Channels::new(options, cheats::most_cheats(options));
     until_sure(&wallet).await?;
     let (_, empty_bytes) = restart_member(&mut network, Disk::Kept).await?;
 
@@ -114,7 +109,58 @@ pub async fn run(program: &Path, options: &Options, say: impl Fn(String)) -> any
     let (seconds, _) = restart_member(&mut network, Disk::Kept).await?;
     cheater.check_listing(&nodes[nodes.len() - 1].client()?).await?;
     say(format!("killed under traffic, it lists spends after {seconds:.1} s, and has every cheat"));
+    if options.restore {
+        load.kill().await?;
+        let (elsewhere, held) = (TempDir::with_prefix("ferro-")?, holdings(&wallet).await?);
+        say(transfer(program, "backup", gateway.entry(), elsewhere.path()).await?);
+        drop((gateway, network, scratch));
+        let (_network, gateway) = start_network(program, elsewhere.path(), 1)?;
+        say(transfer(program, "restore", gateway.entry(), elsewhere.path()).await?);
+        let restored = holdings(&gateway.entry().client()?).await?;
+        ensure!(restored == held, "of {held:?} outpoints and armed records, {restored:?} are back");
+    }
     Ok(())
+}
+
+fn start_network(
+    program: &Path,
+    home: &Path,
+    builders: usize,
+) -> anyhow::Result<(LocalNetwork, Gateway)> {
+    let shape = ferro_launcher::Options {
+        nodes: builders + 3,
+        builders,
+        group: Some(3),
+        block_interval_s: 0,
+        ..Default::default()
+    };
+    block_in_place(|| {
+        let network = LocalNetwork::start(program, home, &shape)?;
+        let gateway = Gateway::start(program, home, &network.nodes()[builders..], 2)?;
+        Ok((network, gateway))
+    })
+}
+
+/// How many outpoints are watched, and how many records armed.
+async fn holdings(wallet: &Client) -> anyhow::Result<(usize, u64)> {
+    let node = wallet.call::<Status>("getstatus", ()).await?.node.context("no member answers")?;
+    Ok((node.watched, node.records["armed"]))
+}
+
+/// Runs `ferro packages` with a file in `home`, and says what it did.
+async fn transfer(
+    program: &Path,
+    verb: &str,
+    gateway: &NodeEntry,
+    home: &Path,
+) -> anyhow::Result<String> {
+    let (start, file) = (Instant::now(), home.join("backup"));
+    let words = ["packages", verb, "--url", &gateway.rpc, "--auth", &gateway.auth];
+    let output = Command::new(program).args(words).arg(&file).kill_on_drop(true).output().await?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let (summary, megabytes) =
+        (String::from_utf8(output.stdout)?, file.metadata()?.len() / 1_000_000);
+    Ok(format!("a {verb} of {megabytes} MB takes {:.1?}: {}", start.elapsed(), summary.trim()))
 }
 
 /// Returns how many it has added a second.

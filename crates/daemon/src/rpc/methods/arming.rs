@@ -1,7 +1,7 @@
 //! Leaving packages with the node before their time.
 
 use ferro_chain::{Tx, Txid};
-use ferro_node::{Armed, Arming, Call, Reply, SavedReply, WatchChange};
+use ferro_node::{Armed, ArmedPage, ArmedQuery, Arming, Call, Reply, SavedReply, WatchChange};
 use ferro_pool::{Reason, Refusal};
 use serde::Serialize;
 use serde_with::skip_serializing_none;
@@ -14,9 +14,6 @@ use crate::rpc::json::{Id, verdict};
 use crate::rpc::member::require_all_records;
 use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan, long_look, storage_failed, unexpected};
-
-/// Each is one read of the disk, on the main loop.
-const PAGE: usize = 1_000;
 
 const FUNDING: Param = Param::optional(
     "funding",
@@ -65,7 +62,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "listarmed",
-        about: "Lists a channel's records that are still armed, 1,000 at a time.",
+        about: "Lists a channel's records that are still armed, up to 1,000 at a time.",
         params: &[
             CHANNEL,
             Param::optional("after", Kind::Number, "0", "the `next` of the page before"),
@@ -129,17 +126,28 @@ fn listarmed(args: &Args) -> Result<Plan, RpcError> {
         next: Option<u32>,
     }
     let (funding, start) = (args.required("funding")?, args.optional("after")?.unwrap_or(0));
+    let query = ArmedQuery { funding: Some(funding), txid: None, start, limit: usize::MAX };
+    Ok(read_armed(args, query, |ArmedPage { records, next, .. }| Page {
+        armed: records.iter().map(|(armed, _)| Listed::of(armed)).collect(),
+        next,
+    }))
+}
+
+/// Answers with a page of armed records, in the shape that `describe` gives it.
+pub(super) fn read_armed<T: Serialize + Send + 'static>(
+    args: &Args,
+    query: ArmedQuery,
+    describe: impl FnOnce(ArmedPage) -> T + Send + 'static,
+) -> Plan {
     let member = args.member.clone();
-    Ok(Plan::task(move |backend| async move {
-        let (armed, next) = long_look(&backend, move |node| {
+    Plan::task(move |backend| async move {
+        let page = long_look(&backend, move |node| {
             require_all_records(node, member.as_ref())?;
-            node.armed_of(funding, start, PAGE).map_err(|error| storage_failed(&error))
+            node.armed_page(query).map_err(|error| storage_failed(&error))
         })
         .await?;
-        Answer::later(armed.len(), move || {
-            Ok(Page { armed: armed.iter().map(Listed::of).collect(), next })
-        })
-    }))
+        Answer::later(page.records.len(), move || Ok(describe(page)))
+    })
 }
 
 impl Listed {

@@ -6,13 +6,14 @@ use std::str::FromStr;
 
 use ferro_chain::Txid;
 use ferro_node::{
-    Ancestor, Call, Ending, Import, Listed, Listing, Node, PackageId, PackageState, Query, Reply,
-    SavedReply, Snapshot, StorageError, WatchChange, WatchExport,
+    Ancestor, Armed, ArmedPage, ArmedQuery, Call, Ending, Import, Listed, Listing, Node, PackageId,
+    PackageState, Query, Reply, SavedReply, Snapshot, StorageError, WatchChange, WatchExport,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_with::skip_serializing_none;
 
+use super::arming::read_armed;
 use super::watching::watched_count;
 use crate::rpc::args::{Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
@@ -52,7 +53,7 @@ pub(super) const METHODS: &[Method] = &[
                  this page and those after it. `ancestors` are the txids of undone ones that do not \
                  fit in the record: import each from `exportancestor` before it. `unreadable` has an error for each \
                  record of a snapshot that the disk does not give back. A snapshot ends with records of the kind \
-                 `watches`, each of so many `outpoints`, and then those that are `armed`. No other listing has either. A member that has no leader gives \
+                 `watches`, each of so many `outpoints`, and then those that are `armed`. Other listings have armed records only if `state` is `armed`, up to 1,000 a page. A member that has no leader gives \
                  -28, unless `store` is asked for, whose `complete` is then false.",
         plan: listpackages,
     },
@@ -98,6 +99,9 @@ fn listpackages(args: &Args) -> Result<Plan, RpcError> {
     if options.snapshot {
         return page_of_snapshot(options, limit, origin);
     }
+    if options.state.as_deref() == Some("armed") {
+        return page_of_armed(args, options, limit);
+    }
     let listing = Listing::new(options.into_query()?, limit);
     Ok(Plan::sliced((listing, origin), move |node, (mut listing, origin)| {
         match node.list_saved(&mut listing) {
@@ -107,6 +111,24 @@ fn listpackages(args: &Args) -> Result<Plan, RpcError> {
             })),
             Err(error) => ControlFlow::Break(Err(storage_failed(&error))),
         }
+    }))
+}
+
+fn page_of_armed(args: &Args, options: Options, limit: usize) -> Result<Plan, RpcError> {
+    let bad = |why: &str| Code::InvalidParameter.because(why);
+    if options.ids.is_some() || options.store {
+        return Err(bad("A listing of armed records takes neither `ids` nor `store`"));
+    }
+    let start = options.after.map_or(Ok(0), |text| u32::from_str_radix(&text, 16));
+    let start = start.map_err(|_| bad("`after` is not valid"))?;
+    let query = ArmedQuery { funding: None, txid: options.txid, start, limit };
+    Ok(read_armed(args, query, move |ArmedPage { records, next, total }| {
+        let entries = records.iter().map(|(armed, stamp)| {
+            let record = (!options.brief).then(|| Hex(armed.export()));
+            Entry { stamp: stamp.0, record, ..Entry::armed(armed) }
+        });
+        let next = next.map(|slot| format!("{slot:x}"));
+        Page { packages: entries.collect(), next, total: total as u64, ..Page::default() }
     }))
 }
 
@@ -308,22 +330,14 @@ impl Page {
     fn add_watches(&mut self, place: usize, export: WatchExport, is_brief: bool) {
         let WatchExport { outpoints, armed, bytes } = export;
         self.bytes += bytes.len();
-        let entry = Entry {
-            id: format!("{place:016x}"),
-            record: (!is_brief).then_some(Hex(bytes)),
-            ..Entry::default()
-        };
-        self.packages.push(match armed {
-            None => {
-                Entry { kind: "watches", state: "watched", outpoints: Some(outpoints), ..entry }
-            }
-            Some(armed) => Entry {
-                kind: if armed.ladder.is_some() { "ladder" } else { "package" },
-                state: "armed",
-                txids: Some(armed.shown_txids().iter().copied().map(Id::from).collect()),
-                ..entry
+        let entry = armed.as_ref().map_or_else(
+            || {
+                let (id, outpoints) = (format!("{place:016x}"), Some(outpoints));
+                Entry { id, kind: "watches", state: "watched", outpoints, ..Entry::default() }
             },
-        });
+            Entry::armed,
+        );
+        self.packages.push(Entry { record: (!is_brief).then_some(Hex(bytes)), ..entry });
     }
 
     fn is_full(&self) -> bool {
@@ -348,6 +362,16 @@ impl Page {
 }
 
 impl Entry {
+    fn armed(armed: &Armed) -> Self {
+        Self {
+            id: format!("{:.16}", armed.id().to_string()),
+            kind: if armed.ladder.is_some() { "ladder" } else { "package" },
+            state: "armed",
+            txids: Some(armed.shown_txids().iter().copied().map(Id::from).collect()),
+            ..Self::default()
+        }
+    }
+
     fn brief(listed: &Listed) -> Self {
         let idle = match (listed.ending, listed.ladder) {
             (Some(Ending::Superseded), None) => "superseded",

@@ -153,3 +153,31 @@ fn lone_nodes_bring_what_they_watch_and_have_armed_into_their_group() {
     let spends = || group.insist("listspends", json!([])).unwrap()["spends"].take();
     until("the spends", || spends().as_array().unwrap().len() == 4);
 }
+
+#[test]
+fn armed_records_are_listed_by_their_state_and_can_be_imported_elsewhere() {
+    let group = Group::start();
+    let justice = Vec::from_iter((0..5).map(|coin| child_of(&payment(coin, 500), 0, 2_000)));
+    group.save([&payment(9, 500)]);
+    for tx in &justice {
+        group.insist("armpackage", json!([hexes([tx])])).unwrap();
+    }
+    let (mut listed, mut after) = (Vec::new(), Value::Null);
+    for total in [5, 3, 1] {
+        let mut page = group
+            .insist("listpackages", json!([{"state": "armed", "limit": 2, "after": after}]))
+            .unwrap();
+        assert_eq!(page["total"], total);
+        listed.extend(
+            page["packages"].as_array().unwrap().iter().map(|entry| entry["txids"][0].clone()),
+        );
+        after = page["next"].take();
+    }
+    assert_eq!((Value::from(listed), after), (ids(&justice), Value::Null));
+
+    let page =
+        group.insist("listpackages", json!([{"state": "armed", "txid": id(&justice[3])}])).unwrap();
+    assert_eq!(page["total"], 1);
+    group.builder().call("importpackage", json!([page["packages"][0]]));
+    assert_eq!(group.builder().status(&justice[3])["state"], "armed");
+}

@@ -1,0 +1,82 @@
+//! Lists the records that are still armed, in the order of their slots.
+
+use ferro_chain::{OutPoint, Txid};
+use ferro_pool::blockers::Subject;
+
+use super::armed::Armed;
+use super::draft::stamp_of;
+use super::row::{Key, Row};
+use super::slots::Slot;
+use super::table::{Table, read};
+use crate::disk::Store;
+use crate::{Stamp, StorageError};
+
+/// Each is one read of the disk, on the main loop.
+const MAX_RECORDS: usize = 1_000;
+/// Stops large ladders from holding the main loop for longer than that.
+const MAX_BYTES: u64 = 16 << 20;
+
+/// Which armed records to list.
+#[derive(Clone, Copy, Debug)]
+pub struct ArmedQuery {
+    /// Only those of this channel.
+    pub funding: Option<OutPoint>,
+    /// Only those that hold this transaction.
+    pub txid: Option<Txid>,
+    /// The `next` of the page before, or 0.
+    pub start: u32,
+    /// The most for one page, which may have fewer.
+    pub limit: usize,
+}
+
+/// The answer to an [`ArmedQuery`].
+#[derive(Debug, Default)]
+pub struct ArmedPage {
+    /// Each with when it was armed.
+    pub records: Vec<(Armed, Stamp)>,
+    /// Where the rest start, if there may be any.
+    pub next: Option<u32>,
+    /// How many there are from the start of this page on. It is not counted for a channel.
+    pub total: usize,
+}
+
+impl ArmedPage {
+    pub(super) fn read(
+        query: ArmedQuery,
+        table: &Table,
+        store: &Store,
+    ) -> Result<Self, StorageError> {
+        let (ArmedQuery { funding, txid, limit, .. }, start) = (query, Slot(query.start));
+        let (mut slots, count): (Box<dyn Iterator<Item = Slot>>, _) = match (funding, txid) {
+            (Some(funding), _) => (Box::new(table.channel(funding, start)), 0),
+            (_, Some(txid)) => {
+                let mut slots = Vec::from_iter(table.index.find(Subject::Tx(txid)).map(Slot));
+                slots.retain(|slot| *slot >= start && table.armed.contains(*slot));
+                slots.sort_unstable();
+                let count = slots.len();
+                (Box::new(slots.into_iter()), count)
+            }
+            _ => (Box::new(table.armed.members_from(start)), table.armed.count_from(start)),
+        };
+        let is_wanted = |armed: &&Armed| {
+            (funding.is_none() || armed.funding == funding)
+                && txid.is_none_or(|txid| armed.txids.contains(&txid))
+        };
+        let (mut page, mut bytes) = (Self { total: count, ..Self::default() }, 0);
+        for slot in slots.by_ref().take(limit.min(MAX_RECORDS)) {
+            let row = read::<Row>(Key::Row(slot), store)?;
+            let Some((row, armed)) =
+                row.as_ref().and_then(|row| Some((row, row.item.armed().filter(is_wanted)?)))
+            else {
+                page.total = page.total.saturating_sub(1);
+                continue;
+            };
+            page.records.push((armed.clone(), stamp_of(row.serial)));
+            bytes += armed.disk_bytes();
+            if bytes > MAX_BYTES {
+                break;
+            }
+        }
+        Ok(Self { next: slots.next().map(|slot| slot.0), ..page })
+    }
+}
