@@ -26,8 +26,12 @@ impl Gateway {
         let auth = format!("ferro:{}", Secret::random().0[..16].as_hex());
         let mut settings = format!("auth = '{auth}'\ncopies = {copies}\n");
         for node in nodes {
-            settings +=
-                &format!("[[nodes]]\nrpc = '{}'\nauth = {}\n", node.rpc, node.quoted_auth());
+            // Only `--remote-rpc` puts a node off loopback, and that asks for clear text.
+            settings += &format!(
+                "[[nodes]]\nrpc = '{}'\nauth = {}\nallow_cleartext = true\n",
+                node.rpc,
+                node.quoted_auth()
+            );
         }
         let service = Service::start(program, "gateway", dir, &settings)?;
         let entry = NodeEntry {
