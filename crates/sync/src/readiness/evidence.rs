@@ -90,6 +90,9 @@ impl Readiness {
             && !saying(Standing::Had).any(|word| word.is_builder);
         let is_firm = is_named && (vouchers > 1 || has_seen_all) || self.has_started();
         let is_asking = is_asking || lacks_builder && cx.peers.is_dialling(Purpose::Courier);
+        // Most builders' tip is as good as any running relay's. A builder must not sign below even one other's.
+        let agreeing = saying(Standing::Had).filter(|word| word.is_builder).count();
+        let is_asking = is_asking && (cx.is_builder || 2 * agreeing <= cx.other_builders());
         let is_outdone = is_coming || saying(Standing::Ahead).next().is_some();
         (is_named || is_chosen).then_some(match () {
             () if is_outdone || is_asking && !is_firm => LONG_GRACE,
