@@ -27,6 +27,8 @@ const THREADS_PER_HEAVY_JOB: usize = 4;
 const MAX_PARTIAL_JOBS: usize = 2;
 /// A job is full at this much work, which is about 1.5 ms. A package that needs more is heavy.
 const JOB_OPS: u64 = 32 * SIGNATURE_OPS;
+/// Nobody waits for gossip's, so its jobs are longer, and wake fewer threads.
+const LIGHT_JOB_OPS: u64 = 3 * JOB_OPS;
 
 /// Packages with light checks and those with heavy ones never wait for each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,7 +113,8 @@ struct Batch {
     checks: Vec<SignatureCheck>,
     /// The number of each check, and who waits for it.
     waiters: Vec<(u64, Waiter)>,
-    ops: u64,
+    /// The work that it still has room for.
+    room_ops: u64,
 }
 
 impl SignatureJob {
@@ -146,7 +149,7 @@ impl SignatureOutcome {
 
 impl Batch {
     fn is_full(&self) -> bool {
-        self.ops >= JOB_OPS
+        self.room_ops == 0
     }
 }
 
@@ -185,12 +188,13 @@ impl Verifier {
         if unstarted.back().is_none_or(Batch::is_full) {
             let room = unstarted.back().map_or(0, |batch| batch.checks.capacity());
             let (checks, waiters) = (Vec::with_capacity(room), Vec::with_capacity(room));
-            unstarted.push_back(Batch { checks, waiters, ops: 0 });
+            let room_ops = if line == Line::Light { LIGHT_JOB_OPS } else { JOB_OPS };
+            unstarted.push_back(Batch { checks, waiters, room_ops });
         }
         let batch = unstarted.back_mut().expect("there is one with room");
         batch.checks.push(check);
         batch.waiters.push((self.checks_made, waiter));
-        batch.ops += ops;
+        batch.room_ops = batch.room_ops.saturating_sub(ops);
     }
 
     pub fn poll_job(&mut self) -> Option<SignatureJob> {
