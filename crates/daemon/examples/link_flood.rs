@@ -137,7 +137,7 @@ async fn flood(target: Target, attack: Attack, links: usize, bytes_per_s: u64) {
             }
             let is_due = (queued as f64) < allowed * bytes_per_s as f64;
             if is_due && transport.buffered_bytes(link) == 0 {
-                transport.send_unframed(link, Lane::Urgent, &bytes);
+                transport.send_unframed(link, Lane::Usual, &bytes);
                 queued += bytes.len();
                 if matches!(attack, Attack::Halves | Attack::Decoding | Attack::Churn) {
                     continue;
@@ -194,7 +194,7 @@ async fn probe(target: Target, end: Instant, keeps_link: bool) -> String {
         let start = Instant::now();
         loop {
             if is_up {
-                transport.send_frame(link, Lane::Urgent, &ask());
+                transport.send_frame(link, Lane::Usual, &ask());
             } else {
                 link.0 += 1;
                 transport.dial(link, target.contact);
@@ -225,7 +225,7 @@ async fn await_answer(transport: &mut Transport, ours: LinkId, target: Target) -
         match transport.next_event().await {
             Event::Up { link, .. } => {
                 transport.send(link, &hello(target));
-                transport.send_frame(link, Lane::Urgent, &ask());
+                transport.send_frame(link, Lane::Usual, &ask());
             }
             Event::Message { message: Message::Courier(_), .. } => return true,
             Event::Down { link, .. } if link == ours => return false,

@@ -16,11 +16,11 @@ use crate::Gauges;
 /// A way to the node from any thread.
 ///
 /// A request is queued when the method is called, not when its future is first polled, and requests
-/// are served in that order. The queue is bounded by its users: each request has a client waiting.
+/// are served in that order, but any may overtake a payment. The queue is bounded by its users: each request has a client waiting.
 #[derive(Clone, Debug)]
 pub struct NodeHandle {
     requests: mpsc::UnboundedSender<Request>,
-    patient: mpsc::UnboundedSender<Request>,
+    payments: mpsc::UnboundedSender<Request>,
     /// It sleeps either parked, or waiting for the bell and its sockets.
     main_thread: Thread,
     bell: Arc<Notify>,
@@ -33,14 +33,23 @@ pub struct NodeHandle {
 /// The main loop's ends of the queues.
 pub(crate) struct Requests {
     pub(crate) prompt: mpsc::UnboundedReceiver<Request>,
-    /// Those that wait while gossip gathers.
-    pub(crate) patient: mpsc::UnboundedReceiver<Request>,
+    /// These are new transactions like gossip's, and may gather with it.
+    pub(crate) payments: mpsc::UnboundedReceiver<Request>,
 }
 
 /// The node stopped before it answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the node is stopping")]
 pub struct Stopped;
+
+/// How soon a submission is wanted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Haste {
+    Rescue,
+    Payment,
+    /// A payment that may wait for the main loop's next turn.
+    Gathered,
+}
 
 pub(crate) enum Request {
     Read(Reader),
@@ -56,20 +65,20 @@ type Reader = Box<dyn FnOnce(&Node, Gauges<'_>) + Send>;
 impl NodeHandle {
     /// Must be called on the main loop's thread.
     pub(crate) fn new() -> (Self, Requests) {
-        let [(requests, prompt), (patient, later)] = [(); 2].map(|()| mpsc::unbounded_channel());
+        let [(requests, prompt), (payments, later)] = [(); 2].map(|()| mpsc::unbounded_channel());
         let (main_thread, turn_gap_us) = (thread::current(), Arc::default());
         (
             Self {
                 is_told_to_stop: Arc::default(),
                 requests,
-                patient,
+                payments,
                 main_thread,
                 bell: Arc::default(),
                 is_gathering: Arc::default(),
                 turn_gap_us,
                 committed: Arc::default(),
             },
-            Requests { prompt, patient: later },
+            Requests { prompt, payments: later },
         )
     }
 
@@ -99,24 +108,25 @@ impl NodeHandle {
 
     /// Asks the node to change something. It does so even if the future is dropped.
     pub fn call(&self, call: Call) -> impl Future<Output = Result<Reply, Stopped>> + use<> {
-        self.call_when(call, false)
+        let (answer, answered) = oneshot::channel();
+        self.request(Request::Call(call, answer));
+        async { answered.await.map_err(|_| Stopped) }
     }
 
-    /// As [`call`](Self::call). One that `may_wait` gathers with gossip, and later requests
-    /// can overtake it.
-    pub(crate) fn call_when(
+    /// As [`call`](Self::call), for a submission.
+    pub(crate) fn submit(
         &self,
         call: Call,
-        may_wait: bool,
+        haste: Haste,
     ) -> impl Future<Output = Result<Reply, Stopped>> + use<> {
         let (answer, answered) = oneshot::channel();
-        if may_wait {
-            drop(self.patient.send(Request::Call(call, answer)));
-            if !self.is_gathering.load(SeqCst) {
-                self.wake();
-            }
-        } else {
-            self.request(Request::Call(call, answer));
+        let queue = if haste == Haste::Rescue { &self.requests } else { &self.payments };
+        drop(queue.send(Request::Call(call, answer)));
+        if haste == Haste::Payment {
+            self.set_gathering(false);
+        }
+        if haste == Haste::Rescue || !self.is_gathering() {
+            self.wake();
         }
         async { answered.await.map_err(|_| Stopped) }
     }
@@ -154,6 +164,11 @@ impl NodeHandle {
     pub(crate) fn request(&self, request: Request) {
         drop(self.requests.send(request));
         self.wake();
+    }
+
+    /// Whether the payments are to be left in their queue.
+    pub(crate) fn is_gathering(&self) -> bool {
+        self.is_gathering.load(SeqCst)
     }
 
     pub(crate) fn set_gathering(&self, is_gathering: bool) {

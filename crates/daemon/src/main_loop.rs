@@ -71,8 +71,8 @@ pub(crate) struct MainLoop {
     /// Kept back while more calls are ready, so that all of them share a sync.
     writes: Vec<Write>,
     scheduler: Scheduler,
-    /// How long it has worked since it last looked for ready sockets.
-    since_look: Duration,
+    /// When it last looked for ready sockets.
+    looked_at: Moment,
     /// Whether a rescue, or a message of the group, waits to be written.
     has_urgent_output: bool,
     pace: Pace,
@@ -115,7 +115,7 @@ impl MainLoop {
             holding: Holding::default(),
             writes: Vec::new(),
             scheduler: Scheduler::default(),
-            since_look: Duration::ZERO,
+            looked_at: Moment::START,
             has_urgent_output: false,
             pace,
             headroom,
@@ -170,8 +170,7 @@ impl MainLoop {
             self.has_worked |= source != Source::Own;
             let began = std::mem::replace(&mut now, self.links.now());
             self.scheduler.charge(turn, LONGEST_CHARGE.min(now - began));
-            self.since_look += now - began;
-            if self.since_look >= LOOK_EVERY {
+            if now >= self.looked_at + LOOK_EVERY {
                 self.look();
             }
         }
@@ -183,7 +182,7 @@ impl MainLoop {
         self.scheduler.next(|turn| match turn {
             (Work::Rescues, Source::Calls) => !self.requests.prompt.is_empty(),
             (Work::Fresh, Source::Calls) => {
-                self.gathering_since.is_none() && !self.requests.patient.is_empty()
+                !self.handle.is_gathering() && !self.requests.payments.is_empty()
             }
             (_, Source::Calls) => false,
             (work, Source::Links) => links[work as usize],
@@ -194,8 +193,9 @@ impl MainLoop {
     fn take_input(&mut self, (work, source): Turn) -> ControlFlow<()> {
         match source {
             Source::Calls => {
-                let Requests { prompt, patient } = &mut self.requests;
-                if let Ok(request) = if work == Work::Rescues { prompt } else { patient }.try_recv()
+                let Requests { prompt, payments } = &mut self.requests;
+                if let Ok(request) =
+                    if work == Work::Rescues { prompt } else { payments }.try_recv()
                 {
                     self.handle_request(request)?;
                 }
@@ -235,37 +235,49 @@ impl MainLoop {
             self.handle.set_turn_gap(gap);
             self.set_gathering((!gap.is_zero()).then_some(started));
         }
+        if self.gathering_since.is_some() && !self.handle.is_gathering() {
+            self.handle.set_gathering(true);
+            // A payment that has just come may be in haste.
+            if !self.requests.payments.is_empty() {
+                return self.handle.set_gathering(false);
+            }
+        }
         let express_at =
             self.links.here().map_or(Moment::NEVER, |transport| transport.release_express());
         let until = self.node.poll_timeout().min(express_at).min(self.gathering_ends());
         let now = self.links.now();
-        if self.is_deaf() || until <= now {
-            thread::park_timeout(until - now);
+        let listens_from = self.listens_from(now);
+        if listens_from > now || until <= now {
+            thread::park_timeout(until.min(listens_from) - now);
             self.look();
         } else {
             self.links.wait(until, self.handle.bell());
+            self.looked_at = self.links.now();
+            self.pace.note_wait(now, self.looked_at);
         }
     }
 
     fn look(&mut self) {
-        self.since_look = Duration::ZERO;
-        if !self.is_deaf() || self.gathering_ends() <= self.links.now() {
+        let now = self.links.now();
+        if self.listens_from(now) <= now {
+            self.looked_at = now;
             self.links.look();
         }
     }
 
-    /// While gossip gathers, no socket wakes a relay. Rescues come to a builder, and commits wait for a member.
-    fn is_deaf(&self) -> bool {
-        self.gathering_since.is_some() && !self.pace.is_builder && self.group_log.is_none()
+    fn listens_from(&mut self, now: Moment) -> Moment {
+        match self.gathering_since {
+            Some(_) if self.node.is_ready() => {
+                self.pace.listens_from(now).min(self.gathering_ends())
+            }
+            _ => Moment::START,
+        }
     }
 
     fn set_gathering(&mut self, since: Option<Moment>) {
         self.gathering_since = since;
-        self.handle.set_gathering(since.is_some());
-        self.links
-            .here()
-            .into_iter()
-            .for_each(|transport| transport.set_gathering(since.is_some()));
+        self.handle.set_gathering(false);
+        self.links.set_gathering(since.is_some());
     }
 
     /// A dial may be a cold courier's.

@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::Duration;
 
 use ferro_node::Node;
 use ferro_rpc::files::{room_for_strangers, spare_files};
@@ -105,8 +104,7 @@ fn serve(
     let rpc = Server::start(&config, own, handle.clone(), events.clone(), hosts.clone())?;
 
     info!(id = %identity.id(), %address, is_builder = config.is_builder(), "started");
-    let gather = Duration::from_millis(config.node.gather_ms.into());
-    let pace = Pace::new(gather, config.is_builder(), config.node.courier.enabled);
+    let pace = Pace::new(&config.node, config.is_builder());
     let mut main_loop = MainLoop::new(
         node,
         (Links::new(transport, runtime.clone()), hosts),

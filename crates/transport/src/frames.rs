@@ -36,6 +36,14 @@ impl Frames {
         Some(message)
     }
 
+    /// Whether [`pop`](Self::pop) would return anything.
+    pub(crate) fn has_frame(&self) -> bool {
+        self.waiting().split_first_chunk().is_some_and(|(prefix, rest)| {
+            let len = u32::from_le_bytes(*prefix) as usize;
+            len <= rest.len() || len > MAX_MESSAGE_BYTES
+        })
+    }
+
     pub(crate) fn extend(&mut self, bytes: &[u8]) {
         self.bytes.extend_from_slice(bytes);
     }

@@ -1,8 +1,8 @@
-//! Two byte streams over one channel.
+//! Four byte streams over one channel.
 //!
 //! The channel carries segments: two bytes for the lane and the length, then that many bytes of
-//! that lane's stream. Urgent segments always go first, so an urgent message waits for at most one
-//! segment of bulk. There are no windows to negotiate: TCP's own slows the sender down.
+//! that lane's stream. Earlier lanes always go first, so a message waits for at most one segment of
+//! a later one. There are no windows to negotiate: TCP's own slows the sender down.
 
 use std::io;
 use std::task::{Context, Poll, ready};
@@ -18,14 +18,16 @@ const RECORD_BYTES: usize = 16 * 1024;
 /// Records written in one turn. Stops a fast reader with a long backlog from keeping the thread.
 const RECORDS_PER_TURN: usize = 4;
 const HEADER_BYTES: usize = size_of::<u16>();
-/// The header's top bit is the lane, and the rest is the length.
-const LANE_SHIFT: u32 = 15;
+/// The header's two top bits name the lane, and the rest is the length.
+const LANE_SHIFT: u32 = 14;
+const LANES: usize = Lane::ALL.len();
+const BY_NAME: [Lane; LANES] = [Lane::Usual, Lane::Tip, Lane::Bulk, Lane::Express];
 
-/// The two lanes of a link, in both directions.
+/// The lanes of a link, in both directions.
 pub(crate) struct Lanes {
     channel: Channel,
-    outgoing: [Backlog; 2],
-    incoming: [Frames; 2],
+    outgoing: [Backlog; LANES],
+    incoming: [Frames; LANES],
     reading: Reading,
 }
 
@@ -36,7 +38,7 @@ enum Reading {
     Header,
     RestOfHeader(u8),
     Segment {
-        lane: usize,
+        lane: Lane,
         left: usize,
     },
 }
@@ -67,12 +69,11 @@ impl Lanes {
 
     /// The memory that holds them, and any records that are half read or half written.
     pub(crate) fn allocated_bytes(&self) -> usize {
-        let incoming = self.incoming.iter().map(Frames::allocated_bytes);
         let outgoing = self.outgoing.iter().map(Backlog::allocated_bytes);
-        outgoing.chain(incoming).sum::<usize>() + self.channel.allocated_bytes()
+        outgoing.sum::<usize>() + self.unread_bytes() + self.channel.allocated_bytes()
     }
 
-    /// Writes some of what is queued, urgent first. Ready once all of it is in the socket.
+    /// Writes some of what is queued, lane by lane. Ready once all of it is in the socket.
     pub(crate) fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         for _ in 0..RECORDS_PER_TURN {
             // The next record is chosen only when this one is gone, so that it can be an urgent one.
@@ -96,9 +97,18 @@ impl Lanes {
             .poll_read(cx, limit_bytes, |plain| self.reading.sort(plain, &mut self.incoming))
     }
 
-    /// The next whole message that has been read, urgent first.
-    pub(crate) fn pop(&mut self) -> Option<Result<Message, WireError>> {
-        self.incoming.iter_mut().find_map(Frames::pop)
+    /// The next whole message of the first of these lanes that has one.
+    pub(crate) fn pop(&mut self, lanes: &[Lane]) -> Option<Result<Message, WireError>> {
+        lanes.iter().find_map(|lane| self.incoming[*lane as usize].pop())
+    }
+
+    pub(crate) fn has_message(&self, lanes: &[Lane]) -> bool {
+        lanes.iter().any(|lane| self.incoming[*lane as usize].has_frame())
+    }
+
+    /// The memory of what has been read, and not yet taken.
+    pub(crate) fn unread_bytes(&self) -> usize {
+        self.incoming.iter().map(Frames::allocated_bytes).sum()
     }
 
     pub(crate) fn discard_unread(&mut self) {
@@ -113,13 +123,14 @@ impl Lanes {
 }
 
 /// Moves segments to the start of `record`, and returns their length.
-fn fill_record(lanes: &mut [Backlog; 2], record: &mut [u8]) -> usize {
+fn fill_record(lanes: &mut [Backlog; LANES], record: &mut [u8]) -> usize {
     let mut end = 0;
-    for (lane, backlog) in lanes.iter_mut().enumerate() {
+    for (lane, backlog) in Lane::ALL.into_iter().zip(lanes) {
         let len = backlog.len().min(RECORD_BYTES.saturating_sub(end + HEADER_BYTES));
         if len > 0 {
             let (header, body) = record[end..].split_at_mut(HEADER_BYTES);
-            header.copy_from_slice(&((lane << LANE_SHIFT | len) as u16).to_le_bytes());
+            let name = BY_NAME.iter().position(|named| *named == lane).expect("each has one");
+            header.copy_from_slice(&((name << LANE_SHIFT | len) as u16).to_le_bytes());
             backlog.take(&mut body[..len]);
             end += HEADER_BYTES + len;
         }
@@ -129,24 +140,24 @@ fn fill_record(lanes: &mut [Backlog; 2], record: &mut [u8]) -> usize {
 
 impl Reading {
     /// Sorts bytes from the channel into their lanes. Any bytes are valid segments.
-    fn sort(&mut self, mut bytes: &[u8], lanes: &mut [Frames; 2]) {
+    fn sort(&mut self, mut bytes: &[u8], lanes: &mut [Frames; LANES]) {
         while let [first, rest @ ..] = bytes {
             (*self, bytes) = match *self {
                 Self::Header => (Self::RestOfHeader(*first), rest),
                 Self::RestOfHeader(low) => {
                     let header = usize::from(u16::from_le_bytes([low, *first]));
-                    (Self::segment(header >> LANE_SHIFT, header % (1 << LANE_SHIFT)), rest)
+                    (Self::segment(BY_NAME[header >> LANE_SHIFT], header % (1 << LANE_SHIFT)), rest)
                 }
                 Self::Segment { lane, left } => {
                     let (part, rest) = bytes.split_at(left.min(bytes.len()));
-                    lanes[lane].extend(part);
+                    lanes[lane as usize].extend(part);
                     (Self::segment(lane, left - part.len()), rest)
                 }
             };
         }
     }
 
-    fn segment(lane: usize, left: usize) -> Self {
+    fn segment(lane: Lane, left: usize) -> Self {
         if left == 0 { Self::Header } else { Self::Segment { lane, left } }
     }
 }
@@ -162,11 +173,12 @@ mod tests {
     fn each_lane_gets_its_own_bytes_however_the_channel_is_cut() {
         for seed in 0..50 {
             let mut rng = SmallRng::seed_from_u64(seed);
-            let (mut outgoing, mut incoming): ([Backlog; 2], [Frames; 2]) = Default::default();
-            let (mut sent, mut wire) = ([Vec::new(), Vec::new()], Vec::new());
+            let (mut outgoing, mut incoming): ([Backlog; LANES], [Frames; LANES]) =
+                Default::default();
+            let (mut sent, mut wire) = ([const { Vec::new() }; LANES], Vec::new());
             while sent[1].len() < 100_000 || outgoing.iter().any(|it| it.len() > 0) {
                 if sent[1].len() < 100_000 {
-                    let (lane, len) = (rng.random_range(0..2), 1 << rng.random_range(0..16));
+                    let (lane, len) = (rng.random_range(0..LANES), 1 << rng.random_range(0..16));
                     let bytes: Vec<u8> = (0..len).map(|_| rng.random()).collect();
                     outgoing[lane].append(|frames| frames.extend(&bytes));
                     sent[lane].extend(bytes);

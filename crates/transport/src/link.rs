@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use ferro_relay::Direction;
-use ferro_wire::{Message, NodeId, Purpose, WireError};
+use ferro_wire::{Lane, Message, NodeId, Purpose, WireError};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::account::Account;
@@ -18,7 +18,7 @@ use crate::memory::Holding;
 use crate::noise::Remote;
 use crate::pass::{Pass, PassKey};
 use crate::ready::LinkWaker;
-use crate::schedule::{Class, Position};
+use crate::schedule::{Class, Position, Task};
 use crate::socket::Meter;
 
 /// How long a closed link may take to deliver its last messages.
@@ -44,8 +44,14 @@ pub(crate) struct Link {
     pub(crate) one_way: Duration,
     pub(crate) holding: Holding,
     pub(crate) account: Account,
-    /// Where it waits for a turn, if it does.
-    pub(crate) position: Option<Position>,
+    /// Where each of its tasks waits for a turn, if it does.
+    pub(crate) positions: [Option<Position>; Task::ALL.len()],
+    /// Whether its socket or its timer may have something to do.
+    pub(crate) is_woken: bool,
+    /// What it has read ahead, as last added to the total.
+    pub(crate) ahead_bytes: usize,
+    /// An end that was read ahead, and waits for the messages before it.
+    ending: Option<LinkError>,
     /// Whether it is on the transport's list of links to flush.
     pub(crate) is_unflushed: bool,
     /// Whether it has an express message to flush.
@@ -100,7 +106,10 @@ impl Link {
             one_way: Duration::ZERO,
             holding: Holding::default(),
             account,
-            position: None,
+            positions: Default::default(),
+            is_woken: false,
+            ahead_bytes: 0,
+            ending: None,
             is_unflushed: false,
             has_express: false,
             has_spoken: false,
@@ -111,37 +120,38 @@ impl Link {
         }
     }
 
-    /// Does one bounded piece of work. If there may be more, the link queues for another turn.
-    pub(crate) fn take_turn(&mut self) -> Poll<Result<Step, LinkError>> {
-        self.waker.reset();
+    /// Does one bounded piece of a task.
+    pub(crate) fn take_turn(&mut self, task: Task) -> Poll<Result<Step, LinkError>> {
         if self.account.class() == Class::Handshakes {
             self.handshake_turns += 1;
             if self.handshake_turns > MAX_HANDSHAKE_TURNS {
                 return Poll::Ready(Err(LinkError::TimedOut));
             }
         }
-        let waker = self.waker();
         let before = self.meter.read().received_bytes;
-        let step = self.poll_step(&mut Context::from_waker(&waker));
+        let step = match self.pop(task) {
+            Some(message) => Poll::Ready(Ok(Step::Received(message))),
+            None if task == Task::Blocks => return Poll::Pending,
+            None => self.use_socket(task),
+        };
         if step.is_pending() && self.timer.is_none() && self.allocated_bytes() == 0 {
             self.account.note_idle();
         } else {
             self.account.note_busy(self.meter.read().received_bytes - before);
         }
-        let step = ready!(step)?;
-        waker.wake();
-        Poll::Ready(Ok(step))
+        step
     }
 
-    pub(crate) fn set_purpose(&mut self, purpose: Purpose) {
-        self.account.set_purpose(purpose);
-        self.waker.set_gossip(purpose == Purpose::Gossip);
+    /// Whether a whole message waits in any of these lanes, and may be handed over.
+    pub(crate) fn has_message(&self, among: &[Lane]) -> bool {
+        let Stage::Open { lanes, phase: Phase::Talking } = &self.stage else { return false };
+        self.timer.is_none() && lanes.has_message(self.open_lanes(among))
     }
 
-    /// Queues for another turn without using this one.
-    pub(crate) fn forgo_turn(&mut self) {
-        self.waker.reset();
-        self.waker().wake();
+    /// The memory of its unread messages, unless it is in no state to be read ahead.
+    pub(crate) fn unread_bytes(&self) -> Option<usize> {
+        let Stage::Open { lanes, phase: Phase::Talking } = &self.stage else { return None };
+        (self.has_spoken && self.ending.is_none()).then(|| lanes.unread_bytes())
     }
 
     /// Leaves what is queued for the link's own turns.
@@ -217,22 +227,50 @@ impl Link {
         }
     }
 
-    fn poll_step(&mut self, cx: &mut Context<'_>) -> Poll<Result<Step, LinkError>> {
+    /// Nothing overtakes the greeting.
+    fn open_lanes<'a>(&self, among: &'a [Lane]) -> &'a [Lane] {
+        if self.has_spoken { among } else { &[Lane::Usual, Lane::Bulk] }
+    }
+
+    fn pop(&mut self, task: Task) -> Option<Result<Message, WireError>> {
+        let among = self.timer.is_none().then(|| self.open_lanes(task.lanes()))?;
+        self.lanes()?.pop(among)
+    }
+
+    fn use_socket(&mut self, task: Task) -> Poll<Result<Step, LinkError>> {
+        self.waker.reset();
+        let step = self.poll_step(task, &mut Context::from_waker(&self.waker()));
+        self.is_woken = step.is_ready();
+        match step {
+            Poll::Ready(Err(error)) if self.has_message(&Lane::ALL) => {
+                self.ending = Some(error);
+                Poll::Ready(Ok(Step::Progress))
+            }
+            step => step,
+        }
+    }
+
+    fn poll_step(&mut self, task: Task, cx: &mut Context<'_>) -> Poll<Result<Step, LinkError>> {
         if self.timer.as_mut().is_some_and(|timer| timer.as_mut().poll(cx).is_ready()) {
             self.timer = None;
         }
         let is_stranger = matches!(self.account.class(), Class::Newcomers | Class::Strangers);
         let read_bytes = if is_stranger { STRANGER_READ_BYTES } else { READ_BYTES };
+        let among = self.open_lanes(task.lanes());
         match &mut self.stage {
             Stage::Open { lanes, phase: Phase::Talking } => {
                 let is_paused = self.timer.is_some();
-                if !is_paused && let Some(message) = lanes.pop() {
+                if !is_paused && let Some(message) = lanes.pop(among) {
                     return Poll::Ready(Ok(Step::Received(message)));
+                } else if let Some(error) = self.ending.take_if(|_| !is_paused) {
+                    return Poll::Ready(Err(error));
                 }
                 // What was queued since the last flush waits for the next, to share its write.
                 let sent = if self.is_unflushed { Poll::Pending } else { lanes.poll_send(cx) };
                 if !is_paused && lanes.poll_receive(cx, read_bytes)?.is_ready() {
-                    return Poll::Ready(Ok(lanes.pop().map_or(Step::Progress, Step::Received)));
+                    return Poll::Ready(Ok(lanes
+                        .pop(among)
+                        .map_or(Step::Progress, Step::Received)));
                 }
                 // A failed write counts only once the peer's last words have been read.
                 ready!(sent)?;

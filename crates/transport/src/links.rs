@@ -33,6 +33,8 @@ pub struct Links {
     started: Instant,
     alarm: Pin<Box<Sleep>>,
     stopwatch: Stopwatch,
+    /// The classes whose turns are not being put off.
+    served: ClassSet,
     /// Who caused the last event.
     last_served: Option<(LinkId, Class)>,
 }
@@ -50,6 +52,7 @@ impl Links {
             commands: Vec::new(),
             alarm: Box::pin(sleep(Duration::ZERO)),
             stopwatch: Stopwatch::new(),
+            served: ClassSet::ALL,
             last_served: None,
         }
     }
@@ -137,6 +140,11 @@ impl Links {
         }
     }
 
+    /// While gossip gathers, its links are only read ahead, for rescues and blocks.
+    pub fn set_gathering(&mut self, is_gathering: bool) {
+        self.served = ClassSet::of(|class| !is_gathering || class.work() != Work::Fresh);
+    }
+
     /// Finds which sockets have become ready, without waiting.
     pub fn look(&mut self) {
         if self.here.is_some() {
@@ -153,7 +161,7 @@ impl Links {
         };
         self.has_mail = self.away.is_some() || !mail.is_empty();
         let here = self.here.as_mut().filter(|_| !self.has_mail);
-        let classes = here.map_or(mail, |transport| transport.waiting());
+        let classes = here.map_or(mail, |transport| transport.waiting().among(self.served));
         Work::ALL.map(|work| !classes.only(work).is_empty())
     }
 
@@ -194,7 +202,7 @@ impl Links {
         }
         self.runtime.block_on(poll_fn(|cx| {
             let is_over = self.has_mail
-                || transport.poll_work(cx).is_ready()
+                || transport.poll_work(self.served, cx).is_ready()
                 || bell.as_mut().poll(cx).is_ready();
             if is_over { Poll::Ready(()) } else { self.alarm.as_mut().poll(cx) }
         }));

@@ -8,22 +8,27 @@ use std::time::Duration;
 
 use ferro_relay::Shares;
 use ferro_relay::scheduler::Work;
-use ferro_wire::LinkId;
+use ferro_wire::peers::PeerMessage;
+use ferro_wire::{LinkId, Message};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Event;
-use crate::schedule::{Class, ClassSet};
+use crate::schedule::{Class, ClassSet, Task};
 
 /// The events and the bytes at which a queue is full. Whoever is next in a class waits for all of them.
 const PROVEN_LIMIT: (usize, usize) = (128, 512 << 10);
 const STRANGERS_LIMIT: (usize, usize) = (16, 64 << 10);
+/// The queues of what was read ahead.
+const AHEAD: [Class; 2] = [Class::ReadAhead, Class::Blocks];
 
 #[derive(Default)]
 pub(crate) struct Mailbox {
     queues: [Queue; Class::COUNT],
     shares: Shares<{ Class::COUNT }>,
-    /// The queue that has all of each link's events, if it has any.
+    /// The queue that has each link's events, but for those that were read ahead.
     places: FxHashMap<LinkId, Class>,
+    /// The links whose greeting is still here, so that nothing of theirs may overtake.
+    greeting: FxHashSet<LinkId>,
     /// The links that the taker has closed, and the transport has yet to.
     closing: FxHashSet<LinkId>,
 }
@@ -47,18 +52,26 @@ impl Mailbox {
 
     /// Without a class, the event goes behind its link's others.
     pub(crate) fn push(&mut self, event: Event, class: Option<Class>, bytes: usize) {
-        let former = event.link().and_then(|link| self.places.remove(&link));
-        let class = class.or(former).unwrap_or(Class::Rescues);
-        if let Some(link) = event.link() {
-            if self.closing.contains(&link) {
-                return;
-            } else if matches!(event, Event::Up { .. } | Event::Message { .. }) {
-                self.places.insert(link, class);
-            }
-            if let Some(former) = former.filter(|former| *former != class) {
-                self.remove(link, former).into_iter().for_each(|moved| self.append(class, moved));
-            }
+        let Some(link) = event.link() else {
+            return self.append(class.unwrap_or(Class::Rescues), (event, bytes));
+        };
+        if self.closing.contains(&link) {
+            return;
+        } else if is_greeting(&event) {
+            self.greeting.insert(link);
         }
+        let goes_on = matches!(event, Event::Up { .. } | Event::Message { .. });
+        let ahead = class.filter(|class| class.task() != Task::Any);
+        if let Some(class) = ahead.filter(|_| goes_on && !self.greeting.contains(&link)) {
+            return self.append(class, (event, bytes));
+        }
+        let former = self.places.remove(&link);
+        let class = class.filter(|_| ahead.is_none()).or(former).unwrap_or(Class::Rescues);
+        let others = if goes_on { &[][..] } else { &AHEAD };
+        for from in others.iter().copied().chain(former.filter(|former| *former != class)) {
+            self.remove(link, from).into_iter().for_each(|moved| self.append(class, moved));
+        }
+        self.places.extend(goes_on.then_some((link, class)));
         self.append(class, (event, bytes));
     }
 
@@ -67,6 +80,7 @@ impl Mailbox {
         let class = Class::ALL[self.shares.next(|class| among.has(Class::ALL[class]))?];
         let (event, bytes) = self.queues[class as usize].events.pop_front()?;
         self.note_taken(class, bytes);
+        event.link().filter(|_| is_greeting(&event)).map(|link| self.greeting.remove(&link));
         Some((event, class))
     }
 
@@ -77,7 +91,11 @@ impl Mailbox {
     /// Drops a link's events, until the transport [has closed](Self::end_closing) it too.
     pub(crate) fn begin_closing(&mut self, link: LinkId) {
         self.closing.insert(link);
-        self.places.remove(&link).map(|class| self.remove(link, class));
+        self.greeting.remove(&link);
+        AHEAD
+            .into_iter()
+            .chain(self.places.remove(&link))
+            .for_each(|class| _ = self.remove(link, class));
     }
 
     pub(crate) fn end_closing(&mut self, link: LinkId) {
@@ -106,15 +124,16 @@ impl Mailbox {
     }
 }
 
+fn is_greeting(event: &Event) -> bool {
+    matches!(event, Event::Message { message: Message::Peer(PeerMessage::Hello(_)), .. })
+}
+
 fn limit_of(class: Class) -> (usize, usize) {
     if class.is_proven() { PROVEN_LIMIT } else { STRANGERS_LIMIT }
 }
 
 #[cfg(test)]
 mod tests {
-    use ferro_wire::Message;
-    use ferro_wire::peers::PeerMessage;
-
     use super::*;
 
     fn push(mailbox: &mut Mailbox, link: u64, class: Class, nonce: u32) {

@@ -4,19 +4,49 @@
 //! each [`Class`] of link has a fixed share of the time, however many links it has, and whatever a
 //! class leaves unused goes to the others. Within a class, the link that has lately taken the least
 //! time goes first. Time is measured, so it does not matter what makes a peer's bytes expensive.
+//!
+//! A rescue or a block that shares a link with a backlog of gossip must not wait for that. So a proven link is
+//! *read ahead* among the rescues, and each [`Task`] of it waits in a class of its own.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ferro_relay::Shares;
 use ferro_relay::scheduler::Work;
-use ferro_wire::LinkId;
+use ferro_wire::{Lane, LinkId};
+
+/// What a link waits to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Task {
+    /// Read and write its socket, and hand over its express messages.
+    ReadAhead,
+    /// Hand over what it has said of the chain.
+    Blocks,
+    /// Hand over any message, or else use its socket. A link that is not read ahead has only this.
+    Any,
+}
+
+impl Task {
+    pub(crate) const ALL: [Self; 3] = [Self::ReadAhead, Self::Blocks, Self::Any];
+
+    pub(crate) fn lanes(self) -> &'static [Lane] {
+        match self {
+            Self::ReadAhead => &[Lane::Express],
+            Self::Blocks => &[Lane::Tip, Lane::Bulk],
+            Self::Any => &Lane::ALL,
+        }
+    }
+}
 
 /// Links that share one part of the time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Class {
     /// Paying links that are for rescues, and the preferred ones that are not for gossip.
     Rescues,
+    /// The other proven links' sockets, and their express lanes.
+    ReadAhead,
+    /// Their lanes for the chain.
+    Blocks,
     /// Links that we dialled, and links from builders. No stranger can join these.
     Preferred,
     /// Inbound links that have credit left from the fees that they brought.
@@ -45,6 +75,8 @@ impl Class {
         use Class::*;
         [
             Rescues,
+            ReadAhead,
+            Blocks,
             Preferred,
             Paying,
             Couriers,
@@ -60,10 +92,19 @@ impl Class {
 
     pub(crate) fn work(self) -> Work {
         match self {
-            Self::Rescues => Work::Rescues,
+            Self::Rescues | Self::ReadAhead => Work::Rescues,
+            Self::Blocks => Work::Tip,
             Self::Preferred | Self::Paying => Work::Fresh,
             Self::Couriers => Work::Repair,
             _ => Work::Strangers,
+        }
+    }
+
+    pub(crate) fn task(self) -> Task {
+        match self {
+            Self::ReadAhead => Task::ReadAhead,
+            Self::Blocks => Task::Blocks,
+            _ => Task::Any,
         }
     }
 
@@ -76,7 +117,7 @@ impl Class {
     /// kernel's queue.
     pub(crate) fn cost_of(self, time: Duration) -> u64 {
         let weight = match self {
-            Self::Rescues | Self::Preferred | Self::Paying | Self::Couriers => 48,
+            _ if self.is_proven() => 48,
             Self::Listener => 12,
             Self::Gossip => 4,
             _ => 2,
@@ -102,7 +143,15 @@ impl ClassSet {
     }
 
     pub(crate) fn only(self, work: Work) -> Self {
-        Self(self.0 & Self::of(|class| class.work() == work).0)
+        self.among(Self::of(|class| class.work() == work))
+    }
+
+    pub(crate) fn among(self, others: Self) -> Self {
+        Self(self.0 & others.0)
+    }
+
+    pub(crate) fn with(self, class: Class, is_added: bool) -> Self {
+        Self(self.0 | u16::from(is_added) << class as u16)
     }
 
     pub(crate) fn has(self, class: Class) -> bool {
@@ -145,17 +194,18 @@ impl Schedule {
         self.queues[position.class as usize].links.remove(&(position.rank, link));
     }
 
-    pub(crate) fn pop(&mut self, among: ClassSet) -> Option<LinkId> {
+    pub(crate) fn pop(&mut self, among: ClassSet) -> Option<(LinkId, Class)> {
         let is_waiting =
             |class: usize| among.has(Class::ALL[class]) && !self.queues[class].links.is_empty();
-        let queue = &mut self.queues[self.shares.next(is_waiting)?];
+        let class = self.shares.next(is_waiting)?;
+        let queue = &mut self.queues[class];
         queue.is_oldests_turn = !queue.is_oldests_turn;
         let mut next = *queue.links.first()?;
         if !queue.is_oldests_turn {
             next = *queue.links.range(..=(next.0, LinkId(u64::MAX))).next_back()?;
         }
         queue.links.remove(&next);
-        Some(next.1)
+        Some((next.1, Class::ALL[class]))
     }
 
     pub(crate) fn charge(&mut self, class: Class, time: Duration) {
@@ -221,7 +271,7 @@ mod tests {
         }
 
         fn turn(&mut self) -> usize {
-            let link = self.schedule.pop(ClassSet::ALL).unwrap().0 as usize;
+            let link = self.schedule.pop(ClassSet::ALL).unwrap().0.0 as usize;
             let time = if link < CROWD { DEAR } else { CHEAP };
             self.now += time;
             self.schedule.charge(self.classes[&link], time);
@@ -279,7 +329,7 @@ mod tests {
         // An attacker has just had a turn in the class of the quiet link, which is the last.
         schedule.charge(Class::Gossip, 5 * DEAR);
         (0..4).for_each(|link| schedule.insert(LinkId(link as u64), position(link)));
-        while let Some(link) = schedule.pop(ClassSet::ALL).filter(|link| link.0 < 3) {
+        while let Some((link, _)) = schedule.pop(ClassSet::ALL).filter(|(link, _)| link.0 < 3) {
             cpu += DEAR;
             schedule.charge(classes[link.0 as usize], DEAR);
             schedule.insert(link, position(link.0 as usize));
@@ -335,7 +385,7 @@ mod tests {
         (1..=100).for_each(|n| {
             schedule.insert(LinkId(n), Position { class: Class::Handshakes, rank: 0 })
         });
-        assert_eq!([(); 4].map(|()| schedule.pop(ClassSet::ALL).unwrap().0), [1, 100, 2, 99]);
+        assert_eq!([(); 4].map(|()| schedule.pop(ClassSet::ALL).unwrap().0.0), [1, 100, 2, 99]);
     }
 
     #[test]

@@ -25,7 +25,7 @@ use crate::link::{Link, Step};
 use crate::listener::Listener;
 use crate::memory::Memory;
 use crate::ready::ReadyLinks;
-use crate::schedule::{Class, ClassSet, Position, Schedule};
+use crate::schedule::{Class, ClassSet, Position, Schedule, Task};
 use crate::socket::Meter;
 use crate::stopwatch::Stopwatch;
 use crate::{Config, Event, Identity, Incoming, LinkError, Traffic};
@@ -46,6 +46,11 @@ const MAX_LINGERING: usize = 256;
 /// Inbound links under one builder's key that are preferred: gossip and a courier's, and the two that
 /// they replace. Stops one builder from taking the time that is kept for all of them.
 const PREFERRED_PER_BUILDER: usize = 4;
+
+/// The memory that one link may be read ahead into, which is more than gossip has under way. Then the totals
+/// beyond which no paying link is, and no preferred one. Stops thousands of couriers with backlogs from filling the memory.
+const AHEAD_BYTES: usize = 2 << 20;
+const TOTAL_AHEAD_BYTES: [usize; 2] = [16 << 20, 32 << 20];
 
 /// The name under which the listener waits for its turns.
 pub(crate) const LISTENER: LinkId = LinkId(u64::MAX);
@@ -76,6 +81,7 @@ pub struct Transport {
     /// Ends to report, at most one for each link.
     failures: VecDeque<(LinkId, LinkError)>,
     memory: Memory,
+    ahead_bytes: usize,
     /// The traffic of links that are gone.
     past_traffic: Traffic,
 }
@@ -101,6 +107,7 @@ impl Transport {
             departures: BTreeSet::new(),
             failures: VecDeque::new(),
             memory: Memory::new(config.max_total_bytes),
+            ahead_bytes: 0,
             past_traffic: Traffic::default(),
             config,
         }
@@ -162,7 +169,7 @@ impl Transport {
                 self.links.get_mut(&link).filter(|link| link.direction == Direction::Outbound)
         {
             dialled.has_spoken = true;
-            dialled.set_purpose(hello.purpose);
+            dialled.account.set_purpose(hello.purpose);
         }
         self.queue(link, |lanes| lanes.send(message));
     }
@@ -212,11 +219,6 @@ impl Transport {
         self.unflushed = kept;
     }
 
-    /// While gossip gathers, its links are not read. Couriers and handshakes are served as ever.
-    pub fn set_gathering(&mut self, is_gathering: bool) {
-        if is_gathering { self.ready.start_gathering() } else { self.ready.end_gathering() }
-    }
-
     /// Reads nothing from a link for a while.
     pub fn pause(&mut self, link: LinkId, until: Moment) {
         let until = self.instant(until);
@@ -264,14 +266,13 @@ impl Transport {
                 return Poll::Ready((Event::Down { link, error }, None));
             }
             self.schedule_woken();
-            let Some(id) = self.schedule.pop(among) else {
+            let Some((id, class)) = self.schedule.pop(among) else {
                 self.ready.notify(cx.waker());
                 return Poll::Pending;
             };
-            let position = self.links.get_mut(&id).and_then(|link| link.position.take());
-            let class = position.map_or(Class::Listener, |position| position.class);
             let event = self.serve(id, class);
             quiet_time += self.charge(id, class);
+            self.reschedule(id);
             if let Some(event) = event {
                 return Poll::Ready((event, Some(class)));
             }
@@ -280,20 +281,19 @@ impl Transport {
         Poll::Pending
     }
 
-    /// Is ready once polling would get somewhere without waiting for a socket.
-    pub(crate) fn poll_work(&mut self, cx: &mut Context<'_>) -> Poll<()> {
-        if self.waiting().is_empty() {
+    /// Is ready once a link waits in one of these classes.
+    pub(crate) fn poll_work(&mut self, among: ClassSet, cx: &mut Context<'_>) -> Poll<()> {
+        if self.waiting().among(among).is_empty() {
             self.ready.notify(cx.waker());
             return Poll::Pending;
         }
         Poll::Ready(())
     }
 
-    /// The classes in which a link waits. A link that has ended counts as a preferred one.
+    /// The classes in which a link waits. The end of a link counts as read ahead.
     pub(crate) fn waiting(&mut self) -> ClassSet {
         self.schedule_woken();
-        let (waiting, has_ends) = (self.schedule.waiting(), !self.failures.is_empty());
-        ClassSet::of(|class| waiting.has(class) || has_ends && class == Class::Preferred)
+        self.schedule.waiting().with(Class::ReadAhead, !self.failures.is_empty())
     }
 
     /// Whether a link waits that we chose, or that has brought fees.
@@ -374,25 +374,53 @@ impl Transport {
             link.account.draw_on(credit, self.stopwatch.last_reading());
         }
         link.account.credit(fee_sat, self.stopwatch.last_reading());
-        if let Some(position) = link.position.as_mut().filter(|_| link.account.class() != class) {
-            self.schedule.remove(id, *position);
-            *position = link.account.position(self.stopwatch.last_reading());
-            self.schedule.insert(id, *position);
+        if link.account.class() != class {
+            link.positions[Task::Any as usize].take().inspect(|old| self.schedule.remove(id, *old));
+            self.reschedule(id);
         }
     }
 
     fn schedule_woken(&mut self) {
-        self.ready.drain(WOKEN_PER_TURN, |id| {
-            if id == LISTENER {
-                return self.schedule.insert(id, Position { class: Class::Listener, rank: 0 });
+        for _ in 0..WOKEN_PER_TURN {
+            match self.ready.pop() {
+                None => return,
+                Some(LISTENER) => {
+                    self.schedule.insert(LISTENER, Position { class: Class::Listener, rank: 0 })
+                }
+                Some(id) => {
+                    self.links.entry(id).and_modify(|link| link.is_woken = true);
+                    self.reschedule(id);
+                }
             }
-            let Some(link) = self.links.get_mut(&id) else { return };
-            let position = match link.account.class() {
-                Class::Handshakes => self.callers.position(link),
-                _ => link.account.position(self.stopwatch.last_reading()),
+        }
+    }
+
+    /// Has each task of a link wait for a turn, if it has anything to do.
+    fn reschedule(&mut self, id: LinkId) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        let usual = match link.account.class() {
+            Class::Handshakes => self.callers.position(link),
+            _ => link.account.position(self.stopwatch.last_reading()),
+        };
+        let has_backlogs = matches!(usual.class.work(), Work::Fresh | Work::Repair);
+        let unread_bytes = link.unread_bytes().filter(|_| has_backlogs);
+        let counted = std::mem::replace(&mut link.ahead_bytes, unread_bytes.unwrap_or(0));
+        self.ahead_bytes = self.ahead_bytes + link.ahead_bytes - counted;
+        let has_room = unread_bytes.is_some_and(|bytes| bytes < AHEAD_BYTES)
+            && self.ahead_bytes < TOTAL_AHEAD_BYTES[usize::from(usual.class == Class::Preferred)];
+        for class in [Class::ReadAhead, Class::Blocks, usual.class] {
+            let task = class.task();
+            let has_work = match (task, unread_bytes) {
+                (Task::Any, None) => link.is_woken || link.has_message(task.lanes()),
+                (_, None) => false,
+                (Task::Any, _) => link.is_woken && !has_room || link.has_message(&[Lane::Usual]),
+                (Task::Blocks, _) => link.has_message(task.lanes()),
+                (Task::ReadAhead, _) => link.is_woken && has_room || link.has_message(task.lanes()),
             };
-            self.schedule.insert(id, *link.position.insert(position));
-        });
+            if has_work && let position @ None = &mut link.positions[task as usize] {
+                self.schedule.insert(id, *position.insert(Position { class, ..usual }));
+            }
+        }
     }
 
     /// Charges the stopwatch's lap to a class and, if it is still there, a link. A handshake is not
@@ -415,16 +443,16 @@ impl Transport {
             return self.listener.as_mut()?.take_turn().map(Event::Incoming);
         }
         let link = self.links.get_mut(&id)?;
+        link.positions[class.task() as usize] = None;
         let now = self.stopwatch.last_reading();
         // Otherwise one fee would buy a turn for each of an identity's links.
         if class.is_proven()
             && link.account.class() != Class::Preferred
             && !link.account.has_credit()
         {
-            link.forgo_turn();
             return None;
         }
-        let event = match link.take_turn() {
+        let event = match link.take_turn(class.task()) {
             Poll::Pending if link.account.class() == Class::Handshakes && link.has_sent() => {
                 self.callers.note_answer(id, link.address).and_then(|it| self.remove(it));
                 None
@@ -462,7 +490,7 @@ impl Transport {
                 if !std::mem::replace(&mut link.has_spoken, true)
                     && let Message::Peer(PeerMessage::Hello(hello)) = &message
                 {
-                    link.set_purpose(hello.purpose);
+                    link.account.set_purpose(hello.purpose);
                     let courier = link.peer.filter(|_| !link.account.is_gossip());
                     if let Some(purse) = courier.and_then(|(id, key)| self.payers.welcome(id, key))
                     {
@@ -525,9 +553,8 @@ impl Transport {
 
     fn remove(&mut self, id: LinkId) -> Option<Box<Link>> {
         let mut link = self.links.remove(&id)?;
-        if let Some(position) = link.position {
-            self.schedule.remove(id, position);
-        }
+        link.positions.iter().flatten().for_each(|position| self.schedule.remove(id, *position));
+        self.ahead_bytes -= link.ahead_bytes;
         self.callers.remove(id);
         self.dials.remove(&id);
         self.memory.update(&mut link.holding, 0);
@@ -572,7 +599,7 @@ mod tests {
                     },
                 }
             }
-            node.links.get_mut(&link).unwrap().set_purpose(if is_gossip(link.0) {
+            node.links.get_mut(&link).unwrap().account.set_purpose(if is_gossip(link.0) {
                 Purpose::Gossip
             } else {
                 Purpose::Courier

@@ -45,7 +45,7 @@ impl GroupMessage {
     }
 
     pub(crate) fn lane(&self) -> Lane {
-        Lane::Urgent
+        Lane::Usual
     }
 
     pub(crate) fn write(&self, writer: &mut impl Writer) {

@@ -1,10 +1,19 @@
-//! The two queues of a link.
+//! The queues of a link.
 
-/// A link keeps messages in order within a lane, and lets urgent ones overtake bulk.
+/// A link keeps messages in order within a lane. Once it has been greeted, each lane overtakes those after it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
-    /// Packages, and everything small.
-    Urgent,
+    /// Rescues that are being carried, and their receipts.
+    Express,
+    /// What is said and asked about the chain.
+    Tip,
+    /// All the rest.
+    Usual,
     /// The contents of blocks.
     Bulk,
+}
+
+impl Lane {
+    /// Each is at its own number.
+    pub const ALL: [Self; 4] = [Self::Express, Self::Tip, Self::Usual, Self::Bulk];
 }

@@ -89,11 +89,9 @@ impl Message {
         match self {
             Self::Block(message) => message.lane(),
             Self::Group(message) => message.lane(),
-            Self::Peer(_)
-            | Self::Gossip(_)
-            | Self::Courier(_)
-            | Self::Heartbeat(_)
-            | Self::Carry(_) => Lane::Urgent,
+            Self::Carry(_) if self.is_express() => Lane::Express,
+            Self::Heartbeat(_) => Lane::Tip,
+            Self::Peer(_) | Self::Gossip(_) | Self::Courier(_) | Self::Carry(_) => Lane::Usual,
         }
     }
 

@@ -40,7 +40,7 @@ pub struct Reader {
     cipher: Cipher,
     /// Decrypted bytes that are not a whole segment yet.
     segments: Vec<u8>,
-    lanes: [Vec<u8>; 2],
+    lanes: [Vec<u8>; 4],
 }
 
 /// One direction's key, and the number of its next record.
@@ -142,9 +142,9 @@ impl Reader {
             let mut rest = &self.segments[..];
             while let Some((header, body)) = rest.split_first_chunk()
                 && let header = usize::from(u16::from_le_bytes(*header))
-                && let Some((segment, after)) = body.split_at_checked(header & 0x7fff)
+                && let Some((segment, after)) = body.split_at_checked(header & 0x3fff)
             {
-                self.lanes[header >> 15].extend_from_slice(segment);
+                self.lanes[header >> 14].extend_from_slice(segment);
                 rest = after;
             }
             self.segments = rest.to_vec();

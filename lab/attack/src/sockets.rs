@@ -21,7 +21,7 @@ pub(super) async fn drive(
     while Instant::now() < end && !is_done(attacker.tally()) {
         while let Some(next) = attacker.poll_move() {
             match next {
-                Move::Raw(link, bytes) => transport.send_frame(link, Lane::Urgent, &bytes),
+                Move::Raw(link, bytes) => transport.send_frame(link, Lane::Usual, &bytes),
                 Move::Output(Output::Link(action)) => transport.apply(action),
                 Move::Output(Output::Job(job)) => _ = jobs.spawn_blocking(|| job.run()),
                 // It has no wallet and no disk.

@@ -27,6 +27,7 @@ use super::member::{MemberRequest, error_of};
 use super::methods::table;
 use super::plan::{Cost, Finish, Outcome, Plan, Read};
 use super::reply::{Draft, Reply, on_worker};
+use crate::handle::Haste;
 use crate::stages::{self, Stage};
 
 /// A larger body is decoded on a worker thread, so that it holds up no other connection.
@@ -177,9 +178,14 @@ async fn submit_together(
         Some(batch) => Call::Batched(batch, Box::new(call)),
         None => call,
     };
+    let haste = match lane {
+        Lane::Payments if may_wait => Haste::Gathered,
+        Lane::Payments => Haste::Payment,
+        _ => Haste::Rescue,
+    };
     let pending: Vec<_> = calls
         .into_iter()
-        .map(|(call, finish)| (backend.node.call_when(in_order(call), may_wait), finish))
+        .map(|(call, finish)| (backend.node.submit(in_order(call), haste), finish))
         .collect();
     let mut outcomes = Vec::with_capacity(pending.len());
     // The last is answered last. Waiting for it first spares the main loop waking this thread for each.

@@ -1,33 +1,102 @@
-//! A transport that moves between threads.
+//! A transport as a main loop uses it, on either thread.
 
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_relay::LinkAction;
 use ferro_relay::scheduler::Work;
+use ferro_relay::{CloseReason, LinkAction};
 use ferro_transport::{Config, Event, Identity, Links, Transport};
-use ferro_wire::peers::PeerMessage;
-use ferro_wire::{Contact, LinkId, Moment};
+use ferro_wire::heartbeat::HeartbeatMessage;
+use ferro_wire::peers::{Hello, PeerMessage};
+use ferro_wire::{Contact, LinkId, Message, Moment, Purpose, VERSION};
+use tokio::runtime::{Builder, Runtime};
 
 const MESSAGES: u32 = 20_000;
 const PATIENCE: Duration = Duration::from_secs(120);
 
-/// It dials itself. The inbound end keeps earning credit and spending it, and so changes class too.
-#[test]
-fn no_message_is_lost_or_overtaken_while_the_links_change_threads() {
-    let runtime =
-        Arc::new(tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap());
-    let (_entered, identity) = (runtime.enter(), Identity::from_secret([1; 32]));
+const LINKS: [LinkId; 2] = [LinkId(1), LinkId(2)];
+
+fn runtime() -> Arc<Runtime> {
+    Arc::new(Builder::new_current_thread().enable_all().build().unwrap())
+}
+
+/// The first of [`LINKS`] is the outbound end.
+fn dial_itself(runtime: &Arc<Runtime>) -> Links {
+    let identity = Identity::from_secret([1; 32]);
     let mut transport =
         Transport::new(&identity, Config { handshake_timeout: PATIENCE, ..Config::default() });
     let address = transport.listen(([127, 0, 0, 1], 0).into()).unwrap();
-    let (mut links, [outbound, inbound]) =
-        (Links::new(transport, runtime.clone()), [1, 2].map(LinkId));
-    links.apply(LinkAction::Dial {
-        link: outbound,
-        contact: Contact { id: identity.id(), address },
-    });
+    transport.dial(LINKS[0], Contact { id: identity.id(), address });
+    Links::new(transport, runtime.clone())
+}
+
+#[test]
+fn the_chains_lane_is_read_past_a_backlog_and_the_hang_up_is_not() {
+    let [outbound, inbound] = LINKS;
+    let hello = Hello {
+        version: VERSION,
+        network: 1,
+        purpose: Purpose::Gossip,
+        listen_port: 0,
+        insists: false,
+    };
+    let question = Message::from(HeartbeatMessage::Ask(Default::default(), 1));
+    let backlog = (0..2_000).map(|nonce| PeerMessage::Ping(nonce).into());
+    let sent = Vec::from_iter(backlog.chain([question]));
+    for has_thread in [false, true] {
+        let runtime = runtime();
+        let _entered = runtime.enter();
+        let (mut links, mut received) = (dial_itself(&runtime), Vec::new());
+        links.set_thread(has_thread);
+        loop {
+            assert!(links.now() < Moment::START + PATIENCE, "it is stuck at {}", received.len());
+            // The backlog's class gets no turn until it has been overtaken.
+            let mut waiting = links.waiting();
+            waiting[Work::Fresh as usize] &= !received.is_empty();
+            let Some(work) = Work::ALL.into_iter().find(|work| waiting[*work as usize]) else {
+                links.flush();
+                links.look();
+                continue;
+            };
+            match links.next_event(work) {
+                Some(Event::Incoming(incoming)) => links.accept(inbound, incoming),
+                Some(Event::Up { link, .. }) if link == outbound => {
+                    links.apply(LinkAction::Send {
+                        link,
+                        message: PeerMessage::Hello(hello).into(),
+                    });
+                }
+                Some(Event::Message { link, .. }) if link == inbound => {
+                    for message in sent.iter().cloned() {
+                        links.apply(LinkAction::Send { link, message });
+                        links.flush();
+                    }
+                }
+                Some(Event::Message { message, .. }) => {
+                    received.push(message);
+                    links.apply(LinkAction::Close {
+                        link: inbound,
+                        reason: CloseReason::Unwanted("done"),
+                    });
+                    links.flush();
+                    links.look();
+                }
+                Some(Event::Down { .. }) => break,
+                _ => {}
+            }
+        }
+        received.rotate_left(1);
+        assert!(received == sent, "{} messages came", received.len());
+    }
+}
+
+/// The inbound end keeps earning credit and spending it, and so changes class too.
+#[test]
+fn no_message_is_lost_or_overtaken_while_the_links_change_threads() {
+    let runtime = runtime();
+    let _entered = runtime.enter();
+    let (mut links, [outbound, inbound]) = (dial_itself(&runtime), LINKS);
     let (ping, mut received) = (|nonce| PeerMessage::Ping(nonce).into(), 0);
     while received < MESSAGES {
         assert!(links.now() < Moment::START + PATIENCE, "it is stuck at {received}");

@@ -180,7 +180,7 @@ impl BlockMessage {
     /// Responses share one lane, small ones too, because they must stay in order.
     pub(crate) fn lane(&self) -> Lane {
         match self {
-            Self::Tip { .. } | Self::Request(_) | Self::Plea(_) | Self::Held(_) => Lane::Urgent,
+            Self::Tip { .. } | Self::Request(_) | Self::Plea(_) | Self::Held(_) => Lane::Tip,
             Self::Response(_) => Lane::Bulk,
         }
     }

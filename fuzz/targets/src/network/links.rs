@@ -98,7 +98,7 @@ impl World {
                 self.feed(end.host, Input::LinkDown(end.link));
             }
             2 => {
-                let urgent = inbox.iter().position(|message| message.lane() == Lane::Urgent);
+                let urgent = inbox.iter().position(|message| message.lane() != Lane::Bulk);
                 if let Some(message) = urgent.and_then(|at| inbox.remove(at)) {
                     self.feed(end.host, Input::Message(end.link, message));
                 }

@@ -26,8 +26,8 @@ pub(super) struct Wire {
     pub(super) unread_bytes: u32,
     /// Frames that are in the card, or wait for the processor. No later one may overtake them.
     pub(super) frames_coming: u32,
-    /// The events that wait for the processor.
-    pub(super) due: VecDeque<Scheduled>,
+    /// The events that wait for the processor: the rescues and the blocks that are read ahead, and the rest.
+    pub(super) due: [VecDeque<Scheduled>; 3],
     /// The time that its fees have bought.
     pub(super) credit: Duration,
 }
@@ -63,7 +63,7 @@ impl Card {
         bytes: u32,
     ) -> Moment {
         match lane {
-            Lane::Urgent => {
+            Lane::Express | Lane::Tip | Lane::Usual => {
                 let piece = (self.bulk_free - now).min(takes(BULK_PIECE_BYTES));
                 self.urgent_free = self.urgent_free.max(now + piece) + takes(bytes);
                 if self.bulk_free > now {

@@ -6,10 +6,13 @@ use std::time::Duration;
 
 use ferro_node::Input;
 use ferro_relay::scheduler::{Scheduler, Source, Turn, Work};
-use ferro_wire::{LinkId, Moment, Purpose};
+use ferro_wire::{Lane, LinkId, Message, Moment, Purpose};
 
 use super::{Host, Surroundings};
 use crate::engine::event::{Event, Scheduled};
+
+/// The queue of a wire's events that are not read ahead. The others have the numbers of their classes of work.
+const USUAL: usize = Work::Fresh as usize;
 
 /// Events whose time has come.
 #[derive(Default)]
@@ -20,8 +23,8 @@ pub(super) struct Backlog {
 }
 
 enum Waiter {
-    /// Its wire has the events.
-    Link(LinkId),
+    /// Its wire has the events, in the queue with this number.
+    Link(LinkId, usize),
     Caller(Scheduled),
 }
 
@@ -49,11 +52,13 @@ impl Host {
                 | Event::Received { to, .. }
                 | Event::Resume { to }
                 | Event::Reset { to }
-                    if let Some(wire) = self.wire(to) =>
+                    if self.wire(to).is_some() =>
                 {
-                    wire.due.push_back(scheduled);
-                    if wire.due.len() == 1 {
-                        self.queue_link(to.link);
+                    let queue = self.queue_for(to.link, &scheduled.event);
+                    let due = &mut self.wire(to).expect("it was just there").due[queue];
+                    due.push_back(scheduled);
+                    if due.len() == 1 {
+                        self.queue_link(to.link, queue);
                     }
                 }
                 _ => self.handle(*scheduled.event, scheduled.at, world),
@@ -81,7 +86,7 @@ impl Host {
         };
         match waiter {
             Some(Waiter::Caller(scheduled)) => self.handle(*scheduled.event, scheduled.at, world),
-            Some(Waiter::Link(link)) => self.serve_link(link, world),
+            Some(Waiter::Link(link, queue)) => self.serve_link(link, queue, world),
             None => self.feed(Input::Work(work), world.atlas.costs.turn, world),
         }
         self.backlog.scheduler.charge(turn, self.now - began);
@@ -95,26 +100,42 @@ impl Host {
         }
     }
 
-    fn serve_link(&mut self, link: LinkId, world: &mut Surroundings<'_>) {
+    fn serve_link(&mut self, link: LinkId, queue: usize, world: &mut Surroundings<'_>) {
         let (began, wire) = (self.now, self.links.wires.get_mut(&link));
-        let Some(scheduled) = wire.and_then(|wire| wire.due.pop_front()) else { return };
+        let Some(scheduled) = wire.and_then(|wire| wire.due[queue].pop_front()) else { return };
         self.handle(*scheduled.event, scheduled.at, world);
         let Some(wire) = self.links.wires.get_mut(&link) else { return };
         wire.credit = wire.credit.saturating_sub(self.now - began);
-        if wire.due.is_empty() { wire.due.shrink_to_fit() } else { self.queue_link(link) }
+        let due = &mut wire.due[queue];
+        if due.is_empty() { due.shrink_to_fit() } else { self.queue_link(link, queue) }
     }
 
-    fn queue_link(&mut self, link: LinkId) {
+    /// As in the transport, a proven link that has been greeted is read ahead.
+    fn queue_for(&self, link: LinkId, event: &Event) -> usize {
+        let Event::Received { frame, .. } = event else { return USUAL };
+        match frame.content.as_ref().map_or(Lane::Usual, Message::lane) {
+            Lane::Usual => USUAL,
+            _ if !matches!(self.work_of(link), Work::Fresh | Work::Repair) => USUAL,
+            Lane::Express => Work::Rescues as usize,
+            Lane::Tip | Lane::Bulk => Work::Tip as usize,
+        }
+    }
+
+    fn queue_link(&mut self, link: LinkId, queue: usize) {
+        let work = if queue == USUAL { self.work_of(link) as usize } else { queue };
+        self.backlog.links[work].push_back(Waiter::Link(link, queue));
+    }
+
+    fn work_of(&self, link: LinkId) -> Work {
         let wire = &self.links.wires[&link];
         let peer = self.node().and_then(|node| node.peers().info(link)).map(|info| info.peer);
         let is_chosen = wire.is_outbound || peer.is_some_and(|peer| peer.is_builder);
-        let work = match peer.map(|peer| peer.purpose) {
+        match peer.map(|peer| peer.purpose) {
             None if self.node().is_some_and(|node| node.is_group_link(link)) => Work::Rescues,
             _ if !is_chosen && wire.credit.is_zero() => Work::Strangers,
             Some(Purpose::Gossip) => Work::Fresh,
             Some(Purpose::Courier) if !is_chosen => Work::Repair,
             _ => Work::Rescues,
-        };
-        self.backlog.links[work as usize].push_back(Waiter::Link(link));
+        }
     }
 }

@@ -47,7 +47,7 @@ impl Host {
         }
         wire.frames_coming += 1;
         let costs = &world.atlas.costs;
-        let lane = frame.content.as_ref().map_or(Lane::Urgent, Message::lane);
+        let lane = frame.content.as_ref().map_or(Lane::Usual, Message::lane);
         let through = self.links.downlink.pass(at, lane, |n| costs.on_the_wire(n), frame.bytes);
         self.schedule(through, Event::Received { to, frame });
     }
@@ -182,7 +182,7 @@ impl Host {
             self.spend(costs.write);
         }
         self.spend(costs.kilobyte * bytes / 1000);
-        let lane = content.as_ref().map_or(Lane::Urgent, Message::lane);
+        let lane = content.as_ref().map_or(Lane::Usual, Message::lane);
         let leaves = self.links.uplink.pass(self.now, lane, |n| costs.on_the_wire(n), bytes);
         let frame = Frame { content, bytes, starts_write };
         self.post(to.host, leaves, Event::Arrived { to, from, frame }, world);
