@@ -3,7 +3,7 @@
 use crate::blocks::BlockMessage;
 use crate::carry::{CarryMessage, Request};
 use crate::codec::{ByteCounter, Compactor};
-use crate::courier::{Answer, CourierMessage};
+use crate::courier::CourierMessage;
 use crate::gossip::GossipMessage;
 use crate::group::GroupMessage;
 use crate::heartbeat::HeartbeatMessage;
@@ -95,21 +95,17 @@ impl Message {
         }
     }
 
-    /// Whether this is a wallet's package on its quickest way to a builder.
+    /// Whether this is a wallet's package on its quickest way to a builder, or a signed answer to one.
     pub fn is_express(&self) -> bool {
-        if let Self::Carry(CarryMessage::Request(request)) = self {
-            return request.is_urgent;
+        match self {
+            Self::Carry(CarryMessage::Request(request)) => request.is_urgent,
+            Self::Carry(CarryMessage::Reply(_, statement)) => statement.is_urgent,
+            _ => matches!(
+                self,
+                Self::Courier(CourierMessage::Offer(..))
+                    | Self::Gossip(GossipMessage::Push(_) | GossipMessage::Eager(_))
+            ),
         }
-        matches!(
-            self,
-            Self::Courier(CourierMessage::Offer(..))
-                | Self::Gossip(GossipMessage::Push(_) | GossipMessage::Eager(_))
-        )
-    }
-
-    /// Whether nobody acts on it, so that it may wait some milliseconds to share a write.
-    pub fn can_wait(&self) -> bool {
-        matches!(self, Self::Courier(CourierMessage::Receipt(_, Answer::Holding)))
     }
 
     fn write_compact(&self, writer: &mut impl Writer) {

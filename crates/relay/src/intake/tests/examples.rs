@@ -64,8 +64,8 @@ fn a_rescue_does_not_wait_for_a_heavy_check() {
 fn the_nodes_own_check_goes_before_everything_queued() {
     let mut rig = Rig::new();
     let stranger = rig.open(Purpose::Gossip);
-    (10..1_000).for_each(|coin| _ = rig.submit(stranger, &[spend([coin]).fee_sat(900).build()], 0));
-    (0..MAX_LIGHT_JOBS).for_each(|_| _ = rig.slice());
+    (10..3_000).for_each(|coin| _ = rig.submit(stranger, &[spend([coin]).fee_sat(900).build()], 0));
+    (0..3 * MAX_LIGHT_JOBS).for_each(|_| _ = rig.slice());
     let mut running: Vec<_> = std::iter::from_fn(|| rig.intake.poll_job()).collect();
     assert_eq!(running.len(), MAX_LIGHT_JOBS);
     rig.intake.verify(7, rig.pool.signature_check(&rescue(0), &rig.view).unwrap());
