@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-311 of 330 are fixed, and 8 are physical limits.
+312 of 331 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -108,6 +108,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [bumped-payment-comes-back](bumped-payment-comes-back.md) | 2 | wrong answer | fixed |
 | [cheaper-bump-passes-after-a-start](cheaper-bump-passes-after-a-start.md) | 2 | wrong answer | fixed |
 | [child-is-judged-without-its-uncles](child-is-judged-without-its-uncles.md) | 2 | wrong answer | fixed |
+| [child-of-a-just-evicted-parent-is-refused](child-of-a-just-evicted-parent-is-refused.md) | 2 | wrong answer | fixed |
 | [confirmed-ladder-is-called-invalid](confirmed-ladder-is-called-invalid.md) | 2 | wrong answer | fixed |
 | [conflict-in-a-wide-family-goes-unseen](conflict-in-a-wide-family-goes-unseen.md) | 2 | wrong answer | fixed |
 | [conflicted-record-reads-as-waiting](conflicted-record-reads-as-waiting.md) | 2 | wrong answer | fixed |

@@ -8,7 +8,7 @@ use ferro_sync::blocks::Blocks;
 use ferro_sync::readiness::{Action, Context, PAUSE, Readiness, Unready};
 use ferro_wire::{Clock, Moment};
 
-use crate::{LadderVerdict, Node, Output, Reply, SavedReply};
+use crate::{Node, Output, Reply};
 
 /// An idle node runs this often, or it could not tell a short pause from its own sleep.
 const PULSE: Duration = Duration::from_millis(250);
@@ -77,12 +77,8 @@ impl Node {
 
     /// The reply, unless it is a refusal that the blocks which a stale relay has missed could undo.
     pub(crate) fn unless_stale(&self, reply: Reply) -> Reply {
-        let (Reply::Saved(SavedReply::Judged(Err(refusal)))
-        | Reply::Saved(SavedReply::Ladder(Ok(LadderVerdict { verdict: Err(refusal), .. })))) =
-            &reply
-        else {
-            return reply;
-        };
+        let Reply::Saved(saved) = &reply else { return reply };
+        let Some(refusal) = saved.refusal() else { return reply };
         let is_in_doubt =
             depends_on_tip(refusal.reason) && self.readiness.doubts_refusals(&self.situation());
         if is_in_doubt { Reply::NotReady(Unready::Stale) } else { reply }

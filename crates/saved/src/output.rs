@@ -56,3 +56,15 @@ pub enum Reply {
     /// The change is on disk, and so many outpoints are watched.
     Watching(Result<usize, WatchLimit>),
 }
+
+impl Reply {
+    /// Why a package or a ladder was refused, if it was.
+    pub fn refusal(&self) -> Option<&Refusal> {
+        match self {
+            Self::Judged(verdict) | Self::Ladder(Ok(LadderVerdict { verdict, .. })) => {
+                verdict.as_ref().err()
+            }
+            _ => None,
+        }
+    }
+}

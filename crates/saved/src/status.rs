@@ -200,7 +200,7 @@ pub(super) fn kept_out(
     chain: &dyn ChainView,
 ) -> Result<Vec<Tx>, StorageError> {
     for (slot, entry) in reconciler.records.catalog.find(Subject::Tx(txid)) {
-        if !entry.is_open() || entry.state == State::Pooled || pool.contains(&txid) {
+        if !entry.is_open() || pool.contains(&txid) {
             continue;
         }
         let record = reconciler.records.get(slot)?;
@@ -208,10 +208,20 @@ pub(super) fn kept_out(
         let is_shown =
             shown.any(|it| it == txid) || record.ancestors.iter().any(|it| it.txid() == txid);
         let outlook = RungOutlook::of([txid], &record, pool, chain);
-        if is_shown && outlook.is_open() {
+        // The pool's log may be unread, and a record does not note why it has left.
+        let has_rival = |tx: &Tx| {
+            !pool.contains(&tx.txid()) && tx.outpoints().any(|coin| pool.spender(&coin).is_some())
+        };
+        let is_replaced = !entry.is_under_floor
+            && entry.state != State::Unjudged
+            && outlook.unconfirmed.iter().any(has_rival);
+        if is_shown && outlook.is_open() && !is_replaced {
             let siblings = paying_siblings(&reconciler.records, &outlook.unconfirmed, pool, chain)?;
             // Without its siblings, it may not even pay the minimum.
-            if may_be_kept_out(entry) || !siblings.is_empty() && outlook.dormancy().is_none() {
+            if may_be_kept_out(entry)
+                || entry.state == State::Pooled
+                || !siblings.is_empty() && outlook.dormancy().is_none()
+            {
                 return Ok([outlook.unconfirmed, siblings].concat());
             }
         }

@@ -21,6 +21,7 @@ use super::stop::Stop;
 use super::{Calls, Checking, Halt, Step, Waiting, failure_of, import};
 use crate::catalog::Entry;
 use crate::context::Context;
+use crate::disk::format::Note;
 use crate::reconciler::Reconciler;
 use crate::records::Records;
 use crate::{CallId, Import, Reply, StorageError, WriteId};
@@ -229,9 +230,7 @@ impl Calls {
         // Pairing gives a call members that it has not claimed, so the line may have let a rival by.
         let horizon = self.sequencer.horizon(saving.call.position, reconciler);
         if !saving.still_holds(&horizon, reconciler, cx) {
-            self.writing.remove(&saving.entries);
-            let write = delete(&saving.entries, reconciler);
-            self.direct.pending.push_back((write, Pending::Retract(ticket, saving)));
+            self.retract(ticket, saving, reconciler);
             return false;
         }
         // The answers of its first check may have been lost meanwhile, or it may have come to need more.
@@ -246,18 +245,38 @@ impl Calls {
             self.direct.pending.push_back((write, Pending::Save(ticket, saving)));
             return false;
         }
+        let written = saving.draft.note;
+        let verdict = admit(&mut saving.draft, reconciler, cx);
+        // An ancestor has left the pool during the write. It may still count, as one that is saved here.
+        let refusal = verdict.as_ref().err().and_then(|reply| reply.refusal());
+        let mut missing = refusal.into_iter().flat_map(|refusal| &refusal.missing);
+        if missing.any(|coin| saving.draft.body.record.find(&coin.txid).is_some()) {
+            self.retract(ticket, saving, reconciler);
+            return false;
+        }
         self.writing.remove(&saving.entries);
-        self.take_effect(*saving, reconciler, cx);
+        match verdict {
+            Ok(reply) => self.take_effect((*saving, written), reply, reconciler, cx),
+            Err(refusal) => self.undo(saving.call.id, *refusal, saving.entries, reconciler, cx),
+        }
         true
     }
 
-    fn take_effect(&mut self, saving: Saving, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
-        let Saving { call: Waiting { id, .. }, mut draft, remainders, entries, .. } = saving;
-        let written = draft.note;
-        let mut reply = match admit(&mut draft, reconciler, cx) {
-            Ok(reply) => reply,
-            Err(refusal) => return self.undo(id, *refusal, entries, reconciler, cx),
-        };
+    fn retract(&mut self, ticket: Ticket, saving: Box<Saving>, reconciler: &mut Reconciler) {
+        self.writing.remove(&saving.entries);
+        let write = delete(&saving.entries, reconciler);
+        self.direct.pending.push_back((write, Pending::Retract(ticket, saving)));
+    }
+
+    /// `written` is the note that the disk has.
+    fn take_effect(
+        &mut self,
+        (saving, written): (Saving, Note),
+        mut reply: Reply,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) {
+        let Saving { call: Waiting { id, .. }, draft, remainders, entries, .. } = saving;
         let Draft { body, note, relations, then, needs_blocks, .. } = draft;
         let own = Save { body, note, repeats: relations.repeats };
         let saves = entries.iter().copied().zip([own].into_iter().chain(remainders));

@@ -523,6 +523,27 @@ fn a_line_of_change_can_go_on_from_a_kept_out_fan() {
 }
 
 #[test]
+fn a_child_is_saved_at_whatever_moment_junk_evicts_its_saved_parent() {
+    for moment in 0..3 {
+        let mut rig = Rig::new(Limits { max_vbytes: 10_000, ..Limits::default() });
+        rig.going_price = Some(FeeRate::new(2, 1));
+        let parent = spend(&[coin(0)], 1_000).pad(200).build();
+        let child = spend(&[Utxo::of(&parent, 0)], 500).build();
+        let junk = spend(&[coin(9)], 9_000_000).pad(9_800).build();
+        rig.submit(&[&parent]).unwrap();
+        match moment {
+            0 => _ = rig.pool.submit(std::slice::from_ref(&junk), &rig.chain, Options::default()),
+            1 => _ = rig.relay(&[&junk]),
+            _ => {}
+        }
+        let call = rig.send(&[&child]);
+        assert!(rig.relay(&[&junk]) && !rig.pool.contains(&parent.txid()));
+        assert_eq!(rig.verdict(call).err(), None, "at moment {moment}");
+        assert_eq!(rig.state(&child), Some(PackageState::Waiting));
+    }
+}
+
+#[test]
 fn the_background_pass_brings_back_what_nothing_woke() {
     let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
     rig.settings.rechecks_per_s = 1;
