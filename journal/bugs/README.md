@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-312 of 332 are fixed, and 8 are physical limits.
+315 of 332 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -152,10 +152,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [waiting-stays-the-last-word](waiting-stays-the-last-word.md) | 2 | wrong answer | fixed |
 | [blocked-log-hangs-the-node](blocked-log-hangs-the-node.md) | 2 | crash or hang | fixed |
 | [builders-turns-go-wrong](builders-turns-go-wrong.md) | 2 | crash or hang, broken promise | fixed |
-| [damaged-chain-ends-the-process](damaged-chain-ends-the-process.md) | 2 | crash or hang, broken promise | **open** |
+| [damaged-chain-ends-the-process](damaged-chain-ends-the-process.md) | 2 | crash or hang, broken promise | fixed |
 | [first-dials-jam-a-builder](first-dials-jam-a-builder.md) | 2 | crash or hang, broken promise | fixed |
 | [island-stays-apart](island-stays-apart.md) | 2 | crash or hang | fixed |
-| [lost-blocks-stop-the-builders](lost-blocks-stop-the-builders.md) | 2 | crash or hang, broken promise | **open** |
+| [lost-blocks-stop-the-builders](lost-blocks-stop-the-builders.md) | 2 | crash or hang, broken promise | fixed |
 | [never-turns-to-a-good-source](never-turns-to-a-good-source.md) | 2 | crash or hang | fixed |
 | [no-start-without-writing](no-start-without-writing.md) | 2 | crash or hang, broken promise | fixed |
 | [one-wrong-clock-stops-blocks](one-wrong-clock-stops-blocks.md) | 2 | crash or hang, broken promise | fixed |
@@ -206,7 +206,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [far-branches-pile-up](far-branches-pile-up.md) | 3 | security | fixed |
 | [old-tips-have-blocks-listed-again](old-tips-have-blocks-listed-again.md) | 3 | security | fixed |
 | [stranger-silences-a-plea](stranger-silences-a-plea.md) | 3 | security | fixed |
-| [unchecked-branch-empties-a-pruned-relay](unchecked-branch-empties-a-pruned-relay.md) | 3 | crash or hang, security | **open** |
+| [unchecked-branch-empties-a-pruned-relay](unchecked-branch-empties-a-pruned-relay.md) | 3 | crash or hang, security | fixed |
 | [abandonment-misses-a-package-after-many-restarts](abandonment-misses-a-package-after-many-restarts.md) | 3 | wrong answer | fixed |
 | [backup-replaces-a-link](backup-replaces-a-link.md) | 3 | wrong answer | fixed |
 | [batch-is-run-twice-behind-an-unseen-package](batch-is-run-twice-behind-an-unseen-package.md) | 3 | wrong answer | fixed |

@@ -1,17 +1,13 @@
 # damaged-chain-ends-the-process
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** crash or hang, broken promise
 - **Found by:** a check of clients' records against the promises
 - **Cases:** none
-- **Tests:** `damaged_coins_do_not_end_a_node`
+- **Tests:** `damaged_coins_do_not_end_a_node`, `a_node_with_damaged_coins_saves_offers_and_climbs_until_it_has_new_ones`
 
-## Known issue
-
-A node exits if its chain's files are damaged or unreadable, and offers none of its packages until it is started again. Run it under a supervisor, such as the unit in `deploy`, and restart a builder once its disk is back.
-
-## Conditions
+## How it showed
 
 A node exits if its coins are damaged, if its chain is unreadable, or when it gives up a lost block, although no fault should make a node exit. Nothing looks after its packages until it is started again, which the unit in `deploy` does after 2 s. Use that unit or another supervisor. A builder that is started during a lasting outage of `chain/` goes on without its chain until it is restarted, so restart it once the disk is back.
 
@@ -30,6 +26,14 @@ The node ran its own command again, in the same process: from a panic hook after
 
 The hook also swallowed the panic that other tests look for. Their checks that the node did not die became vacuous: the steps of a case of [read-error-aborts-the-node](read-error-aborts-the-node.md) passed while the node panicked. `ferro faults` could not see a restart on a full disk, which took no log line.
 
-## Left to try
+## Fix
 
-The same restart, with the signals ignored first, the configuration and key read inside the retry, and the `exec` made by a thread at nice 0. A node that started without its chain must try the files again. Every check that a node did not die must also see a restart, by a sign that needs no disk.
+A coin that cannot be read counts as missing, so nothing is accepted on its account. From then on every read, status and refusal is -28, and no record is taken for conflicted. The node goes on
+saving, offering and climbing. A job looks at the disk every 2 s, and nothing more happens while that is away or read-only. So no start meets the outage.
+
+The node then makes new coins from a [snapshot](../snapshots.md), beside the old, and restarts itself from the main thread. With a short chain or no snapshot it restarts at once, and validates its own blocks again.
+
+## Cost
+
+A package that spends an unreadable coin gets -28 until then. The restart ends the clients' connections and empties the pool. A block that becomes unreadable between two reads of one reorganization
+still restarts the node at once. A builder that its operator starts during an outage of `chain/` still goes on without that chain.

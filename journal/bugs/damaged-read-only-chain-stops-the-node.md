@@ -5,7 +5,7 @@
 - **Kind:** crash or hang
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** `damaged_coins_on_a_read_only_disk_stop_no_rebroadcast`
-- **Tests:** `damaged_coins_are_set_aside_although_the_disk_cannot_be_written`
+- **Tests:** `damaged_coins_call_for_no_restart_while_the_disk_cannot_be_written`, `a_node_with_damaged_coins_saves_offers_and_climbs_until_it_has_new_ones`
 
 ## How it showed
 
@@ -24,3 +24,7 @@ A first try made that decision when the main loop ended. The case showed that a 
 ## Cost
 
 Such a node is like one with an empty disk that takes no block. It follows its peers in memory as far as that goes, and signs nothing, until the disk is mended and it is restarted. With nobody to ask it answered from height 0, and [now waits](damaged-coins-cost-every-block.md). The upgrade of a directory of e160449 still needs a disk that can be written, as that program did to run at all. It fails with an error, and loses nothing.
+
+## Later
+
+That restart is gone. The node [goes on with its damaged coins](damaged-chain-ends-the-process.md) until the disk can be written.

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a model review of the fixes
 - **Cases:** none
-- **Tests:** `a_block_that_takes_forty_seconds_on_each_link_crosses_a_row`, `a_large_block_crosses_although_the_builder_turns_from_one_row_to_the_next`
+- **Tests:** `a_large_block_crosses_pruned_relays_on_slow_links`
 
 ## How it showed
 
@@ -24,3 +24,7 @@ A relay goes on for five minutes after the last plea, unless another builder is 
 
 A relay holds up to 256 MiB for five minutes after the builder has caught up, and a second builder may wait 30 s for it to let go. Each row that the builder turns to fetches the same blocks.
 Two builders that plead to one relay at once still take turns of 30 s, in which a block has to cross a link.
+
+## Later
+
+No relay fetches pruned blocks again any more, and pleas are gone. A relay hands over its [snapshot](../snapshots.md) and the blocks that follow it.

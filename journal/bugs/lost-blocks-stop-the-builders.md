@@ -1,17 +1,13 @@
 # lost-blocks-stop-the-builders
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** crash or hang, broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `builders_that_lose_the_only_whole_chains_come_back_unaided`, `a_builder_that_goes_on_without_lost_blocks_is_offered_the_rescues_that_they_held`, `a_rescue_that_lost_blocks_had_conflicted_is_offered`, `a_rescue_is_offered_with_the_parent_that_lost_blocks_held`, `a_payment_that_lost_blocks_held_is_offered`, `an_abandoned_rescue_that_lost_blocks_held_is_not_offered`
+- **Tests:** `builders_that_lose_the_only_whole_chains_come_back_unaided`, `builders_that_lose_their_chains_go_on_from_a_pruned_relays_snapshot`, `a_builder_that_goes_on_without_lost_blocks_is_offered_the_rescues_that_they_held`, `a_rescue_that_lost_blocks_had_conflicted_is_offered`, `a_rescue_is_offered_with_the_parent_that_lost_blocks_held`, `a_payment_that_lost_blocks_held_is_offered`, `an_abandoned_rescue_that_lost_blocks_held_is_not_offered`
 
-## Known issue
-
-If every builder loses its chain and every relay prunes, the builders answer -28 for ever and nothing confirms. Keep every block on some relays, or restore a builder's `chain/` from a copy.
-
-## Conditions
+## How it showed
 
 If every builder loses its chain and every relay prunes, no node has the early blocks, so the builders answer -28 for ever and nothing confirms. Keep every block on some relays. Otherwise restore a builder's `chain/` from a copy, or call `assumeready` on one, which gives up the old chain.
 
@@ -28,8 +24,11 @@ Those builders so learn where the payments began, as they do whenever gossip fai
 
 The first version offered only confirmed packages, and those without the parents that the lost blocks had held, so that a builder refused them. It also offered packages that their wallets had abandoned.
 
-## Why no fix is possible
+## Fix
 
-The blocks exist nowhere, and their hashes do not give them back. That leaves a builder two ways to answer. It can go on from the chain that it has, but that undoes confirmed payments, and it cannot tell this history from one in which
-the only copy is at a node that is paused or cut off. Or it can take a pruned relay's coins. But no header commits to the coins, so it cannot tell a true set from one in which the relay has given itself another's money, and the
-specification has every node validate every block (§2). Either may be a wrong answer, so the choice is the operator's.
+We had argued that no fix was possible, since no header commits to the coins and a relay's could be forged. The builders now sign a [snapshot](../snapshots.md) of them, which pruning relays keep
+with those signatures. A builder that can get no blocks for 10 s takes it, and then the blocks that follow it. `assumeready` is left for a network whose relays keep no snapshot.
+
+## Cost
+
+The old blocks stay lost, so those builders answer as pruned nodes do. They do not find a transaction that is over 288 blocks older than the snapshot and has no unspent output.

@@ -5,7 +5,7 @@
 - **Kind:** security
 - **Found by:** a model review of the fixes
 - **Cases:** none
-- **Tests:** `a_builder_that_pleads_onward_and_takes_nothing_does_not_have_the_chain_fetched`, `a_builder_that_lets_its_plea_lapse_does_not_have_blocks_fetched_again_and_again`, `a_builder_that_takes_nothing_gets_one_window_in_ten_minutes`
+- **Tests:** `a_row_of_pruned_relays_brings_a_builder_to_the_tip_and_fetches_no_old_block`
 
 ## How it showed
 
@@ -27,3 +27,7 @@ That account outlives the plea and the link.
 
 A lying builder can still have each relay fetch 256 MiB five times in the first eight minutes, and then once in ten. For more it must download a 64th of it from each relay.
 An honest builder that already holds a block's transactions takes only their short ids. If they average over 384 bytes that pays too little, and it waits.
+
+## Later
+
+No relay fetches pruned blocks again any more, and pleas are gone. A relay hands over its [snapshot](../snapshots.md) and the blocks that follow it.

@@ -5,7 +5,7 @@
 - **Kind:** security
 - **Found by:** a model review of the fixes
 - **Cases:** none
-- **Tests:** `strangers_that_say_they_have_the_blocks_do_not_stop_a_plea`
+- **Tests:** `strangers_that_say_they_have_the_blocks_do_not_keep_a_builder_from_a_snapshot`
 
 ## How it showed
 
@@ -22,3 +22,7 @@ A stranger's word does not count for that. It is still asked for the blocks.
 ## Cost
 
 If the only peer with the blocks is one that dialled us, the plea is passed on all the same, and one more row of relays fetches them.
+
+## Later
+
+No relay fetches pruned blocks again any more, and pleas are gone. A relay hands over its [snapshot](../snapshots.md) and the blocks that follow it.

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `a_row_of_pruned_relays_carries_blocks_between_builders`, `a_pruned_relay_turns_to_a_builder_for_one_that_is_stuck`, `only_the_relays_on_one_path_fetch_for_a_plea`, `a_forged_or_old_plea_fetches_nothing`, `a_plea_that_is_replayed_or_goes_back_fetches_nothing_more`, `blocks_that_nobody_takes_are_fetched_ever_less_often`, `a_plea_does_not_go_round_a_circle`, `strangers_that_swallow_pleas_cost_one_turn`
+- **Tests:** `a_row_of_pruned_relays_carries_blocks_between_builders`, `a_pruned_relay_turns_to_a_builder_for_one_that_is_stuck`, `a_row_of_pruned_relays_brings_a_builder_to_the_tip_and_fetches_no_old_block`
 
 ## How it showed
 
@@ -36,3 +36,8 @@ A peer that is handed a plea can swallow it, which costs 20 s, or serve the bloc
 Each of those relays then fetches blocks, [within a bound](pleas-have-the-chain-fetched-for-nothing.md).
 
 The first version also [failed with large blocks](large-blocks-do-not-cross-pruned-relays.md), and [a stranger could silence it](stranger-silences-a-plea.md).
+
+## Later
+
+No relay fetches pruned blocks again any more, and pleas are gone. A relay hands over its [snapshot](../snapshots.md) and the blocks that follow it.
+Where no side has most builders, that carries [256 MiB of blocks](../../docs/limits.md#outages) beyond those that the relays would keep.

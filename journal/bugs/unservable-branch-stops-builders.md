@@ -5,7 +5,7 @@
 - **Kind:** crash or hang, broken promise
 - **Found by:** the model review of 33d1d67
 - **Cases:** `pruned_relay_cannot_carry_blocks_between_builders`
-- **Tests:** `a_pruned_relay_carries_blocks_between_builders`, `headers_of_withheld_blocks_do_not_stop_a_builder`, `a_builder_that_creeps_along_does_not_keep_a_relay_from_helping_another`, `a_builder_that_goes_back_and_forth_does_not_keep_a_relay_fetching`, `an_errand_does_not_hold_up_a_new_block`
+- **Tests:** `a_pruned_relay_carries_blocks_between_builders`, `headers_of_withheld_blocks_do_not_stop_a_builder`, `a_row_of_pruned_relays_brings_a_builder_to_the_tip_and_fetches_no_old_block`
 
 ## How it showed
 
@@ -28,3 +28,7 @@ A builder waits 6 s for a block that it has been shown, and headers earn that on
 ## Cost
 
 Up to 256 MiB at a pruning relay that is linked to a builder which is behind. One that lies can have them fetched again by linking again, or by signing forks. A builder may make a rival to a block that it cannot get within 6 s. A row of such relays [needed more](two-pruned-relays-carry-no-branch.md).
+
+## Later
+
+No relay fetches pruned blocks again any more, and pleas are gone. A relay hands over its [snapshot](../snapshots.md) and the blocks that follow it.

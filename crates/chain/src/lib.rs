@@ -34,8 +34,7 @@ pub use bitcoin::{BlockHash, OutPoint, Txid, Wtxid};
 
 pub use block::{
     BITS, Block, BlockError, BlockPrices, BuilderKey, ChainParams, Draft, FeeTally, MAX_BLOCK_TXS,
-    Outline, PAGE_TXS, Plea, SignedHeader, coinbase_value_sat, subsidy_sat,
-    witness_commitment_script,
+    Outline, PAGE_TXS, SignedHeader, coinbase_value_sat, subsidy_sat, witness_commitment_script,
 };
 pub use coin::{COIN_SAT, Coin, GENESIS_TXID, genesis_outpoint};
 pub use generations::Generations;
@@ -48,8 +47,9 @@ pub use state::{
     HeaderTree, History, InvalidateError, MIN_KEEP_BLOCKS, NextTip, Retention, TipChange, Trial,
 };
 pub use store::{
-    BlockReader, ChainStore, Commit, HeaderRecord, Loss, Step, StoreError, StoredBody, StoredChain,
-    StoredOutput, TxLocation, UndoneBlock, UndoneTxs,
+    Adoption, BlockReader, ChainStore, CoinGroup, CoinSource, CoinVisitor, Commit, Diagnosis,
+    GROUP_OUTPUTS, HeaderRecord, Loss, PieceId, PieceStore, REMEMBERED_BLOCKS, SHELF_ID, Step,
+    StoreError, StoredBody, StoredChain, StoredOutput, TxLocation, UndoneBlock, UndoneTxs,
 };
 pub use tx::{DecodeError, Input, Output, Tx, Witness};
 pub use view::{ChainView, DiskAllowance, MemoryView, Tip};

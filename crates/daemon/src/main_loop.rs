@@ -13,7 +13,6 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use cpu_time::ThreadTime;
-use ferro_chain::StoreError;
 use ferro_node::{CallId, Input, Node, Output, Reply, Write};
 use ferro_relay::scheduler::{Scheduler, Source, Turn, Work};
 use ferro_relay::{CloseReason, LinkAction};
@@ -86,7 +85,7 @@ pub(crate) struct MainLoop {
     /// The thread's CPU clock when the last turn ended. A turn includes the wake-up before it.
     cpu_clock: ThreadTime,
     /// What follows the stop, if it was the node that asked for it.
-    exit: Result<Exit, StoreError>,
+    exit: Exit,
 }
 
 impl MainLoop {
@@ -124,7 +123,7 @@ impl MainLoop {
             workers,
             turns: TurnTimes::default(),
             cpu_clock: ThreadTime::now(),
-            exit: Ok(Exit::Stopped),
+            exit: Exit::Stopped,
         }
     }
 
@@ -146,7 +145,7 @@ impl MainLoop {
     }
 
     /// Hangs up on peers and callers, and waits for the writes that are under way.
-    pub(crate) fn finish(mut self) -> Result<Exit, StoreError> {
+    pub(crate) fn finish(mut self) -> Exit {
         self.node.prepare_to_stop();
         self.carry_out();
         self.start_writes();
@@ -338,7 +337,7 @@ impl MainLoop {
             Request::Input(input) => self.feed(input),
             Request::Stop => return ControlFlow::Break(()),
             Request::Restart => {
-                self.exit = Ok(Exit::Restart);
+                self.exit = Exit::Restart;
                 return ControlFlow::Break(());
             }
         }
@@ -440,10 +439,6 @@ impl MainLoop {
                 Output::Event(event) => self.events.push(event.into()),
                 Output::EventsMissed => self.events.lose_all(),
                 Output::RememberContacts(contacts) => self.storage.remember(contacts),
-                Output::Stop(damage) => {
-                    self.exit = Err(damage);
-                    self.handle.stop();
-                }
                 Output::Restart => self.handle.request(Request::Restart),
             }
         }

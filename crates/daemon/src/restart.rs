@@ -2,30 +2,42 @@
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::{env, io};
+use std::{env, io, panic, thread};
 
-/// Tells the next run that the chain is damaged, where the disk would not.
-const CHAIN_IS_DAMAGED: &str = "FERRO_CHAIN_IS_DAMAGED";
+use ferro_chain::StoreError;
+
+use crate::NodeHandle;
+use crate::handle::Request;
 
 /// Starts this program again. It returns only if it fails.
 pub fn restart() -> io::Error {
-    same_command().env_remove(CHAIN_IS_DAMAGED).exec()
-}
-
-/// The same, with word of the damage. To the rest of the node it is a kill.
-pub(crate) fn restart_after_damage() {
-    _ = same_command().env(CHAIN_IS_DAMAGED, "1").exec();
-}
-
-pub(crate) fn is_after_damage() -> bool {
-    env::var_os(CHAIN_IS_DAMAGED).is_some()
-}
-
-fn same_command() -> Command {
     // If an upgrade has replaced the program's file, Linux still has the one that is running.
-    let program = env::current_exe().ok().filter(|it| it.exists());
-    let mut command = Command::new(program.unwrap_or("/proc/self/exe".into()));
+    let program = env::current_exe().ok().filter(|path| path.exists());
     let mut args = env::args_os();
-    command.arg0(args.next().unwrap_or_default()).args(args);
-    command
+    let mut command = Command::new(program.unwrap_or("/proc/self/exe".into()));
+    command.arg0(args.next().unwrap_or_default()).args(args).exec()
+}
+
+/// Has the program start again if a block is lost in the middle of a reorganization. To the rest of the node
+/// that is a kill. Any other panic still ends the process. Call it on the main loop's thread.
+pub(crate) fn restart_at_lost_blocks(node: NodeHandle) {
+    let (report, main_thread) = (panic::take_hook(), thread::current().id());
+    panic::set_hook(Box::new(move |panic| {
+        let Some(error) = panic.payload().downcast_ref::<StoreError>() else {
+            return report(panic);
+        };
+        eprintln!("starting again, since a reorganization cannot go on: {error}");
+        let restart_or_abort = || {
+            eprintln!("cannot start again: {}", restart());
+            std::process::abort()
+        };
+        if thread::current().id() == main_thread {
+            restart_or_abort();
+        }
+        // The new run would inherit a worker's low priority.
+        node.request(Request::Read(Box::new(move |_, _| restart_or_abort())));
+        loop {
+            thread::park();
+        }
+    }));
 }

@@ -25,6 +25,7 @@ use crate::headroom::Headroom;
 use crate::hosts::{Bans, Hosts, Names, Origin};
 use crate::main_loop::{Exit, MainLoop, clock_at};
 use crate::pace::Pace;
+use crate::restart::restart_at_lost_blocks;
 use crate::rpc::{EventLog, NodeIdentity, Server};
 use crate::storage::Storage;
 use crate::workers::{Workers, verifying_threads};
@@ -104,6 +105,7 @@ fn serve(
     let rpc = Server::start(&config, own, handle.clone(), events.clone(), hosts.clone())?;
 
     info!(id = %identity.id(), %address, is_builder = config.is_builder(), "started");
+    restart_at_lost_blocks(handle.clone());
     let pace = Pace::new(&config.node, config.is_builder());
     let mut main_loop = MainLoop::new(
         node,
@@ -118,7 +120,7 @@ fn serve(
     let outcome = main_loop.finish();
     drop(rpc);
     info!("stopped");
-    Ok(outcome?)
+    Ok(outcome)
 }
 
 fn listen(config: &Config, identity: &Identity) -> Result<(Transport, SocketAddr), StartError> {

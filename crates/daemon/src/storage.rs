@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use ferro_chain::{HeaderId, StoreError};
+use ferro_chain::HeaderId;
 use ferro_node::{
     Disk, Incomplete, Input, Loss, Node, SALVAGE_MARK, SavedReader, StorageError, StoreId, Write,
 };
@@ -18,7 +18,7 @@ use rustix::process::geteuid;
 
 use self::identity::Identity;
 use crate::handle::Request;
-use crate::{NodeHandle, StartError, restart};
+use crate::{NodeHandle, StartError};
 
 const SAVED_DIR: &str = "saved";
 const CHAIN_DIR: &str = "chain";
@@ -31,15 +31,6 @@ pub(crate) struct Storage {
     saved: SavedStore,
     identity: Arc<Identity>,
     dir: Arc<DataDir>,
-}
-
-/// A node starts again when it meets damaged coins. If it met them at every start, it would rebroadcast nothing.
-fn open_chain(path: &Path, may_prune: bool) -> Result<DiskChainStore, StoreError> {
-    if restart::is_after_damage() {
-        return DiskChainStore::open_after_damage(path, may_prune);
-    }
-    Ok(DiskChainStore::open_for(path, may_prune)?
-        .on_unrecorded_damage(restart::restart_after_damage))
 }
 
 /// Opens the saved store whatever has become of it, and marks it if it may have lost records.
@@ -90,7 +81,7 @@ impl Storage {
             id: identity.id(),
             incomplete: identity.incomplete(),
         });
-        let chain = Arc::new(open_chain(&path.join(CHAIN_DIR), may_prune)?);
+        let chain = Arc::new(DiskChainStore::open_for(&path.join(CHAIN_DIR), may_prune)?);
         let contacts = dir.recall(CONTACTS_FILE);
         let (has_had_peers, contacts) = (contacts.is_some(), contacts.unwrap_or_default());
         let contacts = String::from_utf8_lossy(&contacts);

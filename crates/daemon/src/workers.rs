@@ -1,5 +1,6 @@
 //! The threads that run the node's jobs. They start when needed, and end when idle.
 
+use std::mem::ManuallyDrop;
 use std::{io, thread};
 
 use ferro_node::Urgency;
@@ -9,6 +10,8 @@ use tokio::runtime::{Builder, Runtime};
 const MAX_WORKERS: usize = 4;
 /// A block is saved, and an older one freed.
 const MAX_BACKGROUND_WORKERS: usize = 2;
+/// A snapshot is made, and its pieces are read for a peer.
+const MAX_UPKEEP_WORKERS: usize = 2;
 /// Where cores are short, these get a tenth of a main loop's share, so that all tips move first.
 const BACKGROUND_NICENESS: u8 = 10;
 
@@ -22,6 +25,8 @@ pub(crate) struct Workers {
     short: Runtime,
     overdue: Runtime,
     background: Runtime,
+    /// Dropping a runtime waits for its jobs.
+    upkeep: ManuallyDrop<Runtime>,
 }
 
 impl Workers {
@@ -39,6 +44,7 @@ impl Workers {
             short: threads("verifier", verifying_threads(), 0).build()?,
             overdue: threads("overdue", MAX_WORKERS, 0).build()?,
             background: threads("background", MAX_BACKGROUND_WORKERS, lowest).build()?,
+            upkeep: ManuallyDrop::new(threads("upkeep", MAX_UPKEEP_WORKERS, lowest).build()?),
         })
     }
 
@@ -49,6 +55,7 @@ impl Workers {
             Urgency::Overdue => &self.overdue,
             Urgency::Usual => &self.main,
             Urgency::Background => &self.background,
+            Urgency::Upkeep => &self.upkeep,
         };
         drop(runtime.spawn_blocking(job));
     }

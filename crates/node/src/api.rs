@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use ferro_chain::{Block, ChainJob, ChainOutcome, InvalidateError, StoreError, Tx, Txid};
+use ferro_chain::{Block, ChainJob, ChainOutcome, InvalidateError, Tx, Txid};
 use ferro_group::{LogWrite, ResumeError};
 use ferro_linearize::FeeRate;
 use ferro_pool::Returning;
@@ -13,6 +13,7 @@ use ferro_relay::intake;
 use ferro_relay::peers::{PeerCommand, PeerCommandError};
 use ferro_relay::scheduler::Work;
 use ferro_sync::blocks::{BlockJob, BlockOutcome};
+use ferro_sync::snapshots::{SnapshotJob, SnapshotOutcome};
 use ferro_wire::{Contact, LinkId, Message, NodeId, WireError};
 
 use crate::return_job::ReturnJob;
@@ -78,8 +79,6 @@ pub enum Output {
     EventsMissed,
     /// Keep these contacts for the next start. Losing them only costs time.
     RememberContacts(Vec<Contact>),
-    /// Stop, and tell the operator why: the chain's data is damaged, so the tip can never move.
-    Stop(StoreError),
     /// Stop, and start again from the same disk: to fetch the chain anew, because the best branch undoes a
     /// pruned block, or as a member whose saved packages are damaged, to be refilled.
     Restart,
@@ -138,7 +137,8 @@ pub enum Call {
     /// The saved packages have been restored, or their loss is accepted.
     MarkComplete,
     /// Become ready without evidence, as when a builder or a named node is gone for good.
-    AssumeReady,
+    /// It must name the height of the tip.
+    AssumeReady(u32),
     /// Wait until this member shows all that its group had committed. If it cannot learn what that is, the
     /// reply is [`SavedReply::NotLeader`].
     ReadBarrier,
@@ -157,6 +157,13 @@ pub enum Reply {
     Done,
     /// The node has not caught up with the chain yet, so it did nothing.
     NotReady(crate::Unready),
+    /// The call has named another height than the tip's, so the node did nothing.
+    OtherHeight {
+        /// The tip's.
+        blocks: u32,
+        /// That of the highest header.
+        headers: u32,
+    },
     /// The node has no record of that txid, but may have lost one.
     Incomplete(crate::Incomplete),
     /// What became of a call to the saved packages.
@@ -182,6 +189,8 @@ pub enum Job {
     Return(Box<ReturnJob>),
     /// Find a block's transactions in the pool, or read a block for a peer.
     Blocks(BlockJob),
+    /// Make, serve or adopt a snapshot of the coins.
+    Snapshot(SnapshotJob),
     /// Hash and sign a new block.
     Assemble(Box<Assembly>),
     /// Verify costly signatures.
@@ -199,6 +208,7 @@ impl Job {
             Self::Chain(job) => job.tx_count(),
             Self::Return(job) => job.tx_count(),
             Self::Blocks(job) => job.tx_count(),
+            Self::Snapshot(_) => 0,
             Self::Assemble(job) => job.tx_count(),
             Self::Verify(job) => job.signatures() as u64,
             Self::Fork(job) => job.tx_count(),
@@ -212,6 +222,7 @@ impl Job {
             Self::Chain(job) => JobOutcome::Chain(job.run()),
             Self::Return(job) => JobOutcome::Returning(job.run()),
             Self::Blocks(job) => JobOutcome::Blocks(job.run()),
+            Self::Snapshot(job) => JobOutcome::Snapshot(job.run()),
             Self::Assemble(job) => JobOutcome::Assembled(job.run()),
             Self::Verify(job) => JobOutcome::Verified(job.run()),
             Self::Fork(job) => JobOutcome::Fork(job.run()),
@@ -233,6 +244,8 @@ pub enum Urgency {
     Usual,
     /// Nobody does, if it is done before the next block.
     Background,
+    /// It may take minutes, so no other kind queues behind it, and a stop does not wait for it.
+    Upkeep,
 }
 
 /// What a [`Job`] found.
@@ -244,6 +257,8 @@ pub enum JobOutcome {
     Returning(Returning),
     /// Of a [`Job::Blocks`].
     Blocks(BlockOutcome),
+    /// Of a [`Job::Snapshot`].
+    Snapshot(SnapshotOutcome),
     /// Of a [`Job::Assemble`].
     Assembled(Result<Arc<Block>, BlockRefusal>),
     /// Of a [`Job::Verify`].

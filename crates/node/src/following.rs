@@ -7,6 +7,7 @@ use ferro_pool::Listing;
 use ferro_saved::Saved;
 use ferro_sync::blocks::{Blocks, Context};
 use ferro_sync::readiness::Readiness;
+use ferro_sync::snapshots::Snapshots;
 use ferro_wire::Moment;
 
 use crate::{Job, Node, Output};
@@ -71,31 +72,20 @@ impl Node {
                 tracing::warn!(%hash, %error, "a builder signed an invalid block");
                 self.orders.note_invalid(hash, error);
             }
-            Some(ChainEvent::StoreFailed(error)) => self.handle_store_failure(error),
+            Some(ChainEvent::StoreFailed(StoreError::Replaced)) => {}
+            Some(ChainEvent::StoreFailed(error)) => log_store_failure(error),
             Some(ChainEvent::Decided(written)) => {
                 self.handle_decided(written.is_ok());
-                written.unwrap_or_else(|error| self.handle_store_failure(error));
-            }
-            Some(ChainEvent::Stranded) => {
-                tracing::warn!("the best branch undoes a pruned block: fetching the chain again");
-                self.outputs.push_back(Output::Restart);
+                written.unwrap_or_else(log_store_failure);
             }
             None => {}
         }
         self.drive_blocks(Blocks::advance);
     }
 
-    fn handle_store_failure(&mut self, error: StoreError) {
-        match error {
-            // Trying again cannot help, and would leave the node serving a stale tip for ever.
-            StoreError::Damaged(_) => self.outputs.push_back(Output::Stop(error)),
-            _ => tracing::error!(%error, "will try again"),
-        }
-    }
-
     pub(crate) fn handle_chain_timeout(&mut self) {
-        if let Some(damage) = self.chain.damage() {
-            self.handle_store_failure(damage);
+        if self.snapshots.poll_timeout() <= self.clock.now {
+            self.drive_snapshots(Snapshots::advance);
         }
         if self.following.tick_at <= self.clock.now {
             self.following.tick_at = Moment::NEVER;
@@ -107,12 +97,15 @@ impl Node {
     }
 
     pub(crate) fn poll_chain_timeout(&self) -> Moment {
-        self.blocks.poll_timeout().min(self.following.tick_at).min(self.following.look_at)
+        (self.blocks.poll_timeout().min(self.snapshots.poll_timeout()))
+            .min(self.following.tick_at)
+            .min(self.following.look_at)
     }
 
     /// Starts whatever the state of the chain now calls for.
     pub(crate) fn follow(&mut self) {
         let now = self.clock.now;
+        self.drive_snapshots(Snapshots::advance);
         let blocks_until = self.blocks.awaits_blocks_until(&self.chain, now);
         let mut look_at =
             blocks_until.unwrap_or(Moment::NEVER).min(self.drive_readiness(Readiness::review));
@@ -120,7 +113,6 @@ impl Node {
             look_at = look_at.min(self.advance_orders(blocks_until.is_some()));
         }
         self.following.look_at = look_at;
-        self.plead();
         self.update_beacon();
 
         // Peers hear of a block before it is validated, unless a local client chose its contents.
@@ -129,9 +121,6 @@ impl Node {
         self.with_blocks(|blocks, context| blocks.announce(best, context));
         let vouches = self.readiness.vouches(&self.situation());
         self.with_blocks(|blocks, context| blocks.announce_readiness(vouches, context));
-        if self.chain.is_pruning() {
-            self.blocks.set_may_start_over(self.situation().may_start_over(), now);
-        }
         if self.is_relaying() {
             self.follow_other_sides();
         }
@@ -157,16 +146,8 @@ impl Node {
         }
     }
 
-    fn plead(&mut self) {
-        let Some(key) = self.orders.key() else { return };
-        let (chain, outbox, now) = (&mut self.chain, &mut self.outbox, self.clock.now);
-        let context = &mut Context { chain, pooled_txs: self.pool.len(), outbox, now };
-        let again_at = self.blocks.plead(key, self.clock.unix_ms, context);
-        self.following.look_at = self.following.look_at.min(again_at);
-    }
-
     fn start_chain_jobs(&mut self) {
-        // A pruned node should not have to start over for a reorganization that revives a record.
+        // A pruned node should not need a snapshot for a reorganization that revives a record.
         self.chain.want_bodies_from(self.saved.lowest_revivable_height(self.chain.tip().height));
         self.chain.need_bodies_from(self.saved.lowest_undone_height());
         self.chain.set_starting(!self.has_started());
@@ -197,4 +178,8 @@ impl Node {
         self.blocks.set_grace(self.gossip.grace());
         input(&mut self.blocks, &mut context);
     }
+}
+
+fn log_store_failure(error: StoreError) {
+    tracing::error!(%error, "will try again");
 }

@@ -50,11 +50,16 @@ impl Node {
 
     /// Has a builder's heartbeats say where it now stands.
     pub(crate) fn update_beacon(&mut self) {
-        let is_ready = self.is_ready();
+        let is_ready = self.is_ready() && !self.chain.awaits_new_coins();
         let Some(beacon) = &mut self.beacon else { return };
         let shown = if is_ready { self.chain.tip_id() } else { self.chain.best_block() };
         let block = &self.chain.tree()[shown];
-        beacon.set_tip(BuildersTip { hash: block.hash(), height: block.height() }, is_ready);
+        let tip = BuildersTip { hash: block.hash(), height: block.height() };
+        beacon.set_tip(tip, is_ready);
+        if let Some(own) = beacon.set_snapshot(self.snapshots.digest(), &self.pool, self.clock.now)
+        {
+            self.snapshots.handle_heartbeat(&own, &self.chain);
+        }
     }
 
     /// Asks for the words that are wanted. A new rung has just left for the builders, so their answers come after it.
@@ -96,6 +101,7 @@ impl Node {
         if !self.is_news(peer.link, heartbeat, proof) {
             return;
         }
+        self.snapshots.handle_heartbeat(heartbeat, &self.chain);
         if let Some(word) = self.listener.words_of(heartbeat.builder).and_then(|words| words.last())
         {
             self.delivery.handle_word(heartbeat.builder, word, now);

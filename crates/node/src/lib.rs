@@ -27,6 +27,7 @@ mod readiness;
 mod receiving;
 mod return_job;
 mod settings;
+mod snapshots;
 mod wallets;
 mod watching;
 mod work;
@@ -47,7 +48,7 @@ pub use ferro_saved::{
     Spend, SpendCursor, SpendPage, SpendState, Spender, Stamp, StorageError, StoreId, Submission,
     WatchChange, WatchExport, WatchLimit, WatchStats, Write, WriteId,
 };
-pub use ferro_sync::readiness::Unready;
+pub use ferro_sync::readiness::{Progress, Stage, Unready};
 pub use group::GroupSettings;
 pub use node::{Disk, DiskError, Node};
 pub use pool_log::{PoolChange, PoolLog};

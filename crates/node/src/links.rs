@@ -65,6 +65,9 @@ impl Node {
             (Message::Gossip(message), Purpose::Gossip) => {
                 self.drive_gossip(|gossip, context| gossip.handle_message(link, message, context));
             }
+            (Message::Snapshot(message), Purpose::Gossip | Purpose::Courier) => {
+                self.drive_snapshots(|snapshots, cx| snapshots.handle_message(link, message, cx));
+            }
             (Message::Heartbeat(message), Purpose::Gossip | Purpose::Courier) => {
                 self.handle_heartbeat_message(&peer, message)
             }
@@ -107,6 +110,7 @@ impl Node {
 
     /// A link has been greeted, and the parts that serve its purpose may use it.
     fn handle_peer_up(&mut self, peer: &Peer) {
+        self.snapshots.handle_peer_up(peer);
         self.intake.handle_peer_up(peer, self.clock.now);
         if peer.purpose != Purpose::Rescue {
             self.listen_on(peer);
@@ -124,6 +128,7 @@ impl Node {
         self.intake.handle_peer_down(peer.link);
         self.pass_on_verdicts();
         self.stop_listening_on(peer);
+        self.snapshots.handle_peer_down(peer.link);
         if peer.purpose == Purpose::Gossip {
             self.drive_blocks(|blocks, context| blocks.handle_peer_down(peer.link, context));
             self.drive_gossip(|gossip, context| gossip.handle_peer_down(peer.link, context));

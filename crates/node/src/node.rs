@@ -17,6 +17,7 @@ use ferro_relay::{CloseReason, Outbox};
 use ferro_saved::{Question, Request, Saved, Sequence, Submitter, Test};
 use ferro_sync::blocks::Blocks;
 use ferro_sync::readiness::Readiness;
+use ferro_sync::snapshots::Snapshots;
 use ferro_wire::courier::ParcelId;
 use ferro_wire::{Clock, Contact, LinkId, Moment};
 use rand::{Rng, SeedableRng};
@@ -53,6 +54,7 @@ pub struct Node {
     pub(crate) gossip: Gossip,
     pub(crate) chain: Chain,
     pub(crate) blocks: Blocks,
+    pub(crate) snapshots: Snapshots,
     pub(crate) following: Following,
     pub(crate) readiness: Readiness,
     pub(crate) orders: Orders,
@@ -125,6 +127,9 @@ impl Node {
         let chain = Chain::open(settings.params, disk.chain, verifier, retention)?;
         let mut saved = Saved::load(&saved_settings, disk.saved, &chain, seeds.random())?;
         saved.recall_undone(chain.lately_undone());
+        let is_keeper =
+            orders.can_sign() || chain.is_pruning() && settings.chain.keep_snapshot != Some(false);
+        let snapshots = Snapshots::new(&chain, is_keeper, clock.now);
         let me = peers.membership();
         let (builder_count, own_position) = (chain.params().builders.len(), orders.builder_index());
         let epoch = seeds.random::<u64>() >> 2;
@@ -151,6 +156,7 @@ impl Node {
             postponed: VecDeque::new(),
             gossip: Gossip::new(settings.gossip, orders.can_sign(), seeds.random(), clock.now),
             blocks: Blocks::new(&chain, seeds.random()),
+            snapshots,
             chain,
             following: Following::NEW,
             orders,
@@ -207,6 +213,10 @@ impl Node {
             Input::JobDone(JobOutcome::Blocks(outcome)) => {
                 self.feed_blocks(|blocks, context| blocks.finish(outcome, context))
             }
+            Input::JobDone(JobOutcome::Snapshot(outcome)) => {
+                self.drive_snapshots(|snapshots, cx| snapshots.finish(outcome, cx));
+                self.update_beacon();
+            }
             Input::JobDone(JobOutcome::Assembled(block)) => self.handle_assembled(block),
             Input::JobDone(JobOutcome::Verified(outcome)) => self.handle_verified(outcome),
             Input::JobDone(JobOutcome::Fork(outcome)) => {
@@ -231,7 +241,12 @@ impl Node {
 
     /// Takes the oldest output.
     pub fn poll_output(&mut self) -> Option<Output> {
-        let output = self.outputs.pop_front()?;
+        let output = loop {
+            let oldest = self.outputs.pop_front()?;
+            if let Some(output) = self.unless_damaged(oldest) {
+                break output;
+            }
+        };
         Some(match self.without_denial(output) {
             Output::Reply(id, reply) => Output::Reply(id, self.unless_stale(reply)),
             other => other,
@@ -243,6 +258,7 @@ impl Node {
         match job {
             Job::Verify(job) if job.is_urgent() => Urgency::Urgent,
             Job::Verify(job) if job.is_light() => Urgency::Short,
+            Job::Snapshot(job) if !job.is_short() => Urgency::Upkeep,
             Job::Chain(job) if job.can_wait() && !self.is_builder() => Urgency::Background,
             Job::Chain(_) | Job::Blocks(_) | Job::Return(_) if self.is_tip_late() => {
                 Urgency::Overdue
@@ -281,7 +297,11 @@ impl Node {
                 self.mark_complete();
                 self.reply(id, Reply::Done);
             }
-            Call::AssumeReady => {
+            Call::AssumeReady(height) if height != self.chain.tip().height => {
+                let headers = self.chain.tree()[self.chain.best_header()].height();
+                self.reply(id, Reply::OtherHeight { blocks: self.chain.tip().height, headers });
+            }
+            Call::AssumeReady(_) => {
                 self.drive_readiness(Readiness::assume_ready);
                 self.follow();
                 self.reply(id, Reply::Done);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferro_pool::Reason;
 use ferro_relay::heartbeats::{FRESH_FOR, Freshness};
 use ferro_sync::blocks::Blocks;
-use ferro_sync::readiness::{Action, Context, PAUSE, Readiness, Unready};
+use ferro_sync::readiness::{Action, Context, PAUSE, Progress, Readiness, Unready};
 use ferro_wire::{Clock, Moment};
 
 use crate::{Node, Output, Reply};
@@ -34,6 +34,11 @@ impl Node {
         self.readiness.why_no_reads(&self.situation())
     }
 
+    /// How far it is with catching up, if it is doing that.
+    pub fn progress(&self) -> Option<Progress> {
+        self.readiness.progress()
+    }
+
     /// How many builders the node hears, and how lately.
     pub fn freshness(&self) -> Freshness {
         self.readiness.freshness(&self.situation())
@@ -46,8 +51,16 @@ impl Node {
 
     /// What readiness goes by.
     pub(crate) fn situation(&self) -> Context<'_> {
-        let Self { chain, blocks, peers, listener, .. } = self;
-        Context { chain, blocks, peers, listener, clock: self.clock, is_builder: self.is_builder() }
+        let Self { chain, blocks, peers, snapshots, listener, .. } = self;
+        Context {
+            chain,
+            blocks,
+            peers,
+            snapshots,
+            listener,
+            clock: self.clock,
+            is_builder: self.is_builder(),
+        }
     }
 
     /// Gives readiness an input, and does what it then wants.
@@ -56,9 +69,11 @@ impl Node {
         input: impl FnOnce(&mut Readiness, &Context<'_>) -> T,
     ) -> T {
         let (clock, is_builder, had_started) = (self.clock, self.is_builder(), self.has_started());
-        let Self { chain, blocks, peers, listener, readiness, .. } = self;
-        let result =
-            input(readiness, &Context { chain, blocks, peers, listener, clock, is_builder });
+        let Self { chain, blocks, peers, snapshots, listener, readiness, .. } = self;
+        let result = input(
+            readiness,
+            &Context { chain, blocks, peers, snapshots, listener, clock, is_builder },
+        );
         while let Some(action) = self.readiness.poll_action() {
             match action {
                 Action::SeekSource => self.peers.seek_a_source(),
@@ -66,7 +81,7 @@ impl Node {
                 Action::CallRoll => self.peers.call_the_roll(),
                 Action::EndRollCall => self.peers.end_roll_call(&mut self.outbox),
                 Action::ResendAbove(height) => self.saved.resend_above(height),
-                Action::Stop(error) => self.outputs.push_back(Output::Stop(error)),
+                Action::Restart => self.outputs.push_back(Output::Restart),
             }
         }
         if self.has_started() && !had_started {

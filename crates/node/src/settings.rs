@@ -39,18 +39,23 @@ pub struct Settings {
 pub struct ChainSettings {
     /// Delete the bodies of all but this many recent blocks, and at least 24. Builders keep all.
     ///
-    /// It gains disk: 42 MB for each full block that goes. It is off because a node that is far behind
-    /// needs somebody who has every block, and a deeper reorganization makes this one fetch the whole chain
-    /// again. Set it at a relay whose disk would fill, if other relays keep all. See
+    /// It gains disk: 42 MB for each full block that goes. It is off because clients may ask for old
+    /// blocks, and a deeper reorganization makes this node fetch a snapshot of the coins and
+    /// restart. Set it at a relay whose disk would fill, if other relays keep all. See
     /// `journal/few-blocks.md`.
     pub keep_blocks: Option<u32>,
     /// Delete the oldest bodies while all together are longer than this, but never the last two.
     ///
     /// It gains a bound that saved packages cannot raise: it was made to fit a relay into 450 MB, where 14
     /// full blocks take 810. The coins still grow by 16 MB a block. It is off for the same reasons as
-    /// `keep_blocks`, and makes a fresh start likelier. Set it only where that one cannot free enough. See
+    /// `keep_blocks`, and makes that restart likelier. Set it only where that one cannot free enough. See
     /// `journal/few-blocks.md`.
     pub keep_bytes: Option<u64>,
+    /// Whether a relay that prunes keeps a snapshot of the coins, which it does unless this is false.
+    ///
+    /// Going without saves about as much disk as the coins take. But the relay can then bring no node to its tip that
+    /// is further behind than its blocks go, nor the builders if they all lose their chains. See `journal/snapshots.md`.
+    pub keep_snapshot: Option<bool>,
     /// Hashes added to each check of a simulated signature, to stand in for the cost of a real one.
     ///
     /// It gains a user nothing, and is 0 because it only burns CPU. Set it in a test in which checking

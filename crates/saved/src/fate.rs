@@ -196,10 +196,11 @@ impl RungOutlook {
                     self.unknown_parents.push(coin.txid);
                 } else if is_pooled || chain.coin(&coin).is_some() {
                     continue;
-                } else if is_in_chain(&coin.txid, chain) {
+                } else if is_in_chain(&coin.txid, chain) && chain.knows_spender_of(&coin) {
                     self.lost_coins.push(coin);
                 } else {
-                    // A coin that the chain never had is no conflict: the chain may be behind.
+                    // A coin that the chain never had is no conflict: the chain may be behind. Nor is one
+                    // that this very transaction may have spent.
                     self.unknown_parents.push(coin.txid);
                     self.missing_parent.get_or_insert(coin.txid);
                 }

@@ -140,6 +140,7 @@ fn unspent_sat(store: &DiskChainStore, outpoint: &OutPoint) -> Result<Option<u64
 
 fn connecting(block: Arc<Block>, height: u32, with_body: bool) -> Commit {
     Commit {
+        backfilled: vec![],
         headers: Vec::new(),
         blocks: with_body.then(|| block.clone()).into_iter().collect(),
         tip: block.hash(),

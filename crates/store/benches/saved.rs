@@ -139,7 +139,14 @@ fn store_block(path: &Path, block: Arc<Block>) -> Result<Duration> {
     let (store, start) = (DiskChainStore::open(path)?, Instant::now());
     let (tip, blocks) = (block.hash(), vec![block.clone()]);
     let steps = vec![Step::Connect(1, block)];
-    store.commit(&Commit { headers: Vec::new(), blocks, steps, pruned: Vec::new(), tip })?;
+    store.commit(&Commit {
+        backfilled: vec![],
+        headers: Vec::new(),
+        blocks,
+        steps,
+        pruned: Vec::new(),
+        tip,
+    })?;
     Ok(start.elapsed())
 }
 

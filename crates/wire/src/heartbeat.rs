@@ -70,6 +70,8 @@ pub struct BuilderStatus {
     pub report: Report,
     /// The builders that it has a gossip link to.
     pub fellows: BuilderSet,
+    /// The digest of its latest snapshot of the coins.
+    pub snapshot: Option<[u8; 32]>,
 }
 
 /// A builder's signed word. It proves nothing until [`is_genuine`](Self::is_genuine) has passed, unless
@@ -106,25 +108,27 @@ impl Heartbeat {
         bytes
     }
 
-    fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
+    pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         let (builder, stamp, is_ready) = (reader.u16()?, reader.varint()?, reader.flag()?);
         let hash = BlockHash::from_byte_array(reader.array()?);
         let tip = BuildersTip { hash, height: reader.u32()? };
         let report = read_report(reader)?;
         let fellows = BuilderSet::from_le_bytes(reader.array()?);
-        let status = BuilderStatus { is_ready, tip, report, fellows };
+        let snapshot = reader.flag()?.then(|| reader.array()).transpose()?;
+        let status = BuilderStatus { is_ready, tip, report, fellows, snapshot };
         Ok(Self { builder, stamp, status, root: read_nonce(reader)?, signature: reader.array()? })
     }
 
-    fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
+    pub(crate) fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
         self.write_unsigned(writer).bytes(&self.signature)
     }
 
     fn write_unsigned<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
-        let BuilderStatus { is_ready, tip, report, fellows } = &self.status;
+        let BuilderStatus { is_ready, tip, report, fellows, snapshot } = &self.status;
         writer.u16(self.builder).varint(self.stamp).flag(*is_ready);
         writer.bytes(tip.hash.as_ref()).u32(tip.height);
-        write_report(writer, report).bytes(&fellows.to_le_bytes()).bytes(&self.root.0)
+        write_report(writer, report).bytes(&fellows.to_le_bytes()).flag(snapshot.is_some());
+        writer.bytes(snapshot.as_slice().as_flattened()).bytes(&self.root.0)
     }
 }
 

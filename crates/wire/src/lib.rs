@@ -16,6 +16,7 @@ mod lane;
 mod message;
 mod names;
 pub mod peers;
+pub mod snapshot;
 mod time;
 
 pub use codec::{Reader, WireError, Writer};

@@ -8,6 +8,7 @@ use crate::gossip::GossipMessage;
 use crate::group::GroupMessage;
 use crate::heartbeat::HeartbeatMessage;
 use crate::peers::PeerMessage;
+use crate::snapshot::SnapshotMessage;
 use crate::{Lane, MAX_MESSAGE_BYTES, Reader, WireError, Writer};
 
 /// Added to the family of a message whose transactions are compact.
@@ -30,6 +31,8 @@ pub enum Message {
     Group(GroupMessage),
     /// Parcels that others carry to the builders, and signed answers.
     Carry(CarryMessage),
+    /// Snapshots of the coins, and their pieces.
+    Snapshot(SnapshotMessage),
 }
 
 impl Message {
@@ -48,6 +51,7 @@ impl Message {
             4 => Self::Heartbeat(HeartbeatMessage::read(&mut reader)?),
             5 => Self::Group(GroupMessage::read(&mut reader)?),
             6 => Self::Carry(CarryMessage::read(&mut reader)?),
+            7 => Self::Snapshot(SnapshotMessage::read(&mut reader)?),
             _ => return Err(WireError::UnknownKind(family)),
         };
         reader.finish()?;
@@ -89,6 +93,7 @@ impl Message {
         match self {
             Self::Block(message) => message.lane(),
             Self::Group(message) => message.lane(),
+            Self::Snapshot(message) => message.lane(),
             Self::Carry(_) if self.is_express() => Lane::Express,
             Self::Heartbeat(_) => Lane::Tip,
             Self::Peer(_) | Self::Gossip(_) | Self::Courier(_) | Self::Carry(_) => Lane::Usual,
@@ -113,9 +118,11 @@ impl Message {
             Self::Gossip(message) => message.write(Compactor::new(writer).u8(COMPACT | 1)),
             Self::Courier(message) => message.write(Compactor::new(writer).u8(COMPACT | 3)),
             Self::Carry(message) => message.write(Compactor::new(writer).u8(COMPACT | 6)),
-            Self::Peer(_) | Self::Block(_) | Self::Heartbeat(_) | Self::Group(_) => {
-                self.write(writer)
-            }
+            Self::Peer(_)
+            | Self::Block(_)
+            | Self::Heartbeat(_)
+            | Self::Group(_)
+            | Self::Snapshot(_) => self.write(writer),
         }
     }
 
@@ -128,6 +135,7 @@ impl Message {
             Self::Heartbeat(message) => message.write(writer.u8(4)),
             Self::Group(message) => message.write(writer.u8(5)),
             Self::Carry(message) => message.write(writer.u8(6)),
+            Self::Snapshot(message) => message.write(writer.u8(7)),
         }
     }
 }
@@ -159,6 +167,12 @@ impl From<CourierMessage> for Message {
 impl From<HeartbeatMessage> for Message {
     fn from(message: HeartbeatMessage) -> Self {
         Self::Heartbeat(message)
+    }
+}
+
+impl From<SnapshotMessage> for Message {
+    fn from(message: SnapshotMessage) -> Self {
+        Self::Snapshot(message)
     }
 }
 

@@ -7,7 +7,6 @@ mod index;
 mod merkle;
 mod outline;
 mod pairs;
-mod plea;
 mod prices;
 
 use std::fmt;
@@ -26,7 +25,6 @@ pub use header::{BITS, BuilderKey, SignedHeader};
 use index::BlockIndex;
 pub(crate) use outline::MAX_TX_BYTES;
 pub use outline::{MAX_BLOCK_TXS, Outline, PAGE_TXS};
-pub use plea::Plea;
 pub use prices::{BlockPrices, FeeTally};
 
 use crate::rules::MAX_MONEY_SAT;

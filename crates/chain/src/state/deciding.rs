@@ -50,6 +50,7 @@ impl Chain {
             size_bytes: u32::try_from(block.size()).map_err(|_| BlockError::Weight)?,
             is_pruned: false,
             is_invalid: false,
+            is_skipped: false,
             prices: None,
         });
         self.decide(Decision::Block { block, record, checked });
@@ -73,7 +74,7 @@ impl Chain {
         Ok(())
     }
 
-    /// Applies the rulings that the stored headers do not show, as after a crash or a start-over.
+    /// Applies the rulings that the stored headers do not show, as after a crash or damage.
     pub(super) fn recall_rulings(&mut self, hashes: Vec<BlockHash>) {
         for hash in hashes {
             match self.find_reversible(&hash) {

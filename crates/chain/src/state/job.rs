@@ -16,8 +16,8 @@ pub struct ChainJob(pub(super) Work);
 
 pub(super) enum Work {
     Move(Box<Move>),
-    /// With the young blocks that it prunes.
-    Save(Arc<dyn ChainStore>, Commit),
+    /// With the skipped blocks that are to be read into it.
+    Save(Arc<dyn ChainStore>, Commit, Vec<(u32, BlockReader)>),
     /// With the blocks that the ruling will undo.
     RuleOut(Arc<dyn ChainStore>, BlockHash, Vec<BlockReader>),
     /// Freeing 180,000 transactions takes long enough to be noticed.
@@ -43,7 +43,9 @@ impl ChainJob {
     pub fn run(self) -> ChainOutcome {
         ChainOutcome(match self.0 {
             Work::Move(plan) => plan.run().unwrap_or_else(Done::CouldNotRead),
-            Work::Save(store, commit) => Done::Saved(super::pruning::save(&*store, &commit)),
+            Work::Save(store, commit, backfilled) => {
+                Done::Saved(super::pruning::save(&*store, commit, backfilled))
+            }
             Work::RuleOut(store, hash, undone) => {
                 // A ruling is for good, so the tip must be able to obey it.
                 let read = undone.iter().try_for_each(|it| it.block().map(drop));
@@ -60,8 +62,9 @@ impl ChainJob {
     pub fn can_wait(&self) -> bool {
         match &self.0 {
             Work::Move(_) | Work::RuleOut(..) => false,
-            Work::Save(_, commit) => {
-                matches!((&commit.steps[..], &commit.blocks[..]), ([Step::Connect(..)], [_]))
+            Work::Save(_, commit, backfilled) => {
+                !backfilled.is_empty()
+                    || matches!((&commit.steps[..], &commit.blocks[..]), ([Step::Connect(..)], [_]))
             }
             Work::Free(_) => true,
         }
@@ -78,7 +81,7 @@ impl ChainJob {
                 };
                 leaving.iter().chain(arriving).map(|body| u64::from(body.tx_count)).sum()
             }
-            Work::Save(_, commit) => {
+            Work::Save(_, commit, _) => {
                 commit.steps.iter().map(|step| u64::from(step.tx_count())).sum()
             }
             Work::RuleOut(..) | Work::Free(_) => 0,

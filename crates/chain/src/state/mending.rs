@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{Chain, HeaderId, HeldBody, Worker};
 use crate::store::{Loss, LostBodies};
-use crate::{Block, StoreError};
+use crate::{Block, ChainStore, StoreError};
 
 #[derive(Default)]
 pub(super) struct Mending {
@@ -13,6 +13,7 @@ pub(super) struct Mending {
     pub(super) has_failed_a_move: bool,
     /// As the store had it at the start.
     pub(super) former_height: u32,
+    pub(super) awaits_snapshot: bool,
 }
 
 impl Chain {
@@ -42,6 +43,26 @@ impl Chain {
         self.coins.store.damage()
     }
 
+    /// Whether there is any.
+    pub fn has_damaged_coins(&self) -> bool {
+        self.damage().is_some()
+    }
+
+    /// Says whether the tip stays where it is until the store has adopted a snapshot.
+    pub fn set_awaits_snapshot(&mut self, awaits_snapshot: bool) {
+        self.mending.awaits_snapshot = awaits_snapshot;
+    }
+
+    /// Whether the coins are of use only until others have been made: they are damaged, or the tip awaits a snapshot.
+    pub fn awaits_new_coins(&self) -> bool {
+        self.mending.awaits_snapshot || self.has_damaged_coins()
+    }
+
+    /// The store, for the work on snapshots.
+    pub fn store(&self) -> &Arc<dyn ChainStore> {
+        &self.coins.store
+    }
+
     /// Has the next start connect the chain again from genesis, without these lost blocks. Returns that error.
     pub fn give_up(&self, why: &'static str, lost: &[HeaderId]) -> StoreError {
         let lost: Vec<_> = lost.iter().map(|id| self.tree[*id].hash()).collect();
@@ -55,7 +76,7 @@ impl Chain {
 
     /// Whether the store has met damage of either kind, which has not been mended.
     pub fn is_damaged(&self) -> bool {
-        self.damage().is_some() || !self.lost_bodies(1).is_empty()
+        self.has_damaged_coins() || !self.lost_bodies(1).is_empty()
     }
 
     /// Keeps `block` if its body was lost.

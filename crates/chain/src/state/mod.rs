@@ -1,5 +1,6 @@
 //! The chain that a node follows.
 
+mod backfill;
 mod checked;
 mod coins;
 mod deciding;
@@ -20,6 +21,7 @@ use std::time::Duration;
 
 use bitcoin::{BlockHash, OutPoint, Txid};
 
+use backfill::Backfill;
 pub use checked::{Checked, CheckedTxs};
 use coins::Coins;
 pub use coins::History;
@@ -36,7 +38,7 @@ pub use tree::{HeaderEntry, HeaderId, HeaderTree};
 pub use trial::Trial;
 
 use crate::block::LAST_CLOCK_TIME;
-use crate::store::{BlockReader, Loss, Source, UndoneBlock, stop};
+use crate::store::{BlockReader, Loss, Source, UndoneBlock};
 use crate::{
     Block, BlockError, BlockPrices, ChainParams, ChainStore, ChainView, Coin, HeaderRecord,
     SignedHeader, StoreError, Tip, Tx, TxLocation, Verifier,
@@ -63,8 +65,6 @@ pub struct Chain {
     /// Where the tip is heading: the best complete block that is not known to be invalid.
     best: HeaderId,
     best_header: HeaderId,
-    /// The height that `best` would have if nothing were pruned.
-    highest_complete: u32,
     coins: Coins,
     held: BTreeMap<HeaderId, HeldBody>,
     /// Bodies on their way to a job that frees them, each with the ticks that it has waited.
@@ -77,6 +77,7 @@ pub struct Chain {
     saving: Saving,
     pruning: Pruning,
     mending: Mending,
+    backfill: Backfill,
     decision: Option<Decision>,
     /// Blocks that the operator ruled out before the chain was lost, until their headers come again.
     unseen_ruled_out: BTreeSet<BlockHash>,
@@ -112,8 +113,6 @@ pub enum ChainEvent {
     /// The chain has taken [a block of our own](Chain::add_own_block) or [a ruling](Chain::rule_out), or
     /// has dropped it because the store failed.
     Decided(Result<(), StoreError>),
-    /// The chain [is stranded](Chain::is_stranded), and must be opened again.
-    Stranded,
 }
 
 /// One move of the tip. A reorganization is one move, however large it is.
@@ -138,7 +137,7 @@ impl TipChange {
 }
 
 impl Chain {
-    /// Picks up where `store` left off, or starts over if it was [stranded](Self::is_stranded) there.
+    /// Picks up where `store` left off.
     pub fn open(
         params: ChainParams,
         store: Arc<dyn ChainStore>,
@@ -155,8 +154,8 @@ impl Chain {
             .ok_or_else(|| store.give_up("the tip is not among the blocks", &[]))?;
         let mut active = vec![HeaderId::GENESIS];
         active.extend(tree.path(HeaderId::GENESIS, tip));
-        let pruned_height = active.iter().rposition(|id| !tree[*id].has_body()).unwrap_or(0);
-        let pruning = Pruning::new(retention, &tree, active[pruned_height]);
+        let pruning = Pruning::new(retention, &tree, &active);
+        let backfill = Backfill::new(&tree, &active);
         let mut chain = Self {
             params,
             verifier,
@@ -164,7 +163,6 @@ impl Chain {
             active,
             best: tip,
             best_header: tip,
-            highest_complete: 0,
             coins: Coins::new(store),
             held: BTreeMap::new(),
             released: Vec::new(),
@@ -174,6 +172,7 @@ impl Chain {
             saving: Saving::default(),
             pruning,
             mending: Mending::default(),
+            backfill,
             decision: None,
             unseen_ruled_out: BTreeSet::new(),
         };
@@ -181,10 +180,6 @@ impl Chain {
         chain.mending.former_height = stored.former_height;
         chain.recall_rulings(stored.ruled_out);
         chain.choose_best();
-        if chain.is_stranded() {
-            pruning::start_over(&*chain.coins.store, &chain.tree)?;
-            return Self::open(chain.params, chain.coins.store, chain.verifier, retention);
-        }
         Ok(chain)
     }
 
@@ -258,10 +253,7 @@ impl Chain {
                 let result = self.finish_save(result);
                 Some(ChainEvent::Decided(self.finish_decision(result)))
             }
-            Done::Saved(result) => match self.finish_save(result) {
-                Ok(()) => (self.is_stranded() && self.is_saved()).then_some(ChainEvent::Stranded),
-                Err(error) => Some(ChainEvent::StoreFailed(error)),
-            },
+            Done::Saved(result) => self.finish_save(result).err().map(ChainEvent::StoreFailed),
             Done::Freed => None,
         }
     }
@@ -283,6 +275,7 @@ impl Chain {
             }
         }
         self.saving.ticks = self.saving.ticks.saturating_add(1);
+        self.backfill.tick();
         self.coins.just_saved = None;
         self.held.values_mut().for_each(|body| body.age_ticks += 1);
         self.released.iter_mut().for_each(|(_, ticks)| *ticks += 1);
@@ -294,6 +287,7 @@ impl Chain {
         !self.held.is_empty()
             || self.coins.just_saved.is_some()
             || !self.released.is_empty()
+            || self.is_backfilling()
             || [self.mover, self.saving.worker].contains(&Worker::Resting)
     }
 
@@ -382,9 +376,9 @@ impl Chain {
         undone.filter_map(|id| Some((self.height_of(id), self.reader(id)?))).collect()
     }
 
-    /// Where a confirmed transaction is. Panics as [`coin`](ChainView::coin) does.
+    /// Where a confirmed transaction is. As in the view, one that cannot be read is missing.
     pub fn locate(&self, txid: &Txid) -> Option<TxLocation> {
-        self.coins.locate(txid).unwrap_or_else(stop)
+        self.coins.locate(txid).ok()?
     }
 
     /// A handle on the outputs of the active chain, for looking up what old transactions spent.
@@ -421,9 +415,6 @@ impl Chain {
 
     /// Makes a complete block the best, if it is. On a tie, the first seen stays.
     fn consider(&mut self, id: HeaderId) {
-        if !self.tree[id].is_invalid() {
-            self.highest_complete = self.highest_complete.max(self.height_of(id));
-        }
         if self.height_of(id) > self.height_of(self.best) && self.can_reach(id) {
             self.best = id;
         }
@@ -434,11 +425,9 @@ impl Chain {
         let tree = &self.tree;
         let valid = || tree.newest_first().filter(|id| !tree[*id].is_invalid());
         let highest = valid().max_by_key(|id| tree[*id].height());
-        let complete = || valid().filter(|id| tree[*id].is_complete());
-        let best = complete()
-            .filter(|id| self.can_reach(*id))
+        let best = valid()
+            .filter(|id| tree[*id].is_complete() && self.can_reach(*id))
             .max_by_key(|id| (self.height_of(*id), self.is_active(*id), tree.earliness(*id)));
-        self.highest_complete = complete().map(|id| tree[id].height()).max().unwrap_or(0);
         self.best_header = highest.unwrap_or(HeaderId::GENESIS);
         self.best = best.expect("the last pruned block, or else genesis, is always reachable");
     }
@@ -453,21 +442,23 @@ fn check_signers(records: &[HeaderRecord], params: &ChainParams) -> Result<(), S
     foreign.map_or(Ok(()), |header| Err(StoreError::Foreign(header.hash())))
 }
 
-/// # Panics
-///
-/// If the store cannot be read. A view has no way to say "unknown", and to stop is better than to
-/// call a coin missing that is not.
+/// What cannot be read is missing, so nothing is accepted on its account. From then on the chain has
+/// [`damage`](Chain::damage), and nobody may be told that anything is missing.
 impl ChainView for Chain {
     fn tip(&self) -> Tip {
         self.tip_at(self.tip_id())
     }
 
     fn coin(&self, outpoint: &OutPoint) -> Option<Coin> {
-        self.coins.coin(outpoint).unwrap_or_else(stop)
+        self.coins.coin(outpoint).ok()?
     }
 
     fn confirmed_height(&self, txid: &Txid) -> Option<u32> {
         self.locate(txid).map(|place| place.height)
+    }
+
+    fn knows_spender_of(&self, outpoint: &OutPoint) -> bool {
+        !self.may_have_forgotten_spender(outpoint) && !self.has_damaged_coins()
     }
 
     fn time_waited(&self) -> Duration {

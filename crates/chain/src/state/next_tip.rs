@@ -5,7 +5,7 @@ use std::fmt;
 use bitcoin::{BlockHash, OutPoint, Txid};
 
 use super::coins::Coins;
-use super::{CheckedTxs, HeaderId, TipChange, stop};
+use super::{CheckedTxs, HeaderId, TipChange};
 use crate::{ChainView, Coin, Step, Tip};
 
 /// A tip that the chain is ready to move to, with the view from there. Any thread may use it, until
@@ -35,9 +35,7 @@ impl NextTip {
     }
 }
 
-/// # Panics
-///
-/// If the store cannot be read, as the chain's own view does.
+/// As in the chain's own view, what cannot be read is missing.
 impl ChainView for NextTip {
     fn tip(&self) -> Tip {
         let top = self.hashes.len() - 1;
@@ -45,11 +43,11 @@ impl ChainView for NextTip {
     }
 
     fn coin(&self, outpoint: &OutPoint) -> Option<Coin> {
-        self.coins.coin(outpoint).unwrap_or_else(stop)
+        self.coins.coin(outpoint).ok()?
     }
 
     fn confirmed_height(&self, txid: &Txid) -> Option<u32> {
-        self.coins.locate(txid).unwrap_or_else(stop).map(|place| place.height)
+        self.coins.locate(txid).ok()?.map(|place| place.height)
     }
 
     fn hash_at(&self, height: u32) -> Option<BlockHash> {

@@ -1,11 +1,11 @@
-//! Deleting old bodies, and starting over when a better branch needs one of them undone.
+//! Deleting old bodies.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use super::{Chain, HeaderId, HeaderTree};
 use crate::store::Lease;
-use crate::{ChainStore, Commit, HeaderRecord, StoreError};
+use crate::{BlockReader, ChainStore, Commit, StoreError};
 
 /// The least that [`Retention::blocks`] counts as.
 pub const MIN_KEEP_BLOCKS: u32 = 24;
@@ -14,6 +14,8 @@ const ALWAYS_KEPT_BLOCKS: u32 = 2;
 
 /// Blocks are fetched this far ahead of the tip, however few bytes are to be kept.
 const MIN_AHEAD_BYTES: u64 = 4 << 20;
+/// What may outlast the [`Retention`] because no snapshot covers it. Stops builders that sign none from filling the disk.
+const MAX_UNCOVERED_BYTES: u64 = 256 << 20;
 
 /// Which bodies a chain keeps. By default, all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -30,6 +32,11 @@ pub(super) struct Pruning {
     wanted_height: u32,
     /// The stale ones among those outlast everything.
     needed_height: u32,
+    /// See [`Chain::set_covered_height`].
+    covered_height: u32,
+    /// Whether that kept any body at the last commit, and whether it has risen since.
+    is_waiting: bool,
+    pub(super) is_due: bool,
     /// Readers on other threads look at it too.
     pruned_height: Arc<AtomicU32>,
     is_starting: bool,
@@ -38,7 +45,8 @@ pub(super) struct Pruning {
 }
 
 impl Pruning {
-    pub(super) fn new(retention: Retention, tree: &HeaderTree, last_pruned: HeaderId) -> Self {
+    pub(super) fn new(retention: Retention, tree: &HeaderTree, active: &[HeaderId]) -> Self {
+        let last_pruned = last_pruned(tree, active);
         let is_doomed = |id: &HeaderId| {
             tree[*id].has_body() && !tree.leads_to(last_pruned, *id) && *id != HeaderId::GENESIS
         };
@@ -48,11 +56,23 @@ impl Pruning {
             retention,
             wanted_height: u32::MAX,
             needed_height: u32::MAX,
+            covered_height: u32::MAX,
+            is_waiting: false,
+            is_due: false,
             is_starting: false,
             pruned_height: Arc::new(pruned_height.into()),
             doomed,
         }
     }
+
+    pub(super) fn find_pruned_height(&self, tree: &HeaderTree, active: &[HeaderId]) {
+        self.pruned_height.store(tree[last_pruned(tree, active)].height(), Ordering::Release);
+    }
+}
+
+fn last_pruned(tree: &HeaderTree, active: &[HeaderId]) -> HeaderId {
+    let is_pruned = |id: &HeaderId| !tree[*id].has_body() || tree[*id].record().is_skipped;
+    active.iter().copied().rfind(is_pruned).unwrap_or(HeaderId::GENESIS)
 }
 
 impl Chain {
@@ -71,13 +91,20 @@ impl Chain {
         self.pruning.needed_height = height.unwrap_or(u32::MAX);
     }
 
+    /// Keeps the bodies above this height, within a bound. A snapshot is of no use without the blocks that follow it.
+    pub fn set_covered_height(&mut self, height: Option<u32>) {
+        let (height, pruning) = (height.unwrap_or(u32::MAX), &mut self.pruning);
+        pruning.is_due |= pruning.is_waiting && height > pruning.covered_height;
+        pruning.covered_height = height;
+    }
+
     /// While a node is starting, nothing is pruned on a branch that does not lead to the best header. Whoever
-    /// kept a lost branch can serve it first, and would have the node start over again and again.
+    /// kept a lost branch can serve it first, and would strand the node on it.
     pub fn set_starting(&mut self, is_starting: bool) {
         self.pruning.is_starting = is_starting;
     }
 
-    /// The height of the last block whose body was deleted, or 0.
+    /// The height of the last block whose body was deleted or skipped, or 0.
     pub fn pruned_height(&self) -> u32 {
         self.pruning.pruned_height.load(Ordering::Relaxed)
     }
@@ -86,16 +113,11 @@ impl Chain {
     pub(super) fn lease(&self, id: HeaderId) -> Lease {
         let parent = self.tree[id].parent();
         let base = if self.is_active(id) { parent } else { self.tree.fork(id, self.tip_id()) };
+        let is_kept = self.backfill_heights().contains(&self.height_of(id));
         Lease {
-            base_height: self.height_of(base),
+            base_height: if is_kept { u32::MAX } else { self.height_of(base) },
             pruned_height: self.pruning.pruned_height.clone(),
         }
-    }
-
-    /// Whether a better branch has arrived in full, and following it would undo a pruned block. Once that
-    /// is saved, [`open`](Self::open) starts over.
-    pub fn is_stranded(&self) -> bool {
-        self.highest_complete > self.height_of(self.best)
     }
 
     /// Gives up the oldest bodies, and the stale branches that could be reached only through them.
@@ -113,8 +135,17 @@ impl Chain {
         let first_young = retention.blocks.map_or(0, |it| first_of_last(it.max(MIN_KEEP_BLOCKS)));
         let first_needed = first_of_last(ALWAYS_KEPT_BLOCKS);
         let mut excess_bytes = retention.bytes.map_or(0, |it| self.body_bytes().saturating_sub(it));
+        self.pruning.is_waiting = false;
         for height in self.pruned_height() + 1..first_needed {
-            if excess_bytes == 0 && height >= first_young.min(wanted_height) {
+            let first_kept = first_young.min(wanted_height);
+            if excess_bytes == 0 && height >= first_kept {
+                break;
+            }
+            let size_at = |height| u64::from(self.tree[self.active[height as usize]].size());
+            let due_bytes = || excess_bytes.max((height..first_kept).map(size_at).sum());
+            let is_uncovered = height > self.pruning.covered_height && !self.is_store_failing();
+            if is_uncovered && due_bytes() <= MAX_UNCOVERED_BYTES {
+                self.pruning.is_waiting = true;
                 break;
             }
             let (below, oldest) = (self.active[height as usize - 1], self.active[height as usize]);
@@ -154,18 +185,13 @@ impl Chain {
 }
 
 /// Commits. A full disk must prune even if that fails.
-pub(super) fn save(store: &dyn ChainStore, commit: &Commit) -> Result<(), StoreError> {
-    store.commit(commit).inspect_err(|_| store.make_room(&commit.pruned))
-}
-
-/// Empties `store` of all but the headers, which remember what is invalid.
-pub(super) fn start_over(store: &dyn ChainStore, tree: &HeaderTree) -> Result<(), StoreError> {
-    let bare = |id: HeaderId| {
-        let record = tree[id].record().clone();
-        HeaderRecord { tx_count: 0, size_bytes: 0, is_pruned: false, prices: None, ..record }
-    };
-    let headers = tree.newest_first().filter(|id| *id != HeaderId::GENESIS).map(bare).collect();
-    let (blocks, steps, pruned) = Default::default();
-    store.clear()?;
-    store.commit(&Commit { headers, blocks, steps, pruned, tip: tree[HeaderId::GENESIS].hash() })
+pub(super) fn save(
+    store: &dyn ChainStore,
+    mut commit: Commit,
+    backfilled: Vec<(u32, BlockReader)>,
+) -> Result<(), StoreError> {
+    for (height, reader) in backfilled {
+        commit.backfilled.push((height, reader.block()?));
+    }
+    store.commit(&commit).inspect_err(|_| store.make_room(&commit.pruned))
 }

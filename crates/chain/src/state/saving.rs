@@ -84,6 +84,7 @@ impl Chain {
     pub fn held_back_from(&self) -> Option<u32> {
         let is_full = || !self.has_room_to_save() || !self.has_room_to_move();
         let is_held = self.mover == Worker::Resting
+            || self.mending.awaits_snapshot
             || (self.saving.has_failed || self.is_store_hung()) && is_full();
         Some(self.height_of(self.best_header))
             .filter(|it| is_held && *it > self.height_of(self.tip_id()))
@@ -106,14 +107,22 @@ impl Chain {
     }
 
     pub(super) fn plan_save(&mut self) -> Option<Work> {
+        if self.saving.worker != Worker::Idle {
+            return None;
+        }
+        let is_free = self.coins.unsaved.is_empty() && !self.has_own_block();
+        let backfilled = if is_free { self.begin_backfill() } else { Vec::new() };
         // A block that is being validated waits for its step, so that it costs one sync, not two.
         let has_steps = !self.coins.unsaved.is_empty();
         let is_worthwhile = has_steps
             || self.has_own_block()
+            || self.pruning.is_due
+            || !backfilled.is_empty()
             || (self.tree.has_news() && (self.mover != Worker::Busy || !self.has_room_to_save()));
-        if self.saving.worker != Worker::Idle || !is_worthwhile {
+        if !is_worthwhile {
             return None;
         }
+        self.pruning.is_due = false;
         let pruned = self.prune();
         self.saving.to_delete.extend(pruned.iter().map(|id| self.tree[*id].hash()));
         let headers = self.tree.take_changed();
@@ -122,6 +131,7 @@ impl Chain {
             headers: headers.iter().map(|id| self.tree[*id].record().clone()).collect(),
             blocks: unsaved().map(|(_, body)| body.block.clone()).collect(),
             steps: self.coins.unsaved.clone(),
+            backfilled: Vec::new(),
             pruned: self.saving.to_delete.clone(),
             tip: self.tree[self.tip_id()].hash(),
         };
@@ -130,12 +140,15 @@ impl Chain {
         self.saving.headers = headers;
         self.saving.steps = commit.steps.len();
         (self.saving.worker, self.saving.ticks) = (Worker::Busy, 0);
-        Some(Work::Save(self.coins.store.clone(), commit))
+        let with_reader = |id| Some((self.height_of(id), self.reader(id)?));
+        let backfilled = backfilled.into_iter().filter_map(with_reader).collect();
+        Some(Work::Save(self.coins.store.clone(), commit, backfilled))
     }
 
     pub(super) fn finish_save(&mut self, result: Result<(), StoreError>) -> Result<(), StoreError> {
         let headers = std::mem::take(&mut self.saving.headers);
         self.saving.has_failed = result.is_err();
+        self.finish_backfill(result.is_ok());
         if result.is_err() {
             self.saving.worker = Worker::Resting;
             self.tree.restore_changed(headers);

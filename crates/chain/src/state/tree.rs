@@ -81,7 +81,7 @@ impl HeaderEntry {
         self.record.is_invalid
     }
 
-    /// Whether the bodies of this block and all before it have arrived.
+    /// Whether the bodies of this block and all before it have arrived, or a snapshot stands in for them.
     pub fn is_complete(&self) -> bool {
         self.completed.is_some()
     }
@@ -123,7 +123,11 @@ impl HeaderTree {
             if record.tx_count > 0 {
                 tree.add_body(id, record.tx_count, record.size_bytes);
             }
+            if record.is_skipped {
+                tree.entries[id.0 as usize].completed = Some(0);
+            }
             let kept = tree.record_mut(id);
+            kept.is_skipped = record.is_skipped;
             kept.is_pruned = record.is_pruned;
             kept.is_invalid |= record.is_invalid;
             kept.prices = record.prices;
@@ -143,6 +147,7 @@ impl HeaderTree {
                 size_bytes: 285,
                 is_pruned: false,
                 is_invalid: false,
+                is_skipped: false,
                 prices: None,
             },
             parent: HeaderId::GENESIS,
@@ -223,6 +228,7 @@ impl HeaderTree {
                 size_bytes: 0,
                 is_pruned: false,
                 is_invalid: above.is_invalid(),
+                is_skipped: false,
                 prices: None,
             },
             parent,
@@ -267,6 +273,10 @@ impl HeaderTree {
 
     pub(super) fn set_prices(&mut self, id: HeaderId, prices: BlockPrices) {
         self.record_mut(id).prices = Some(prices);
+    }
+
+    pub(super) fn set_skipped(&mut self, id: HeaderId, is_skipped: bool) {
+        self.record_mut(id).is_skipped = is_skipped;
     }
 
     pub(super) fn prune(&mut self, id: HeaderId) {

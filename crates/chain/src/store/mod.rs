@@ -1,6 +1,7 @@
 //! What the chain needs of a disk.
 
 mod reader;
+mod snapshot;
 mod undone;
 
 use std::ops::Range;
@@ -11,6 +12,10 @@ use bitcoin::{BlockHash, OutPoint, Txid};
 
 pub use self::reader::{BlockReader, Loss};
 pub(crate) use self::reader::{Lease, LostBodies, Source};
+pub use self::snapshot::{
+    Adoption, CoinGroup, CoinSource, CoinVisitor, Diagnosis, GROUP_OUTPUTS, PieceId, PieceStore,
+    REMEMBERED_BLOCKS, SHELF_ID,
+};
 pub use self::undone::{UndoneBlock, UndoneTxs};
 use crate::{Block, BlockPrices, Coin, Outline, SignedHeader, Tx};
 
@@ -71,8 +76,17 @@ pub trait ChainStore: Send + Sync {
     /// Notes durably that the operator has ruled out a block. That outlasts the loss of all commits.
     fn rule_out(&self, hash: &BlockHash) -> Result<(), StoreError>;
 
-    /// Forgets every commit. Nothing else uses the store meanwhile.
-    fn clear(&self) -> Result<(), StoreError>;
+    /// Looks into that damage, which may take as long as reading all the coins.
+    fn diagnose(&self) -> Diagnosis;
+
+    /// Where the pieces of snapshots go, if it has room for any.
+    fn pieces(&self) -> Option<Arc<dyn PieceStore>>;
+
+    /// Replaces all that the next start will find. Until then it reads as before, and no commit succeeds.
+    fn adopt(&self, adoption: &Adoption) -> Result<(), StoreError>;
+
+    /// Whether the snapshot that was adopted had this genesis coin as spent.
+    fn was_spent_in_snapshot(&self, genesis_coin: u32) -> Result<bool, StoreError>;
 
     /// Roughly how much room the store takes.
     fn size_bytes(&self) -> u64;
@@ -121,6 +135,9 @@ pub struct Commit {
     pub blocks: Vec<Arc<Block>>,
     /// The way from the stored tip to `tip`. Each body is in `blocks` or was stored earlier.
     pub steps: Vec<Step>,
+    /// The lowest [skipped](HeaderRecord::is_skipped) blocks, with their heights, in a commit that has no steps. The
+    /// store learns the spent outputs and the forgotten transactions of each.
+    pub backfilled: Vec<(u32, Arc<Block>)>,
     /// Bodies to delete. They will never be read or disconnected again.
     pub pruned: Vec<BlockHash>,
     /// The tip after `steps`.
@@ -195,6 +212,8 @@ pub struct HeaderRecord {
     pub is_pruned: bool,
     /// Whether the block broke a rule or was ruled out by the operator.
     pub is_invalid: bool,
+    /// Whether the block is in the active chain by way of a snapshot, and the store knows no more of it than that did.
+    pub is_skipped: bool,
     /// What space in the block cost, once it has been validated.
     pub prices: Option<BlockPrices>,
 }
@@ -205,7 +224,9 @@ impl HeaderRecord {
 
     /// The record's bytes on a disk, without its prices, which have an encoding of their own.
     pub fn encode(&self) -> Vec<u8> {
-        let flags = u8::from(self.is_pruned) | u8::from(self.is_invalid) << 1;
+        let flags = u8::from(self.is_pruned)
+            | u8::from(self.is_invalid) << 1
+            | u8::from(self.is_skipped) << 2;
         let numbers = [self.height, self.tx_count, self.size_bytes].map(u32::to_le_bytes);
         [&self.header.encode()[..], numbers.as_flattened(), &[flags]].concat()
     }
@@ -221,6 +242,7 @@ impl HeaderRecord {
             size_bytes: u32::from_le_bytes(*size_bytes),
             is_pruned: flags & 1 != 0,
             is_invalid: flags & 2 != 0,
+            is_skipped: flags & 4 != 0,
             prices: None,
         })
     }
@@ -241,6 +263,12 @@ pub enum StoreError {
     /// The block's body lies on a bad sector, or on a disk that is away for now.
     #[error("block {0} cannot be read: {1}")]
     UnreadableBlock(BlockHash, String),
+    /// A piece of a snapshot is missing, or was damaged and has been deleted.
+    #[error("a piece of the snapshot is missing or damaged")]
+    LostPiece,
+    /// It has [adopted](ChainStore::adopt) a snapshot.
+    #[error("the chain has new coins for the next start")]
+    Replaced,
     /// The disk is full or failing. Trying again later may work.
     #[error("the chain's disk failed: {0}")]
     Io(String),
@@ -249,7 +277,7 @@ pub enum StoreError {
         "the chain on the disk is another network's: the network file does not list who signed {0}"
     )]
     Foreign(BlockHash),
-    /// What was read is not what was written, and only connecting the whole chain again can mend it.
+    /// What was read is not what was written, and only making all the coins again can mend it.
     #[error("the chain's data is damaged: {0}")]
     Damaged(String),
 }
@@ -263,8 +291,4 @@ impl StoreError {
             _ => None,
         }
     }
-}
-
-pub(crate) fn stop<T>(error: StoreError) -> T {
-    panic!("stopping rather than answer without the chain: {error}")
 }

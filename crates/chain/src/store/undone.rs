@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bitcoin::{BlockHash, OutPoint, Txid};
 
-use super::{BlockReader, stop};
+use super::BlockReader;
 use crate::hashing::KeyedHasher;
 use crate::{PositionTable, StoreError, Tx};
 
@@ -128,7 +128,7 @@ impl UndoneBlock {
 
 /// # Panics
 ///
-/// If the store cannot be read, as the chain's view does.
+/// With a [`StoreError`], if the block can no longer be read. The move is half made by then, so the node must start again.
 impl UndoneTxs for UndoneBlock {
     fn tx_count(&self) -> u32 {
         self.reader.tx_count()
@@ -155,7 +155,7 @@ impl UndoneTxs for BlockReader {
     }
 
     fn read(&self, positions: Range<u32>) -> Vec<Tx> {
-        self.transactions(positions).unwrap_or_else(stop)
+        self.transactions(positions).unwrap_or_else(|error| std::panic::panic_any(error))
     }
 
     fn find(&self, txid: &Txid) -> Option<Tx> {

@@ -138,7 +138,7 @@ fn blocks_are_not_fetched_far_ahead_of_a_tip_that_must_prune_them() {
 }
 
 #[test]
-fn a_stranded_chain_starts_over_and_remembers_what_is_invalid() {
+fn a_branch_that_forks_below_the_pruned_blocks_costs_no_coins() {
     let mut rig = Rig::keeping(Retention { blocks: None, bytes: Some(0) });
     let (genesis, tx) = (rig.tip(), spend(0).build());
     rig.mine(vec![tx.clone()]).unwrap();
@@ -148,11 +148,10 @@ fn a_stranded_chain_starts_over_and_remembers_what_is_invalid() {
     assert_eq!((rig.chain.tip().height, rig.chain.pruned_height()), (9, 8));
 
     let tie = rig.branch(genesis, 9);
-    assert!(!rig.chain.is_stranded());
     rig.branch(tie, 1);
-    assert!(matches!(rig.settle()[..], [ChainEvent::Stranded]));
+    rig.settle();
     rig.restart();
-    assert_eq!((rig.tip(), rig.chain.confirmed_height(&tx.txid())), (genesis, None));
+    assert_eq!((rig.tip(), rig.chain.confirmed_height(&tx.txid())), (blocks[7].hash(), Some(1)));
     let tree = rig.chain.tree();
     assert!(tree[tree.find(&blocks[8].hash()).unwrap()].is_invalid());
 }

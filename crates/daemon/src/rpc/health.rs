@@ -27,6 +27,8 @@ pub(super) struct Health {
     /// Why the node is not ready.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    progress: Option<Progress>,
     #[serde(flatten)]
     heights: Option<Heights>,
     #[serde(flatten)]
@@ -50,6 +52,26 @@ impl Heights {
     }
 }
 
+/// How far the node is with catching up.
+#[derive(Serialize)]
+pub(super) struct Progress {
+    stage: &'static str,
+    done: u64,
+    total: u64,
+    seconds_left: Option<u64>,
+}
+
+impl From<ferro_node::Progress> for Progress {
+    fn from(ferro_node::Progress { stage, done, total, time_left }: ferro_node::Progress) -> Self {
+        Self {
+            stage: stage.name(),
+            done,
+            total,
+            seconds_left: time_left.map(|time| time.as_secs()),
+        }
+    }
+}
+
 /// What the node has heard of the builders.
 #[derive(Serialize)]
 pub(super) struct Freshness {
@@ -68,8 +90,8 @@ impl From<ferro_node::Freshness> for Freshness {
 /// 200 if the node is ready and has nothing worse to warn of than few builders; otherwise 503.
 pub(super) async fn report(State(backend): State<Backend>) -> (StatusCode, Json<Health>) {
     let _turn = backend.health_reads.lock().await;
-    let (warnings, reason, heights, freshness) = Default::default();
-    let stopping = Health { status: "stopping", warnings, reason, heights, freshness };
+    let (warnings, reason, progress, heights, freshness) = Default::default();
+    let stopping = Health { status: "stopping", warnings, reason, progress, heights, freshness };
     let shared = backend.clone();
     let health = backend.node.read(move |node| Health::of(node, &shared)).await.unwrap_or(stopping);
     let code = if health.status == "ok" { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
@@ -87,8 +109,16 @@ impl Health {
         };
         // Whoever reads this has taken the certificate, so it does not count against the node.
         warnings.extend(backend.certificate.iter().flat_map(Certificate::warnings));
+        let progress = node.progress().map(Progress::from);
         let heights = reason.is_some().then(|| Heights::of(node));
-        Self { status, warnings, reason, heights, freshness: Some(node.freshness().into()) }
+        Self {
+            status,
+            warnings,
+            reason,
+            progress,
+            heights,
+            freshness: Some(node.freshness().into()),
+        }
     }
 }
 

@@ -112,20 +112,26 @@ pub(super) async fn long_look<T: Send + 'static>(
     read: impl FnOnce(&Node) -> Result<T, RpcError> + Send + 'static,
 ) -> Result<T, RpcError> {
     let _turn = backend.long_reads.lock().await;
-    backend.node.read(|node| unless(node.why_not_ready(), || read(node))).await?
+    backend.node.read(|node| unless(node.why_not_ready(), node, read)).await?
 }
 
 pub(super) fn when_ready<T>(
     read: impl FnOnce(&Node) -> Result<T, RpcError>,
 ) -> impl FnOnce(&Node) -> Result<T, RpcError> {
-    |node| unless(node.why_no_reads(), || read(node))
+    |node| unless(node.why_no_reads(), node, read)
 }
 
+/// The read itself may be the one that meets damaged coins, and takes one of them for missing.
 fn unless<T>(
     why: Option<Unready>,
-    read: impl FnOnce() -> Result<T, RpcError>,
+    node: &Node,
+    read: impl FnOnce(&Node) -> Result<T, RpcError>,
 ) -> Result<T, RpcError> {
-    why.map_or_else(read, |why| Err(RpcError::not_ready(why)))
+    let outcome = why.map_or_else(|| read(node), |why| Err(RpcError::not_ready(why)));
+    match node.chain().has_damaged_coins() {
+        true => Err(RpcError::not_ready(Unready::Renewing(node.progress()))),
+        false => outcome,
+    }
 }
 
 pub(super) fn if_ready(reply: Reply) -> Result<Reply, RpcError> {

@@ -199,7 +199,7 @@ impl Network {
     fn say_ready(&mut self, link: LinkId) {
         let at = self.builders.iter().position(|builder| builder.link == Some(link)).unwrap();
         let (tip, report) = (self.chain.tip().into(), Report::of(&self.builders[at].pool));
-        let status = BuilderStatus { is_ready: true, tip, report, fellows: 0 };
+        let status = BuilderStatus { is_ready: true, tip, report, fellows: 0, snapshot: None };
         let word =
             Word { status, round: Round::FIRST, at: self.now, stamp: self.now.as_micros() / 1_000 };
         self.sender.handle_word(at as u16, &word, self.now);

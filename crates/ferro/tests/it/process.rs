@@ -60,7 +60,6 @@ fn a_hangup_does_not_end_a_node() {
 }
 
 #[test]
-#[should_panic(expected = "known bug damaged-chain-ends-the-process")]
 fn damaged_coins_do_not_end_a_node() {
     let network = Network::start("--nodes 2 --builders 1");
     let (builder, relay, funding) = (&network[0], &network[1], payment(0, 1_000));
@@ -77,7 +76,7 @@ fn damaged_coins_do_not_end_a_node() {
     assert!(relay.try_call("submitpackage", json!([hexes([&spend])])).is_err(), "the control");
     until("the node to go on", || {
         let exit = running.0.try_wait().unwrap();
-        assert_eq!(exit, None, "known bug damaged-chain-ends-the-process");
+        assert_eq!(exit, None, "the node has exited");
         relay.try_call("submitpackage", json!([hexes([&spend])])).is_ok()
     });
     until("the builder", || builder.holds([&spend]));

@@ -186,3 +186,27 @@ fn hang_chain(node: &Node, make_block: impl FnOnce()) {
     until("the warning", || status() == 503 && node.metric("ferro_chain_store_failing") == 1.);
     node.kill();
 }
+
+#[test]
+fn builders_that_lose_their_chains_go_on_from_a_pruned_relays_snapshot() {
+    let network = Network::start("--nodes 3 --builders 2 --set chain.keep_bytes=1");
+    let funding = payment(0, 1_000);
+    network[0].mine_only([&funding]);
+    network.mine(8);
+    until("the relay to prune", || {
+        network[2].call("getblockchaininfo", json!([]))["pruneheight"] == 8
+    });
+    (0..2).for_each(|builder| network[builder].kill());
+    for builder in [&network[0], &network[1]] {
+        fs::remove_dir_all(builder.entry.datadir.join("chain")).unwrap();
+        builder.spawn();
+    }
+    for builder in [&network[0], &network[1]] {
+        until("a builder to answer", || builder.try_call("getblockcount", json!([])).is_ok());
+        assert_eq!(builder.call("getblockcount", json!([])), 9);
+    }
+    network[0].mine_only([&child_of(&funding, 0, 2_000)]);
+    until("the relay to follow", || {
+        network[2].try_call("getblockcount", json!([])).is_ok_and(|height| height == 10)
+    });
+}

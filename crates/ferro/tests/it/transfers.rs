@@ -75,7 +75,7 @@ fn a_backup_and_a_restore_wait_for_a_node_that_is_not_ready() {
         thread::scope(|scope| {
             let transfer = scope.spawn(|| succeed(verb, &tap.entry, &file));
             until("a second try", || tap.count() > 1 || transfer.is_finished());
-            node.call("assumeready", json!([]));
+            node.call("assumeready", json!([0]));
         });
     }
     assert_eq!(count(node), 1);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferro_chain::{BlockHash, ChainStore, ChainView, InvalidateError, Script};
+use ferro_chain::{BlockHash, ChainView, InvalidateError, Script};
 use ferro_node::{BlockCall, BlockRefusal, Call, LadderSubmission, Reply};
 
 use crate::fallback::run_ms;
@@ -68,7 +68,7 @@ fn an_invalidation_is_refused_unless_it_is_on_the_disk() {
 fn an_invalidation_outlasts_the_chain() {
     let (mut rig, blocks) = pair();
     invalidate(&mut rig, blocks[2]).unwrap();
-    rig.hosts[RELAY].chain.clear().unwrap();
+    rig.hosts[RELAY].chain.lose_commits();
     restart(&mut rig, RELAY);
     assert_eq!(heights(&rig), [3, 2]);
 }
@@ -109,7 +109,7 @@ fn a_lost_block_that_the_peers_have_pruned_comes_from_a_builder() {
 #[test]
 fn a_builder_gives_up_a_branch_that_nobody_can_follow_for_want_of_its_lost_block() {
     let mut rig = Rig::new(network(2, 1, 100_000, true), 1);
-    rig.hosts[BUILDER].stops = Some(Vec::new());
+    rig.hosts[BUILDER].restarts_itself = false;
     run(&mut rig);
     try_block(&mut rig).unwrap();
     rig.call(BUILDER, Call::SetNetworkActive(false));
@@ -118,11 +118,9 @@ fn a_builder_gives_up_a_branch_that_nobody_can_follow_for_want_of_its_lost_block
     rig.hosts[BUILDER].chain.lose_body(&alone[0]);
     rig.start(BUILDER);
     run_ms(&mut rig, 10_000);
-    assert!(rig.hosts[BUILDER].stops.replace(Vec::new()).is_some_and(|it| !it.is_empty()));
+    assert!(rig.hosts[BUILDER].wants_restart);
 
-    // That is what the next start does with a store that has been given up.
     rig.kill(BUILDER, 0);
-    rig.hosts[BUILDER].chain.clear().unwrap();
     rig.start(BUILDER);
     run_ms(&mut rig, 70_000);
     let block = try_block(&mut rig).unwrap();

@@ -19,7 +19,7 @@ fn mine_nothing(rig: &mut Rig) {
 fn start(rig: &mut Rig) {
     rig.start(0);
     // The operator lets a builder that has lost its chain begin another.
-    rig.ask(0, Call::AssumeReady);
+    rig.assume_ready(0);
     run_ms(rig, 5_000);
 }
 
@@ -108,7 +108,7 @@ fn a_block_that_was_dated_after_its_child_does_not_count_again_when_it_is_fetche
     world.rig.kill(wallet, usize::MAX);
     world.rig.hosts[wallet].chain = Default::default();
     world.rig.start(wallet);
-    world.rig.ask(wallet, Call::AssumeReady);
+    world.rig.assume_ready(wallet);
     world.run_s(15);
     assert_eq!((world.rig.node(wallet).chain().tip().height, world.rung_at(wallet)), (3, Some(2)));
 }

@@ -63,6 +63,8 @@ fn bridged_by_a_relay() -> Rig {
 fn bridged(rulers: &[usize], keep_blocks: Option<u32>) -> Rig {
     let mut settings = network(2, 1, 1_000_000, false);
     settings[RELAY].chain.keep_blocks = keep_blocks;
+    // With a snapshot it would prune these blocks only if they were large.
+    settings[RELAY].chain.keep_snapshot = Some(false);
     settings.iter_mut().for_each(|it| (it.peers.outbound, it.peers.bootstrap) = (0, Vec::new()));
     settings[RELAY].peers.addnode = vec![contact(0), contact(1)];
     let mut rig = Rig::new(settings, 1);

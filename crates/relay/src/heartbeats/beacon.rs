@@ -46,6 +46,7 @@ pub struct Beacon {
     next_look_at: Moment,
     is_ready: bool,
     tip: BuildersTip,
+    snapshot: Option<[u8; 32]>,
     /// The gossip links to other builders.
     fellows: BTreeMap<LinkId, BuilderSet>,
 }
@@ -65,6 +66,7 @@ impl Beacon {
             next_look_at: now,
             is_ready: false,
             tip,
+            snapshot: None,
             fellows: BTreeMap::new(),
         }
     }
@@ -74,6 +76,19 @@ impl Beacon {
         if (tip, is_ready) != (self.tip, self.is_ready) {
             (self.tip, self.is_ready, self.told) = (tip, is_ready, None);
         }
+    }
+
+    /// The same for its snapshot. For a new one it returns a heartbeat, since a builder hears none of its own.
+    pub fn set_snapshot(
+        &mut self,
+        digest: Option<[u8; 32]>,
+        pool: &Pool,
+        now: Moment,
+    ) -> Option<Arc<Heartbeat>> {
+        (digest != self.snapshot).then(|| {
+            (self.snapshot, self.told) = (digest, None);
+            self.sign(pool, Nonce::default(), now)
+        })
     }
 
     /// A peer has asked for this builder's word.
@@ -177,6 +192,7 @@ impl Beacon {
 
     fn status(&self, report: Report) -> BuilderStatus {
         let fellows = self.fellows.values().fold(0, |set, bit| set | bit);
-        BuilderStatus { is_ready: self.is_ready, tip: self.tip, report, fellows }
+        let Self { is_ready, tip, snapshot, .. } = *self;
+        BuilderStatus { is_ready, tip, report, fellows, snapshot }
     }
 }

@@ -255,9 +255,13 @@ impl Scan {
             self.tell_pooled((serial, outpoint), tx);
         } else if chain.coin(&outpoint).is_none() && !self.searching.contains_key(&serial) {
             let genesis = (outpoint.txid == *GENESIS_TXID).then_some(1);
-            let Some(made_at) = genesis.or_else(|| chain.confirmed_height(&outpoint.txid)) else {
-                return;
-            };
+            let made_at = genesis.or_else(|| chain.confirmed_height(&outpoint.txid));
+            if chain.has_damaged_coins()
+                || chain.is_backfilling() && (made_at.is_some() || chain.has_forgotten())
+            {
+                return self.unreadable.push(slot);
+            }
+            let Some(made_at) = made_at else { return };
             let sought = Sought { slot, serial, outpoint, made_at };
             self.searching.insert(serial, sought);
             self.search.add(sought, chain);

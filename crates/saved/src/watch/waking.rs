@@ -216,4 +216,5 @@ fn noted_block(slot: Slot, row: &Row, store: &Store) -> Option<BlockId> {
 fn is_spent(coin: &OutPoint, chain: &dyn ChainView) -> bool {
     chain.coin(coin).is_none()
         && (coin.txid == *GENESIS_TXID || chain.confirmed_height(&coin.txid).is_some())
+        && chain.knows_spender_of(coin)
 }

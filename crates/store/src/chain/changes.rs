@@ -102,6 +102,26 @@ impl<'a> Changes<'a> {
         block.spent().chunks(prefetch::BATCH).try_for_each(|batch| self.mark_spent(batch, false))
     }
 
+    /// Follows the [`connect`](Self::connect) of a block that a snapshot had skipped. Its new records take the place
+    /// of the snapshot's, and all their outputs are spent but those that were coins there.
+    pub fn replace_skipped(&mut self, block: &Block) -> Result<(), Fault> {
+        for tx in block.txs() {
+            let (txid, outputs) = (tx.txid(), tx.output_count() as u32);
+            let flags = self.new_flags_of(&txid).ok_or(MISSING)?;
+            for vout in 0..outputs {
+                let old = self.base.find(&txid, vout)?;
+                if let Some(old) = old.as_ref().filter(|_| vout.is_multiple_of(RECORD_OUTPUTS)) {
+                    self.mark(old.flags.disconnected(vout), true);
+                }
+                let flag = old.filter(|old| old.coin.is_some()).map(|old| old.flags.spent(vout));
+                if flag.map_or(Ok(true), |flag| self.base.is_set(flag))? {
+                    self.mark(flags.spent(vout), true);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// The pointers so far, in the order of the ledger.
     pub fn pointers(&self) -> &[Entry] {
         &self.pointers

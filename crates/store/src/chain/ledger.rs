@@ -12,7 +12,7 @@ use std::fs::File;
 use std::io;
 use std::sync::Arc;
 
-use ferro_chain::{Coin, Output, Tx, TxLocation, Txid};
+use ferro_chain::{Coin, CoinGroup, Output, Tx, TxLocation, Txid};
 
 use super::file::{self, Appender, Fault, Fields};
 use super::salt::{Salt, Salts};
@@ -39,6 +39,11 @@ pub struct Ledger {
 /// The flag that says genesis coin `vout` is spent.
 pub fn genesis_flag(vout: u32) -> u64 {
     vout.into()
+}
+
+/// The flag that says it was spent already in the snapshot that the coins come from. No ledger counts that far.
+pub fn snapshot_flag(vout: u32) -> u64 {
+    1 << 62 | u64::from(vout)
 }
 
 /// How many records a transaction takes that has this many outputs.
@@ -163,25 +168,56 @@ impl PageWriter {
         place: TxLocation,
         flags: Flags,
     ) -> bool {
-        let bytes = &mut self.0;
-        if bytes.is_empty() {
-            bytes.extend([number, place.height, place.index].map(u32::to_le_bytes).as_flattened());
-            bytes.extend(flags.0.to_le_bytes());
-        }
         let first = number * RECORD_OUTPUTS;
         let count = RECORD_OUTPUTS.min(tx.output_count() as u32 - first);
-        bytes.extend(secret.record_name(&tx.txid()));
-        bytes.push(count as u8 | if number > 0 { CONTINUES } else { 0 });
+        let bytes =
+            self.begin_record((secret.record_name(&tx.txid()), number, count), place, flags);
         if number == 0 && count as usize == tx.output_count() && is_verbatim(tx) {
             bytes.extend_from_slice(tx.split_around_outputs()[1]);
         } else {
             for output in (first..first + count).filter_map(|vout| tx.output(vout)) {
                 let script = if output.is_unspendable() { UNSPENDABLE } else { output.script };
-                bytes.extend(output.value_sat.to_le_bytes());
-                file::append_sized(bytes, script);
+                append_output(bytes, Output { script, ..output });
             }
         }
         bytes.len() >= FULL_PAGE_BYTES
+    }
+
+    /// Adds a record from a snapshot, as the only one of its page. Its flags begin at `next`, and those after them are
+    /// returned. A spent output reads as one that never could be.
+    pub fn add_unspent(
+        &mut self,
+        secret: Secret,
+        group: &CoinGroup<'_>,
+        place: TxLocation,
+        next: Flags,
+    ) -> Flags {
+        let (number, count) = (group.number, RECORD_OUTPUTS - group.mask.leading_zeros());
+        let flags = Flags(next.0 - Flags(0).disconnected(number * RECORD_OUTPUTS));
+        let bytes =
+            self.begin_record((secret.record_name(&group.txid), number, count), place, flags);
+        let mut unspent = group.outputs.iter().copied();
+        for bit in 0..count {
+            let output = (group.mask >> bit & 1 != 0).then(|| unspent.next()).flatten();
+            append_output(bytes, output.unwrap_or(Output { value_sat: 0, script: UNSPENDABLE }));
+        }
+        next.after(count)
+    }
+
+    fn begin_record(
+        &mut self,
+        (name, number, count): ([u8; 12], u32, u32),
+        place: TxLocation,
+        flags: Flags,
+    ) -> &mut Vec<u8> {
+        let bytes = &mut self.0;
+        if bytes.is_empty() {
+            bytes.extend([number, place.height, place.index].map(u32::to_le_bytes).as_flattened());
+            bytes.extend(flags.0.to_le_bytes());
+        }
+        bytes.extend(name);
+        bytes.push(count as u8 | if number > 0 { CONTINUES } else { 0 });
+        bytes
     }
 
     /// Appends the page to the ledger, and starts another.
@@ -242,6 +278,11 @@ impl Found {
         let output = output.filter(|output| !output.is_unspendable());
         Self { place, flags, coin: output.map(|it| Coin::new(it, place.height, place.index == 0)) }
     }
+}
+
+fn append_output(bytes: &mut Vec<u8>, output: Output) {
+    bytes.extend(output.value_sat.to_le_bytes());
+    file::append_sized(bytes, output.script);
 }
 
 fn read_output<'a>(fields: &mut Fields<'a>) -> Result<Output<'a>, Fault> {

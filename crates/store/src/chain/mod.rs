@@ -11,6 +11,7 @@
 //!   a run, and [`merge`] joins them in the background.
 //! - [`body`] keeps the rest of each block in a file of its own, so every byte is written once, and
 //!   pruning deletes a file.
+//! - [`pieces`] keeps snapshots of the coins, which have the txids that the ledger lacks. No commit names them.
 //! - [`log`] has one record for each commit: its headers, and which of the above count. It is
 //!   written last, so it makes the commit atomic.
 //!
@@ -29,6 +30,7 @@ mod index;
 mod ledger;
 mod log;
 mod merge;
+mod pieces;
 mod recent;
 mod rulings;
 mod run;
@@ -49,14 +51,15 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, RwLock};
 use std::time::Duration;
 
 use ferro_chain::{
-    BlockHash, ChainStore, Commit, OutPoint, Outline, StoreError, StoredBody, StoredChain,
-    StoredOutput, Tx, TxLocation, Txid,
+    Adoption, BlockHash, ChainStore, Commit, Diagnosis, OutPoint, Outline, PieceStore, SHELF_ID,
+    StoreError, StoredBody, StoredChain, StoredOutput, Tx, TxLocation, Txid,
 };
 
 use crate::dir::{create_private_dir, sync_dir};
 use body::Body;
 use file::Fault;
 use index::Index;
+use pieces::DiskPieces;
 use writer::Writer;
 
 /// Each submission reads its ancestors from the last six blocks, and opening a file was a third of
@@ -85,8 +88,8 @@ pub struct DiskChainStore {
     /// Whether the files are those of a chain that is only being kept.
     hides_files: AtomicBool,
     damage: OnceLock<StoreError>,
-    on_unrecorded_damage: fn(),
-    is_set_aside: bool,
+    /// Whether that is more than a read which failed.
+    is_corrupt: AtomicBool,
 }
 
 impl DiskChainStore {
@@ -100,26 +103,6 @@ impl DiskChainStore {
         let mut writer = open_writer(path, may_prune);
         // A disk that cannot be written can still be read. The first commit tries again.
         _ = writer.as_mut().map(Writer::clear_unfinished);
-        Self::with_writer(path, writer)
-    }
-
-    /// The same, after [unrecorded damage](Self::on_unrecorded_damage). If the disk still takes no
-    /// word of it, the store reads as empty and takes no commit, so its files stay as they are.
-    pub fn open_after_damage(path: &Path, may_prune: bool) -> Result<Self, StoreError> {
-        let Err(error) = file::open_or_create(&path.join(SUSPECT_FILE)) else {
-            return Self::open_for(path, may_prune);
-        };
-        tracing::error!(?path, %error, "the chain is damaged, and cannot be fetched again");
-        Ok(Self { is_set_aside: true, ..Self::with_writer(path, Writer::start_over(path))? })
-    }
-
-    /// Has `notify` called at damage that the next [`open`](Self::open) would not know of, as on a
-    /// read-only disk.
-    pub fn on_unrecorded_damage(self, notify: fn()) -> Self {
-        Self { on_unrecorded_damage: notify, ..self }
-    }
-
-    fn with_writer(path: &Path, writer: Result<Writer, Fault>) -> Result<Self, StoreError> {
         let writer = writer.map_err(|it| StoreError::Io(format!("{}: {it}", path.display())))?;
         Ok(Self {
             path: path.to_owned(),
@@ -129,8 +112,7 @@ impl DiskChainStore {
             hides_files: AtomicBool::new(writer.may_be_only_copy),
             writer: Mutex::new(writer),
             damage: OnceLock::new(),
-            on_unrecorded_damage: || {},
-            is_set_aside: false,
+            is_corrupt: AtomicBool::new(false),
         })
     }
 
@@ -139,10 +121,7 @@ impl DiskChainStore {
     }
 
     fn writer(&self) -> Result<MutexGuard<'_, Writer>, StoreError> {
-        match self.is_set_aside {
-            true => Err(StoreError::Io("the chain is damaged. Mend the disk, and restart".into())),
-            false => Ok(lock(&self.writer)),
-        }
+        Some(lock(&self.writer)).filter(|writer| !writer.is_replaced).ok_or(StoreError::Replaced)
     }
 
     /// Lets readers see what `writer` has done.
@@ -171,12 +150,13 @@ impl DiskChainStore {
             Fault::Damaged(_) => DAMAGED_FILE,
             Fault::Unreadable(_) => SUSPECT_FILE,
         };
-        match file::open_or_create(&self.path.join(mark)) {
-            // If the power takes the mark, the damage is met again.
-            Ok(_) => _ = sync_dir(&self.path),
-            Err(_) => (self.on_unrecorded_damage)(),
+        let is_news = self.damage.get().is_none()
+            | (mark == DAMAGED_FILE && !self.is_corrupt.swap(true, Ordering::Relaxed));
+        // If the disk or the power takes the mark, the damage is met again.
+        if is_news && file::open_or_create(&self.path.join(mark)).is_ok() {
+            _ = sync_dir(&self.path);
         }
-        let damage = format!("{fault}, in {path}. Restart to make the coins again");
+        let damage = format!("{fault}, in {path}");
         self.damage.get_or_init(|| StoreError::Damaged(damage)).clone()
     }
 }
@@ -247,7 +227,7 @@ fn blame_block(hash: BlockHash, fault: Fault) -> StoreError {
 impl ChainStore for DiskChainStore {
     fn load(&self) -> Result<StoredChain, StoreError> {
         let stored = lock(&self.writer).load().map_err(|fault| self.report(fault))?;
-        let is_unknown = self.is_set_aside || self.hides_files.load(Ordering::Relaxed);
+        let is_unknown = self.hides_files.load(Ordering::Relaxed);
         Ok(if is_unknown { StoredChain { former_height: u32::MAX, ..stored } } else { stored })
     }
 
@@ -310,6 +290,7 @@ impl ChainStore for DiskChainStore {
         for path in lost.iter().map(|hash| self.path.join(Body::name(hash))) {
             _ = fs::rename(&path, path.with_extension("lost"));
         }
+        DiskPieces::new(&self.path).remove(&SHELF_ID);
         self.report(Fault::Damaged(why))
     }
 
@@ -317,11 +298,31 @@ impl ChainStore for DiskChainStore {
         rulings::add(&self.path, hash).map_err(|error| self.report(Fault::Io(error)))
     }
 
-    fn clear(&self) -> Result<(), StoreError> {
-        let mut writer = self.writer()?;
-        *writer = writer.clear().map_err(|fault| self.report(fault))?;
-        self.publish(&writer);
-        Ok(())
+    fn diagnose(&self) -> Diagnosis {
+        let (writer, path) = (lock(&self.writer), |name| self.path.join(name));
+        if file::open_or_create(&path(SUSPECT_FILE)).is_err() || !writer.reads_anything() {
+            Diagnosis::Unusable
+        } else if self.is_corrupt.load(Ordering::Relaxed) {
+            let marked = file::open_or_create(&path(DAMAGED_FILE));
+            marked.map_or(Diagnosis::Unusable, |_| Diagnosis::Damaged)
+        } else if writer.read_through().is_ok() {
+            _ = fs::remove_file(path(SUSPECT_FILE));
+            Diagnosis::Sound
+        } else {
+            Diagnosis::Damaged
+        }
+    }
+
+    fn pieces(&self) -> Option<Arc<dyn PieceStore>> {
+        Some(Arc::new(DiskPieces::new(&self.path)))
+    }
+
+    fn adopt(&self, adoption: &Adoption) -> Result<(), StoreError> {
+        self.writer()?.adopt(adoption)
+    }
+
+    fn was_spent_in_snapshot(&self, genesis_coin: u32) -> Result<bool, StoreError> {
+        self.index().is_set(ledger::snapshot_flag(genesis_coin)).map_err(|fault| self.report(fault))
     }
 
     fn size_bytes(&self) -> u64 {

@@ -74,7 +74,7 @@ impl Holdings {
         let unplaced = usable.keys().filter(|hash| !headers.contains_key(*hash)).count();
         let height = had.map(|it| it.height).max().unwrap_or(0) + unplaced as u32;
         for (hash, record) in &mut headers {
-            (record.prices, record.is_pruned) = (None, false);
+            (record.prices, record.is_pruned, record.is_skipped) = (None, false, false);
             if usable.get(hash) != Some(&true) {
                 (record.tx_count, record.size_bytes) = (0, 0);
             }
@@ -135,8 +135,17 @@ fn read_record(dir: &Path, ledger: &File, hash: &BlockHash) -> Result<Option<Hea
     let (header, tx_count) = (outline.header().clone(), outline.tx_count());
     let txs = unless_damaged(body.transactions(ledger, 0..tx_count))?;
     let size_bytes = txs.map_or(0, |txs| Block::from_pages(outline, txs).size() as u32);
-    let (height, is_pruned, is_invalid, prices) = Default::default();
-    Ok(Some(HeaderRecord { header, height, tx_count, size_bytes, is_pruned, is_invalid, prices }))
+    let (height, is_pruned, is_invalid, is_skipped, prices) = Default::default();
+    Ok(Some(HeaderRecord {
+        header,
+        height,
+        tx_count,
+        size_bytes,
+        is_pruned,
+        is_invalid,
+        is_skipped,
+        prices,
+    }))
 }
 
 fn open(dir: &Path, hash: &BlockHash) -> Result<Body, Fault> {

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
 /// The most outputs in one record of the ledger. Scripts are at most 10,000 bytes, so a page's length
 /// fits in an [`Extent`](super::ledger::Extent).
-pub const RECORD_OUTPUTS: u32 = 16;
+pub const RECORD_OUTPUTS: u32 = ferro_chain::GROUP_OUTPUTS;
 /// The flags in one word of the index.
 pub const WORD_FLAGS: u64 = 63;
 

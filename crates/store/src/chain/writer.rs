@@ -1,5 +1,6 @@
 //! Commits, and recovery from ones that did not finish.
 
+mod adopting;
 mod opening;
 
 use std::collections::BTreeMap;
@@ -52,6 +53,8 @@ pub struct Writer {
     /// What the store found when it was opened, until the log has it.
     pending: Option<LogRecord>,
     pub former_height: u32,
+    /// Whether the files have become those of a snapshot, for the next start.
+    pub is_replaced: bool,
 }
 
 impl Writer {
@@ -105,6 +108,7 @@ impl Writer {
             may_be_only_copy: false,
             pending: None,
             former_height,
+            is_replaced: false,
         })
     }
 
@@ -112,6 +116,12 @@ impl Writer {
     pub fn read_through(&self) -> Result<(), Fault> {
         file::read_through(&self.index.ledger.file, self.ledger_bytes)?;
         self.runs.iter().try_for_each(|run| run.read_through())
+    }
+
+    /// Whether the disk is there at all. A bad sector spoils one file, and not two.
+    pub fn reads_anything(&self) -> bool {
+        let is_away = |file| matches!(file::read_through(file, 1), Err(Fault::Unreadable(_)));
+        !(is_away(&self.log) && is_away(&self.index.ledger.file))
     }
 
     /// The coins as of the last commit.
@@ -290,20 +300,25 @@ fn write_blocks<'a>(
     let mut unwritten: BTreeMap<_, _> = commit.blocks.iter().map(|it| (it.hash(), it)).collect();
     commit.pruned.iter().for_each(|hash| _ = unwritten.remove(hash));
     let mut bodies = Vec::new();
+    let mut connect = |changes: &mut Changes<'a>, block: &'a Block, height| {
+        if unwritten.remove(&block.hash()).is_none() {
+            return changes.connect((block, height), ledger, |_, _| Ok(()));
+        }
+        let len = Body::write(dir, (block, salt), |body| {
+            changes.connect((block, height), ledger, |txs, pages| body.add_group(txs, pages))
+        })?;
+        bodies.push((block.hash(), len));
+        Ok(())
+    };
     for step in &commit.steps {
         match step {
             Step::Disconnect(_, block) => changes.disconnect(block)?,
-            Step::Connect(height, block) if unwritten.remove(&block.hash()).is_some() => {
-                let len = Body::write(dir, (block, salt), |body| {
-                    let add_group = |txs: &_, pages: &_| body.add_group(txs, pages);
-                    changes.connect((block, *height), ledger, add_group)
-                })?;
-                bodies.push((block.hash(), len));
-            }
-            Step::Connect(height, block) => {
-                changes.connect((block, *height), ledger, |_, _| Ok(()))?;
-            }
+            Step::Connect(height, block) => connect(changes, block, *height)?,
         }
+    }
+    for (height, block) in &commit.backfilled {
+        connect(changes, block, *height)?;
+        changes.replace_skipped(block)?;
     }
     for (hash, block) in unwritten {
         bodies.push((hash, Body::write_whole(dir, block, salt)?));
@@ -338,7 +353,7 @@ fn survey(dir: &Path) -> Result<BTreeMap<String, u64>, Fault> {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();
         // No commit names the `.spends` files of 070efa2, so they are cleared away.
-        if [".block", ".run", ".spends"].iter().any(|ending| name.ends_with(ending)) {
+        if [".block", ".run", ".next", ".spends"].iter().any(|ending| name.ends_with(ending)) {
             found.insert(name, entry.metadata()?.len());
         }
     }

@@ -11,7 +11,6 @@ use ferro_wire::blocks::{BlockMessage, BlockRequest, BlockResponse, FULL_RESPONS
 use ferro_wire::{LinkId, Moment};
 
 use super::download::{Body, Download, IdList, Lie};
-use super::errand::Errand;
 use super::matching::{Matches, Matching};
 use super::neighbour::{Neighbour, SentRequest};
 use super::{Blocks, Context, Misbehaviour};
@@ -83,15 +82,15 @@ impl Blocks {
     pub(super) fn choose_downloads(&mut self, chain: &Chain, now: Moment) {
         let tree = chain.tree();
         let wanted = |peer: &Neighbour| match peer.better_block(chain) {
-            Some(id) => (self.may_start_over || chain.can_reach(id)).then_some(id),
+            Some(id) => chain.can_reach(id).then_some(id),
             None => peer.rival_block(chain, now),
         };
         let tips: BTreeSet<_> = self.neighbours.values().filter_map(wanted).collect();
         let mut lost = chain.lost_bodies(MAX_LOST_BLOCKS);
-        lost.extend(self.errand.iter().flat_map(Errand::lacking));
+        lost.extend(chain.skipped_bodies());
         lost.extend(self.far.lacking());
         self.fetches.retain(|id, fetch| {
-            let is_lacking = tree[*id].tx_count() == 0 && self.far.lacking() != Some(*id);
+            let is_lacking = tree[*id].tx_count() == 0 && !lost.contains(id);
             let is_wanted = is_lacking && tips.iter().any(|tip| tree.leads_to(*id, *tip));
             if is_lacking && !is_wanted {
                 start_over(&mut self.setbacks, *id, &mut fetch.download);
@@ -120,7 +119,7 @@ impl Blocks {
         let mut fetches: Vec<_> = self.fetches.iter_mut().collect();
         fetches.sort_by_key(|(id, _)| {
             self.far.lacking() == Some(**id)
-                || self.errand.as_ref().is_some_and(|it| it.includes(**id))
+                || chain.backfill_heights().contains(&chain.tree()[**id].height())
         });
         for (&id, fetch) in fetches {
             let is_next = chain.tree()[chain.tree()[id].parent()].is_complete();
@@ -302,10 +301,6 @@ impl Blocks {
             let (block, checked) = body.into_block();
             self.stats.blocks_fetched += 1;
             self.setbacks.remove(&id);
-            if let Some(place) = self.errand.as_mut().and_then(|errand| errand.place_of(id)) {
-                *place = Some(Arc::new(block));
-                return;
-            }
             if self.far.lacking() == Some(id) {
                 return self.far.take(Arc::new(block));
             }

@@ -7,7 +7,7 @@ use ferro_relay::Direction;
 use ferro_wire::blocks::{BlockMessage, BlockRequest, MAX_LOCATOR_HASHES};
 use ferro_wire::{LinkId, Moment};
 
-use super::neighbour::{HeaderSearch, PATIENCE};
+use super::neighbour::HeaderSearch;
 use super::{Blocks, Context, Misbehaviour};
 
 /// The pause between telling one peer and the next, for each transaction in the block: about half
@@ -42,11 +42,8 @@ impl Blocks {
     }
 
     pub(super) fn send_tip(&self, link: LinkId, context: &mut Context<'_>) {
-        let offer = self.errand.as_ref().and_then(|errand| errand.offer_to(link));
-        let (block, pruned_height) =
-            offer.unwrap_or((self.announced, context.chain.pruned_height()));
-        let header = Box::new(context.chain.tree()[block].header().clone());
-        let is_caught_up = self.is_caught_up && block == self.announced;
+        let header = Box::new(context.chain.tree()[self.announced].header().clone());
+        let (pruned_height, is_caught_up) = (context.chain.pruned_height(), self.is_caught_up);
         context.outbox.send(link, BlockMessage::Tip { header, pruned_height, is_caught_up });
     }
 
@@ -82,12 +79,10 @@ impl Blocks {
         let is_new = context.chain.tree().find(&header.hash()).is_none();
         match context.chain.add_header(&header) {
             Ok(id) => {
-                if neighbour.claim.replace(id) != Some(id) {
-                    neighbour.claimed_at = context.now;
-                    neighbour.is_stuck_from = context.now + PATIENCE;
-                    if context.chain.tree().leads_to(id, context.chain.best_block()) {
-                        neighbour.stays_apart_from = Moment::NEVER;
-                    }
+                if neighbour.claim.replace(id) != Some(id)
+                    && context.chain.tree().leads_to(id, context.chain.best_block())
+                {
+                    neighbour.stays_apart_from = Moment::NEVER;
                 }
                 if neighbour.repeats_itself(context.chain.tree()[id].height(), context.now) {
                     context.outbox.pause(link, context.now + Duration::from_secs(1));

@@ -18,18 +18,16 @@
 //! announced, and not waited for. The same goes for that of a peer which stays apart, as after `invalidateblock`.
 //! Once that is too `far` to be stored, it is only read.
 //!
-//! `serving` is the other side of all this, for which a pruned node may run an `errand`, or pass on a builder's `pleas`.
+//! `serving` is the other side of all this.
 //! `readiness` says what peers have shown that the node lacks, and for how long that is worth a `wait`.
 
 mod client;
 mod download;
-mod errand;
 mod far;
 mod fetching;
 mod headers;
 mod matching;
 mod neighbour;
-mod pleas;
 mod readiness;
 mod serving;
 #[cfg(test)]
@@ -47,12 +45,10 @@ use ferro_wire::blocks::{BlockMessage, BlockRequest};
 use ferro_wire::{LinkId, Moment};
 
 use client::Pace;
-use errand::Errand;
 use far::FarReading;
 use fetching::Fetch;
 use matching::{Matches, Matching};
 use neighbour::Neighbour;
-use pleas::Trail;
 pub use readiness::{FAR_BEHIND, Shown, Standing};
 use serving::{Answer, Task};
 use wait::Wait;
@@ -68,12 +64,7 @@ pub struct Blocks {
     /// The blocks whose download has had to start over, and the most pages that any try checked.
     /// Only a builder's signature can add one.
     setbacks: BTreeMap<HeaderId, usize>,
-    errand: Option<Errand>,
-    /// By the builder that signed the pleas.
-    trails: BTreeMap<u16, Trail>,
     far: FarReading,
-    /// Whether a branch that forks below the pruned blocks is fetched.
-    may_start_over: bool,
     is_matching: bool,
     hasher: KeyedHasher,
     announced: HeaderId,
@@ -127,10 +118,7 @@ impl Blocks {
             neighbours: BTreeMap::new(),
             fetches: BTreeMap::new(),
             setbacks: BTreeMap::new(),
-            errand: None,
-            trails: BTreeMap::new(),
             far: FarReading::default(),
-            may_start_over: true,
             is_matching: false,
             hasher: KeyedHasher::new(seed),
             announced: chain.tip_id(),
@@ -151,14 +139,6 @@ impl Blocks {
     /// Takes gossip's [measure](ferro_relay::gossip::Gossip::grace) of how short of CPU this node is.
     pub fn set_grace(&mut self, grace: Duration) {
         self.grace = grace;
-    }
-
-    /// Says whether to fetch a better branch that forks below the pruned blocks. Once that is whole the node
-    /// starts over, and only then can it tell whether the branch is valid.
-    pub fn set_may_start_over(&mut self, may_start_over: bool, now: Moment) {
-        if std::mem::replace(&mut self.may_start_over, may_start_over) != may_start_over {
-            self.wake_at = self.wake_at.min(now);
-        }
     }
 
     /// Takes a gossip link that has been greeted.
@@ -192,11 +172,6 @@ impl Blocks {
             }
             BlockMessage::Request(request) => self.handle_request(link, request),
             BlockMessage::Response(response) => self.handle_response(link, response, context),
-            BlockMessage::Plea(plea) => self.handle_plea(link, *plea, context),
-            BlockMessage::Held(heights) => {
-                neighbour.their_held = heights;
-                Ok(())
-            }
         };
         if let Err(Misbehaviour(what)) = result {
             context.outbox.close(link, CloseReason::Misbehaved(what));
@@ -241,7 +216,6 @@ impl Blocks {
             self.wait.start_over(now);
         }
         self.expire_requests(context);
-        self.run_errand(context);
         self.neighbours.values_mut().for_each(|it| it.note_distance(context.chain, now));
         self.choose_far_block(context.chain, now);
         self.choose_downloads(context.chain, now);
@@ -259,9 +233,7 @@ impl Blocks {
                 dead_at.unwrap_or(Moment::NEVER),
             ]
         });
-        let timers = timers
-            .chain([self.announce_at, self.pulse_at(now), self.errand_at(context.chain, now)])
-            .filter(|at| *at > now);
+        let timers = timers.chain([self.announce_at, self.pulse_at(now)]).filter(|at| *at > now);
         let next_answer = self.next_client().map(|(at, _)| at.max(now));
         self.wake_at = timers.chain(next_answer).min().unwrap_or(Moment::NEVER);
     }

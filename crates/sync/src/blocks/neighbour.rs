@@ -2,7 +2,6 @@
 
 use std::cmp::Ordering;
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::Duration;
 
 use ferro_chain::{Chain, HeaderId, SignedHeader};
@@ -51,17 +50,11 @@ pub(super) struct Neighbour {
     pub(super) is_caught_up: bool,
     /// The last tip that it announced, among those that we could place in the tree.
     pub(super) claim: Option<HeaderId>,
-    pub(super) claimed_at: Moment,
-    /// When it counts as stuck, if it is behind and that tip stays as it is.
-    pub(super) is_stuck_from: Moment,
     /// When it counts as staying apart, if it goes on being so.
     pub(super) stays_apart_from: Moment,
     pub(super) highest_claim: u32,
     old_tips: Budget,
     pub(super) pruned_height: u32,
-    /// The heights of the pruned blocks that it holds for our plea, and that we have said we hold for its.
-    pub(super) their_held: Range<u32>,
-    pub(super) our_held: Range<u32>,
     pub(super) search: Option<HeaderSearch>,
     /// Oldest first, which is the order of the responses.
     pub(super) asked: VecDeque<SentRequest>,
@@ -100,14 +93,10 @@ impl Neighbour {
             opened_at: now,
             is_caught_up: false,
             claim: None,
-            claimed_at: now,
-            is_stuck_from: now + PATIENCE,
             stays_apart_from: Moment::NEVER,
             highest_claim: 0,
             old_tips: Budget::new(OLD_TIPS.0, OLD_TIPS.1, now),
             pruned_height: 0,
-            their_held: 0..0,
-            our_held: 0..0,
             search: None,
             asked: VecDeque::new(),
             awaited_since: now,
@@ -126,7 +115,7 @@ impl Neighbour {
     }
 
     /// The best block that it has shown, if that beats all that we have. One that pruning has put out
-    /// of reach counts too: only the whole branch, and no bare header, makes a node start over.
+    /// of reach counts too, though only a snapshot leads there.
     pub(super) fn better_block(&self, chain: &Chain) -> Option<HeaderId> {
         let tree = chain.tree();
         let valid = tree.last_ancestor(self.claim?, |id| !tree[id].is_invalid());
@@ -213,9 +202,7 @@ impl Neighbour {
 
     /// Whether it has said that it can serve `block`.
     pub(super) fn has(&self, block: HeaderId, chain: &Chain) -> bool {
-        let height = chain.tree()[block].height();
-        (height > self.pruned_height || self.their_held.contains(&height))
-            && self.is_past(block, chain)
+        chain.tree()[block].height() > self.pruned_height && self.is_past(block, chain)
     }
 
     /// Whether `block` is on the way to its tip.

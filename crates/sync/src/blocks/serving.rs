@@ -10,7 +10,6 @@ use ferro_wire::blocks::{
 };
 use ferro_wire::{LinkId, Message, Moment};
 
-use super::errand::Errand;
 use super::neighbour::{Neighbour, WINDOW};
 use super::{BlockJob, Blocks, Context, Misbehaviour, Work};
 
@@ -84,9 +83,8 @@ impl Blocks {
         {
             let Some(neighbour) = self.neighbours.get_mut(&link) else { return };
             let requests = &mut neighbour.client.requests;
-            let (chain, errand) = (&*context.chain, self.errand.as_ref());
             let mut tasks =
-                std::iter::from_fn(|| Some(Task::new(requests.pop_front()?, chain, errand)));
+                std::iter::from_fn(|| Some(Task::new(requests.pop_front()?, context.chain)));
             let Some(first) = tasks.next() else { return };
             if first.is_quick() {
                 let answer = first.run();
@@ -121,20 +119,14 @@ impl Blocks {
             if neighbour.direction == Direction::Inbound {
                 self.inbound_pace.charge(cost_bytes, INBOUND_BYTES_PER_S, context.now);
             }
-            for trail in self.trails.values_mut() {
-                trail.note_served(link, message.encoded_len() as u64);
-            }
             context.outbox.send(link, message);
         }
     }
 }
 
 impl Task {
-    fn new(request: BlockRequest, chain: &Chain, errand: Option<&Errand>) -> Self {
-        let reader = |hash| {
-            let id = chain.tree().find(&hash)?;
-            chain.reader(id).or_else(|| errand?.body(id).map(BlockReader::of))
-        };
+    fn new(request: BlockRequest, chain: &Chain) -> Self {
+        let reader = |hash| chain.reader(chain.tree().find(&hash)?);
         let task = match request {
             BlockRequest::Headers { locator, target } => {
                 let headers = chain.tree().find(&target).map(|id| headers(chain, &locator, id));

@@ -14,7 +14,7 @@ use ferro_relay::peers::Trust;
 use ferro_wire::Purpose;
 
 use super::words::Word;
-use super::{Context, Doubt, Readiness};
+use super::{Context, Readiness, State};
 use crate::blocks::{FAR_BEHIND, Standing};
 
 /// With good evidence in hand, those that have yet to answer get this long to show something better.
@@ -29,14 +29,15 @@ const REDIAL: Duration = Duration::from_secs(12);
 const STALE_INTERVALS: u32 = 10;
 
 impl Readiness {
-    pub(super) fn is_dispelled(&mut self, cx: &Context<'_>, doubt: Doubt) -> bool {
+    pub(super) fn is_dispelled(&mut self, cx: &Context<'_>) -> bool {
         let now = cx.clock.now;
-        let since = if let Doubt::Woken(_, round) = doubt { round } else { Round::FIRST };
+        let state = self.state;
+        let since = if let State::Woken(_, round) = state { round } else { Round::FIRST };
         let mut words: Vec<_> = cx.builders_words_since(since).collect();
         let mut roll = cx.peers.roll();
-        match doubt {
-            Doubt::Starting => words.extend(cx.peers_words().filter(|word| !word.is_builder)),
-            Doubt::Woken(..) => roll = cx.peers.membership().network.builders.clone(),
+        match state {
+            State::Woken(..) => roll = cx.peers.membership().network.builders.clone(),
+            _ => words.extend(cx.peers_words().filter(|word| !word.is_builder)),
         }
         let is_seen = |id| words.iter().any(|word| word.id == id && word.standing == Standing::Had);
         let missing = roll.into_iter().find(|id| !is_seen(*id) && *id != cx.peers.membership().id);
@@ -53,7 +54,7 @@ impl Readiness {
         let is_proven = grace.is_some_and(|it| now >= self.evidence_since + it);
         let limit = if is_asking || is_coming { WAKING_LIMIT } else { SHORT_GRACE };
         let is_being_led = is_coming && cx.words().iter().any(|word| word.says(Standing::Ahead));
-        let is_cut_off = matches!(doubt, Doubt::Woken(at, _) if now >= at + limit) && !is_being_led;
+        let is_cut_off = matches!(state, State::Woken(at, _) if now >= at + limit) && !is_being_led;
         let is_still = cx.chain.is_settled() || self.has_started() && cx.chain.is_stuck();
         (is_proven || is_cut_off) && is_still
     }

@@ -54,12 +54,13 @@ impl Readiness {
         let interval = Duration::from_secs(cx.chain.params().block_interval_s.into());
         let is_cut_off = !self.is_confirmed_within(cx, interval.max(LEAST_READS));
         self.why_not_ready(cx)
+            .or(cx.chain.awaits_new_coins().then(|| Unready::Renewing(self.progress())))
             .or((is_cut_off && self.needs_builders(cx)).then_some(Unready::CutOff))
     }
 
     /// Whether it is a stale relay, whose refusals the blocks that it has missed could undo.
     pub fn doubts_refusals(&self, cx: &Context<'_>) -> bool {
-        self.needs_builders(cx) && self.is_stale(cx)
+        self.needs_builders(cx) && self.is_stale(cx) || cx.chain.awaits_new_coins()
     }
 
     /// Takes account of a new word, or a new tip.
@@ -98,6 +99,7 @@ impl Readiness {
     pub fn is_stale(&self, cx: &Context<'_>) -> bool {
         let trails = self.hearing.has_lapsed || !self.is_confirmed_within(cx, TRAILING);
         cx.other_builders() > 0 && (self.is_silent(cx) || trails && !cx.is_builder)
+            || cx.chain.awaits_new_coins()
     }
 
     fn is_silent(&self, cx: &Context<'_>) -> bool {

@@ -25,7 +25,7 @@ const LOOK: Duration = Duration::from_millis(300);
 const MOST_LOST: usize = 64;
 
 impl Readiness {
-    /// Stops the node if it has been marooned for long enough, and says when to look again.
+    /// Restarts the node if it has been marooned for long enough, and says when to look again.
     pub(super) fn review_marooning(&mut self, cx: &Context<'_>) -> Moment {
         let (now, lost) = (cx.clock.now, cx.chain.lost_bodies(MOST_LOST));
         let patience =
@@ -39,7 +39,9 @@ impl Readiness {
         if now >= *since + patience {
             *since = Moment::NEVER;
             let why = "a block is lost that no peer has, and the others have gone on without it";
-            self.actions.push_back(Action::Stop(cx.chain.give_up(why, &[block])));
+            let error = cx.chain.give_up(why, &[block]);
+            tracing::error!(%error, "starting again");
+            self.actions.push_back(Action::Restart);
         }
         now + LOOK
     }

@@ -8,22 +8,26 @@ mod evidence;
 mod freshness;
 mod lagging_builders;
 mod marooning;
+mod progress;
 mod seeking;
-mod starting_over;
+mod unready;
 mod words;
 
 use std::collections::VecDeque;
-use std::fmt;
 use std::time::Duration;
 
-use ferro_chain::{Chain, ChainView, StoreError};
+use ferro_chain::{Chain, ChainView};
 use ferro_relay::heartbeats::{Listener, Round};
 use ferro_relay::peers::Peers;
 use ferro_wire::{Clock, Moment, NodeId};
 
 use crate::blocks::{Blocks, FAR_BEHIND};
+use crate::snapshots::Snapshots;
 use freshness::Hearing;
+use progress::Meter;
+pub use progress::{Progress, Stage};
 use seeking::Seeking;
+pub use unready::Unready;
 
 /// A node whose timer comes this late has been paused.
 pub const PAUSE: Duration = Duration::from_secs(1);
@@ -37,43 +41,23 @@ const RUSH: (Duration, u32) = (Duration::from_secs(60), 12);
 const NEWS: Duration = Duration::from_secs(10);
 /// A start that takes longer than this does not keep the saved packages from the builders.
 const SLOW_START: Duration = Duration::from_secs(1);
+/// A start that has got no further for this long may need its operator. No other is told of `assumeready`.
+const STALLED: Duration = Duration::from_secs(20);
 /// How often a node in doubt looks at its links again.
 const LOOK: Duration = Duration::from_millis(50);
 
-/// Why a node does not answer about the chain and the pool.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Unready {
-    /// No builder, and no peer whose word counts, has vouched for its tip since it started.
-    Starting,
-    /// The same at a builder, which has also not seen the tip of this node on its roll.
-    Missing(NodeId),
-    /// It is a builder with nobody to ask, and waits for its relays to dial it.
-    Undialled,
-    /// It is a builder that has started with no block, and has not been told that the network is new.
-    Empty,
-    /// It has just started, and knows of blocks that it lacks.
-    Lacking,
-    /// It has just started, and its tip waits for a block that its disk has lost.
-    Damaged,
-    /// It has just started, and has less of the chain than before its disk was damaged.
-    SetBack,
-    /// It was paused, and the builders have yet to answer.
-    Woken,
-    /// It is several blocks behind.
-    Behind,
-    /// Its tip is on the way from one branch to another.
-    Reorganizing,
-    /// It may have missed blocks, and those could undo its refusal of a package.
-    Stale,
-    /// No builder has borne out its tip for so long that it gives no reads.
-    CutOff,
-}
-
+/// [`Readiness::next_state`] has every way from one to another, but for a pause and an operator's order.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Doubt {
+enum State {
+    /// Nothing has shown yet that it has the tip.
     Starting,
-    /// When, and the first question for the builders since.
+    /// Nothing has since a pause. With when that ended, and the first question for the builders since.
     Woken(Moment, Round),
+    /// It lacks several blocks, or has yet to validate them.
+    Behind,
+    /// It waits for new coins, and makes do with the old for its packages.
+    Renewing,
+    Ready,
 }
 
 /// The rest of the node, as this part needs it.
@@ -84,6 +68,8 @@ pub struct Context<'a> {
     pub blocks: &'a Blocks,
     /// Who they are.
     pub peers: &'a Peers,
+    /// How far a snapshot has come.
+    pub snapshots: &'a Snapshots,
     /// What builders have said.
     pub listener: &'a Listener,
     /// The time.
@@ -105,15 +91,15 @@ pub enum Action {
     EndRollCall,
     /// Offer the builders once more the records that have confirmed above this height.
     ResendAbove(u32),
-    /// Stop, so that the next start connects the chain again.
-    Stop(StoreError),
+    /// Start again, and so connect the chain again.
+    Restart,
 }
 
 /// Whether one node has the tip of the chain.
 pub struct Readiness {
-    doubt: Option<Doubt>,
+    state: State,
     began_at: Moment,
-    /// When there first was evidence against that doubt.
+    /// When there first was evidence that would end a start, or the doubt after a pause.
     evidence_since: Moment,
     /// One on the roll whose tip has not been seen.
     missing: Option<NodeId>,
@@ -122,7 +108,7 @@ pub struct Readiness {
     /// Whether any node had linked to it before this start.
     has_had_peers: bool,
     hearing: Hearing,
-    is_behind: bool,
+    meter: Meter,
     /// Since when several blocks have waited to be validated, or for the disk.
     lags_since: Moment,
     /// Present while most builders' tips are lower than ours: when to act on that, unless it has been.
@@ -142,14 +128,14 @@ impl Readiness {
     /// Starts in doubt.
     pub fn new((is_new_network, has_had_peers): (bool, bool), seed: u64, now: Moment) -> Self {
         Self {
-            doubt: Some(Doubt::Starting),
+            state: State::Starting,
             began_at: now,
             evidence_since: Moment::NEVER,
             missing: None,
             is_new_network,
             has_had_peers,
             hearing: Hearing::default(),
-            is_behind: false,
+            meter: Meter::new(now),
             lags_since: Moment::NEVER,
             resend_at: None,
             unoffered_height: 0,
@@ -169,12 +155,14 @@ impl Readiness {
 
     /// Whether it has ever been ready.
     pub fn has_started(&self) -> bool {
-        self.doubt != Some(Doubt::Starting)
+        self.state != State::Starting
     }
 
     /// Whether peers may take its tip for the network's.
     pub fn vouches(&self, cx: &Context<'_>) -> bool {
-        self.is_ready(cx) && (cx.is_builder || self.hearing.has_confirmed)
+        self.is_ready(cx)
+            && !cx.chain.awaits_new_coins()
+            && (cx.is_builder || self.hearing.has_confirmed)
     }
 
     /// Whether it gossips, and takes couriers' parcels. That does no harm on a tip which may be old.
@@ -184,21 +172,34 @@ impl Readiness {
 
     /// What the node is waiting for, if it is not ready.
     pub fn why_not_ready(&self, cx: &Context<'_>) -> Option<Unready> {
-        let tree = cx.chain.tree();
-        let tip = tree[cx.chain.tip_id()].height();
-        match self.doubt {
-            Some(Doubt::Starting) if cx.chain.awaits_lost_body() => Some(Unready::Damaged),
-            Some(Doubt::Starting) if tree[cx.chain.best_header()].height() > tip => {
-                Some(Unready::Lacking)
-            }
-            Some(Doubt::Starting) if self.is_set_back(cx) => Some(Unready::SetBack),
-            Some(Doubt::Starting) if self.may_be_emptied(cx) => Some(Unready::Empty),
-            Some(Doubt::Starting) if self.awaits_diallers(cx) => Some(Unready::Undialled),
-            Some(Doubt::Starting) => Some(self.missing.map_or(Unready::Starting, Unready::Missing)),
-            Some(Doubt::Woken(..)) => Some(Unready::Woken),
-            None if cx.chain.is_between_tips() => Some(Unready::Reorganizing),
-            None => self.is_behind.then_some(Unready::Behind),
+        match self.state {
+            State::Starting => Some(self.why_starting(cx)),
+            State::Woken(..) => Some(Unready::Woken),
+            _ if cx.chain.is_between_tips() => Some(Unready::Reorganizing),
+            State::Behind => self.progress().map(Unready::CatchingUp),
+            State::Renewing | State::Ready => None,
         }
+    }
+
+    fn why_starting(&self, cx: &Context<'_>) -> Unready {
+        let now = cx.clock.now;
+        let is_stalled = now >= self.meter.moved_at + STALLED
+            && cx.blocks.awaits_blocks_until(cx.chain, now).is_none();
+        match self.progress().filter(|progress| progress.stage != Stage::History) {
+            _ if cx.chain.awaits_lost_body() => Unready::LostBlock,
+            Some(Progress { stage: Stage::Blocks, .. }) if is_stalled => Unready::Lacking,
+            Some(progress) => Unready::CatchingUp(progress),
+            None if self.is_set_back(cx) && is_stalled => Unready::SetBack,
+            None if self.is_set_back(cx) => Unready::Starting,
+            None if self.may_be_emptied(cx) => Unready::Empty,
+            None if self.awaits_diallers(cx) => Unready::Undialled,
+            None => self.missing.filter(|_| is_stalled).map_or(Unready::Starting, Unready::Missing),
+        }
+    }
+
+    /// How far it is with catching up, if it is doing that.
+    pub fn progress(&self) -> Option<Progress> {
+        self.meter.progress
     }
 
     /// Takes note that the node has been paused.
@@ -207,7 +208,7 @@ impl Readiness {
         self.in_touch_from = now + 2 * PAUSE;
         let can_ask = !cx.peers.roll().is_empty() || cx.peers.iter().next().is_some();
         if self.has_started() && cx.other_builders() > 0 && can_ask {
-            self.doubt = Some(Doubt::Woken(now, cx.listener.next_round()));
+            self.state = State::Woken(now, cx.listener.next_round());
             self.evidence_since = Moment::NEVER;
         }
     }
@@ -234,7 +235,8 @@ impl Readiness {
 
     /// The operator says that the chain as it stands here is all that there is.
     pub fn assume_ready(&mut self, cx: &Context<'_>) {
-        if self.doubt.take().is_some() {
+        if let State::Starting | State::Woken(..) = self.state {
+            self.state = State::Ready;
             tracing::warn!(height = cx.chain.tip().height, "ready by the operator's order");
         }
         (self.hearing.is_assumed, self.hearing.has_confirmed) = (true, true);
@@ -248,34 +250,53 @@ impl Readiness {
             cx.blocks.awaits_blocks_until(cx.chain, now).is_some() || !cx.chain.is_settled();
         self.trails_since = if trails { self.trails_since.min(now) } else { Moment::NEVER };
         let look_at = self
-            .review_doubt(cx)
+            .review_state(cx)
             .min(self.review_marooning(cx))
             .min(self.review_lagging_builders(cx));
         self.review_rival_builders(cx);
         look_at
     }
 
-    fn review_doubt(&mut self, cx: &Context<'_>) -> Moment {
-        let (now, tip, best) = (cx.clock.now, cx.chain.tip().height, cx.best_height());
-        if self.doubt.is_some_and(|doubt| self.is_dispelled(cx, doubt)) {
-            if !self.has_started() {
-                tracing::info!(height = tip, "caught up with the chain");
-                self.unoffered_height = tip;
-            }
-            self.doubt = None;
-        }
-        // Strangers do not count: one builder could send them to every node, with a chain that has no end.
-        let is_fetching = cx.blocks.is_fetching_far_chain(LAG, now)
-            && cx.peers_words().any(|it| it.is_ahead() && it.counts());
-        let lags = cx.chain.held_back_from().unwrap_or(best) >= tip + FAR_BEHIND;
+    fn review_state(&mut self, cx: &Context<'_>) -> Moment {
+        let (now, tip) = (cx.clock.now, cx.chain.tip().height);
+        let lags = cx.chain.held_back_from().unwrap_or(cx.best_height()) >= tip + FAR_BEHIND;
         self.lags_since = if lags { self.lags_since.min(now) } else { Moment::NEVER };
-        let is_far = now >= self.lags_since + LAG || is_fetching;
-        self.is_behind = match self.is_behind {
-            true => is_far || best > tip,
-            false => is_far && !self.is_in_rush(cx),
-        };
+        let next = self.next_state(cx);
+        if std::mem::replace(&mut self.state, next) == State::Starting && self.has_started() {
+            tracing::info!(height = tip, "caught up with the chain");
+            self.unoffered_height = tip;
+        }
+        self.meter.update(self.work_at_hand(cx), now);
         let seeks_at = self.seek(cx);
         if self.is_ready(cx) && !lags { seeks_at } else { now + LOOK }
+    }
+
+    fn next_state(&mut self, cx: &Context<'_>) -> State {
+        let (now, state) = (cx.clock.now, self.state);
+        // Strangers do not count: one builder could send them to every node, with a chain that has no end.
+        let is_fetching = cx.blocks.is_fetching_far_chain(LAG, now)
+            && cx.peers_words().any(|word| word.is_ahead() && word.counts());
+        let is_far = now >= self.lags_since + LAG || is_fetching;
+        match state {
+            State::Starting | State::Woken(..) if !self.is_dispelled(cx) => state,
+            _ if cx.chain.awaits_new_coins() => State::Renewing,
+            State::Behind if cx.best_height() > cx.chain.tip().height => State::Behind,
+            State::Ready if is_far && self.is_in_rush(cx) => State::Ready,
+            _ if is_far => State::Behind,
+            _ => State::Ready,
+        }
+    }
+
+    /// The stage of catching up, with how much of it is done and how much there is.
+    fn work_at_hand(&self, cx: &Context<'_>) -> Option<(Stage, u64, u64)> {
+        let (tip, highest) =
+            (cx.chain.tip().height, cx.chain.tree()[cx.chain.best_header()].height());
+        let is_behind = self.state == State::Behind || !self.has_started() && highest > tip;
+        let skipped = Some(cx.chain.backfill_heights()).filter(|_| cx.chain.is_backfilling());
+        (cx.snapshots.progress())
+            .or(is_behind.then_some((Stage::Blocks, tip.into(), highest.into())))
+            .or(skipped
+                .map(|left| (Stage::History, (left.start - 1).into(), (left.end - 1).into())))
     }
 
     /// Whether the blocks that the node lacks are few, and are news.
@@ -284,52 +305,11 @@ impl Readiness {
         let fork = tree.fork(cx.chain.tip_id(), highest);
         let first = tree.ancestor(highest, tree[fork].height() + 1);
         let lacked_at = cx.last_lacked_at(first);
-        self.doubt.is_none()
-            && cx.chain.held_back_from().is_none()
+        cx.chain.held_back_from().is_none()
             && self.trails_for(cx) < RUSH.0
             && self.in_touch_from + self.trails_for(cx) <= cx.clock.now
             && lacked_at.is_some_and(|at| cx.clock.now - at <= self.trails_for(cx) + NEWS)
             && tree[highest].height() <= cx.chain.tip().height + RUSH.1
             && cx.blocks.is_led_on_old_link(cx.chain, cx.clock.now)
-    }
-}
-
-impl fmt::Display for Unready {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let gone = "is gone for good, call assumeready on the builder with the highest tip";
-        match self {
-            Self::Starting => f.write_str(
-                "it is starting, and waits for a ready builder to confirm its tip",
-            ),
-            Self::Missing(id) => write!(
-                f,
-                "it is starting, and has heard neither from a ready peer nor from {id}. If that node {gone}"
-            ),
-            Self::Undialled => f.write_str(
-                "it is starting, and gives the nodes that dial it a few seconds to show it later blocks",
-            ),
-            Self::Empty => f.write_str(
-                "it is a builder with no block, and waits for a ready builder or peer to show it the chain. If the network is new, start it once with --new-network",
-            ),
-            Self::Lacking => write!(
-                f,
-                "it is starting, and lacks blocks whose headers it has. If every copy of them {gone}"
-            ),
-            Self::Damaged => f.write_str(
-                "it is starting, and needs a block that its disk has lost. If no peer has it, restore or empty chain/",
-            ),
-            Self::SetBack => f.write_str(
-                "it is starting, and its disk has lost part of the chain. If no peer has that, restore chain/ or call assumeready",
-            ),
-            Self::Woken => f.write_str("it was paused, and is asking the builders for their tips"),
-            Self::Behind => f.write_str("it is several blocks behind"),
-            Self::Reorganizing => f.write_str("it is in the middle of a deep reorganization"),
-            Self::Stale => f.write_str(
-                "no builder has lately confirmed its tip, and it would refuse this for a reason that a newer block could change",
-            ),
-            Self::CutOff => f.write_str(
-                "no builder has lately confirmed its tip, which may be old. It still saves and sends packages",
-            ),
-        }
     }
 }

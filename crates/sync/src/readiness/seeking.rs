@@ -80,9 +80,10 @@ impl Readiness {
         let is_outrun = saying(Standing::Ahead) > saying(Standing::Had);
         let (is_lacking, is_starting) = (self.lacks_blocks(cx), !self.has_started());
         let silent_from = self.silent_from(cx);
-        // The peers may have pruned a block that our disk has lost, or that a builder can get only from us.
+        // The peers may have pruned a block that our disk has lost, or that a snapshot has skipped.
         let lacks_old_block = !cx.chain.lost_bodies(1).is_empty()
-            || cx.blocks.lacks_source_for_builder(cx.chain, now);
+            || cx.chain.skipped_bodies().next().is_some()
+                && !cx.peers_words().any(|word| word.is_whole && word.counts());
 
         let state = &mut self.seeking;
         if std::mem::replace(&mut state.height, height) != height {

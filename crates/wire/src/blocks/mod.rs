@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
-use ferro_chain::{BlockHash, MAX_BLOCK_TXS, Outline, Plea, SignedHeader, Tx};
+use ferro_chain::{BlockHash, MAX_BLOCK_TXS, Outline, SignedHeader, Tx};
 
 pub use self::short_id::ShortId;
 use crate::{Lane, Reader, WireError, Writer};
@@ -39,10 +39,6 @@ pub enum BlockMessage {
     Request(BlockRequest),
     /// The answer to the oldest unanswered request.
     Response(BlockResponse),
-    /// A builder cannot get some blocks. Fetch them again for the sender.
-    Plea(Box<Plea>),
-    /// The heights of the pruned blocks that the sender now holds for the receiver's plea.
-    Held(Range<u32>),
 }
 
 /// What a node may ask about the blocks that its peer has announced.
@@ -124,13 +120,6 @@ impl BlockMessage {
                 reader.list(MAX_REQUESTED_TXS, Reader::tx)?,
             )),
             9 => Self::Response(BlockResponse::Unavailable),
-            11 => Self::Plea(Box::new(Plea {
-                base: hash(reader)?,
-                unix_ms: reader.u64()?,
-                builder: reader.u16()?,
-                signature: reader.array()?,
-            })),
-            12 => Self::Held(reader.u32()?..reader.u32()?),
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -169,18 +158,13 @@ impl BlockMessage {
                 writer.u8(8).list(txs, |writer, tx| writer.bytes(tx.bytes()))
             }
             Self::Response(BlockResponse::Unavailable) => writer.u8(9),
-            Self::Plea(plea) => {
-                let Plea { base, unix_ms, builder, signature } = &**plea;
-                writer.u8(11).bytes(base.as_ref()).u64(*unix_ms).u16(*builder).bytes(signature)
-            }
-            Self::Held(heights) => writer.u8(12).u32(heights.start).u32(heights.end),
         };
     }
 
     /// Responses share one lane, small ones too, because they must stay in order.
     pub(crate) fn lane(&self) -> Lane {
         match self {
-            Self::Tip { .. } | Self::Request(_) | Self::Plea(_) | Self::Held(_) => Lane::Tip,
+            Self::Tip { .. } | Self::Request(_) => Lane::Tip,
             Self::Response(_) => Lane::Bulk,
         }
     }

@@ -159,6 +159,7 @@ fn settings(index: usize, variant: u8) -> Settings {
         group: Default::default(),
         builder_secret: BUILDERS.contains(&index).then(|| secret(index)),
         chain: ChainSettings {
+            keep_snapshot: None,
             keep_blocks: has(6).then_some(24),
             keep_bytes: None,
             signature_extra_hashes,

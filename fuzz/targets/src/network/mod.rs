@@ -162,14 +162,7 @@ impl World {
                 Output::MarkComplete => self.hosts[index].records.set_loss(None),
                 Output::RememberContacts(contacts) => self.hosts[index].contacts = contacts,
                 // Only a mishap restarts a node.
-                Output::Restart => {
-                    let pruned_height = self.hosts[index].node.chain().pruned_height();
-                    assert!(
-                        pruned_height > 0,
-                        "node {index} has every block, and would start over"
-                    );
-                }
-                Output::Stop(damage) => panic!("node {index} stopped: {damage}"),
+                Output::Restart => {}
             }
         }
     }

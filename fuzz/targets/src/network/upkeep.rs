@@ -1,12 +1,11 @@
-//! The messages about heartbeats, pleas, checks and carriers, as the fuzzer says them.
+//! The messages about heartbeats, snapshots, checks and carriers, as the fuzzer says them.
 
 use std::sync::Arc;
 
-use ferro_chain::{BuilderKey, Plea};
+use ferro_chain::BuilderKey;
 use ferro_linearize::{Band, FeeRate};
 use ferro_pool::{Reason, Refusal};
 use ferro_wire::Message;
-use ferro_wire::blocks::BlockMessage;
 use ferro_wire::carry::{
     Body, CarryMessage, Finding, Key, MAX_HOPS, Request, Statement, digest_of,
 };
@@ -15,6 +14,7 @@ use ferro_wire::courier::{
 };
 use ferro_wire::gossip::GossipMessage;
 use ferro_wire::heartbeat::{BuilderStatus, Heartbeat, HeartbeatMessage, Nonce, Proof};
+use ferro_wire::snapshot::SnapshotMessage;
 
 use super::World;
 use super::host::{PUPPET_BUILDER, secret};
@@ -50,15 +50,10 @@ impl World {
         })
     }
 
-    fn any_time(&self, choices: &mut Choices) -> u64 {
-        let base_ms = if choices.flag() { self.clock.unix_ms } else { 0 };
-        base_ms.wrapping_add(choices.number())
-    }
-
     fn neighbours_message(&mut self, choices: &mut Choices) -> Message {
         match choices.below(6) {
-            4 => BlockMessage::Held(choices.byte().into()..choices.number() as u32).into(),
-            5 => BlockMessage::Plea(Box::new(self.plea(choices))).into(),
+            4 => SnapshotMessage::WantOffer(choices.number() as u32).into(),
+            5 => SnapshotMessage::WantPiece([choices.byte(); 32]).into(),
             0 => GossipMessage::Behind.into(),
             1 => GossipMessage::Shortlist(self.offers(choices)).into(),
             2 => self.request(choices).into(),
@@ -92,6 +87,7 @@ impl World {
             tip: BuildersTip { hash, height: choices.number() as u32 },
             report: Report { floor, next_block, backlog },
             fellows: choices.number().into(),
+            snapshot: None,
         };
         let mut heartbeat = Heartbeat::new(&self.puppets_key(), choices.number(), status, root);
         heartbeat.builder ^= u16::from(choices.byte() / 240);
@@ -101,13 +97,6 @@ impl World {
     fn puppets_key(&self) -> BuilderKey {
         let params = self.hosts[0].node.chain().params();
         BuilderKey::new(&secret(PUPPET_BUILDER), params).expect("a builder")
-    }
-
-    fn plea(&self, choices: &mut Choices) -> Plea {
-        let base = choices.pick(&self.blocks).expect("there is genesis").hash();
-        let mut plea = Plea::new(&self.puppets_key(), base, self.any_time(choices));
-        plea.builder ^= u16::from(choices.byte() / 64);
-        plea
     }
 
     fn senders_message(&mut self, choices: &mut Choices) -> Message {

@@ -337,7 +337,22 @@ pub(super) fn find_block(chain: &Chain, hash: &BlockHash) -> Result<HeaderId, Rp
 
 pub(super) fn body_of(chain: &Chain, id: HeaderId) -> Result<BlockReader, RpcError> {
     chain.reader(id).ok_or_else(|| match chain.tree()[id].tx_count() {
+        0 if chain.is_backfilling() && chain.is_active(id) => Code::NotReady.because(BACKFILLING),
+        0 if chain.is_active(id) => RpcError::pruned(),
         0 => Code::Misc.because("Block not available (not fully downloaded)"),
         _ => RpcError::pruned(),
     })
+}
+
+const BACKFILLING: &str =
+    "The node has started from a snapshot, and is still fetching the old blocks";
+
+/// The error for a transaction that the chain does not find.
+pub(super) fn not_in_chain(chain: &Chain, message: &'static str) -> RpcError {
+    match chain.has_forgotten() {
+        true if chain.is_backfilling() => Code::NotReady.because(BACKFILLING),
+        true => Code::NotFound
+            .because(format!("{message}, unless it is old and all its outputs are spent")),
+        false => Code::NotFound.because(message),
+    }
 }

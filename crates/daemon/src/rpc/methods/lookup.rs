@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde_json::json;
 use serde_with::skip_serializing_none;
 
-use super::chain::{body_of, find_block};
+use super::chain::{body_of, find_block, not_in_chain};
 use crate::rpc::amount::Coins;
 use crate::rpc::args::{Args, Verbosity};
 use crate::rpc::error::{Code, RpcError};
@@ -100,7 +100,7 @@ fn getrawtransaction(args: &Args) -> Result<Plan, RpcError> {
         let place =
             chain.locate(&txid).and_then(|at| Some((chain.active_at(at.height)?, at.index)));
         let (block, index) = place
-            .ok_or_else(|| Code::NotFound.because("No such mempool or blockchain transaction"))?;
+            .ok_or_else(|| not_in_chain(chain, "No such mempool or blockchain transaction"))?;
         confirmed(chain, block, Search::Index(index), verbosity)
     }))
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, UNIX_EPOCH};
 
-use ferro_node::{Call, Node};
+use ferro_node::{Call, Node, Reply};
 use ferro_relay::Direction;
 use ferro_relay::gossip::PeerStats;
 use ferro_relay::peers::PeerInfo;
@@ -15,7 +15,7 @@ use super::pool::relay_feerates;
 use crate::Gauges;
 use crate::rpc::amount::Coins;
 use crate::rpc::args::Args;
-use crate::rpc::error::RpcError;
+use crate::rpc::error::{Code, RpcError};
 use crate::rpc::health;
 use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan};
@@ -65,9 +65,13 @@ pub(super) const METHODS: &[Method] = &[
         name: "assumeready",
         about: "Ends the node's start at its present tip, although no peer has confirmed it. A \
                 restart forgets it.",
-        params: &[],
+        params: &[Param::required(
+            "height",
+            Kind::Number,
+            "that of its tip: `blocks` at `/health`",
+        )],
         result: "null.",
-        plan: |_| Ok(Plan::call(Call::AssumeReady, |_| Answer::of(()))),
+        plan: assumeready,
     },
 ];
 
@@ -210,4 +214,13 @@ fn setnetworkactive(args: &Args) -> Result<Plan, RpcError> {
 
 fn unix_time() -> Duration {
     UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+fn assumeready(args: &Args) -> Result<Plan, RpcError> {
+    Ok(Plan::call(Call::AssumeReady(args.required("height")?), |reply| match reply {
+        Reply::OtherHeight { blocks, headers } => Err(Code::InvalidParameter.because(format!(
+            "height: the tip is at {blocks}, and the highest known header at {headers}"
+        ))),
+        _ => Answer::of(()),
+    }))
 }

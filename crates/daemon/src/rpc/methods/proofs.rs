@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use bitcoin::MerkleBlock;
 use ferro_chain::{BlockHash, Tx, Txid};
 
-use super::chain::{body_of, find_block};
+use super::chain::{body_of, find_block, not_in_chain};
 use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::Hex;
@@ -34,7 +34,7 @@ fn gettxoutproof(args: &Args) -> Result<Plan, RpcError> {
         let block = match hash {
             Some(hash) => find_block(chain, &hash)?,
             None => (chain.locate(&first).and_then(|at| chain.active_at(at.height)))
-                .ok_or_else(|| Code::NotFound.because("Transaction not yet in block"))?,
+                .ok_or_else(|| not_in_chain(chain, "Transaction not yet in block"))?,
         };
         let (reader, header) = (body_of(chain, block)?, *chain.tree()[block].header().header());
         Answer::from_disk(move || {

@@ -110,6 +110,7 @@ impl History {
         let settings = setup.settings();
         let key = rig::builder_key(MINER, &settings[MINER].params);
         let mut rig = Rig::new(settings, seed);
+        rig.hosts[setup.subject()].restarts_itself = false;
         (rig.carries_gossip, rig.carries_parcels) = (false, false);
         let mut history = Self {
             tip: rig.node(MINER).chain().tip(),

@@ -7,10 +7,10 @@ use ferro_node::{Call, Submission, Unready};
 use super::{chain_of, generate, layout, payment};
 use crate::rig::Rig;
 
-/// The only builder, and a relay that keeps two blocks.
+/// The only builder, and a relay that keeps two blocks and no snapshot.
 fn builder_and_relay() -> Rig {
     let mut settings = layout(1, 1, &[(0, 1), (1, 0)]);
-    settings[1].chain.keep_bytes = Some(1);
+    (settings[1].chain.keep_bytes, settings[1].chain.keep_snapshot) = (Some(1), Some(false));
     chain_of(settings, 1)
 }
 
@@ -34,7 +34,7 @@ impl Rig {
         self.restart_emptied(0);
         assert_eq!(self.first_answer(0, 60), None);
         assert_eq!(self.node(0).why_not_ready(), Some(Unready::Lacking));
-        self.ask(0, Call::AssumeReady);
+        self.assume_ready(0);
         self.happens(20, |rig| rig.node(0).pool().contains(&tx.txid()))
     }
 }

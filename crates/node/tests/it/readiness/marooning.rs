@@ -17,8 +17,7 @@ impl Rig {
     }
 
     fn gives_up(&mut self, host: usize, seconds: u64) -> bool {
-        self.hosts[host].stops = Some(Vec::new());
-        self.happens(seconds, |rig| rig.hosts[host].stops != Some(Vec::new()))
+        self.happens(seconds, |rig| rig.hosts[host].wants_restart)
     }
 
     /// The node makes blocks while it is cut off, until they have left its memory.
@@ -111,7 +110,7 @@ fn a_lost_body_that_nobody_sends_does_not_hold_the_tip_for_ever() {
     rig.kill(2, 0);
     (0..2).for_each(|host| rig.kill(host, 0));
     (0..2).for_each(|host| rig.restart_emptied(host));
-    rig.ask(0, Call::AssumeReady);
+    rig.assume_ready(0);
     rig.run_s(5);
     rig.mine(0, 2);
     rig.start(2);
@@ -126,7 +125,7 @@ fn a_reorganization_that_needs_a_lost_block_does_not_cost_the_only_chain() {
     rig.hosts[0].chain.rule_out(&rig.node(0).chain().tip().hash).unwrap();
     rig.lose_block(0, 30);
     assert!(!rig.gives_up(0, 600));
-    assert_eq!(rig.node(0).why_not_ready(), Some(Unready::Damaged));
+    assert_eq!(rig.node(0).why_not_ready(), Some(Unready::LostBlock));
 }
 
 #[test]
@@ -173,7 +172,7 @@ fn a_lone_builder_that_is_short_of_its_old_tip_waits_for_its_operator() {
             rig.restart(0);
         }
         rig.run_s(1);
-        rig.ask(0, Call::AssumeReady);
+        rig.assume_ready(0);
         rig.mine(0, 1);
         assert_eq!(rig.height(0), lost);
     }

@@ -6,6 +6,7 @@ mod lagging_builders;
 mod marooning;
 mod pruned_parents;
 mod rushes;
+mod snapshots;
 mod sources;
 mod starts;
 mod waking;

@@ -25,7 +25,9 @@ fn confirm(rig: &mut Rig, builder: usize, tx: &Tx, confirmations: u32) {
 /// A payment is saved when its parent has this many confirmations. The parent then loses to a conflict.
 fn state_after_starting_over(confirmations: u32, is_parent_saved: bool) -> PackageState {
     let mut settings = layout(2, 1, &[(RELAY, 0), (RELAY, 1)]);
-    settings[RELAY].chain.keep_bytes = Some(1);
+    // With a snapshot it would keep the blocks that only one builder has.
+    (settings[RELAY].chain.keep_bytes, settings[RELAY].chain.keep_snapshot) =
+        (Some(1), Some(false));
     let (mut rig, parent) = (chain_of(settings, 1), payment(0, 1_000));
     let child = TxBuilder::new([Utxo::of(&parent, 0)]).fee_sat(1_000).build();
     rig.ask(1, Call::SetNetworkActive(false));

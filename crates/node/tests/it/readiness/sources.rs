@@ -71,7 +71,7 @@ fn an_island_rejoins_when_the_builders_move_on_or_its_tip_is_overdue() {
             it.courier.enabled = interval_s == 0;
         }
         let mut rig = Rig::new(settings, 1);
-        (1..=3).for_each(|host| _ = rig.ask(host, Call::AssumeReady));
+        (1..=3).for_each(|host| rig.assume_ready(host));
         rig.run_s(5);
         rig.mine(0, 1);
         rig.run_s(2);
@@ -110,15 +110,14 @@ fn a_lost_branch_does_not_make_a_pruned_relay_start_over_again() {
     rig.mine(0, 30);
     rig.delay = Duration::from_millis(150);
     rig.restart_emptied(1);
-    // The first time, it has pruned the lost branch before it hears of a higher one.
-    for is_first in [true, false] {
+    for _ in 0..2 {
+        rig.restart(1);
         rig.show(1, lost.iter().map(|it| it.header().clone()));
         let starts_over = rig.happens(20, |rig| {
             rig.serve_outlines(&lost);
             rig.hosts[1].wants_restart
         });
-        assert_eq!(starts_over, is_first);
-        starts_over.then(|| rig.restart(1));
+        assert!(!starts_over);
     }
     assert_eq!(rig.height(1), 30);
 }
@@ -149,7 +148,7 @@ fn crosses(relays: usize, own: u32) -> bool {
     settings[2..].iter_mut().for_each(|it| it.chain.keep_bytes = Some(1));
     let mut rig = Rig::new(settings, 1);
     // Builders without addresses start by themselves only if they share a relay.
-    (relays > 1).then(|| rig.ask(0, Call::AssumeReady));
+    (relays > 1).then(|| rig.assume_ready(0));
     rig.run_s(5);
     rig.mine(0, 1);
     rig.run_s(5);
@@ -176,7 +175,7 @@ fn a_pruned_relay_turns_to_a_builder_for_one_that_is_stuck() {
     settings[2..].iter_mut().for_each(|it| it.chain.keep_bytes = Some(1));
     (settings[3].peers.outbound, settings[3].peers.bootstrap) = (1, vec![contact(2)]);
     let mut rig = Rig::new(settings, 1);
-    rig.ask(0, Call::AssumeReady);
+    rig.assume_ready(0);
     rig.run_s(15);
     rig.ask(1, Call::SetNetworkActive(false));
     for _ in 0..20 {
@@ -222,7 +221,6 @@ fn one_builders_branch_does_not_make_a_relay_without_a_courier_start_over() {
 }
 
 #[test]
-#[should_panic(expected = "known bug unchecked-branch-empties-a-pruned-relay")]
 fn an_invalid_branch_does_not_make_a_relay_that_hears_only_two_builders_start_over() {
     let mut settings = layout(2, 1, &[(2, 0)]);
     (settings[2].chain.keep_bytes, settings[2].courier.enabled) = (Some(1), false);
@@ -237,5 +235,6 @@ fn an_invalid_branch_does_not_make_a_relay_that_hears_only_two_builders_start_ov
         rig.serve_outlines(&branch);
         rig.hosts[2].wants_restart
     });
-    assert!(!starts_over, "known bug unchecked-branch-empties-a-pruned-relay");
+    assert!(!starts_over);
+    assert_eq!(rig.first_answer(2, 0), Some(10));
 }

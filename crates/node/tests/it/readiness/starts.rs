@@ -131,20 +131,16 @@ fn a_builder_calls_its_roll_and_hangs_up_afterwards() {
 }
 
 #[test]
-#[should_panic(expected = "known bug lost-blocks-stop-the-builders")]
 fn builders_that_lose_the_only_whole_chains_come_back_unaided() {
     let mut settings = layout(2, 1, &[(2, 0)]);
     settings[..2].iter_mut().for_each(|it| it.peers.bootstrap = vec![contact(2)]);
     settings[2].chain.keep_bytes = Some(1);
     let mut rig = chain_of(settings, 10);
     [0, 1].into_iter().for_each(|host| rig.restart_emptied(host));
-    let unaided = rig.first_answer(0, 600);
-    // The way out that operators are given.
-    rig.ask(0, Call::AssumeReady);
+    assert_eq!([0, 1].map(|host| rig.first_answer(host, 600)), [Some(10); 2]);
     rig.mine(0, 12);
     rig.run_s(5);
-    assert_eq!(rig.first_answer(1, 1), Some(12));
-    assert_eq!(unaided, Some(10), "known bug lost-blocks-stop-the-builders");
+    assert_eq!([1, 2].map(|host| rig.first_answer(host, 1)), [Some(22); 2]);
 }
 
 #[test]
@@ -154,7 +150,7 @@ fn a_network_that_has_lost_a_builder_starts_on_the_operators_order() {
     [0, 2].into_iter().for_each(|host| rig.start(host));
     assert_eq!(rig.first_answer(0, 120), None);
     assert_eq!(rig.node(0).why_not_ready(), Some(Unready::Missing(contact(1).id)));
-    rig.ask(0, Call::AssumeReady);
+    rig.assume_ready(0);
     assert_eq!(rig.first_answer(2, 3), Some(5));
 }
 

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use ferro_chain::{MemoryStore, StoreError};
+use ferro_chain::{ChainView, MemoryStore};
 use ferro_node::{
     Call, CallId, Disk, Event, Input, Job, MemorySaved, Node, Output, Reply, Settings, StoredLog,
     Urgency,
@@ -88,10 +88,10 @@ pub struct Host {
     pub commit_time: Duration,
     commit: Option<(Moment, Job)>,
     pub wants_restart: bool,
+    /// Whether it then gets one at the next turn, as in a daemon.
+    pub restarts_itself: bool,
     /// How many of its jobs were [`Urgency::Overdue`].
     pub overdue_jobs: usize,
-    /// If this is set, it gathers the reasons that the node gives for stopping. Otherwise a stop fails the test.
-    pub stops: Option<Vec<StoreError>>,
     /// How long its jobs take for each signature, one after another.
     pub signature_time: Duration,
     /// How far its wall clock is ahead of the rig's.
@@ -120,7 +120,7 @@ impl Rig {
             commit: None,
             wants_restart: false,
             overdue_jobs: 0,
-            stops: None,
+            restarts_itself: true,
             signature_time: Duration::ZERO,
             clock_error_ms: 0,
             verifies_until: Moment::START,
@@ -238,6 +238,12 @@ impl Rig {
         self.replies.remove(at.expect("the reply comes at once")).expect("it was found").1
     }
 
+    /// The operator's order to go on from the tip that the node has.
+    pub fn assume_ready(&mut self, host: usize) {
+        let reply = self.ask(host, Call::AssumeReady(self.node(host).chain().tip().height));
+        assert!(matches!(reply, Reply::Done));
+    }
+
     /// Ends a host's oldest write at once, ahead of all other inputs.
     pub fn finish_write(&mut self, host: usize) {
         let written = self.hosts[host].saved.finish();
@@ -246,6 +252,13 @@ impl Rig {
 
     /// Gives one node one input, unless nothing happens by `end`. Returns which node it was.
     pub fn turn(&mut self, end: Moment) -> Option<usize> {
+        let is_due =
+            |host: &Host| host.wants_restart && host.restarts_itself && host.node.is_some();
+        if let Some(host) = self.hosts.iter().position(is_due) {
+            self.stop(host);
+            self.start(host);
+            return Some(host);
+        }
         let next = self.inbox.iter().position(|(host, _)| !self.hosts[*host].is_paused);
         let (mut host, mut input) =
             next.and_then(|at| self.inbox.remove(at)).or_else(|| self.wait(end))?;
@@ -332,15 +345,7 @@ impl Rig {
                 Output::RememberContacts(contacts) => {
                     (self.hosts[host].contacts, self.hosts[host].has_had_peers) = (contacts, true);
                 }
-                Output::Restart => {
-                    let pruned_height = self.node(host).chain().pruned_height();
-                    assert!(pruned_height > 0, "a node that has every block asks to start over");
-                    self.hosts[host].wants_restart = true;
-                }
-                Output::Stop(error) => match &mut self.hosts[host].stops {
-                    Some(stops) => stops.push(error),
-                    None => panic!("the node stopped: {error}"),
-                },
+                Output::Restart => self.hosts[host].wants_restart = true,
             }
         }
         self.hosts[host].timeout = self.node(host).poll_timeout();

@@ -163,24 +163,19 @@ fn a_damaged_store_that_cannot_be_written_opens_empty() {
 }
 
 #[test]
-fn damaged_coins_are_set_aside_although_the_disk_cannot_be_written() {
+fn damaged_coins_call_for_no_restart_while_the_disk_cannot_be_written() {
     let fixture = Fixture::new(26, 3);
     let path = fixture.dir.path().join(ledger::FILE);
     let sound = fs::read(&path).unwrap();
     fs::write(&path, vec![0; sound.len()]).unwrap();
     FAULT_PLAN.set((0, u32::MAX));
-    thread_local!(static IS_TOLD: Cell<bool> = const { Cell::new(false) });
-    let mut fixture = fixture.reopen();
-    fixture.store = fixture.store.on_unrecorded_damage(|| IS_TOLD.set(true));
-    assert!(matches!(compare_coins(&fixture), Err(StoreError::Damaged(_))) && IS_TOLD.get());
-    let empty = DiskChainStore::open_after_damage(fixture.dir.path(), false).unwrap();
-    assert_eq!(empty.load().map(|it| (it.tip, it.former_height)), Ok((None, u32::MAX)));
+    let fixture = fixture.reopen();
+    assert!(matches!(compare_coins(&fixture), Err(StoreError::Damaged(_))));
+    assert_eq!(fixture.store.diagnose(), Diagnosis::Unusable);
     // The disk may only have been away, so nothing is given up when it is back sound.
     FAULT_PLAN.set((0, 0));
-    assert!(empty.clear().is_err());
     fs::write(&path, sound).unwrap();
-    fixture.store = DiskChainStore::open_after_damage(fixture.dir.path(), false).unwrap();
-    fixture.check();
+    fixture.reopen().check();
 }
 
 #[test]

@@ -49,8 +49,14 @@ impl History {
     /// Some steps in either direction, ending with a new block.
     pub fn next_commit(&mut self) -> Commit {
         let tip = self.coins.tip().hash;
-        let mut commit =
-            Commit { headers: vec![], blocks: vec![], steps: vec![], pruned: vec![], tip };
+        let mut commit = Commit {
+            backfilled: vec![],
+            headers: vec![],
+            blocks: vec![],
+            steps: vec![],
+            pruned: vec![],
+            tip,
+        };
         let mut returned = Vec::new();
         for left in (0..self.rng.random_range(1..5)).rev() {
             if left > 0 && self.active.len() > self.pruned && self.rng.random_bool(0.5) {
@@ -74,7 +80,7 @@ impl History {
     /// One new block, of `txs`.
     pub fn commit_of(&mut self, txs: Vec<Tx>) -> Commit {
         let (tip, (headers, blocks, steps, pruned)) = (self.coins.tip().hash, Default::default());
-        let mut commit = Commit { headers, blocks, steps, pruned, tip };
+        let mut commit = Commit { backfilled: vec![], headers, blocks, steps, pruned, tip };
         self.add_block(txs, &mut commit);
         self.commits.push(commit.clone());
         commit
@@ -113,7 +119,7 @@ impl History {
             let block = self.blocks.iter().find(|it| *it.header() == kept.header);
             blocks.extend(block.filter(|_| tx_count > 0).cloned());
         }
-        Commit { headers, blocks, steps, pruned, tip: Block::genesis().hash() }
+        Commit { backfilled: vec![], headers, blocks, steps, pruned, tip: Block::genesis().hash() }
     }
 
     pub fn commits(&self) -> &[Commit] {
@@ -167,7 +173,7 @@ impl History {
             mended.push(hash);
             let blocks = self.blocks.iter().filter(|it| it.hash() == hash).cloned().collect();
             let (tip, (headers, steps, pruned)) = (model.load()?.tip.unwrap(), Default::default());
-            store.commit(&Commit { headers, blocks, steps, pruned, tip })?;
+            store.commit(&Commit { backfilled: vec![], headers, blocks, steps, pruned, tip })?;
         }
     }
 
@@ -226,6 +232,7 @@ impl History {
             tx_count,
             is_pruned: false,
             is_invalid: false,
+            is_skipped: false,
         });
         commit.steps.push(Step::Connect(height, block.clone()));
         commit.blocks.push(block.clone());

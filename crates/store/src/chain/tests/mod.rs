@@ -1,5 +1,6 @@
 //! Random histories against [`MemoryStore`], on disks that fill up, lose power and rot.
 
+mod adoption;
 mod damage;
 mod history;
 mod salvage;
@@ -205,7 +206,7 @@ fn a_ruling_outlasts_a_start_over() {
     let fixture = Fixture::new(16, 2);
     let tip = fixture.store.load().unwrap().tip.unwrap();
     fixture.store.rule_out(&tip).unwrap();
-    fixture.store.clear().unwrap();
+    fixture.store.give_up("the others have gone on", &[]);
     let stored = fixture.reopen().store.load().unwrap();
     assert_eq!((stored.tip, stored.ruled_out), (None, vec![tip]));
 }
@@ -270,7 +271,16 @@ fn a_block_that_is_stored_before_it_is_connected_reads_the_same() {
         let (commit, tip) = (fixture.history.next_commit(), fixture.model.load().unwrap().tip);
         let (headers, steps, pruned) = Default::default();
         let blocks = commit.blocks.clone();
-        fixture.commit(&Commit { headers, blocks, steps, pruned, tip: tip.unwrap() }).unwrap();
+        fixture
+            .commit(&Commit {
+                backfilled: vec![],
+                headers,
+                blocks,
+                steps,
+                pruned,
+                tip: tip.unwrap(),
+            })
+            .unwrap();
         fixture.commit(&commit).unwrap();
         fixture.check();
     }

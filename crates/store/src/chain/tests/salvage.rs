@@ -18,7 +18,7 @@ fn whole_chain() -> Fixture {
     // An empty commit lets the log name the last merge.
     let (tip, (headers, blocks, steps, pruned)) =
         (fixture.history.commits()[7].tip, Default::default());
-    fixture.commit(&Commit { headers, blocks, steps, pruned, tip }).unwrap();
+    fixture.commit(&Commit { backfilled: vec![], headers, blocks, steps, pruned, tip }).unwrap();
     fixture.reopen()
 }
 
@@ -127,7 +127,8 @@ fn a_builders_last_block_outlasts_the_end_of_the_log() {
 #[test]
 fn a_store_that_is_emptied_remembers_its_height() {
     let fixture = whole_chain();
-    fixture.store.clear().unwrap();
+    fixture.store.give_up("the others have gone on", &[]);
+    let fixture = fixture.reopen();
     assert_eq!(fixture.store.load().unwrap().former_height, BLOCKS);
     fixture.store.commit(&fixture.history.commits()[0]).unwrap();
     assert_eq!(fixture.reopen().store.load().unwrap().former_height, BLOCKS);

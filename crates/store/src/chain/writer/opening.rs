@@ -110,15 +110,6 @@ impl Writer {
         Ok(writer)
     }
 
-    /// What follows this writer once it has forgotten every commit.
-    pub fn clear(&self) -> Result<Self, Fault> {
-        let StoredChain { headers, tip, .. } = self.load()?;
-        let tip = headers.iter().find(|it| Some(it.header.hash()) == tip);
-        let former_height = self.former_height.max(tip.map_or(0, |it| it.height));
-        fs::remove_file(self.dir.join(log::FILE))?;
-        Ok(Self { former_height, ..Self::start_over(&self.dir)? })
-    }
-
     /// It is written over any bad end of the log, so until it is whole, a start comes to the same result.
     pub(super) fn write_pending(&mut self) -> Result<(), Fault> {
         let Some(record) = &self.pending else { return Ok(()) };

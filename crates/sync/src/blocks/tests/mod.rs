@@ -1,8 +1,6 @@
 //! The block protocol among honest nodes. `hostile` has the rest.
 
-mod errands;
 mod hostile;
-mod pleas;
 mod rig;
 
 use ferro_chain::ChainView;

@@ -326,7 +326,6 @@ impl Host {
             }
             Move::Output(Output::MarkComplete) => self.storage.saved.set_loss(None),
             Move::Output(Output::RememberContacts(contacts)) => self.storage.contacts = contacts,
-            Move::Output(Output::Stop(damage)) => unreachable!("a store in memory: {damage}"),
             Move::Output(Output::Restart) => unreachable!("no simulated node prunes"),
             Move::Output(Output::Event(_) | Output::EventsMissed) => {}
             Move::Raw(link, bytes) if bytes.len() > MAX_MESSAGE_BYTES => {

@@ -118,7 +118,7 @@ impl Hardships {
         world.run_s(1);
         (0..wallet).for_each(|builder| world.rig.hosts[builder].is_paused = true);
         world.rig.start(wallet);
-        world.rig.ask(wallet, Call::AssumeReady);
+        world.rig.assume_ready(wallet);
         world.run_ms(rng.random_range(100..900));
         (0..wallet).for_each(|builder| world.rig.hosts[builder].is_paused = false);
     }

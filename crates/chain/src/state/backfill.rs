@@ -1,0 +1,129 @@
+//! A chain whose coins come from a snapshot: taking them, and then getting the blocks that they skipped.
+//!
+//! Until it has all of those, it is as one that has pruned them. A chain that does prune leaves it at that.
+
+use std::ops::Range;
+
+use bitcoin::OutPoint;
+
+use super::{Chain, HeaderId, HeaderTree};
+use crate::{
+    Adoption, ChainView, CoinSource, GENESIS_TXID, HeaderRecord, REMEMBERED_BLOCKS, StoreError,
+};
+
+/// Skipped blocks are fetched and stored this many at a time. Their sizes are unknown until they have come.
+const BLOCKS_AT_ONCE: usize = 2;
+/// After this many ticks without one of them, no client is asked to wait for the rest. They may exist nowhere.
+const STALLED_TICKS: u32 = 30;
+
+pub(super) struct Backfill {
+    /// The heights of the skipped blocks.
+    skipped: Range<u32>,
+    /// How many of the lowest the running commit has.
+    saving: usize,
+    idle_ticks: u32,
+}
+
+impl Backfill {
+    pub(super) fn new(tree: &HeaderTree, active: &[HeaderId]) -> Self {
+        let is_skipped = |id: &HeaderId| tree[*id].record().is_skipped;
+        let ends = active.iter().position(is_skipped).zip(active.iter().rposition(is_skipped));
+        let skipped = ends.map_or(0..0, |(first, last)| first as u32..last as u32 + 1);
+        Self { skipped, saving: 0, idle_ticks: 0 }
+    }
+
+    pub(super) fn tick(&mut self) {
+        self.idle_ticks = self.idle_ticks.saturating_add(1);
+    }
+}
+
+impl Chain {
+    /// The work of giving the store these coins, which are as of block `id`. The chain must then be opened again.
+    pub fn plan_adoption(
+        &self,
+        id: HeaderId,
+        coins: Box<dyn CoinSource>,
+    ) -> impl FnOnce() -> Result<(), StoreError> + Send + use<> {
+        let record_of = |other: HeaderId| {
+            let is_stored = self.held.get(&other).is_none_or(|body| body.is_saved);
+            let is_skipped = self.tree.leads_to(other, id);
+            let record = HeaderRecord { is_skipped, ..self.tree[other].record().clone() };
+            match self.tree[other].has_body() && is_stored && !self.is_pruning() {
+                true => record,
+                false => HeaderRecord { tx_count: 0, size_bytes: 0, is_pruned: false, ..record },
+            }
+        };
+        let signed = self.tree.newest_first().filter(|other| *other != HeaderId::GENESIS);
+        let former_height = self.mending.former_height.max(self.tip().height);
+        let adoption = Adoption {
+            headers: signed.map(record_of).collect(),
+            tip: self.tree[id].hash(),
+            former_height: if former_height > self.height_of(id) { former_height } else { 0 },
+            coins,
+        };
+        let store = self.coins.store.clone();
+        move || store.adopt(&adoption)
+    }
+
+    /// The heights of the skipped blocks that this chain wants, and has yet to store.
+    pub fn backfill_heights(&self) -> Range<u32> {
+        if self.is_pruning() { 0..0 } else { self.backfill.skipped.clone() }
+    }
+
+    /// Whether those are coming, so that a question about them is worth asking again.
+    pub fn is_backfilling(&self) -> bool {
+        !self.backfill_heights().is_empty() && self.backfill.idle_ticks < STALLED_TICKS
+    }
+
+    /// Whether a confirmed transaction may be unknown here, since it is old and all its outputs are spent.
+    pub fn has_forgotten(&self) -> bool {
+        self.backfill.skipped.len() > REMEMBERED_BLOCKS as usize
+    }
+
+    /// The next skipped blocks, as far as they must be fetched. [`add_block`](Self::add_block) takes them.
+    pub fn skipped_bodies(&self) -> impl Iterator<Item = HeaderId> {
+        self.next_skipped().filter(|id| !self.tree[*id].has_body())
+    }
+
+    pub(super) fn may_have_forgotten_spender(&self, outpoint: &OutPoint) -> bool {
+        let Range { start, end } = self.backfill.skipped;
+        // Of a block that is still skipped, the store has only the outputs that the snapshot had as unspent.
+        let was_spent_lately = |made_at: u32| {
+            made_at + REMEMBERED_BLOCKS >= end
+                || made_at >= start && matches!(self.coins.store.output(outpoint), Ok(Some(_)))
+        };
+        self.has_forgotten()
+            && match outpoint.txid == *GENESIS_TXID {
+                true => self.coins.store.was_spent_in_snapshot(outpoint.vout) != Ok(false),
+                false => !self.confirmed_height(&outpoint.txid).is_some_and(was_spent_lately),
+            }
+    }
+
+    /// Takes the skipped blocks that a commit can have now.
+    pub(super) fn begin_backfill(&mut self) -> Vec<HeaderId> {
+        let is_here = |id: &HeaderId| self.tree[*id].has_body() && self.loss_of(*id).is_none();
+        let ids: Vec<_> = self.next_skipped().take_while(is_here).collect();
+        ids.iter().for_each(|id| self.tree.set_skipped(*id, false));
+        self.backfill.saving = ids.len();
+        ids
+    }
+
+    pub(super) fn finish_backfill(&mut self, is_saved: bool) {
+        let count = std::mem::take(&mut self.backfill.saving);
+        if !is_saved {
+            let ids: Vec<_> = self.next_skipped().take(count).collect();
+            ids.into_iter().for_each(|id| self.tree.set_skipped(id, true));
+        } else if count > 0 {
+            self.backfill.skipped.start += count as u32;
+            self.backfill.idle_ticks = 0;
+            if self.backfill.skipped.is_empty() {
+                self.pruning.find_pruned_height(&self.tree, &self.active);
+                self.choose_best();
+            }
+        }
+    }
+
+    fn next_skipped(&self) -> impl Iterator<Item = HeaderId> {
+        self.backfill_heights().take(BLOCKS_AT_ONCE).map(|height| self.active[height as usize])
+    }
+}

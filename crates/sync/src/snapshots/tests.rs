@@ -1,0 +1,183 @@
+//! A random chain goes through a snapshot into a real store, and is compared with one that has seen every block.
+
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{
+    AcceptAllVerifier, Block, BuilderKey, ChainParams, ChainStore, Draft, MemoryStore, OutPoint,
+    REMEMBERED_BLOCKS, Retention, Script, Tx,
+};
+use ferro_store::DiskChainStore;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+const SECRET: [u8; 32] = [1; 32];
+
+fn open(store: impl ChainStore + 'static) -> Chain {
+    let builders = [BuilderKey::public_key(&SECRET)].into();
+    let params = ChainParams { builders, block_vbytes: 1 << 30, block_interval_s: 0 };
+    Chain::open(params, Arc::new(store), Arc::new(AcceptAllVerifier), Retention::default()).unwrap()
+}
+
+fn add(chain: &mut Chain, block: &Arc<Block>) {
+    chain.add_block(block.clone(), Default::default()).unwrap();
+    while let Some(job) = chain.poll_job() {
+        chain.finish_and_move(job.run());
+    }
+    assert!(chain.is_saved() && chain.is_active(chain.tree().find(&block.hash()).unwrap()));
+}
+
+/// A chain that has every block, with its snapshot.
+struct Whole {
+    chain: Chain,
+    blocks: Vec<Arc<Block>>,
+    snapshot: Snapshot,
+    unspent: Vec<Utxo>,
+    genesis_coins: u32,
+    rng: ChaCha8Rng,
+}
+
+impl Whole {
+    fn new(seed: u64) -> Self {
+        let (blocks, snapshot, unspent, genesis_coins) = Default::default();
+        let (chain, rng) = (open(MemoryStore::default()), ChaCha8Rng::seed_from_u64(seed));
+        Self { chain, blocks, snapshot, unspent, genesis_coins, rng }
+    }
+
+    fn pieces(&self) -> Arc<dyn PieceStore> {
+        self.chain.store().pieces().unwrap()
+    }
+
+    fn mine(&mut self, txs: Vec<Tx>) -> Arc<Block> {
+        let (parent, payout) = (self.chain.tip(), Script::faucet());
+        let draft = Draft { parent, unix_ms: 0, txs, fee_sat: 0, payout, extra_nonce: 0 };
+        let key = BuilderKey::new(&SECRET, self.chain.params()).unwrap();
+        let block = Arc::new(draft.assemble(&key).unwrap());
+        add(&mut self.chain, &block);
+        self.snapshot = extend(&*self.pieces(), self.snapshot.clone(), &block).unwrap();
+        self.blocks.push(block.clone());
+        block
+    }
+
+    fn mine_at_random(&mut self) -> Arc<Block> {
+        let txs = (0..self.rng.random_range(0..5)).map(|_| self.random_tx()).collect();
+        self.mine(txs)
+    }
+
+    fn random_tx(&mut self) -> Tx {
+        self.genesis_coins += self.rng.random_range(1..20);
+        let is_high = self.rng.random_bool(0.2);
+        let coin = if is_high { u32::MAX - self.genesis_coins } else { self.genesis_coins };
+        let mut inputs = vec![Utxo::genesis(coin)];
+        for _ in 0..self.unspent.len().min(self.rng.random_range(0..20)) {
+            inputs.push(self.unspent.swap_remove(self.rng.random_range(0..self.unspent.len())));
+        }
+        let outputs = [1, 1, 1, 2, 2, 3, 16, 35][self.rng.random_range(0..8)];
+        let tx =
+            TxBuilder::new(inputs).outputs(outputs).pad(self.rng.random_range(0..2) * 40).build();
+        let spendable = (0..tx.output_count() as u32).filter(|vout| tx.coin(*vout, 0).is_some());
+        self.unspent.extend(spendable.map(|vout| Utxo::of(&tx, vout)));
+        tx
+    }
+
+    /// Returns how many transactions `other` has forgotten.
+    fn compare(&self, other: &Chain) -> usize {
+        assert_eq!(other.tip(), self.chain.tip());
+        let mut forgotten = 0;
+        for tx in self.blocks.iter().flat_map(|block| block.txs()) {
+            let outputs = (0..=tx.output_count() as u32).map(|vout| OutPoint::new(tx.txid(), vout));
+            for outpoint in outputs.clone().chain(tx.outpoints()) {
+                assert_eq!(other.coin(&outpoint), self.chain.coin(&outpoint));
+            }
+            let place = self.chain.locate(&tx.txid()).unwrap();
+            if let Some(found) = other.locate(&tx.txid()) {
+                assert_eq!(found, place);
+                continue;
+            }
+            forgotten += 1;
+            assert!(place.height + REMEMBERED_BLOCKS <= other.tip().height);
+            assert!(outputs.into_iter().all(|outpoint| self.chain.coin(&outpoint).is_none()));
+            assert!(tx.outpoints().all(|outpoint| !other.knows_spender_of(&outpoint)));
+        }
+        assert!(!other.has_damaged_coins());
+        forgotten
+    }
+}
+
+#[test]
+fn a_store_has_the_same_coins_after_a_snapshot_and_the_same_history_after_its_blocks() {
+    let (mut whole, dir) = (Whole::new(1), tempfile::tempdir().unwrap());
+    let open_disk = || open(DiskChainStore::open(dir.path()).unwrap());
+    let mut chain = open_disk();
+    for _ in 0..1_051 {
+        chain.add_header(whole.mine_at_random().header()).unwrap();
+    }
+    add(&mut chain, &whole.blocks[0]);
+    let (store, snapshot) = (whole.pieces(), whole.snapshot.clone());
+    let coins = SnapshotCoins { store, snapshot, read_bytes: Arc::default() };
+    chain.plan_adoption(chain.best_header(), Box::new(coins))().unwrap();
+    drop(chain);
+
+    let mut chain = open_disk();
+    assert!(whole.compare(&chain) > 100);
+    let skipped = whole.blocks.clone();
+    for (at, block) in skipped.iter().enumerate() {
+        add(&mut chain, block);
+        if at % 300 == 0 {
+            let new = whole.mine_at_random();
+            add(&mut chain, &new);
+            assert!(
+                new.txs()[1..]
+                    .iter()
+                    .flat_map(Tx::outpoints)
+                    .all(|coin| chain.knows_spender_of(&coin))
+            );
+            whole.compare(&chain);
+            drop(chain);
+            chain = open_disk();
+        }
+    }
+    assert_eq!((whole.compare(&chain), chain.pruned_height()), (0, 0));
+    for tx in whole.blocks.iter().flat_map(|block| block.txs()) {
+        assert_eq!(chain.history().spent_by(tx), whole.chain.history().spent_by(tx));
+    }
+
+    // What a snapshot had skipped can now be undone.
+    for chain in [&mut chain, &mut whole.chain] {
+        chain.invalidate(&skipped[1_000].hash()).unwrap();
+        add(chain, &skipped[999]);
+    }
+    whole.blocks.truncate(1_000);
+    whole.compare(&chain);
+}
+
+#[test]
+fn a_snapshot_grows_with_the_coins_and_not_with_the_age_of_the_chain() {
+    let (mut whole, mut coin) = (Whole::new(0), Utxo::genesis(0));
+    let mut bytes_at = |height| {
+        while whole.chain.tip().height < height {
+            let pass_on = |_| {
+                let tx = TxBuilder::new([coin.clone()]).fee_sat(0).build();
+                coin = Utxo::of(&tx, 0);
+                tx
+            };
+            whole.mine((0..20).map(pass_on).collect());
+        }
+        whole.snapshot.bytes()
+    };
+    // Only the coinbases stay unspent.
+    let (young, old) = (bytes_at(1_024), bytes_at(4_096));
+    assert!(old - young < 3_072 * 70, "{young} {old}");
+}
+
+/// Builders of different releases must come to the same bytes, or none of their snapshots has a majority.
+#[test]
+fn the_format_has_not_changed() {
+    let mut whole = Whole::new(0);
+    let wide = TxBuilder::new([Utxo::genesis(7), Utxo::genesis(900)]).outputs(11_000).build();
+    let child = TxBuilder::new([Utxo::of(&wide, 3), Utxo::of(&wide, 17)]).pad(40).build();
+    [vec![wide], vec![], vec![child], vec![], vec![]]
+        .into_iter()
+        .for_each(|txs| _ = whole.mine(txs));
+    assert_eq!(whole.snapshot.digest()[..4], [19, 87, 240, 26]);
+}
