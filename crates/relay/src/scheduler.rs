@@ -13,6 +13,10 @@ const LEAD: Duration = Duration::from_micros(500);
 /// judged, verified and answered together.
 const SOURCES_LEAD: Duration = Duration::from_millis(1);
 
+/// Time on a link for rescues uses up this many times as much credit. Nearly all that an honest one brings earns
+/// more, and a flood must not buy the first class with a few cheap bumps.
+pub const RESCUE_PRICE: u32 = 6;
+
 /// The classes of work, the most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Work {

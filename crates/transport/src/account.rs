@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ferro_relay::scheduler::RESCUE_PRICE;
 use ferro_wire::{Moment, Purpose};
 
 use crate::credit::Credit;
@@ -87,7 +88,7 @@ impl Account {
 
     pub(crate) fn charge(&mut self, time: Duration, now: Moment) {
         self.total += time;
-        self.credit.spend(time);
+        self.credit.spend(if self.is_for_rescues() { time * RESCUE_PRICE } else { time });
         self.add_usage(time, now);
     }
 

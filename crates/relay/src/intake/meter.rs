@@ -16,6 +16,7 @@ use ferro_wire::{Moment, NodeId};
 use super::Origin;
 use super::class::{Class, Trust, Way};
 use crate::Generations;
+use crate::scheduler::RESCUE_PRICE;
 
 pub(super) const NANOS_PER_OP: u64 = 15;
 /// Reading, decrypting and hashing.
@@ -186,7 +187,8 @@ impl Meter {
     /// will take to be within it again.
     pub fn charge(&mut self, origin: Origin, ops: u64) -> Option<Duration> {
         let account = self.accounts.get_mut(&origin)?;
-        account.credit_ops = account.credit_ops.saturating_sub(ops);
+        let price = if account.class.way == Way::Rescue { RESCUE_PRICE } else { 1 };
+        account.credit_ops = account.credit_ops.saturating_sub(ops * u64::from(price));
         let ledger = account.rebook(origin, &mut self.ledgers, |debt_ops| debt_ops + ops);
         let over_ops = ledger.debt_ops(account).saturating_sub(ledger.tolerated_ops());
         Some(ledger.time_to_forgive(over_ops)).filter(|span| !span.is_zero())

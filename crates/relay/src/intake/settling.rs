@@ -34,7 +34,7 @@ impl Intake {
         cx: &mut Context<'_>,
     ) -> u64 {
         let origin = candidate.origin;
-        if origin.is_rescue() && self.rescue_times.len() < MAX_RESCUE_TIMES {
+        if origin.is_rescue() && answer.is_ok() && self.rescue_times.len() < MAX_RESCUE_TIMES {
             let Candidate { arrived, judged, .. } = candidate;
             self.rescue_times
                 .push(RescueTimes { queued: judged - arrived, verifying: cx.clock.now - judged });
