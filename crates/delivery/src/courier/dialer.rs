@@ -7,9 +7,10 @@ use std::time::Duration;
 use ferro_wire::{Contact, LinkId, Moment};
 use rand::Rng;
 
-use ferro_relay::{CONNECT_AGAIN, CloseReason, Outbox};
+use ferro_relay::{Backoff, CONNECT_AGAIN, CloseReason, Outbox};
 
-const FIRST_WAIT: Duration = Duration::from_millis(100);
+/// The longest that a new parcel waits for a dial to begin.
+const HURRIED_WAIT: Duration = Duration::from_millis(200);
 /// The longest wait between dials while there is a parcel to deliver, and while there is none.
 const LONGEST_WAIT_IN_USE: Duration = Duration::from_secs(2);
 const LONGEST_WAIT_IDLE: Duration = Duration::from_secs(30);
@@ -48,6 +49,7 @@ pub(super) struct Dialer {
     since: Moment,
     /// How long to stay down, before the cap that depends on the need.
     wait: Duration,
+    backoff: Backoff,
     /// How much longer, if the link is only to be warm, and the most that chance adds to that.
     idle_wait: Duration,
     spread: Duration,
@@ -68,6 +70,7 @@ impl Dialer {
             is_up: false,
             since,
             wait,
+            backoff: Backoff::default(),
             idle_wait: spread.mul_f32(rng.random()),
             spread,
             is_dismissed: false,
@@ -122,10 +125,10 @@ impl Dialer {
         if self.replacement.take_if(|it| *it == link).is_some() {
             return false;
         }
-        let last =
-            if self.is_up && now - self.since >= PROVEN { Duration::ZERO } else { self.wait };
-        let longer = (last * 2).clamp(FIRST_WAIT, LONGEST_WAIT_IDLE);
-        self.wait = longer.mul_f32(rng.random_range(0.75..=1.0));
+        if self.is_up && now - self.since >= PROVEN {
+            self.backoff = Backoff::default();
+        }
+        self.wait = self.backoff.next_wait(LONGEST_WAIT_IDLE, rng);
         let since = if self.is_up { now } else { self.since };
         self.idle_wait = 3 * (now - since) + self.spread.mul_f32(rng.random());
         (self.link, self.is_up, self.since) = (self.replacement.take(), false, since);
@@ -136,7 +139,8 @@ impl Dialer {
     pub(super) fn hurry(&mut self) {
         if self.link.is_none() {
             (self.is_dismissed, self.idle_wait) = (false, Duration::ZERO);
-            self.wait = self.wait.min(2 * FIRST_WAIT);
+            (self.wait, self.backoff) =
+                (self.wait.min(HURRIED_WAIT), Backoff::new(2 * HURRIED_WAIT));
         }
     }
 

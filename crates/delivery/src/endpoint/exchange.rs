@@ -1,6 +1,6 @@
 //! A builder's part in carrying: it signs for what carriers bring, and passes it on to the other builders.
 //!
-//! Only what has just entered its pool goes on whole. Of anything else the others are only asked whether they
+//! Only a pooled parcel goes on whole, and only the first time. Of anything else the others are only asked whether they
 //! hold it, so neither junk nor replays are multiplied.
 
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use ferro_chain::BuilderKey;
 use ferro_relay::intake::receiving_ops;
 use ferro_relay::{Budget, Outbox, childless};
 use ferro_wire::carry::{Body, Finding, Key, MAX_HOPS, Request, digest_of};
-use ferro_wire::courier::{Answer, BuilderSet, Question};
+use ferro_wire::courier::{Answer, BuilderSet, Question, start_of};
 use ferro_wire::{LinkId, Message, Moment};
 
 use super::judge::{Judge, NAME_OPS, Offer};
@@ -78,12 +78,15 @@ impl Exchange {
                 return;
             }
             Body::Parcel(id, txs) if self.pay(link, &request, receiving_ops(&txs), cx) => {
-                let key = Key::of(id, &txs);
+                let (key, childless) = (Key::of(id, &txs), childless(&txs));
+                let is_first =
+                    childless.iter().all(|txid| !judge.watches.is_watched(start_of(txid)));
                 self.answer(
                     link,
                     &request,
-                    [(key, found(judge.holds(watch(key), &childless(&txs), cx)))],
+                    [(key, found(judge.holds(watch(key), &childless, cx)))],
                 );
+                return self.tell_others(link, *request, is_first, neighbours, cx);
             }
             Body::Questions(_) if request.wanted & self.own == 0 => {}
             Body::Questions(questions)
@@ -107,7 +110,7 @@ impl Exchange {
         neighbours: &Neighbours,
         cx: &mut Context<'_>,
     ) {
-        let Some((link, mut request)) = offer.origin.link().zip(offer.request) else { return };
+        let Some((link, request)) = offer.origin.link().zip(offer.request) else { return };
         let (Watch::Carried { key, .. }, Body::Parcel(_, txs)) = (offer.watch, &request.body)
         else {
             return;
@@ -122,6 +125,18 @@ impl Exchange {
             self.signer.subscribe((link, &request), true, watches, cx.now);
         }
         self.answer(link, &request, [(key, finding)]);
+        self.tell_others(link, *request, is_new, neighbours, cx);
+    }
+
+    /// Gives the other wanted builders a parcel that `is_new`, and asks them about any other.
+    fn tell_others(
+        &mut self,
+        link: LinkId,
+        mut request: Request,
+        is_new: bool,
+        neighbours: &Neighbours,
+        cx: &mut Context<'_>,
+    ) {
         let copies = neighbours.builders(request.wanted).count() as u64;
         if let Body::Parcel(_, txs) = &mut request.body
             && is_new
@@ -136,7 +151,7 @@ impl Exchange {
                 return self.pass_on(&request, neighbours, cx.outbox);
             }
         }
-        self.ask_others(link, *request, neighbours, cx);
+        self.ask_others(link, request, neighbours, cx);
     }
 
     /// Gives a request to each of its wanted builders that we have a link to.

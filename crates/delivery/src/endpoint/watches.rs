@@ -92,6 +92,11 @@ impl Watches {
         self.reorganizations + self.askers.get(&asker).map_or(0, |account| account.lapses)
     }
 
+    /// Whether anyone has been told that a pooled transaction is held.
+    pub fn is_watched(&self, start: u64) -> bool {
+        self.first.contains_key(&start)
+    }
+
     /// Watches for the loss of a pooled transaction. If there is no room, that counts as a lapse.
     pub fn watch_held(&mut self, watch: Watch, start: u64) {
         let first = self.first.get_or_insert_with(start, || watch);

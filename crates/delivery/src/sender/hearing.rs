@@ -4,7 +4,7 @@ use ferro_pool::Reason;
 use ferro_relay::childless;
 use ferro_relay::heartbeats::{Word, bit_of};
 use ferro_wire::carry::{Finding, Statement, digest_of};
-use ferro_wire::courier::{CourierMessage, ParcelId};
+use ferro_wire::courier::{CourierMessage, ParcelId, Priority};
 use ferro_wire::{LinkId, Moment};
 
 use super::{News, Sender};
@@ -120,7 +120,9 @@ impl Sender {
         if changes.has_restarted {
             self.vouchings[usize::from(builder)].signed = Default::default();
         }
-        if changes.is_newly_ready {
+        // A floor that only decays is left to the rounds.
+        let floor = Priority::from(word.status.report.floor);
+        if changes.is_newly_ready || floor.0 < changes.old_floor.0 - changes.old_floor.0 / 8 {
             self.timers.hurried |= bit;
         }
         let has_refused = |id: &&ParcelId, is_for_floor: bool| {
@@ -130,9 +132,7 @@ impl Sender {
                 != 0
         };
         let below = self.refused.range(ParcelId { priority: changes.old_floor, serial: 0 }..);
-        let lifted = below
-            .take_while(|id| id.priority > word.status.report.floor.into())
-            .take(RETRIED_AT_ONCE);
+        let lifted = below.take_while(|id| id.priority > floor).take(RETRIED_AT_ONCE);
         for id in lifted.filter(|id| has_refused(id, true)) {
             *self.noticed.entry(*id).or_default() |= bit;
         }

@@ -191,6 +191,14 @@ impl Sender {
         else {
             return;
         };
+        // A retry that works at once costs little, or a fallen floor would let payments in slowly.
+        if attempt.resent == builder
+            && parcel.answers.holding & builder != 0
+            && attempt.retries == 0
+        {
+            self.retries[usize::from(parcel.is_urgent)]
+                .refund(parcel.contents.cost_bytes() * 7 / 8);
+        }
         (attempt.silent, attempt.resent) = (attempt.silent & !builder, attempt.resent & !builder);
         if attempt.answers_left == 1 {
             let lag = &mut self.lags[usize::from(parcel.is_urgent && parcel.is_new)];
@@ -301,6 +309,9 @@ impl Sender {
             let (builders, answers) = (reachable & !awaited, &parcel.answers);
             let [_, sure] = parcel.answered(builders, &self.vouchings, now);
             let (mut asked, mut offered) = (builders & !sure, 0);
+            let absent = sure & !answers.holding;
+            let taking = if absent == 0 { 0 } else { self.builders.taking(parcel.priority, now) };
+            asked |= absent & taking;
             if round.is_regular && !parcel.is_confirmed {
                 let [direct, carried @ ..] = &mut round.unasked;
                 let carried = &mut carried[usize::from(parcel.is_package)];
@@ -312,16 +323,10 @@ impl Sender {
                 };
                 (*direct, *carried) =
                     (*direct & !(sure & !answers.signed), *carried & !(sure & answers.signed));
-                if let absent @ 1.. = sure & !answers.holding {
-                    let taking = self.builders.taking(parcel.priority, now);
-                    let is_long_shot = parcel.is_package
-                        && absent & !taking != 0
-                        && round.long_shots < LONG_SHOTS.0;
-                    let aged = answers.refusing(|_, at| {
-                        is_long_shot || parcel.is_package && now - at >= LONG_SHOTS.1
-                    });
-                    round.long_shots += usize::from(is_long_shot);
-                    (asked, offered) = (asked | absent & taking, absent & !taking & aged);
+                if parcel.is_package && absent & !taking != 0 {
+                    round.long_shots += 1;
+                    let is_due = |at| round.long_shots <= LONG_SHOTS.0 || now - at >= LONG_SHOTS.1;
+                    offered = absent & !taking & answers.refusing(|_, at| is_due(at));
                 }
             }
             found.extend((asked | offered != 0).then_some((id, asked, offered)));
