@@ -22,7 +22,7 @@ The options were reasoned, and only the chosen ones were built.
 | | | Repeating recent losses | Full pools would send each loss four times, to spare a rare lapse. |
 | Whose losses? | A random number's, which changes when it has no parcel | A way back's | Each new carrier would void all receipts. |
 | How does a node learn that a refused parcel got in? | The builder gives a hint | Asking again, ever more slowly | The refusal would be shown for too long. |
-| What overtakes a link that is read slowly? | The loop's next step, a check on the other link | Probes, and a test for slowness | It needs no state. |
+| What overtakes a link that is read slowly? | The loop's next step, which is a check | Probes, with queues of their own | The test for slowness went too at first. Without a second link, four tests then missed their limits. |
 | What is junk to a carrier? | What comes unpaid by a link that has sent 32 KiB unpaid | All that comes by a busy link | A busy wallet's node counted as junk too. |
 | Which payments are urgent? | Those of version 3, and those that spend by a script | All of a quiet node's | With 12,000 nodes, nearly all are quiet. |
 | Who has a second link? | A node that has sent a package | Every courier | 9,600 pairs do not fit 20,000 open files. |

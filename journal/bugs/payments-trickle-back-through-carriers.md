@@ -1,15 +1,11 @@
 # payments-trickle-back-through-carriers
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the promise check, as B3 and B4 in `scarce` and `gossip+floors`
 - **Cases:** `waiting_payments_trickle_back_to_a_restarted_builder`
 - **Tests:** `waiting_payments_trickle_back_to_a_restarted_builder`
-
-## Known issue
-
-While pools are full, a node's payments return to a builder that has restarted, or whose floor has fallen, at under a hundred a second. Use `submitpackage` for anything with a deadline.
 
 ## Conditions
 
@@ -18,3 +14,7 @@ A node has over a thousand open payments that a builder lacks and would take, an
 ## Cause
 
 They go out of the budget for retries, which is 16 KiB a second.
+
+## Fix
+
+A resend that the builder signs for in time gets most of its bytes back, so answers set the pace.

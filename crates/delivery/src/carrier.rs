@@ -37,6 +37,8 @@ const LEAST_JUNK_BYTES: u64 = 512;
 /// A request must leave this many times its link's load in an allowance. So junk holds back only what is as
 /// heavy, or comes by as busy a link.
 const LEFT_PER_LOAD: u64 = 8;
+/// Up to this size, which a usual rescue is within, a lighter request has no advantage.
+const LIGHT_BYTES: u64 = 16 << 10;
 /// What each builder's answer to a question adds to the way back.
 const FINDING_BYTES: u64 = 9;
 /// A request that comes again this soon has come by a spare route, or round a loop.
@@ -46,8 +48,8 @@ pub(crate) const REQUEST_OPS: u64 = 200;
 
 /// A relay's part in carrying.
 pub(crate) struct Carrier {
-    /// What each of a link's two loads lacks of the highest.
-    quietness: BTreeMap<LinkId, [Budget; 2]>,
+    /// What each of a link's loads lacks of the highest: of what is patient or urgent, and its own or passed on.
+    quietness: BTreeMap<LinkId, [Budget; 4]>,
     allowances: [Budget; 2],
     copied: Budget,
     junk: Budget,
@@ -84,7 +86,7 @@ impl Carrier {
     }
 
     pub fn handle_peer_up(&mut self, link: LinkId, now: Moment) {
-        let quietness = [LOAD_BYTES; 2].map(|(rate, burst)| Budget::new(rate, burst, now));
+        let quietness = [LOAD_BYTES; 4].map(|(rate, burst)| Budget::new(rate, burst, now));
         self.quietness.insert(link, quietness);
     }
 
@@ -150,7 +152,7 @@ impl Carrier {
             return;
         }
         let Some(quietness) = self.quietness.get_mut(&from) else { return };
-        let budget = &mut quietness[usize::from(request.is_urgent)];
+        let budget = &mut quietness[usize::from(request.is_urgent) + 2 * request.path.len().min(1)];
         let is_paid = paid_sat / SAT_PER_BYTE >= bytes;
         // What the last carrier has taken for junk must not make that carrier seem busy.
         let is_junk =
@@ -163,8 +165,9 @@ impl Carrier {
             (request.is_urgent, request.is_wide, request.rank) = (false, false, 0);
         }
         let kind = usize::from(request.is_urgent);
-        let take = |allowance: &mut Budget, bytes| {
-            allowance.left(now) >= bytes + LEFT_PER_LOAD * (LOAD_BYTES.1 - quietness)
+        let take = |allowance: &mut Budget, bytes: u64| {
+            allowance.left(now)
+                >= bytes.max(LIGHT_BYTES) + LEFT_PER_LOAD * (LOAD_BYTES.1 - quietness)
                 && allowance.try_spend(bytes, now)
         };
         let reached = ways.builders.iter().filter(|(bit, _)| bit & request.wanted != 0).count();

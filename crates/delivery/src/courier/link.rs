@@ -17,7 +17,8 @@ const SILENCE: Duration = Duration::from_secs(1);
 /// The same for any other request. With the time between rounds, it leaves a second or so of the ten to mend a
 /// loss whose notice was lost too.
 const SILENCE_ON_REPEATS: Duration = Duration::from_secs(5);
-/// A builder that owes answers and is silent for this long is dialled afresh.
+/// A builder that owes answers and is silent for this long is dialled afresh. So is one that answers others, and
+/// leaves the best offer for twice as long.
 const PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(Debug)]
@@ -26,8 +27,9 @@ pub(super) struct Link {
     offers: BTreeMap<ParcelId, Request>,
     /// Oldest first.
     checks: VecDeque<(Vec<ParcelId>, Request)>,
-    /// What those take at the builder.
+    /// What those take at the builder, and what all but the first offers do.
     pub bytes: u64,
+    pub repeated_bytes: u64,
     /// How many of them are first offers.
     pub new_parcels: usize,
     silent_since: Moment,
@@ -42,7 +44,8 @@ pub(super) struct Link {
 pub(super) struct Request {
     pub sent_at: Moment,
     pub bytes: u64,
-    is_first: bool,
+    pub is_offer: bool,
+    pub is_first: bool,
 }
 
 impl Link {
@@ -53,6 +56,7 @@ impl Link {
             offers,
             checks,
             bytes,
+            repeated_bytes: 0,
             new_parcels,
             silent_since,
             blocked_at: None,
@@ -72,6 +76,11 @@ impl Link {
         self.offers.contains_key(&id)
     }
 
+    /// Best first.
+    pub fn first_offers(&self) -> impl Iterator<Item = ParcelId> {
+        self.offers.iter().filter(|(_, request)| request.is_first).map(|(id, _)| *id)
+    }
+
     /// Whether answers are overdue.
     pub fn is_silent(&self, now: Moment) -> bool {
         self.is_second_try || self.silent_at() <= now
@@ -84,14 +93,15 @@ impl Link {
         outbox: &mut Outbox,
         now: Moment,
     ) {
-        let request = Request { sent_at: now, bytes: contents.queued_bytes(), is_first };
+        let request =
+            Request { sent_at: now, bytes: contents.queued_bytes(), is_offer: true, is_first };
         self.send(request, CourierMessage::Offer(id, contents.whole()), outbox);
         self.offers.insert(id, request);
     }
 
     pub fn check(&mut self, questions: Vec<Question>, outbox: &mut Outbox, now: Moment) {
         let bytes = check_cost_bytes(questions.iter().map(|question| question.names.len()).sum());
-        let request = Request { sent_at: now, bytes, is_first: false };
+        let request = Request { sent_at: now, bytes, is_offer: false, is_first: false };
         let ids = questions.iter().map(|question| question.id).collect();
         self.send(request, CourierMessage::Check(questions), outbox);
         self.checks.push_back((ids, request));
@@ -110,7 +120,8 @@ impl Link {
     /// No more answers will come. Returns the parcels whose first offers are lost.
     pub fn give_up(&mut self, now: Moment) -> impl Iterator<Item = ParcelId> + use<> {
         self.is_second_try = !self.is_second_try && self.silent_at() <= now;
-        (self.checks, self.bytes, self.new_parcels, self.blocked_at) = Default::default();
+        (self.checks, self.bytes, self.repeated_bytes, self.new_parcels, self.blocked_at) =
+            Default::default();
         let offers = std::mem::take(&mut self.offers).into_iter();
         offers.filter(|(_, request)| request.is_first).map(|(id, _)| id)
     }
@@ -118,7 +129,9 @@ impl Link {
     /// Dials a replacement for a silent link, and in the end hangs up.
     pub fn review(&mut self, outbox: &mut Outbox, now: Moment) {
         let Some(link) = self.dialer.link() else { return };
-        if self.unanswered() > 0 && now - self.silent_since >= PATIENCE {
+        let is_passed_over =
+            self.offers.values().next().is_some_and(|best| now - best.sent_at >= 2 * PATIENCE);
+        if is_passed_over || self.unanswered() > 0 && now - self.silent_since >= PATIENCE {
             return outbox.close(link, CloseReason::Unwanted("the builder does not answer"));
         }
         self.dialer.seek_replacement(!self.is_second_try && self.silent_at() <= now, now, outbox);
@@ -150,12 +163,14 @@ impl Link {
             self.silent_since = request.sent_at;
         }
         self.bytes += request.bytes;
+        self.repeated_bytes += if request.is_first { 0 } else { request.bytes };
         self.new_parcels += usize::from(request.is_first);
         outbox.send(self.dialer.link().expect("it is up"), message);
     }
 
     fn end(&mut self, request: Request, now: Moment) {
         self.bytes -= request.bytes;
+        self.repeated_bytes -= if request.is_first { 0 } else { request.bytes };
         self.new_parcels -= usize::from(request.is_first);
         self.silent_since = now;
         self.blocked_at.take_if(|_| request.is_first);

@@ -3,6 +3,7 @@
 mod dialer;
 mod link;
 mod route;
+mod window;
 
 use std::time::Duration;
 
@@ -218,6 +219,9 @@ impl Courier {
             outbox.close(old, CloseReason::Unwanted("a parcel is stuck on the link"));
             route.handle_link_down(is_main, now);
         }
+        if !is_main {
+            route.handle_lane_up();
+        }
         route.lane.dialer.hurry();
         self.next_timeout = Moment::START;
         is_main.then(|| route.bit.trailing_zeros() as u16)
@@ -296,10 +300,10 @@ impl Courier {
                 findings.push((id, Finding::Lost));
             }
             CourierMessage::Hint(id) => findings.push((id, Finding::Hint)),
-            CourierMessage::SlowDown(span) => route.slow_down(span, now),
+            CourierMessage::SlowDown(span) => route.window.slow_down(span, now),
             CourierMessage::Paused(span) => {
                 route.paused_until = now + span;
-                route.slow_down(span, now);
+                route.window.slow_down(span, now);
             }
             CourierMessage::Offer(..) | CourierMessage::Check(_) => {
                 outbox.close(link, CloseReason::Misbehaved("a builder sent a parcel"));

@@ -13,22 +13,16 @@ use ferro_wire::courier::{Answer, BuilderSet, MAX_QUESTIONS, ParcelId, Question}
 use super::CourierStats;
 use super::dialer::Dialer;
 use super::link::Link;
+use super::window::{CHECKS_PER_TEST, FIRST_WINDOW, Window};
 use crate::parcel::Parcels;
 
-/// What the lane may have unanswered. With the largest offer on top, it fits its line at the builder.
+/// The first offers that a link may have unanswered. With the largest offer on top, they fit its line at the builder.
 const LANE_BYTES: u64 = 3_400 << 10;
-/// The main link's requests mostly add nothing to the builder's pool, so it counts them as waste, and stops reading
-/// a link that wastes more than its share. A run of them starts with a window that any builder tolerates, which
-/// grows with each round trip up to the second number.
-const WINDOW: (usize, usize) = (4, 128);
+/// What the main link's repeats may have unanswered.
 const WINDOW_BYTES: u64 = 128 << 10;
-/// A link on which a check takes longer is read slowly.
-const PROMPT: Duration = Duration::from_millis(500);
 /// Without a lane, a new parcel waits this long behind repeats before another link is dialled. It can be short,
 /// because that dial is given up if the answer comes first.
 const LONGEST_QUEUE: Duration = Duration::from_millis(300);
-/// The longest that we slow down when a builder asks us to, since the flood that caused it may end at any time.
-const LONGEST_WAIT: Duration = Duration::from_secs(8);
 /// The length of each queue. A large operator's closes for one block fit, and the next round finds any more.
 const MAX_QUEUED: usize = 32_768;
 /// Second offers stop while those that were in vain exceed this, in bytes a second and at once. It bounds what a rival's
@@ -54,9 +48,7 @@ pub(super) struct Route {
     to_ask: FairQueue<ParcelId>,
     to_offer: FairQueue<ParcelId>,
     is_checks_turn: bool,
-    window: usize,
-    is_read_slowly: bool,
-    resume_at: Moment,
+    pub window: Window,
     /// Until when the builder has said that it will not read the main link.
     pub paused_until: Moment,
     waste: Budget,
@@ -74,9 +66,7 @@ impl Route {
             to_ask: FairQueue::default(),
             to_offer: FairQueue::default(),
             is_checks_turn: false,
-            window: WINDOW.0,
-            is_read_slowly: false,
-            resume_at: now,
+            window: Window::default(),
             paused_until: now,
             waste: Budget::new(WASTE_BYTES.0, WASTE_BYTES.1, now),
         }
@@ -85,16 +75,19 @@ impl Route {
     pub fn offer_first(&mut self, id: ParcelId) {
         self.main.dialer.hurry();
         self.fresh.insert(id);
+        if self.window.reads_every.is_some() && self.main.is_up() {
+            self.ask(id);
+        }
         if self.fresh.len() > MAX_QUEUED {
             self.fresh.pop_last();
         }
     }
 
     pub fn ask(&mut self, id: ParcelId) {
-        if self.to_ask.len() < MAX_QUEUED
-            && !self.main.has_offered(id)
-            && self.to_offer.get(id).is_none()
-        {
+        let is_owed = self.main.has_offered(id);
+        self.window.wants_test |=
+            is_owed && self.main.new_parcels > 1 || self.window.reads_every.is_some();
+        if !is_owed && self.to_ask.len() < MAX_QUEUED && self.to_offer.get(id).is_none() {
             self.to_ask.insert(id, ());
         }
     }
@@ -117,20 +110,28 @@ impl Route {
         self.to_offer.remove(id);
     }
 
+    /// A dial takes longer than an answer, so the best first offers that the main link still owes go by the lane too.
+    pub fn handle_lane_up(&mut self) {
+        self.fresh.extend(self.main.first_offers().take(FIRST_WINDOW));
+    }
+
     /// A parcel whose first offer was lost is new again, so that evicting a link does not hold a rescue back.
     pub fn handle_link_down(&mut self, is_main: bool, now: Moment) {
-        self.lane.give_up(now).for_each(|id| self.offer_first(id));
+        self.fresh.extend(self.lane.give_up(now));
         if is_main {
-            (self.lapses, self.to_ask, self.to_offer, self.is_read_slowly) = Default::default();
-            self.window = WINDOW.0;
-            self.main.give_up(now).for_each(|id| self.offer_first(id));
+            (self.lapses, self.to_ask, self.to_offer) = Default::default();
+            self.window.handle_link_down();
+            self.fresh.extend(self.main.give_up(now));
+        }
+        if !self.fresh.is_empty() {
+            self.main.dialer.hurry();
         }
     }
 
     /// Returns whether it answers an offer.
     pub fn handle_receipt(&mut self, id: ParcelId, answer: &Answer, now: Moment) -> bool {
         let on_main =
-            self.main.end_offer(id, now).inspect(|offer| self.widen(1, offer.sent_at, now));
+            self.main.end_offer(id, now).inspect(|offer| self.window.note_answer(*offer, now));
         let Some(request) = on_main.or_else(|| self.lane.end_offer(id, now)) else { return false };
         let is_in_vain = *answer != Answer::Holding || self.lane.has_offered(id);
         if is_in_vain && self.waste.solvent_at() <= now + LONGEST_DEBT {
@@ -143,15 +144,8 @@ impl Route {
     /// Returns the parcels of the check that has been answered.
     pub fn handle_checked(&mut self, now: Moment) -> Vec<ParcelId> {
         let Some((ids, request)) = self.main.end_check(now) else { return Vec::new() };
-        self.is_read_slowly = now - request.sent_at >= PROMPT;
-        self.widen(3, request.sent_at, now);
+        self.window.note_answer(request, now);
         ids
-    }
-
-    /// The wait outlasts the link. Otherwise a parcel that is expensive to refuse would make us redial in a loop.
-    pub fn slow_down(&mut self, span: Duration, now: Moment) {
-        (self.resume_at, self.window) =
-            (self.resume_at.max(now + span.min(LONGEST_WAIT)), WINDOW.0);
     }
 
     /// Sends all that the windows and the budget allow.
@@ -168,8 +162,12 @@ impl Route {
         while self.has_room_for_new_parcel(now)
             && let Some(id) = self.fresh.pop_first()
         {
-            // A lost offer may outlive its parcel.
-            let Some(parcel) = parcels.get(&id) else { continue };
+            // A lost offer may outlive its parcel, or have been answered by another way.
+            let Some(parcel) =
+                parcels.get(&id).filter(|parcel| parcel.answers.holding & self.bit == 0)
+            else {
+                continue;
+            };
             let link =
                 if self.has_lane() { &mut self.lane } else { self.main_for_new_parcel(id, now) };
             if !link.has_offered(id) {
@@ -182,16 +180,24 @@ impl Route {
             self.is_checks_turn = !(self.to_ask.is_empty() || self.is_checks_turn && may_offer);
             if self.is_checks_turn {
                 stats.asks += self.check(parcels, outbox, now);
-            } else if let Some((id, ())) =
-                self.to_offer.pop(|id, ()| parcels[&id].contents.cost_bytes())
+            } else if let Some((id, ())) = self
+                .to_offer
+                .pop(|id, ()| parcels.get(&id).map_or(0, |parcel| parcel.contents.cost_bytes()))
+                && let Some(parcel) = parcels.get(&id)
                 && !self.main.has_offered(id)
             {
-                self.main.offer((id, &parcels[&id].contents), false, outbox, now);
+                self.main.offer((id, &parcel.contents), false, outbox, now);
                 stats.offers += 1;
             }
         }
+        if self.window.begins_test(now) {
+            (0..CHECKS_PER_TEST).for_each(|_| self.main.check(Vec::new(), outbox, now));
+        }
         if self.main.unanswered() == 0 {
-            self.window = WINDOW.0;
+            self.window.end_run();
+        }
+        if self.window.is_too_deep(self.main.new_parcels) {
+            self.main.blocked_at = Some(now);
         }
         self.main.review(outbox, now);
         self.lane.review(outbox, now);
@@ -210,35 +216,36 @@ impl Route {
     }
 
     fn has_room_for_new_parcel(&self, now: Moment) -> bool {
+        // A builder that refuses much of what we send reads us slowly. So less is kept in
+        // flight, or the best parcels would queue behind the rest.
+        let most_bytes = if now < self.waste.solvent_at() { WINDOW_BYTES } else { LANE_BYTES };
         if !self.has_lane() {
             // Where each message waits for its turn, a check finds sixteen times as fast what gossip has not brought.
-            let most = if self.is_read_slowly { 1 } else { self.window };
-            return self.main.new_parcels < most && self.main.bytes < LANE_BYTES;
+            let must_wait = self.window.reads_every.is_some() && self.main.new_parcels > 0;
+            return !must_wait && self.main.bytes < most_bytes;
         }
-        // A builder that refuses much of what we send reads the lane slowly. So less is kept in
-        // flight, or the best parcels would queue behind the rest.
-        self.lane.bytes < if now < self.waste.solvent_at() { WINDOW_BYTES } else { LANE_BYTES }
+        self.lane.bytes < most_bytes
     }
 
     fn main_for_new_parcel(&mut self, id: ParcelId, now: Moment) -> &mut Link {
         self.to_ask.remove(id);
         if now + LONGEST_QUEUE < self.paused_until {
             self.main.blocked_at.get_or_insert(now);
-        } else if self.main.unanswered() - self.main.new_parcels > WINDOW.0 {
+        } else if self.main.unanswered() - self.main.new_parcels > FIRST_WINDOW + CHECKS_PER_TEST {
             self.main.blocked_at.get_or_insert(now + LONGEST_QUEUE);
         }
         &mut self.main
     }
 
     fn next_repeat_at(&self) -> Moment {
-        if self.main.unanswered() - self.main.new_parcels >= self.window
-            || self.main.bytes >= WINDOW_BYTES
+        if self.main.unanswered() - self.main.new_parcels >= self.window.size()
+            || self.main.repeated_bytes >= WINDOW_BYTES
         {
             Moment::NEVER
         } else if !self.to_ask.is_empty() {
-            self.resume_at
+            self.window.resume_at
         } else if !self.to_offer.is_empty() {
-            self.resume_at.max(self.waste.solvent_at())
+            self.window.resume_at.max(self.waste.solvent_at())
         } else {
             Moment::NEVER
         }
@@ -251,7 +258,8 @@ impl Route {
             && names < NAMES_PER_CHECK
             && let Some((id, ())) = self.to_ask.pop(|_, ()| 1)
         {
-            let Some(question) = Question::new(id, &parcels[&id].contents.txs) else {
+            let Some(parcel) = parcels.get(&id) else { continue };
+            let Some(question) = Question::new(id, &parcel.contents.txs) else {
                 self.to_offer.insert(id, ());
                 continue;
             };
@@ -263,11 +271,5 @@ impl Route {
             self.main.check(questions, outbox, now);
         }
         count
-    }
-
-    fn widen(&mut self, by: usize, sent_at: Moment, now: Moment) {
-        let is_prompt = now - sent_at < PROMPT && self.resume_at <= now;
-        self.window =
-            if is_prompt { self.window + by } else { self.window - 1 }.clamp(WINDOW.0, WINDOW.1);
     }
 }

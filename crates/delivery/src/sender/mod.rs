@@ -265,10 +265,11 @@ impl Sender {
         parcel.is_urgent = is_package || contents.is_of_a_contract();
         parcel.direct |= if is_package { self.courier.reach } else { 0 };
         parcel.contents = contents;
-        Some(
-            self.builders.others
-                & !parcel.answered(parcel.answers.holding, &self.vouchings, cx.now)[0],
-        )
+        let expired = parcel.answers.holding
+            & !parcel.answered(parcel.answers.holding, &self.vouchings, cx.now)[0];
+        parcel.answers.given &= !expired;
+        parcel.answers.holding &= !expired;
+        Some(self.builders.others & !parcel.answers.holding)
     }
 
     /// Drops all that is known of a parcel, and all that waits for a carrier.

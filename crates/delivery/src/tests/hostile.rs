@@ -254,14 +254,16 @@ fn a_rescue_does_not_wait_behind_a_burst_that_is_read_slowly() {
 /// Its receipts are late too, but what is held back loses its turn for nothing.
 #[test]
 fn a_besieged_intake_that_reads_promptly_does_not_hold_rescues_back() {
-    let mut network = Network::with_lane();
-    network.builders[0].backlog = Duration::from_secs(3);
-    for coin in 0..2_000 {
-        network.send(coin.into(), &payment(coin, 1_000));
-        network.run_ms(10);
-        let due =
-            coin.checked_sub(350).filter(|it| *it > 200).map(|it| payment(it, 1_000)[0].txid());
-        assert!(due.is_none_or(|txid| network.builders[0].pool.contains(&txid)), "{coin}");
+    for has_lanes in [false, true] {
+        let mut network = Network::start(1, &Settings::default(), has_lanes);
+        network.builders[0].backlog = Duration::from_secs(3);
+        for coin in 0..2_000 {
+            network.send(coin.into(), &payment(coin, 1_000));
+            network.run_ms(10);
+            let due =
+                coin.checked_sub(350).filter(|it| *it > 200).map(|it| payment(it, 1_000)[0].txid());
+            assert!(due.is_none_or(|txid| network.builders[0].pool.contains(&txid)), "{coin}");
+        }
     }
 }
 
@@ -279,8 +281,8 @@ fn rescues_reach_a_slow_builder_that_has_restarted() {
 }
 
 /// How long a rescue takes to a builder whose line is full, from a node that sends a payment every `sent_ms`.
-fn rescue_ms_with_a_lag_of_five_seconds(sent_ms: u64) -> u64 {
-    let mut network = Network::with_lane();
+fn rescue_ms_with_a_lag_of_five_seconds(sent_ms: u64, has_lanes: bool) -> u64 {
+    let mut network = Network::start(1, &Settings::default(), has_lanes);
     let txs = rescue(10_000, 1);
     for step in 1..=60_000 / sent_ms {
         let millis = step * sent_ms;
@@ -302,15 +304,18 @@ fn rescue_ms_with_a_lag_of_five_seconds(sent_ms: u64) -> u64 {
 
 #[test]
 fn a_link_that_is_late_but_not_slow_holds_no_rescue_back() {
-    let times = [5, 20, 100, 500, 1_000].map(rescue_ms_with_a_lag_of_five_seconds);
-    assert!(times.iter().all(|it| *it < 5_100), "{times:?}");
+    for has_lanes in [false, true] {
+        let times = [5, 20, 100, 500, 1_000]
+            .map(|sent_ms| rescue_ms_with_a_lag_of_five_seconds(sent_ms, has_lanes));
+        assert!(times.iter().all(|it| *it < 5_100), "{times:?}");
+    }
 }
 
 /// The longest that a rescue takes to a builder which reads a message every 5 ms, when it is sent in the
 /// 3 s after `begin`. Also returns the most dials.
 fn slowest_rescue_ms(begin: impl Fn(&mut Network)) -> (u64, usize) {
-    let time = |after_ms| {
-        let mut network = Network::with_lane();
+    let time = |after_ms, has_lanes| {
+        let mut network = Network::start(1, &Settings::default(), has_lanes);
         network.builders[0].reads_every = Duration::from_millis(5);
         begin(&mut network);
         network.run_ms(after_ms);
@@ -324,7 +329,9 @@ fn slowest_rescue_ms(begin: impl Fn(&mut Network)) -> (u64, usize) {
         };
         (10 * (1..).find(has_arrived).unwrap(), network.dials)
     };
-    let times = [0, 150, 300, 600, 1_000, 1_500, 3_000].map(time);
+    let times = [0, 150, 300, 600, 1_000, 1_500, 3_000]
+        .map(|after_ms| [time(after_ms, false), time(after_ms, true)])
+        .concat();
     (times.iter().map(|it| it.0).max().unwrap(), times.iter().map(|it| it.1).max().unwrap())
 }
 

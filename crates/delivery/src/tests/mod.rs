@@ -143,11 +143,6 @@ impl Network {
         Self::start(builders, settings, false)
     }
 
-    /// One builder, with both links.
-    fn with_lane() -> Self {
-        Self::start(1, &Settings::default(), true)
-    }
-
     fn start(builders: u8, settings: &Settings, has_lanes: bool) -> Self {
         let contact = |k| Contact { id: NodeId([k; 32]), address: ([127, 0, 0, k], 1).into() };
         let contacts = (0..builders).map(|k| (contact(k), 1 << k)).collect();

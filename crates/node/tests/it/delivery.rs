@@ -511,9 +511,14 @@ fn a_builder_that_was_long_away_soon_counts_as_holding_a_confirmed_package() {
 
 #[test]
 fn a_rescue_needs_only_one_of_its_two_links_to_be_read() {
-    for (unread, millis) in [(Purpose::Courier, 0), (Purpose::Rescue, 600)] {
+    let links = [(Purpose::Courier, 0), (Purpose::Rescue, 600)];
+    for ((unread, millis), is_first) in
+        links.into_iter().flat_map(|link| [(link, true), (link, false)])
+    {
         let (mut rig, tx) = (settled(island()), payment(0, 5_000));
-        submit(&mut rig, &[&payment(1, 5_000)]);
+        if !is_first {
+            submit(&mut rig, &[&payment(1, 5_000)]);
+        }
         rig.drops_offers_on = Some(unread);
         submit(&mut rig, &[&tx]);
         run_ms(&mut rig, millis);
