@@ -230,7 +230,11 @@ impl MainLoop {
     /// Waits for more to do, after a turn that began at `started` and left nothing.
     fn sleep(&mut self, started: Moment) {
         if std::mem::take(&mut self.has_worked) && self.gathering_since.is_none() {
-            let gap = if self.links.has_thread() { Duration::ZERO } else { self.pace.gap(started) };
+            let gap = if self.links.has_thread() || !self.node.is_ready() {
+                Duration::ZERO
+            } else {
+                self.pace.gap(started)
+            };
             self.handle.set_turn_gap(gap);
             self.set_gathering((!gap.is_zero()).then_some(started));
         }
@@ -266,9 +270,7 @@ impl MainLoop {
 
     fn listens_from(&mut self, now: Moment) -> Moment {
         match self.gathering_since {
-            Some(_) if self.node.is_ready() => {
-                self.pace.listens_from(now).min(self.gathering_ends())
-            }
+            Some(_) => self.pace.listens_from(now).min(self.gathering_ends()),
             _ => Moment::START,
         }
     }

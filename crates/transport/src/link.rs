@@ -56,7 +56,9 @@ pub(crate) struct Link {
     pub(crate) is_unflushed: bool,
     /// Whether it has an express message to flush.
     pub(crate) has_express: bool,
+    /// Whether its purpose is settled, and whether the other end's greeting has been handed over.
     pub(crate) has_spoken: bool,
+    pub(crate) is_greeted: bool,
     handshake_turns: u8,
     stage: Stage,
     /// The end of the handshake's patience, of a pause, or of lingering, by stage.
@@ -113,6 +115,7 @@ impl Link {
             is_unflushed: false,
             has_express: false,
             has_spoken: false,
+            is_greeted: false,
             handshake_turns: 0,
             stage: Stage::Handshaking(handshake),
             timer: Some(Box::pin(sleep_until(deadline))),
@@ -151,7 +154,7 @@ impl Link {
     /// The memory of its unread messages, unless it is in no state to be read ahead.
     pub(crate) fn unread_bytes(&self) -> Option<usize> {
         let Stage::Open { lanes, phase: Phase::Talking } = &self.stage else { return None };
-        (self.has_spoken && self.ending.is_none()).then(|| lanes.unread_bytes())
+        (self.is_greeted && self.ending.is_none()).then(|| lanes.unread_bytes())
     }
 
     /// Leaves what is queued for the link's own turns.
@@ -229,7 +232,7 @@ impl Link {
 
     /// Nothing overtakes the greeting.
     fn open_lanes<'a>(&self, among: &'a [Lane]) -> &'a [Lane] {
-        if self.has_spoken { among } else { &[Lane::Usual, Lane::Bulk] }
+        if self.is_greeted { among } else { &[Lane::Usual, Lane::Bulk] }
     }
 
     fn pop(&mut self, task: Task) -> Option<Result<Message, WireError>> {

@@ -486,6 +486,7 @@ impl Transport {
                 Some(Event::Up { link: id, remote, direction })
             }
             Poll::Ready(Ok(Step::Received(Ok(message)))) => {
+                link.is_greeted |= matches!(message, Message::Peer(PeerMessage::Hello(_)));
                 // Only the first message counts, since the node holds a link to the purpose stated there.
                 if !std::mem::replace(&mut link.has_spoken, true)
                     && let Message::Peer(PeerMessage::Hello(hello)) = &message

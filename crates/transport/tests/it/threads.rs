@@ -32,7 +32,7 @@ fn dial_itself(runtime: &Arc<Runtime>) -> Links {
 }
 
 #[test]
-fn the_chains_lane_is_read_past_a_backlog_and_the_hang_up_is_not() {
+fn the_chains_lane_is_read_past_a_backlog_but_not_past_the_greeting_and_the_hang_up_comes_last() {
     let [outbound, inbound] = LINKS;
     let hello = Hello {
         version: VERSION,
@@ -41,9 +41,15 @@ fn the_chains_lane_is_read_past_a_backlog_and_the_hang_up_is_not() {
         listen_port: 0,
         insists: false,
     };
+    let hello = Message::from(PeerMessage::Hello(hello));
     let question = Message::from(HeartbeatMessage::Ask(Default::default(), 1));
-    let backlog = (0..2_000).map(|nonce| PeerMessage::Ping(nonce).into());
-    let sent = Vec::from_iter(backlog.chain([question]));
+    let backlog = Vec::from_iter((0..2_000).map(|nonce| Message::from(PeerMessage::Ping(nonce))));
+    let send = |links: &mut Links, link, messages: &[&Message]| {
+        for message in messages {
+            links.apply(LinkAction::Send { link, message: Message::clone(message) });
+        }
+        links.flush();
+    };
     for has_thread in [false, true] {
         let runtime = runtime();
         let _entered = runtime.enter();
@@ -53,7 +59,7 @@ fn the_chains_lane_is_read_past_a_backlog_and_the_hang_up_is_not() {
             assert!(links.now() < Moment::START + PATIENCE, "it is stuck at {}", received.len());
             // The backlog's class gets no turn until it has been overtaken.
             let mut waiting = links.waiting();
-            waiting[Work::Fresh as usize] &= !received.is_empty();
+            waiting[Work::Fresh as usize] &= received.len() != 2;
             let Some(work) = Work::ALL.into_iter().find(|work| waiting[*work as usize]) else {
                 links.flush();
                 links.look();
@@ -62,32 +68,28 @@ fn the_chains_lane_is_read_past_a_backlog_and_the_hang_up_is_not() {
             match links.next_event(work) {
                 Some(Event::Incoming(incoming)) => links.accept(inbound, incoming),
                 Some(Event::Up { link, .. }) if link == outbound => {
-                    links.apply(LinkAction::Send {
-                        link,
-                        message: PeerMessage::Hello(hello).into(),
-                    });
+                    send(&mut links, link, &[&hello])
                 }
                 Some(Event::Message { link, .. }) if link == inbound => {
-                    for message in sent.iter().cloned() {
-                        links.apply(LinkAction::Send { link, message });
-                        links.flush();
-                    }
+                    send(&mut links, link, &[&hello, &question])
                 }
                 Some(Event::Message { message, .. }) => {
                     received.push(message);
-                    links.apply(LinkAction::Close {
-                        link: inbound,
-                        reason: CloseReason::Unwanted("done"),
-                    });
-                    links.flush();
-                    links.look();
+                    if received.len() == 2 {
+                        backlog
+                            .iter()
+                            .chain([&question])
+                            .for_each(|message| send(&mut links, inbound, &[message]));
+                    } else if received.len() == 3 {
+                        let reason = CloseReason::Unwanted("all is said");
+                        links.apply(LinkAction::Close { link: inbound, reason });
+                    }
                 }
                 Some(Event::Down { .. }) => break,
                 _ => {}
             }
         }
-        received.rotate_left(1);
-        assert!(received == sent, "{} messages came", received.len());
+        assert!(received.iter().eq([&hello, &question, &question].into_iter().chain(&backlog)));
     }
 }
 
