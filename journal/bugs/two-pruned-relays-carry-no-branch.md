@@ -19,7 +19,7 @@ Doing it for other relays would have let any stranger make a whole network downl
 
 ## Fix
 
-A builder that cannot get its next block signs a [plea](../../crates/sync/src/blocks/pleas.rs), which names the last block that it has of the better branch. A relay that has no peer with the blocks
+A builder that cannot get its next block signs a plea, which names the last block that it has of the better branch. A relay that has no peer with the blocks
 hands the plea to one peer: the first that showed it its tip, which leads back to a builder. Each relay on that path fetches up to 64 blocks, and says which it holds. The builder stores
 them even while they are below its own tip, and pleads for the next.
 
