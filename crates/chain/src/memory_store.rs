@@ -288,7 +288,7 @@ impl ChainStore for MemoryStore {
         let headers = adoption.headers.iter().map(|record| (record.header.hash(), record.clone()));
         let headers: BTreeMap<_, _> = headers.collect();
         let mut base = Base { height: headers[&adoption.tip].height, ..Base::default() };
-        adoption.coins.visit(&mut |group| {
+        adoption.coins.visit(0..=u8::MAX, &mut |group| {
             let Some(place) = group.place else {
                 base.spent_genesis_coins.extend(group.vouts());
                 return Ok(());

@@ -1,5 +1,7 @@
 //! What a store has to do with snapshots of the coins: it keeps their pieces, and can take its coins from one.
 
+use std::ops::RangeInclusive;
+
 use bitcoin::{BlockHash, Txid};
 
 use crate::{HeaderRecord, Output, StoreError, TxLocation};
@@ -58,9 +60,13 @@ impl CoinGroup<'_> {
 pub type CoinVisitor<'a> = dyn FnMut(CoinGroup<'_>) -> Result<(), StoreError> + 'a;
 
 /// The coins as of one block.
-pub trait CoinSource: Send {
-    /// Shows `visit` each group once, in the order of their txids and numbers.
-    fn visit(&self, visit: &mut CoinVisitor<'_>) -> Result<(), StoreError>;
+pub trait CoinSource: Send + Sync {
+    /// Shows `visit` each group whose txid begins with one of these bytes, in the order of their txids and numbers.
+    fn visit(
+        &self,
+        first_bytes: RangeInclusive<u8>,
+        visit: &mut CoinVisitor<'_>,
+    ) -> Result<(), StoreError>;
 }
 
 /// A whole new state for a store.

@@ -4,6 +4,7 @@
 //! the height in base four, a coin is written again once for each digit, and most of a snapshot is that of the one
 //! before.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -35,7 +36,9 @@ pub fn extend(
     if carries > 0 {
         let inputs = layers.split_off(layers.len().saturating_sub(3 * carries + 1));
         let block_bytes = inputs.iter().map(|layer| layer.block_bytes).sum();
-        layers.push(write(block_bytes, &|sink| merge(store, &inputs, &AtomicU64::new(0), sink))?);
+        layers.push(write(block_bytes, &|sink| {
+            merge(store, (&inputs, 0..=u8::MAX), &AtomicU64::new(0), sink)
+        })?);
     }
     Ok(snapshot)
 }
@@ -51,9 +54,13 @@ pub struct SnapshotCoins {
 }
 
 impl CoinSource for SnapshotCoins {
-    fn visit(&self, visit: &mut CoinVisitor<'_>) -> Result<(), StoreError> {
+    fn visit(
+        &self,
+        first_bytes: RangeInclusive<u8>,
+        visit: &mut CoinVisitor<'_>,
+    ) -> Result<(), StoreError> {
         let sink = &mut |head: Head, outputs: &[u8]| head.show(outputs, visit);
-        merge(&*self.store, &self.snapshot.layers, &self.read_bytes, sink)
+        merge(&*self.store, (&self.snapshot.layers, first_bytes), &self.read_bytes, sink)
     }
 }
 
@@ -111,14 +118,14 @@ fn sort_block(txs: &[Tx], height: u32, sink: &mut Sink<'_>) -> Result<(), StoreE
     joiner.flush()
 }
 
-/// Gives `sink` what neighbouring layers have done together.
+/// Gives `sink` what neighbouring layers have done together, to the txids that begin with these bytes.
 fn merge(
     store: &dyn PieceStore,
-    layers: &[Layer],
+    (layers, first_bytes): (&[Layer], RangeInclusive<u8>),
     read_bytes: &AtomicU64,
     sink: &mut Sink<'_>,
 ) -> Result<(), StoreError> {
-    let cursors = layers.iter().map(|layer| Cursor::new(store, layer));
+    let cursors = layers.iter().map(|layer| Cursor::new(store, layer, first_bytes.clone()));
     let (mut cursors, mut joiner) = (cursors.collect::<Result<Vec<_>, _>>()?, Joiner::new(sink));
     loop {
         // Of equal keys this takes the first, which is the oldest.

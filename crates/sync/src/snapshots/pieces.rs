@@ -1,7 +1,7 @@
 //! A layer as pieces: writing them, reading them back, and finding which a store lacks.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use ferro_chain::hashing::sha256;
 use ferro_chain::{PieceId, PieceStore, REMEMBERED_BLOCKS, SHELF_ID, StoreError, Txid};
@@ -121,15 +121,33 @@ pub(super) struct Cursor<'a> {
     /// The record at that place, unless the layer has ended.
     pub(super) head: Option<Head>,
     outputs: Range<usize>,
+    last_byte: u8,
 }
 
 impl<'a> Cursor<'a> {
-    /// Starts at the first record.
-    pub(super) fn new(store: &'a dyn PieceStore, layer: &Layer) -> Result<Self, StoreError> {
+    /// Goes through the records whose txids begin with these bytes.
+    pub(super) fn new(
+        store: &'a dyn PieceStore,
+        layer: &Layer,
+        first_bytes: RangeInclusive<u8>,
+    ) -> Result<Self, StoreError> {
+        let (first_byte, last_byte) = first_bytes.into_inner();
         let lists = layer.lists.iter().map(|id| read_list(store, id));
-        let ids = lists.collect::<Result<Vec<_>, _>>()?.concat().into_iter();
-        let mut cursor = Self { store, ids, piece: Vec::new(), head: None, outputs: 0..0 };
-        cursor.advance().map(|_| cursor)
+        let mut ids = lists.collect::<Result<Vec<_>, _>>()?.concat();
+        let begins_earlier = |id: &PieceId| {
+            let piece =
+                (first_byte > 0).then(|| read(store, id).ok()).flatten().unwrap_or_default();
+            Head::read(&mut Reader::new(&piece), None)
+                .is_ok_and(|(head, _)| head.txid[0] < first_byte)
+        };
+        let ids = ids.split_off(ids.partition_point(begins_earlier).saturating_sub(1)).into_iter();
+        let mut cursor =
+            Self { store, ids, piece: Vec::new(), head: None, outputs: 0..0, last_byte };
+        cursor.advance()?;
+        while cursor.head.is_some_and(|head| head.txid[0] < first_byte) {
+            cursor.advance()?;
+        }
+        Ok(cursor)
     }
 
     pub(super) fn outputs(&self) -> &[u8] {
@@ -148,7 +166,8 @@ impl<'a> Cursor<'a> {
         let (head, outputs) = Head::read(&mut reader, before)
             .map_err(|error| StoreError::Io(format!("a signed snapshot is malformed: {error}")))?;
         let end = self.piece.len() - reader.rest().len();
-        (self.head, self.outputs) = (Some(head), end - outputs.len()..end);
+        self.head = Some(head).filter(|head| head.txid[0] <= self.last_byte);
+        self.outputs = end - outputs.len()..end;
         Ok(ended_bytes)
     }
 }

@@ -12,8 +12,8 @@ use super::pieces::PIECE_BYTES;
 
 /// Unanswered requests for pieces on a link. A peer that sends more is flooding.
 pub(super) const WINDOW: usize = 16;
-/// What all peers together may make us read and send. It is less than they may ask of old blocks.
-const BYTES_PER_S: u64 = 64 << 20;
+/// What all peers together may make us read and send. They may ask as much of old blocks.
+const BYTES_PER_S: u64 = 96 << 20;
 /// Pieces in one turn of a peer.
 const TURN_PIECES: usize = 4;
 

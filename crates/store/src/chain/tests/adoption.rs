@@ -1,5 +1,7 @@
 //! A store that takes its coins from a snapshot, on a disk that fails.
 
+use std::ops::RangeInclusive;
+
 use ferro_chain::{
     CoinGroup, CoinSource, CoinVisitor, GENESIS_TXID, HeaderRecord, genesis_outpoint,
 };
@@ -12,7 +14,14 @@ const SPENT: u32 = 16_000;
 struct OneSpend;
 
 impl CoinSource for OneSpend {
-    fn visit(&self, visit: &mut CoinVisitor<'_>) -> Result<(), StoreError> {
+    fn visit(
+        &self,
+        first_bytes: RangeInclusive<u8>,
+        visit: &mut CoinVisitor<'_>,
+    ) -> Result<(), StoreError> {
+        if !first_bytes.contains(&GENESIS_TXID[0]) {
+            return Ok(());
+        }
         visit(CoinGroup {
             txid: *GENESIS_TXID,
             number: SPENT / 16,
