@@ -109,7 +109,7 @@ fn a_lost_block_that_the_peers_have_pruned_comes_from_a_builder() {
 #[test]
 fn a_builder_gives_up_a_branch_that_nobody_can_follow_for_want_of_its_lost_block() {
     let mut rig = Rig::new(network(2, 1, 100_000, true), 1);
-    rig.hosts[BUILDER].restarts_itself = false;
+    (rig.hosts[BUILDER].may_restart, rig.hosts[BUILDER].restarts_itself) = (true, false);
     run(&mut rig);
     try_block(&mut rig).unwrap();
     rig.call(BUILDER, Call::SetNetworkActive(false));

@@ -182,6 +182,7 @@ impl Snapshots {
     /// Takes a message.
     pub fn handle_message(&mut self, link: LinkId, message: SnapshotMessage, cx: &mut Context<'_>) {
         match message {
+            _ if self.store.is_none() => return,
             SnapshotMessage::WantOffer(height) => self.server.handle_want_offer(link, height),
             SnapshotMessage::WantPiece(id) => self.server.handle_want_piece(link, id, cx.outbox),
             SnapshotMessage::Offer(offer) => self.sources.handle_offer(link, offer),

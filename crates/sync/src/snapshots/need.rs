@@ -13,6 +13,8 @@ use crate::blocks::{FAR_BEHIND, Standing};
 pub(super) const WORTHWHILE_BYTES: u64 = 64 << 20;
 /// Once blocks are being sought beyond the peers that there are, that gets this long to find them.
 const SEEKING: Duration = Duration::from_secs(8);
+/// The same at a new node, which loses little by a snapshot that it did not need.
+const SHORT_SEEKING: Duration = Duration::from_secs(2);
 
 /// Why a snapshot may be of use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,10 +43,12 @@ impl Need {
                 .shown(chain)
                 .any(|peer| peer.standing == Standing::Ahead && !peer.is_whole);
         *starved_since = if is_starved { cx.now.min(*starved_since) } else { Moment::NEVER };
+        let is_new = cx.is_starting && height > 2 * chain.tip().height;
+        let seeking = if is_new { SHORT_SEEKING } else { SEEKING };
         match height > best_height(chain) {
-            true if *starved_since + SEEKING <= cx.now => Some(Self::Starved),
+            true if *starved_since + seeking <= cx.now => Some(Self::Starved),
             true if !chain.can_reach(highest) => Some(Self::Stranded),
-            _ => (cx.is_starting && height > 2 * chain.tip().height).then_some(Self::New),
+            _ => is_new.then_some(Self::New),
         }
     }
 

@@ -17,11 +17,17 @@ const BYTES_PER_S: u64 = 96 << 20;
 /// Pieces in one turn of a peer.
 const TURN_PIECES: usize = 4;
 
+/// A builder has thousands of couriers, so no request has it go through all who ask.
 pub(super) struct Server {
+    /// That of the snapshot that is on offer.
+    height: u32,
     /// The height above which each peer wants an offer.
     waiting: BTreeMap<LinkId, u32>,
-    /// The peers that want pieces, in the order of their turns.
-    clients: VecDeque<(LinkId, Vec<PieceId>)>,
+    /// Those that can have one, in the order of their turns.
+    offer_turns: VecDeque<LinkId>,
+    /// The pieces that each peer wants.
+    requests: BTreeMap<LinkId, Vec<PieceId>>,
+    piece_turns: VecDeque<LinkId>,
     budget: Budget,
     is_reading: bool,
 }
@@ -29,24 +35,29 @@ pub(super) struct Server {
 impl Server {
     pub(super) fn new(now: Moment) -> Self {
         let budget = Budget::new(BYTES_PER_S, (WINDOW * PIECE_BYTES) as u64, now);
-        Self { waiting: BTreeMap::new(), clients: VecDeque::new(), budget, is_reading: false }
+        let (waiting, offer_turns, requests, piece_turns) = Default::default();
+        Self { height: 0, waiting, offer_turns, requests, piece_turns, budget, is_reading: false }
     }
 
     pub(super) fn handle_want_offer(&mut self, link: LinkId, height: u32) {
-        self.waiting.insert(link, height);
+        if self.waiting.get(&link).is_none_or(|before| *before >= self.height) {
+            self.waiting.insert(link, height);
+            self.offer_turns.extend((height < self.height).then_some(link));
+        }
     }
 
     pub(super) fn handle_want_piece(&mut self, link: LinkId, id: PieceId, outbox: &mut Outbox) {
-        match self.clients.iter_mut().find(|(client, _)| *client == link) {
-            Some((_, ids)) if ids.len() < WINDOW => ids.push(id),
-            Some(_) => outbox.close(link, CloseReason::Misbehaved("too many requests for pieces")),
-            None => self.clients.push_back((link, vec![id])),
+        let ids = self.requests.entry(link).or_default();
+        if ids.len() == WINDOW {
+            return outbox.close(link, CloseReason::Misbehaved("too many requests for pieces"));
         }
+        self.piece_turns.extend(ids.is_empty().then_some(link));
+        ids.push(id);
     }
 
     pub(super) fn handle_peer_down(&mut self, link: LinkId) {
         self.waiting.remove(&link);
-        self.clients.retain(|(client, _)| *client != link);
+        self.requests.remove(&link);
     }
 
     /// Sends the offers that are due. Each counts as a piece, or it could be asked for without end. Says when
@@ -57,28 +68,32 @@ impl Server {
         outbox: &mut Outbox,
         now: Moment,
     ) -> Moment {
-        let mut has_work = !self.clients.is_empty() && !self.is_reading;
-        self.waiting.retain(|link, height| {
-            let Some(signed) = signed.filter(|signed| signed.snapshot.height() > *height) else {
-                return true;
-            };
-            let must_wait = self.budget.solvent_at() > now;
-            if !must_wait {
+        let height = signed.map_or(0, |signed| signed.snapshot.height());
+        if std::mem::replace(&mut self.height, height) != height {
+            let due = self.waiting.iter().filter(|(_, above)| **above < height);
+            self.offer_turns = due.map(|(link, _)| *link).collect();
+        }
+        while let Some(signed) = signed.filter(|_| self.budget.solvent_at() <= now)
+            && let Some(link) = self.offer_turns.pop_front()
+        {
+            if self.waiting.remove(&link).is_some() {
                 self.budget.spend(PIECE_BYTES as u64, now);
-                outbox.send(*link, SnapshotMessage::Offer(signed.clone()));
+                outbox.send(link, SnapshotMessage::Offer(signed.clone()));
             }
-            has_work |= must_wait;
-            must_wait
-        });
+        }
+        let has_work =
+            !self.offer_turns.is_empty() || !self.piece_turns.is_empty() && !self.is_reading;
         if has_work { self.budget.solvent_at() } else { Moment::NEVER }
     }
 
     /// The pieces to read next, and for whom.
     pub(super) fn begin_turn(&mut self, now: Moment) -> Option<(LinkId, Vec<PieceId>)> {
         let may_begin = !self.is_reading && self.budget.solvent_at() <= now;
-        let (link, mut ids) = self.clients.pop_front_if(|_| may_begin)?;
+        let mut turns = std::iter::from_fn(|| self.piece_turns.pop_front_if(|_| may_begin));
+        let (link, mut ids) = turns.find_map(|link| self.requests.remove_entry(&link))?;
         if ids.len() > TURN_PIECES {
-            self.clients.push_back((link, ids.split_off(TURN_PIECES)));
+            self.requests.insert(link, ids.split_off(TURN_PIECES));
+            self.piece_turns.push_back(link);
         }
         self.is_reading = true;
         Some((link, ids))

@@ -80,6 +80,12 @@ impl Whole {
         tx
     }
 
+    fn give_to(&self, other: Chain) {
+        let (store, snapshot) = (self.pieces(), self.snapshot.clone());
+        let coins = SnapshotCoins { store, snapshot, read_bytes: Arc::default() };
+        other.plan_adoption(other.best_header(), Box::new(coins))().unwrap();
+    }
+
     /// Returns how many transactions `other` has forgotten.
     fn compare(&self, other: &Chain) -> usize {
         assert_eq!(other.tip(), self.chain.tip());
@@ -113,10 +119,7 @@ fn a_store_has_the_same_coins_after_a_snapshot_and_the_same_history_after_its_bl
         chain.add_header(whole.mine_at_random().header()).unwrap();
     }
     add(&mut chain, &whole.blocks[0]);
-    let (store, snapshot) = (whole.pieces(), whole.snapshot.clone());
-    let coins = SnapshotCoins { store, snapshot, read_bytes: Arc::default() };
-    chain.plan_adoption(chain.best_header(), Box::new(coins))().unwrap();
-    drop(chain);
+    whole.give_to(chain);
 
     let mut chain = open_disk();
     assert!(whole.compare(&chain) > 100);
@@ -149,6 +152,19 @@ fn a_store_has_the_same_coins_after_a_snapshot_and_the_same_history_after_its_bl
     }
     whole.blocks.truncate(1_000);
     whole.compare(&chain);
+}
+
+#[test]
+fn no_coin_is_lost_between_two_pieces_or_two_threads() {
+    let (mut whole, dir) = (Whole::new(2), tempfile::tempdir().unwrap());
+    let mut chain = open(DiskChainStore::open(dir.path()).unwrap());
+    for _ in 0..6 {
+        let txs = (0..8_000).map(|_| whole.random_tx()).collect();
+        chain.add_header(whole.mine(txs).header()).unwrap();
+    }
+    assert!(whole.snapshot.layers[0].bytes > 4 * pieces::PIECE_BYTES as u64);
+    whole.give_to(chain);
+    assert_eq!(whole.compare(&open(DiskChainStore::open(dir.path()).unwrap())), 0);
 }
 
 #[test]

@@ -17,6 +17,7 @@ impl Rig {
     }
 
     fn gives_up(&mut self, host: usize, seconds: u64) -> bool {
+        self.hosts[host].may_restart = true;
         self.happens(seconds, |rig| rig.hosts[host].wants_restart)
     }
 

@@ -108,6 +108,7 @@ fn a_new_node_starts_from_a_snapshot_and_then_fetches_the_old_blocks() {
     rig.run_s(20);
 
     rig.delay = Duration::from_millis(20);
+    rig.hosts[3].may_restart = true;
     rig.start(3);
     let mut stages = Vec::new();
     assert!(rig.happens(10, |rig| {
@@ -199,8 +200,9 @@ fn a_relay_that_had_pruned_without_a_snapshot_gets_one_and_can_then_save_the_bui
     rig.mine(0, 5);
     rig.run_s(5);
 
+    rig.hosts[0].may_restart = true;
     rig.restart_emptied(0);
-    assert_eq!(rig.first_answer(0, 60), Some(26));
+    assert_eq!(rig.first_answer(0, 8), Some(26));
     rig.mine_with(0, &[child_of(&funding, 1_000)]);
     assert!(rig.happens(5, |rig| rig.height(1) == 27));
 }
@@ -222,6 +224,7 @@ fn row_after_an_absence(txs: &[Tx]) -> Rig {
     rig.mine(0, 99);
     rig.run_s(20);
     assert_eq!(rig.node(5).chain().pruned_height(), 98);
+    rig.hosts[2].may_restart = true;
     rig.ask(2, Call::SetNetworkActive(true));
     rig
 }
@@ -308,6 +311,7 @@ fn a_node_with_damaged_coins_saves_offers_and_climbs_until_it_has_new_ones() {
         assert!(rig.happens(10, |rig| rig.node(0).pool().contains(&top)));
         assert!(rig.hosts[1].events.iter().all(|event| event.txids[0] != funding.txid()));
 
+        rig.hosts[1].may_restart = true;
         rig.hosts[1].chain.set_full(false);
         assert_eq!(rig.first_answer(1, 60), Some(11));
         assert_eq!(rig.state_of(1, &funding), PackageState::Confirmed);
@@ -326,4 +330,41 @@ fn assumeready_must_name_the_height_of_the_tip() {
     assert!(!rig.node(0).is_ready());
     rig.ask(0, Call::AssumeReady(5));
     assert!(rig.node(0).is_ready());
+}
+
+#[test]
+fn a_flood_of_requests_keeps_to_the_rate_and_holds_up_neither_blocks_nor_another_snapshot() {
+    let mut rig = chain_of(pruning(2), 10);
+    rig.cut(1, 0);
+    rig.replace_blocks(2);
+    rig.run_s(5);
+    let (piece, offer) =
+        (SnapshotMessage::WantPiece(rig.piece_ids(0)[0]), SnapshotMessage::WantOffer(0));
+    for _ in 0..20 {
+        let requests = std::iter::repeat_n(piece.clone(), 16).chain([offer.clone()]);
+        rig.say_as_stranger(0, Purpose::Courier, requests.map(Message::from));
+    }
+    let (began, mut answers) = (rig.now, 0);
+    let mut flood = |rig: &mut Rig| {
+        for ((host, link), message) in rig.to_strangers.replace(Vec::new()).unwrap() {
+            let Message::Snapshot(answer) = message else { continue };
+            answers += 1;
+            let is_offer = matches!(answer, SnapshotMessage::Offer(_));
+            rig.say_on(host, link, if is_offer { offer.clone() } else { piece.clone() });
+        }
+    };
+    let mut follows_within = |rig: &mut Rig, relay, seconds| {
+        rig.happens(seconds, |rig| {
+            flood(rig);
+            rig.node(relay).chain().tip() == rig.node(0).chain().tip()
+        })
+    };
+    assert!(!follows_within(&mut rig, 1, 3));
+    rig.mine(0, 1);
+    assert!(follows_within(&mut rig, 2, 1));
+    rig.cuts.clear();
+    assert!(follows_within(&mut rig, 1, 20));
+    // Each answer counts as a quarter of a MiB.
+    let most = 4.0 * 96.0 * (rig.now - began).as_secs_f64() + 32.0;
+    assert!((1_000..most as usize).contains(&answers), "{answers} of {most}");
 }

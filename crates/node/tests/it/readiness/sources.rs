@@ -56,8 +56,10 @@ fn a_relay_with_no_outbound_slots_dials_no_builder() {
     rig.mine(0, 10);
     rig.run_s(5);
     let greeted = rig.node(0).peers().stats().greeted;
+    rig.hosts[2].may_restart = true;
     rig.start(2);
     rig.run_s(30);
+    assert_eq!(rig.height(2), 11);
     assert_eq!(rig.node(0).peers().stats().greeted, greeted);
 }
 

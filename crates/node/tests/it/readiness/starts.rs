@@ -137,6 +137,7 @@ fn builders_that_lose_the_only_whole_chains_come_back_unaided() {
     settings[2].chain.keep_bytes = Some(1);
     let mut rig = chain_of(settings, 10);
     [0, 1].into_iter().for_each(|host| rig.restart_emptied(host));
+    rig.hosts[..2].iter_mut().for_each(|builder| builder.may_restart = true);
     assert_eq!([0, 1].map(|host| rig.first_answer(host, 600)), [Some(10); 2]);
     rig.mine(0, 12);
     rig.run_s(5);

@@ -87,6 +87,8 @@ pub struct Host {
     /// How long such a commit waits before it reaches the disk.
     pub commit_time: Duration,
     commit: Option<(Moment, Job)>,
+    /// Unless this is set, a node that does not prune fails the test by asking for a restart.
+    pub may_restart: bool,
     pub wants_restart: bool,
     /// Whether it then gets one at the next turn, as in a daemon.
     pub restarts_itself: bool,
@@ -118,6 +120,7 @@ impl Rig {
             is_chain_hung: false,
             commit_time: Duration::ZERO,
             commit: None,
+            may_restart: false,
             wants_restart: false,
             overdue_jobs: 0,
             restarts_itself: true,
@@ -345,7 +348,12 @@ impl Rig {
                 Output::RememberContacts(contacts) => {
                     (self.hosts[host].contacts, self.hosts[host].has_had_peers) = (contacts, true);
                 }
-                Output::Restart => self.hosts[host].wants_restart = true,
+                Output::Restart => {
+                    let chain = self.node(host).chain();
+                    let is_usual = chain.is_pruning() && !chain.has_damaged_coins();
+                    assert!(is_usual || self.hosts[host].may_restart, "{host} asks for a restart");
+                    self.hosts[host].wants_restart = true;
+                }
             }
         }
         self.hosts[host].timeout = self.node(host).poll_timeout();
