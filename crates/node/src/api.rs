@@ -18,9 +18,9 @@ use ferro_wire::{Contact, LinkId, Message, NodeId, WireError};
 
 use crate::return_job::ReturnJob;
 use crate::{
-    Arming, Assembly, BatchId, BlockCall, BlockRefusal, CallId, Event, Import, LadderSubmission,
-    PackageStatus, Routing, SavedReply, SearchJob, SearchOutcome, StorageError, Submission,
-    WatchChange, Write, WriteId,
+    Arming, Assembled, Assembly, BatchId, BlockCall, BlockRefusal, CallId, Event, Import,
+    LadderSubmission, PackageStatus, Routing, SavedReply, SearchJob, SearchOutcome, StorageError,
+    Submission, WatchChange, Write, WriteId,
 };
 
 /// Something that happened.
@@ -260,7 +260,7 @@ pub enum JobOutcome {
     /// Of a [`Job::Snapshot`].
     Snapshot(SnapshotOutcome),
     /// Of a [`Job::Assemble`].
-    Assembled(Result<Arc<Block>, BlockRefusal>),
+    Assembled(Result<Box<Assembled>, BlockRefusal>),
     /// Of a [`Job::Verify`].
     Verified(intake::SignatureOutcome),
     /// Of a [`Job::Fork`].

@@ -33,7 +33,7 @@ mod watching;
 mod work;
 
 pub use api::{Call, Input, Job, JobOutcome, Output, Reply, Urgency};
-pub use building::{Assembly, BlockCall, BlockRefusal};
+pub use building::{Assembled, Assembly, BlockCall, BlockRefusal};
 pub use ferro_group::{
     DamagedLog, GroupId, GroupRole, GroupStatus, GroupTrouble, LogLimits, LogWrite, MemberStatus,
     ResumeError, StoredLog,

@@ -155,7 +155,7 @@ impl Node {
             tip_reviewed: clock.now,
             postponed: VecDeque::new(),
             gossip: Gossip::new(settings.gossip, orders.can_sign(), seeds.random(), clock.now),
-            blocks: Blocks::new(&chain, seeds.random()),
+            blocks: Blocks::new(&chain, orders.can_sign(), seeds.random()),
             snapshots,
             chain,
             following: Following::NEW,
@@ -260,7 +260,9 @@ impl Node {
             Job::Verify(job) if job.is_light() => Urgency::Short,
             Job::Snapshot(job) if !job.is_short() => Urgency::Upkeep,
             Job::Chain(job) if job.can_wait() && !self.is_builder() => Urgency::Background,
-            Job::Chain(_) | Job::Blocks(_) | Job::Return(_) if self.is_tip_late() => {
+            Job::Chain(_) | Job::Blocks(_) | Job::Return(_)
+                if self.is_tip_late() || !self.is_ready() =>
+            {
                 Urgency::Overdue
             }
             _ => Urgency::Usual,

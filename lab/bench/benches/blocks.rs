@@ -207,7 +207,7 @@ impl End {
         let verifier = Arc::new(StandInVerifier::new(0));
         let chain = Chain::open(params.clone(), store, verifier, Default::default())
             .expect("an empty store");
-        Self { blocks: Blocks::new(&chain, 0), chain, outbox: Outbox::default() }
+        Self { blocks: Blocks::new(&chain, false, 0), chain, outbox: Outbox::default() }
     }
 
     fn drive(

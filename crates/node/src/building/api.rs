@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use ferro_chain::{Block, BlockError, BlockHash, BuilderKey, Draft, Script, Trial, Tx};
+use ferro_wire::blocks::{Preview, ShortId};
 
 /// A change to the chain. The reply comes when the tip, the pool and the disk have all followed.
 #[derive(Debug)]
@@ -54,6 +55,14 @@ pub struct Assembly {
     pub(super) trial: Option<Trial>,
 }
 
+/// A new block, and what travels ahead of it.
+#[derive(Debug)]
+pub struct Assembled {
+    pub(super) block: Arc<Block>,
+    pub(super) preview: Preview,
+    pub(super) ids: Arc<[ShortId]>,
+}
+
 #[derive(Debug)]
 pub(super) enum Source {
     Draft(Draft),
@@ -66,13 +75,17 @@ impl Assembly {
         if let Source::Draft(draft) = &self.source { draft.txs.len() as u64 } else { 0 }
     }
 
-    pub(crate) fn run(self) -> Result<Arc<Block>, BlockRefusal> {
+    pub(crate) fn run(self) -> Result<Box<Assembled>, BlockRefusal> {
         let block = match self.source {
             Source::Draft(draft) => draft.assemble(&self.key),
             Source::Bytes(bytes) => Block::decode_and_sign(&bytes, &self.key),
         }?;
         match self.trial.map_or(Ok(None), |trial| trial.fault_of(&block)) {
-            Ok(None) => Ok(Arc::new(block)),
+            Ok(None) => {
+                let ids = Preview::ids_of(&block);
+                let preview = Preview::sign(&block, &ids, &self.key);
+                Ok(Box::new(Assembled { block: Arc::new(block), preview, ids }))
+            }
             Ok(Some(fault)) => Err(fault.into()),
             Err(_) => Err(BlockRefusal::StorageFailed),
         }

@@ -20,7 +20,7 @@ use ferro_sync::readiness::PAUSE;
 use ferro_wire::Moment;
 
 use api::Source;
-pub use api::{Assembly, BlockCall, BlockRefusal};
+pub use api::{Assembled, Assembly, BlockCall, BlockRefusal};
 use schedule::Schedule;
 
 use crate::{CallId, Job, Node, Output, Reply};
@@ -182,13 +182,13 @@ impl Node {
         if self.orders.draft.is_some() { Moment::START } else { refill_at.min(turn_at) }
     }
 
-    pub(crate) fn handle_assembled(&mut self, block: Result<Arc<Block>, BlockRefusal>) {
+    pub(crate) fn handle_assembled(&mut self, assembled: Result<Box<Assembled>, BlockRefusal>) {
         let stage = std::mem::replace(&mut self.orders.stage, Stage::Waiting);
         if matches!(stage, Stage::Trying(tip) if tip != self.chain.tip_id()) {
             // The order starts again, from the new tip.
             return self.follow();
         }
-        match block.and_then(|block| self.add_own_block(block)) {
+        match assembled.and_then(|assembled| self.add_own_block(*assembled)) {
             Ok(None) => {}
             Ok(Some(block)) => self.finish_order(Reply::Block(Ok(block))),
             Err(refusal) => self.finish_order(Reply::Block(Err(refusal))),
@@ -342,7 +342,10 @@ impl Node {
     }
 
     /// Returns the block if that is all that the order wanted.
-    fn add_own_block(&mut self, block: Arc<Block>) -> Result<Option<Arc<Block>>, BlockRefusal> {
+    fn add_own_block(
+        &mut self,
+        Assembled { block, preview, ids }: Assembled,
+    ) -> Result<Option<Arc<Block>>, BlockRefusal> {
         let Some(order) = self.orders.queue.front() else { return Ok(None) };
         let tree = self.chain.tree();
         let is_overtaken =
@@ -364,6 +367,7 @@ impl Node {
         let known = if is_trusted { Checked::Witnesses } else { Checked::Nothing };
         let txs = vec![known; block.txs().len()].into();
         self.chain.add_own_block(block.clone(), CheckedTxs { pool_tip: None, txs })?;
+        self.blocks.add_own_preview(preview, ids, self.clock.now);
         self.orders.stage = Stage::Writing { block, is_trusted };
         Ok(None)
     }

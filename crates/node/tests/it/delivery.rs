@@ -202,6 +202,7 @@ fn a_payment_after_an_idle_day_opens_no_link() {
 #[test]
 fn a_package_that_a_builder_refused_while_it_was_behind_is_offered_again() {
     let mut rig = distant_island();
+    rig.carries_previews = false;
     rig.hosts[1].is_paused = true;
     make_block(&mut rig, &[]);
     let tx = TxBuilder::new([Utxo::genesis(0)]).fee_sat(5_000).lock_time(1).build();

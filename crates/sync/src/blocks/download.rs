@@ -1,18 +1,29 @@
 //! One block on its way in: the outline, then the short ids, then whatever is still missing.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ferro_chain::{Block, BlockHash, CheckedTxs, Outline, PAGE_TXS, Tx};
 use ferro_wire::LinkId;
 use ferro_wire::blocks::{
-    BlockRequest, FULL_RESPONSE_BYTES, IDS_PER_BATCH, MAX_REQUESTED_TXS, ShortId, batch_range,
+    BatchHash, BlockRequest, FULL_RESPONSE_BYTES, IDS_PER_BATCH, MAX_REQUESTED_TXS, ShortId,
+    batch_range,
 };
 
 use super::matching::Matches;
 use super::neighbour::WINDOW;
 
-/// More missing transactions than this take several round trips from one peer.
-const BULKY_TXS: usize = 2 * WINDOW * MAX_REQUESTED_TXS;
+/// A body that takes more requests than this is heavy: it is news to the relays, and not just to this one.
+const HEAVY_REQUESTS: usize = 3 * WINDOW;
+
+/// What a peer can serve of a block.
+#[derive(Clone, Copy)]
+pub(super) enum Stock<'a> {
+    Whole,
+    /// The batches of ids with these hashes.
+    SignedIds(&'a [BatchHash]),
+    Pages(&'a [u16]),
+}
 
 /// How far a block has come. Any peer that has the block can take over at any point.
 pub(super) enum Download {
@@ -29,21 +40,27 @@ impl Download {
     pub(super) const NEW: Self = Self::Outline { is_asked: false };
 
     /// The next thing to ask for, which then counts as asked.
-    pub(super) fn next_request(&mut self, block: BlockHash) -> Option<BlockRequest> {
-        match self {
-            Self::Outline { is_asked } => {
+    pub(super) fn next_request(
+        &mut self,
+        block: BlockHash,
+        stock: Stock<'_>,
+    ) -> Option<BlockRequest> {
+        match (self, stock) {
+            (Self::Outline { is_asked }, Stock::Whole) => {
                 (!std::mem::replace(is_asked, true)).then_some(BlockRequest::Outline(block))
             }
-            Self::Ids(list) => {
-                let batch = list.batches.iter().position(|batch| *batch == Batch::Wanted)?;
-                list.batches[batch] = Batch::Asked;
-                Some(BlockRequest::ShortIds { block, batch: batch as u16 })
+            (Self::Ids(list), Stock::Whole) => {
+                Some(BlockRequest::ShortIds { block, batch: list.next_batch()? })
             }
-            Self::Matching(_) => None,
-            Self::Body(body) => {
-                let positions = body.next_positions();
+            (Self::Ids(list), Stock::SignedIds(hashes)) => {
+                let batch = list.next_batch()?;
+                Some(BlockRequest::SignedIds { block, batch, hash: hashes[usize::from(batch)] })
+            }
+            (Self::Body(body), _) => {
+                let positions = body.next_positions(stock);
                 (!positions.is_empty()).then_some(BlockRequest::Transactions { block, positions })
             }
+            _ => None,
         }
     }
 
@@ -51,17 +68,18 @@ impl Download {
     pub(super) fn release(&mut self, request: &BlockRequest) {
         match (self, request) {
             (Self::Outline { is_asked }, BlockRequest::Outline(_)) => *is_asked = false,
-            (Self::Ids(list), BlockRequest::ShortIds { batch, .. }) => {
+            (
+                Self::Ids(list),
+                BlockRequest::ShortIds { batch, .. } | BlockRequest::SignedIds { batch, .. },
+            ) => {
                 let batch = &mut list.batches[usize::from(*batch)];
                 if *batch == Batch::Asked {
                     *batch = Batch::Wanted;
                 }
             }
             (Self::Body(body), BlockRequest::Transactions { positions, .. }) => {
-                for position in positions.iter().map(|position| *position as usize) {
-                    body.is_asked[position] = false;
-                    body.first_unasked = body.first_unasked.min(position);
-                }
+                let is_missing = |position: &&u32| body.found.slots[**position as usize].is_none();
+                body.unasked.extend(positions.iter().filter(is_missing));
             }
             _ => {}
         }
@@ -76,9 +94,27 @@ impl Download {
         }
     }
 
-    /// Whether much of it has to be fetched: the node is far behind, or was cut off from the builder.
+    /// Whether what has to be fetched of it would take one peer several round trips.
     pub(super) fn is_bulky(&self) -> bool {
-        matches!(self, Self::Body(body) if body.is_bulky)
+        matches!(self, Self::Body(body) if body.requests() >= WINDOW)
+    }
+
+    /// Whether it is far more than that: the node is behind, or the builder's pool held what relays do not.
+    pub(super) fn is_heavy(&self) -> bool {
+        matches!(self, Self::Body(body) if body.requests() > HEAVY_REQUESTS)
+    }
+
+    /// The transaction at `position`, if it is known to be right.
+    pub(super) fn checked_tx(&self, position: u32) -> Option<&Tx> {
+        let Self::Body(Body { pages, found, .. }) = self else { return None };
+        let tx = found.slots.get(position as usize)?.as_ref();
+        tx.filter(|_| pages[(position / PAGE_TXS) as usize].missing == 0)
+    }
+
+    /// The pages that are known to be right.
+    pub(super) fn stock(&self) -> Vec<u16> {
+        let Self::Body(Body { pages, .. }) = self else { return Vec::new() };
+        (0..).zip(pages).filter(|(_, page)| page.missing == 0).map(|(number, _)| number).collect()
     }
 
     /// Its first pages, as far as they are all here and known to be right.
@@ -111,7 +147,8 @@ pub(super) struct IdList {
 enum Batch {
     Wanted,
     Asked,
-    From(LinkId),
+    /// It is here, on the word of this peer or else of the builder.
+    From(Option<LinkId>),
 }
 
 impl IdList {
@@ -128,34 +165,44 @@ impl IdList {
         self.batches.iter().all(|batch| matches!(batch, Batch::From(_)))
     }
 
-    pub(super) fn add(&mut self, batch: u16, ids: &[ShortId], link: LinkId) -> Result<(), Lie> {
+    /// Takes a batch, and says whether it may be right. Only one without a `hash` rests on its sender's word.
+    pub(super) fn add(
+        &mut self,
+        batch: u16,
+        hash: Option<BatchHash>,
+        ids: &[ShortId],
+        link: LinkId,
+    ) -> bool {
         let range = batch_range(batch, self.outline.tx_count());
-        if ids.len() != range.len() {
-            return Err(Lie::ShortIds(link));
+        if ids.len() != range.len() || hash.is_some_and(|hash| hash != BatchHash::of(ids)) {
+            return false;
         }
         Arc::make_mut(&mut self.ids)[range.start as usize..range.end as usize].copy_from_slice(ids);
-        self.batches[usize::from(batch)] = Batch::From(link);
-        Ok(())
+        self.batches[usize::from(batch)] = Batch::From(hash.is_none().then_some(link));
+        true
     }
 
-    /// Compares the ids of a page with its transactions, which are known to be right.
-    fn audit(&self, page: u32, slots: &[Option<Tx>]) -> Result<(), Lie> {
-        let (block, start) = (self.outline.hash(), page * PAGE_TXS);
-        let mut pairs = slots.iter().flatten().zip(&self.ids[start as usize..]);
-        match self.batches[(start / IDS_PER_BATCH) as usize] {
-            Batch::From(link) if pairs.any(|(tx, id)| ShortId::new(&block, tx) != *id) => {
-                Err(Lie::ShortIds(link))
-            }
-            _ => Ok(()),
-        }
+    fn next_batch(&mut self) -> Option<u16> {
+        let batch = self.batches.iter().position(|batch| *batch == Batch::Wanted)?;
+        self.batches[batch] = Batch::Asked;
+        Some(batch as u16)
+    }
+
+    /// The lie that the list holds if `tx` is right for `position`.
+    fn audit(&self, position: u32, tx: &Tx) -> Option<Lie> {
+        let Batch::From(source) = self.batches[(position / IDS_PER_BATCH) as usize] else {
+            return None;
+        };
+        (ShortId::new(&self.outline.hash(), tx) != self.ids[position as usize])
+            .then_some(Lie::ShortIds(source))
     }
 }
 
 /// Something false that a peer sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Lie {
-    /// The list that the body was matched against cannot be trusted.
-    ShortIds(LinkId),
+    /// The list that the body was matched against cannot be trusted. Without a link, its builder signed it.
+    ShortIds(Option<LinkId>),
     /// It sent a whole page, and the page is wrong.
     Page(LinkId),
 }
@@ -167,18 +214,21 @@ pub(super) struct Body {
     found: Matches,
     pages: Vec<Page>,
     unfinished_pages: usize,
-    is_asked: Vec<bool>,
-    /// Everything before this position is here or asked for.
-    first_unasked: usize,
+    /// The positions that are neither here nor asked for, and how many there were at first.
+    unasked: BTreeSet<u32>,
+    lacked: usize,
+    /// Where asking starts if the body is heavy.
+    first_page: u32,
     /// How many transactions one request names: as many as fit an answer, to judge by the last.
     per_request: usize,
     received_bytes: u64,
-    is_bulky: bool,
 }
 
 struct Page {
     missing: usize,
     origin: Origin,
+    /// What its being right would prove.
+    exposes: Option<Lie>,
 }
 
 /// Who is to blame if a page turns out wrong.
@@ -191,16 +241,24 @@ enum Origin {
 }
 
 impl Body {
-    pub(super) fn new(outline: Arc<Outline>, ids: Option<IdList>, found: Matches) -> Self {
+    /// `size_bytes` is the block's, if that is known. `first_page` is any number.
+    pub(super) fn new(
+        outline: Arc<Outline>,
+        ids: Option<IdList>,
+        found: Matches,
+        size_bytes: Option<u32>,
+        first_page: u32,
+    ) -> Self {
         let pages: Vec<Page> =
             (0..outline.page_count()).map(|page| Page::new(&outline, &found, page)).collect();
-        let missing: usize = pages.iter().map(|page| page.missing).sum();
+        let gaps = (0..).zip(&found.slots).filter(|(_, slot)| slot.is_none());
+        let unasked: BTreeSet<u32> = gaps.map(|(position, _)| position).collect();
         Self {
-            is_bulky: ids.is_none() || missing > BULKY_TXS,
             unfinished_pages: pages.iter().filter(|page| page.missing > 0).count(),
-            is_asked: vec![false; found.slots.len()],
-            first_unasked: 0,
-            per_request: MAX_REQUESTED_TXS,
+            lacked: unasked.len(),
+            unasked,
+            first_page: first_page % outline.page_count(),
+            per_request: fitting(found.slots.len(), size_bytes.unwrap_or(0) as usize),
             received_bytes: 0,
             outline,
             ids,
@@ -213,17 +271,17 @@ impl Body {
     pub(super) fn add(&mut self, positions: &[u32], txs: Vec<Tx>, link: LinkId) -> Result<(), Lie> {
         // Longer requests would each bring a part of a page, and none could be checked until the end.
         // A peer that makes them too short does so only until another has answered.
-        let bytes: usize = txs.iter().map(|tx| tx.bytes().len()).sum();
-        let fitting = (txs.len() * FULL_RESPONSE_BYTES).div_ceil(bytes.max(1));
-        self.per_request = fitting.clamp(1, MAX_REQUESTED_TXS);
+        self.per_request = fitting(txs.len(), txs.iter().map(|tx| tx.bytes().len()).sum());
         for (position, tx) in positions.iter().zip(txs) {
             let slot = &mut self.found.slots[*position as usize];
             if slot.is_some() {
                 continue;
             }
             self.received_bytes += u64::from(tx.size());
-            *slot = Some(tx);
+            self.unasked.remove(position);
             let page = &mut self.pages[(position / PAGE_TXS) as usize];
+            page.exposes = page.exposes.or_else(|| self.ids.as_ref()?.audit(*position, &tx));
+            *slot = Some(tx);
             let is_alone = page.origin == Origin::Empty || page.origin == Origin::Peer(link);
             page.origin = if is_alone { Origin::Peer(link) } else { Origin::Unclear };
             page.missing -= 1;
@@ -246,34 +304,53 @@ impl Body {
     }
 
     fn check_page(&mut self, page: u32) -> Result<(), Lie> {
-        let slots = self.found.page(&self.outline, page);
-        if self.outline.is_page(page, slots.iter().flatten()) {
+        if self.found.is_page(&self.outline, page) {
             self.unfinished_pages -= 1;
-            return self.ids.as_ref().map_or(Ok(()), |ids| ids.audit(page, slots));
+            return self.pages[page as usize].exposes.map_or(Ok(()), Err);
         }
         self.found.clear_page(&self.outline, page);
         let emptied = Page::new(&self.outline, &self.found, page);
-        let range = self.outline.page_range(page);
-        self.is_asked[range.start as usize..range.end as usize].fill(false);
-        self.first_unasked = self.first_unasked.min(range.start as usize);
+        self.unasked.extend(self.outline.page_range(page).filter(|position| *position > 0));
         match std::mem::replace(&mut self.pages[page as usize], emptied).origin {
             Origin::Peer(link) => Err(Lie::Page(link)),
             Origin::Empty | Origin::Unclear => Ok(()),
         }
     }
 
-    fn next_positions(&mut self) -> Vec<u32> {
-        let mut positions = Vec::new();
-        while positions.len() < self.per_request && self.first_unasked < self.is_asked.len() {
-            let position = self.first_unasked;
-            if self.found.slots[position].is_none() && !self.is_asked[position] {
-                self.is_asked[position] = true;
-                positions.push(position as u32);
+    fn requests(&self) -> usize {
+        self.lacked.div_ceil(self.per_request)
+    }
+
+    /// Each node starts a heavy body at a page of its own, so that neighbours have something to give each other.
+    fn next_positions(&mut self, stock: Stock<'_>) -> Vec<u32> {
+        let (unasked, count) = (&self.unasked, self.per_request);
+        let mut positions: Vec<u32> = match stock {
+            Stock::Whole => {
+                let start =
+                    if self.requests() > HEAVY_REQUESTS { self.first_page * PAGE_TXS } else { 0 };
+                unasked.range(start..).chain(unasked.range(..start)).take(count).copied().collect()
             }
-            self.first_unasked += 1;
-        }
+            Stock::Pages(pages) => {
+                let is_lacking = |page: &&u16| {
+                    self.pages.get(usize::from(**page)).is_some_and(|page| page.missing > 0)
+                };
+                let ranges = pages
+                    .iter()
+                    .filter(is_lacking)
+                    .map(|page| self.outline.page_range((*page).into()));
+                ranges.flat_map(|range| unasked.range(range)).take(count).copied().collect()
+            }
+            Stock::SignedIds(_) => Vec::new(),
+        };
+        positions.retain(|position| self.unasked.remove(position));
+        positions.sort_unstable();
         positions
     }
+}
+
+/// How many transactions fill an answer, if `txs` of them take `bytes`.
+fn fitting(txs: usize, bytes: usize) -> usize {
+    (txs * FULL_RESPONSE_BYTES).div_ceil(bytes.max(1)).clamp(1, MAX_REQUESTED_TXS)
 }
 
 impl Page {
@@ -282,6 +359,10 @@ impl Page {
         let missing = slots.iter().filter(|slot| slot.is_none()).count();
         // The coinbase came with the outline, and is beyond doubt.
         let is_empty = missing + usize::from(page == 0) == slots.len();
-        Self { missing, origin: if is_empty { Origin::Empty } else { Origin::Unclear } }
+        Self {
+            missing,
+            exposes: None,
+            origin: if is_empty { Origin::Empty } else { Origin::Unclear },
+        }
     }
 }

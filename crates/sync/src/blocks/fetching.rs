@@ -1,18 +1,17 @@
-//! Which bodies to fetch, from whom, and what to do with the answers.
+//! Which bodies to fetch, and what to do with the answers.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
-use ferro_chain::{BlockReader, Chain, ChainView, Checked, HeaderId, Outline, Tx};
+use ferro_chain::{BlockHash, BlockReader, Chain, ChainView, Checked, HeaderId, Outline, Tx};
 use ferro_relay::CloseReason;
-use ferro_wire::blocks::{BlockMessage, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES};
+use ferro_wire::blocks::{BatchHash, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES, ShortId};
 use ferro_wire::{LinkId, Moment};
 
 use super::download::{Body, Download, IdList, Lie};
 use super::matching::{Matches, Matching};
 use super::neighbour::{Neighbour, SentRequest};
+use super::sources::{Choice, Fetch, RIVAL_SOURCES};
 use super::{Blocks, Context, Misbehaviour};
 
 /// Blocks fetched at once toward one tip, so that many small ones share each round trip.
@@ -22,12 +21,6 @@ const MAX_TXS_AHEAD: u32 = 200_000;
 const MAX_BYTES_AHEAD: u64 = 64 << 20;
 /// Blocks that our disk has lost are fetched again this many at a time.
 const MAX_LOST_BLOCKS: usize = 2;
-/// A block moves on to another peer after this long, if there is one. Nothing is lost by the move,
-/// and it defeats a peer that answers just in time.
-const TURN: Duration = Duration::from_secs(4);
-/// A bulky block of a rival branch is asked of strangers too, if it has fewer other sources than this.
-/// One link carries 3.5 MB/s across the world.
-const RIVAL_SOURCES: usize = 3;
 /// A block this many times smaller than the pool is cheaper to download than to look for.
 const TOO_SMALL_TO_MATCH: usize = 2_000;
 /// A block this many times larger than all that we hold is not worth its list of short ids.
@@ -37,46 +30,6 @@ const MAX_RIVALS: usize = 8;
 /// Stale ones are looked for among this many recent headers, and this far below the block.
 const RIVAL_HORIZON: u32 = 32;
 
-/// A download, and the peer that is asked for it.
-pub(super) struct Fetch {
-    pub(super) download: Download,
-    source: Option<LinkId>,
-    turn_ends_at: Moment,
-}
-
-impl Fetch {
-    /// Of the peers that could serve the block, those to ask now, in order.
-    ///
-    /// That is one peer, so that only a withholder who is chosen can delay the block. But a body
-    /// that is mostly new would be held to one window for each round trip, so then our other
-    /// outbound peers, and builders, take what the first has no room for. Strangers make them up to
-    /// `least`. They are asked last, so one that stalls holds up its own pieces once.
-    fn choose_sources<'a>(
-        &mut self,
-        mut able: Vec<(LinkId, &'a mut Neighbour)>,
-        least: usize,
-        now: Moment,
-    ) -> Vec<(LinkId, &'a mut Neighbour)> {
-        let is_turn_over = now >= self.turn_ends_at;
-        able.sort_by_key(|(link, peer)| {
-            let is_second_choice = (self.source == Some(*link)) == is_turn_over;
-            (is_second_choice, peer.is_stranger(), peer.strikes, peer.asked.len())
-        });
-        let Some(&(source, _)) = able.first() else { return able };
-        if self.source.replace(source) != Some(source) || is_turn_over {
-            self.turn_ends_at = now + TURN;
-        }
-        let is_shared = self.download.is_bulky();
-        able.retain(|(link, peer)| *link == source || (is_shared && peer.strikes == 0));
-        let is_spare =
-            |(link, peer): &(LinkId, &mut Neighbour)| *link != source && peer.is_stranger();
-        // Those that are at work keep their places.
-        able.sort_by_key(|it| is_spare(it).then_some(Reverse(it.1.asked.len())));
-        able.truncate(able.iter().filter(|it| !is_spare(it)).count().max(least));
-        able
-    }
-}
-
 impl Blocks {
     /// Starts the downloads that the peers' tips call for, and ends those that nobody's does.
     pub(super) fn choose_downloads(&mut self, chain: &Chain, now: Moment) {
@@ -85,7 +38,12 @@ impl Blocks {
             Some(id) => chain.can_reach(id).then_some(id),
             None => peer.rival_block(chain, now),
         };
-        let tips: BTreeSet<_> = self.neighbours.values().filter_map(wanted).collect();
+        let tips: BTreeSet<_> = self
+            .neighbours
+            .values()
+            .filter_map(wanted)
+            .chain(self.previews.coming(chain))
+            .collect();
         let mut lost = chain.lost_bodies(MAX_LOST_BLOCKS);
         lost.extend(chain.skipped_bodies());
         lost.extend(self.far.lacking());
@@ -104,14 +62,13 @@ impl Blocks {
             lacking.extend(tree.path(base, horizon).iter().filter(|id| tree[**id].tx_count() == 0));
         }
         for id in lacking {
-            let (download, turn_ends_at) = (Download::NEW, Moment::START);
-            self.fetches.entry(id).or_insert(Fetch { download, source: None, turn_ends_at });
+            self.fetches.entry(id).or_insert_with(|| Fetch::new(id));
         }
     }
 
     /// Fills the windows of the peers that are asked, earliest blocks first, and those that are not for our chain last.
     pub(super) fn send_requests(&mut self, context: &mut Context<'_>) {
-        let (chain, now) = (&*context.chain, context.now);
+        let chain = &*context.chain;
         if self.fetches.is_empty() || !chain.has_room() {
             return;
         }
@@ -122,6 +79,7 @@ impl Blocks {
                 || chain.backfill_heights().contains(&chain.tree()[**id].height())
         });
         for (&id, fetch) in fetches {
+            let chain = &*context.chain;
             let is_next = chain.tree()[chain.tree()[id].parent()].is_complete();
             if !is_next && (txs_ahead >= MAX_TXS_AHEAD || bytes_ahead >= MAX_BYTES_AHEAD) {
                 continue;
@@ -129,23 +87,32 @@ impl Blocks {
             txs_ahead += fetch.download.tx_count();
             bytes_ahead += fetch.download.received_bytes();
 
-            // Peers that have left a block's branch do not say that they still have it.
-            let is_for_anyone = chain.awaits_lost_body() && chain.tree()[id].has_body();
-            let able = self.neighbours.iter_mut().map(|(link, peer)| (*link, peer));
-            let able = able
-                .filter(|(_, peer)| peer.is_usable(now) && (is_for_anyone || peer.has(id, chain)));
-            // No tip waits for a rival block, and strangers can spoil its download only once.
-            let is_rival = chain.tree()[chain.best_header()].height() <= chain.tip().height;
-            let least =
-                if is_rival && !self.setbacks.contains_key(&id) { RIVAL_SOURCES } else { 1 };
-            for (link, neighbour) in fetch.choose_sources(able.collect(), least, now) {
-                while neighbour.has_window()
-                    && let Some(request) = fetch.download.next_request(chain.tree()[id].hash())
-                {
-                    context.outbox.send(link, BlockMessage::Request(request.clone()));
-                    neighbour.note_ask(request, Some(id), now);
-                }
-            }
+            let choice = Choice {
+                preview: self.previews.of(chain.tree()[id].hash()),
+                // Peers that have left a block's branch do not say that they still have it.
+                is_for_anyone: chain.awaits_lost_body() && chain.tree()[id].has_body(),
+                // No tip waits for a rival block, and strangers can spoil its download only once.
+                least: if is_level(chain) && !self.setbacks.contains_key(&id) {
+                    RIVAL_SOURCES
+                } else {
+                    1
+                },
+                is_builder: self.is_builder,
+            };
+            fetch.ask(&mut self.neighbours, &choice, context);
+        }
+    }
+
+    /// Notes the pages that a peer has of a block that we are fetching too.
+    pub(super) fn handle_pages(
+        &mut self,
+        link: LinkId,
+        block: BlockHash,
+        pages: Vec<u16>,
+        chain: &Chain,
+    ) {
+        if let Some(fetch) = chain.tree().find(&block).and_then(|id| self.fetches.get_mut(&id)) {
+            fetch.pages.insert(link, pages);
         }
     }
 
@@ -175,7 +142,12 @@ impl Blocks {
             (BlockRequest::Headers { .. }, _, BlockResponse::Headers(headers)) => {
                 return self.handle_headers(link, &headers, context);
             }
-            (_, Some(_), BlockResponse::Unavailable) => neighbour.note_unserved(context.now),
+            (_, Some(id), BlockResponse::Unavailable) => {
+                let known = self.previews.of_mut(context.chain.tree()[id].hash());
+                known.into_iter().for_each(|known| _ = known.holders.remove(&link));
+                self.fetches.entry(id).and_modify(|fetch| _ = fetch.pages.remove(&link));
+                neighbour.note_unserved(context.now);
+            }
             (BlockRequest::Outline(hash), Some(id), BlockResponse::Outline(outline))
                 if outline.hash() == hash =>
             {
@@ -185,9 +157,14 @@ impl Blocks {
                 self.handle_outline(id, Arc::new(outline), context);
             }
             (BlockRequest::ShortIds { batch, .. }, Some(id), BlockResponse::ShortIds(ids)) => {
-                if let Some(Download::Ids(list)) = self.download(id) {
-                    list.add(batch, &ids, link).map_err(|_| Misbehaviour("false short ids"))?;
-                }
+                return self.handle_ids(link, id, (batch, None), &ids, context);
+            }
+            (
+                BlockRequest::SignedIds { batch, hash, .. },
+                Some(id),
+                BlockResponse::ShortIds(ids),
+            ) => {
+                return self.handle_ids(link, id, (batch, Some(hash)), &ids, context);
             }
             (
                 BlockRequest::Transactions { positions, .. },
@@ -201,7 +178,12 @@ impl Blocks {
         Ok(())
     }
 
-    fn handle_outline(&mut self, id: HeaderId, outline: Arc<Outline>, context: &mut Context<'_>) {
+    pub(super) fn handle_outline(
+        &mut self,
+        id: HeaderId,
+        outline: Arc<Outline>,
+        context: &mut Context<'_>,
+    ) {
         let Some(download @ Download::Outline { .. }) = self.download(id) else { return };
         let rival_txs: usize =
             rivals(context.chain, id).iter().map(|r| r.tx_count() as usize).sum();
@@ -209,12 +191,49 @@ impl Blocks {
         let is_worth_matching = wanted > 0
             && wanted * TOO_SMALL_TO_MATCH >= context.pooled_txs
             && wanted <= (context.pooled_txs + rival_txs) * TOO_LARGE_TO_MATCH;
-        *download = if is_worth_matching {
-            Download::Ids(IdList::new(outline))
+        if is_worth_matching {
+            *download = Download::Ids(IdList::new(outline));
+            self.note_progress(id, context.now);
         } else {
             let found = Matches::none(&outline);
-            Download::Body(Body::new(outline, None, found))
+            self.begin_body(id, outline, None, found, context);
+        }
+    }
+
+    fn handle_ids(
+        &mut self,
+        link: LinkId,
+        id: HeaderId,
+        (batch, hash): (u16, Option<BatchHash>),
+        ids: &[ShortId],
+        context: &mut Context<'_>,
+    ) -> Result<(), Misbehaviour> {
+        let Some(Fetch { download: Download::Ids(list), .. }) = self.fetches.get_mut(&id) else {
+            return Ok(());
         };
+        if !list.add(batch, hash, ids, link) {
+            return Err(Misbehaviour("false short ids"));
+        }
+        if list.is_whole() && self.previews.complete(list.outline.hash(), &list.ids) {
+            self.tell_all(context);
+        }
+        Ok(())
+    }
+
+    fn begin_body(
+        &mut self,
+        id: HeaderId,
+        outline: Arc<Outline>,
+        ids: Option<IdList>,
+        found: Matches,
+        context: &mut Context<'_>,
+    ) {
+        let size_bytes = self.previews.of(outline.hash()).map(|known| known.preview.size_bytes);
+        // A rival block is read while it comes, and starts with its best.
+        let first_page =
+            if is_level(context.chain) { 0 } else { self.hasher.hash(&outline.hash()) as u32 };
+        let Some(download) = self.download(id) else { return };
+        *download = Download::Body(Body::new(outline, ids, found, size_bytes, first_page));
         self.note_progress(id, context.now);
         self.deliver_if_whole(id, context);
     }
@@ -228,11 +247,15 @@ impl Blocks {
         context: &mut Context<'_>,
     ) {
         self.stats.transactions_fetched += txs.len() as u64;
-        let checked = self.download(id).map_or(0, |it| it.checked_pages());
-        let Some(Download::Body(body)) = self.download(id) else { return };
+        let Some(fetch) = self.fetches.get_mut(&id) else { return };
+        let checked = fetch.download.checked_pages();
+        let Download::Body(body) = &mut fetch.download else { return };
         let added = body.add(positions, txs, link);
         // Transactions that have not been checked may be junk.
-        if self.download(id).is_some_and(|it| it.checked_pages() > checked) {
+        if fetch.download.checked_pages() > checked {
+            if !self.is_builder {
+                fetch.offer_pages(&self.neighbours, context);
+            }
             self.note_progress(id, context.now);
         }
         let Some(Fetch { download, .. }) = self.fetches.get_mut(&id) else { return };
@@ -242,7 +265,14 @@ impl Blocks {
                 context.outbox.close(liar, CloseReason::Misbehaved("forged block contents"));
             }
             Err(Lie::ShortIds(liar)) => {
-                context.outbox.close(liar, CloseReason::Misbehaved("false short ids"));
+                match liar {
+                    Some(liar) => {
+                        context.outbox.close(liar, CloseReason::Misbehaved("false short ids"))
+                    }
+                    None => tracing::warn!("a builder signed false short ids"),
+                }
+                // A peer's false list may be the one that the builder signed.
+                self.previews.disbelieve(context.chain.tree()[id].hash());
                 start_over(&mut self.setbacks, id, download);
             }
         }
@@ -287,11 +317,9 @@ impl Blocks {
     ) {
         self.is_matching = false;
         self.stats.transactions_matched += found.slots.iter().flatten().count() as u64 - 1;
-        let Some(download) = self.download(id) else { return };
-        let Download::Matching(list) = download else { return };
-        *download = Download::Body(Body::new(list.outline.clone(), Some(list.clone()), found));
-        self.note_progress(id, context.now);
-        self.deliver_if_whole(id, context);
+        let Some(Download::Matching(list)) = self.download(id) else { return };
+        let list = list.clone();
+        self.begin_body(id, list.outline.clone(), Some(list), found, context);
     }
 
     fn deliver_if_whole(&mut self, id: HeaderId, context: &mut Context<'_>) {
@@ -336,6 +364,11 @@ impl Blocks {
     fn download(&mut self, id: HeaderId) -> Option<&mut Download> {
         self.fetches.get_mut(&id).map(|fetch| &mut fetch.download)
     }
+}
+
+/// Whether no known block beats the tip, so that what is fetched is a rival's.
+fn is_level(chain: &Chain) -> bool {
+    chain.tree()[chain.best_header()].height() <= chain.tip().height
 }
 
 /// Forgets what has come of a block, but not how far it got.

@@ -1,19 +1,22 @@
 //! Announcing our tip, and placing the tips of peers in the tree.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::{BlockError, BlockHash, Chain, HeaderId, SignedHeader};
 use ferro_relay::Direction;
-use ferro_wire::blocks::{BlockMessage, BlockRequest, MAX_LOCATOR_HASHES};
+use ferro_wire::blocks::{BlockMessage, BlockRequest, MAX_LOCATOR_HASHES, Preview};
 use ferro_wire::{LinkId, Moment};
 
-use super::neighbour::HeaderSearch;
+use super::neighbour::{HeaderSearch, Neighbour};
 use super::{Blocks, Context, Misbehaviour};
 
 /// The pause between telling one peer and the next, for each transaction in the block: about half
 /// the time that its short id takes at 100 Mbit/s. If all were told at once they would all finish
 /// last. This way the first ones finish early, and serve the others.
 const STAGGER_PER_TX: Duration = Duration::from_nanos(250);
+/// Builders have faster links, and a rescue may wait for their tips.
+const BUILDERS_HASTE: u32 = 8;
 
 impl Blocks {
     /// Makes `block` the tip that peers are told about. The node must have it and all before it.
@@ -35,7 +38,7 @@ impl Blocks {
         }
     }
 
-    fn tell_all(&mut self, context: &mut Context<'_>) {
+    pub(super) fn tell_all(&mut self, context: &mut Context<'_>) {
         self.neighbours.values_mut().for_each(|neighbour| neighbour.needs_our_tip = true);
         self.announce_at = context.now;
         self.advance(context);
@@ -47,22 +50,53 @@ impl Blocks {
         context.outbox.send(link, BlockMessage::Tip { header, pruned_height, is_caught_up });
     }
 
-    /// Tells the peers whose turn has come: outbound ones first.
+    /// Tells the peers whose turn has come: those that need no ids, then builders, then outbound ones.
     pub(super) fn send_announcements(&mut self, context: &mut Context<'_>) {
-        while self.announce_at <= context.now {
-            let untold = self.neighbours.iter_mut().filter(|(_, peer)| peer.needs_our_tip);
-            let next = untold.min_by_key(|(_, peer)| peer.direction == Direction::Inbound);
-            let Some((&link, neighbour)) = next else {
-                self.announce_at = Moment::NEVER;
-                return;
-            };
-            neighbour.needs_our_tip = false;
-            let pause = STAGGER_PER_TX * context.chain.tree()[self.announced].tx_count();
-            if pause >= Duration::from_millis(2) && !neighbour.has(self.announced, context.chain) {
-                self.announce_at = context.now + pause;
-            }
-            self.send_tip(link, context);
+        if self.announce_at > context.now {
+            return;
         }
+        let untold = self.neighbours.iter().filter(|(_, peer)| peer.needs_our_tip);
+        let mut turns = Vec::from_iter(untold.map(|(link, peer)| {
+            let (previews, pause) = self.news_for(*link, peer, context.chain);
+            let rank = (pause.is_some(), !peer.is_builder, peer.direction == Direction::Inbound);
+            (rank, *link, previews, pause)
+        }));
+        turns.sort_by_key(|(rank, ..)| *rank);
+        self.announce_at = Moment::NEVER;
+        for (_, link, previews, pause) in turns {
+            for preview in previews {
+                let known = self.previews.of_mut(preview.outline.hash());
+                known.into_iter().for_each(|known| _ = known.told.insert(link));
+                context.outbox.send(link, BlockMessage::Preview(preview));
+            }
+            self.neighbours.entry(link).and_modify(|peer| peer.needs_our_tip = false);
+            self.send_tip(link, context);
+            if let Some(pause) = pause {
+                return self.announce_at = context.now + pause;
+            }
+        }
+    }
+
+    /// The previews that a peer lacks, and the pause for the ids that it will then want, unless they are few.
+    fn news_for(
+        &self,
+        link: LinkId,
+        peer: &Neighbour,
+        chain: &Chain,
+    ) -> (Vec<Arc<Preview>>, Option<Duration>) {
+        let servable = self.previews.servable(chain, self.announced);
+        let lacked =
+            servable.filter(|(id, known)| !known.told.contains(&link) && !peer.is_past(*id, chain));
+        let previews = Vec::from_iter(lacked.map(|(_, known)| known.preview.clone()));
+        let tip = &chain.tree()[self.announced];
+        let has_tip_ids =
+            self.previews.of(tip.hash()).is_some() || peer.is_past(self.announced, chain);
+        let ids = previews
+            .iter()
+            .map(|preview| preview.outline.tx_count())
+            .chain((!has_tip_ids).then(|| tip.tx_count()));
+        let pause = STAGGER_PER_TX * ids.sum() / if peer.is_builder { BUILDERS_HASTE } else { 1 };
+        (previews, Some(pause).filter(|pause| *pause >= Duration::from_millis(2)))
     }
 
     pub(super) fn handle_tip(

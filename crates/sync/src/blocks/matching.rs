@@ -48,6 +48,15 @@ impl Matches {
         }
     }
 
+    /// Whether a page is all here, and right.
+    pub(super) fn is_page(&self, outline: &Outline, page: u32) -> bool {
+        let slots = self.page(outline, page);
+        outline.is_page(
+            page,
+            prefetch::ahead(slots, |slot| slot.iter().for_each(prefetch::ids)).flatten(),
+        )
+    }
+
     pub(super) fn page(&self, outline: &Outline, page: u32) -> &[Option<Tx>] {
         let range = outline.page_range(page);
         &self.slots[range.start as usize..range.end as usize]
@@ -72,9 +81,8 @@ impl Matching {
             }
         }
         for page in 0..self.outline.page_count() {
-            let slots = found.page(&self.outline, page);
-            let txs = prefetch::ahead(slots, |slot| slot.iter().for_each(prefetch::ids)).flatten();
-            if slots.iter().all(Option::is_some) && !self.outline.is_page(page, txs) {
+            let is_full = found.page(&self.outline, page).iter().all(Option::is_some);
+            if is_full && !found.is_page(&self.outline, page) {
                 found.clear_page(&self.outline, page);
             }
         }

@@ -1,7 +1,7 @@
 //! Spreads blocks and catches up with the chain.
 //!
-//! A node announces its best block by its signed header. Everything else is pulled, in small
-//! pieces, each from one peer:
+//! A node announces its best block by its signed header, and a new one first by its builder's preview, which
+//! saves the first two steps (`previews`). Everything else is pulled, in small pieces, each from one of its `sources`:
 //!
 //! 1. the headers in between, if the parent is unknown (`headers`);
 //! 2. the block's [`Outline`](ferro_chain::Outline), which the header proves;
@@ -28,8 +28,10 @@ mod fetching;
 mod headers;
 mod matching;
 mod neighbour;
+mod previews;
 mod readiness;
 mod serving;
+mod sources;
 #[cfg(test)]
 mod tests;
 mod wait;
@@ -46,11 +48,12 @@ use ferro_wire::{LinkId, Moment};
 
 use client::Pace;
 use far::FarReading;
-use fetching::Fetch;
 use matching::{Matches, Matching};
 use neighbour::Neighbour;
+use previews::Previews;
 pub use readiness::{FAR_BEHIND, Shown, Standing};
 use serving::{Answer, Task};
+use sources::Fetch;
 use wait::Wait;
 
 /// A link that leaves a request unanswered for this long is given up, to make room for a better.
@@ -64,7 +67,9 @@ pub struct Blocks {
     /// The blocks whose download has had to start over, and the most pages that any try checked.
     /// Only a builder's signature can add one.
     setbacks: BTreeMap<HeaderId, usize>,
+    previews: Previews,
     far: FarReading,
+    is_builder: bool,
     is_matching: bool,
     hasher: KeyedHasher,
     announced: HeaderId,
@@ -113,11 +118,13 @@ struct Misbehaviour(&'static str);
 
 impl Blocks {
     /// Starts with no peers. `seed` must be secret.
-    pub fn new(chain: &Chain, seed: u64) -> Self {
+    pub fn new(chain: &Chain, is_builder: bool, seed: u64) -> Self {
         Self {
             neighbours: BTreeMap::new(),
             fetches: BTreeMap::new(),
             setbacks: BTreeMap::new(),
+            previews: Previews::default(),
+            is_builder,
             far: FarReading::default(),
             is_matching: false,
             hasher: KeyedHasher::new(seed),
@@ -151,6 +158,8 @@ impl Blocks {
     /// Forgets a link, and asks others for what it owed.
     pub fn handle_peer_down(&mut self, link: LinkId, context: &mut Context<'_>) {
         if let Some(mut neighbour) = self.neighbours.remove(&link) {
+            self.previews.forget_link(link);
+            self.fetches.values_mut().for_each(|fetch| _ = fetch.pages.remove(&link));
             neighbour.asked.iter_mut().for_each(|ask| Self::release(&mut self.fetches, ask));
             self.advance(context);
         }
@@ -164,11 +173,22 @@ impl Blocks {
         context: &mut Context<'_>,
     ) {
         let Some(neighbour) = self.neighbours.get_mut(&link) else { return };
-        let is_bulk = matches!(message, BlockMessage::Request(BlockRequest::Transactions { .. }));
+        let is_bulk = matches!(
+            message,
+            BlockMessage::Request(
+                BlockRequest::Transactions { .. } | BlockRequest::SignedIds { .. }
+            )
+        );
         let result = match message {
             BlockMessage::Tip { header, pruned_height, is_caught_up } => {
                 (neighbour.pruned_height, neighbour.is_caught_up) = (pruned_height, is_caught_up);
                 self.handle_tip(link, *header, context)
+            }
+            BlockMessage::Preview(preview) => self.handle_preview(link, preview, context),
+            BlockMessage::Pages(..) if neighbour.is_stranger() => return,
+            BlockMessage::Pages(block, pages) => {
+                self.handle_pages(link, block, pages, context.chain);
+                Ok(())
             }
             BlockMessage::Request(request) => self.handle_request(link, request),
             BlockMessage::Response(response) => self.handle_response(link, response, context),
@@ -234,7 +254,7 @@ impl Blocks {
             ]
         });
         let timers = timers.chain([self.announce_at, self.pulse_at(now)]).filter(|at| *at > now);
-        let next_answer = self.next_client().map(|(at, _)| at.max(now));
+        let next_answer = self.next_client(now).map(|(at, _)| at);
         self.wake_at = timers.chain(next_answer).min().unwrap_or(Moment::NEVER);
     }
 
@@ -273,7 +293,7 @@ impl Blocks {
         for (link, neighbour) in &mut self.neighbours {
             if neighbour.due_at(self.grace) <= context.now {
                 neighbour.asked.iter_mut().for_each(|ask| Self::release(&mut self.fetches, ask));
-                neighbour.strike();
+                neighbour.strike(context.now);
                 self.stats.timeouts += 1;
             }
             if !neighbour.asked.is_empty() && neighbour.awaited_since + DEAD_AFTER <= context.now {

@@ -4,17 +4,18 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ferro_chain::{Chain, HeaderId, SignedHeader};
+use ferro_chain::{BlockHash, Chain, HeaderId, SignedHeader};
 use ferro_relay::forks::MAX_FORK_DEPTH;
 use ferro_relay::{Budget, Direction, Peer};
-use ferro_wire::Moment;
-use ferro_wire::blocks::BlockRequest;
+use ferro_wire::blocks::{BlockMessage, BlockRequest};
+use ferro_wire::{LinkId, Moment};
 
+use super::Context;
 use super::client::Client;
 
-/// Unanswered requests on a link. About a megabyte can then be in flight, which is a whole list of
-/// short ids. A peer that sends more is flooding.
-pub(super) const WINDOW: usize = 24;
+/// Unanswered requests on a link. Over two megabytes can then be in flight, which is two seconds of
+/// peak traffic that gossip has yet to bring. A peer that sends more is flooding.
+pub(super) const WINDOW: usize = 48;
 /// After this long a request goes to another peer too, and this one is asked nothing more until it
 /// has caught up. A late answer is still used, so a slow link is slow and no worse.
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
@@ -24,6 +25,8 @@ pub(super) const GRACES: u32 = 3;
 /// How long a peer that could not serve is left alone, for each of its strikes.
 const REST: Duration = Duration::from_millis(500);
 const MAX_STRIKES: u32 = 20;
+/// How long a strike halves the window.
+const SLOW_FOR: Duration = Duration::from_secs(300);
 /// The rate and burst allowed for announced tips that are no higher than the peer's earlier ones.
 /// It stops a flood of old headers, and leaves room for any reorganization.
 const OLD_TIPS: (u64, u64) = (20, 500);
@@ -63,6 +66,7 @@ pub(super) struct Neighbour {
     /// Recent failures. Each good answer takes one away.
     pub(super) strikes: u32,
     pub(super) resting_until: Moment,
+    is_slow_until: Moment,
     pub(super) needs_our_tip: bool,
     pub(super) client: Client,
 }
@@ -102,6 +106,7 @@ impl Neighbour {
             awaited_since: now,
             strikes: 0,
             resting_until: Moment::START,
+            is_slow_until: Moment::START,
             needs_our_tip: false,
             client: Client::default(),
         }
@@ -225,9 +230,23 @@ impl Neighbour {
         now >= self.resting_until && !self.asked.front().is_some_and(|ask| ask.is_overdue)
     }
 
-    /// Whether there is room for a request about a body. One place is kept for headers.
-    pub(super) fn has_window(&self) -> bool {
-        self.asked.len() + 1 < WINDOW
+    /// Sends the `next` requests about a body, up to `window`. One place is kept for headers. A peer that has
+    /// lately been too slow gets half, which a thin link can answer in time.
+    pub(super) fn fill_window(
+        &mut self,
+        link: LinkId,
+        window: usize,
+        block: HeaderId,
+        mut next: impl FnMut(BlockHash) -> Option<BlockRequest>,
+        context: &mut Context<'_>,
+    ) {
+        let window = if context.now < self.is_slow_until { window.min(WINDOW / 2) } else { window };
+        while self.asked.len() + 1 < window
+            && let Some(request) = next(context.chain.tree()[block].hash())
+        {
+            context.outbox.send(link, BlockMessage::Request(request.clone()));
+            self.note_ask(request, Some(block), context.now);
+        }
     }
 
     pub(super) fn note_ask(&mut self, request: BlockRequest, block: Option<HeaderId>, now: Moment) {
@@ -243,13 +262,14 @@ impl Neighbour {
         awaited.map_or(Moment::NEVER, |ask| ask.at + PATIENCE + grace * GRACES)
     }
 
-    pub(super) fn strike(&mut self) {
+    pub(super) fn strike(&mut self, now: Moment) {
+        self.is_slow_until = now + SLOW_FOR;
         self.strikes = (self.strikes + 1).min(MAX_STRIKES);
     }
 
     /// Notes that it did not deliver what it announced.
     pub(super) fn note_unserved(&mut self, now: Moment) {
-        self.strike();
+        self.strike(now);
         self.resting_until = now + REST * self.strikes;
     }
 }

@@ -64,7 +64,8 @@ impl Blocks {
     pub fn awaits_blocks_until(&self, chain: &Chain, now: Moment) -> Option<Moment> {
         let mut neighbours = self.neighbours.values();
         let is_shown = neighbours
-            .any(|it| it.better_block(chain).is_some() || it.search.is_some() && !it.is_stranger());
+            .any(|it| it.better_block(chain).is_some() || it.search.is_some() && !it.is_stranger())
+            || self.previews.coming(chain).next().is_some();
         // If it is our own disk or job that holds things up, the peers are not to be doubted.
         let is_our_delay = self.is_matching_first_try() || !chain.has_room();
         let until = if is_our_delay { Moment::NEVER } else { self.stalls_at(SILENCE) };

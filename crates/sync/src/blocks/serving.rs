@@ -1,9 +1,9 @@
 //! Answering peers' requests: in order, at a bounded rate, and off the main loop if it takes long.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferro_chain::{BlockHash, BlockReader, Chain, HeaderId, SignedHeader, StoreError, prefetch};
-use ferro_relay::Direction;
 use ferro_wire::blocks::{
     BlockMessage, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES, MAX_HEADERS, ShortId,
     batch_range,
@@ -11,11 +11,13 @@ use ferro_wire::blocks::{
 use ferro_wire::{LinkId, Message, Moment};
 
 use super::neighbour::{Neighbour, WINDOW};
+use super::previews::Previews;
+use super::sources::Fetch;
 use super::{BlockJob, Blocks, Context, Misbehaviour, Work};
 
 /// What one peer may make us send, so that asking for old blocks in a loop gains it little.
 const PEER_BYTES_PER_S: u64 = 32 << 20;
-/// What all inbound peers together may, however many links an attacker opens.
+/// What all strangers together may, however many links an attacker opens.
 const INBOUND_BYTES_PER_S: u64 = 96 << 20;
 /// What a relay on the other side of a partition may, while a builder there is fetching too. Only builders
 /// need our branch in a hurry. A full window is still answered within the relay's patience.
@@ -63,28 +65,32 @@ impl Blocks {
         Ok(())
     }
 
-    /// The peer that has been served least, among those with requests, and when it may be.
-    pub(super) fn next_client(&self) -> Option<(Moment, LinkId)> {
-        let waiting = self.neighbours.iter().filter(|(_, neighbour)| {
-            !neighbour.client.requests.is_empty() && !neighbour.client.is_waiting
+    /// The next peer to be served, and when it may be: a builder, or else the one that has been served least.
+    /// Builders are few, and wait neither for the others' rate nor for their jobs.
+    pub(super) fn next_client(&self, now: Moment) -> Option<(Moment, LinkId)> {
+        let waiting = self.neighbours.iter().filter(|(_, peer)| {
+            !peer.client.requests.is_empty()
+                && !peer.client.is_waiting
+                && (peer.is_builder || self.serving_jobs < MAX_JOBS)
         });
-        let turns = waiting.map(|(link, neighbour)| {
-            let own = neighbour.client.pace.0;
-            let is_inbound = neighbour.direction == Direction::Inbound;
-            (if is_inbound { own.max(self.inbound_pace.0) } else { own }, own, *link)
+        let turns = waiting.map(|(link, peer)| {
+            let (own, shared) =
+                (peer.client.pace.0, if peer.is_stranger() { self.inbound_pace.0 } else { now });
+            (own.max(shared).max(now), !peer.is_builder, own, *link)
         });
-        turns.min().filter(|_| self.serving_jobs < MAX_JOBS).map(|(at, _, link)| (at, link))
+        turns.min().map(|(at, .., link)| (at, link))
     }
 
     pub(super) fn serve(&mut self, context: &mut Context<'_>) {
         let mut served_bytes = 0;
         while served_bytes < SLICE_BYTES
-            && let Some((_, link)) = self.next_client().filter(|(at, _)| *at <= context.now)
+            && let Some((_, link)) =
+                self.next_client(context.now).filter(|(at, _)| *at <= context.now)
         {
             let Some(neighbour) = self.neighbours.get_mut(&link) else { return };
             let requests = &mut neighbour.client.requests;
-            let mut tasks =
-                std::iter::from_fn(|| Some(Task::new(requests.pop_front()?, context.chain)));
+            let stock = (&*context.chain, &self.previews, &self.fetches);
+            let mut tasks = std::iter::from_fn(|| Some(Task::new(requests.pop_front()?, stock)));
             let Some(first) = tasks.next() else { return };
             if first.is_quick() {
                 let answer = first.run();
@@ -116,7 +122,7 @@ impl Blocks {
         neighbour.client.fetches_until = context.now + BUILDER_FETCHES_FOR;
         for Answer { message, cost_bytes } in answers {
             neighbour.client.pace.charge(cost_bytes, bytes_per_s, context.now);
-            if neighbour.direction == Direction::Inbound {
+            if neighbour.is_stranger() {
                 self.inbound_pace.charge(cost_bytes, INBOUND_BYTES_PER_S, context.now);
             }
             context.outbox.send(link, message);
@@ -125,7 +131,10 @@ impl Blocks {
 }
 
 impl Task {
-    fn new(request: BlockRequest, chain: &Chain) -> Self {
+    fn new(
+        request: BlockRequest,
+        (chain, previews, fetches): (&Chain, &Previews, &BTreeMap<HeaderId, Fetch>),
+    ) -> Self {
         let reader = |hash| chain.reader(chain.tree().find(&hash)?);
         let task = match request {
             BlockRequest::Headers { locator, target } => {
@@ -136,9 +145,17 @@ impl Task {
             BlockRequest::ShortIds { block, batch } => {
                 reader(block).map(|reader| Self::ShortIds(reader, batch))
             }
-            BlockRequest::Transactions { block, positions } => {
-                reader(block).map(|reader| Self::Transactions(reader, positions))
+            BlockRequest::SignedIds { block, batch, hash } => {
+                previews.batch(block, batch, hash).map(BlockResponse::ShortIds).map(Self::Answered)
             }
+            BlockRequest::Transactions { block, positions } => match reader(block) {
+                Some(reader) => Some(Self::Transactions(reader, positions)),
+                None => chain
+                    .tree()
+                    .find(&block)
+                    .and_then(|id| arrived(fetches.get(&id)?, &positions))
+                    .map(Self::Answered),
+            },
         };
         task.unwrap_or(Self::Answered(BlockResponse::Unavailable))
     }
@@ -208,6 +225,20 @@ fn short_ids(
         }
     }
     Ok(BlockResponse::ShortIds(ids))
+}
+
+/// Answers from the checked pages of a block that is still on its way.
+fn arrived(fetch: &Fetch, positions: &[u32]) -> Option<BlockResponse> {
+    let (mut txs, mut bytes) = (Vec::new(), 0);
+    for position in positions {
+        let tx = fetch.download.checked_tx(*position)?;
+        bytes += tx.bytes().len();
+        txs.push(tx.clone());
+        if bytes >= FULL_RESPONSE_BYTES {
+            break;
+        }
+    }
+    Some(BlockResponse::Transactions(txs))
 }
 
 fn transactions(reader: &BlockReader, positions: &[u32]) -> Result<BlockResponse, StoreError> {

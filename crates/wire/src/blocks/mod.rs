@@ -1,13 +1,15 @@
 //! The messages about blocks, and their bytes.
 
+mod preview;
 mod short_id;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
-use ferro_chain::{BlockHash, MAX_BLOCK_TXS, Outline, SignedHeader, Tx};
+use ferro_chain::{BlockHash, MAX_BLOCK_TXS, Outline, PAGE_TXS, SignedHeader, Tx};
 
+pub use self::preview::{BatchHash, Preview};
 pub use self::short_id::ShortId;
 use crate::{Lane, Reader, WireError, Writer};
 
@@ -39,6 +41,10 @@ pub enum BlockMessage {
     Request(BlockRequest),
     /// The answer to the oldest unanswered request.
     Response(BlockResponse),
+    /// The sender can serve these short ids, although it may not have the block yet.
+    Preview(Arc<Preview>),
+    /// The sender can serve these pages of a block that it is still fetching.
+    Pages(BlockHash, Vec<u16>),
 }
 
 /// What a node may ask about the blocks that its peer has announced.
@@ -59,6 +65,15 @@ pub enum BlockRequest {
         block: BlockHash,
         /// Which batch, from 0.
         batch: u16,
+    },
+    /// The same, from the sender of a preview.
+    SignedIds {
+        /// The block.
+        block: BlockHash,
+        /// Which batch, from 0.
+        batch: u16,
+        /// What the answer must hash to. A builder may have signed several previews.
+        hash: BatchHash,
     },
     /// Some of a block's transactions.
     Transactions {
@@ -107,12 +122,7 @@ impl BlockMessage {
                 positions: read_positions(reader)?,
             }),
             5 => Self::Response(BlockResponse::Headers(reader.list(MAX_HEADERS, header)?)),
-            6 => {
-                let len = reader.u32()?;
-                let outline = Outline::decode(reader.bytes(len as usize)?);
-                let outline = outline.map_err(|_| WireError::Invalid("outline"))?;
-                Self::Response(BlockResponse::Outline(Arc::new(outline)))
-            }
+            6 => Self::Response(BlockResponse::Outline(read_outline(reader)?)),
             7 => Self::Response(BlockResponse::ShortIds(
                 reader.list(IDS_PER_BATCH as usize, |reader| reader.array().map(ShortId))?,
             )),
@@ -120,6 +130,16 @@ impl BlockMessage {
                 reader.list(MAX_REQUESTED_TXS, Reader::tx)?,
             )),
             9 => Self::Response(BlockResponse::Unavailable),
+            10 => Self::Request(BlockRequest::SignedIds {
+                block: hash(reader)?,
+                batch: reader.u16()?,
+                hash: BatchHash(reader.array()?),
+            }),
+            11 => Self::Preview(Arc::new(Preview::read(reader)?)),
+            12 => Self::Pages(
+                hash(reader)?,
+                reader.list((MAX_BLOCK_TXS / PAGE_TXS) as usize, Reader::u16)?,
+            ),
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -147,10 +167,7 @@ impl BlockMessage {
             Self::Response(BlockResponse::Headers(headers)) => {
                 writer.u8(5).list(headers, |writer, header| writer.bytes(&header.encode()))
             }
-            Self::Response(BlockResponse::Outline(outline)) => {
-                let bytes = outline.encode();
-                writer.u8(6).u32(bytes.len() as u32).bytes(&bytes)
-            }
+            Self::Response(BlockResponse::Outline(outline)) => write_outline(writer.u8(6), outline),
             Self::Response(BlockResponse::ShortIds(ids)) => {
                 writer.u8(7).list(ids, |writer, id| writer.bytes(&id.0))
             }
@@ -158,13 +175,22 @@ impl BlockMessage {
                 writer.u8(8).list(txs, |writer, tx| writer.bytes(tx.bytes()))
             }
             Self::Response(BlockResponse::Unavailable) => writer.u8(9),
+            Self::Request(BlockRequest::SignedIds { block, batch, hash }) => {
+                writer.u8(10).bytes(block.as_ref()).u16(*batch).bytes(&hash.0)
+            }
+            Self::Preview(preview) => preview.write(writer.u8(11)),
+            Self::Pages(block, pages) => {
+                writer.u8(12).bytes(block.as_ref()).list(pages, |writer, page| writer.u16(*page))
+            }
         };
     }
 
     /// Responses share one lane, small ones too, because they must stay in order.
     pub(crate) fn lane(&self) -> Lane {
         match self {
-            Self::Tip { .. } | Self::Request(_) => Lane::Tip,
+            Self::Tip { .. } | Self::Request(_) | Self::Preview(_) | Self::Pages(..) => {
+                Lane::Tip
+            }
             Self::Response(_) => Lane::Bulk,
         }
     }
@@ -174,6 +200,17 @@ impl BlockMessage {
 pub fn batch_range(batch: u16, tx_count: u32) -> Range<u32> {
     let start = u32::from(batch) * IDS_PER_BATCH;
     start.min(tx_count)..(start + IDS_PER_BATCH).min(tx_count)
+}
+
+fn read_outline(reader: &mut Reader<'_>) -> Result<Arc<Outline>, WireError> {
+    let len = reader.u32()?;
+    let outline = Outline::decode(reader.bytes(len as usize)?);
+    outline.map(Arc::new).map_err(|_| WireError::Invalid("outline"))
+}
+
+fn write_outline<'a, W: Writer>(writer: &'a mut W, outline: &Outline) -> &'a mut W {
+    let bytes = outline.encode();
+    writer.u32(bytes.len() as u32).bytes(&bytes)
 }
 
 /// Each position is written as the number of positions skipped since the one before.

@@ -157,7 +157,7 @@ impl World {
                 BlockResponse::Headers(headers.into_iter().rev().collect())
             }
             BlockRequest::Outline(hash) => BlockResponse::Outline(find(hash)?.outline().clone()),
-            BlockRequest::ShortIds { block, .. } => {
+            BlockRequest::ShortIds { block, .. } | BlockRequest::SignedIds { block, .. } => {
                 let txs = find(block)?.txs().iter();
                 BlockResponse::ShortIds(
                     txs.map(|tx| ferro_wire::blocks::ShortId::new(block, tx)).collect(),

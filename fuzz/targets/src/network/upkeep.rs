@@ -6,6 +6,7 @@ use ferro_chain::BuilderKey;
 use ferro_linearize::{Band, FeeRate};
 use ferro_pool::{Reason, Refusal};
 use ferro_wire::Message;
+use ferro_wire::blocks::{BlockMessage, Preview};
 use ferro_wire::carry::{
     Body, CarryMessage, Finding, Key, MAX_HOPS, Request, Statement, digest_of,
 };
@@ -51,7 +52,8 @@ impl World {
     }
 
     fn neighbours_message(&mut self, choices: &mut Choices) -> Message {
-        match choices.below(6) {
+        match choices.below(8) {
+            6 | 7 => self.early_block_message(choices).into(),
             4 => SnapshotMessage::WantOffer(choices.number() as u32).into(),
             5 => SnapshotMessage::WantPiece([choices.byte(); 32]).into(),
             0 => GossipMessage::Behind.into(),
@@ -59,6 +61,23 @@ impl World {
             2 => self.request(choices).into(),
             _ => self.heartbeat_message(choices).into(),
         }
+    }
+
+    /// What is said of a block before it is whole. The ids of a preview may be false.
+    fn early_block_message(&self, choices: &mut Choices) -> BlockMessage {
+        let block = choices.pick(&self.blocks).expect("there is genesis");
+        let mut ids = Preview::ids_of(block).to_vec();
+        match choices.below(3) {
+            0 => {
+                return BlockMessage::Pages(
+                    block.hash(),
+                    choices.list(4, |choices| choices.number() as u16),
+                );
+            }
+            1 => ids.reverse(),
+            _ => {}
+        }
+        BlockMessage::Preview(Preview::sign(block, &ids, &self.puppets_key()).into())
     }
 
     pub(super) fn heartbeat_message(&self, choices: &mut Choices) -> HeartbeatMessage {

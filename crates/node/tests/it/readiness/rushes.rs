@@ -14,6 +14,7 @@ const RELAY: usize = 1;
 fn far_relay() -> Rig {
     let mut rig = chain_of(layout(1, 1, &[(RELAY, 0)]), 1);
     rig.run_s(60);
+    rig.carries_previews = false;
     rig.delay = Duration::from_millis(700);
     rig
 }
@@ -89,6 +90,7 @@ fn far_relay_off_by(error_ms: i64) -> Rig {
     rig.hosts[RELAY].clock_error_ms = error_ms;
     rig.restart(RELAY);
     rig.run_s(60);
+    rig.carries_previews = false;
     rig.delay = Duration::from_millis(700);
     rig
 }
@@ -109,6 +111,7 @@ fn a_neighbour_that_is_slow_to_follow_is_not_taken_for_a_fork() {
     for (blocks, gap_ms, delay_ms) in [(1, 10_000, 1_500), (120, 300, 700)] {
         let mut rig = chain_of(layout(2, 0, &[(1, 0)]), 1);
         rig.run_s(60);
+        rig.carries_previews = false;
         rig.delay = Duration::from_millis(delay_ms);
         for _ in 0..blocks {
             rig.mine(0, 1);

@@ -15,6 +15,7 @@ use ferro_node::{
     Urgency,
 };
 use ferro_relay::{CloseReason, LinkAction};
+use ferro_wire::blocks::BlockMessage;
 use ferro_wire::carry::CarryMessage;
 use ferro_wire::courier::CourierMessage;
 use ferro_wire::gossip::GossipMessage;
@@ -40,6 +41,8 @@ pub struct Rig {
     pub carries_gossip: bool,
     pub carries_parcels: bool,
     pub carries_heartbeats: bool,
+    /// With a preview, an empty block takes no round trip to fetch.
+    pub carries_previews: bool,
     /// If this is set, links of this purpose lose every offer of a courier.
     pub drops_offers_on: Option<Purpose>,
     /// If this is set, it sees what carriers pass from one host to another, may change it, and says whether it arrives.
@@ -136,6 +139,7 @@ impl Rig {
             carries_gossip: true,
             carries_parcels: true,
             carries_heartbeats: true,
+            carries_previews: true,
             tamper: None,
             drops_offers_on: None,
             liar: None,
@@ -385,6 +389,7 @@ impl Rig {
                             || purpose.is_some() && purpose == self.drops_offers_on
                     }
                     Message::Heartbeat(_) => !self.carries_heartbeats,
+                    Message::Block(BlockMessage::Preview(_)) => !self.carries_previews,
                     _ => false,
                 };
                 if let Some(&(to, link)) = self.links.get(&(host, link)).filter(|_| !is_dropped) {

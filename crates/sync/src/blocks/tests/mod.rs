@@ -1,6 +1,7 @@
 //! The block protocol among honest nodes. `hostile` has the rest.
 
 mod hostile;
+mod previews;
 mod rig;
 
 use ferro_chain::ChainView;
@@ -53,7 +54,7 @@ fn the_largest_transactions_travel_one_to_a_message() {
     assert_eq!((net.height(1), net.nodes[1].blocks.stats().transactions_fetched), (1, 8));
 }
 
-/// Seven fit an answer, and the window holds 23 answers.
+/// Seven fit an answer, and the window holds 47 answers.
 #[test]
 fn a_few_hundred_large_transactions_that_a_pool_lacks_come_in_few_round_trips() {
     let large = |coin| TxBuilder::new([Utxo::genesis(coin)]).witness_pad(7_000).build();
@@ -205,5 +206,5 @@ fn a_body_that_comes_in_full_uses_every_outbound_peer() {
         assert_eq!(net.nodes[0].blocks.stats().transactions_fetched, 23_000);
         count.unwrap()
     };
-    assert_eq!([1, 4].map(round_trips), [10, 4]);
+    assert_eq!([1, 4].map(round_trips), [7, 4]);
 }

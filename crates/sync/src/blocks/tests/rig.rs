@@ -10,7 +10,7 @@ use ferro_chain::{
     StandInVerifier, Tx,
 };
 use ferro_relay::{CloseReason, Direction, LinkAction, Outbox, Peer};
-use ferro_wire::blocks::BlockMessage;
+use ferro_wire::blocks::{BlockMessage, Preview, ShortId};
 use ferro_wire::{LinkId, MAX_MESSAGE_BYTES, Message, Moment, NodeId, Purpose};
 
 use crate::blocks::{Blocks, Context};
@@ -26,6 +26,7 @@ pub struct Node {
     pub blocks: Blocks,
     pub pool: Vec<Tx>,
     pub received_bytes: usize,
+    pub sent_bytes: usize,
     pub tamper: Tamper,
     /// How much later than usual its messages arrive.
     pub lag: Duration,
@@ -48,7 +49,10 @@ pub struct Net {
 
 impl Net {
     pub fn new(count: usize) -> Self {
-        let nodes: Vec<Node> = (0..count).map(|_| Node::new(None)).collect();
+        let mut nodes: Vec<Node> = (0..count).map(|_| Node::new(None)).collect();
+        for (seed, node) in (1..).zip(&mut nodes) {
+            node.blocks = Blocks::new(&node.chain, false, seed);
+        }
         let key = BuilderKey::new(&SECRET, nodes[0].chain.params()).unwrap();
         let (closed, links, in_flight) = Default::default();
         Self { nodes, now: Moment::START, closed, key, links, in_flight, sent: 0 }
@@ -98,6 +102,20 @@ impl Net {
             self.drive(*node, Blocks::advance);
         }
         block
+    }
+
+    /// Has a node make a block as a builder does, with a preview of the ids as `bend` leaves them.
+    pub fn publish(&mut self, node: usize, txs: Vec<Tx>, bend: impl FnOnce(&mut [ShortId])) {
+        let block = self.draft(node, txs).assemble(&self.key).unwrap();
+        let mut ids = Preview::ids_of(&block);
+        bend(Arc::make_mut(&mut ids));
+        self.nodes[node].blocks.add_own_preview(
+            Preview::sign(&block, &ids, &self.key),
+            ids,
+            self.now,
+        );
+        self.nodes[node].chain.add_block(block.into(), Default::default()).unwrap();
+        self.drive(node, Blocks::advance);
     }
 
     pub fn send(&mut self, from: usize, link: u64, message: BlockMessage) {
@@ -156,6 +174,7 @@ impl Net {
                 Message::Block(message).encode(&mut bytes);
                 assert!(bytes.len() <= MAX_MESSAGE_BYTES);
                 self.sent += 1;
+                self.nodes[index].sent_bytes += bytes.len();
                 let arrives_at = self.now + ONE_WAY + self.nodes[index].lag;
                 self.in_flight.insert((arrives_at, self.sent), (other, link, bytes));
             }
@@ -177,10 +196,11 @@ impl Node {
         )
         .unwrap();
         Self {
-            blocks: Blocks::new(&chain, 1),
+            blocks: Blocks::new(&chain, false, 1),
             chain,
             pool: Vec::new(),
             received_bytes: 0,
+            sent_bytes: 0,
             tamper: Box::new(Some),
             lag: Duration::ZERO,
             is_builder: false,
