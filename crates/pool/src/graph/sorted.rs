@@ -27,15 +27,28 @@ impl<K: Ord + Copy> SortedSet<K> {
             return false;
         }
         if self.pages[number].len() == PAGE_LEN {
-            let mut upper = Vec::with_capacity(PAGE_LEN);
-            upper.extend(self.pages[number].drain(PAGE_LEN / 2..));
-            self.fences.insert(number, upper[0]);
-            self.pages.insert(number + 1, upper);
+            self.make_room(number);
             return self.insert(key);
         }
         self.pages[number].insert(at, key);
         self.len += 1;
         true
+    }
+
+    /// Moves keys from a full page to the one before, or else splits it. Chunks of one feerate come in their
+    /// order, so splitting alone would leave every page behind them half empty.
+    fn make_room(&mut self, number: usize) {
+        if let [.., before, page] = &mut self.pages[..=number]
+            && before.len() <= PAGE_LEN * 3 / 4
+        {
+            before.extend(page.drain(..FILLED_LEN - before.len()));
+            self.fences[number - 1] = page[0];
+            return;
+        }
+        let mut upper = Vec::with_capacity(PAGE_LEN);
+        upper.extend(self.pages[number].drain(PAGE_LEN / 2..));
+        self.fences.insert(number, upper[0]);
+        self.pages.insert(number + 1, upper);
     }
 
     /// Returns whether it was there.
