@@ -152,8 +152,8 @@ impl Node {
         self.chain.need_bodies_from(self.saved.lowest_undone_height());
         self.chain.set_starting(!self.has_started());
         let (mut listing, mut is_unfinished) = (self.following.listing.take(), false);
-        let mut pooled = || {
-            let txs = self.pool.advance_listing(listing.get_or_insert_default());
+        let mut pooled = |price| {
+            let txs = self.pool.advance_listing(listing.get_or_insert_default(), price);
             is_unfinished = txs.is_none();
             txs
         };

@@ -162,8 +162,8 @@ fn read_nonce(reader: &mut Reader<'_>) -> Result<Nonce, WireError> {
 }
 
 fn write_report<'w, W: Writer>(writer: &'w mut W, report: &Report) -> &'w mut W {
-    for FeeRate { fee, size } in [report.floor, report.next_block] {
-        writer.varint(fee.cast_unsigned()).varint(size.into());
+    for feerate in [report.floor, report.next_block] {
+        write_feerate(writer, feerate);
     }
     report.backlog.iter().fold(writer, |writer, band| writer.u16(band.number()))
 }
@@ -181,7 +181,11 @@ fn read_report(reader: &mut Reader<'_>) -> Result<Report, WireError> {
     Ok(report)
 }
 
-fn read_feerate(reader: &mut Reader<'_>) -> Result<FeeRate, WireError> {
+pub(crate) fn write_feerate<W: Writer>(writer: &mut W, FeeRate { fee, size }: FeeRate) -> &mut W {
+    writer.varint(fee.cast_unsigned()).varint(size.into())
+}
+
+pub(crate) fn read_feerate(reader: &mut Reader<'_>) -> Result<FeeRate, WireError> {
     match (reader.varint()?.try_into(), reader.varint()?.try_into()) {
         (Ok(fee), Ok(size @ 1..)) => Ok(FeeRate::new(fee, size)),
         _ => Err(WireError::Invalid("feerate")),

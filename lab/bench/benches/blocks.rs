@@ -18,6 +18,7 @@ use ferro_pool::{Limits, Listing, Options, Pool, TemplateDraft};
 use ferro_relay::{Direction, LinkAction, Outbox, Peer};
 use ferro_store::DiskChainStore;
 use ferro_sync::blocks::{Blocks, Context};
+use ferro_wire::blocks::Preview;
 use ferro_wire::{LinkId, Message, Moment, NodeId, Purpose};
 use ferro_workload::{FIRST_ATTACKER_COIN, Profile, Terrain, Workload};
 
@@ -126,6 +127,12 @@ fn fetch(relay: &mut End, pool: &Pool, block: Block, stages: &mut Stages) -> usi
     for id in tree.path(ferro_chain::HeaderId::GENESIS, relay.chain.tip_id()) {
         peer.chain.add_header(tree[id].header()).expect("the relay took it");
     }
+    let key = BuilderKey::new(&SECRET, relay.chain.params()).expect("it is listed");
+    stages.time("builder, job: preview", || {
+        let ids = Preview::ids_of(&block);
+        let preview = Preview::sign(&block, &ids, pool.first_left_out(), &key);
+        peer.blocks.add_own_preview(preview, ids, Moment::START);
+    });
     let id = peer.chain.add_block(Arc::new(block), Default::default()).expect("it is signed");
     let now = Moment::START + INTERVAL;
     peer.drive(now, 0, |blocks, context| blocks.announce(id, context));
@@ -140,16 +147,17 @@ fn fetch(relay: &mut End, pool: &Pool, block: Block, stages: &mut Stages) -> usi
         stages.time("peer: serve", || {
             peer.receive(now, 0, &mut relay.outbox);
             peer.drive(now, 0, Blocks::advance);
-            while let Some(job) = peer.blocks.poll_job(&peer.chain, || None) {
+            while let Some(job) = peer.blocks.poll_job(&peer.chain, |_| None) {
                 peer.drive(now, 0, |blocks, context| blocks.finish(job.run(), context));
             }
         });
         received_bytes +=
             stages.time("main loop: messages", || relay.receive(now, pool.len(), &mut peer.outbox));
         let mut listing = Listing::default();
-        let mut list =
-            || stages.time("main loop: list the pool", || pool.advance_listing(&mut listing));
-        let pooled = || std::iter::repeat_with(&mut list).find_map(|txs| txs);
+        let mut list = |price| {
+            stages.time("main loop: list the pool", || pool.advance_listing(&mut listing, price))
+        };
+        let pooled = |price| std::iter::repeat_with(|| list(price)).find_map(|txs| txs);
         if let Some(job) = relay.blocks.poll_job(&relay.chain, pooled) {
             let outcome = stages.time("job: match", || job.run());
             stages.time("main loop: messages", || {

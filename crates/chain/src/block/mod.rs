@@ -37,6 +37,8 @@ pub struct Block {
     size: u64,
     weight: u64,
     input_count: usize,
+    /// Noted in passing, since each look at all the transactions is as many cache misses.
+    vsizes: Vec<u32>,
     index: OnceLock<BlockIndex>,
 }
 
@@ -56,12 +58,14 @@ impl Block {
     pub fn from_pages(outline: Arc<Outline>, txs: Vec<Tx>) -> Self {
         let framing = (Header::SIZE + VarInt::from(txs.len()).size()) as u64;
         let (mut size, mut weight, mut input_count) = (framing, 4 * framing, 0);
+        let mut vsizes = Vec::with_capacity(txs.len());
         for tx in prefetch::with_ids(&txs) {
+            vsizes.push(tx.vsize());
             size += u64::from(tx.size());
             weight += u64::from(tx.weight());
             input_count += tx.input_count();
         }
-        Self { outline, txs, size, weight, input_count, index: OnceLock::new() }
+        Self { outline, txs, size, weight, input_count, vsizes, index: OnceLock::new() }
     }
 
     /// Reads a block in Bitcoin's encoding, and signs it. As in Bitcoin Core's `submitblock`, a
@@ -163,6 +167,11 @@ impl Block {
     /// The coin that output `vout` of the transaction at `position` becomes at `height`.
     pub(crate) fn coin(&self, position: u32, vout: u32, height: u32) -> Option<Coin> {
         self.txs[position as usize].coin(vout, height)
+    }
+
+    /// The size of each transaction, in vbytes.
+    pub(crate) fn vsizes(&self) -> &[u32] {
+        &self.vsizes
     }
 
     /// Whether two inputs spend the same output. A repeated transaction is a case of that.

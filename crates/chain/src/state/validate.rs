@@ -79,12 +79,14 @@ impl Validator<'_> {
         witnesses.finish()?;
 
         let mut tally = FeeTally::with_capacity(txs.len());
-        for (position, tx) in prefetch::with_ids(txs).enumerate().skip(1) {
-            // A pool's own limit is a setting.
-            check_size(tx)?;
+        for (position, &vsize) in block.vsizes().iter().enumerate().skip(1) {
+            // A pool's own limit is a setting. No transaction has over four bytes for each vbyte.
+            if vsize > MAX_TX_BYTES / 4 {
+                check_size(&txs[position])?;
+            }
             // The tally leaves out the coinbase, whose spender has been refused.
             let parents = block.parents_of(position).filter_map(|parent| parent?.checked_sub(1));
-            tally.push(fees_sat[position], tx.vsize(), parents);
+            tally.push(fees_sat[position], vsize, parents);
         }
         Ok(tally.prices(self.block_vbytes))
     }

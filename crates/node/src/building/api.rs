@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use ferro_chain::{Block, BlockError, BlockHash, BuilderKey, Draft, Script, Trial, Tx};
+use ferro_linearize::FeeRate;
 use ferro_wire::blocks::{Preview, ShortId};
 
 /// A change to the chain. The reply comes when the tip, the pool and the disk have all followed.
@@ -51,6 +52,8 @@ pub enum BlockRefusal {
 pub struct Assembly {
     pub(super) source: Source,
     pub(super) key: BuilderKey,
+    /// See [`Preview::price`].
+    pub(super) price: FeeRate,
     /// Present if the chain will never see the block, and so not validate it.
     pub(super) trial: Option<Trial>,
 }
@@ -83,7 +86,7 @@ impl Assembly {
         match self.trial.map_or(Ok(None), |trial| trial.fault_of(&block)) {
             Ok(None) => {
                 let ids = Preview::ids_of(&block);
-                let preview = Preview::sign(&block, &ids, &self.key);
+                let preview = Preview::sign(&block, &ids, self.price, &self.key);
                 Ok(Box::new(Assembled { block: Arc::new(block), preview, ids }))
             }
             Ok(Some(fault)) => Err(fault.into()),

@@ -14,6 +14,7 @@ use ferro_chain::{
     Block, BlockError, BlockHash, BuilderKey, ChainParams, ChainView, Checked, CheckedTxs, Draft,
     HeaderId, InvalidateError, Script,
 };
+use ferro_linearize::FeeRate;
 use ferro_pool::{Template, TemplateDraft};
 use ferro_relay::gossip::Heard;
 use ferro_sync::readiness::PAUSE;
@@ -321,7 +322,11 @@ impl Node {
         let key = self.orders.key.clone()?;
         let is_tried =
             matches!(self.orders.queue[0].call, BlockCall::Generate { submit: false, .. });
-        let assembly = Assembly { source, key, trial: is_tried.then(|| self.chain.trial()) };
+        let price = match self.orders.queue[0].call {
+            BlockCall::Generate { txs: None, .. } => self.pool.first_left_out(),
+            _ => FeeRate::new(0, 1),
+        };
+        let assembly = Assembly { source, key, price, trial: is_tried.then(|| self.chain.trial()) };
         self.outputs.push_back(Output::Job(Job::Assemble(Box::new(assembly))));
         self.orders.stage =
             if is_tried { Stage::Trying(self.chain.tip_id()) } else { Stage::Assembling };

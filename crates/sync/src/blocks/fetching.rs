@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ferro_chain::{BlockHash, BlockReader, Chain, ChainView, Checked, HeaderId, Outline, Tx};
+use ferro_linearize::FeeRate;
 use ferro_relay::CloseReason;
 use ferro_wire::blocks::{BatchHash, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES, ShortId};
 use ferro_wire::{LinkId, Moment};
@@ -18,7 +19,7 @@ use super::{Blocks, Context, Misbehaviour};
 const MAX_BLOCKS_AHEAD: u32 = 64;
 /// Later blocks wait while earlier ones add up to this, so a gap cannot fill the memory.
 const MAX_TXS_AHEAD: u32 = 200_000;
-const MAX_BYTES_AHEAD: u64 = 64 << 20;
+const MAX_BYTES_AHEAD: u64 = 32 << 20;
 /// Blocks that our disk has lost are fetched again this many at a time.
 const MAX_LOST_BLOCKS: usize = 2;
 /// A block this many times smaller than the pool is cheaper to download than to look for.
@@ -290,7 +291,7 @@ impl Blocks {
     pub(super) fn plan_matching(
         &mut self,
         chain: &Chain,
-        pooled: impl FnOnce() -> Option<Vec<(Tx, Checked)>>,
+        pooled: impl FnOnce(FeeRate) -> Option<Vec<(Tx, Checked)>>,
     ) -> Option<(HeaderId, Matching)> {
         if self.is_matching {
             return None;
@@ -300,7 +301,8 @@ impl Blocks {
             let list = list.is_whole().then(|| list.clone())?;
             Some((*id, &mut fetch.download, list))
         })?;
-        let pooled = pooled()?;
+        let preview = self.previews.of(list.outline.hash());
+        let pooled = pooled(preview.map_or(FeeRate::new(0, 1), |known| known.preview.price))?;
         *download = Download::Matching(list.clone());
         let IdList { outline, ids, .. } = list;
         self.is_matching = true;

@@ -42,6 +42,7 @@ use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{Chain, Checked, HeaderId, Tx};
+use ferro_linearize::FeeRate;
 use ferro_relay::{CloseReason, Outbox, Peer};
 use ferro_wire::blocks::{BlockMessage, BlockRequest};
 use ferro_wire::{LinkId, Moment};
@@ -199,12 +200,12 @@ impl Blocks {
         if is_bulk { self.serve_soon(context.now) } else { self.advance(context) }
     }
 
-    /// The next piece of long work, if any. `pooled` lists the pool's transactions, and is called
+    /// The next piece of long work, if any. `pooled` lists what the pool has at a price, and is called
     /// only when a block is to be matched against them. If it has no list yet, poll again.
     pub fn poll_job(
         &mut self,
         chain: &Chain,
-        pooled: impl FnOnce() -> Option<Vec<(Tx, Checked)>>,
+        pooled: impl FnOnce(FeeRate) -> Option<Vec<(Tx, Checked)>>,
     ) -> Option<BlockJob> {
         self.jobs.pop_front().or_else(|| {
             let (id, matching) = self.plan_matching(chain, pooled)?;

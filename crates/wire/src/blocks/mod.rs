@@ -188,9 +188,7 @@ impl BlockMessage {
     /// Responses share one lane, small ones too, because they must stay in order.
     pub(crate) fn lane(&self) -> Lane {
         match self {
-            Self::Tip { .. } | Self::Request(_) | Self::Preview(_) | Self::Pages(..) => {
-                Lane::Tip
-            }
+            Self::Tip { .. } | Self::Request(_) | Self::Preview(_) | Self::Pages(..) => Lane::Tip,
             Self::Response(_) => Lane::Bulk,
         }
     }

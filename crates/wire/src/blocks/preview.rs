@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use ferro_chain::hashing::sha256;
 use ferro_chain::{Block, BuilderKey, ChainParams, Outline, prefetch};
+use ferro_linearize::FeeRate;
 
 use super::{IDS_PER_BATCH, ShortId, read_outline, write_outline};
+use crate::heartbeat::{read_feerate, write_feerate};
 use crate::{Reader, WireError, Writer};
 
 const DOMAIN: &[u8] = b"ferrocoin preview";
@@ -23,6 +25,8 @@ pub struct Preview {
     pub outline: Arc<Outline>,
     /// The block's length. It only guides how much is asked for at once.
     pub size_bytes: u32,
+    /// Hardly any transaction without relatives in it pays less, so cheaper ones need not be searched.
+    pub price: FeeRate,
     /// One for each batch.
     pub batches: Vec<BatchHash>,
     /// By the builder that signed the header.
@@ -49,10 +53,11 @@ impl Preview {
     }
 
     /// Vouches that `ids` are those of `block`.
-    pub fn sign(block: &Block, ids: &[ShortId], key: &BuilderKey) -> Self {
+    pub fn sign(block: &Block, ids: &[ShortId], price: FeeRate, key: &BuilderKey) -> Self {
         let unsigned = Self {
             outline: block.outline().clone(),
             size_bytes: block.size().try_into().unwrap_or(u32::MAX),
+            price,
             batches: BatchHash::of_each(ids),
             signature: [0; 64],
         };
@@ -65,25 +70,26 @@ impl Preview {
     }
 
     fn signed_bytes(&self) -> Vec<u8> {
-        let (hash, size) = (self.outline.hash(), self.size_bytes.to_le_bytes());
-        let mut bytes = [DOMAIN, hash.as_ref(), &size].concat();
-        bytes.extend(self.batches.iter().flat_map(|batch| batch.0));
+        let mut bytes = [DOMAIN, self.outline.hash().as_ref()].concat();
+        self.write_signed(&mut bytes);
         bytes
     }
 
+    fn write_signed<'a, W: Writer>(&self, writer: &'a mut W) -> &'a mut W {
+        write_feerate(writer.u32(self.size_bytes), self.price);
+        self.batches.iter().fold(writer, |writer, batch| writer.bytes(&batch.0))
+    }
+
     pub(super) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        let (outline, size_bytes) = (read_outline(reader)?, reader.u32()?);
+        let (outline, size_bytes, price) =
+            (read_outline(reader)?, reader.u32()?, read_feerate(reader)?);
         let count = outline.tx_count().div_ceil(IDS_PER_BATCH);
         let batches =
             (0..count).map(|_| reader.array().map(BatchHash)).collect::<Result<_, _>>()?;
-        Ok(Self { outline, size_bytes, batches, signature: reader.array()? })
+        Ok(Self { outline, size_bytes, price, batches, signature: reader.array()? })
     }
 
     pub(super) fn write<'a, W: Writer>(&self, writer: &'a mut W) -> &'a mut W {
-        write_outline(writer, &self.outline).u32(self.size_bytes);
-        self.batches
-            .iter()
-            .fold(writer, |writer, batch| writer.bytes(&batch.0))
-            .bytes(&self.signature)
+        self.write_signed(write_outline(writer, &self.outline)).bytes(&self.signature)
     }
 }

@@ -77,7 +77,8 @@ impl World {
             1 => ids.reverse(),
             _ => {}
         }
-        BlockMessage::Preview(Preview::sign(block, &ids, &self.puppets_key()).into())
+        let price = ferro_linearize::FeeRate::new(choices.byte().into(), 1);
+        BlockMessage::Preview(Preview::sign(block, &ids, price, &self.puppets_key()).into())
     }
 
     pub(super) fn heartbeat_message(&self, choices: &mut Choices) -> HeartbeatMessage {

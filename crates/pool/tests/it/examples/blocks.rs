@@ -157,12 +157,16 @@ fn a_listing_that_a_block_has_interrupted_does_not_speak_for_what_that_block_has
     rig.pool.drain_changes();
     let (family, mut listing) = (chain_from(coin(40_000), 2, 700), Listing::default());
     rig.accept(&refs(&family));
-    assert!(rig.pool.advance_listing(&mut listing).is_none());
+    assert!(rig.pool.advance_listing(&mut listing, FeeRate::new(0, 1)).is_none());
     rig.mine(&[&pay([coin(0)], 900)]);
-    let listed = rig.pool.advance_listing(&mut listing).unwrap();
+    let listed = rig.pool.advance_listing(&mut listing, FeeRate::new(0, 1)).unwrap();
     let word_on = |tx: &Tx| listed.iter().find(|(other, _)| other == tx).unwrap().1;
     assert_eq!(word_on(&pay([coin(0)], 500)), Checked::Witnesses);
     let last = word_on(&pay([coin(32_999)], 500));
     assert!(matches!(last, Checked::Pooled { fee_sat: 500, is_alone: true, .. }));
     assert!(matches!(word_on(&family[1]), Checked::Pooled { fee_sat: 700, is_alone: false, .. }));
+
+    let mut list_dear = || rig.pool.advance_listing(&mut listing, FeeRate::new(100, 1));
+    let dear = std::iter::repeat_with(&mut list_dear).flatten().next().unwrap();
+    assert!(dear.iter().map(|(tx, _)| tx).eq(&family), "only relatives are listed under the price");
 }

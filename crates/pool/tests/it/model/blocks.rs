@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use ferro_chain::{ChainView, Checked, CheckedTxs, FeeTally, Tx};
+use ferro_linearize::FeeRate;
 use ferro_pool::{BlockTxs, Change, Listing, Options, Reason, RemoveCause};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -174,10 +175,11 @@ impl Run {
     /// would know of `block`. Slots go stale while a block is fetched, so a third of them are another's.
     fn check_listing(&mut self, block: &[Tx]) -> CheckedTxs {
         let mut listing = Listing::default();
-        let listed = std::iter::repeat_with(|| self.pool.advance_listing(&mut listing))
-            .flatten()
-            .next()
-            .unwrap();
+        let listed =
+            std::iter::repeat_with(|| self.pool.advance_listing(&mut listing, FeeRate::new(0, 1)))
+                .flatten()
+                .next()
+                .unwrap();
         let ledger = &self.model.ledger;
         assert_eq!(Txids::from_iter(listed.iter().map(|(tx, _)| tx.txid())), ledger.txids());
         for (tx, checked) in &listed {

@@ -9,6 +9,7 @@ use ferro_chain::{
     Block, BuilderKey, Chain, ChainParams, ChainView, Checked, Draft, MemoryStore, Script,
     StandInVerifier, Tx,
 };
+use ferro_linearize::FeeRate;
 use ferro_relay::{CloseReason, Direction, LinkAction, Outbox, Peer};
 use ferro_wire::blocks::{BlockMessage, Preview, ShortId};
 use ferro_wire::{LinkId, MAX_MESSAGE_BYTES, Message, Moment, NodeId, Purpose};
@@ -110,7 +111,7 @@ impl Net {
         let mut ids = Preview::ids_of(&block);
         bend(Arc::make_mut(&mut ids));
         self.nodes[node].blocks.add_own_preview(
-            Preview::sign(&block, &ids, &self.key),
+            Preview::sign(&block, &ids, FeeRate::new(0, 1), &self.key),
             ids,
             self.now,
         );
@@ -214,7 +215,7 @@ impl Node {
         input(blocks, context);
         loop {
             blocks.announce(context.chain.best_block(), context);
-            let pooled = || Some(pool.iter().map(|tx| (tx.clone(), Checked::Witnesses)).collect());
+            let pooled = |_| Some(pool.iter().map(|tx| (tx.clone(), Checked::Witnesses)).collect());
             if let Some(job) = blocks.poll_job(context.chain, pooled) {
                 blocks.finish(job.run(), context);
             } else if let Some(job) = context.chain.poll_job() {
