@@ -19,3 +19,8 @@ At d8f69828, without LTO, two calm minutes at 3,500 tx/s left the hosts 2 to 6% 
 
 So the rest goes by packets, at about 14 µs each: an idle host, with a sixteenth of the packets, spent a fifth as much on them. A relay sent 1,600 to 1,900 TCP segments a second, and 92% of those on its gossip links.
 The step failed, and the cure is ours: fewer and larger writes. Of a relay's own time, 8% went to zeroing fresh pages. On these full hosts 7 of 382 timed payments were late, with nobody attacking.
+
+## Does the storm fit at 51 relays to a host?
+
+One machine runs 48 nodes on 32 cores, with eight builders and no tunnel. It cannot say how idle a host of 51 relays on 8 cores is under every attack, with 40 builders and real power cuts.
+So 401 nodes play the whole timetable on 24 machines, of which seven hold the relays. To go on, those must be a quarter idle, and the gates must pass twice.
