@@ -6,6 +6,7 @@ mod deep_reorganizations;
 mod delivery;
 mod failing_disk;
 mod fallback;
+mod floods;
 mod hidden_sources;
 mod islands;
 mod junk;

@@ -24,7 +24,7 @@ use ferro_wire::{Clock, Contact, LinkId, Message, Moment, Purpose};
 pub use disk::{Health, SavedDisk};
 pub use liar::Liar;
 pub use members::{builder_key, contact, network};
-pub use stranger::request;
+pub use stranger::{push, request};
 
 /// The wall clock when a rig starts: early in 2027.
 const START_UNIX_MS: u64 = 1_800_000_000_000;

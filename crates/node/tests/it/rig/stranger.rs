@@ -13,9 +13,9 @@ use super::Rig;
 impl Rig {
     /// Each stranger has a new identity and address, so none pays for an earlier one's refusals.
     pub fn push_as_stranger(&mut self, host: usize, packages: &[Vec<Tx>]) {
-        let pushes = packages.iter().map(|txs| GossipMessage::Push(txs[..].into()));
-        let messages = [GossipMessage::Open(Salt(0))].into_iter().chain(pushes);
-        self.say_as_stranger(host, Purpose::Gossip, messages.map(Message::Gossip));
+        let pushes = packages.iter().map(|txs| push(txs));
+        let messages = [GossipMessage::Open(Salt(0)).into()].into_iter().chain(pushes);
+        self.say_as_stranger(host, Purpose::Gossip, messages);
     }
 
     /// A stranger asks a host to pass these on to the builders.
@@ -81,6 +81,11 @@ impl Rig {
     pub fn dismiss_strangers(&mut self) {
         self.inbox.extend(self.strangers.drain(..).map(|(to, link)| (to, Input::LinkDown(link))));
     }
+}
+
+/// Hands a package over by gossip, unasked.
+pub fn push(txs: &[Tx]) -> Message {
+    GossipMessage::Push(txs.into()).into()
 }
 
 /// Asks for a package to be carried to every builder.
