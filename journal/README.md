@@ -51,6 +51,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Courier](courier.md) | A wallet's package also goes straight to the builders, whose receipts drive its ladder. |
 | [Fallen floors](fallen-floors.md) | A refused parcel is offered again when the builder reports a floor that it beats, and not only when its turn comes after a block. |
 | [Sketches](sketches.md) | Pool sync sends digests of what a node holds, so that only the difference is offered. |
+| [Slow gossip](slow-gossip.md) | Links take turns at one log, one window follows the link and the intake, and ranks, shortlists and the request tracker are gone. |
 | [Rivals come back](rivals-come-back.md) | Replaced by [carriers](carriers.md). A node that refuses an express package sends the conflict back, and a ladder without a courier verifies it and outbids it. |
 | [Blocks](block-relay.md) | A block is pulled in pages that its header proves, so any peer can take over at any point. |
 | [Ties](ties.md) | A rival branch of equal work is fetched, and what only it has confirmed goes into the pool. |

@@ -34,7 +34,7 @@ Links that we chose or that have brought fees are now read before the node's own
 **Then it stood in the intake, which was worse.** A delivery that waits half a second is asked for again, of every peer that offered it. Our first cure narrowed
 the window and let whatever paid more than the window's mean overtake. Cheap deliveries lingered and kept the mean low, so nearly everything overtook.
 
-**Now it stands in the queues of offers.** Each peer has a [quota](../crates/relay/src/gossip/requests/quota.rs) of open requests: what its verdicts get through in
+**Now it stands in the queues of offers.** Each peer has a quota of open requests: what its verdicts get through in
 one answering time and a tenth of a second. Two simpler signals failed in the unit test of overload. A queue that never empties is also what a busy verifier looks like,
 and lost a tenth of the throughput. Timing rounds of verdicts swung between 8 and 1,300 requests. The first real quota also grew on second copies, since those are dropped so quickly.
 

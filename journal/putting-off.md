@@ -22,7 +22,7 @@ Only the last was built. In `ferro sim peak --nodes 8` an offer has 388 bytes, a
 | **Hold by the bytes that are sent, rank by those that may be, and put off what cannot be paid for** | Chosen. |
 
 An offer is ranked with all its ancestors, and those count toward a flood. A question is answered at once or with nothing. In the second case the transaction
-waits in that link's [line](../crates/relay/src/gossip/relatives.rs), with the rank of its offer, and is then offered again at its whole size. The wire did not change.
+waits in that link's line, with the rank of its offer, and is then offered again at its whole size. The wire did not change.
 No answer waits for this allowance, so the receiver's third queue, its cap on questions and the strangers' reserve are gone.
 
 | Attack | Before | After |

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** the model review of 33d1d67
 - **Cases:** none
-- **Tests:** `strangers_whose_checks_are_long_do_not_throttle_an_inbound_link`, `second_copies_among_slow_verdicts_do_not_throttle_the_link`, `second_copies_of_offers_that_have_waited_do_not_hold_a_rescue`, `junk_that_joins_a_rescue_three_links_before_the_busy_node_does_not_hold_it`, `junk_that_claims_the_best_rank_does_not_hold_a_rescue_before_a_busy_node`, `junk_that_comes_by_express_does_not_hold_a_rescue_before_a_busy_node`, `a_burst_of_junk_just_before_a_rescue_does_not_hold_it_before_a_busy_node`, `only_a_peer_that_we_chose_is_told_which_payments_are_our_own`
+- **Tests:** `junk_that_outbids_a_rescue_before_a_busy_builder_does_not_hold_it`, `second_copies_among_slow_verdicts_do_not_throttle_the_link`, `second_copies_of_offers_that_have_waited_do_not_hold_a_rescue`
 
 ## How it showed
 
@@ -19,7 +19,7 @@ by the ways that they came. But it ranked its offers only in a flood, and 300 a 
 
 ## Fix
 
-However a link came to be slow, its receiver now says that it is behind. The sender answers with its [shortlist](../../crates/relay/src/gossip/shortlist.rs): what has
+However a link came to be slow, its receiver now says that it is behind. The sender answers with its shortlist: what has
 lately come by a quiet way, ranked. The word goes back along the routes to the builders, so junk that joined the rescue earlier is told from it too. In the intake, one turn in four
 passes over a link's pushes, which no quota limits. The tests take 0.7 to 3 s.
 
@@ -36,3 +36,7 @@ Two corners remain. Strangers at the node before can [imitate the rescue](imitat
 
 Two more messages, which older nodes ignore or are never sent. Any peer can now ask which of the last seconds' payments came by a quiet way, which used to need a flood.
 At first that [gave a wallet's payments away](shortlist-shows-a-payment-s-source.md). A node that is overloaded gives up to 80 requests a second on each link to the shortlist, whatever they pay.
+
+## Since then
+
+Shortlists and ranks [are gone](../slow-gossip.md). Carriers take a rescue past the junk.

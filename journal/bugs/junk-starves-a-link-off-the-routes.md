@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `junk_does_not_hold_a_rescue_whose_node_has_only_been_dialled`
+- **Tests:** `junk_does_not_hold_a_rescue_that_only_gossip_takes_to_a_busy_node`
 
 ## Known issue
 
@@ -17,12 +17,12 @@ If no chain of honest outbound links leads from your node to a builder, a paymen
 
 ## Cause
 
-The [shortlist](junk-starves-a-gossip-link.md) that a stranger gets does not rank the node's own payments by their way, and a stranger's word that it is behind goes no further. So it helps only a
-payment that reached the sender by a quiet link.
+Carriers follow only outbound links, so the payment has only gossip. A node that cannot fetch all that a link offers takes the best first. Second copies no longer throttle a link, but strangers who keep a node's
+signature checks busy do. The [shortlist](junk-starves-a-gossip-link.md), which helped a payment that had reached the sender by a quiet link, [is gone](../slow-gossip.md).
 
 ## Tried
 
-Three changes were built, and all were left out.
+Three changes to the shortlist were built, and all were left out.
 
 | The change | What it did | Why it was left out |
 |---|---|---|

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a model review of the fixes
 - **Cases:** none
-- **Tests:** `a_payment_stands_out_in_a_shortlist_neither_by_its_rank_nor_by_its_absence`, `a_payment_gets_its_true_rank_once_the_builders_are_slow_to_show_it`
+- **Tests:** `a_node_s_own_payment_is_offered_only_once_it_has_come_back_and_like_any_other`
 
 ## How it showed
 
@@ -25,3 +25,7 @@ it goes by courier, or the builders have not shown it in about three seconds. A 
 
 If junk starves the very first link of a `sendrawtransaction`, that takes up to 3.5 s longer. The cover is a likeness and no proof. An outbound peer that pays for junk can make its own link the loud one,
 as it could always make a flood, and wallets that send over 50 payments a second get no cover.
+
+## Since then
+
+Shortlists and ranks [are gone](../slow-gossip.md). Carriers take a rescue past the junk.

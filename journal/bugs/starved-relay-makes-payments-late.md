@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** the model review of 33d1d67
 - **Cases:** none
-- **Tests:** `nodes_that_cannot_keep_up_with_the_traffic_deliver_payments_in_time`, `starved_nodes_deliver_in_time_with_other_seeds`, `a_node_that_is_short_of_cpu_sheds_gossip_and_sooner_if_its_tip_is_late`, `blocks_cease_to_give_way_once_the_tip_is_late`
+- **Tests:** `nodes_that_cannot_keep_up_with_the_traffic_deliver_payments_in_time`, `starved_nodes_deliver_in_time_with_other_seeds`, `a_node_that_is_behind_keeps_its_intake_short_and_downloads_little_twice`, `blocks_cease_to_give_way_once_the_tip_is_late`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ferro_chain::{BuilderKey, ChainParams, Tx};
+use ferro_chain::{BuilderKey, ChainParams};
 use ferro_pool::Change;
 use ferro_relay::heartbeats::Word;
 use ferro_relay::intake::{Origin, Verdict};
@@ -237,11 +237,6 @@ impl Delivery {
     /// Takes the receipts that the parcels' owner will want to hear of, oldest first.
     pub fn take_news(&mut self) -> Vec<News> {
         std::mem::take(&mut self.sender.news)
-    }
-
-    /// Takes the new payments that no carrier has delivered. Their source will soon be shown anyway.
-    pub fn take_slow_payments(&mut self) -> Vec<Arc<[Tx]>> {
-        std::mem::take(&mut self.sender.slow_payments)
     }
 
     /// What the builders have said about a parcel, as far as that still counts.

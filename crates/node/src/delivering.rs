@@ -40,9 +40,6 @@ impl Node {
 
     pub(crate) fn handle_delivery_timeout(&mut self) {
         self.drive_delivery(Delivery::handle_timeout);
-        for txs in self.delivery.take_slow_payments() {
-            self.gossip.show_own(&txs, self.clock.now);
-        }
     }
 
     /// Does what the saved packages have asked for. Gossip must have seen the pool's changes.

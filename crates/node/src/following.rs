@@ -175,7 +175,6 @@ impl Node {
             outbox: &mut self.outbox,
             now: self.clock.now,
         };
-        self.blocks.set_grace(self.gossip.grace());
         input(&mut self.blocks, &mut context);
     }
 }

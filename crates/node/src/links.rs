@@ -131,7 +131,7 @@ impl Node {
         self.snapshots.handle_peer_down(peer.link);
         if peer.purpose == Purpose::Gossip {
             self.drive_blocks(|blocks, context| blocks.handle_peer_down(peer.link, context));
-            self.drive_gossip(|gossip, context| gossip.handle_peer_down(peer.link, context));
+            self.gossip.handle_peer_down(peer.link);
         }
         self.delivery.handle_peer_down(peer, self.clock.now);
     }

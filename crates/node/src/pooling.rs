@@ -43,7 +43,9 @@ impl Node {
         let mut context = Context {
             clock: self.clock,
             is_ready: self.is_relaying(),
-            is_tip_late: self.is_tip_late(),
+            is_yielding: false,
+            is_unanswered: !self.delivery.is_answered(self.clock.now)
+                || !self.courier().hears_a_builder(),
             pool: &mut self.pool,
             view: &self.chain,
             intake: &mut self.intake,

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use ferro_chain::{BlockHash, ChainView, Tx, Txid};
 use ferro_delivery::BuilderRefusal;
-use ferro_saved::{
-    Context, HeardHeights, LocalStatus, Question, Request, Saved, Sequence, Submitter, Test,
-};
+use ferro_saved::{Context, HeardHeights, LocalStatus, Question, Request, Saved, Sequence, Test};
 
 use crate::{
     Builders, CallId, Listing, Node, PackageState, PackageStatus, Reply, SavedReply, SavedStats,
@@ -101,13 +99,6 @@ impl Node {
 
     pub(crate) fn handle_request(&mut self, id: CallId, request: Request, sequence: Sequence) {
         self.delivery.courier_mut().keep_warm(self.clock.now);
-        if let Request::Submit(submission) = &request {
-            self.gossip.note_own(&submission.txs, self.clock.now);
-            let by_courier = submission.by_courier || sequence.submitter == Submitter::Stranger;
-            if by_courier || !self.courier().may_take_payments() {
-                self.gossip.show_own(&submission.txs, self.clock.now);
-            }
-        }
         self.drive_saved(|saved, cx| saved.handle_request(id, request, sequence, cx));
     }
 

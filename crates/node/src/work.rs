@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ferro_relay::gossip::Gossip;
 use ferro_relay::scheduler::Work;
 use ferro_saved::Saved;
 use ferro_wire::Moment;
@@ -30,7 +31,8 @@ impl Node {
                 Work::Tip if self.clock.now >= self.tip_reviewed + TIP_REVIEW => Moment::START,
                 Work::Tip => self.poll_chain_timeout().min(self.poll_move_timeout()),
                 Work::Fresh => self.poll_pool_timeout(),
-                Work::Repair | Work::Strangers => Moment::NEVER,
+                Work::Repair => self.gossip.poll_repair(),
+                Work::Strangers => Moment::NEVER,
             })
         })
     }
@@ -59,6 +61,9 @@ impl Node {
         }
         if is_chosen(Work::Fresh) {
             self.handle_pool_timeout();
+        }
+        if is_chosen(Work::Repair) && self.gossip.poll_repair() <= self.clock.now {
+            self.drive_gossip(Gossip::repair);
         }
         if is_chosen(Work::Tip) && is_in_step {
             self.advance_watching();

@@ -107,8 +107,7 @@ impl Message {
             Self::Carry(CarryMessage::Reply(_, statement)) => statement.is_urgent,
             _ => matches!(
                 self,
-                Self::Courier(CourierMessage::Offer(..))
-                    | Self::Gossip(GossipMessage::Push(_) | GossipMessage::Eager(_))
+                Self::Courier(CourierMessage::Offer(..)) | Self::Gossip(GossipMessage::Push(_))
             ),
         }
     }

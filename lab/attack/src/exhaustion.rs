@@ -104,7 +104,7 @@ impl Siege {
                         let id = ParcelId { priority: Priority(u32::MAX), serial };
                         CourierMessage::Offer(id, [tx.clone()].into()).into()
                     }
-                    false => GossipMessage::Push([tx.clone()].into_iter().collect()).into(),
+                    false => GossipMessage::Push(vec![[tx.clone()].into_iter().collect()]).into(),
                 };
                 let bytes = timeout(FLOOD_PATIENCE, writer.send(&message)).await?? as u64;
                 self.meter.note("flood_bytes", bytes);

@@ -30,7 +30,7 @@ impl Tactic for Garbage {
         for link in hands.links(Use::Attack) {
             let package = Package::from_iter([hands.payment(0).bad_signature().build()]);
             let message: Message = match hands.rng.random_range(0..3) {
-                0 => GossipMessage::Push(package).into(),
+                0 => GossipMessage::Push(vec![package]).into(),
                 1 => GossipMessage::Deliver(vec![package]).into(),
                 _ => BlockMessage::Response(BlockResponse::Transactions(package.to_vec())).into(),
             };

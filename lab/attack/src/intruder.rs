@@ -305,7 +305,7 @@ impl Hands {
     /// Hands a package over unasked.
     pub(super) fn push(&mut self, link: LinkId, package: &[Tx]) {
         self.tally.note("packages_pushed", 1);
-        self.send(link, GossipMessage::Push(package.into()));
+        self.send(link, GossipMessage::Push(vec![package.into()]));
     }
 
     /// Announces the last transaction of a package, and delivers the package if it is asked for.

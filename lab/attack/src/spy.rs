@@ -72,10 +72,9 @@ fn prefixes_in(message: &Message) -> Vec<u32> {
         Message::Gossip(
             GossipMessage::Announce { offers, .. } | GossipMessage::Page { offers, .. },
         ) => offers.iter().map(|offer| offer.id.prefix).collect(),
-        Message::Gossip(GossipMessage::Eager(packages)) => {
-            packages.iter().map(|(offer, ..)| offer.id.prefix).collect()
+        Message::Gossip(GossipMessage::Push(packages)) => {
+            packages.iter().flatten().map(prefix_of).collect()
         }
-        Message::Gossip(GossipMessage::Push(txs)) => txs.iter().map(prefix_of).collect(),
         Message::Carry(CarryMessage::Request(request)) => match &request.body {
             Body::Parcel(_, txs) => txs.iter().map(prefix_of).collect(),
             Body::Questions(_) => Vec::new(),

@@ -36,7 +36,7 @@ pub(super) async fn reject_cache_poisoning(stage: &mut Stage) -> Result<(), Stor
     ];
     for poison in poisons {
         let mut intruder = stage.intruder().await?;
-        intruder.send(GossipMessage::Push(poison.into()));
+        intruder.send(GossipMessage::Push(vec![poison.into()]));
         intruder.make_sure().await;
         stage.leave(intruder);
     }
@@ -63,9 +63,9 @@ pub(super) async fn withholding(stage: &mut Stage) -> Result<(), StoryError> {
 pub(super) async fn orphan_jamming(stage: &mut Stage) -> Result<(), StoryError> {
     let mut orphan = || {
         let parent = TxBuilder::new([stage.attacker_coin()]).build();
-        GossipMessage::Push(
+        GossipMessage::Push(vec![
             [paying(TxBuilder::new([Utxo::of(&parent, 0)]), 500)].into_iter().collect(),
-        )
+        ])
     };
     let floods = (0..INTRUDERS).map(|_| (0..5_000).map(|_| orphan()).collect()).collect();
     flood_and_close(stage, floods).await

@@ -73,19 +73,9 @@ def expand(message):
     fields = Expander(message)
     fields.copy(1)
     match tuple(fields.plain):
-        case (1, 5):  # Deliver
+        case (1, 5) | (1, 6):  # Deliver and Push
             for _ in range(fields.copy_varint()):
                 fields.copy_txs()
-        case (1, 6):  # Push
-            fields.copy_txs()
-        case (1, 12):  # Eager
-            for _ in range(fields.copy_varint()):
-                fields.copy(8)
-                fields.copy_txs()
-                fields.copy(1)
-        case (1, 14):  # Rival
-            fields.copy_tx()
-            fields.copy_txs()
         case (3, 0):  # Offer
             fields.copy(4)
             fields.copy_varint()

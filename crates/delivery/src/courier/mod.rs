@@ -138,9 +138,9 @@ impl Courier {
         self.linked().count_ones() as usize
     }
 
-    /// Whether a payment can come to go by it.
-    pub fn may_take_payments(&self) -> bool {
-        !self.standing.is_empty()
+    /// Whether some builder has said on an open link that it is ready, so that a neighbour's parcel needs one hop.
+    pub fn hears_a_builder(&self) -> bool {
+        self.routes.iter().any(|route| route.lapses.is_some() && route.main.is_up())
     }
 
     /// Totals since the start.

@@ -16,7 +16,6 @@ mod receipts;
 mod steps;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::Tx;
@@ -79,7 +78,6 @@ pub(crate) struct Sender {
     pub for_builders: Vec<Request>,
     /// What the node has yet to take.
     pub news: Vec<News>,
-    pub slow_payments: Vec<Arc<[Tx]>>,
     pub stats: SenderStats,
     rng: ChaCha8Rng,
 }
@@ -140,7 +138,6 @@ impl Sender {
             verified: Generations::default(),
             for_builders: Vec::new(),
             news: Vec::new(),
-            slow_payments: Vec::new(),
             stats: SenderStats::default(),
             rng,
         }

@@ -398,9 +398,6 @@ impl Sender {
         attempt.due_at = now + if attempt.retries > 3 { ROUND[1] } else { wait };
         // While builders that carriers do reach are slow, more copies of a payment would only slow them further.
         let is_worth_copies = parcel.is_urgent || unreached != 0 || wait == LEAST_WAITS[0];
-        if !parcel.is_package && parcel.is_new && is_unheard && attempt.retries == 2 {
-            self.slow_payments.push(parcel.contents.txs.clone());
-        }
         if self.permissions.payments_by_courier
             && missing & self.courier.reach & !parcel.direct != 0
         {

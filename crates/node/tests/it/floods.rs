@@ -7,6 +7,7 @@ use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_node::{Call, Submission};
 use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, Salt};
+use ferro_wire::peers::PeerMessage;
 use ferro_wire::{LinkId, Message, Purpose};
 
 use crate::fallback::{payment, run_ms};
@@ -90,7 +91,9 @@ impl Row {
             attack(self);
             // A silent stranger would lose its link.
             for (host, crowd) in self.crowds.iter().enumerate().filter(|_| millis % 1_000 == 0) {
-                crowd.iter().for_each(|link| _ = self.rig.say_on(host, *link, DEAF));
+                crowd
+                    .iter()
+                    .for_each(|link| _ = self.rig.say_on(host, *link, PeerMessage::Ping(0)));
             }
             run_ms(&mut self.rig, 10);
             if rescue.iter().all(|tx| self.rig.node(BUILDER).pool().contains(&tx.txid())) {
@@ -197,6 +200,7 @@ fn strangers_who_fetch_all_that_a_relay_will_serve_do_not_keep_back_a_rescue_s_p
     for ((host, link), message) in row.rig.to_strangers.take().unwrap() {
         if let (1, Message::Gossip(GossipMessage::Open(salt))) = (host, message) {
             let ids = vec![salt.short_id(&heavy[0]); MAX_ITEMS];
+            row.rig.say_on(host, link, GossipMessage::Floor { sat_per_kvb: 0 });
             row.rig.say_on(host, link, GossipMessage::Fetch { whole_chunks: false, ids });
         }
     }

@@ -7,7 +7,6 @@ mod delivery;
 mod failing_disk;
 mod fallback;
 mod floods;
-mod hidden_sources;
 mod islands;
 mod junk;
 mod ladders;

@@ -9,7 +9,7 @@ use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_node::{Call, EventKind, Reply, Submission};
 use ferro_wire::carry::{Body, CarryMessage, Finding, Request};
-use ferro_wire::gossip::{GossipMessage, Salt};
+use ferro_wire::gossip::{GossipMessage, Offer, Salt};
 use ferro_wire::{Message, Purpose};
 
 use crate::fallback::{offer, payment, run_ms, send_raw};
@@ -113,16 +113,18 @@ fn a_payment_goes_through_one_carrier_and_one_builder_and_its_node_does_not_anno
     assert_eq!((passed_on.take(), star.direct_offers()), (2, 0));
 
     // No neighbour offers this one, since they are paused.
+    let tx = payment(1, 5_000);
+    let is_it = |offer: &Offer| offer.id.prefix == ferro_wire::prefix_of(tx.txid());
     let offers = |star: &mut Star, millis| {
         star.rig.to_strangers = Some(Vec::new());
         run_ms(&mut star.rig, millis);
         let said = star.rig.to_strangers.take().unwrap();
         said.iter()
-            .filter(|(_, said)| matches!(said, Message::Gossip(GossipMessage::Announce { .. })))
+            .filter(|(_, said)| matches!(said, Message::Gossip(GossipMessage::Announce { offers, .. }) if offers.iter().any(is_it)))
             .count()
     };
     (star.builders..star.wallet).for_each(|carrier| star.rig.hosts[carrier].is_paused = true);
-    send_raw(&mut star.rig, star.wallet, &payment(1, 5_000));
+    send_raw(&mut star.rig, star.wallet, &tx);
     assert_eq!([offers(&mut star, 1_400), offers(&mut star, 700)], [0, 1]);
 }
 

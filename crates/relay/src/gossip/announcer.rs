@@ -1,118 +1,115 @@
-//! The announcer: from the pool's changes to offers, once a tick and best first.
+//! The announcer: from the pool's changes to offers.
 //!
-//! There is one backlog for all neighbours. It holds references, so a version that is replaced
-//! before the tick is never mentioned.
-//!
-//! An attacker can feed a node junk that seems to pay well, that its neighbours refuse, and that is
-//! more than a link can carry. During such a flood the pacer ranks every offer. This node's own transactions
-//! are also put first, though only for peers that it chose and for builders, since that shows which they are.
+//! What the pool accepts is listed once, in the [log](super::recent), and each link is told what has been listed
+//! since its last turn. A version that is replaced before then is never mentioned. A link that has
+//! [invited](super::window) it gets the packages themselves, without waiting for a tick.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::time::Duration;
 
-use ferro_chain::{Tx, Txid};
+use ferro_chain::Tx;
 use ferro_pool::{AddCause, Change, Chunk, Pool, RemoveCause, TxKey};
-use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, Magnitude, sat_per_kvb};
-use ferro_wire::{Fingerprint, Moment, prefix_of};
+use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, Offer, bytes_of, sat_per_kvb};
+use ferro_wire::{Fingerprint, LinkId, Moment, prefix_of};
 
 use super::context::{Common, Context};
-use super::inventory::{Inventory, TIP_SETTLES, find_pooled};
-use super::listing::Listing;
-use super::pacer::{LIGHT_SPEED, Pacer};
-use super::packing::{LIGHT_BYTES, bytes_at, has_child_in_chunk, lineage_and_chunk};
-use super::ranking::Way;
-use super::requests::{DIGEST_BYTES, REQUEST_BYTES};
-use super::slots::{PeerSlot, PeerSlotSet, PerPeer};
-use crate::budget::Budget;
+use super::inventory::Inventory;
+use super::packing::{self, LIGHT_BYTES, Listing};
+use crate::{Budget, FairQueue};
 
-/// One turn makes this many offers, to all neighbours together. The rest of a tick's follow at once.
-const OFFERS_PER_TURN: usize = 32_768;
-/// It takes at most this many listings.
-const LISTINGS_PER_TURN: usize = 2 * MAX_ITEMS;
+/// Without a hurry, every link has a turn in this many ticks. A message costs far more than the offers in it, and each
+/// brings a request and a delivery too. Some links still hear of a transaction at once, so it spreads nearly as fast.
+const ROUND_TICKS: usize = 10;
+/// The least links that have their turn at one tick. One with nothing to be told takes none.
+const LEAST_TURNS: usize = 2;
+/// Unused turns are saved for this many rounds, so sparse traffic does not wait at all.
+const SAVED_ROUNDS: usize = 4;
 /// By this long after a block, nearly all neighbours have it too.
 const TIP_SPREADS: Duration = Duration::from_secs(2);
-/// How long a local transaction is remembered as ours, and how many are. It may take that long to
-/// reach the disk, and only then enters the pool.
-const OWN: (Duration, usize) = (Duration::from_secs(2), 1_024);
-/// What the pool must accept to count as a flood, each second and at once. It is what the longest link
-/// can carry, and more than the bursts of peak traffic.
-const FLOOD_BYTES: (u64, u64) = (5 << 20, 2 << 20);
-/// A flood is over at most this long after it has stopped and the pacer is empty.
-const FLOOD_LINGERS: Duration = Duration::from_secs(8);
+/// What is offered of light and of heavy packages, each second and at once. This bounds free relay. The first is as
+/// fast as a core can admit payments. The second is twice what ample blocks could confirm if they held only witnesses.
+const OFFERED_BYTES: [(u64, u64); 2] = [(40 << 20, 32 << 20), (4 << 20, 16 << 20)];
+/// The listings that can wait for each of those rates. Any more are left to a pool sync.
+const MAX_WAITING: usize = 1 << 16;
 /// A full pool's floor does not rise for what it refuses. Once a relay has fetched this much of that, it names
 /// its real price, or it would fetch all of a builder's larger pool after each block.
 const ROOMLESS_BYTES: u64 = 4 << 20;
-/// The heavy relatives that are offered again, each second and at once. Whoever lifts them has not paid for that.
-const LIFTED_BYTES: (u64, u64) = (256 << 10, 1 << 20);
-/// The questions that can follow a fetch, if the transaction has ancestors.
-const FURTHER_QUESTIONS: u64 = 2;
+/// The most that can be invited and not yet pushed, whatever a peer says.
+const MOST_INVITED_BYTES: u64 = 2 << 20;
+/// The most that is pushed to a link at once. The rest is offered.
+const PUSH_BYTES: u64 = 64 << 10;
+/// The least time between pushes, so that heavy traffic still moves in batches.
+const PUSH_GAP: Duration = Duration::from_millis(10);
 
 pub(super) struct Announcer {
     is_builder: bool,
-    /// What the pool has accepted since the last tick.
-    backlog: Vec<TxKey>,
-    pacer: Pacer,
-    /// What the pacer has let go and is yet to be sent, with who is to hear of it. The best is last.
-    due: Vec<(Listing, PeerSlotSet)>,
-    /// Offers that were held back because they were under some neighbours' floors, with those
-    /// neighbours. A block has just come, so those floors are about to fall.
-    under_floors: Vec<(Listing, PeerSlotSet)>,
-    /// Parents that were offered only through a child, which has been displaced since.
-    stranded: Vec<Txid>,
-    /// What is to be offered again on this tip. Each block starts the list afresh.
-    reminders: Vec<TxKey>,
-    /// Our floor, as each neighbour was last told it.
-    told_floors: PerPeer<u64>,
-    /// Detects floods. It is in debt while the pool accepts more than links can carry, and until
-    /// the neighbours have had time to catch up.
-    calm: Budget,
-    /// What the backlog is to cost it, but for questions about relatives.
-    fresh_bytes: u64,
-    lifting: Budget,
-    /// What local wallets have just submitted, and when.
-    own: VecDeque<(Txid, Moment)>,
+    links: BTreeMap<LinkId, Link>,
+    /// What is yet to be listed, each with whether it is to be offered even if it has a child in its chunk.
+    backlog: Vec<(TxKey, bool)>,
+    /// For the light and for the heavy.
+    lanes: [Lane; 2],
+    /// No link has been told beyond this position in the log.
+    listed: usize,
+    /// The turns that may be taken now, and the link that had the last.
+    turns: usize,
+    last_told: LinkId,
+    /// What is to be offered again on this tip.
+    pub(super) reminders: Vec<TxKey>,
+    next_push: Moment,
+    has_invitations: bool,
 }
 
-/// A listing of this tick, and who is to hear of it.
-struct Announcement {
-    listing: Listing,
-    audience: PeerSlotSet,
-    again: bool,
-    has_ancestors: bool,
+/// A rate, and what waits for it.
+struct Lane {
+    budget: Budget,
+    waiting: FairQueue<(Reverse<u64>, TxKey), Listing>,
+}
+
+#[derive(Default)]
+struct Link {
+    /// The position in the log up to which it has been told.
+    told: usize,
+    told_floor_sat_per_kvb: u64,
+    invited_bytes: u64,
 }
 
 impl Announcer {
     pub(super) fn new(is_builder: bool, now: Moment) -> Self {
+        let lane = |(rate, burst)| Lane {
+            budget: Budget::new(rate, burst, now),
+            waiting: FairQueue::default(),
+        };
+        let (links, backlog, listed, turns, reminders, has_invitations) = Default::default();
+        let (lanes, last_told) = (OFFERED_BYTES.map(lane), LinkId(0));
         Self {
             is_builder,
-            backlog: Vec::new(),
-            pacer: Pacer::new(now),
-            due: Vec::new(),
-            under_floors: Vec::new(),
-            stranded: Vec::new(),
-            reminders: Vec::new(),
-            own: VecDeque::new(),
-            told_floors: PerPeer::default(),
-            calm: Budget::new(FLOOD_BYTES.0, FLOOD_BYTES.1, now),
-            fresh_bytes: 0,
-            lifting: Budget::new(LIFTED_BYTES.0, LIFTED_BYTES.1, now),
+            links,
+            backlog,
+            lanes,
+            listed,
+            turns,
+            last_told,
+            reminders,
+            next_push: now,
+            has_invitations,
         }
     }
 
-    pub(super) fn add_peer(&mut self, slot: PeerSlot, common: &Common, cx: &mut Context<'_>) {
-        self.told_floors.insert(slot, 0);
-        self.tell_floor(slot, common, cx);
+    pub(super) fn add_peer(&mut self, link: LinkId, common: &Common, cx: &mut Context<'_>) {
+        self.links.insert(link, Link { told: self.listed, ..Link::default() });
+        self.tell_floors(common, cx);
     }
 
-    pub(super) fn remove_peer(&mut self, slot: PeerSlot) {
-        self.told_floors.remove(slot);
+    pub(super) fn remove_peer(&mut self, link: LinkId) {
+        self.links.remove(&link);
     }
 
     pub(super) fn is_busy(&self) -> bool {
         !self.backlog.is_empty()
-            || self.pacer.is_busy()
-            || !self.under_floors.is_empty()
-            || !self.stranded.is_empty()
+            || self.lanes.iter().any(|lane| !lane.waiting.is_empty())
+            || self.links.values().any(|link| link.told < self.listed)
     }
 
     pub(super) fn handle_pool_change(&mut self, change: &Change, inventory: &mut Inventory) {
@@ -124,24 +121,17 @@ impl Announcer {
             Change::Added { key, ref tx, cause } => {
                 let again =
                     cause == AddCause::Restored || inventory.refusals.contains(Fingerprint::of(tx));
-                self.fresh_bytes += flood_bytes(tx.size().into());
                 self.queue(key, tx, again, inventory);
             }
+            // Otherwise anyone who can spend from a payment could hide it behind one child after another.
             Change::Removed { ref tx, .. } => {
-                let parents = tx.outpoints().map(|outpoint| outpoint.txid);
-                let has_rider = |txid: &Txid| inventory.recent.has_rider(prefix_of(*txid));
-                self.stranded.extend(parents.filter(has_rider));
+                for spent in tx.outpoints() {
+                    let parent = inventory.recent.with_prefix(prefix_of(spent.txid));
+                    let rider = parent.filter(|parent| parent.listing.is_none());
+                    self.backlog.extend(rider.and_then(|parent| Some((parent.key?, true))));
+                }
             }
         }
-    }
-
-    pub(super) fn handle_tip_change(&mut self) {
-        self.reminders.clear();
-    }
-
-    /// Tells the neighbours our floor, if it has changed.
-    pub(super) fn tell_floors(&mut self, common: &Common, cx: &mut Context<'_>) {
-        self.told_floors.slots().iter().for_each(|slot| self.tell_floor(slot, common, cx));
     }
 
     /// Offers a pooled transaction's chunk to every neighbour once more.
@@ -151,310 +141,218 @@ impl Announcer {
         }
     }
 
-    pub(super) fn note_own(&mut self, txid: Txid, now: Moment) {
-        self.own.drain(..usize::from(self.own.len() == OWN.1));
-        self.own.push_back((txid, now));
+    /// No bytes withdraw all earlier invitations.
+    pub(super) fn handle_invitation(&mut self, link: LinkId, bytes: u64) {
+        let Some(Link { invited_bytes, .. }) = self.links.get_mut(&link) else { return };
+        *invited_bytes =
+            if bytes == 0 { 0 } else { MOST_INVITED_BYTES.min(*invited_bytes + bytes) };
+        self.has_invitations = self.links.values().any(|link| link.invited_bytes > 0);
     }
 
-    /// As [`reoffer`](Self::reoffer), once the neighbours have had time to reach our new tip.
-    pub(super) fn remind(&mut self, keys: impl Iterator<Item = TxKey>) {
-        self.reminders.extend(keys);
+    /// When [`push`](Self::push) is next wanted.
+    pub(super) fn poll_push(&self) -> Moment {
+        if self.has_invitations && !self.backlog.is_empty() {
+            self.next_push
+        } else {
+            Moment::NEVER
+        }
     }
 
-    /// Makes the backlog due, as far as the pacer allows. It is ranked during a flood, and if serving
-    /// `needs_ranks`. Returns what questions about its relatives can come to, in bytes.
-    pub(super) fn tick(
-        &mut self,
-        needs_ranks: bool,
-        common: &mut Common,
-        cx: &mut Context<'_>,
-    ) -> u64 {
+    /// Tells the links that have invited it what is new.
+    pub(super) fn push(&mut self, common: &mut Common, cx: &mut Context<'_>) {
+        self.next_push = cx.clock.now + PUSH_GAP;
+        self.list(&mut common.inventory, cx.pool, cx.clock.now);
+        for (id, link) in self.links.iter_mut().filter(|(_, link)| link.invited_bytes > 0) {
+            link.tell(*id, self.listed, common, cx);
+        }
+    }
+
+    /// Tells the links whose turn it is.
+    pub(super) fn tick(&mut self, is_hurried: bool, common: &mut Common, cx: &mut Context<'_>) {
         if common.inventory.tip_age(cx.clock.now) >= TIP_SPREADS {
             for key in std::mem::take(&mut self.reminders) {
                 self.reoffer(key, cx.pool, &mut common.inventory);
             }
         }
         self.tell_floors(common, cx);
-        let everyone = self.told_floors.slots();
-        let (pool, now) = (&*cx.pool, cx.clock.now);
-        pool.prefetch_entries(self.backlog.iter().copied());
-        reveal(common, pool, now);
-        let is_hidden = |key: &mut TxKey| {
-            let hidden = &common.inventory.hidden;
-            !hidden.is_empty()
-                && pool.tx(*key).is_some_and(|tx| hidden.contains_key(&Fingerprint::of(tx)))
-        };
-        let mut hidden = Vec::from_iter(self.backlog.extract_if(.., is_hidden));
-        let mut lifted = lifted(&self.backlog, common, pool);
-        lifted.retain(|it| it.bytes() <= LIGHT_BYTES || self.lifting.try_spend(it.bytes(), now));
-        self.backlog.extend(lifted.iter().map(|it| it.key));
-        let fresh: Vec<_> = self.backlog.iter().filter_map(|key| Listing::of(*key, pool)).collect();
-        let questions_bytes = fresh.iter().map(|it| questions_bytes(it.key, pool)).sum();
-        let bytes = std::mem::take(&mut self.fresh_bytes) + questions_bytes;
-        self.calm.spend(if self.calm.debt() < FLOOD_LINGERS { bytes } else { 0 }, now);
-        common.is_flood = !self.calm.debt().is_zero() || self.pacer.is_busy();
-        let listings = self.pace((fresh, needs_ranks || common.is_flood), common, pool, now);
-        self.backlog.append(&mut hidden);
-        // Otherwise what is kept could fill every tick, and what pays less would never have its turn.
-        if self.due.is_empty() {
-            self.due.append(&mut self.under_floors);
+        self.reveal(common, cx.pool, cx.clock.now);
+        self.list(&mut common.inventory, cx.pool, cx.clock.now);
+        let share = self.links.len().div_ceil(ROUND_TICKS).max(LEAST_TURNS);
+        self.turns = (self.turns + share).min(SAVED_ROUNDS * self.links.len());
+        let next = (Excluded(self.last_told), Unbounded);
+        for range in [next, (Unbounded, Included(self.last_told))] {
+            for (id, link) in self.links.range_mut(range) {
+                if (is_hurried || self.turns > 0) && link.tell(*id, self.listed, common, cx) {
+                    (self.turns, self.last_told) = (self.turns.saturating_sub(1), *id);
+                }
+            }
         }
-        self.due.extend(listings.into_iter().rev().map(|listing| (listing, everyone)));
-        self.due.sort_by_key(|(listing, _)| listing.sat_per_kvb);
-        questions_bytes
     }
 
-    pub(super) fn has_due(&self) -> bool {
-        !self.due.is_empty()
-    }
-
-    /// Sends each neighbour what it does not know of in a slice of what is due, and tells `offered` how many
-    /// bytes it may fetch for that.
-    pub(super) fn send(
-        &mut self,
-        common: &mut Common,
-        cx: &mut Context<'_>,
-        mut offered: impl FnMut(PeerSlot, u64),
-    ) {
-        let everyone = self.told_floors.slots();
-        let floor_of = |slot| (common.neighbours[slot].floor_sat_per_kvb, slot);
-        let mut floors: Vec<(u64, PeerSlot)> = everyone.iter().map(floor_of).collect();
-        floors.sort_unstable();
-        let mut interested = everyone;
-        let mut announcements = self.take_own(common, cx);
-        announcements.extend(self.take_stranded(common, cx.pool));
-        let count =
-            (OFFERS_PER_TURN / floors.len().max(1)).min(LISTINGS_PER_TURN).min(self.due.len());
-        announcements.reserve(count);
-        let inventory = &mut common.inventory;
-        let first = self.due.len() - count;
-        inventory.recent.prefetch(self.due[first..].iter().map(|it| it.0.fingerprint.prefix), drop);
-        for (listing, to) in self.due.drain(first..).rev() {
-            while let Some((_, slot)) = floors.pop_if(|(floor, _)| *floor > listing.sat_per_kvb) {
-                interested.remove(slot);
+    /// Tells the neighbours our floor, if it has changed.
+    pub(super) fn tell_floors(&mut self, common: &Common, cx: &mut Context<'_>) {
+        let is_crowded = !self.is_builder && common.inventory.roomless_bytes > ROOMLESS_BYTES;
+        let price = is_crowded.then(|| cx.pool.price_when_full()).flatten();
+        let sat_per_kvb = sat_per_kvb(price.unwrap_or(cx.pool.floor()));
+        for (link, Link { told_floor_sat_per_kvb: told, .. }) in &mut self.links {
+            // A full pool's floor creeps up with every eviction, which is not worth a message each.
+            let creep = if price.is_some() { 0 } else { *told / 64 };
+            if !(*told..=*told + creep).contains(&sat_per_kvb) {
+                *told = sat_per_kvb;
+                cx.outbox.send(*link, GossipMessage::Floor { sat_per_kvb });
             }
-            let untold = (to & everyone).without(interested);
-            if !untold.is_empty() && inventory.tip_age(cx.clock.now) < TIP_SETTLES {
-                self.under_floors.push((listing, untold));
-            }
-            announcements.extend(choose_audience(listing, to & interested, inventory, cx.pool));
-        }
-        for slot in everyone.iter() {
-            let bytes = [false, true].map(|again| send(slot, again, &announcements, common, cx));
-            offered(slot, bytes[0] + bytes[1]);
         }
     }
 
     fn queue(&mut self, key: TxKey, tx: &Tx, again: bool, inventory: &mut Inventory) {
-        let recent = inventory.recent.touch(Fingerprint::of(tx));
-        recent.is_displaced = false;
+        let recent = inventory.recent.touch(Fingerprint::of(tx), self.listed);
         if again {
-            (recent.again, recent.known) = (true, PeerSlotSet::default());
+            recent.displace();
         }
-        self.backlog.push(key);
+        (recent.key, recent.again) = (Some(key), recent.again || again);
+        self.backlog.push((key, false));
     }
 
-    /// Passes the backlog through the pacer.
-    fn pace(
+    /// Stops hiding the payments that a neighbour has offered, or whose time is up.
+    fn reveal(
         &mut self,
-        (fresh, needs_ranks): (Vec<Listing>, bool),
-        common: &mut Common,
+        Common { inventory, sketcher, .. }: &mut Common,
         pool: &Pool,
         now: Moment,
-    ) -> Vec<Listing> {
-        let admit = |pacer: &mut Pacer, listing| pacer.admit(listing, needs_ranks, pool, now);
-        let mut due: Vec<_> =
-            fresh.into_iter().filter_map(|it| admit(&mut self.pacer, it)).collect();
-        if self.pacer.is_busy() {
-            // A payment must not wait for a heavy child that someone has attached to it.
-            let parents = self.backlog.iter().filter(|key| Listing::of(**key, pool).is_none());
-            let parents = parents.filter_map(|key| Listing::without_descendants(*key, pool));
-            due.extend(parents.filter_map(|it| admit(&mut self.pacer, it)));
-            self.vouch(common, pool);
-        }
-        self.backlog.clear();
-        common.neighbours.slots().iter().for_each(|slot| common.neighbours[slot].vouched.clear());
-        self.pacer.release(pool, now, &mut due);
-        common.is_flood |= self.pacer.is_busy();
-        due
-    }
-
-    /// Tells the pacer how this tick's packages came.
-    ///
-    /// Builders all gossip with each other. So what a colleague brings gains nothing by that: the others
-    /// have been offered it too, and are waiting for what only this builder has.
-    fn vouch(&mut self, common: &mut Common, pool: &Pool) {
-        let links = common.neighbours.select(|it| !(self.is_builder && it.is_builder));
-        let by_link = links.iter().flat_map(|slot| {
-            let neighbour = &common.neighbours[slot];
-            neighbour.vouched.iter().filter_map(move |offer| {
-                let key = find_pooled((offer.id, neighbour.salt()), pool)?;
-                Some((key, Way::Link(slot), offer.feerate))
-            })
-        });
-        let own = self.own.iter().filter_map(|it| pool.key_of(&it.0));
-        let by_courier = self.backlog.iter().filter(|key| {
-            let tx = pool.tx(**key).filter(|_| self.is_builder);
-            let recent = tx.and_then(|tx| common.inventory.recent.find(Fingerprint::of(tx)));
-            recent.is_some_and(|it| it.known.is_empty())
-        });
-        let own = own.map(|key| (key, Way::Wallet, Magnitude(0)));
-        let by_courier = by_courier.map(|key| (*key, Way::Courier, Magnitude(0)));
-        self.pacer.vouch(by_link.chain(own).chain(by_courier));
-    }
-
-    /// During a flood, puts our own transactions first.
-    fn take_own(&mut self, common: &Common, cx: &Context<'_>) -> Vec<Announcement> {
-        while self.own.pop_front_if(|(_, when)| cx.clock.now - *when > OWN.0).is_some() {}
-        let mut announcements = Vec::new();
-        if common.is_flood {
-            self.own.retain(|(txid, _)| {
-                let Some(key) = cx.pool.key_of(txid) else { return true };
-                if cx.pool.tx(key).is_some_and(|tx| common.inventory.is_quiet(Fingerprint::of(tx)))
-                {
-                    return true;
-                }
-                announcements.extend(Listing::of_any(key, cx.pool).map(|listing| {
-                    let audience = common.neighbours.select(|it| {
-                        !it.is_stranger() && it.floor_sat_per_kvb <= listing.sat_per_kvb
-                    });
-                    Announcement {
-                        listing: listing.put_first(),
-                        audience,
-                        again: false,
-                        has_ancestors: true,
-                    }
-                }));
-                false
-            });
-        }
-        announcements
-    }
-
-    /// Offers each stranded parent by itself, if it pays its way. Otherwise anyone who can spend from
-    /// a payment could hide it behind one child after another.
-    fn take_stranded(&mut self, common: &mut Common, pool: &Pool) -> Vec<Announcement> {
-        self.stranded.sort_unstable();
-        self.stranded.dedup();
-        let announce = |txid: Txid| {
-            let listing = Listing::without_descendants(pool.key_of(&txid)?, pool)?;
-            let recent = common.inventory.recent.find(listing.fingerprint)?;
-            let interested =
-                common.neighbours.select(|it| it.floor_sat_per_kvb <= listing.sat_per_kvb);
-            let audience = std::mem::take(&mut recent.rides_to) & interested;
-            Some(Announcement { listing, audience, again: recent.again, has_ancestors: true })
-        };
-        self.stranded.drain(..).filter_map(announce).collect()
-    }
-
-    fn tell_floor(&mut self, slot: PeerSlot, common: &Common, cx: &mut Context<'_>) {
-        let is_crowded = !self.is_builder && common.inventory.roomless_bytes > ROOMLESS_BYTES;
-        let price = is_crowded.then(|| cx.pool.price_when_full()).flatten();
-        let told = &mut self.told_floors[slot];
-        let sat_per_kvb = sat_per_kvb(price.unwrap_or(cx.pool.floor()));
-        // A full pool's floor creeps up with every eviction, which is not worth a message each.
-        let creep = if price.is_some() { 0 } else { *told / 64 };
-        if !(*told..=*told + creep).contains(&sat_per_kvb) {
-            *told = sat_per_kvb;
-            common.send(slot, GossipMessage::Floor { sat_per_kvb }, cx.outbox);
-        }
-    }
-}
-
-/// The other descendants of the ancestors that `fresh` may have paid for, unless the neighbours have lately been
-/// told of them. A full pool may have had no use for them until now, and nothing else would offer them again.
-fn lifted(fresh: &[TxKey], common: &mut Common, pool: &Pool) -> Vec<Listing> {
-    let ancestors: BTreeSet<_> = fresh.iter().flat_map(|key| pool.ancestors(*key)).collect();
-    let paid_for = ancestors.into_iter().filter(|key| has_child_in_chunk(*key, pool));
-    let mut others: BTreeSet<_> = paid_for.flat_map(|key| pool.descendants(key)).collect();
-    fresh.iter().for_each(|key| _ = others.remove(key));
-    let is_news = |listing: &Listing| {
-        let audience = common.neighbours.select(|it| it.floor_sat_per_kvb <= listing.sat_per_kvb);
-        let known = common.inventory.recent.find(listing.fingerprint).map(|it| it.known);
-        !audience.without(known.unwrap_or_default()).is_empty()
-    };
-    others.into_iter().filter_map(|key| Listing::of(key, pool)).filter(is_news).collect()
-}
-
-/// What a transaction counts for toward a flood. Heavy junk is cheap to make and a slow uplink is soon full
-/// of it, so that counts as much more as its lane is slower.
-fn flood_bytes(bytes: u64) -> u64 {
-    if bytes > LIGHT_BYTES { bytes * LIGHT_SPEED } else { bytes.max(REQUEST_BYTES) }
-}
-
-/// What questions about a transaction's relatives can cost a link, if the peer lacks every ancestor.
-fn questions_bytes(key: TxKey, pool: &Pool) -> u64 {
-    if pool.ancestors(key).next().is_none() {
-        return 0;
-    }
-    let digests = pool.cluster_of(key).count() as u64;
-    FURTHER_QUESTIONS
-        * bytes_at(lineage_and_chunk(key, pool), pool).max(REQUEST_BYTES + DIGEST_BYTES * digests)
-}
-
-/// Marks a listing as known to all who are `interested`, and with it any ancestor that has not been
-/// offered to them: that rides along when the listing is fetched.
-fn choose_audience(
-    listing: Listing,
-    interested: PeerSlotSet,
-    inventory: &mut Inventory,
-    pool: &Pool,
-) -> Option<Announcement> {
-    if interested.is_empty() || pool.tx(listing.key).is_none() {
-        return None;
-    }
-    let recent = inventory.recent.touch(listing.fingerprint);
-    let (audience, again) = (interested.without(recent.known), recent.again);
-    recent.known |= interested;
-    recent.rank = listing.rank.unwrap_or_default();
-    let (known, mut has_ancestors) = (recent.known, false);
-    for tx in pool.ancestors(listing.key).filter_map(|key| pool.tx(key)) {
-        has_ancestors = true;
-        if let Some(ancestor) = inventory.recent.find(Fingerprint::of(tx)) {
-            let riding_to = audience.without(ancestor.known);
-            if !riding_to.is_empty() {
-                ancestor.rides_with = listing.fingerprint.prefix;
-                ancestor.rides_to |= riding_to;
+    ) {
+        inventory.hidden.retain(|fingerprint, &mut (key, until)| {
+            let stays = now < until
+                && inventory.recent.find(*fingerprint).is_some_and(|recent| recent.known == 0);
+            if !stays && pool.tx(key).is_some() {
+                sketcher.set_digest(key, fingerprint.digest);
+                self.backlog.push((key, false));
             }
-            ancestor.known |= known;
+            stays
+        });
+    }
+
+    /// Lists the backlog, as far as the rates allow.
+    fn list(&mut self, inventory: &mut Inventory, pool: &Pool, now: Moment) {
+        let (mut fresh, mut paid_for) = (std::mem::take(&mut self.backlog), BTreeSet::new());
+        pool.prefetch_entries(fresh.iter().map(|(key, _)| *key));
+        let is_hidden = |tx| inventory.hidden.contains_key(&Fingerprint::of(tx));
+        fresh.retain(|(key, _)| pool.tx(*key).is_some_and(|tx| !is_hidden(tx)));
+        for (key, stands_alone) in fresh {
+            let alone = || Listing::without_descendants(key, pool).filter(|_| stands_alone);
+            let Some(listing) = Listing::of(key, pool).or_else(alone) else { continue };
+            let Lane { budget, waiting } =
+                &mut self.lanes[usize::from(listing.bytes > LIGHT_BYTES)];
+            if waiting.is_empty() && budget.try_spend(listing.bytes, now) {
+                self.publish((key, listing), &mut paid_for, inventory, pool);
+                continue;
+            }
+            if waiting.len() < MAX_WAITING && inventory.paced.insert(key) {
+                waiting.insert((Reverse(listing.sat_per_kvb), key), listing);
+            }
+            // A payment must not wait for a heavy child that someone has attached to it.
+            let parents = packing::ancestors_in_chunk(key, pool).filter(|_| !stands_alone);
+            self.backlog.extend(parents.map(|parent| (parent, true)));
+        }
+        for lane in 0..self.lanes.len() {
+            while let Lane { budget, waiting } = &mut self.lanes[lane]
+                && budget.left(now) > 0
+                && let Some(((_, key), listing)) = waiting.pop(|_, listing| listing.bytes)
+            {
+                inventory.paced.remove(&key);
+                budget.spend(pool.tx(key).map_or(0, |_| listing.bytes), now);
+                self.publish((key, listing), &mut paid_for, inventory, pool);
+            }
+        }
+        self.lift(&paid_for, inventory, pool);
+        self.listed = inventory.recent.end();
+    }
+
+    /// Puts a listing in the log, and adds the ancestors that it stands for to `paid_for`.
+    fn publish(
+        &self,
+        (key, listing): (TxKey, Listing),
+        paid_for: &mut BTreeSet<TxKey>,
+        Inventory { recent, .. }: &mut Inventory,
+        pool: &Pool,
+    ) {
+        let Some(fingerprint) = pool.tx(key).map(Fingerprint::of) else { return };
+        let entry = recent.touch(fingerprint, self.listed);
+        (entry.key, entry.listing) = (Some(key), Some(listing));
+        for key in packing::ancestors_in_chunk(key, pool) {
+            paid_for.insert(key);
+            if let Some(ancestor) = pool.tx(key).and_then(|tx| recent.find(Fingerprint::of(tx))) {
+                ancestor.rides_with.get_or_insert(fingerprint.prefix);
+            }
         }
     }
-    (!audience.is_empty()).then_some(Announcement { listing, audience, again, has_ancestors })
-}
 
-/// Returns the bytes that may be fetched for it.
-fn send(
-    slot: PeerSlot,
-    again: bool,
-    all: &[Announcement],
-    common: &Common,
-    cx: &mut Context<'_>,
-) -> u64 {
-    let salt = common.neighbours[slot].our_salt;
-    let its = all.iter().filter(|each| each.again == again && each.audience.contains(slot));
-    let mut bytes = 0;
-    let mut offers = its
-        .map(|each| {
-            bytes += (each.listing.bytes() * 9 / 8)
-                * (1 + FURTHER_QUESTIONS * u64::from(each.has_ancestors));
-            common.shown(each.listing).offer(salt)
-        })
-        .peekable();
-    while offers.peek().is_some() {
-        let offers = offers.by_ref().take(MAX_ITEMS).collect();
-        common.send(slot, GossipMessage::Announce { again, offers }, cx.outbox);
-    }
-    bytes
-}
-
-/// Stops hiding the payments that a neighbour has offered, or whose time is up.
-fn reveal(Common { inventory, sketcher, .. }: &mut Common, pool: &Pool, now: Moment) {
-    inventory.hidden.retain(|fingerprint, &mut (key, until)| {
-        let stays = now < until
-            && inventory.recent.find(*fingerprint).is_some_and(|recent| recent.known.is_empty());
-        if !stays && let Some(tx) = pool.tx(key) {
-            sketcher.set_digest(key, Fingerprint::of(tx).digest);
+    /// Offers the other descendants of what has just been paid for. A full pool may have had no use for them until
+    /// now. Whoever lifts them has not paid for that, so heavy ones are left to a pool sync.
+    fn lift(&mut self, paid_for: &BTreeSet<TxKey>, inventory: &mut Inventory, pool: &Pool) {
+        for key in BTreeSet::from_iter(paid_for.iter().flat_map(|key| pool.descendants(*key))) {
+            let may_go =
+                |tx: &Tx| u64::from(tx.size()) <= LIGHT_BYTES && !inventory.is_quiet(key, tx);
+            if pool.tx(key).is_some_and(may_go)
+                && let Some(listing) = Listing::of(key, pool)
+            {
+                self.publish((key, listing), &mut BTreeSet::new(), inventory, pool);
+            }
         }
-        stays
-    });
+    }
+}
+
+impl Link {
+    /// Offers or pushes what the neighbour does not know of, up to the position `end`. Says whether there was any.
+    fn tell(
+        &mut self,
+        link: LinkId,
+        end: usize,
+        common: &mut Common,
+        cx: &mut Context<'_>,
+    ) -> bool {
+        let Some(neighbour) = common.neighbours.get_mut(&link) else { return false };
+        let (mut offers, mut pushed): ([Vec<Offer>; 2], Vec<TxKey>) = Default::default();
+        let mut room_bytes = self.invited_bytes.min(PUSH_BYTES);
+        for recent in common.inventory.recent.range(std::mem::replace(&mut self.told, end)..end) {
+            let (Some(key), Some(listing)) = (recent.key, recent.listing) else { continue };
+            if recent.known & neighbour.bit != 0
+                || listing.sat_per_kvb < neighbour.floor_sat_per_kvb
+            {
+                continue;
+            }
+            recent.known |= neighbour.bit;
+            neighbour.credit_bytes += listing.bytes;
+            if listing.bytes <= room_bytes {
+                room_bytes -= listing.bytes;
+                pushed.push(key);
+            } else {
+                let id = neighbour.our_salt.shorten(recent.fingerprint);
+                offers[usize::from(recent.again)].push(listing.offer(id));
+            }
+        }
+        let (mut packages, mut bytes) = (Vec::new(), 0);
+        for key in pushed {
+            let mut package = common.inventory.package_for(neighbour, key, cx.pool);
+            // Children may pay for a parent only together, so the one that brings it takes the others along.
+            if package.len() > 1 {
+                let mut mates = packing::whole_chunk(key, cx.pool);
+                mates.retain(|mate| !package.contains(mate));
+                if bytes + bytes_of(&mates) <= PUSH_BYTES {
+                    package.insert_many(0, mates);
+                }
+            }
+            bytes += bytes_of(&package);
+            packages.extend((!package.is_empty()).then_some(package));
+        }
+        self.invited_bytes = self.invited_bytes.saturating_sub(bytes);
+        if !packages.is_empty() {
+            cx.outbox.send(link, GossipMessage::Push(packages));
+        }
+        for (offers, again) in offers.iter().zip([false, true]) {
+            for offers in offers.chunks(MAX_ITEMS).map(<[_]>::to_vec) {
+                cx.outbox.send(link, GossipMessage::Announce { again, offers });
+            }
+        }
+        bytes > 0 || offers.iter().any(|offers| !offers.is_empty())
+    }
 }

@@ -3,11 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ferro_chain::Tx;
 use ferro_chain::hashing::KeyedHasher;
 use ferro_pool::{Change, Pool, RemoveCause, TxKey};
-use ferro_wire::gossip::{Salt, ShortId};
+use ferro_wire::gossip::{Package, Salt, ShortId};
 use ferro_wire::{Fingerprint, Moment};
 
+use super::neighbour::Neighbour;
+use super::packing::{companions, package_of};
 use super::recent::{Recent, Recents};
 use super::refusals::Refusals;
 
@@ -25,6 +28,8 @@ pub(super) struct Inventory {
     pub(super) quiet: BTreeSet<Fingerprint>,
     /// This node's own payments that nobody is to hear of yet, and until when at most. The wallets' calls bound them.
     pub(super) hidden: BTreeMap<Fingerprint, (TxKey, Moment)>,
+    /// What waits for the announcer's rates. A pool sync must not take it past them.
+    pub(super) paced: BTreeSet<TxKey>,
     /// The transactions that the latest block took from our pool. A neighbour that lacks the block
     /// may still offer them. That is rare, and a block is large, so they are not indexed: they are
     /// split into unsorted lists by prefix, and a search reads one list.
@@ -36,12 +41,12 @@ pub(super) struct Inventory {
 
 impl Inventory {
     pub(super) fn new(seed: u64, now: Moment) -> Self {
-        let hasher = KeyedHasher::new(seed);
         Self {
-            recent: Recents::new(hasher.clone(), now),
-            refusals: Refusals::new(hasher),
+            recent: Recents::new(KeyedHasher::new(seed)),
+            refusals: Refusals::default(),
             quiet: BTreeSet::new(),
             hidden: BTreeMap::new(),
+            paced: BTreeSet::new(),
             confirmed: Vec::new(),
             tip_changed: now,
             roomless_bytes: 0,
@@ -52,7 +57,7 @@ impl Inventory {
         let Change::Removed { tx, cause, .. } = change else { return };
         let fingerprint = Fingerprint::of(tx);
         if *cause != RemoveCause::Confirmed {
-            self.recent.find(fingerprint).into_iter().for_each(Recent::doubt);
+            self.recent.find(fingerprint).into_iter().for_each(Recent::displace);
         } else {
             self.confirmed.resize_with(CONFIRMED_HEAPS, Vec::new);
             let heap = &mut self.confirmed[fingerprint.prefix as usize % CONFIRMED_HEAPS];
@@ -63,10 +68,12 @@ impl Inventory {
         }
     }
 
-    pub(super) fn handle_tip_change(&mut self, is_reorganization: bool, now: Moment) {
+    pub(super) fn handle_tip_change(&mut self, is_reorganization: bool, pool: &Pool, now: Moment) {
         // What confirmed is still taken to be everywhere, and an undone block need not return it.
-        if is_reorganization {
-            self.recent.doubt_all();
+        for recent in self.recent.range(0..self.recent.end()) {
+            if recent.key.is_some_and(|key| pool.tx(key).is_none()) {
+                if is_reorganization { recent.displace() } else { recent.listing = None }
+            }
         }
         (self.tip_changed, self.roomless_bytes) = (now, 0);
         self.confirmed = Vec::new();
@@ -75,17 +82,36 @@ impl Inventory {
     }
 
     /// Whether a pooled transaction is left out of what neighbours are told.
-    pub(super) fn is_quiet(&self, fingerprint: Fingerprint) -> bool {
-        self.quiet.contains(&fingerprint) || self.hidden.contains_key(&fingerprint)
+    pub(super) fn is_quiet(&self, key: TxKey, tx: &Tx) -> bool {
+        let fingerprint = Fingerprint::of(tx);
+        self.paced.contains(&key)
+            || self.quiet.contains(&fingerprint)
+            || self.hidden.contains_key(&fingerprint)
     }
 
-    pub(super) fn has_quiet(&self) -> bool {
-        !self.quiet.is_empty() || !self.hidden.is_empty()
+    /// A recent transaction with the ancestors that its offer stood for, unless the peer has had them. A builder also
+    /// gets its [`companions`], or gossip that overtakes a courier could spoil its parcel.
+    pub(super) fn package_for(&mut self, to: &Neighbour, key: TxKey, pool: &Pool) -> Package {
+        let Some(tx) = pool.tx(key) else { return Package::new() };
+        let (mut package, prefix) =
+            (package_of(pool.ancestors(key), pool), Fingerprint::of(tx).prefix);
+        package.retain(|ancestor| {
+            self.recent.find(Fingerprint::of(ancestor)).is_some_and(|recent| {
+                let rides = recent.rides_with == Some(prefix) && recent.known & to.bit == 0;
+                recent.known |= if rides { to.bit } else { 0 };
+                rides
+            })
+        });
+        if to.peer.is_builder {
+            package.extend(package_of(companions(key, pool), pool));
+        }
+        package.push(tx.clone());
+        package
     }
 
     /// Forgets what is no longer recent.
     pub(super) fn age(&mut self, now: Moment) {
-        self.recent.age(now);
+        self.recent.tick(now);
         self.refusals.doubt_if_due(now);
         if self.tip_age(now) >= TIP_SETTLES {
             self.confirmed = Vec::new();
@@ -101,13 +127,6 @@ impl Inventory {
         let heap = self.confirmed.get(id.prefix as usize % CONFIRMED_HEAPS);
         let is_it = |it: &Fingerprint| it.prefix == id.prefix && salt.shorten(*it) == id;
         heap.is_some_and(|heap| heap.iter().any(is_it))
-    }
-
-    /// Warms the cache for looking up a message's offers, a table at a time, so that the misses overlap.
-    pub(super) fn prefetch(&self, prefixes: impl Iterator<Item = u32> + Clone, pool: &Pool) {
-        let mut others = Vec::with_capacity(prefixes.size_hint().0);
-        self.recent.prefetch(prefixes, |prefix| others.push(prefix));
-        pool.prefetch_prefixes(others.iter().copied());
     }
 }
 

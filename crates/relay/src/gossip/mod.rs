@@ -1,97 +1,100 @@
-//! Spreads packages from pool to pool.
+//! Spreads packages from pool to pool. Delivery answers for their time to the builders, so this is built to be cheap.
 //!
 //! [`Gossip`] only routes events to parts, each of which keeps its own state:
 //!
 //! | Part | What it does |
 //! |---|---|
-//! | `announcer` | Offers what the pool accepted, in eight bytes each, once a tick and best first. |
-//! | `pacer` | Holds those offers to a rate, so that junk cannot cross every link at any speed. |
-//! | `ranking` | Ranks packages when there are too many, for the pacer, for express and for the next node. |
-//! | `downloads` | Asks for what is offered, and hands it to the intake. Its request tracker (`requests`) chooses the peer, and bounds how long others can delay an offer. |
-//! | `eager` | Skips the tick, the offer and the request on a link whose offers are all needed. |
+//! | `announcer` | Offers what the pool accepted, in eight bytes each, in batches and at a bounded rate. |
+//! | `downloads` | Asks one peer for each offer (`fetching`), within that peer's `window`, and hands the answer to the intake. |
 //! | `serving` | Answers requests, in metered slices. A transaction goes with the ancestors that the peer lacks. |
-//! | `relatives` | Holds what a peer turns out to lack beyond that to a rate, in the order of the ranks. |
-//! | `shortlist` | Offers a neighbour that is behind what came by a quiet way, so that junk cannot outbid it for ever. |
 //! | `sync` | Finds whatever was missed, by sending the neighbours sketches of the pool (`sketching`). |
-//! | `routes` | Finds the neighbours that lead to a builder, for the shortlist and for carriers. |
+//! | `routes` | Finds the neighbours that lead to a builder, for carriers. |
 //!
-//! They have in common who the neighbours are, and an `inventory` of who has which transaction.
+//! Gossip *hurries* while the node cannot count on the builders' receipts, or most of its outbound peers withhold.
+//! It then tells every link at every tick, waits less for a peer that is late, and invites pushes.
+//!
+//! The parts have in common who the neighbours are, and an `inventory` of who has which transaction.
 //!
 //! A peer is charged only for what we did not ask for, and one in debt is not read until it has paid.
 //! An honest node stays within that allowance whatever it is given to forward.
 
+mod allowance;
 mod announcer;
 mod context;
 mod downloads;
-mod eager;
+mod fetching;
 mod inventory;
-mod line;
-mod listing;
+mod lists;
 mod neighbour;
-mod pacer;
 mod packing;
-mod prefix_map;
-mod ranking;
 mod recent;
 mod refill;
 mod refusals;
-mod relatives;
-mod requests;
 mod routes;
 mod serving;
 mod settings;
-mod shortlist;
 mod sketching;
-mod slots;
 mod stats;
 mod sync;
 #[cfg(test)]
 mod tests;
 mod ticker;
+mod window;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferro_chain::{BlockHash, Tx};
 use ferro_pool::{Change, Pool, TxKey};
 use ferro_wire::gossip::{GossipMessage, Offer, PageEnd, Salt, bytes_of};
-use ferro_wire::{Fingerprint, LinkId, Moment, prefix_of};
+use ferro_wire::{Fingerprint, LinkId, Moment};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
+use self::allowance::{Allowances, Rates};
 use self::announcer::Announcer;
 use self::context::Common;
 pub use self::context::Context;
 use self::downloads::Downloads;
-use self::eager::Eager;
 use self::inventory::Inventory;
-use self::neighbour::{MESSAGE_COST_BYTES, Neighbours};
+pub use self::neighbour::MAX_NEIGHBOURS;
+use self::neighbour::{Neighbour, NeighbourSet};
 pub use self::refill::Heard;
-pub use self::requests::MAX_WAIT;
-use self::requests::Source;
 use self::routes::{Route, Routes};
-use self::serving::{ListRequest, PackageRequest, Serving};
+use self::serving::{PackageRequest, PageRequest, Serving};
 pub use self::settings::Settings;
-use self::shortlist::Shortlist;
 use self::sketching::Sketcher;
-pub use self::slots::MAX_NEIGHBOURS;
-use self::slots::PeerSlot;
 pub use self::stats::{GossipStats, PeerStats};
 use self::sync::PoolSync;
 use self::ticker::Ticker;
-use crate::intake::Verdict;
+use self::window::Source;
+use crate::intake::{Outcome, Verdict};
 use crate::{CloseReason, Peer};
+
+/// What a peer may send unasked, before we stop reading from it for a while. This stops floods of pushes and of empty
+/// messages. A stranger's own rate is all that an honest node needs.
+const UNASKED: Rates = Rates {
+    chosen: (512 << 10, 4 << 20),
+    stranger: (56 << 10, 256 << 10),
+    shared: (1 << 20, 8 << 20),
+    welcome_bytes: 256 << 10,
+};
+/// What any message is charged, so that a flood of empty ones is paid for too. Its offers are not
+/// charged, because an attacker can give an honest peer any number of transactions to offer.
+const MESSAGE_COST_BYTES: u64 = 64;
 
 /// One node's gossip.
 pub struct Gossip {
     common: Common,
     announcer: Announcer,
     downloads: Downloads,
-    eager: Eager,
     serving: Serving,
-    shortlist: Shortlist,
     sync: PoolSync,
     routes: Routes,
     ticker: Ticker,
+    unasked: Allowances,
+    /// The bit that was given out last. Bits go round, so that one is seldom reused soon.
+    last_bit: NeighbourSet,
     rng: ChaCha12Rng,
 }
 
@@ -103,80 +106,89 @@ impl Gossip {
         Self {
             ticker: Ticker::new(period, now + period.mul_f64(rng.random())),
             common: Common {
-                neighbours: Neighbours::new(now),
+                neighbours: BTreeMap::new(),
                 inventory: Inventory::new(rng.random(), now),
                 sketcher: Sketcher::default(),
-                is_flood: false,
                 stats: GossipStats::default(),
             },
             announcer: Announcer::new(is_builder, now),
-            downloads: Downloads::new(&settings, rng.random()),
-            eager: Eager::new(now),
+            downloads: Downloads::new(settings, rng.random()),
             serving: Serving::new(now),
-            shortlist: Shortlist::new(now),
             sync: PoolSync::new(now),
             routes: Routes::new(is_builder),
+            unasked: Allowances::new(UNASKED, now),
+            last_bit: 1,
             rng,
         }
     }
 
     /// A gossip link has been greeted.
     pub fn handle_peer_up(&mut self, peer: &Peer, cx: &mut Context<'_>) {
-        let (salt, now) = (Salt(self.rng.random()), cx.clock.now);
-        let Some(slot) = self.common.neighbours.insert(peer, salt, now) else {
-            return cx.outbox.close(peer.link, CloseReason::Unwanted("too many gossip links"));
+        let (link, salt, now) = (peer.link, Salt(self.rng.random()), cx.clock.now);
+        let taken: NeighbourSet = self.common.neighbours.values().map(|other| other.bit).sum();
+        let mut bits = (1..=NeighbourSet::BITS).map(|steps| self.last_bit.rotate_left(steps));
+        let Some(bit) = bits.find(|bit| taken & bit == 0) else {
+            return cx.outbox.close(link, CloseReason::Unwanted("too many gossip links"));
         };
-        let neighbour = &self.common.neighbours[slot];
-        cx.outbox.send(peer.link, GossipMessage::Open(salt));
-        self.announcer.add_peer(slot, &self.common, cx);
-        self.downloads.add_peer(slot, peer.link, neighbour.is_stranger());
-        self.eager.add_peer(slot);
-        self.serving.add_peer(slot, neighbour.is_stranger(), now);
-        self.shortlist.add_peer(slot);
-        self.sync.add_peer(slot, now);
-        self.routes.add_peer(slot, &self.common, cx.outbox);
+        self.last_bit = bit;
+        let neighbour = Neighbour::new(*peer, bit, salt);
+        cx.outbox.send(link, GossipMessage::Open(salt));
+        self.downloads.add_peer(link, neighbour.is_stranger());
+        self.serving.add_peer(&neighbour, now);
+        self.unasked.add_peer(&neighbour, now);
+        self.sync.add_peer(link, now);
+        self.common.neighbours.insert(link, neighbour);
+        self.announcer.add_peer(link, &self.common, cx);
+        self.routes.add_peer(link, &self.common, cx.outbox);
     }
 
-    /// A link is gone, whether or not it was ours. What it owed is asked of others at once.
-    pub fn handle_peer_down(&mut self, link: LinkId, cx: &mut Context<'_>) {
-        let Some(slot) = self.common.neighbours.slot_of(link) else { return };
-        self.common.neighbours.remove(slot);
-        self.announcer.remove_peer(slot);
-        self.downloads.remove_peer(slot);
-        self.eager.remove_peer(slot);
-        self.serving.remove_peer(slot);
-        self.shortlist.remove_peer(slot);
-        self.sync.remove_peer(slot);
-        self.routes.remove_peer(slot);
-        self.work(cx);
+    /// A link is gone, whether or not it was ours. What it owed is asked of others.
+    pub fn handle_peer_down(&mut self, link: LinkId) {
+        self.common.neighbours.remove(&link);
+        self.announcer.remove_peer(link);
+        self.downloads.remove_peer(link);
+        self.serving.remove_peer(link);
+        self.unasked.remove_peer(link);
+        self.sync.remove_peer(link);
+        self.routes.remove_peer(link);
     }
 
     /// A message has arrived on a link.
     pub fn handle_message(&mut self, link: LinkId, message: GossipMessage, cx: &mut Context<'_>) {
-        let Some(slot) = self.common.neighbours.slot_of(link) else { return };
-        self.common.neighbours.charge(slot, unasked_bytes(&message), cx.clock.now);
-        if let Err(offence) = self.dispatch(slot, message, cx) {
-            cx.outbox.close(link, CloseReason::Misbehaved(offence));
+        if !self.common.neighbours.contains_key(&link) {
+            return;
         }
-        self.work(cx);
-        self.common.stats.pauses += u64::from(self.pause_if_due(slot, self.ticker.period, cx));
+        let (bytes, now) = (self.unasked_bytes(link, &message, cx), cx.clock.now);
+        let budget = self.unasked.budget(&self.common.neighbours[&link], bytes, now);
+        budget.spend(bytes, now);
+        let debt = budget.debt();
+        if let Err(offence) = self.dispatch(link, message, cx) {
+            cx.outbox.close(link, CloseReason::Misbehaved(offence));
+        } else if !debt.is_zero() || self.serving.is_overfull(link) {
+            // A pause that is longer than the debt lets the peer's messages be read in batches.
+            cx.outbox.pause(link, now + debt + self.ticker.period);
+            self.common.stats.pauses += 1;
+        }
     }
 
     /// The intake has judged packages that came by gossip.
     pub fn handle_verdicts(&mut self, verdicts: Vec<Verdict>, cx: &mut Context<'_>) {
-        let prefixes = verdicts.iter().map(|it| prefix_of(it.target.txid()));
-        self.downloads.tracker.prefetch_requests(prefixes.clone());
-        self.common.inventory.recent.prefetch(prefixes, drop);
-        for verdict in verdicts {
-            self.downloads.handle_verdict(verdict, &mut self.common, cx);
+        for verdicts in verdicts.chunk_by(|one, next| one.origin == next.origin) {
+            let Some(link) = verdicts[0].origin.link() else { continue };
+            let Some(neighbour) = self.common.neighbours.get(&link) else { continue };
+            // What the pool accepts is not held against a peer, even if it came unasked.
+            let accepted =
+                verdicts.iter().filter(|verdict| matches!(verdict.outcome, Outcome::Accepted(_)));
+            let bytes = accepted.map(|verdict| bytes_of(&verdict.txs)).sum();
+            self.unasked.budget(neighbour, u64::MAX, cx.clock.now).refund(bytes);
+            self.downloads.fetcher(link, &mut self.common, cx).handle_verdicts(verdicts);
+            self.ticker.wake(cx.clock.now);
         }
-        self.work(cx);
     }
 
     /// Follows one change of the pool, whatever caused it.
     pub fn handle_pool_change(&mut self, change: &Change, now: Moment) {
         self.announcer.handle_pool_change(change, &mut self.common.inventory);
-        self.eager.handle_pool_change(change);
         self.common.sketcher.handle_pool_change(change);
         self.common.inventory.handle_pool_change(change);
         self.ticker.wake(now);
@@ -184,9 +196,9 @@ impl Gossip {
 
     /// The tip has moved, so what was refused may now be acceptable.
     pub fn handle_tip_change(&mut self, is_reorganization: bool, cx: &mut Context<'_>) {
-        self.common.inventory.handle_tip_change(is_reorganization, cx.clock.now);
-        self.announcer.handle_tip_change();
-        self.sync.handle_tip_change(is_reorganization, &self.common, cx);
+        self.common.inventory.handle_tip_change(is_reorganization, cx.pool, cx.clock.now);
+        self.announcer.reminders.clear();
+        self.sync.handle_tip_change(is_reorganization, cx);
         if let Some(highest) = cx.pool.take_fallen_floor() {
             self.announcer.tell_floors(&self.common, cx);
             self.sync.ask_for_refills(highest, cx.clock.now);
@@ -198,8 +210,8 @@ impl Gossip {
     /// on those may have reached us too early, so their pools are synced.
     pub fn handle_adopted(&mut self, links: &[LinkId], now: Moment) {
         self.common.inventory.refusals.doubt_all();
-        for slot in links.iter().filter_map(|link| self.common.neighbours.slot_of(*link)) {
-            self.sync.note_missed(slot, now);
+        for &link in links.iter().filter(|link| self.common.neighbours.contains_key(link)) {
+            self.sync.note_missed(link, now);
         }
         self.ticker.wake(now);
     }
@@ -212,13 +224,13 @@ impl Gossip {
     /// Tells the neighbours that the branch of `tip` has entered the pool unannounced.
     pub fn tell_of_branch(&mut self, tip: BlockHash, cx: &mut Context<'_>) {
         self.common.inventory.quiet.clear();
-        self.sync.tell_of_branch(sync::digest(tip), &self.common, cx);
+        self.sync.tell_of_branch(sync::digest(tip), cx);
     }
 
     /// A payment that has just entered the pool has left through a carrier. No neighbour is told of it until one
     /// offers it to us, or `until`. That is not worth the wait while most of our peers fail to deliver.
     pub fn hide(&mut self, payment: &Tx, pool: &Pool, until: Moment, now: Moment) {
-        if let Some(key) = pool.key_of(&payment.txid()).filter(|_| !self.eager.is_besieged) {
+        if let Some(key) = pool.key_of(&payment.txid()).filter(|_| !self.downloads.is_besieged) {
             self.common.inventory.hidden.insert(Fingerprint::of(payment), (key, until));
             self.common.sketcher.set_digest(key, 0);
             self.ticker.wake(now);
@@ -230,19 +242,6 @@ impl Gossip {
         &self.routes.links
     }
 
-    /// A local wallet has submitted these, so they are put first if the pool is being flooded.
-    pub fn note_own(&mut self, txs: &[Tx], now: Moment) {
-        for tx in txs {
-            self.announcer.note_own(tx.txid(), now);
-            self.shortlist.note_own(tx, now);
-        }
-    }
-
-    /// Lets shortlists rank these by their true way, which shows all but strangers that they are this node's own.
-    pub fn show_own(&mut self, txs: &[Tx], now: Moment) {
-        txs.iter().for_each(|tx| self.shortlist.show_own(tx, now));
-    }
-
     /// Offers a pooled transaction's chunk to every neighbour once more.
     pub fn reoffer(&mut self, key: TxKey, pool: &Pool, now: Moment) {
         self.announcer.reoffer(key, pool, &mut self.common.inventory);
@@ -252,14 +251,36 @@ impl Gossip {
     /// As [`reoffer`](Self::reoffer), once the neighbours have had time to reach our new tip. Until
     /// then they may have these in a block that we have undone, and would download them again.
     pub fn remind(&mut self, keys: impl Iterator<Item = TxKey>) {
-        self.announcer.remind(keys);
+        self.announcer.reminders.extend(keys);
     }
 
     /// When [`handle_timeout`](Self::handle_timeout) is next wanted.
     pub fn poll_timeout(&self) -> Moment {
-        let has_work = self.downloads.has_work() || self.announcer.has_due();
-        let due = self.serving.poll_timeout().min(self.eager.poll_timeout());
-        if has_work { Moment::START } else { self.ticker.next.min(due) }
+        let next = self.ticker.next.min(self.announcer.poll_push());
+        if self.serving.has_packages_due() { Moment::START } else { next }
+    }
+
+    /// Does a slice of what is due for new transactions.
+    pub fn handle_timeout(&mut self, cx: &mut Context<'_>) {
+        if cx.clock.now >= self.announcer.poll_push() {
+            self.announcer.push(&mut self.common, cx);
+        }
+        if cx.clock.now >= self.ticker.next {
+            self.tick(cx);
+        }
+        self.serving.serve_packages(&mut self.common, cx);
+    }
+
+    /// When [`repair`](Self::repair) is next wanted.
+    pub fn poll_repair(&self) -> Moment {
+        let has_work = self.sync.has_sketches_due() || self.serving.has_lists_due();
+        if has_work { Moment::START } else { Moment::NEVER }
+    }
+
+    /// Does a slice of pool sync: one sketch of ours, and the answer to one of a neighbour's.
+    pub fn repair(&mut self, cx: &mut Context<'_>) {
+        self.sync.send_next_sketch(&mut self.common, cx);
+        self.serving.serve_lists(&mut self.common, cx);
     }
 
     /// When the next announcements go out.
@@ -267,107 +288,69 @@ impl Gossip {
         self.ticker.next
     }
 
-    /// Does a slice of what is due.
-    pub fn handle_timeout(&mut self, cx: &mut Context<'_>) {
-        if cx.clock.now >= self.eager.poll_timeout().min(self.ticker.next) {
-            self.eager.send(&mut self.common, cx);
-        }
-        let is_tick = cx.clock.now >= self.ticker.next;
-        if is_tick {
-            self.tick(cx);
-        }
-        if is_tick || self.announcer.has_due() {
-            let credit = |slot, bytes| self.serving.credit(slot, bytes);
-            self.announcer.send(&mut self.common, cx, credit);
-            if !self.announcer.has_due() {
-                self.serving.offer_again(&mut self.common, cx);
-                let credit = |slot, bytes| self.serving.credit(slot, bytes);
-                self.shortlist.answer(&mut self.common, cx, credit);
-            }
-        }
-        self.serving.handle_timeout(&mut self.common, cx);
-        self.work(cx);
-    }
-
     /// Totals since the start.
     pub fn stats(&self) -> &GossipStats {
         &self.common.stats
     }
 
-    /// How much longer peers are given because this node's own ticks run late: at most two seconds.
-    pub fn grace(&self) -> Duration {
-        self.downloads.tracker.grace()
-    }
-
     /// What the peer on a gossip link has brought, and cost.
     pub fn peer_stats(&self, link: LinkId) -> Option<PeerStats> {
-        self.common.neighbours.slot_of(link).map(|slot| self.common.neighbours[slot].stats)
+        self.common.neighbours.get(&link).map(|neighbour| neighbour.stats)
     }
 
     fn dispatch(
         &mut self,
-        slot: PeerSlot,
+        link: LinkId,
         message: GossipMessage,
         cx: &mut Context<'_>,
     ) -> Result<(), &'static str> {
         let (common, now) = (&mut self.common, cx.clock.now);
-        match (common.neighbours[slot].their_salt, message) {
+        let Some(neighbour) = common.neighbours.get_mut(&link) else { return Ok(()) };
+        match (neighbour.their_salt, message) {
             (None, GossipMessage::Open(salt)) => {
-                common.neighbours[slot].their_salt = Some(salt);
-                self.sync.ask([slot], common, cx);
+                neighbour.their_salt = Some(salt);
+                self.sync.send_sketch(link, common, cx);
             }
             (None, _) | (Some(_), GossipMessage::Open(_)) => return Err("gossip must open once"),
             (_, GossipMessage::Floor { sat_per_kvb }) => {
-                common.neighbours[slot].floor_sat_per_kvb = sat_per_kvb;
+                neighbour.floor_sat_per_kvb = sat_per_kvb;
             }
             (_, GossipMessage::Route { hops, millis }) => {
-                self.routes.handle_claim(slot, Route { millis, hops });
+                self.routes.handle_claim(link, Route { millis, hops });
             }
             (_, GossipMessage::Announce { again, offers }) => {
                 let source = if again { Source::Again } else { Source::Fresh };
-                self.take_offers(slot, &offers, source, cx);
+                self.take_offers(link, &offers, source, cx);
             }
-            (_, GossipMessage::Behind) => self.shortlist.handle_behind(slot),
-            (_, GossipMessage::Shortlist(offers)) => {
-                self.take_offers(slot, &offers, Source::Shortlist, cx)
-            }
-            (_, GossipMessage::Page { end, offers }) => self.take_page(slot, end, &offers, cx)?,
+            (_, GossipMessage::Page { end, offers }) => self.take_page(link, end, &offers, cx)?,
             (_, GossipMessage::Deliver(packages)) => {
-                self.downloads.handle_deliveries(slot, packages, common, cx)?;
+                self.downloads.fetcher(link, common, cx).handle_deliveries(packages)?;
             }
-            (_, GossipMessage::Invite(bytes)) => self.eager.handle_invitation(slot, bytes.value()),
-            (_, GossipMessage::Eager(packages)) => {
-                self.eager.admit(slot, packages.iter().map(|it| bytes_of(&it.1)).sum())?;
-                if cx.is_ready {
-                    self.downloads.handle_eager(slot, packages, common, cx)?;
-                } else {
-                    self.sync.note_missed(slot, now);
-                }
+            (_, GossipMessage::Invite(bytes)) => {
+                self.announcer.handle_invitation(link, bytes.value())
             }
-            (_, GossipMessage::Push(package)) => match package.last().cloned() {
-                None => return Err("an empty push"),
-                Some(_) if !cx.is_ready => self.sync.note_missed(slot, now),
-                Some(target) => self.downloads.handle_push(slot, (&target, package), common, cx),
-            },
+            (_, GossipMessage::Push(_)) if !cx.is_ready => self.sync.note_missed(link, now),
+            (_, GossipMessage::Push(packages)) => {
+                self.downloads.fetcher(link, common, cx).handle_pushes(packages)?
+            }
             (_, GossipMessage::Fetch { whole_chunks: whole_chunk, ids }) => {
                 let requests = ids.into_iter().map(|id| PackageRequest::Fetch { id, whole_chunk });
-                self.serving.request_packages(slot, requests, common, cx);
+                self.serving.request_packages(link, requests, common, cx);
             }
             (_, GossipMessage::Complete { id, scope, have }) => {
                 let request = PackageRequest::Complete(Box::new((id, scope, have)));
-                self.serving.request_packages(slot, [request].into_iter(), common, cx);
+                self.serving.request_packages(link, [request], common, cx);
             }
             (_, GossipMessage::SyncPool { start, limit, height, sketch }) => {
-                let request = ListRequest::Page { start, limit, height, sketch };
-                self.serving.request_list(slot, request);
+                self.serving.request_page(link, PageRequest { start, limit, height, sketch });
             }
             (_, GossipMessage::Vacant(coins)) => {
-                if self.routes.is_ahead(slot, common) {
+                if self.routes.is_ahead(link, common) {
                     cx.pool.note_vacant_ahead(&coins);
                 }
-                self.serving.request_list(slot, ListRequest::Spenders(coins));
+                self.serving.request_spenders(link, &coins);
             }
-            (_, GossipMessage::Undone { tip }) => self.sync.handle_undone(slot, tip, cx),
+            (_, GossipMessage::Undone { tip }) => self.sync.handle_undone(link, tip, cx),
         }
         self.ticker.wake(now);
         Ok(())
@@ -375,103 +358,77 @@ impl Gossip {
 
     fn take_page(
         &mut self,
-        slot: PeerSlot,
+        link: LinkId,
         end: PageEnd,
         offers: &[Offer],
-        cx: &Context<'_>,
+        cx: &mut Context<'_>,
     ) -> Result<(), &'static str> {
         let least = refill::least_in_next_block(cx.pool);
-        self.sync.handle_page(slot, (end, least), &self.common, &mut self.rng, cx.clock.now)?;
-        self.take_offers(slot, offers, Source::Sync, cx);
+        self.sync.handle_page(link, (end, least), &self.common, &mut self.rng, cx.clock.now)?;
+        self.take_offers(link, offers, Source::Sync, cx);
         Ok(())
     }
 
-    fn take_offers(&mut self, slot: PeerSlot, offers: &[Offer], source: Source, cx: &Context<'_>) {
+    fn take_offers(
+        &mut self,
+        link: LinkId,
+        offers: &[Offer],
+        source: Source,
+        cx: &mut Context<'_>,
+    ) {
         self.common.stats.offers += offers.len() as u64;
         if cx.is_ready {
-            self.downloads.handle_offers(slot, (offers, source), &mut self.common, cx);
+            self.downloads.fetcher(link, &mut self.common, cx).handle_offers(offers, source);
         } else {
-            self.sync.note_missed(slot, cx.clock.now);
+            self.sync.note_missed(link, cx.clock.now);
         }
     }
 
-    /// Stops reading a peer that is in debt or has too much waiting here, and says whether it did. A pause
-    /// that is `longer` than the debt lets the peer's messages be read in batches.
-    fn pause_if_due(&self, slot: PeerSlot, longer: Duration, cx: &mut Context<'_>) -> bool {
-        let debt = self.common.neighbours.debt(slot, cx.clock.now);
-        let is_due = !debt.is_zero() || self.is_overfull(slot);
-        if is_due {
-            cx.outbox.pause(self.common.neighbours[slot].link, cx.clock.now + debt + longer);
-        }
-        is_due
-    }
-
-    fn is_overfull(&self, slot: PeerSlot) -> bool {
-        self.serving.is_overfull(slot) || self.downloads.tracker.is_overfull(slot)
-    }
-
-    /// Sends what the last event has made ready, or a slice of it.
-    fn work(&mut self, cx: &mut Context<'_>) {
-        self.downloads.work(&mut self.common, cx);
-        if self.downloads.tracker.has_active_requests() {
-            self.ticker.wake(cx.clock.now);
+    /// What a message is charged. Answers are bounded by our own requests, and requests are metered by `serving`.
+    fn unasked_bytes(
+        &mut self,
+        link: LinkId,
+        message: &GossipMessage,
+        cx: &mut Context<'_>,
+    ) -> u64 {
+        match message {
+            GossipMessage::Deliver(packages) if !packages.is_empty() => 0,
+            GossipMessage::Fetch { ids, .. } if !ids.is_empty() => 0,
+            GossipMessage::Complete { .. } | GossipMessage::Page { .. } => 0,
+            GossipMessage::Push(packages) if !packages.is_empty() => {
+                let bytes = packages.iter().map(|package| bytes_of(package)).sum();
+                self.downloads.fetcher(link, &mut self.common, cx).supplier.window.admit(bytes)
+            }
+            _ => MESSAGE_COST_BYTES,
         }
     }
 
     fn tick(&mut self, cx: &mut Context<'_>) {
-        let (common, now) = (&mut self.common, cx.clock.now);
-        self.downloads.recall_premature(common, cx.forks);
-        let tracker = &mut self.downloads.tracker;
-        let silent = tracker.tick(now, (now - self.ticker.next, cx.is_tip_late), |slot, late| {
-            common.neighbours[slot].stats.timeouts += late;
-            common.stats.timeouts += late;
-        });
-        for link in silent.iter().map(|slot| common.neighbours[slot].link) {
-            cx.outbox.close(link, CloseReason::Unwanted("does not answer requests"));
+        let (common, period, now) = (&mut self.common, self.ticker.period, cx.clock.now);
+        for link in self.downloads.tick((period, now - self.ticker.next), common, cx) {
+            self.sync.note_missed(link, now);
         }
-        let (overflowed, offers_shed) = tracker.take_shed();
-        common.stats.offers_shed += offers_shed;
-        overflowed.iter().for_each(|slot| self.sync.note_missed(slot, now));
-
-        self.serving.is_behind = tracker.is_behind();
-        self.eager.tick(tracker, common, cx);
-        self.shortlist.tick(|slot| tracker.has_queue(slot), &self.routes, common, cx);
-        let questions_bytes = self.announcer.tick(self.serving.is_busy(), common, cx);
-        self.serving.tick(questions_bytes, now);
-        self.sync.ask_about_vacancies(common, cx);
-        let idle = common.neighbours.slots().iter().filter(|slot| !tracker.has_queue(*slot));
-        self.sync.ask(idle, common, cx);
-        let link = |slot| (self.sync.round_trip(slot), tracker.is_prompt(slot, now));
-        self.routes.choose(link, common, cx.outbox);
+        self.announcer.tick(self.downloads.is_hurried(cx), common, cx);
+        let downloads = &self.downloads;
+        let has_queue = |link| downloads.has_queue(link);
+        self.sync.tick((has_queue, downloads.is_fetching_listed()), common, cx);
+        let measure = |link| (self.sync.round_trip(link), downloads.is_prompt(link, now));
+        self.routes.choose(measure, common, cx.outbox);
         common.inventory.age(now);
-        let mut is_busy = tracker.is_busy()
-            || common.neighbours.slots().iter().any(|slot| tracker.has_queue(slot))
+        // Otherwise it could add a message after each pause, faster than its queue drains.
+        for link in common.neighbours.keys().filter(|link| self.serving.is_overfull(**link)) {
+            cx.outbox.pause(*link, now + 2 * period);
+        }
+        let is_busy = self.serving.tick(self.rng.random::<u8>().into(), common)
+            || downloads.is_busy()
             || self.announcer.is_busy()
             || self.sync.is_busy()
-            || self.serving.is_busy();
-        // Otherwise it could add a message after each pause, faster than its queue drains.
-        for slot in self.common.neighbours.slots().iter().filter(|slot| self.is_overfull(*slot)) {
-            is_busy |= self.pause_if_due(slot, 2 * self.ticker.period, cx);
-        }
+            || !common.inventory.hidden.is_empty();
         self.ticker.rest(is_busy, now);
     }
 
     #[cfg(test)]
     fn assert_invariants(&self) {
         self.downloads.assert_invariants();
-        self.serving.assert_invariants();
-    }
-}
-
-/// What a message is charged. Answers are bounded by our own requests, and requests are metered by
-/// `serving`.
-fn unasked_bytes(message: &GossipMessage) -> u64 {
-    match message {
-        GossipMessage::Deliver(packages) if !packages.is_empty() => 0,
-        GossipMessage::Eager(packages) if !packages.is_empty() => 0,
-        GossipMessage::Fetch { ids, .. } if !ids.is_empty() => 0,
-        GossipMessage::Complete { .. } | GossipMessage::Page { .. } => 0,
-        GossipMessage::Push(package) => MESSAGE_COST_BYTES + bytes_of(package),
-        _ => MESSAGE_COST_BYTES,
     }
 }

@@ -1,43 +1,58 @@
-//! What goes into a package. The sender decides, so a parent that cannot pay for itself never
+//! What is offered, and what goes into a package. The sender decides, so a parent that cannot pay for itself never
 //! travels alone.
 
 use ferro_linearize::FeeRate;
 use ferro_pool::{Chunk, Pool, TxKey};
 use ferro_wire::Fingerprint;
-use ferro_wire::gossip::{Package, Scope, sat_per_kvb};
+use ferro_wire::gossip::{Magnitude, Offer, Package, Scope, ShortId, sat_per_kvb};
 use smallvec::SmallVec;
-
-use super::recent::Recents;
-use super::slots::PeerSlot;
 
 /// Payments and nearly all rescues are at most this large, and never wait behind anything larger.
 pub(super) const LIGHT_BYTES: u64 = 2 << 10;
 
-/// A transaction with the ancestors that rode along with its offer, or that the peer has not been
-/// told of. An ancestor that is no longer recent has had time to reach everyone. A builder also gets its
-/// [`companions`], or gossip that overtakes a courier could spoil its parcel.
-pub(super) fn with_unknown_ancestors(
-    key: TxKey,
-    (slot, is_builder): (PeerSlot, bool),
-    recents: &mut Recents,
-    pool: &Pool,
-) -> Package {
-    let Some(tx) = pool.tx(key) else { return Package::new() };
-    let mut package = package_of(pool.ancestors(key), pool);
-    package.retain(|ancestor| {
-        recents.find(Fingerprint::of(ancestor)).is_some_and(|recent| {
-            let rides =
-                recent.rides_with == Fingerprint::of(tx).prefix && recent.rides_to.remove(slot);
-            let is_unknown = !recent.known.contains(slot);
-            recent.known.insert(slot);
-            rides || is_unknown
-        })
-    });
-    if is_builder {
-        package.extend(package_of(companions(key, pool), pool));
+/// What an [`Offer`] says of a transaction, before it is rounded.
+#[derive(Clone, Copy)]
+pub(super) struct Listing {
+    pub(super) sat_per_kvb: u64,
+    pub(super) bytes: u64,
+}
+
+impl Listing {
+    /// Lists a pooled transaction, unless its chunk may not be relayed or it has a child in that
+    /// chunk. Whoever holds the child holds the parent too, so one offer does for both. Its size is that of what
+    /// it descends from in the chunk, and of its companions, since anyone may give it a heavy sibling.
+    pub(super) fn of(key: TxKey, pool: &Pool) -> Option<Self> {
+        let (tx, feerate) = (pool.tx(key)?, pool.chunk_feerate(key)?);
+        let mut bytes = u64::from(tx.size()) + bytes_at(companions(key, pool).into_iter(), pool);
+        if feerate.size != tx.vsize() {
+            if has_child_in_chunk(key, pool) {
+                return None;
+            }
+            bytes += bytes_at(ancestors_in_chunk(key, pool), pool);
+        }
+        Self::new(feerate, bytes, pool)
     }
-    package.push(tx.clone());
-    package
+
+    /// Lists a transaction for what it pays with its ancestors, whatever its descendants add.
+    pub(super) fn without_descendants(key: TxKey, pool: &Pool) -> Option<Self> {
+        let (mut fee_sat, mut vbytes, mut bytes) = (0, 0, 0);
+        for key in lineage(key, pool) {
+            let entry = pool.entry(key)?;
+            fee_sat += entry.fee_sat;
+            vbytes += entry.tx.vsize();
+            bytes += u64::from(entry.tx.size());
+        }
+        Self::new(FeeRate::new(fee_sat.try_into().ok()?, vbytes), bytes, pool)
+    }
+
+    #[inline]
+    pub(super) fn offer(self, id: ShortId) -> Offer {
+        Offer { id, feerate: Magnitude::of(self.sat_per_kvb), size: Magnitude::of(self.bytes) }
+    }
+
+    fn new(feerate: FeeRate, bytes: u64, pool: &Pool) -> Option<Self> {
+        is_relayable(feerate, pool).then(|| Self { sat_per_kvb: sat_per_kvb(feerate), bytes })
+    }
 }
 
 /// The relatives that entered together with a transaction, if it is the first of them to be offered. One of
@@ -53,50 +68,52 @@ pub(super) fn companions(key: TxKey, pool: &Pool) -> SmallVec<[TxKey; 4]> {
     if bytes_at(joint.iter().copied(), pool) > LIGHT_BYTES { SmallVec::new() } else { joint }
 }
 
-pub(super) fn has_child_in_chunk(key: TxKey, pool: &Pool) -> bool {
+fn has_child_in_chunk(key: TxKey, pool: &Pool) -> bool {
     let chunk: SmallVec<[TxKey; 4]> = pool.chunk_of(key).iter().flat_map(Chunk::keys).collect();
     pool.descendants(key).any(|descendant| chunk.contains(&descendant))
 }
 
-/// A transaction with its ancestors in its chunk.
+/// The ancestors that a transaction helps to pay for.
+pub(super) fn ancestors_in_chunk(key: TxKey, pool: &Pool) -> impl Iterator<Item = TxKey> {
+    let chunk = |key| pool.chunk_of(key).map(|chunk| chunk.cursor());
+    pool.ancestors(key).filter(move |ancestor| chunk(*ancestor) == chunk(key))
+}
+
+/// A transaction with those.
 pub(super) fn as_offered(key: TxKey, pool: &Pool) -> Package {
-    let chunk: SmallVec<[TxKey; 4]> = pool.chunk_of(key).iter().flat_map(Chunk::keys).collect();
-    package_of(lineage(key, pool).filter(|it| chunk.contains(it)), pool)
+    package_of(ancestors_in_chunk(key, pool).chain([key]), pool)
 }
 
 pub(super) fn whole_chunk(key: TxKey, pool: &Pool) -> Package {
     package_of(pool.chunk_of(key).iter().flat_map(Chunk::keys), pool)
 }
 
-/// A transaction with all its ancestors. A peer may lack any of them, so its offer is ranked by these.
-pub(super) fn lineage(key: TxKey, pool: &Pool) -> impl Iterator<Item = TxKey> {
+/// A transaction with all its ancestors.
+fn lineage(key: TxKey, pool: &Pool) -> impl Iterator<Item = TxKey> {
     pool.ancestors(key).chain([key])
-}
-
-/// The same with the rest of its chunk, which may pay for those. That is all that the chunk needs.
-pub(super) fn lineage_and_chunk(key: TxKey, pool: &Pool) -> impl Iterator<Item = TxKey> {
-    let chunk: SmallVec<[TxKey; 4]> = pool.chunk_of(key).iter().flat_map(Chunk::keys).collect();
-    let mates = chunk.clone();
-    pool.ancestors(key).filter(move |ancestor| !mates.contains(ancestor)).chain(chunk)
 }
 
 pub(super) fn bytes_at(keys: impl Iterator<Item = TxKey>, pool: &Pool) -> u64 {
     keys.filter_map(|key| pool.tx(key)).map(|tx| u64::from(tx.size())).sum()
 }
 
-/// A transaction with all its ancestors and, if the scope is its cluster, with every other relative
-/// that pays at least `floor_sat_per_kvb`.
+/// A transaction with all its ancestors and, if the scope is its cluster, with the other relatives that `pay` and
+/// whose digests the peer does not `have`. It is empty if the peer has tried all of those.
 pub(super) fn with_relatives(
     key: TxKey,
-    scope: Scope,
-    floor_sat_per_kvb: u64,
+    (scope, have): (Scope, &[u64]),
+    pay: impl Fn(FeeRate) -> bool,
     pool: &Pool,
 ) -> Package {
-    let ancestors: Vec<TxKey> = pool.ancestors(key).collect();
-    let pays = |feerate| sat_per_kvb(feerate) >= floor_sat_per_kvb && is_relayable(feerate, pool);
-    let may_help = |other| scope == Scope::Cluster && pool.chunk_feerate(other).is_some_and(pays);
-    let is_wanted = |other: &TxKey| *other == key || ancestors.contains(other) || may_help(*other);
-    package_of(pool.cluster_of(key).filter(is_wanted), pool)
+    let is_new =
+        |key: &TxKey| pool.tx(*key).is_some_and(|tx| !have.contains(&Fingerprint::of(tx).digest));
+    let may_help = |other: &TxKey| {
+        scope == Scope::Cluster && is_new(other) && pool.chunk_feerate(*other).is_some_and(&pay)
+    };
+    let lineage = Vec::from_iter(lineage(key, pool));
+    let members = pool.cluster_of(key).filter(|other| lineage.contains(other) || may_help(other));
+    let members = Vec::from_iter(members);
+    if members.iter().any(is_new) { package_of(members, pool) } else { Package::new() }
 }
 
 pub(super) fn package_of(keys: impl IntoIterator<Item = TxKey>, pool: &Pool) -> Package {

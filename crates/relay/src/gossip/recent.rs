@@ -1,147 +1,124 @@
-//! The transactions that are still spreading, and who is known to have them.
+//! A log of the transactions that are still spreading, and of who is known to have each.
 //!
-//! Half of a node's neighbours offer it each transaction, all within a second, so this is the table
-//! that is searched most. Entries lie in their order of arrival behind a small index, which keeps
-//! that second's worth on a few dozen pages. In one hash table they were spread over a thousand.
+//! Half of a node's neighbours offer it each transaction, nearly in the order in which it got them itself, and the
+//! others are told by reading on from where they stopped. So the log is mostly read in order.
 
-use std::collections::BTreeMap;
+use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
-use ferro_wire::gossip::{Magnitude, Salt, ShortId};
+use ferro_pool::TxKey;
+use ferro_wire::gossip::{Salt, ShortId};
 use ferro_wire::{Fingerprint, Moment};
 
-use super::prefix_map::PrefixMap;
-use super::slots::{PeerSlot, PeerSlotSet};
+use super::neighbour::NeighbourSet;
+use super::packing::Listing;
 
-/// A transaction counts as recent for one to two of these spans, which is longer than it takes to
-/// cross the network.
-const SPAN: Duration = Duration::from_secs(4);
-/// The entries in one generation. This bounds memory under a flood.
-const GENERATION_ENTRIES: usize = 100_000;
+/// How long a transaction counts as recent, which is longer than it takes to cross the network.
+const SPAN: Duration = Duration::from_secs(6);
+/// The most entries after a tick. This bounds memory under a flood.
+const MAX_ENTRIES: usize = 200_000;
 
 /// A transaction that is still spreading.
 #[derive(Clone, Copy)]
 pub(super) struct Recent {
     pub(super) fingerprint: Fingerprint,
+    /// Present while it is pooled or confirmed.
+    pub(super) key: Option<TxKey>,
+    /// Present if it is to be offered.
+    pub(super) listing: Option<Listing>,
     /// The neighbours that have it, or that we have told about it.
-    pub(super) known: PeerSlotSet,
-    /// Those of `known` that have only been offered a descendant, with that descendant's prefix.
-    /// They get this transaction when they fetch that one.
-    pub(super) rides_to: PeerSlotSet,
-    pub(super) rides_with: u32,
-    /// Its [rank](super::ranking::rank) here, or zero if it has not been ranked.
-    pub(super) rank: Magnitude,
+    pub(super) known: NeighbourSet,
+    /// The prefix of the descendant whose offer stands for it. Whoever fetches that one gets this too.
+    pub(super) rides_with: Option<u32>,
     /// It has been here before, so neighbours may remember refusing it.
     pub(super) again: bool,
-    /// It may have left the pool unconfirmed, so only the pool can say whether we have it.
-    pub(super) is_displaced: bool,
 }
 
 impl Recent {
-    /// Forgets who has it. Whatever took it from our pool may have taken it from theirs.
-    pub(super) fn doubt(&mut self) {
-        (self.is_displaced, self.known) = (true, PeerSlotSet::default());
+    /// It has left the pool unconfirmed. Whatever took it may have taken it from the neighbours' too.
+    pub(super) fn displace(&mut self) {
+        (self.key, self.listing, self.known, self.rides_with) = Default::default();
     }
 }
 
 pub(super) struct Recents {
-    /// The newer, then the older.
-    generations: [PrefixMap<Recent>; 2],
-    /// For each of them, who has had which entry without credit. That is rare, so it is kept apart.
-    free_copies: [BTreeMap<usize, PeerSlotSet>; 2],
-    since: Moment,
+    log: VecDeque<Recent>,
+    /// The position of the oldest entry. Positions count all that have ever been appended.
+    start: usize,
+    /// The latest entry with each prefix. One that a twin or a collision hides is looked up in the pool.
+    positions: HashMap<u32, usize, KeyedHasher>,
+    /// Where the log ended at each tick.
+    ticks: VecDeque<(Moment, usize)>,
 }
 
 impl Recents {
-    pub(super) fn new(hasher: KeyedHasher, now: Moment) -> Self {
-        let generations = [hasher.clone(), hasher].map(PrefixMap::new);
-        Self { generations, free_copies: Default::default(), since: now }
+    pub(super) fn new(hasher: KeyedHasher) -> Self {
+        let (log, start, ticks) = Default::default();
+        Self { log, start, positions: HashMap::with_hasher(hasher), ticks }
+    }
+
+    /// The position of the next entry.
+    pub(super) fn end(&self) -> usize {
+        self.start + self.log.len()
+    }
+
+    /// The entries at these positions that are still here.
+    pub(super) fn range(&mut self, range: Range<usize>) -> impl Iterator<Item = &mut Recent> {
+        let [start, end] = [range.start, range.end].map(|at| at.saturating_sub(self.start));
+        self.log.range_mut(start..end)
     }
 
     pub(super) fn find(&mut self, fingerprint: Fingerprint) -> Option<&mut Recent> {
-        let (age, position) = self.locate(fingerprint.prefix, |other| other == fingerprint)?;
-        Some(self.generations[age].at_mut(position))
+        self.with_prefix(fingerprint.prefix).filter(|recent| recent.fingerprint == fingerprint)
     }
 
+    #[inline]
     pub(super) fn find_offered(&mut self, id: ShortId, salt: Salt) -> Option<&mut Recent> {
-        let (age, position) = self.locate(id.prefix, |other| salt.shorten(other) == id)?;
-        Some(self.generations[age].at_mut(position))
+        self.with_prefix(id.prefix).filter(|recent| salt.shorten(recent.fingerprint) == id)
     }
 
-    /// Whether a neighbour asks for something that it has lately been told of. That is true only once.
-    pub(super) fn take_free_copy(&mut self, id: ShortId, salt: Salt, slot: PeerSlot) -> bool {
-        self.locate(id.prefix, |other| salt.shorten(other) == id).is_some_and(|(age, position)| {
-            let takers = self.free_copies[age].entry(position).or_default();
-            let is_due = self.generations[age].at(position).known.without(*takers).contains(slot);
-            takers.insert(slot);
-            is_due
-        })
+    #[inline]
+    pub(super) fn with_prefix(&mut self, prefix: u32) -> Option<&mut Recent> {
+        self.log.get_mut(self.positions.get(&prefix)? - self.start)
     }
 
-    /// Whether something with this prefix has been named to some neighbour only through a descendant.
-    pub(super) fn has_rider(&self, prefix: u32) -> bool {
-        let found = self.locate(prefix, |_| true);
-        found.is_some_and(|(age, at)| !self.generations[age].at(at).rides_to.is_empty())
-    }
-
-    /// Makes a transaction recent, if it is not.
-    pub(super) fn touch(&mut self, fingerprint: Fingerprint) -> &mut Recent {
-        let found = self.locate(fingerprint.prefix, |other| other == fingerprint);
-        let (age, position) = found.unwrap_or_else(|| (0, self.insert(fingerprint)));
-        self.generations[age].at_mut(position)
-    }
-
-    /// Brings what is known under these prefixes into the cache, and reports those that are not recent.
-    pub(super) fn prefetch(
-        &self,
-        prefixes: impl Iterator<Item = u32> + Clone,
-        lacking: impl FnMut(u32),
-    ) {
-        let [newer, older] = &self.generations;
-        for prefix in prefixes.clone() {
-            newer.prefetch_cell(prefix);
-            older.prefetch_cell(prefix);
+    /// A transaction's entry. If it has none at `position` or later, it gets one at the end of the log.
+    pub(super) fn touch(&mut self, fingerprint: Fingerprint, position: usize) -> &mut Recent {
+        let end = self.end();
+        let latest = self.positions.entry(fingerprint.prefix).or_insert(end);
+        let (key, listing, known, rides_with, again) = Default::default();
+        let mut recent = Recent { fingerprint, key, listing, known, rides_with, again };
+        let index = *latest - self.start;
+        if self.log.get(index).is_some_and(|former| former.fingerprint == fingerprint) {
+            if *latest >= position {
+                return &mut self.log[index];
+            }
+            std::mem::swap(&mut recent, &mut self.log[index]);
         }
-        prefixes
-            .filter(|it| !newer.prefetch_value(*it) && !older.prefetch_value(*it))
-            .for_each(lacking);
+        *latest = end;
+        self.log.push_back(recent);
+        &mut self.log[end - self.start]
     }
 
-    pub(super) fn doubt_all(&mut self) {
-        for generation in &mut self.generations {
-            (0..generation.len()).for_each(|position| generation.at_mut(position).doubt());
+    /// Forgets what is no longer recent.
+    pub(super) fn tick(&mut self, now: Moment) {
+        self.ticks.push_back((now, self.end()));
+        let mut start = self.end().saturating_sub(MAX_ENTRIES).max(self.start);
+        while let Some((_, end)) = self.ticks.pop_front_if(|(at, _)| now - *at > SPAN) {
+            start = start.max(end);
         }
-    }
-
-    /// Forgets the older generation, when it is time.
-    pub(super) fn age(&mut self, now: Moment) {
-        let len = self.generations[0].len();
-        if now - self.since >= SPAN || len >= GENERATION_ENTRIES {
-            self.generations.swap(0, 1);
-            self.generations[0].clear(len);
-            self.free_copies[1] = std::mem::take(&mut self.free_copies[0]);
-            self.since = now;
+        for (recent, position) in self.log.drain(..start - self.start).zip(self.start..) {
+            if self.positions.get(&recent.fingerprint.prefix) == Some(&position) {
+                self.positions.remove(&recent.fingerprint.prefix);
+            }
         }
-    }
-
-    fn locate(&self, prefix: u32, is_it: impl Fn(Fingerprint) -> bool) -> Option<(usize, usize)> {
-        let position =
-            |age: usize| self.generations[age].position(prefix, |it| is_it(it.fingerprint));
-        (0..2).find_map(|age| Some((age, position(age)?)))
-    }
-
-    fn insert(&mut self, fingerprint: Fingerprint) -> usize {
-        let known = PeerSlotSet::default();
-        let recent = Recent {
-            fingerprint,
-            known,
-            rides_to: known,
-            rides_with: 0,
-            rank: Magnitude(0),
-            again: false,
-            is_displaced: false,
-        };
-        self.generations[0].insert(fingerprint.prefix, recent)
+        self.start = start;
+        // A flood's memory is given back.
+        if self.log.capacity() > 8 * self.log.len() {
+            self.log.shrink_to_fit();
+            self.positions.shrink_to_fit();
+        }
     }
 }

@@ -22,13 +22,13 @@ impl Gossip {
     /// another last made progress. Strangers make none at a node that has other neighbours.
     pub fn best_of_pools(&self, pool: &Pool, now: Moment) -> (Heard, Moment) {
         let (neighbours, least) = (&self.common.neighbours, least_in_next_block(pool));
-        let has_chosen = neighbours.slots().iter().any(|slot| !neighbours[slot].is_stranger());
+        let has_chosen = neighbours.values().any(|neighbour| !neighbour.is_stranger());
         let (mut is_all, mut heard, mut counted, mut progress_at) = (true, 0, 0, Moment::START);
-        for slot in neighbours.slots().iter() {
-            let (is_listed, listed_at) = self.sync.best_listed(slot, now);
-            let is_fetching = self.downloads.awaits_listed(slot, least);
+        for (&link, neighbour) in neighbours {
+            let (is_listed, listed_at) = self.sync.best_listed(link, now);
+            let is_fetching = self.downloads.awaits_listed(link, least);
             is_all &= is_listed && !is_fetching;
-            if !has_chosen || !neighbours[slot].is_stranger() {
+            if !has_chosen || !neighbour.is_stranger() {
                 (heard, counted) = (heard + usize::from(is_listed && !is_fetching), counted + 1);
                 progress_at = progress_at.max(if is_fetching { now } else { listed_at });
             }

@@ -6,20 +6,15 @@
 
 use std::time::Duration;
 
-use ferro_chain::hashing::KeyedHasher;
-use ferro_chain::{Tx, Txid};
+use ferro_chain::{Generations, Tx, Txid};
 use ferro_pool::{Pool, Reason, Refusal, TxKey};
 use ferro_wire::gossip::{MAX_HAVE, Salt, Scope, ShortId};
 use ferro_wire::{Fingerprint, Moment};
-use hashbrown::HashTable;
 
 /// The refusals in one generation. This bounds memory under a flood.
-const GENERATION_ENTRIES: usize = 50_000;
+const GENERATION_ENTRIES: usize = 28_000;
 /// The digests and keys in one generation's lists, likewise.
 const GENERATION_NAMES: usize = 500_000;
-/// Refusals remembered for one prefix. Without it, thousands of witnesses for a victim's txid
-/// would cover the tag of the real one.
-const REFUSALS_PER_PREFIX: usize = 2;
 /// A refusal that depends on more pooled transactions is not remembered. This bounds the work of
 /// looking up one offer.
 const MAX_WATCHED: usize = 128;
@@ -34,25 +29,17 @@ pub(super) struct Refused {
     epoch: Option<u32>,
     /// The clusters that it conflicts with or spends from.
     watched: Box<[TxKey]>,
-    /// Present if relatives could change the verdict.
-    pub(super) relatives: Option<Relatives>,
+    /// Which relatives could change the verdict.
+    pub(super) lacks: Option<Scope>,
+    /// If any could, the digests of what it was judged with. Those name witnesses, so a peer with a lighter or
+    /// sounder twin says so, and nobody can spoil a package by delivering it badly first.
+    pub(super) judged_with: Box<[u64]>,
 }
 
-/// What a refused transaction was judged with. They are named by witness, so a peer with a lighter
-/// or sounder twin says so, and nobody can spoil a package by delivering it badly first.
-pub(super) struct Relatives {
-    /// Which others could change the verdict.
-    pub(super) scope: Scope,
-    /// Its package and its pooled ancestors, and then the bystanders.
-    pub(super) digests: Box<[u64]>,
-    /// The pooled members of those clusters that the package does not descend from.
-    bystanders: Box<[TxKey]>,
-}
-
+#[derive(Default)]
 pub(super) struct Refusals {
-    hasher: KeyedHasher,
-    /// The newer, then the older.
-    generations: [HashTable<Refused>; 2],
+    /// The latest for each prefix. Otherwise thousands of witnesses for a victim's txid would cover the real one's tag.
+    by_prefix: Generations<u32, Refused, GENERATION_ENTRIES>,
     names: usize,
     /// Counts the events that may have made any refusal out of date.
     epoch: u32,
@@ -60,20 +47,11 @@ pub(super) struct Refusals {
 }
 
 impl Refusals {
-    pub(super) fn new(hasher: KeyedHasher) -> Self {
-        Self {
-            hasher,
-            generations: Default::default(),
-            names: 0,
-            epoch: 0,
-            epoch_ends: Moment::START,
-        }
-    }
-
     /// Remembers a transaction that lost to something which is not known.
     pub(super) fn insert_loser(&mut self, tx: &Tx) {
         let (fingerprint, epoch) = (Fingerprint::of(tx), Some(self.epoch));
-        self.insert(Refused { fingerprint, epoch, watched: Box::default(), relatives: None });
+        let (watched, lacks, judged_with) = Default::default();
+        self.insert(Refused { fingerprint, epoch, watched, lacks, judged_with });
     }
 
     /// Remembers the refusal of `target`, which came in `txs`. If it `lacks` relatives, another peer
@@ -84,7 +62,7 @@ impl Refusals {
         refusal: &Refusal,
         lacks: Option<Scope>,
         pool: &Pool,
-    ) -> bool {
+    ) {
         // Otherwise a member that the target does not need may have been the trouble.
         let is_needed = |tx: &Tx| {
             tx == target || txs.iter().flat_map(Tx::outpoints).any(|it| it.txid == tx.txid())
@@ -92,12 +70,12 @@ impl Refusals {
         let is_too_large =
             matches!(refusal.reason, Reason::PackageTooLarge | Reason::PackageTooManyTransactions);
         if is_too_large || !txs.iter().all(is_needed) {
-            return false;
+            return;
         }
         let parents = txs.iter().flat_map(Tx::outpoints).map(|spent| spent.txid);
         let Some(watched) = clusters_of(refusal.conflicts.iter().copied().chain(parents), pool)
         else {
-            return false;
+            return;
         };
         let is_outbid = !refusal.conflicts.is_empty()
             && matches!(refusal.reason, Reason::InsufficientFee | Reason::ReplacementFailed);
@@ -105,26 +83,25 @@ impl Refusals {
             fingerprint: Fingerprint::of(target),
             epoch: (!is_outbid).then_some(self.epoch),
             watched: watched.into(),
-            relatives: lacks.map(|scope| Relatives::at_hand(scope, txs, pool)),
-        })
+            lacks,
+            judged_with: lacks.map(|_| digests_at_hand(txs, pool)).unwrap_or_default(),
+        });
     }
 
     /// The refusal of what is offered under this id, if its reason lasts.
-    pub(super) fn find(&self, offered: (ShortId, Salt), pool: &Pool) -> Option<&Refused> {
-        self.find_any(offered).filter(|refused| {
-            refused.epoch.is_none_or(|epoch| epoch == self.epoch)
+    pub(super) fn find(&self, (id, salt): (ShortId, Salt), pool: &Pool) -> Option<&Refused> {
+        self.by_prefix.get(&id.prefix).filter(|refused| {
+            salt.shorten(refused.fingerprint) == id
+                && refused.epoch.is_none_or(|epoch| epoch == self.epoch)
                 && refused.watched.iter().all(|key| pool.tx(*key).is_some())
         })
     }
 
-    /// The same, even if its reason has gone.
-    pub(super) fn find_any(&self, (id, salt): (ShortId, Salt)) -> Option<&Refused> {
-        self.locate(id.prefix, |other| salt.shorten(other) == id)
-    }
-
     /// Whether this was refused lately, even if the reason has gone.
     pub(super) fn contains(&self, fingerprint: Fingerprint) -> bool {
-        self.locate(fingerprint.prefix, |other| other == fingerprint).is_some()
+        self.by_prefix
+            .get(&fingerprint.prefix)
+            .is_some_and(|refused| refused.fingerprint == fingerprint)
     }
 
     /// Ends every refusal but those for being outbid.
@@ -141,34 +118,16 @@ impl Refusals {
 
     /// Forgets the older generation.
     pub(super) fn age(&mut self) {
-        self.generations[1] = std::mem::take(&mut self.generations[0]);
+        self.by_prefix.age();
         self.names = 0;
     }
 
-    fn locate(&self, prefix: u32, is_it: impl Fn(Fingerprint) -> bool) -> Option<&Refused> {
-        let hash = self.hasher.hash(&prefix);
-        self.generations.iter().find_map(|table| table.find(hash, |it| is_it(it.fingerprint)))
-    }
-
-    fn insert(&mut self, refused: Refused) -> bool {
-        if self.generations[0].len() >= GENERATION_ENTRIES || self.names >= GENERATION_NAMES {
+    fn insert(&mut self, refused: Refused) {
+        if self.names >= GENERATION_NAMES {
             self.age();
         }
-        let relatives = refused.relatives.as_ref();
-        self.names += refused.watched.len()
-            + relatives.map_or(0, |it| it.digests.len() + it.bystanders.len());
-        let fingerprint = refused.fingerprint;
-        let (hasher, table) = (&self.hasher, &mut self.generations[0]);
-        let (prefix, hash) = (fingerprint.prefix, hasher.hash(&fingerprint.prefix));
-        if let Some(known) = table.find_mut(hash, |it| it.fingerprint == fingerprint) {
-            *known = refused;
-            return true;
-        }
-        let twins = table.iter_hash(hash).filter(|it| it.fingerprint.prefix == prefix).count();
-        if twins < REFUSALS_PER_PREFIX {
-            table.insert_unique(hash, refused, |it| hasher.hash(&it.fingerprint.prefix));
-        }
-        twins < REFUSALS_PER_PREFIX
+        self.names += refused.watched.len() + refused.judged_with.len();
+        self.by_prefix.insert(refused.fingerprint.prefix, refused);
     }
 }
 
@@ -186,55 +145,9 @@ fn clusters_of(txids: impl Iterator<Item = Txid>, pool: &Pool) -> Option<Vec<TxK
     Some(members)
 }
 
-impl Relatives {
-    /// A package and the clusters that it spends from.
-    fn at_hand(scope: Scope, txs: &[Tx], pool: &Pool) -> Self {
-        let spent = || txs.iter().flat_map(Tx::outpoints).take(MAX_HAVE).map(|it| it.txid);
-        let parents: Vec<TxKey> = spent().filter_map(|txid| pool.key_of(&txid)).collect();
-        let is_ancestor =
-            |key: &TxKey| pool.descendants(*key).chain([*key]).any(|it| parents.contains(&it));
-        let members = clusters_of(spent(), pool).into_iter().flatten();
-        let (ancestors, bystanders): (Vec<_>, Vec<_>) = members.partition(is_ancestor);
-        let pooled = ancestors.iter().chain(&bystanders).filter_map(|key| pool.tx(*key));
-        let digests = txs.iter().chain(pooled).map(|tx| Fingerprint::of(tx).digest);
-        Self { scope, digests: digests.take(MAX_HAVE).collect(), bystanders: bystanders.into() }
-    }
-
-    /// The digests of the bystanders that are still pooled. Nobody need send them: without this, each
-    /// small replacement in a large cluster has every neighbour send the whole cluster.
-    pub(super) fn bystanders(&self, pool: &Pool) -> Vec<u64> {
-        let pooled = self.bystanders.iter().filter_map(|key| pool.tx(*key));
-        match self.scope {
-            Scope::Cluster => pooled.take(MAX_HAVE).map(|tx| Fingerprint::of(tx).digest).collect(),
-            // An ancestor is missing, and it may descend from any of them.
-            Scope::Ancestors => Vec::new(),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use ferro_chain::wallet::{TxBuilder, Utxo};
-    use ferro_chain::{AcceptAllVerifier, MemoryView};
-    use ferro_pool::{Limits, Options};
-
-    use super::*;
-
-    #[test]
-    fn only_what_a_package_cannot_descend_from_is_left_out_of_the_whole() {
-        let spend = |coin| TxBuilder::new([coin]).outputs(2).fee_sat(1_000).build();
-        let root = spend(Utxo::genesis(0));
-        let (parent, uncle) = (spend(Utxo::of(&root, 0)), spend(Utxo::of(&root, 1)));
-        let package = [spend(Utxo::of(&parent, 0))];
-        let mut pool = Pool::new(Limits::default(), Arc::new(AcceptAllVerifier), 0);
-        let pooled = [root, parent, uncle.clone()];
-        pool.submit(&pooled, &MemoryView::new(), Options::default()).unwrap();
-
-        let relatives = Relatives::at_hand(Scope::Cluster, &package, &pool);
-        assert_eq!(relatives.digests.len(), 4);
-        assert_eq!(relatives.bystanders(&pool), [Fingerprint::of(&uncle).digest]);
-        assert!(Relatives::at_hand(Scope::Ancestors, &package, &pool).bystanders(&pool).is_empty());
-    }
+/// The digests of a package, and of the clusters that it spends from.
+fn digests_at_hand(txs: &[Tx], pool: &Pool) -> Box<[u64]> {
+    let parents = txs.iter().flat_map(Tx::outpoints).take(MAX_HAVE).map(|spent| spent.txid);
+    let pooled = clusters_of(parents, pool).into_iter().flatten().filter_map(|key| pool.tx(key));
+    txs.iter().chain(pooled).take(MAX_HAVE).map(|tx| Fingerprint::of(tx).digest).collect()
 }

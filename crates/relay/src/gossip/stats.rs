@@ -9,8 +9,6 @@ pub struct GossipStats {
     pub offers: u64,
     /// Chunks that pool sync has named, for its own sketches and to compare the neighbours'.
     pub chunks_named: u64,
-    /// Offers dropped from a full queue, to be found again by a pool sync.
-    pub offers_shed: u64,
     /// Transactions received.
     pub bodies: u64,
     /// Of those, the ones that the pool already held.

@@ -13,19 +13,18 @@
 //! What lost to a conflict here may be anywhere in a neighbour's pool, and the neighbour has no
 //! reason to offer it again. So when coins become cheaper to spend, we ask who spends them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bitcoin::hashes::Hash;
 use ferro_chain::BlockHash;
 use ferro_linearize::FeeRate;
-use ferro_wire::Moment;
 use ferro_wire::gossip::{GossipMessage, MAX_PAGE_OFFERS, Magnitude, PageEnd, PageStart};
+use ferro_wire::{LinkId, Moment};
 use rand::Rng;
 
 use super::context::{Common, Context};
 use super::inventory::TIP_SETTLES;
-use super::slots::{PeerSlot, PerPeer};
 use crate::budget::Budget;
 
 /// The least time from one request of a pass to the next.
@@ -33,8 +32,8 @@ const FULL_PAGE_GAP: Duration = Duration::from_millis(150);
 /// The chunks that are sketched for all links together, each second and at once. The burst is a pass through a full
 /// pool with sixteen links. Peers that cause one pass after another take turns at a fiftieth of a core.
 const SKETCHED_CHUNKS: (u64, u64) = (2_000_000, 4_000_000);
-/// The same in one turn, which is about three milliseconds.
-const SKETCHED_PER_TURN: u64 = 250_000;
+/// A stranger's turn comes this much later, so that free identities cannot take them all.
+const STRANGERS_WAIT: Duration = Duration::from_secs(2);
 /// The chunks that one request of a pass covers, and the most offers that it asks for.
 const FULL_PAGE: (usize, u16) = (32_768, MAX_PAGE_OFFERS);
 /// About how long the packages of a full page take to judge, with real signatures.
@@ -57,7 +56,7 @@ const VACANCY_DELAY: Duration = Duration::from_millis(500);
 const BRANCH_WAIT: Duration = Duration::from_secs(4);
 
 pub(super) struct PoolSync {
-    peers: PerPeer<Progress>,
+    peers: BTreeMap<LinkId, Progress>,
     /// The digests of our latest tips, newest first.
     tips: VecDeque<u64>,
     /// The height of our tip, and the one at which it outgrows any branch that it has gone down from.
@@ -68,6 +67,8 @@ pub(super) struct PoolSync {
     /// A page that was asked for before this no longer shows the best of a pool.
     stale_before: Moment,
     budget: Budget,
+    /// The links that are to be sent a sketch, in turn.
+    due: VecDeque<LinkId>,
 }
 
 /// How far we are with one neighbour's pool.
@@ -126,17 +127,18 @@ impl Progress {
 impl PoolSync {
     pub(super) fn new(now: Moment) -> Self {
         Self {
-            peers: PerPeer::default(),
+            peers: BTreeMap::new(),
             tips: VecDeque::new(),
             height: 0,
             recovered_height: 0,
             vacancies_due: Moment::NEVER,
             stale_before: Moment::START,
             budget: Budget::new(SKETCHED_CHUNKS.0, SKETCHED_CHUNKS.1, now),
+            due: VecDeque::new(),
         }
     }
 
-    pub(super) fn add_peer(&mut self, slot: PeerSlot, now: Moment) {
+    pub(super) fn add_peer(&mut self, link: LinkId, now: Moment) {
         let progress = Progress {
             due: now,
             asked: now,
@@ -151,11 +153,12 @@ impl PoolSync {
             peeks_next: false,
             awaited_branches: Vec::new(),
         };
-        self.peers.insert(slot, progress);
+        self.peers.insert(link, progress);
     }
 
-    pub(super) fn remove_peer(&mut self, slot: PeerSlot) {
-        self.peers.remove(slot);
+    pub(super) fn remove_peer(&mut self, link: LinkId) {
+        self.peers.remove(&link);
+        self.due.retain(|other| *other != link);
     }
 
     pub(super) fn is_busy(&self) -> bool {
@@ -166,15 +169,14 @@ impl PoolSync {
 
     /// Whether all of this peer's pool that could be in the next block has been listed, and has had time to
     /// arrive. And when the last page of that came.
-    pub(super) fn best_listed(&self, slot: PeerSlot, now: Moment) -> (bool, Moment) {
-        (self.peers[slot].best_due <= now, self.peers[slot].listed_at)
+    pub(super) fn best_listed(&self, link: LinkId, now: Moment) -> (bool, Moment) {
+        (self.peers[&link].best_due <= now, self.peers[&link].listed_at)
     }
 
     /// Reads every pool again from the top.
     pub(super) fn ask_for_best(&mut self, now: Moment) {
         self.stale_before = now;
-        for slot in self.peers.slots().iter() {
-            let peer = &mut self.peers[slot];
+        for peer in self.peers.values_mut() {
             (peer.best_due, peer.due) = (Moment::NEVER, now);
             (peer.is_running, peer.wanted) = (false, Some(Magnitude::MAX));
         }
@@ -182,36 +184,30 @@ impl PoolSync {
 
     /// Our floor has fallen from `former`, and the neighbours have been told.
     pub(super) fn ask_for_refills(&mut self, former: FeeRate, now: Moment) {
-        for slot in self.peers.slots().iter() {
-            let peer = &mut self.peers[slot];
+        for peer in self.peers.values_mut() {
             peer.wanted = peer.wanted.max(Some(Magnitude::of_feerate(former)));
             peer.due = peer.due.min(now + FULL_PAGE_GAP);
         }
     }
 
-    pub(super) fn round_trip(&self, slot: PeerSlot) -> Option<Duration> {
-        self.peers[slot].round_trip
+    pub(super) fn round_trip(&self, link: LinkId) -> Option<Duration> {
+        self.peers[&link].round_trip
     }
 
     /// We may lack something, anywhere in the peer's pool. The best of it must not wait for a
     /// sync that is already far down.
-    pub(super) fn note_missed(&mut self, slot: PeerSlot, now: Moment) {
-        let peer = &mut self.peers[slot];
+    pub(super) fn note_missed(&mut self, link: LinkId, now: Moment) {
+        let peer = self.progress(link);
         peer.peeks_next |= peer.is_running && !peer.wants_whole_pass();
         peer.wanted = Some(Magnitude::MAX);
         peer.due = peer.due.min(now + FULL_PAGE_GAP);
     }
 
     /// Remembers a new tip. After a reorganization, tells the neighbours which one we have left.
-    pub(super) fn handle_tip_change(
-        &mut self,
-        is_reorganization: bool,
-        common: &Common,
-        cx: &mut Context<'_>,
-    ) {
+    pub(super) fn handle_tip_change(&mut self, is_reorganization: bool, cx: &mut Context<'_>) {
         // A tip from before a restart is not remembered, and no neighbour will recognize 0.
         if is_reorganization {
-            self.tell_of_branch(self.tips.front().copied().unwrap_or(0), common, cx);
+            self.tell_of_branch(self.tips.front().copied().unwrap_or(0), cx);
         }
         // While our tip was lower we dropped and refused what was not final there. A neighbour that never
         // went down has kept that, and has no reason to offer it again.
@@ -219,94 +215,105 @@ impl PoolSync {
         if self.height < former {
             self.recovered_height = self.recovered_height.max(former + 1);
         } else if former < self.recovered_height {
-            self.peers.slots().iter().for_each(|slot| self.note_missed(slot, cx.clock.now));
+            self.links().into_iter().for_each(|link| self.note_missed(link, cx.clock.now));
         }
         self.tips.truncate(REMEMBERED_TIPS - 1);
         self.tips.push_front(digest(cx.view.tip().hash));
     }
 
     /// Tells the neighbours that the branch of `tip` has entered the pool unannounced.
-    pub(super) fn tell_of_branch(&self, tip: u64, common: &Common, cx: &mut Context<'_>) {
-        for slot in self.peers.slots().iter() {
-            common.send(slot, GossipMessage::Undone { tip }, cx.outbox);
+    pub(super) fn tell_of_branch(&self, tip: u64, cx: &mut Context<'_>) {
+        for link in self.links() {
+            cx.outbox.send(link, GossipMessage::Undone { tip });
         }
     }
 
-    pub(super) fn handle_undone(&mut self, slot: PeerSlot, tip: u64, cx: &Context<'_>) {
-        self.check_branch(slot, (tip, cx.clock.now + BRANCH_WAIT), cx);
+    pub(super) fn handle_undone(&mut self, link: LinkId, tip: u64, cx: &Context<'_>) {
+        self.check_branch(link, (tip, cx.clock.now + BRANCH_WAIT), cx);
     }
 
     /// Syncs with a peer that has pooled the branch of `tip`, unless we have it or soon will.
-    fn check_branch(&mut self, slot: PeerSlot, (tip, until): (u64, Moment), cx: &Context<'_>) {
+    fn check_branch(&mut self, link: LinkId, (tip, until): (u64, Moment), cx: &Context<'_>) {
         let is_among = |tips: &[BlockHash]| tips.iter().any(|it| digest(*it) == tip);
         if self.tips.contains(&tip) || is_among(cx.forks.whole_tips()) {
             return;
         }
-        let awaited = &mut self.peers[slot].awaited_branches;
+        let awaited = &mut self.progress(link).awaited_branches;
         if !is_among(cx.forks.awaited_tips()) || cx.clock.now >= until {
-            self.note_missed(slot, cx.clock.now);
+            self.note_missed(link, cx.clock.now);
         } else if awaited.iter().all(|(other, _)| *other != tip) {
             awaited.push((tip, until));
         }
     }
 
-    /// Asks those of these peers that are due for their next pages. Who has waited longest goes first.
-    pub(super) fn ask(
+    /// Chooses who is asked for a page, of those that are due and for which we have no queue. Who has waited longest
+    /// goes first. Every neighbour would list what we lack, so while listed offers are being fetched, only one is.
+    pub(super) fn tick(
         &mut self,
-        slots: impl IntoIterator<Item = PeerSlot>,
+        (has_queue, is_fetching): (impl Fn(LinkId) -> bool, bool),
         common: &mut Common,
         cx: &mut Context<'_>,
     ) {
-        let (mut due, now) = (Vec::new(), cx.clock.now);
-        for slot in slots {
-            for branch in std::mem::take(&mut self.peers[slot].awaited_branches) {
-                self.check_branch(slot, branch, cx);
+        self.ask_about_vacancies(common, cx);
+        let mut due = Vec::new();
+        for (&link, neighbour) in &common.neighbours {
+            for branch in std::mem::take(&mut self.progress(link).awaited_branches) {
+                self.check_branch(link, branch, cx);
             }
-            let (peer, is_open) = (&self.peers[slot], common.neighbours[slot].their_salt.is_some());
-            if peer.owed.is_none() && peer.due <= now && is_open && cx.is_ready {
-                due.push((peer.asked, slot));
+            let (peer, is_open) = (&self.peers[&link], neighbour.their_salt.is_some());
+            if peer.owed.is_none() && peer.due <= cx.clock.now && is_open && !has_queue(link) {
+                due.push((peer.asked + STRANGERS_WAIT * neighbour.is_stranger().into(), link));
             }
         }
         due.sort_unstable();
-        let mut room = self.budget.left(now).min(SKETCHED_PER_TURN);
-        for (_, slot) in due {
-            if room > 0 {
-                room = room.saturating_sub(self.send_sketch(slot, common, cx));
-            }
+        due.truncate(if is_fetching { 1 } else { usize::MAX });
+        self.due = due.into_iter().map(|(_, link)| link).collect();
+    }
+
+    pub(super) fn has_sketches_due(&self) -> bool {
+        !self.due.is_empty()
+    }
+
+    pub(super) fn send_next_sketch(&mut self, common: &mut Common, cx: &mut Context<'_>) {
+        if let Some(link) = self.due.pop_front() {
+            self.send_sketch(link, common, cx);
         }
     }
 
-    /// Returns what that cost, in chunks.
-    fn send_sketch(&mut self, slot: PeerSlot, common: &mut Common, cx: &mut Context<'_>) -> u64 {
-        let (peer, now) = (&mut self.peers[slot], cx.clock.now);
+    /// Asks for a page, if the budget allows.
+    pub(super) fn send_sketch(&mut self, link: LinkId, common: &mut Common, cx: &mut Context<'_>) {
+        let now = cx.clock.now;
+        if !cx.is_ready || cx.is_yielding || self.budget.left(now) == 0 {
+            return self.due.clear();
+        }
+        let peer = self.progress(link);
         let (start, (most_chunks, limit)) = peer.start_page();
         peer.asked = now;
         peer.looks_back &= peer.is_running && may_look_back(common, now);
         let height = cx.view.tip().height.saturating_sub(peer.looks_back.into());
-        let height = cx.forks.height_of(common.neighbours[slot].link).unwrap_or(height);
+        let height = cx.forks.height_of(link).unwrap_or(height);
         let top = if start == PageStart::Peek { Magnitude::MAX } else { peer.next };
-        let salt = common.neighbours[slot].salt();
+        let salt = common.neighbours[&link].salt();
         let (sketch, named) = common.sketcher.sketch((top, most_chunks), salt, cx.pool);
-        common.send(slot, GossipMessage::SyncPool { start, limit, height, sketch }, cx.outbox);
+        cx.outbox.send(link, GossipMessage::SyncPool { start, limit, height, sketch });
         common.stats.chunks_named += named as u64;
         self.budget.spend(named as u64, now);
-        named as u64
     }
 
     /// A page has come. Its offers are the caller's to pursue. Nothing under `least` can be in the next block.
     pub(super) fn handle_page(
         &mut self,
-        slot: PeerSlot,
+        link: LinkId,
         (end, least): (PageEnd, Magnitude),
         common: &Common,
         rng: &mut impl Rng,
         now: Moment,
     ) -> Result<(), &'static str> {
-        let peer = &mut self.peers[slot];
+        let (stale_before, peer) = (self.stale_before, self.progress(link));
         let start = peer.owed.take().ok_or("a page that was not asked for")?;
         let took = now - peer.asked;
         peer.round_trip = Some(peer.round_trip.map_or(took, |best| best.min(took)));
-        let is_fresh = end != PageEnd::OtherTip && peer.asked >= self.stale_before;
+        let is_fresh = end != PageEnd::OtherTip && peer.asked >= stale_before;
         if is_fresh && start != PageStart::Peek && peer.best_due == Moment::NEVER {
             peer.listed_at = now;
             let is_deep = matches!(end, PageEnd::More(next) if next < least);
@@ -335,8 +342,16 @@ impl PoolSync {
         Ok(())
     }
 
+    fn links(&self) -> Vec<LinkId> {
+        self.peers.keys().copied().collect()
+    }
+
+    fn progress(&mut self, link: LinkId) -> &mut Progress {
+        self.peers.get_mut(&link).expect("the link is up")
+    }
+
     /// Asks every neighbour about the pool's vacancies, when it is time.
-    pub(super) fn ask_about_vacancies(&mut self, common: &mut Common, cx: &mut Context<'_>) {
+    fn ask_about_vacancies(&mut self, common: &mut Common, cx: &mut Context<'_>) {
         let now = cx.clock.now;
         if cx.pool.has_vacancies() {
             self.vacancies_due = self.vacancies_due.min(now + VACANCY_DELAY);
@@ -351,12 +366,12 @@ impl PoolSync {
             common.inventory.refusals.doubt_all();
             cx.intake.wake_orphans();
         }
-        for slot in self.peers.slots().iter() {
+        for link in self.links() {
             if !vacancies.coins.is_empty() {
-                common.send(slot, GossipMessage::Vacant(vacancies.coins.clone()), cx.outbox);
+                cx.outbox.send(link, GossipMessage::Vacant(vacancies.coins.clone()));
             }
             if vacancies.is_partial {
-                self.note_missed(slot, now);
+                self.note_missed(link, now);
             }
         }
     }

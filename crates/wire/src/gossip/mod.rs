@@ -43,7 +43,7 @@ pub enum GossipMessage {
         /// In sat per 1,000 vbytes.
         sat_per_kvb: u64,
     },
-    /// What the sender has lately accepted, best first.
+    /// What the sender has lately accepted, in that order.
     Announce {
         /// These were offered before and have since been restored, so an earlier refusal of them
         /// may be out of date.
@@ -65,23 +65,16 @@ pub enum GossipMessage {
         id: ShortId,
         /// Which of its relatives to send.
         scope: Scope,
-        /// The first eight bytes of each wtxid that need not be sent.
+        /// The first eight bytes of each wtxid that it was refused with. If nothing else is there, nothing is sent.
         have: Vec<u64>,
     },
     /// Answers the oldest requests, in order. An empty package says that there is nothing to send.
     Deliver(Vec<Package>),
-    /// The receiver may send this many more bytes of [`Eager`](Self::Eager) packages. Zero withdraws
+    /// The receiver may [push](Self::Push) this many more bytes. Zero withdraws
     /// all earlier invitations.
     Invite(Magnitude),
-    /// Packages that the sender has just accepted, each with the offer that would have brought it, and
-    /// whether that would have been made [again](Self::Announce).
-    Eager(Vec<(Offer, Package, bool)>),
-    /// A package that was not asked for.
-    Push(Package),
-    /// The sender, or a node on its route to the builders, cannot fetch all that it is offered.
-    Behind,
-    /// Answers a [`Behind`](Self::Behind): recent offers once more, each with a rank.
-    Shortlist(Vec<Offer>),
+    /// Packages that the sender has just accepted, as if it had offered the last transaction of each and been asked.
+    Push(Vec<Package>),
     /// Asks for a page of offers of what the sender lacks, best chunks first.
     SyncPool {
         /// Where the page starts.
@@ -120,7 +113,7 @@ pub enum GossipMessage {
 }
 
 /// A transaction that the sender holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Offer {
     /// Its chunk's feerate, in sat per 1,000 vbytes.
     pub feerate: Magnitude,
@@ -177,7 +170,7 @@ impl GossipMessage {
                 have: reader.list(MAX_HAVE, Reader::u64)?,
             },
             5 => Self::Deliver(reader.list(MAX_ITEMS, read_package)?),
-            6 => Self::Push(read_package(reader)?),
+            6 => Self::Push(reader.list(MAX_ITEMS, read_package)?),
             7 => Self::SyncPool {
                 start: one_of(reader, [PageStart::Next, PageStart::Top, PageStart::Peek])?,
                 limit: reader.u16()?,
@@ -196,12 +189,7 @@ impl GossipMessage {
             11 => Self::Vacant(reader.list(MAX_VACANCIES, |reader| {
                 Ok(OutPoint { txid: reader.txid()?, vout: reader.u32()? })
             })?),
-            12 => Self::Eager(reader.list(MAX_ITEMS, |reader| {
-                Ok((read_offer(reader)?, read_package(reader)?, reader.flag()?))
-            })?),
-            13 => Self::Shortlist(reader.list(MAX_ITEMS, read_offer)?),
             16 => Self::Invite(Magnitude(reader.u8()?)),
-            17 => Self::Behind,
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -219,17 +207,10 @@ impl GossipMessage {
                 .list(have, |writer, digest| writer.u64(*digest)),
             Self::Deliver(packages) => writer.u8(5).list(packages, write_package),
             Self::Invite(size) => writer.u8(16).u8(size.0),
-            Self::Eager(packages) => {
-                writer.u8(12).list(packages, |writer, (offer, package, again)| {
-                    write_package(write_offer(writer, offer), package).flag(*again)
-                })
-            }
-            Self::Push(package) => write_package(writer.u8(6), package),
+            Self::Push(packages) => writer.u8(6).list(packages, write_package),
             Self::SyncPool { start, limit, height, sketch } => {
                 sketch.write(writer.u8(7).u8(*start as u8).u16(*limit).u32(*height))
             }
-            Self::Behind => writer.u8(17),
-            Self::Shortlist(offers) => writer.u8(13).list(offers, write_offer),
             Self::Undone { tip } => writer.u8(10).u64(*tip),
             Self::Vacant(coins) => {
                 writer.u8(11).list(coins, |writer, coin| writer.txid(&coin.txid).u32(coin.vout))
@@ -303,11 +284,8 @@ mod tests {
             size: Magnitude(0),
         };
         let announce = |tag| GossipMessage::Announce { again: false, offers: vec![offer(tag)] };
-        let others = [
-            GossipMessage::Push(vec![tx; 3].into()),
-            GossipMessage::Invite(Magnitude(9)),
-            GossipMessage::Behind,
-        ];
+        let others =
+            [GossipMessage::Push(vec![vec![tx; 3].into()]), GossipMessage::Invite(Magnitude(9))];
         for message in (0..3).map(announce).chain(others).map(Message::from) {
             let mut bytes = Vec::new();
             message.encode(&mut bytes);

@@ -146,7 +146,7 @@ impl Trial {
                 }
                 _ => self.world.courier_message(choices).into(),
             },
-            4 | 5 => GossipMessage::Push(bulk::package(pooled, 64, choices).into()).into(),
+            4 | 5 => GossipMessage::Push(vec![bulk::package(pooled, 64, choices).into()]).into(),
             6 => {
                 let txs = bulk::package(pooled, 64, choices);
                 let offers = txs.last().map(|tx| offer(SALT.short_id(tx))).into_iter().collect();
@@ -155,7 +155,7 @@ impl Trial {
             }
             7 => match choices.below(3) {
                 0 => GossipMessage::Announce { again: choices.flag(), offers: unknown() }.into(),
-                1 => GossipMessage::Shortlist(unknown()).into(),
+                1 => GossipMessage::Announce { again: true, offers: unknown() }.into(),
                 _ => GossipMessage::Page { end: PageEnd::More(Magnitude::MAX), offers: unknown() }
                     .into(),
             },
@@ -178,12 +178,10 @@ impl Trial {
             15 => peer_message(choices),
             EAGER => {
                 let txs = bulk::package(pooled, 64, choices);
-                let offer = txs.last().map(|tx| offer(SALT.short_id(tx)));
-                GossipMessage::Eager(offer.map(|it| (it, txs.into(), false)).into_iter().collect())
-                    .into()
+                GossipMessage::Push(txs.chunks(1).map(Into::into).collect()).into()
             }
             17 => GossipMessage::Invite(Magnitude(choices.byte())).into(),
-            18 => GossipMessage::Push(bulk::compressible(choices).into()).into(),
+            18 => GossipMessage::Push(vec![bulk::compressible(choices).into()]).into(),
             _ => {
                 Request::urgent(!0, Body::Parcel(PARCEL, bulk::package(pooled, 63, choices).into()))
                     .into()

@@ -188,7 +188,7 @@ fn encode(message: &Message, link: LinkId) -> Vec<u8> {
 /// The transactions that need not be pooled here, and that the receiver holds against their sender.
 fn judged_txs(message: &Message) -> &[Tx] {
     match message {
-        Message::Gossip(GossipMessage::Push(txs)) => txs,
+        Message::Gossip(GossipMessage::Push(packages)) if packages.len() == 1 => &packages[0],
         Message::Courier(CourierMessage::Offer(_, txs)) => txs,
         _ => &[],
     }

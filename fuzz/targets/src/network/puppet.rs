@@ -9,7 +9,7 @@ use ferro_pool::{MAX_VACANCIES, Reason, Refusal};
 use ferro_wire::blocks::{BlockMessage, BlockRequest, BlockResponse};
 use ferro_wire::courier::{Answer, CourierMessage, ParcelId, Priority, Question};
 use ferro_wire::gossip::{
-    GossipMessage, Magnitude, Offer, Package, PageEnd, PageStart, Salt, Scope, ShortId, Sketch,
+    GossipMessage, Magnitude, Offer, PageEnd, PageStart, Salt, Scope, ShortId, Sketch,
 };
 use ferro_wire::peers::{GoodbyeReason, Hello, PeerMessage};
 use ferro_wire::{Message, Purpose, VERSION};
@@ -133,10 +133,7 @@ impl World {
             }
             GossipMessage::SyncPool { .. } => self.page(choices),
             GossipMessage::Invite(_) => self.eager(choices),
-            GossipMessage::Behind => GossipMessage::Shortlist(self.offers(choices)),
-            GossipMessage::Announce { offers, .. }
-            | GossipMessage::Page { offers, .. }
-            | GossipMessage::Shortlist(offers) => {
+            GossipMessage::Announce { offers, .. } | GossipMessage::Page { offers, .. } => {
                 let ids: Vec<ShortId> = offers.iter().map(|offer| offer.id).collect();
                 match (choices.below(4), ids.first()) {
                     (0, Some(&id)) => complete(id, choices),
@@ -214,7 +211,7 @@ impl World {
             1 => GossipMessage::Floor { sat_per_kvb: choices.number() },
             2 => GossipMessage::Route { hops: choices.byte(), millis: choices.number() as u16 },
             3 => GossipMessage::Deliver(choices.list(3, package)),
-            4..7 => GossipMessage::Push(package(choices)),
+            4..7 => GossipMessage::Push(vec![package(choices)]),
             7 => {
                 let ids = ids(self.wallet.old(choices));
                 GossipMessage::Fetch { whole_chunks: choices.flag(), ids }
@@ -243,21 +240,16 @@ impl World {
             }
             14 => GossipMessage::Invite(Magnitude(choices.byte())),
             15 => self.eager(choices),
-            18 => GossipMessage::Behind,
-            19 => GossipMessage::Shortlist(self.offers(choices)),
+            18 => GossipMessage::Invite(Magnitude(0)),
+            19 => GossipMessage::Announce { again: true, offers: self.offers(choices) },
             _ => GossipMessage::Announce { again: choices.flag(), offers: self.offers(choices) },
         }
     }
 
     fn eager(&mut self, choices: &mut Choices) -> GossipMessage {
-        GossipMessage::Eager(choices.list(4, |choices| {
-            let package: Package = self.wallet.package(choices).into_iter().take(64).collect();
-            let id = choices
-                .pick(&package)
-                .map_or(ShortId { prefix: 0, tag: 0 }, |tx| SALT.short_id(tx));
-            let (feerate, size) = (Magnitude(!choices.byte()), Magnitude(choices.byte()));
-            (Offer { id, feerate, size }, package, choices.flag())
-        }))
+        GossipMessage::Push(
+            choices.list(4, |choices| self.wallet.package(choices).into_iter().take(64).collect()),
+        )
     }
 
     fn page(&mut self, choices: &mut Choices) -> GossipMessage {
@@ -311,7 +303,7 @@ impl World {
 pub(super) fn earn_invitation(batch: u32) -> impl Iterator<Item = GossipMessage> {
     (0..40).map(move |nth| {
         let tx = TxBuilder::new([Utxo::genesis((1 << 30) + batch * 40 + nth)]).fee_sat(500).build();
-        GossipMessage::Push([tx].into_iter().collect())
+        GossipMessage::Push(vec![[tx].into_iter().collect()])
     })
 }
 

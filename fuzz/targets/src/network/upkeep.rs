@@ -56,8 +56,8 @@ impl World {
             6 | 7 => self.early_block_message(choices).into(),
             4 => SnapshotMessage::WantOffer(choices.number() as u32).into(),
             5 => SnapshotMessage::WantPiece([choices.byte(); 32]).into(),
-            0 => GossipMessage::Behind.into(),
-            1 => GossipMessage::Shortlist(self.offers(choices)).into(),
+            0 => GossipMessage::Undone { tip: 0 }.into(),
+            1 => GossipMessage::Announce { again: true, offers: self.offers(choices) }.into(),
             2 => self.request(choices).into(),
             _ => self.heartbeat_message(choices).into(),
         }

@@ -85,7 +85,7 @@ impl Rig {
 
 /// Hands a package over by gossip, unasked.
 pub fn push(txs: &[Tx]) -> Message {
-    GossipMessage::Push(txs.into()).into()
+    GossipMessage::Push(vec![txs.into()]).into()
 }
 
 /// Asks for a package to be carried to every builder.

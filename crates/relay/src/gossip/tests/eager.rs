@@ -1,13 +1,11 @@
 //! A link that a node depends on skips the tick, the offer and the request, and no other link does.
 
-use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, ShortId};
-use smallvec::smallvec;
+use ferro_wire::gossip::{GossipMessage, ShortId};
 
-use super::hostile::{SALT, announce, with_puppets};
+use super::hostile::{SALT, announce};
 use super::jamming::time_ms;
 use super::mesh::Mesh;
 use super::*;
-use crate::CloseReason;
 
 /// Each of `members` is given a payment every 20 ms, for two seconds.
 fn run_traffic(mesh: &mut Mesh, members: &[usize], first_coin: u32) {
@@ -73,14 +71,6 @@ fn invitations_end_when_there_is_a_choice_of_links() {
     run_traffic(&mut mesh, &[0, 1, 2, 3], 2_000);
     assert_eq!(copies(&mesh), before);
     assert!(mesh.closed.is_empty() && mesh.paused.is_empty());
-}
-
-#[test]
-fn a_package_that_was_not_invited_ends_the_link() {
-    let (mut mesh, tx) = (with_puppets(1), payment(0, 5_000));
-    let offer = Offer { id: SALT.short_id(&tx), feerate: Magnitude(90), size: Magnitude(50) };
-    mesh.say(2, 1, GossipMessage::Eager(vec![(offer, smallvec![tx], false)]));
-    assert!(matches!(mesh.closed[..], [(1, 2, CloseReason::Misbehaved(_))]));
 }
 
 #[test]

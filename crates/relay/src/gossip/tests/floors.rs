@@ -162,10 +162,11 @@ fn a_full_relay_does_not_fetch_all_of_a_larger_pool_in_vain() {
     assert_eq!(mesh.members[1].pool.len(), dear.len());
 }
 
-/// Each small child has its heavy sibling offered again, at every node that it reaches.
+/// Each small child would have its heavy sibling offered again, at every node that it reaches.
 #[test]
 fn small_children_cannot_make_a_flood_of_their_heavy_siblings() {
     let mut mesh = Mesh::new(2);
+    mesh.has_receipts = true;
     mesh.link(0, 1);
     let parent = |coin| TxBuilder::new([Utxo::genesis(coin)]).outputs(2).fee_sat(200).build();
     let parents = Vec::from_iter((0..60).map(parent));
@@ -179,9 +180,8 @@ fn small_children_cannot_make_a_flood_of_their_heavy_siblings() {
         mesh.submit_verified(0, &payment(coin, 500));
         mesh.run_ms(500);
     }
+    let offers = mesh.members[1].gossip.stats().offers;
     parents.iter().for_each(|parent| mesh.submit_verified(0, &child(parent, 1, 5_000)));
-    for _ in 0..20 {
-        mesh.run_ms(50);
-        assert!(mesh.members.iter().all(|it| !it.gossip.common.is_flood));
-    }
+    mesh.run_ms(1_000);
+    assert_eq!(mesh.members[1].gossip.stats().offers - offers, parents.len() as u64);
 }

@@ -1,5 +1,3 @@
-use ferro_wire::gossip::GossipMessage;
-
 use super::mesh::Mesh;
 use super::*;
 
@@ -19,6 +17,29 @@ fn a_chain_under_the_floor_crosses_hops_and_each_body_arrives_once() {
         let stats = mesh.members[index].gossip.stats();
         assert_eq!((stats.bodies, stats.completions), (3, 0), "member {index}");
     }
+}
+
+#[test]
+fn while_receipts_come_pools_fill_with_a_third_of_the_messages() {
+    let [hurried, slow] = [false, true].map(|has_receipts| {
+        let mut mesh = Mesh::new(17);
+        mesh.has_receipts = has_receipts;
+        (0..17).for_each(|from| (1..=8).for_each(|step| mesh.link(from, (from + step) % 17)));
+        // Nobody waits for a stranger that has brought nothing yet, so the first round has second copies.
+        let [before, after] = [0..500, 500..2_500].map(|coins| {
+            for coin in coins.clone() {
+                mesh.submit_verified(coin as usize % 17, &payment(coin, 1_000));
+                mesh.run_ms(4);
+            }
+            mesh.run_ms(1_000);
+            assert!(mesh.members.iter().all(|member| member.pool.len() == coins.end as usize));
+            let copies = mesh.members.iter().map(|member| member.gossip.stats().duplicate_bodies);
+            (mesh.sent, copies.sum::<u64>())
+        });
+        assert_eq!(after.1, before.1);
+        after.0 - before.0
+    });
+    assert!(3 * slow < hurried, "{slow} and {hurried}");
 }
 
 #[test]
@@ -108,21 +129,6 @@ fn a_lighter_witness_spreads_with_the_child_that_pays_for_it() {
     mesh.submit(0, &[&light, &paying]);
     mesh.run_ms(600);
     assert!(mesh.holds(2, &[&light, &paying]));
-}
-
-#[test]
-fn what_is_under_a_floor_that_a_block_is_about_to_lower_is_offered_when_it_falls() {
-    let mut mesh = Mesh::line(2);
-    mesh.say(1, 0, GossipMessage::Floor { sat_per_kvb: 40_000 });
-    mesh.connect_block(0);
-    let returning = payment(0, 5_000);
-    mesh.submit(0, &[&returning]);
-    mesh.run_ms(1_500);
-    assert_eq!(mesh.members[1].gossip.stats().offers, 0);
-    mesh.connect_block(1);
-    mesh.say(1, 0, GossipMessage::Floor { sat_per_kvb: 20_000 });
-    mesh.run_ms(300);
-    assert!(mesh.holds(1, &[&returning]));
 }
 
 #[test]

@@ -1,3 +1,4 @@
+use ferro_wire::Moment;
 use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, Salt, ShortId};
 use smallvec::smallvec;
 
@@ -52,7 +53,7 @@ fn a_package_delivered_badly_first_still_gets_in() {
         if let Some(twin) = spoiler {
             package = smallvec![twin.build(), paying.clone()];
         }
-        mesh.say(2, 1, GossipMessage::Push(package));
+        mesh.say(2, 1, GossipMessage::Push(vec![package]));
         mesh.say(2, 1, GossipMessage::Deliver(vec![smallvec![]]));
         assert!(!mesh.holds(1, &[&paying]));
         mesh.submit(0, &[&good, &paying]);
@@ -67,7 +68,7 @@ fn another_witness_under_the_same_prefix_does_not_hide_the_real_one() {
     let mut mesh = with_puppets(1);
     let tx = || TxBuilder::new([Utxo::genesis(0)]).fee_sat(200);
     for padding in 1_000..1_500 {
-        mesh.say(2, 1, GossipMessage::Push(smallvec![tx().witness_pad(padding).build()]));
+        mesh.say(2, 1, GossipMessage::Push(vec![smallvec![tx().witness_pad(padding).build()]]));
     }
     mesh.submit(0, &[&tx().build()]);
     mesh.run_ms(300);
@@ -79,10 +80,10 @@ fn an_orphan_flood_stays_in_its_quota_and_is_paid_for() {
     let mut mesh = with_puppets(2);
     let parent = payment(0, 5_000);
     let orphan = child(&parent, 0, 5_000);
-    mesh.say(3, 1, GossipMessage::Push(smallvec![orphan.clone()]));
+    mesh.say(3, 1, GossipMessage::Push(vec![smallvec![orphan.clone()]]));
     for coin in 1..3_000 {
         let junk = TxBuilder::new([Utxo::of(&payment(coin, 0), 0)]).fee_sat(9_000).pad(4_000);
-        mesh.say(2, 1, GossipMessage::Push(smallvec![junk.build()]));
+        mesh.say(2, 1, GossipMessage::Push(vec![smallvec![junk.build()]]));
     }
     let gossip = &mesh.members[1].gossip;
     assert!(mesh.members[1].intake.orphan_bytes() < 513 << 10 && gossip.stats().pauses > 0);
@@ -106,13 +107,35 @@ fn a_parent_whose_child_has_gone_is_not_served() {
 }
 
 #[test]
+fn a_node_s_own_payment_is_offered_only_once_it_has_come_back_and_like_any_other() {
+    let heard = |is_own: bool| {
+        let (mut mesh, tx) = (with_puppets(1), payment(0, 5_000));
+        if is_own {
+            mesh.submit(1, &[&tx]);
+            mesh.drive(1, |gossip, cx| gossip.hide(&tx, cx.pool, Moment::NEVER, cx.clock.now));
+        }
+        let offers = |mesh: &mut Mesh| {
+            mesh.run_ms(1_000);
+            Vec::from_iter(
+                mesh.to_puppets
+                    .extract_if(.., |(_, sent)| matches!(sent, GossipMessage::Announce { .. })),
+            )
+        };
+        assert_eq!(offers(&mut mesh), []);
+        mesh.submit(0, &[&tx]);
+        offers(&mut mesh)
+    };
+    assert_eq!((heard(true), heard(true).len()), (heard(false), 1));
+}
+
+#[test]
 fn what_no_honest_peer_sends_ends_the_link() {
     let forged = TxBuilder::new([Utxo::genesis(0)]).fee_sat(900).bad_signature().build();
     let offences = [
         GossipMessage::Open(SALT),
         GossipMessage::Deliver(vec![smallvec![]]),
-        GossipMessage::Push(smallvec![]),
-        GossipMessage::Push(smallvec![forged]),
+        GossipMessage::Push(vec![smallvec![]]),
+        GossipMessage::Push(vec![smallvec![forged]]),
     ];
     for offence in offences {
         let mut mesh = with_puppets(1);
@@ -163,7 +186,7 @@ fn a_hundred_links_cannot_waste_a_hundred_allowances() {
             let pauses = mesh.members[1].gossip.stats().pauses;
             while mesh.members[1].gossip.stats().pauses == pauses {
                 let junk = TxBuilder::new([Utxo::genesis(coins.next().unwrap())]).pad(9_000);
-                mesh.say(puppet, 1, GossipMessage::Push(smallvec![junk.build()]));
+                mesh.say(puppet, 1, GossipMessage::Push(vec![smallvec![junk.build()]]));
             }
         }
         (mesh.members[1].gossip.stats().bodies - before) * 10_000

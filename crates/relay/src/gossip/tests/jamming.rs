@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, Magnitude, Offer, Package, ShortId};
+use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, Magnitude, Offer, Package};
 use ferro_wire::prefix_of;
 use smallvec::smallvec;
 
@@ -39,7 +39,7 @@ pub(super) fn time_ms(
 
 /// Puppet 2 has member 1 refuse `victim`, and is then cut off, which takes its orphan away.
 fn have_refused(mesh: &mut Mesh, victim: &[&Tx]) {
-    mesh.say(2, 1, GossipMessage::Push(victim.iter().copied().cloned().collect()));
+    mesh.say(2, 1, GossipMessage::Push(vec![victim.iter().copied().cloned().collect()]));
     assert!(!mesh.holds(1, victim));
     mesh.say(2, 1, GossipMessage::Open(SALT));
 }
@@ -112,23 +112,12 @@ fn small_children_of_a_heavy_parent_that_the_next_node_refuses_do_not_block_the_
 }
 
 #[test]
-fn a_backlog_of_cheap_junk_in_the_pacer_does_not_hold_a_heavier_rescue_that_outbids_it() {
-    cross_a_backlog_in_the_pacer(1_200);
-}
-
-#[test]
-fn a_backlog_of_lighter_junk_that_outbids_a_rescue_does_not_hold_it() {
-    cross_a_backlog_in_the_pacer(30_000);
-}
-
-/// The rescue pays 20 sat/vB, and each piece of junk has 1,110 vbytes.
-fn cross_a_backlog_in_the_pacer(junk_fee_sat: u64) {
+fn a_backlog_of_cheap_junk_does_not_hold_a_heavier_rescue_that_outbids_it() {
     let mut mesh = Mesh::line(3);
     let mut coins = 1..;
     let mut attack = |mesh: &mut Mesh, count| {
         for coin in coins.by_ref().take(count) {
-            let junk =
-                TxBuilder::new([Utxo::genesis(coin)]).witness_pad(4_000).fee_sat(junk_fee_sat);
+            let junk = TxBuilder::new([Utxo::genesis(coin)]).witness_pad(4_000).fee_sat(1_200);
             mesh.submit_verified(1, &junk.build());
         }
     };
@@ -138,45 +127,6 @@ fn cross_a_backlog_in_the_pacer(junk_fee_sat: u64) {
     let rescue = [&parent, &child(&parent, 0, 500_000)];
     mesh.submit(0, &rescue);
     assert_arrives(&mut mesh, (2, &rescue), 800, |mesh| attack(mesh, 11));
-}
-
-#[test]
-fn junk_of_the_rescue_s_size_from_many_links_does_not_hold_it_in_the_pacer() {
-    cross_a_pacer_that_is_fed_by(&[1]);
-}
-
-#[test]
-fn junk_that_is_fed_to_two_nodes_in_a_row_does_not_hold_a_rescue_in_the_pacer() {
-    cross_a_pacer_that_is_fed_by(&[0, 1]);
-}
-
-/// Each of `members` is pushed 4.8 MB/s over 100 links, at 30 sat/vB. The rescue pays 20.
-fn cross_a_pacer_that_is_fed_by(members: &[usize]) {
-    let mut mesh = Mesh::line(3);
-    let puppet = |member, at: u32| 10 + 100 * member + at as usize % 100;
-    for (member, at) in members.iter().flat_map(|member| (0..100).map(|at| (*member, at))) {
-        mesh.link(puppet(member, at), member);
-        mesh.say(puppet(member, at), member, GossipMessage::Open(SALT));
-    }
-    let mut step = 0;
-    let mut attack = |mesh: &mut Mesh| {
-        for member in members.iter().chain(members) {
-            step += 1;
-            let junk = TxBuilder::new([Utxo::genesis(step)]).witness_pad(24_000).fee_sat(185_000);
-            let from = puppet(*member, step / members.len() as u32);
-            mesh.say(from, *member, GossipMessage::Push(smallvec![junk.build()]));
-        }
-        mesh.to_puppets.clear();
-    };
-    for _ in 0..250 {
-        (0..3).for_each(|_| attack(&mut mesh));
-        mesh.run_ms(10);
-    }
-    let parent = TxBuilder::new([Utxo::genesis(0)]).pad(25_000).build();
-    let rescue = [&parent, &child(&parent, 0, 500_000)];
-    mesh.drive(0, |gossip, cx| gossip.note_own(&rescue.map(Tx::clone), cx.clock.now));
-    mesh.submit(0, &rescue);
-    assert_arrives(&mut mesh, (2, &rescue), 1_500, attack);
 }
 
 /// 120 strangers each ask member 1 for `heavy` as often as one request can, and ten seconds pass.
@@ -250,66 +200,33 @@ fn a_pool_sync_that_strangers_have_put_off_still_brings_everything() {
 }
 
 #[test]
-fn junk_that_outbids_a_rescue_on_its_link_does_not_hold_it_at_later_hops() {
-    let mut mesh = Mesh::line(5);
-    let puppet = |member, at: u32| 10 + 20 * member + at as usize % 20;
-    for (member, at) in (0..4).flat_map(|member| (0..20).map(move |at| (member, at))) {
-        mesh.link(puppet(member, at), member);
-        mesh.say(puppet(member, at), member, GossipMessage::Open(SALT));
-    }
-    let mut step = 0;
-    let mut attack = |mesh: &mut Mesh| {
-        for member in [0, 0, 1, 1, 2, 2, 3, 3] {
-            step += 1;
-            let junk = TxBuilder::new([Utxo::genesis(step)]).witness_pad(24_000).fee_sat(185_000);
-            let from = puppet(member, step / 8 * 2 + step % 2);
-            mesh.say(from, member, GossipMessage::Push(smallvec![junk.build()]));
-        }
-        mesh.to_puppets.clear();
-    };
-    for _ in 0..600 {
-        attack(&mut mesh);
-        mesh.run_ms(10);
-    }
-    let parent = TxBuilder::new([Utxo::genesis(0)]).pad(25_000).build();
-    let rescue = [&parent, &child(&parent, 0, 500_000)];
-    mesh.submit(0, &rescue);
-    assert_arrives(&mut mesh, (4, &rescue), 1_500, attack);
-}
-
-#[test]
-fn express_carries_no_more_junk_than_the_pacer_and_its_own_allowance() {
+fn heavy_junk_is_relayed_no_faster_than_its_rate() {
     let mut mesh = Mesh::with_builders(2, 1);
     [(1, 0), (2, 1)].into_iter().for_each(|(from, to)| mesh.link(from, to));
     mesh.say(2, 1, GossipMessage::Open(SALT));
     mesh.run_ms(3_000);
     for coin in 0..1_000 {
         let junk = TxBuilder::new([Utxo::genesis(coin)]).witness_pad(100_000).fee_sat(900_000);
-        mesh.say(2, 1, GossipMessage::Push(smallvec![junk.build()]));
+        mesh.say(2, 1, GossipMessage::Push(vec![smallvec![junk.build()]]));
         mesh.run_ms(4);
     }
-    // The pacer's burst of 16 MiB and four seconds at 4 MiB, and 2 MiB by express.
+    // The burst of 16 MiB, and four seconds at 4 MiB.
     let bytes = mesh.members[0].gossip.stats().bodies * 100_000;
     assert!(bytes < 34 << 20, "{bytes}");
-}
-
-#[test]
-fn strangers_that_claim_every_rank_hold_a_rescue_at_one_relay_for_a_second() {
-    assert!(cross_relays_whose_strangers_claim_ranks(&[1]) <= 1_200);
 }
 
 /// No order can tell this rescue from its imitations (`journal/crowds.md`). It waits for the backlog that it finds.
 #[test]
 #[should_panic(expected = "known bug imitation-holds-a-rescue-in-gossip")]
 fn strangers_at_two_relays_in_a_row_cannot_hold_it_for_ten_seconds() {
-    let took_ms = cross_relays_whose_strangers_claim_ranks(&[1, 2]);
+    let took_ms = cross_relays_whose_strangers_imitate(&[1, 2]);
     assert!(took_ms <= 30_000, "it is held for ever");
     assert!(took_ms <= PROMISED_MS, "known bug imitation-holds-a-rescue-in-gossip");
 }
 
 /// Each of `members` has 100 strangers. Eighty offer it 4.8 MB/s. Just before the rescue, each stranger
-/// offers one more piece under each of the best ranks. The junk is as heavy as the rescue, and outbids it.
-fn cross_relays_whose_strangers_claim_ranks(members: &[usize]) -> u64 {
+/// offers one more piece under each of five great feerates. The junk is as heavy as the rescue, and outbids it.
+fn cross_relays_whose_strangers_imitate(members: &[usize]) -> u64 {
     let mut mesh = Mesh::line(4);
     let puppet = |member, at: u32| 10 + 100 * member + at as usize;
     for (member, at) in members.iter().flat_map(|member| (0..100).map(|at| (*member, at))) {
@@ -345,21 +262,4 @@ fn cross_relays_whose_strangers_claim_ranks(members: &[usize]) -> u64 {
     });
     assert!(mesh.closed.is_empty());
     took_ms
-}
-
-#[test]
-fn an_offer_with_a_feerate_does_not_wait_for_all_the_ranked_offers_of_its_link() {
-    let (mut mesh, tx) = (with_puppets(1), payment(0, 5_000));
-    let junk = |prefix| {
-        let id = ShortId { prefix, tag: 0 };
-        Offer { id, feerate: Magnitude(200), size: Magnitude::of(24_000) }
-    };
-    let mut offers: Vec<Offer> = (1..2_000).map(junk).collect();
-    offers.push(Offer { id: SALT.short_id(&tx), feerate: Magnitude(80), size: Magnitude(40) });
-    mesh.say(2, 1, GossipMessage::Announce { again: false, offers });
-    mesh.to_puppets.clear();
-    mesh.say(2, 1, GossipMessage::Deliver(vec![Package::new()]));
-    assert!(mesh.to_puppets.iter().any(|(_, sent)| {
-        matches!(sent, GossipMessage::Fetch { ids, .. } if ids.contains(&SALT.short_id(&tx)))
-    }));
 }

@@ -26,7 +26,7 @@ pub(super) struct Member {
     pub(super) job_ms: u64,
     /// It gets round to its timer only once in this many milliseconds.
     pub(super) timer_ms: u64,
-    pub(super) is_tip_late: bool,
+    pub(super) is_yielding: bool,
     view: MemoryView,
     outbox: Outbox,
 }
@@ -38,9 +38,11 @@ pub(super) struct Mesh {
     builders: usize,
     /// Of every link, one way.
     pub(super) delay: Duration,
+    /// Without these, every member hurries.
+    pub(super) has_receipts: bool,
     now: Moment,
     in_flight: BTreeMap<(Moment, u64), (usize, usize, GossipMessage)>,
-    sent: u64,
+    pub(super) sent: u64,
     links: BTreeSet<(usize, usize)>,
     pub(super) to_puppets: Vec<(usize, GossipMessage)>,
     /// Who paused the link to whom. The mesh goes on delivering all the same.
@@ -66,7 +68,7 @@ impl Mesh {
             signatures_left: 0,
             job_ms: 1,
             timer_ms: 1,
-            is_tip_late: false,
+            is_yielding: false,
             view: MemoryView::new(),
             outbox: Outbox::default(),
         };
@@ -74,6 +76,7 @@ impl Mesh {
             members: (0..count).map(member).collect(),
             builders: builders.into(),
             delay: Duration::from_millis(30),
+            has_receipts: false,
             now: Moment::START,
             in_flight: BTreeMap::new(),
             sent: 0,
@@ -121,9 +124,7 @@ impl Mesh {
 
     pub(super) fn submit(&mut self, index: usize, txs: &[&Tx]) {
         let txs: Vec<Tx> = txs.iter().copied().cloned().collect();
-        self.drive(index, |gossip, cx| {
-            gossip.note_own(&txs, cx.clock.now);
-            gossip.show_own(&txs, cx.clock.now);
+        self.drive(index, |_, cx| {
             cx.pool.submit(&txs, cx.view, Options::default()).expect("the pool accepts");
         });
     }
@@ -209,10 +210,11 @@ impl Mesh {
             }
             for index in 0..self.members.len() {
                 let (member, now_ms) = (&self.members[index], self.now.as_micros() / 1000);
-                if member.gossip.poll_timeout() <= self.now
+                if member.gossip.poll_timeout().min(member.gossip.poll_repair()) <= self.now
                     && now_ms.is_multiple_of(member.timer_ms)
                 {
                     self.drive(index, Gossip::handle_timeout);
+                    self.drive(index, Gossip::repair);
                 }
                 let member = &mut self.members[index];
                 if let Some(job) = member.forks.poll_job() {
@@ -235,13 +237,23 @@ impl Mesh {
 
     /// Does what a node does around each call into gossip, and gives the intake one slice.
     pub(super) fn drive(&mut self, index: usize, call: impl FnOnce(&mut Gossip, &mut Context<'_>)) {
-        let Member { pool, gossip, intake, forks, view, outbox, jobs, is_tip_late, .. } =
+        let Member { pool, gossip, intake, forks, view, outbox, jobs, is_yielding, .. } =
             &mut self.members[index];
-        let is_tip_late = *is_tip_late;
+        let (is_yielding, is_unanswered) = (*is_yielding, !self.has_receipts);
         let clock = Clock { now: self.now, unix_ms: 0 };
         call(
             gossip,
-            &mut Context { clock, pool, view, intake, forks, is_ready: true, is_tip_late, outbox },
+            &mut Context {
+                clock,
+                pool,
+                view,
+                intake,
+                forks,
+                is_ready: true,
+                is_unanswered,
+                is_yielding,
+                outbox,
+            },
         );
         intake.handle_timeout(&mut intake::Context { clock, pool, view, outbox });
         let (of_forks, verdicts): (Vec<_>, Vec<_>) =
@@ -250,8 +262,17 @@ impl Mesh {
             forks.handle_verdict(verdict, intake, pool, |tx| gossip.keep_quiet(tx));
         }
         let untold = forks.poll_untold();
-        let mut cx =
-            Context { clock, pool, view, intake, forks, is_ready: true, is_tip_late, outbox };
+        let mut cx = Context {
+            clock,
+            pool,
+            view,
+            intake,
+            forks,
+            is_ready: true,
+            is_unanswered,
+            is_yielding,
+            outbox,
+        };
         gossip.handle_verdicts(verdicts, &mut cx);
         untold.into_iter().for_each(|tip| gossip.tell_of_branch(tip, &mut cx));
         forks.poll_adopted().inspect(|links| gossip.handle_adopted(links, self.now));
@@ -278,7 +299,7 @@ impl Mesh {
         self.closed.push((index, link.0 as usize, reason));
         self.links.remove(&(index, link.0 as usize));
         self.members[index].intake.handle_peer_down(link);
-        self.drive(index, |gossip, cx| gossip.handle_peer_down(link, cx));
+        self.drive(index, |gossip, _| gossip.handle_peer_down(link));
     }
 
     /// Every message goes through its bytes.

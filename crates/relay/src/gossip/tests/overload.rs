@@ -55,9 +55,9 @@ fn a_node_that_cannot_keep_up_takes_rescues_and_the_dearest_and_then_catches_up(
     assert_eq!((stats.pauses, stats.timeouts, stats.duplicate_bodies), (0, 0, 0));
 }
 
-/// Member 0 ranks what sixteen links bring it, and member 1 can check half of that.
+/// Member 0 offers what sixteen links bring it, and member 1 can check half of that.
 #[test]
-fn a_node_that_cannot_keep_up_with_a_flood_takes_the_dearest_although_offers_are_ranked() {
+fn a_node_that_cannot_keep_up_with_a_flood_takes_the_dearest() {
     let (mut mesh, mut payments) = (with_slow_checks(10, Limits::default()), Vec::new());
     for puppet in 2..18 {
         mesh.link(puppet, 0);
@@ -103,42 +103,39 @@ fn a_node_that_is_short_of_cpu_waits_longer_for_a_peer_but_not_for_ever() {
     }
 }
 
-/// How many requests member 0 has open after a while with a peer that offers plenty, and answers
-/// each tenth of a second. Its ticks run up to `timer_ms` late.
-fn open_requests(timer_ms: u64, is_tip_late: bool) -> usize {
-    let mut mesh = Mesh::new(1);
-    (mesh.members[0].timer_ms, mesh.members[0].is_tip_late) = (timer_ms, is_tip_late);
-    mesh.link(1, 0);
-    mesh.say(1, 0, GossipMessage::Open(SALT));
-    let offered: Vec<Tx> = (0..20_000).map(|coin| payment(coin, 5_000)).collect();
-    offered.iter().for_each(|tx| mesh.say(1, 0, announce(SALT.short_id(tx))));
-    let (mut unasked, mut open) = (offered.iter(), 0);
-    for _ in 0..30 {
-        if unasked.len() < 10_000 {
-            break;
-        }
-        mesh.run_ms(100);
-        let asked = mesh.to_puppets.drain(..).map(|(_, message)| match message {
-            GossipMessage::Fetch { ids, .. } => ids.len(),
-            _ => 0,
-        });
-        open = asked.sum();
-        let packages: Vec<_> =
-            unasked.by_ref().take(open).map(|it| smallvec![it.clone()]).collect();
-        mesh.say(1, 0, GossipMessage::Deliver(packages));
-    }
-    open
+#[test]
+fn a_node_that_needs_its_time_for_a_block_fetches_nothing_until_it_is_done() {
+    let (mut mesh, tx) = (Mesh::line(2), payment(0, 5_000));
+    mesh.members[1].is_yielding = true;
+    mesh.submit(0, &[&tx]);
+    mesh.run_ms(2_000);
+    assert_eq!(mesh.members[1].gossip.stats().bodies, 0);
+    mesh.members[1].is_yielding = false;
+    mesh.run_ms(200);
+    assert!(mesh.holds(1, &[&tx]));
 }
 
+/// Member 0 checks 1,600 signatures a second, and eight peers each offer it twice as many.
 #[test]
-fn a_node_that_is_short_of_cpu_sheds_gossip_and_sooner_if_its_tip_is_late() {
-    for (timer_ms, is_tip_late) in [(1, true), (70, false)] {
-        let open = open_requests(timer_ms, is_tip_late);
-        assert!(open > 100, "{timer_ms}: {open}");
-    }
-    for (timer_ms, is_tip_late) in [(70, true), (300, false)] {
-        let open = open_requests(timer_ms, is_tip_late);
-        assert!((1..16).contains(&open), "{timer_ms}: {open}");
+fn a_node_that_is_behind_keeps_its_intake_short_and_downloads_little_twice() {
+    // In a hurry, a sixteenth of what is pushed may be waste.
+    for (has_receipts, most_bodies) in [(false, 17_000), (true, 16_160)] {
+        let mut mesh = Mesh::new(9);
+        mesh.make_signatures_costly(0, Limits::default());
+        (mesh.members[0].job_ms, mesh.has_receipts) = (40, has_receipts);
+        (1..9).for_each(|peer| mesh.link(0, peer));
+        for coin in 0..16_000 {
+            let tx = payment(coin, 1_000 + u64::from(coin) * 7_919 % 10_000);
+            (1..9).for_each(|peer| mesh.submit_verified(peer, &tx));
+            if coin % 32 == 0 {
+                mesh.run_ms(10);
+            }
+        }
+        let stats = mesh.members[0].gossip.stats();
+        assert!(stats.bodies - stats.duplicate_bodies - stats.accepted < 800, "{stats:?}");
+        mesh.run_ms(7_000);
+        let stats = mesh.members[0].gossip.stats();
+        assert!(stats.accepted == 16_000 && stats.bodies < most_bodies, "{stats:?}");
     }
 }
 

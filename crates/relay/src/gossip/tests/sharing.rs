@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use ferro_pool::Limits;
-use ferro_wire::gossip::{GossipMessage, Magnitude, Offer};
+use ferro_wire::gossip::GossipMessage;
 use smallvec::smallvec;
 
 use super::hostile::SALT;
-use super::jamming::{assert_arrives, time_ms};
+use super::jamming::assert_arrives;
 use super::mesh::Mesh;
-use super::throttling::{among_greedy_strangers, junk};
+use super::throttling::junk;
 use super::*;
+use crate::CloseReason;
 
 pub(super) fn run(mesh: &mut Mesh, millis: u64, attack: &mut impl FnMut(&mut Mesh)) {
     for _ in 0..millis / 10 {
@@ -26,12 +26,10 @@ pub(super) fn add_strangers(mesh: &mut Mesh, member: usize, puppets: std::ops::R
     }
 }
 
-/// A puppet offers a transaction under this feerate or rank, and delivers it.
-pub(super) fn bring(mesh: &mut Mesh, (puppet, member): (usize, usize), tx: Tx, feerate: Magnitude) {
-    let (id, size) = (SALT.short_id(&tx), Magnitude::of(tx.size().into()));
-    let offers = vec![Offer { id, feerate, size }];
-    mesh.say(puppet, member, GossipMessage::Announce { again: false, offers });
-    mesh.say(puppet, member, GossipMessage::Deliver(vec![smallvec![tx]]));
+/// A puppet hands a member a transaction.
+pub(super) fn bring(mesh: &mut Mesh, (puppet, member): (usize, usize), tx: Tx) {
+    mesh.say(puppet, member, GossipMessage::Push(vec![smallvec![tx]]));
+    assert!(mesh.closed.iter().all(|closed| matches!(closed.2, CloseReason::Unwanted(_))));
 }
 
 /// Three members in a row, with a hundred strangers at the middle one. The first two have a commitment, whose
@@ -48,35 +46,9 @@ fn commitment_that_the_last_lacks(last_link: (usize, usize), pad: usize) -> (Mes
     (mesh, commitment)
 }
 
-/// The burst is more than the link can fetch in a tick, and a trickle that both ends have follows it.
+/// A hundred strangers bring member 1 orphans. Member 2 has dialled it.
 #[test]
-fn a_burst_does_not_leave_a_window_of_requests_in_line_with_greedy_strangers() {
-    for (pad, count, trickle) in [(20_000, 700, 10), (1_500, 8_000, 50), (60_000, 250, 100)] {
-        let (mut mesh, mut coins, mut steps) = (among_greedy_strangers(), 1.., 0);
-        mesh.delay = Duration::from_millis(100);
-        for coin in coins.by_ref().take(count) {
-            mesh.submit_verified(0, &junk(coin).witness_pad(pad).fee_sat(300_000).build());
-        }
-        let mut attack = |mesh: &mut Mesh| {
-            steps += 1;
-            if steps % trickle == 0 {
-                let tx = junk(coins.next().unwrap()).build();
-                [0, 1].into_iter().for_each(|member| mesh.submit_verified(member, &tx));
-            }
-            mesh.to_puppets.clear();
-        };
-        run(&mut mesh, 500, &mut attack);
-        for coin in 1 << 20..(1 << 20) + 20 {
-            let rescue = payment(coin, 2_000);
-            mesh.submit_verified(0, &rescue);
-            assert_arrives(&mut mesh, (1, &[&rescue]), 1_000, &mut attack);
-        }
-    }
-}
-
-/// A hundred strangers bring member 1 orphans, each under the best rank. Member 2 has dialled it.
-#[test]
-fn orphans_that_claim_the_best_rank_do_not_keep_back_a_rescue_s_parent() {
+fn orphans_from_many_strangers_do_not_keep_back_a_rescue_s_parent() {
     let (mut mesh, commitment) = commitment_that_the_last_lacks((2, 1), 2_000);
     let (mut coins, mut parent) = (50.., payment(0, 0));
     let mut attack = |mesh: &mut Mesh| {
@@ -87,7 +59,7 @@ fn orphans_that_claim_the_best_rank_do_not_keep_back_a_rescue_s_parent() {
                 mesh.submit_verified(1, &parent);
             }
             let orphan = child(&parent, coin % 50, 20_000);
-            bring(mesh, (10 + coin as usize % 100, 1), orphan, Magnitude::MAX);
+            bring(mesh, (10 + coin as usize % 100, 1), orphan);
         }
         mesh.to_puppets.clear();
     };
@@ -95,48 +67,6 @@ fn orphans_that_claim_the_best_rank_do_not_keep_back_a_rescue_s_parent() {
     let rescue = child(&commitment, 0, 10_000);
     mesh.submit(0, &[&rescue]);
     assert_arrives(&mut mesh, (2, &[&commitment, &rescue]), 1_000, attack);
-}
-
-#[test]
-fn strangers_whose_checks_are_long_leave_an_inbound_link_its_share_of_the_work() {
-    assert!(cross_while_checks_are_busy(1) <= 1_000);
-}
-
-/// Its share is about 50 payments a second, and three hundred outbid the rescue.
-#[test]
-fn strangers_whose_checks_are_long_do_not_throttle_an_inbound_link() {
-    assert!(cross_while_checks_are_busy(6) <= 1_000);
-}
-
-/// Member 1 checks 16,000 signatures a second, and a hundred strangers keep it busy.
-/// Every 20 ms, member 0 is given `per_step` payments that outbid the rescue.
-fn cross_while_checks_are_busy(per_step: usize) -> u64 {
-    let mut mesh = Mesh::new(2);
-    mesh.make_signatures_costly(1, Limits::default());
-    mesh.members[1].job_ms = 4;
-    mesh.link(0, 1);
-    add_strangers(&mut mesh, 1, 10..110);
-    mesh.run_ms(300);
-    // Member 0 is not offered what they bring, and so sees no flood.
-    mesh.say(0, 1, GossipMessage::Floor { sat_per_kvb: 2_000 });
-    let (mut wide, mut coins, mut steps) = (0, 1.., 0);
-    let mut attack = |mesh: &mut Mesh| {
-        for _ in 0..2_500_000_usize.saturating_sub(mesh.members[1].intake.queued_bytes()) / 5_000 {
-            wide += 1;
-            let inputs = (0..30).map(|at| Utxo::genesis((1 << 24) + 30 * wide + at));
-            let tx = TxBuilder::new(inputs).fee_sat(2_500).build();
-            bring(mesh, (10 + wide as usize % 100, 1), tx, Magnitude::MAX);
-        }
-        steps += 1;
-        for coin in coins.by_ref().take(per_step * (steps % 2)) {
-            mesh.submit_verified(0, &junk(coin).build());
-        }
-        mesh.to_puppets.clear();
-    };
-    run(&mut mesh, 5_000, &mut attack);
-    let rescue = payment(0, 2_000);
-    mesh.submit(0, &[&rescue]);
-    time_ms(&mut mesh, (1, &[&rescue]), attack)
 }
 
 /// A stranger claims a floor that nothing reaches, so for six seconds after a block every offer is kept for it.
@@ -167,11 +97,9 @@ fn a_heavy_sibling_does_not_make_a_rescue_wait_with_heavy_junk() {
     let commitment = TxBuilder::new([Utxo::genesis(0)]).outputs(2).pad(1_000).build();
     let sibling = TxBuilder::new([Utxo::of(&commitment, 1), Utxo::genesis(1 << 29)]);
     let sibling = sibling.witness_pad(380_000).fee_sat(3_000_000).build();
-    // Each stranger starts afresh in each better class of ranks.
-    let ranks = [215, 215, 215, 223, 223, 223, 231, 231].into_iter().flat_map(|it| [it; 100]);
-    for (coin, rank) in (1..).zip(ranks) {
+    for coin in 1..=800 {
         let tx = junk(coin).witness_pad(100_000).fee_sat(1_000_000).build();
-        bring(&mut mesh, (10 + coin as usize % 100, 1), tx, Magnitude(rank));
+        bring(&mut mesh, (10 + coin as usize % 100, 1), tx);
         mesh.run_ms(2);
     }
     let rescue = child(&commitment, 0, 25_000);
@@ -181,7 +109,7 @@ fn a_heavy_sibling_does_not_make_a_rescue_wait_with_heavy_junk() {
 }
 
 #[test]
-fn a_burst_of_orphans_under_good_ranks_does_not_keep_back_a_rescue_s_parent() {
+fn a_burst_of_orphans_does_not_keep_back_a_rescue_s_parent() {
     let (mut mesh, commitment) = commitment_that_the_last_lacks((2, 1), 20_000);
     let pin_and_feed = |coin| {
         let parent = junk(coin).outputs(50).witness_pad(13_000).fee_sat(2_000_000).build();
@@ -191,9 +119,9 @@ fn a_burst_of_orphans_under_good_ranks_does_not_keep_back_a_rescue_s_parent() {
     };
     let parents: Vec<Tx> = (1..=8).map(pin_and_feed).collect();
     mesh.run_ms(9_000);
-    for (at, rank) in (0..400).zip([223, 231, 255, 255].into_iter().flat_map(|it| [it; 100])) {
+    for at in 0..400 {
         let orphan = child(&parents[at / 50], at as u32 % 50, 90_000);
-        bring(&mut mesh, (10 + at % 100, 1), orphan, Magnitude(rank));
+        bring(&mut mesh, (10 + at % 100, 1), orphan);
     }
     mesh.run_ms(500);
     let rescue = child(&commitment, 0, 40_000);
@@ -222,7 +150,7 @@ fn a_burst_of_light_orphans_does_not_push_a_rescue_s_parent_out_of_the_line() {
     let mut attack = |mesh: &mut Mesh| {
         for at in orphans.by_ref().take(25) {
             let orphan = child(&parents[at / 10], at as u32 % 10, 90_000);
-            bring(mesh, (10 + at % 100, 1), orphan, Magnitude::MAX);
+            bring(mesh, (10 + at % 100, 1), orphan);
         }
         mesh.to_puppets.clear();
     };
@@ -310,44 +238,4 @@ fn chunks_that_grow_between_a_page_and_its_requests_do_not_block_the_link() {
         mesh.submit(0, &[&rescue]);
         assert_arrives(&mut mesh, (1, &[&rescue]), 1_500, |_| {});
     }
-}
-
-#[test]
-fn a_stream_of_orphans_does_not_keep_back_a_rescue_s_heavy_parent() {
-    cross_among_orphans(380_000, (10_000, 0), 6);
-    cross_among_orphans(380_000, (0, 30_000), 2);
-    cross_among_orphans(120_000, (0, 10_000), 20);
-}
-
-/// Orphans come every 10 ms. Their parents or their siblings take more than the rate for relatives.
-fn cross_among_orphans(pad: usize, (parent_pad, sibling_pad): (usize, usize), per_step: usize) {
-    let mut mesh = Mesh::line(3);
-    add_strangers(&mut mesh, 1, 10..110);
-    mesh.run_ms(300);
-    let commitment = TxBuilder::new([Utxo::genesis(0)]).outputs(2).witness_pad(pad).build();
-    let coins = [Utxo::of(&commitment, 1), Utxo::genesis(1 << 29)];
-    mesh.submit(2, &[&junk(1 << 29).fee_sat(5_000_000).build()]);
-    mesh.submit(0, &[&commitment, &TxBuilder::new(coins).fee_sat(5_000_000).build()]);
-    let pin_and_feed = |coin| {
-        let parent = junk(coin).outputs(21).witness_pad(parent_pad).fee_sat(2_000_000).build();
-        let sibling = TxBuilder::new([Utxo::of(&parent, 20)]).witness_pad(sibling_pad);
-        mesh.submit_verified(2, &junk(coin).fee_sat(2_000_000).build());
-        mesh.submit_verified(1, &parent);
-        mesh.submit_verified(1, &sibling.fee_sat(30_000).build());
-        parent
-    };
-    let parents: Vec<Tx> = (1..=200 * per_step as u32).map(pin_and_feed).collect();
-    mesh.run_ms(15_000);
-    let mut orphans = 0..20 * parents.len();
-    let mut attack = |mesh: &mut Mesh| {
-        for at in orphans.by_ref().take(per_step) {
-            let orphan = child(&parents[at % parents.len()], (at / parents.len()) as u32, 90_000);
-            bring(mesh, (10 + at % 100, 1), orphan, Magnitude::MAX);
-        }
-        mesh.to_puppets.clear();
-    };
-    run(&mut mesh, 5_000, &mut attack);
-    let rescue = child(&commitment, 0, 200_000);
-    mesh.submit(0, &[&rescue]);
-    assert_arrives(&mut mesh, (2, &[&commitment, &rescue]), 1_000, attack);
 }

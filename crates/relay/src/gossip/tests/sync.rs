@@ -138,24 +138,17 @@ fn a_missed_payment_does_not_wait_for_a_list_of_all_that_the_node_holds() {
 }
 
 #[test]
-fn a_peer_that_syncs_too_fast_gets_empty_pages_and_is_still_read() {
+fn a_peer_that_syncs_too_fast_is_held_to_its_allowance_and_is_still_read() {
     let (mut mesh, _) = sharing(3_000);
-    mesh.link(9, 0);
+    mesh.link(0, 9);
     mesh.say(9, 0, GossipMessage::Open(Salt(1)));
     for _ in 0..200 {
-        mesh.say(
-            9,
-            0,
-            GossipMessage::SyncPool {
-                start: PageStart::Next,
-                limit: u16::MAX,
-                height: 0,
-                sketch: Sketch::EMPTY,
-            },
-        );
+        let (start, sketch) = (PageStart::Next, Sketch::EMPTY);
+        mesh.say(9, 0, GossipMessage::SyncPool { start, limit: u16::MAX, height: 0, sketch });
+        mesh.run_ms(1);
     }
-    mesh.run_ms(200);
-    let empty = GossipMessage::Page { end: PageEnd::More(Magnitude::MAX), offers: Vec::new() };
-    assert_eq!(mesh.to_puppets.last(), Some(&(9, empty)));
-    assert_eq!(mesh.members[0].gossip.stats().pauses, 0);
+    // Each page is charged 192,000 bytes, of 8 MiB at once and 4 MiB a second.
+    let pages =
+        mesh.to_puppets.iter().filter(|(_, sent)| matches!(sent, GossipMessage::Page { .. }));
+    assert!((40..50).contains(&pages.count()) && mesh.paused.is_empty());
 }

@@ -81,12 +81,9 @@ impl Host {
         let Some(siege) = &self.siege else { return false };
         let Some(wire) = self.links.wires.get(&link) else { return false };
         let Some(remote) = wire.remote.map(|end| end.host as usize) else { return false };
-        let is_package = matches!(
-            message,
-            Message::Gossip(
-                GossipMessage::Deliver(_) | GossipMessage::Eager(_) | GossipMessage::Push(_)
-            )
-        ) || wire.is_gossip && matches!(message, Message::Carry(_));
+        let is_package =
+            matches!(message, Message::Gossip(GossipMessage::Deliver(_) | GossipMessage::Push(_)))
+                || wire.is_gossip && matches!(message, Message::Carry(_));
         match siege {
             Siege::OneHonest { peer, spared_builders, is_selective } => {
                 let is_spared = remote < *spared_builders
@@ -137,8 +134,8 @@ fn strip_rescues(message: &mut Message) -> bool {
             rescues.for_each(|package| package.clear());
             false
         }
-        Message::Gossip(GossipMessage::Eager(packages)) => {
-            packages.retain(|(_, package, _)| !looks_like_a_rescue(package));
+        Message::Gossip(GossipMessage::Push(packages)) => {
+            packages.retain(|package| !looks_like_a_rescue(package));
             packages.is_empty()
         }
         Message::Carry(CarryMessage::Request(request)) => {

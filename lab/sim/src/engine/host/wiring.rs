@@ -198,13 +198,12 @@ impl Host {
 
     /// Counts the transactions in a message that the run is looking out for.
     fn probe(&mut self, message: &Message, world: &Surroundings<'_>) {
-        let packages: Vec<_> = match message {
-            Message::Gossip(GossipMessage::Deliver(packages)) => packages.iter().collect(),
-            Message::Gossip(GossipMessage::Eager(all)) => all.iter().map(|it| &it.1).collect(),
-            Message::Gossip(GossipMessage::Push(package)) => vec![package],
-            _ => return,
+        let Message::Gossip(GossipMessage::Deliver(packages) | GossipMessage::Push(packages)) =
+            message
+        else {
+            return;
         };
-        for tx in packages.into_iter().flatten() {
+        for tx in packages.iter().flatten() {
             let bump = || u8::from((world.atlas.is_bump)(tx)) << Probe::Bump as u8;
             let marks = world.atlas.marks.get(&tx.txid()).copied().unwrap_or_else(bump);
             for (bit, count) in self.usage.probed.iter_mut().enumerate() {
