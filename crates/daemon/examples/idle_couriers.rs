@@ -1,8 +1,9 @@
 //! Keeps idle courier links open to one builder of a local network, as the relays of a far larger
 //! network would. Each has the real [`Peers`] behind it and asks for heartbeats.
+//! One that is lost is dialled again as soon as a courier with a package would.
 //! It prints what they exchange. `tools/many-couriers` measures the builder meanwhile.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,19 +11,23 @@ use std::time::Duration;
 use clap::Parser;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_daemon::config::NetworkFile;
-use ferro_relay::Outbox;
 use ferro_relay::peers::{Membership, Peers, Settings};
+use ferro_relay::{Backoff, Outbox};
 use ferro_transport::{Config, Event, Identity, Transport};
+use ferro_wire::carry::{Body, Request};
 use ferro_wire::courier::{CourierMessage, ParcelId, Priority, Question};
 use ferro_wire::heartbeat::{HeartbeatMessage, Nonce};
 use ferro_wire::peers::PeerMessage;
-use ferro_wire::{LinkId, Message, Moment};
+use ferro_wire::{LinkId, Message, Moment, Purpose};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 use tokio::time::timeout_at;
 
 /// The links take turns, so that they dial and tick at different times.
 const STEP: Duration = Duration::from_millis(1);
 const STEPS_PER_TICK: usize = 1_000;
-const STEPS_PER_ROUND: usize = 3_000;
+const STEPS_PER_ROUND: usize = 3_300;
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Parser)]
 struct Args {
@@ -31,9 +36,22 @@ struct Args {
     /// The builder's place in that file
     builder: usize,
     links: usize,
-    /// Have each check one package every three seconds, as if it carried that
+    /// Have each check one package in each round, as if it carried that
     #[arg(long)]
     carrying: bool,
+    /// Have each ask for a signed receipt in each round, as if a neighbour had a payment open
+    #[arg(long)]
+    paying: bool,
+    /// Open this many links for rescues too
+    #[arg(long, default_value_t = 0)]
+    rescue_links: usize,
+}
+
+struct Relay {
+    peers: Peers,
+    /// Present once the builder has greeted it.
+    link: Option<LinkId>,
+    backoff: Backoff,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -49,30 +67,57 @@ async fn main() {
     let (mut relays, mut outbox) = (Vec::new(), Outbox::default());
     let mut heard = BTreeMap::<_, usize>::new();
     let package = [0, 1].map(|coin| TxBuilder::new([Utxo::genesis(coin)]).build());
-    let question = Question::new(ParcelId { priority: Priority(0), serial: 0 }, &package);
+    let questions =
+        Vec::from_iter(Question::new(ParcelId { priority: Priority(0), serial: 0 }, &package));
+    let (mut owners, mut dials, mut rng) =
+        (BTreeMap::new(), BTreeSet::new(), SmallRng::seed_from_u64(1));
+    let (count, mut linked) = (args.links + args.rescue_links, 0);
 
     for step in 0.. {
         let now = Moment::START + STEP * step as u32;
-        if relays.len() < args.links {
+        if relays.len() < count {
             let settings = Settings { outbound: 0, ..Settings::default() };
-            let mut relay = Peers::new(settings, me.clone(), &[], [0; 32], now);
-            relay.handle_dial(&mut outbox, now, LinkId(step as u64), builder);
-            transport.dial(LinkId(step as u64), builder);
-            relays.push(relay);
+            let peers = Peers::new(settings, me.clone(), &[], [0; 32], now);
+            relays.push(Relay { peers, link: None, backoff: Backoff::default() });
+            dials.insert((now, step));
+        }
+        for (_, at) in dials.extract_if(..(now + STEP, 0), |_| true) {
+            let link = if at < args.links {
+                outbox.dial(builder)
+            } else {
+                outbox.dial_for_rescues(builder)
+            };
+            relays[at].peers.handle_dial(&mut outbox, now, link, builder);
+            owners.insert(link, at);
         }
         for relay in relays.iter_mut().skip(step % STEPS_PER_TICK).step_by(STEPS_PER_TICK) {
-            relay.handle_timeout(&mut outbox, now, |_| 0);
+            relay.peers.handle_timeout(&mut outbox, now, |_| 0);
         }
-        let due = (step % STEPS_PER_ROUND..relays.len()).step_by(STEPS_PER_ROUND);
-        for link in due.filter(|link| args.carrying && *link < step) {
-            outbox
-                .send(LinkId(link as u64), CourierMessage::Check(Vec::from_iter(question.clone())));
+        let due =
+            relays.iter().take(args.links).skip(step % STEPS_PER_ROUND).step_by(STEPS_PER_ROUND);
+        for link in due.filter_map(|relay| relay.link) {
+            args.ask(link, &questions, &mut outbox);
         }
         loop {
             std::iter::from_fn(|| outbox.poll()).for_each(|action| transport.apply(action));
             let step_ends = transport.instant(now + STEP);
             let Ok(event) = timeout_at(step_ends, transport.next_event()).await else { break };
-            *heard.entry(handle(event, &mut relays, &mut outbox, now)).or_default() += 1;
+            let (Event::Up { link, .. } | Event::Message { link, .. } | Event::Down { link, .. }) =
+                event
+            else {
+                continue;
+            };
+            let relay = &mut relays[owners[&link]];
+            if matches!(event, Event::Down { .. }) {
+                dials
+                    .insert((now + relay.backoff.next_wait(LONGEST_WAIT, &mut rng), owners[&link]));
+            }
+            let was_linked = relay.link.is_some();
+            *heard.entry(relay.handle(link, event, &mut outbox, now)).or_default() += 1;
+            linked = linked + usize::from(relay.link.is_some()) - usize::from(was_linked);
+            if linked == count && !was_linked {
+                println!("all linked");
+            }
         }
         if (step + 1) % (10 * STEPS_PER_TICK) == 0 {
             println!("{} links, in ten seconds: {:?}", args.links, std::mem::take(&mut heard));
@@ -80,27 +125,62 @@ async fn main() {
     }
 }
 
-/// Does what a relay would, and names the event.
-fn handle(event: Event, relays: &mut [Peers], outbox: &mut Outbox, now: Moment) -> &'static str {
-    match event {
-        Event::Up { link, remote, .. } => {
-            relays[link.0 as usize].handle_link_up(outbox, now, link, remote);
-            outbox.send(link, HeartbeatMessage::Ask(Nonce::default(), !0));
-            "opened"
+impl Args {
+    /// Sends one link's questions of a round.
+    fn ask(&self, link: LinkId, questions: &[Question], outbox: &mut Outbox) {
+        if self.carrying {
+            outbox.send(link, CourierMessage::Check(questions.to_vec()));
         }
-        Event::Message { link, message: Message::Peer(message) } => {
-            let name = if matches!(message, PeerMessage::Hello(_)) { "greetings" } else { "pings" };
-            relays[link.0 as usize].handle_message(outbox, now, link, message);
-            name
+        if self.paying {
+            let request = Request::patient(1 << self.builder, Body::Questions(questions.into()));
+            outbox.send(link, Request { asker: link.0, ..request });
         }
-        Event::Message { link, message } => {
-            relays[link.0 as usize].handle_traffic(link);
-            match message {
-                Message::Heartbeat(_) => "heartbeats",
-                Message::Courier(CourierMessage::Checked(_)) => "checks",
-                _ => "others",
+    }
+}
+
+impl Relay {
+    /// Does what a relay would, and names the event.
+    fn handle(
+        &mut self,
+        link: LinkId,
+        event: Event,
+        outbox: &mut Outbox,
+        now: Moment,
+    ) -> &'static str {
+        match event {
+            Event::Up { remote, .. } => {
+                self.peers.handle_link_up(outbox, now, link, remote);
+                "opened"
+            }
+            Event::Message { message: Message::Peer(message), .. } => {
+                let is_greeting = matches!(message, PeerMessage::Hello(_));
+                self.peers.handle_message(outbox, now, link, message);
+                if !is_greeting {
+                    return "pings";
+                } else if self
+                    .peers
+                    .info(link)
+                    .is_some_and(|info| info.peer.purpose == Purpose::Courier)
+                {
+                    outbox.send(link, HeartbeatMessage::Ask(Nonce::default(), !0));
+                }
+                (self.link, self.backoff) = (Some(link), Backoff::default());
+                "greetings"
+            }
+            Event::Message { message, .. } => {
+                self.peers.handle_traffic(link);
+                match message {
+                    Message::Heartbeat(_) => "heartbeats",
+                    Message::Courier(CourierMessage::Checked(_)) => "checks",
+                    Message::Carry(_) => "statements",
+                    _ => "others",
+                }
+            }
+            _ => {
+                self.peers.handle_link_down(now, link, None);
+                self.link = None;
+                "lost"
             }
         }
-        _ => "lost",
     }
 }
