@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ferro_chain::{BuilderKey, ChainParams};
+use ferro_chain::{BuilderKey, ChainParams, Txid};
 use ferro_pool::Change;
 use ferro_relay::heartbeats::Word;
 use ferro_relay::intake::{Origin, Verdict};
@@ -64,6 +64,11 @@ impl Delivery {
             carrier: (carries && key.is_none()).then(|| Box::new(Carrier::new(now))),
             endpoint: Endpoint::new(key, seeds.random(), now),
         }
+    }
+
+    /// A package with this member has come in no batch, so it is not to wait behind those that have.
+    pub fn note_lone(&mut self, txid: Txid) {
+        self.sender.lone.insert(txid, ());
     }
 
     /// Keeps a package at the builders. Unless it `is_new`, they may have it and are asked first.

@@ -99,6 +99,14 @@ impl Node {
 
     pub(crate) fn handle_request(&mut self, id: CallId, request: Request, sequence: Sequence) {
         self.delivery.courier_mut().keep_warm(self.clock.now);
+        let member = match &request {
+            Request::Submit(submission) if submission.by_courier => submission.txs.last(),
+            Request::Ladder(ladder) => ladder.parents.last(),
+            _ => None,
+        };
+        if let Some(tx) = member.filter(|_| sequence.batch.is_none()) {
+            self.delivery.note_lone(tx.txid());
+        }
         self.drive_saved(|saved, cx| saved.handle_request(id, request, sequence, cx));
     }
 

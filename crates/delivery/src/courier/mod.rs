@@ -180,8 +180,8 @@ impl Courier {
     }
 
     /// Queues a package for these builders, ahead of all that follows. They must have been engaged.
-    pub(crate) fn offer_first(&mut self, id: ParcelId, builders: BuilderSet) {
-        self.queue(builders, |route| route.offer_first(id));
+    pub(crate) fn offer_first(&mut self, id: ParcelId, builders: BuilderSet, is_lone: bool) {
+        self.queue(builders, |route| route.offer_first(id, is_lone));
     }
 
     /// Queues a question for these builders, which must be linked.

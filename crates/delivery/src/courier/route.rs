@@ -16,8 +16,9 @@ use super::link::Link;
 use super::window::{CHECKS_PER_TEST, FIRST_WINDOW, Window};
 use crate::parcel::Parcels;
 
-/// The first offers that a link may have unanswered. With the largest offer on top, they fit its line at the builder.
+/// The first offers that a link may have unanswered, and how many more for lone rescues. With the largest offer on top, they fit its line at the builder.
 const LANE_BYTES: u64 = 3_400 << 10;
+const LONE_BYTES: u64 = 128 << 10;
 /// What the main link's repeats may have unanswered.
 const WINDOW_BYTES: u64 = 128 << 10;
 /// Without a lane, a new parcel waits this long behind repeats before another link is dialled. It can be short,
@@ -47,6 +48,8 @@ pub(super) struct Route {
     fresh: BTreeSet<ParcelId>,
     to_ask: FairQueue<ParcelId>,
     to_offer: FairQueue<ParcelId>,
+    /// Those of the first that their wallets sent alone. They overtake the batches of a herd.
+    lone: BTreeSet<ParcelId>,
     is_checks_turn: bool,
     pub window: Window,
     /// Until when the builder has said that it will not read the main link.
@@ -65,6 +68,7 @@ impl Route {
             fresh: BTreeSet::new(),
             to_ask: FairQueue::default(),
             to_offer: FairQueue::default(),
+            lone: BTreeSet::new(),
             is_checks_turn: false,
             window: Window::default(),
             paused_until: now,
@@ -72,7 +76,8 @@ impl Route {
         }
     }
 
-    pub fn offer_first(&mut self, id: ParcelId) {
+    pub fn offer_first(&mut self, id: ParcelId, is_lone: bool) {
+        self.lone.extend((is_lone && self.lone.len() < MAX_QUEUED).then_some(id));
         self.main.dialer.hurry();
         self.fresh.insert(id);
         if self.window.reads_every.is_some() && self.main.is_up() {
@@ -106,6 +111,7 @@ impl Route {
     /// Takes a parcel out of the queues.
     pub fn withdraw(&mut self, id: ParcelId) {
         self.fresh.remove(&id);
+        self.lone.remove(&id);
         self.to_ask.remove(id);
         self.to_offer.remove(id);
     }
@@ -160,8 +166,9 @@ impl Route {
             return;
         }
         while self.has_room_for_new_parcel(now)
-            && let Some(id) = self.fresh.pop_first()
+            && let Some(id) = self.lone.pop_first().or(self.fresh.first().copied())
         {
+            self.fresh.remove(&id);
             // A lost offer may outlive its parcel, or have been answered by another way.
             let Some(parcel) =
                 parcels.get(&id).filter(|parcel| parcel.answers.holding & self.bit == 0)
@@ -219,6 +226,7 @@ impl Route {
         // A builder that refuses much of what we send reads us slowly. So less is kept in
         // flight, or the best parcels would queue behind the rest.
         let most_bytes = if now < self.waste.solvent_at() { WINDOW_BYTES } else { LANE_BYTES };
+        let most_bytes = most_bytes + if self.lone.is_empty() { 0 } else { LONE_BYTES };
         if !self.has_lane() {
             // Where each message waits for its turn, a check finds sixteen times as fast what gossip has not brought.
             let must_wait = self.window.reads_every.is_some() && self.main.new_parcels > 0;

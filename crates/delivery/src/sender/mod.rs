@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ferro_chain::Tx;
+use ferro_chain::Txid;
 use ferro_chain::table::ShardedMap;
 use ferro_relay::{Budget, FairQueue, Generations};
 use ferro_wire::Moment;
@@ -72,6 +73,8 @@ pub(crate) struct Sender {
     retries: [Budget; 2],
     questions: Budget,
     doubtful_payments: Budget,
+    /// A member of each package that has lately come in no batch.
+    pub lone: Generations<Txid, (), 256>,
     /// The batches whose signatures have been checked.
     verified: Generations<(u16, Nonce), (), 256>,
     /// A builder's own requests, which it passes on as it would a carrier's.
@@ -135,6 +138,7 @@ impl Sender {
             retries: RETRY_BYTES.map(budget),
             questions: budget(QUESTIONS),
             doubtful_payments: budget(DOUBTFUL_PAYMENTS),
+            lone: Generations::default(),
             verified: Generations::default(),
             for_builders: Vec::new(),
             news: Vec::new(),
@@ -151,13 +155,15 @@ impl Sender {
         is_new: bool,
         cx: &mut Context<'_>,
     ) {
+        let is_lone =
+            is_new && contents.txs.iter().any(|tx| self.lone.remove(&tx.txid()).is_some());
         let Some(lacking) = self.insert(id, contents, true, cx) else { return };
         self.courier.engage(BuilderSet::MAX, cx.now);
         if !is_new {
             return self.ask(id, lacking, cx.now);
         }
         self.courier.warm_up(cx.now);
-        self.courier.offer_first(id, lacking);
+        self.courier.offer_first(id, lacking, is_lone);
         self.courier.handle_timeout(&self.parcels, cx.outbox, cx.now);
         let lacks_courier = 2 * self.courier.links() < self.builders.others.count_ones() as usize;
         if lacks_courier && self.permissions.packages_by_carrier {

@@ -601,3 +601,22 @@ fn a_builder_that_takes_dials_and_is_slow_to_answer_is_not_dialled_over_and_over
     network.run_ms(14_000);
     assert_eq!(network.dials, 2);
 }
+
+#[test]
+fn a_lone_rescue_overtakes_a_herd_that_outbids_it_and_none_of_those_overflows_the_builder() {
+    let mut network = Network::start(1, &Settings::default(), true);
+    for coin in 100..20_100 {
+        let id = ParcelId { priority: Priority(9_000), serial: coin.into() };
+        network.keep(id, payment(coin, 1_000).into(), true);
+    }
+    let txs = rescue(10_000, 1);
+    network.sender.lone.insert(txs[1].txid(), ());
+    let id = network.send(0, &txs);
+    network.run_ms(100);
+    assert!(network.holding(id) == 1 && network.builders[0].pool.len() < 10_000);
+    network.run_ms(500);
+    assert_eq!(
+        (network.builders[0].pool.len(), network.builders[0].endpoint.stats().postponed),
+        (20_002, 0)
+    );
+}
