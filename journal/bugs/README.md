@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-316 of 332 are fixed, and 8 are physical limits.
+317 of 333 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -202,6 +202,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [import-overwrites-a-valid-witness](import-overwrites-a-valid-witness.md) | 3 | lost data | fixed |
 | [salvage-believes-a-forged-record](salvage-believes-a-forged-record.md) | 3 | lost data, security | fixed |
 | [zeroed-sectors-go-unseen](zeroed-sectors-go-unseen.md) | 3 | lost data | limit |
+| [chained-payment-is-not-hidden](chained-payment-is-not-hidden.md) | 3 | security | fixed |
 | [ended-records-have-no-quota](ended-records-have-no-quota.md) | 3 | crash or hang, security | fixed |
 | [far-branches-pile-up](far-branches-pile-up.md) | 3 | security | fixed |
 | [old-tips-have-blocks-listed-again](old-tips-have-blocks-listed-again.md) | 3 | security | fixed |

@@ -22,7 +22,7 @@ pub(super) const MAX_REQUEST_BYTES: u64 = MAX_MESSAGE_BYTES as u64 - 256;
 /// The transactions of a parcel.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Contents {
-    /// Those that the builders are to hold.
+    /// Those that the builders are to hold: the members, and then their ancestors.
     pub txs: Arc<[Tx]>,
     /// Confirmed members without which those would be several packages, and could not pay for each other.
     pub joints: Box<[Tx]>,

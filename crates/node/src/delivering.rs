@@ -50,7 +50,7 @@ impl Node {
                 self.drive_delivery(|delivery, cx| delivery.keep_package(id, contents, is_new, cx));
             }
             Effect::Payment { id, contents, is_new } => {
-                let payment = contents.txs.last().cloned();
+                let payment = contents.txs.first().cloned();
                 let hidden_until = self
                     .drive_delivery(|delivery, cx| delivery.keep_payment(id, contents, is_new, cx));
                 if let Some((payment, until)) = payment.zip(hidden_until) {

@@ -3,9 +3,9 @@
 /// A link keeps messages in order within a lane. Once it has been greeted, each lane overtakes those after it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
-    /// Rescues that are being carried, and their receipts.
+    /// Couriers' offers, rescues that are being carried, and the receipts of those.
     Express,
-    /// What is said and asked about the chain.
+    /// What is said and asked about the chain, and all else that is carried to a builder.
     Tip,
     /// All the rest.
     Usual,

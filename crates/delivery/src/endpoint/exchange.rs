@@ -208,6 +208,8 @@ impl Exchange {
         let copies = neighbours.builders(request.wanted).count() as u64;
         let questions = match &request.body {
             _ if copies == 0 => return,
+            // Its carrier took it for junk. If it is not, its source will ask.
+            Body::Parcel(..) if request.rank == 0 => return,
             Body::Parcel(id, txs) => Question::new(*id, txs).into_iter().collect(),
             Body::Questions(questions) => questions.clone(),
         };

@@ -19,7 +19,7 @@ pub(super) const MAX_TXIDS: usize = 64;
 const TXID_OPS: u64 = 100;
 /// Looking for one in the pool alone, with a watch that mostly is there already.
 pub(super) const NAME_OPS: u64 = 40;
-/// The last members of a parcel that is not held, whose coming brings a hint.
+/// The members of a parcel that is not held, whose coming brings a hint.
 const AWAITED: usize = 2;
 
 pub(super) struct Judge {
@@ -105,7 +105,9 @@ impl Judge {
     /// Whether the parcel of a question is held.
     pub fn answer(&mut self, watch: Watch, question: &Question, pool: &Pool) -> bool {
         let Some(txs) = question.find_in(pool, |start| self.watches.has_confirmed(start)) else {
-            for name in question.names.iter().rev().take(AWAITED) {
+            for name in
+                question.names.iter().filter(|name| name.find_in(pool).is_none()).take(AWAITED)
+            {
                 self.watches.watch_for_hint(watch, name.start);
             }
             return false;

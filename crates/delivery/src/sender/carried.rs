@@ -46,6 +46,7 @@ impl Sender {
         self.stats.sent += 1;
         let carrier = self.neighbours.for_payment(&mut self.rng, cx.now);
         let mut request = self.offer(id, self.builders.others);
+        request.is_urgent = self.parcels[&id].is_urgent;
         request.is_wide = request.is_urgent;
         let budget = &mut self.first[usize::from(request.is_urgent)];
         if self.builders.own != 0 {
@@ -104,8 +105,7 @@ impl Sender {
                 && let Some((id, wanted)) =
                     self.lacked[urgency].pop(|id, _| self.parcels[&id].contents.cost_bytes())
             {
-                let mut request = self.offer(id, wanted);
-                request.is_urgent &= self.parcels[&id].is_new;
+                let request = self.offer(id, wanted);
                 self.retries[urgency].spend(request_bytes(&request.body), cx.now);
                 self.stats.retries += 1;
                 self.send_by_one(request, cx);
@@ -151,7 +151,7 @@ impl Sender {
         let body = Body::Parcel(parcel.carried_id(), parcel.contents.txs.clone());
         Request {
             asker,
-            is_urgent: parcel.is_urgent,
+            is_urgent: parcel.is_urgent && parcel.is_new,
             turn: self.neighbours.turn,
             ..Request::urgent(wanted, body)
         }

@@ -371,3 +371,21 @@ fn a_link_that_pays_nothing_soon_gets_no_copies() {
     assert!(replay(200) > 800, "the control");
     assert!(replay(200) <= 200);
 }
+
+#[test]
+fn a_payment_with_an_unconfirmed_parent_is_hidden_too() {
+    let (mut star, parent) = (Star::new(3, false), payment(0, 5_000));
+    star.rig.say_as_stranger(star.wallet, Purpose::Gossip, [GossipMessage::Open(Salt(0)).into()]);
+    (star.builders..star.wallet).for_each(|carrier| star.rig.hosts[carrier].is_paused = true);
+    send_raw(&mut star.rig, star.wallet, &parent);
+    run_ms(&mut star.rig, 2_500);
+    let child = TxBuilder::new([Utxo::of(&parent, 0)]).fee_sat(4_000).build();
+    send_raw(&mut star.rig, star.wallet, &child);
+    let is_announced = [1_400, 1_200].map(|millis| {
+        star.rig.to_strangers = Some(Vec::new());
+        run_ms(&mut star.rig, millis);
+        let mut said = star.rig.to_strangers.iter().flatten();
+        said.any(|(_, said)| matches!(said, Message::Gossip(GossipMessage::Announce { .. })))
+    });
+    assert_eq!(is_announced, [false, true]);
+}

@@ -39,6 +39,14 @@ pub struct Checked {
     pub lapses: u64,
 }
 
+impl Name {
+    /// The pool's copy of the transaction.
+    pub fn find_in(self, pool: &Pool) -> Option<&Tx> {
+        let fits = |tx: &&Tx| start_of(&tx.txid()) == self.start && tx.vsize() <= self.vsize;
+        pool.with_prefix(self.start as u32).map(|(_, tx)| tx).find(fits)
+    }
+}
+
 impl Question {
     /// A question about these transactions, if they are few enough for one.
     pub fn new(id: ParcelId, txs: &[Tx]) -> Option<Self> {
@@ -49,11 +57,7 @@ impl Question {
 
     /// The pool's own copies of the transactions, if it has all that have not confirmed.
     pub fn find_in(&self, pool: &Pool, has_confirmed: impl Fn(u64) -> bool) -> Option<Vec<Tx>> {
-        let find = |name: &Name| {
-            let fits = |tx: &&Tx| start_of(&tx.txid()) == name.start && tx.vsize() <= name.vsize;
-            pool.with_prefix(name.start as u32).map(|(_, tx)| tx).find(fits).cloned()
-        };
-        let found = self.names.iter().map(|name| (name.start, find(name)));
+        let found = self.names.iter().map(|name| (name.start, name.find_in(pool).cloned()));
         found.filter(|(start, tx)| tx.is_some() || !has_confirmed(*start)).map(|it| it.1).collect()
     }
 
