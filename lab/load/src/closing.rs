@@ -58,12 +58,16 @@ pub(super) async fn close(run: &Run, mine: bool, start_meters: Vec<Option<Meter>
 
 /// Reads what the nodes have spent, and where the ordinary traffic ended up.
 pub(super) async fn take_stock(run: &Run, meters: Vec<Option<Meter>>) -> Report {
-    let patience = Duration::from_secs(5);
-    _ = timeout(patience, await_agreement(run)).await;
+    let (patience, began) = (Duration::from_secs(5), Instant::now());
+    let is_slow = timeout(patience, await_agreement(run)).await.is_err();
     record_usage(run, meters).await;
     let pools = run.running_builders().map(|builder| record_pool(run, builder));
     _ = timeout(2 * patience, join_all(pools)).await;
-    judge_by(run, Ledger::report_under_attack).await
+    let report = judge_by(run, Ledger::report_under_attack).await;
+    if is_slow {
+        eprintln!("the tips were slow to agree, and were judged after {:.0?}", began.elapsed());
+    }
+    report
 }
 
 pub(super) async fn judge(run: &Run) -> Report {

@@ -10,9 +10,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use ferro_chain::hashing::KeyedHasher;
-use ferro_chain::{ChainView, Coin, OutPoint, SpendError, Tx, Txid, Verifier, Wtxid};
+use ferro_chain::{ChainView, Coin, Generations, OutPoint, SpendError, Tx, Txid, Verifier, Wtxid};
 use ferro_linearize::TxSet;
-use hashbrown::HashMap;
 use smallvec::SmallVec;
 
 use super::inputs::Resolved;
@@ -34,8 +33,7 @@ type Spend = (Tx, SmallVec<[Coin; 2]>);
 pub(crate) struct SignatureCache {
     pub(super) verifier: Arc<dyn Verifier>,
     hasher: KeyedHasher,
-    /// The newer, then the older.
-    generations: [HashMap<Wtxid, Answer, KeyedHasher>; 2],
+    answers: Generations<Wtxid, Answer, GENERATION_ANSWERS>,
 }
 
 /// Signatures to verify, on any thread.
@@ -57,24 +55,11 @@ pub struct Verified {
 
 impl SignatureCache {
     pub fn new(verifier: Arc<dyn Verifier>, seed: u64) -> Self {
-        let hasher = KeyedHasher::new(seed);
-        Self {
-            verifier,
-            generations: [(); 2].map(|()| HashMap::with_hasher(hasher.clone())),
-            hasher,
-        }
+        Self { verifier, hasher: KeyedHasher::new(seed), answers: Generations::default() }
     }
 
     fn get(&self, tx: &Tx) -> Option<Answer> {
-        self.generations.iter().find_map(|answers| answers.get(&tx.wtxid()).copied())
-    }
-
-    fn insert(&mut self, wtxid: Wtxid, answer: Answer) {
-        if self.generations[0].len() >= GENERATION_ANSWERS {
-            self.generations.swap(0, 1);
-            self.generations[0].clear();
-        }
-        self.generations[0].insert(wtxid, answer);
+        self.answers.get(&tx.wtxid()).copied()
     }
 }
 
@@ -156,7 +141,7 @@ impl Pool {
     /// Remembers what a [`SignatureCheck`] found, for the next submission of those transactions.
     pub fn note_verified(&mut self, verified: &Verified) {
         for ((tx, _), answer) in verified.check.spends.iter().zip(&verified.answers) {
-            self.signatures.insert(tx.wtxid(), *answer);
+            self.signatures.answers.insert(tx.wtxid(), *answer);
         }
     }
 
