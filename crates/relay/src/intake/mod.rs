@@ -48,8 +48,6 @@ pub use self::verifier::{MAX_LIGHT_JOBS, SignatureJob, SignatureOutcome};
 use crate::scheduler::Work;
 use crate::{Direction, Outbox, Peer, Shares};
 
-/// The [priority](Arrival::priority) of a package that a gossip peer sent unasked.
-pub const PUSHED_PRIORITY: u32 = u32::MAX;
 /// A slice starts no package after this much work, which is about 0.5 ms.
 const SLICE_OPS: u64 = 33_000;
 /// The light and the heavy checks that each class of work may have under way, however full the verifier is.
