@@ -16,7 +16,7 @@ use cpu_time::ThreadTime;
 use ferro_node::{CallId, Input, Node, Output, Reply, Write};
 use ferro_relay::scheduler::{Scheduler, Source, Turn, Work};
 use ferro_relay::{CloseReason, LinkAction};
-use ferro_transport::{Event, Links};
+use ferro_transport::{Event, Links, Stopwatch};
 use ferro_wire::{Clock, Contact, LinkId, Message, Moment};
 use tokio::sync::oneshot;
 use tracing::debug;
@@ -37,8 +37,8 @@ use crate::workers::Workers;
 /// A turn takes no new input after this long, so that replies leave.
 const TURN: Duration = Duration::from_millis(2);
 /// Meanwhile it looks this often for sockets that have become ready, since one may bring a rescue.
-const LOOK_EVERY: Duration = Duration::from_micros(400);
-/// An input that took longer was interrupted, or waited for the disk.
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+/// One costly input must not put its whole class off for long.
 const LONGEST_CHARGE: Duration = Duration::from_millis(8);
 
 /// How a node's run ended.
@@ -70,6 +70,8 @@ pub(crate) struct MainLoop {
     /// Kept back while more calls are ready, so that all of them share a sync.
     writes: Vec<Write>,
     scheduler: Scheduler,
+    /// No class is charged for the time in which others had the core.
+    stopwatch: Stopwatch,
     /// When it last looked for ready sockets.
     looked_at: Moment,
     /// Whether a rescue, or a message of the group, waits to be written.
@@ -114,6 +116,7 @@ impl MainLoop {
             holding: Holding::default(),
             writes: Vec::new(),
             scheduler: Scheduler::default(),
+            stopwatch: Stopwatch::default(),
             looked_at: Moment::START,
             has_urgent_output: false,
             pace,
@@ -159,6 +162,7 @@ impl MainLoop {
     /// Breaks if the node must stop, and otherwise says whether nothing is left.
     fn take_inputs(&mut self, started: Moment) -> ControlFlow<(), bool> {
         let mut now = started;
+        self.stopwatch.start();
         while let Some(turn @ (work, source)) = self.next_turn(now) {
             if now >= started + TURN || self.has_urgent_output && work != Work::Rescues {
                 return ControlFlow::Continue(false);
@@ -167,8 +171,8 @@ impl MainLoop {
             }
             self.take_input(turn)?;
             self.has_worked |= source != Source::Own;
-            let began = std::mem::replace(&mut now, self.links.now());
-            self.scheduler.charge(turn, LONGEST_CHARGE.min(now - began));
+            self.scheduler.charge(turn, LONGEST_CHARGE.min(self.stopwatch.lap()));
+            now = self.links.now();
             if now >= self.looked_at + LOOK_EVERY {
                 self.look();
             }

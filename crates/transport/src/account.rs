@@ -21,6 +21,8 @@ const GOSSIP_ENTRY_TIME: Duration = Duration::from_millis(4);
 /// since it was last idle. That is enough for a usual rescue.
 const BRIEF_TURNS: u32 = 4;
 const BRIEF_BYTES: u64 = 2_000;
+/// It is [`Class::Quiet`] too while it has lately used less than this, which is some dozens of rescues.
+const QUIET_US: f64 = 2_000.0;
 
 #[derive(Debug)]
 pub(crate) struct Account {
@@ -77,7 +79,7 @@ impl Account {
         }
         let is_brief = self.burst.0 < BRIEF_TURNS && self.burst.1 < BRIEF_BYTES;
         let class = match (self.class, self.purpose) {
-            (Class::Strangers, Purpose::Rescue) if is_brief => Class::BriefRescues,
+            (Class::Strangers, _) if is_brief && self.usage_us(now) < QUIET_US => Class::Quiet,
             (Class::Strangers, _) if is_brief => Class::Brief,
             (Class::Paying, Purpose::Courier) => Class::Couriers,
             (Class::Paying | Class::Preferred, _) if !self.is_gossip() => Class::Rescues,
@@ -143,7 +145,14 @@ impl Account {
     }
 
     fn add_usage(&mut self, time: Duration, now: Moment) {
-        let age = (now - Moment::START).div_duration_f64(self.class.memory());
-        self.log_usage = ((self.log_usage - age).exp() + time.as_secs_f64() * 1e6).ln() + age;
+        self.log_usage = (self.usage_us(now) + time.as_secs_f64() * 1e6).ln() + self.age(now);
+    }
+
+    fn usage_us(&self, now: Moment) -> f64 {
+        (self.log_usage - self.age(now)).exp()
+    }
+
+    fn age(&self, now: Moment) -> f64 {
+        (now - Moment::START).div_duration_f64(self.class.memory())
     }
 }

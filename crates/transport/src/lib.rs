@@ -57,5 +57,6 @@ pub use identity::Identity;
 pub use links::Links;
 pub use listener::Incoming;
 pub use socket::Traffic;
+pub use stopwatch::Stopwatch;
 pub use transport::Transport;
 pub use world::{Latency, Region};

@@ -51,7 +51,7 @@ impl Links {
             has_mail: false,
             commands: Vec::new(),
             alarm: Box::pin(sleep(Duration::ZERO)),
-            stopwatch: Stopwatch::new(),
+            stopwatch: Stopwatch::default(),
             served: ClassSet::ALL,
             last_served: None,
         }

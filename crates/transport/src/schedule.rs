@@ -59,8 +59,8 @@ pub(crate) enum Class {
     Newcomers,
     /// Strangers that had nothing waiting, and now say something short, as a wallet does.
     Brief,
-    /// The same on a link for rescues.
-    BriefRescues,
+    /// Those of them that have lately cost next to nothing, as a relay has before its first rescue.
+    Quiet,
     /// All other inbound links.
     Strangers,
     /// Inbound handshakes.
@@ -74,19 +74,8 @@ impl Class {
     pub(crate) const ALL: [Self; Self::COUNT] = {
         use Class::*;
         [
-            Rescues,
-            ReadAhead,
-            Blocks,
-            Preferred,
-            Paying,
-            Couriers,
-            Gossip,
-            Newcomers,
-            Brief,
-            BriefRescues,
-            Strangers,
-            Handshakes,
-            Listener,
+            Rescues, ReadAhead, Blocks, Preferred, Paying, Couriers, Gossip, Newcomers, Brief,
+            Quiet, Strangers, Handshakes, Listener,
         ]
     };
 
@@ -95,7 +84,7 @@ impl Class {
             Self::Rescues | Self::ReadAhead => Work::Rescues,
             Self::Blocks => Work::Tip,
             Self::Preferred | Self::Paying => Work::Fresh,
-            Self::Couriers => Work::Repair,
+            Self::Couriers | Self::Quiet => Work::Repair,
             _ => Work::Strangers,
         }
     }
@@ -110,7 +99,7 @@ impl Class {
 
     /// Whether no free identity can join it.
     pub(crate) fn is_proven(self) -> bool {
-        self.work() != Work::Strangers
+        self.work() != Work::Strangers && self != Self::Quiet
     }
 
     /// What `time` takes of its share. The listener must keep up, because nothing can overtake in the
@@ -118,7 +107,7 @@ impl Class {
     pub(crate) fn cost_of(self, time: Duration) -> u64 {
         let weight = match self {
             _ if self.is_proven() => 48,
-            Self::Listener => 12,
+            Self::Listener | Self::Quiet => 12,
             Self::Gossip => 4,
             _ => 2,
         };
@@ -377,6 +366,17 @@ mod tests {
         flood.accounts[link].charge(100 * DEAR, flood.now);
         flood.accounts[link].note_idle();
         assert!(flood.time_to_say(link, 2) <= DEAR + 2 * CHEAP);
+    }
+
+    #[test]
+    fn a_stranger_is_read_apart_from_the_floods_only_while_it_costs_little() {
+        let second = |count| Moment::START + Duration::from_secs(count);
+        let mut account = Account::new(Class::Strangers, Moment::START);
+        (0..60).for_each(|count| account.charge(3 * CHEAP, second(count)));
+        assert_eq!(account.position(second(60)).class.work(), Work::Repair);
+        account.charge(3 * DEAR, second(60));
+        assert_eq!(account.position(second(61)).class.work(), Work::Strangers);
+        assert_eq!(account.position(second(80)).class.work(), Work::Repair);
     }
 
     #[test]

@@ -13,19 +13,22 @@ const CHECK_EVERY: Duration = Duration::from_millis(1);
 /// The wall clock is cheap to read, but would charge a link for the time that other programs had
 /// the processor. The CPU clock costs a system call. So this goes by the first, and corrects long
 /// readings by the second.
-pub(crate) struct Stopwatch {
+pub struct Stopwatch {
     made: Instant,
     checked: (Instant, Duration),
     started: Instant,
 }
 
-impl Stopwatch {
-    pub(crate) fn new() -> Self {
+impl Default for Stopwatch {
+    fn default() -> Self {
         let now = Instant::now();
         Self { made: now, checked: (now, cpu_clock()), started: now }
     }
+}
 
-    pub(crate) fn start(&mut self) {
+impl Stopwatch {
+    /// Begins a lap.
+    pub fn start(&mut self) {
         self.started = Instant::now();
         if self.started - self.checked.0 > CHECK_EVERY {
             self.checked = (self.started, cpu_clock());
@@ -33,7 +36,7 @@ impl Stopwatch {
     }
 
     /// The time used since the start or the last lap.
-    pub(crate) fn lap(&mut self) -> Duration {
+    pub fn lap(&mut self) -> Duration {
         let now = Instant::now();
         let elapsed = now - std::mem::replace(&mut self.started, now);
         if elapsed < SUSPECT {
@@ -60,7 +63,7 @@ mod tests {
 
     #[test]
     fn time_off_the_processor_is_not_counted() {
-        let mut stopwatch = Stopwatch::new();
+        let mut stopwatch = Stopwatch::default();
         stopwatch.start();
         std::thread::sleep(Duration::from_millis(100));
         assert!(stopwatch.lap() < Duration::from_millis(50));

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use ferro_relay::scheduler::Work;
 use ferro_relay::{Direction, LinkAction};
 use ferro_wire::peers::PeerMessage;
 use ferro_wire::{Contact, Lane, LinkId, Message, Moment, NodeId};
@@ -97,7 +96,7 @@ impl Transport {
             links: FxHashMap::default(),
             ready: ReadyLinks::default(),
             schedule: Schedule::default(),
-            stopwatch: Stopwatch::new(),
+            stopwatch: Stopwatch::default(),
             callers: Callers::new(config.max_handshakes),
             payers: Payers::default(),
             dials: FxHashSet::default(),
@@ -298,8 +297,7 @@ impl Transport {
 
     /// Whether a link waits that we chose, or that has brought fees.
     pub fn has_proven_work(&mut self) -> bool {
-        let waiting = self.waiting();
-        waiting != waiting.only(Work::Strangers)
+        !self.waiting().among(ClassSet::of(Class::is_proven)).is_empty()
     }
 
     /// Whether a dial is under way. It may be a cold courier's, so polling should not be put off.
@@ -402,7 +400,7 @@ impl Transport {
             Class::Handshakes => self.callers.position(link),
             _ => link.account.position(self.stopwatch.last_reading()),
         };
-        let has_backlogs = matches!(usual.class.work(), Work::Fresh | Work::Repair);
+        let has_backlogs = usual.class.is_proven() && usual.class != Class::Rescues;
         let unread_bytes = link.unread_bytes().filter(|_| has_backlogs);
         let counted = std::mem::replace(&mut link.ahead_bytes, unread_bytes.unwrap_or(0));
         self.ahead_bytes = self.ahead_bytes + link.ahead_bytes - counted;
