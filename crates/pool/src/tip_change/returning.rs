@@ -1,7 +1,8 @@
 //! Finding what a reorganization gives back. This needs the new chain and not the pool.
 //!
 //! The undone blocks are read a piece at a time, into a short note of each transaction. If they hold
-//! more than the pool could, the notes decide which are the best, and only those are read again.
+//! more than the pool could, the notes decide which are the best, and only the pieces that have some
+//! of those, and were not kept, are read again.
 
 use std::fmt;
 use std::sync::Arc;
@@ -84,38 +85,49 @@ impl Reorganization {
         let (reconfirmed, lacks_blocks) = (self.index_connected(), self.connected.is_none());
         let most_txs =
             (self.tx_count() as usize).min(if lacks_blocks { MOST_DEEP_TXS } else { usize::MAX });
-        let unconfirmed = || {
-            let is_reconfirmed = |tx: &Tx| {
-                let is_it = |other: &&Tx| other.txid() == tx.txid();
-                reconfirmed.find(self.hasher.hash(&tx.txid()), is_it).is_some()
-                    || lacks_blocks && next.confirmed_height(&tx.txid()).is_some()
-            };
-            let blocks = self.disconnected.iter();
-            let txs =
-                blocks.flat_map(|it| it.pieces().into_iter().flat_map(|piece| it.read(piece)));
-            txs.filter(move |tx| !is_reconfirmed(tx)).take(most_txs)
+        let is_reconfirmed = |tx: &Tx| {
+            let is_it = |other: &&Tx| other.txid() == tx.txid();
+            reconfirmed.find(self.hasher.hash(&tx.txid()), is_it).is_some()
+                || lacks_blocks && next.confirmed_height(&tx.txid()).is_some()
         };
         let mut notes = Notes::new(most_txs, self.hasher.clone());
-        let (mut held, mut vbytes) = (Some(Vec::new()), 0);
-        for tx in unconfirmed() {
-            notes.add(&tx, &self.limits, next);
-            vbytes += u64::from(tx.vsize());
-            held = held.filter(|_| vbytes <= room_vbytes);
-            held.iter_mut().for_each(|held| held.push(tx.clone()));
+        let (mut pieces, mut vbytes) = (Vec::new(), 0);
+        for block in &self.disconnected {
+            for positions in block.pieces() {
+                let read = move || {
+                    block.read(positions.clone()).into_iter().filter(move |tx| !is_reconfirmed(tx))
+                };
+                let first = notes.list.len();
+                if first == most_txs {
+                    break;
+                }
+                let txs = Vec::from_iter(read().take(most_txs - first));
+                txs.iter().for_each(|tx| notes.add(tx, &self.limits, next));
+                vbytes += txs.iter().map(|tx| u64::from(tx.vsize())).sum::<u64>();
+                pieces.push((
+                    first..notes.list.len(),
+                    Some(txs).filter(|_| vbytes <= room_vbytes),
+                    read,
+                ));
+            }
         }
         let Notes { mut list, spends, .. } = { notes };
         trim_giants(&mut list, &spends, &self.limits);
-        let undone = |(note, tx): (Note, Tx)| match note.returns {
-            true => Undone::Returns { tx, fee_sat: note.feerate.fee as u64, locks: note.locks },
-            false => Undone::Lost { txid: note.txid, outputs: note.outputs },
-        };
-        let undone = match held {
-            Some(txs) => list.into_iter().zip(txs).map(undone).collect(),
-            None => {
-                keep_best(&mut list, &spends, room_vbytes);
-                list.into_iter().zip(unconfirmed()).map(undone).collect()
-            }
-        };
+        if vbytes > room_vbytes {
+            keep_best(&mut list, &spends, room_vbytes);
+        }
+        let mut undone = Vec::with_capacity(list.len());
+        for (numbers, held, read) in pieces {
+            let notes = &list[numbers];
+            let read_again = || notes.iter().any(|note| note.returns).then(|| read().collect());
+            let mut txs = held.or_else(read_again).into_iter().flatten();
+            undone.extend(notes.iter().map(|note| match txs.next().filter(|_| note.returns) {
+                Some(tx) => {
+                    Undone::Returns { tx, fee_sat: note.feerate.fee as u64, locks: note.locks }
+                }
+                None => Undone::Lost { txid: note.txid, outputs: note.outputs },
+            }));
+        }
         Returning { undone, lacks_blocks }
     }
 
