@@ -20,7 +20,7 @@ const HUNG_TICKS: u32 = 15;
 const SLOW_TICKS: u32 = 2;
 /// A saved body stays in memory for this many ticks, while the block spreads.
 const HOLD_TICKS: u32 = 3;
-/// Bounds those bodies when blocks come in a rush. The newest one always stays.
+/// Bounds those bodies, with the newer ones, when blocks come in a rush. The newest one always stays.
 const MAX_HELD_BYTES: u64 = 32 << 20;
 /// A body that other parts still read waits this many ticks for them, so that a job frees it.
 const SHARED_TICKS: u32 = 15;
@@ -171,8 +171,9 @@ impl Chain {
     pub(super) fn release_bodies(&mut self) {
         let mut newer_bytes = 0;
         let mut old = Vec::new();
-        for (id, body) in self.held.iter().rev().filter(|(_, body)| body.is_saved) {
-            if body.age_ticks >= HOLD_TICKS || newer_bytes >= MAX_HELD_BYTES {
+        for (id, body) in self.held.iter().rev() {
+            let is_too_much = newer_bytes > 0 && newer_bytes + body.block.size() > MAX_HELD_BYTES;
+            if body.is_saved && (body.age_ticks >= HOLD_TICKS || is_too_much) {
                 old.push(*id);
             }
             newer_bytes += body.block.size();
