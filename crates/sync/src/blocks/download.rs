@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ferro_chain::{Block, BlockHash, CheckedTxs, Outline, PAGE_TXS, Tx};
+use ferro_chain::{Block, BlockHash, CheckedTxs, Outline, PAGE_TXS, Tx, Wtxid};
 use ferro_wire::LinkId;
 use ferro_wire::blocks::{
     BatchHash, BlockRequest, FULL_RESPONSE_BYTES, IDS_PER_BATCH, MAX_REQUESTED_TXS, ShortId,
@@ -19,7 +19,10 @@ const HEAVY_REQUESTS: usize = 3 * WINDOW;
 /// What a peer can serve of a block.
 #[derive(Clone, Copy)]
 pub(super) enum Stock<'a> {
-    Whole,
+    /// Only the first of the sources is asked for pages that have been wrong.
+    Whole {
+        is_first: bool,
+    },
     /// The batches of ids with these hashes.
     SignedIds(&'a [BatchHash]),
     Pages(&'a [u16]),
@@ -33,7 +36,7 @@ pub(super) enum Download {
     Ids(IdList),
     /// A job is looking for the transactions.
     Matching(IdList),
-    Body(Body),
+    Body(Box<Body>),
 }
 
 impl Download {
@@ -46,10 +49,10 @@ impl Download {
         stock: Stock<'_>,
     ) -> Option<BlockRequest> {
         match (self, stock) {
-            (Self::Outline { is_asked }, Stock::Whole) => {
+            (Self::Outline { is_asked }, Stock::Whole { .. }) => {
                 (!std::mem::replace(is_asked, true)).then_some(BlockRequest::Outline(block))
             }
-            (Self::Ids(list), Stock::Whole) => {
+            (Self::Ids(list), Stock::Whole { .. }) => {
                 Some(BlockRequest::ShortIds { block, batch: list.next_batch()? })
             }
             (Self::Ids(list), Stock::SignedIds(hashes)) => {
@@ -78,8 +81,14 @@ impl Download {
                 }
             }
             (Self::Body(body), BlockRequest::Transactions { positions, .. }) => {
-                let is_missing = |position: &&u32| body.found.slots[**position as usize].is_none();
-                body.unasked.extend(positions.iter().filter(is_missing));
+                for &position in
+                    positions.iter().filter(|at| body.found.slots[**at as usize].is_none())
+                {
+                    match body.pages[(position / PAGE_TXS) as usize].spoiled {
+                        Some(_) => body.unasked_again.insert(position),
+                        None => body.unasked.insert(position),
+                    };
+                }
             }
             _ => {}
         }
@@ -106,20 +115,23 @@ impl Download {
 
     /// The transaction at `position`, if it is known to be right.
     pub(super) fn checked_tx(&self, position: u32) -> Option<&Tx> {
-        let Self::Body(Body { pages, found, .. }) = self else { return None };
+        let Self::Body(body) = self else { return None };
+        let Body { pages, found, .. } = &**body;
         let tx = found.slots.get(position as usize)?.as_ref();
         tx.filter(|_| pages[(position / PAGE_TXS) as usize].missing == 0)
     }
 
     /// The pages that are known to be right.
     pub(super) fn stock(&self) -> Vec<u16> {
-        let Self::Body(Body { pages, .. }) = self else { return Vec::new() };
+        let Self::Body(body) = self else { return Vec::new() };
+        let Body { pages, .. } = &**body;
         (0..).zip(pages).filter(|(_, page)| page.missing == 0).map(|(number, _)| number).collect()
     }
 
     /// Its first pages, as far as they are all here and known to be right.
     pub(super) fn checked_start(&self) -> &[Option<Tx>] {
-        let Self::Body(Body { pages, found, .. }) = self else { return &[] };
+        let Self::Body(body) = self else { return &[] };
+        let Body { pages, found, .. } = &**body;
         let full = pages.iter().take_while(|page| page.missing == 0).count();
         &found.slots[..found.slots.len().min(full * PAGE_TXS as usize)]
     }
@@ -203,7 +215,7 @@ impl IdList {
 pub(super) enum Lie {
     /// The list that the body was matched against cannot be trusted. Without a link, its builder signed it.
     ShortIds(Option<LinkId>),
-    /// It sent a whole page, and the page is wrong.
+    /// It sent a wrong transaction.
     Page(LinkId),
 }
 
@@ -217,6 +229,8 @@ pub(super) struct Body {
     /// The positions that are neither here nor asked for, and how many there were at first.
     unasked: BTreeSet<u32>,
     lacked: usize,
+    /// The same in pages that have been wrong.
+    unasked_again: BTreeSet<u32>,
     /// Where asking starts if the body is heavy.
     first_page: u32,
     /// How many transactions one request names: as many as fit an answer, to judge by the last.
@@ -224,20 +238,20 @@ pub(super) struct Body {
     received_bytes: u64,
 }
 
+#[derive(Default)]
 struct Page {
     missing: usize,
-    origin: Origin,
-    /// What its being right would prove.
-    exposes: Option<Lie>,
+    /// What peers have sent of it, until it is checked.
+    sent: Vec<Sent>,
+    /// The same for its first try, if that was wrong. It is then asked of one peer, and
+    /// once it is right it shows who lied.
+    spoiled: Option<Vec<Sent>>,
 }
 
-/// Who is to blame if a page turns out wrong.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Origin {
-    Empty,
-    Peer(LinkId),
-    /// Several peers, or a short id that may have collided.
-    Unclear,
+struct Sent {
+    position: u32,
+    wtxid: Wtxid,
+    by: LinkId,
 }
 
 impl Body {
@@ -249,14 +263,19 @@ impl Body {
         size_bytes: Option<u32>,
         first_page: u32,
     ) -> Self {
-        let pages: Vec<Page> =
-            (0..outline.page_count()).map(|page| Page::new(&outline, &found, page)).collect();
+        let missing =
+            |page| found.page(&outline, page).iter().filter(|slot| slot.is_none()).count();
+        let pages = Vec::from_iter(
+            (0..outline.page_count())
+                .map(|page| Page { missing: missing(page), ..Page::default() }),
+        );
         let gaps = (0..).zip(&found.slots).filter(|(_, slot)| slot.is_none());
         let unasked: BTreeSet<u32> = gaps.map(|(position, _)| position).collect();
         Self {
             unfinished_pages: pages.iter().filter(|page| page.missing > 0).count(),
             lacked: unasked.len(),
             unasked,
+            unasked_again: BTreeSet::new(),
             first_page: first_page % outline.page_count(),
             per_request: fitting(found.slots.len(), size_bytes.unwrap_or(0) as usize),
             received_bytes: 0,
@@ -278,12 +297,10 @@ impl Body {
                 continue;
             }
             self.received_bytes += u64::from(tx.size());
-            self.unasked.remove(position);
+            _ = self.unasked.remove(position) || self.unasked_again.remove(position);
             let page = &mut self.pages[(position / PAGE_TXS) as usize];
-            page.exposes = page.exposes.or_else(|| self.ids.as_ref()?.audit(*position, &tx));
+            page.sent.push(Sent { position: *position, wtxid: tx.wtxid(), by: link });
             *slot = Some(tx);
-            let is_alone = page.origin == Origin::Empty || page.origin == Origin::Peer(link);
-            page.origin = if is_alone { Origin::Peer(link) } else { Origin::Unclear };
             page.missing -= 1;
             if page.missing == 0 {
                 self.check_page(position / PAGE_TXS)?;
@@ -303,18 +320,31 @@ impl Body {
         (Block::from_pages(self.outline, txs.collect()), checked)
     }
 
-    fn check_page(&mut self, page: u32) -> Result<(), Lie> {
-        if self.found.is_page(&self.outline, page) {
+    fn check_page(&mut self, number: u32) -> Result<(), Lie> {
+        let page = &mut self.pages[number as usize];
+        let Page { sent, spoiled, .. } = std::mem::take(page);
+        if self.found.is_page(&self.outline, number) {
             self.unfinished_pages -= 1;
-            return self.pages[page as usize].exposes.map_or(Ok(()), Err);
+            let right = |sent: &Sent| self.found.slots[sent.position as usize].as_ref();
+            let forged = spoiled
+                .iter()
+                .flatten()
+                .find(|sent| right(sent).map(Tx::wtxid) != Some(sent.wtxid));
+            let belied = || {
+                sent.iter().find_map(|sent| self.ids.as_ref()?.audit(sent.position, right(sent)?))
+            };
+            return belied().or(forged.map(|sent| Lie::Page(sent.by))).map_or(Ok(()), Err);
         }
-        self.found.clear_page(&self.outline, page);
-        let emptied = Page::new(&self.outline, &self.found, page);
-        self.unasked.extend(self.outline.page_range(page).filter(|position| *position > 0));
-        match std::mem::replace(&mut self.pages[page as usize], emptied).origin {
-            Origin::Peer(link) => Err(Lie::Page(link)),
-            Origin::Empty | Origin::Unclear => Ok(()),
-        }
+        // The coinbase came with the outline, and is beyond doubt.
+        let positions = self.outline.page_range(number);
+        let positions = positions.start.max(1)..positions.end;
+        self.found.clear_page(&self.outline, number);
+        page.missing = positions.len();
+        self.unasked_again.extend(positions);
+        let first = sent[0].by;
+        let is_alone = sent.len() == page.missing && sent.iter().all(|sent| sent.by == first);
+        page.spoiled = spoiled.or(Some(sent));
+        if is_alone { Err(Lie::Page(first)) } else { Ok(()) }
     }
 
     fn requests(&self) -> usize {
@@ -325,10 +355,16 @@ impl Body {
     fn next_positions(&mut self, stock: Stock<'_>) -> Vec<u32> {
         let (unasked, count) = (&self.unasked, self.per_request);
         let mut positions: Vec<u32> = match stock {
-            Stock::Whole => {
+            Stock::Whole { is_first } => {
                 let start =
                     if self.requests() > HEAVY_REQUESTS { self.first_page * PAGE_TXS } else { 0 };
-                unasked.range(start..).chain(unasked.range(..start)).take(count).copied().collect()
+                let again = self.unasked_again.iter().take_while(|_| is_first);
+                again
+                    .chain(unasked.range(start..))
+                    .chain(unasked.range(..start))
+                    .take(count)
+                    .copied()
+                    .collect()
             }
             Stock::Pages(pages) => {
                 let is_lacking = |page: &&u16| {
@@ -342,7 +378,9 @@ impl Body {
             }
             Stock::SignedIds(_) => Vec::new(),
         };
-        positions.retain(|position| self.unasked.remove(position));
+        positions.retain(|position| {
+            self.unasked.remove(position) || self.unasked_again.remove(position)
+        });
         positions.sort_unstable();
         positions
     }
@@ -351,18 +389,4 @@ impl Body {
 /// How many transactions fill an answer, if `txs` of them take `bytes`.
 fn fitting(txs: usize, bytes: usize) -> usize {
     (txs * FULL_RESPONSE_BYTES).div_ceil(bytes.max(1)).clamp(1, MAX_REQUESTED_TXS)
-}
-
-impl Page {
-    fn new(outline: &Outline, found: &Matches, page: u32) -> Self {
-        let slots = found.page(outline, page);
-        let missing = slots.iter().filter(|slot| slot.is_none()).count();
-        // The coinbase came with the outline, and is beyond doubt.
-        let is_empty = missing + usize::from(page == 0) == slots.len();
-        Self {
-            missing,
-            exposes: None,
-            origin: if is_empty { Origin::Empty } else { Origin::Unclear },
-        }
-    }
 }

@@ -234,7 +234,7 @@ impl Blocks {
         let first_page =
             if is_level(context.chain) { 0 } else { self.hasher.hash(&outline.hash()) as u32 };
         let Some(download) = self.download(id) else { return };
-        *download = Download::Body(Body::new(outline, ids, found, size_bytes, first_page));
+        *download = Download::Body(Body::new(outline, ids, found, size_bytes, first_page).into());
         self.note_progress(id, context.now);
         self.deliver_if_whole(id, context);
     }

@@ -10,7 +10,7 @@
 //! 4. the transactions that are still missing (`download`).
 //!
 //! Each page of 256 transactions is checked against the outline as soon as it is full. So a
-//! collision costs one page, a liar is known by its first page, and another peer can take over
+//! collision costs one page, a liar is known once its first page is right, and another peer can take over
 //! without anything being fetched twice (`fetching`). A whole block is announced at once, before it
 //! is validated: its builder vouches for it, so nobody is blamed for passing on an invalid one.
 //!

@@ -91,8 +91,10 @@ impl Fetch {
         sources.sort_by_key(|(_, peer)| spares_builders && peer.is_builder);
         for (link, peer) in sources {
             let signed = preview_at(link).filter(|_| wants_ids);
-            let stock =
-                signed.map_or(Stock::Whole, |known| Stock::SignedIds(&known.preview.batches));
+            let stock = signed
+                .map_or(Stock::Whole { is_first: self.source == Some(link) }, |known| {
+                    Stock::SignedIds(&known.preview.batches)
+                });
             let window = if spares_builders && peer.is_builder { SPARING_WINDOW } else { window };
             peer.fill_window(
                 link,

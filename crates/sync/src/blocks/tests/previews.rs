@@ -102,3 +102,26 @@ fn relays_that_all_lack_a_block_take_most_of_it_from_each_other() {
     );
     assert_eq!(net.nodes[8].blocks.stats().transactions_fetched, 6_000);
 }
+
+/// A page of large transactions takes dozens of answers, so hardly any comes from one peer alone.
+#[test]
+fn a_second_source_that_spoils_shared_pages_is_found_out() {
+    let large = |coin| TxBuilder::new([Utxo::genesis(coin)]).witness_pad(7_000).build();
+    let (mut net, mut answers) = (Net::new(3), 0);
+    net.mine(&[1, 2], (0..1_500).map(large).collect());
+    net.nodes[0].pool = (0..1_500).step_by(10).map(large).collect();
+    net.nodes[2].tamper = Box::new(move |mut message| {
+        if let Response(BlockResponse::Transactions(txs)) = &mut message {
+            answers += 1;
+            txs[0] = large(10_000 + answers);
+        }
+        Some(message)
+    });
+    net.link(0, 1);
+    net.link(0, 2);
+    net.run_for(seconds(3));
+    assert_eq!(
+        (net.height(0), &net.closed[..]),
+        (1, &[(0, 2, Misbehaved("forged block contents"))][..])
+    );
+}
