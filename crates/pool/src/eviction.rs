@@ -5,19 +5,11 @@ use ferro_linearize::FeeRate;
 use smallvec::SmallVec;
 
 use crate::graph::{ChunkKey, TxSlot};
-use crate::{Limits, Pool, RemoveCause, SatRate};
+use crate::{Pool, RemoveCause};
 
 /// The size of package for which the next block's price is quoted: a commitment and its child, with
 /// some to spare.
 const SMALL_PACKAGE_VBYTES: u64 = 500;
-
-/// The least feerate that the pool admits, as an exact fraction.
-#[derive(Clone, Copy)]
-pub(crate) struct Floor {
-    feerate: FeeRate,
-    minimum: FeeRate,
-    increment: SatRate,
-}
 
 /// What the pool would be after [`Pool::drain`], without doing it.
 #[derive(Clone, Copy)]
@@ -53,7 +45,7 @@ impl Pool {
     /// After a change of tip: the floor that the pool has had in effect since the last call, if that was
     /// higher than it is now. What pays between the two may have been turned away, and could now get in.
     pub fn take_fallen_floor(&mut self) -> Option<FeeRate> {
-        let highest = std::mem::replace(&mut self.turned_away, self.floor.minimum);
+        let highest = std::mem::replace(&mut self.turned_away, self.limits.min_relay_feerate());
         highest.cmp_rate(self.floor()).is_gt().then_some(highest)
     }
 
@@ -113,7 +105,7 @@ impl Pool {
     /// Evicts the last chunk of a cluster, and lifts the floor above it, but not above `highest_floor`.
     pub(crate) fn evict(&mut self, chunk: ChunkKey, highest_floor: Option<FeeRate>) {
         let lifted = self.floor.above(chunk.feerate());
-        self.turned_away = self.turned_away.higher(lifted.feerate);
+        self.turned_away = self.turned_away.higher(lifted.feerate());
         self.floor = highest_floor.map_or(lifted, |it| lifted.at_most(it.higher(self.floor())));
         if self.graph.is_alone(chunk.slot) {
             return self.evict_alone(chunk);
@@ -148,44 +140,8 @@ impl Pool {
             outlook.horizon = Some(worst);
         }
         if let Some(best_evicted) = outlook.horizon {
-            outlook.floor = self.floor.above(best_evicted.feerate()).feerate;
+            outlook.floor = self.floor.above(best_evicted.feerate()).feerate();
         }
         outlook
-    }
-}
-
-impl Floor {
-    pub fn new(limits: &Limits) -> Self {
-        let minimum = limits.min_relay_feerate();
-        Self { feerate: minimum, minimum, increment: limits.incremental_sat_per_byte }
-    }
-
-    pub fn feerate(self) -> FeeRate {
-        self.feerate
-    }
-
-    /// The floor once a chunk of this feerate has been evicted.
-    pub fn above(self, evicted: FeeRate) -> Self {
-        Self { feerate: self.feerate.higher(self.increment.added_to(evicted)), ..self }
-    }
-
-    /// The floor after a block of this price.
-    pub fn at_most(self, price: FeeRate) -> Self {
-        Self { feerate: self.feerate.lower(self.minimum.higher(price)), ..self }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn evictions_only_raise_the_floor_and_blocks_only_lower_it() {
-        let floor = Floor::new(&Limits::default()).above(FeeRate::new(1_000, 141));
-        assert_eq!(floor.feerate, FeeRate::new(1_141, 141));
-        assert_eq!(floor.above(FeeRate::new(999, 141)).feerate, floor.feerate);
-        assert_eq!(floor.at_most(FeeRate::new(1_142, 141)).feerate, floor.feerate);
-        assert_eq!(floor.at_most(FeeRate::new(1_140, 141)).feerate, FeeRate::new(1_140, 141));
-        assert_eq!(floor.at_most(FeeRate::new(0, 1)).feerate, FeeRate::new(1, 1));
     }
 }

@@ -57,6 +57,7 @@ pub mod blockers;
 mod change;
 mod commit;
 mod eviction;
+mod floor;
 mod graph;
 mod invariants;
 mod limits;

@@ -7,7 +7,7 @@ use ferro_chain::{OutPoint, Tx, Txid, Verifier};
 use ferro_linearize::FeeRate;
 
 use crate::admission::SignatureCache;
-use crate::eviction::Floor;
+use crate::floor::Floor;
 use crate::graph::{Solver, TxGraph, TxSlot};
 use crate::lookup::Lookup;
 use crate::passed_over::PassedOver;

@@ -9,6 +9,7 @@
 
 mod store;
 mod vacancies;
+mod vacated;
 
 use ferro_chain::{ChainView, OutPoint, Tx};
 use ferro_linearize::{FeeRate, TxSet};
@@ -16,8 +17,8 @@ use smallvec::{SmallVec, smallvec};
 
 pub(crate) use store::Displaced;
 use store::{DisplacedPackage, Obstacle, ObstacleKind, Wait};
-pub(crate) use vacancies::Vacated;
 pub use vacancies::{MAX_VACANCIES, Vacancies};
+pub(crate) use vacated::Vacated;
 
 use crate::admission::truc;
 use crate::graph::{Cluster, Stage, TxSlot};

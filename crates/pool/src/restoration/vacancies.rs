@@ -7,10 +7,9 @@
 //! since the loser may only have lacked room there. We call those *vacancies*, and ask other
 //! pools who spends them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use ferro_chain::{ChainView, OutPoint, Tx};
 
-use ferro_chain::{ChainView, OutPoint, Tx, Txid};
-
+use super::Vacated;
 use super::store::{Obstacle, ObstacleKind};
 use crate::graph::{Stage, TxSlot};
 use crate::{Pool, Refusal};
@@ -20,18 +19,6 @@ use crate::{Pool, Refusal};
 pub const MAX_VACANCIES: usize = 512;
 /// The transactions that are remembered between two such calls. This bounds the work of one.
 const HOLDER_BYTES: u32 = 1 << 20;
-
-/// The winners that have left and their ancestors, each with the level at which it held its coins. The
-/// coins are counted only once they are known to be cheaper. Otherwise each small bump under a parent
-/// with many inputs would be too much to remember, and start a sync with every neighbour.
-#[derive(Default)]
-pub(crate) struct Vacated {
-    holders: BTreeMap<Txid, (Tx, u64)>,
-    /// Coins that a package has left cheaper, and barred ones that have become vacant nearer to the builders.
-    coins: BTreeSet<OutPoint>,
-    bytes: u32,
-    has_overflowed: bool,
-}
 
 /// Where it has become cheaper to get in.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -13,15 +13,15 @@
 
 mod plan;
 mod returning;
+mod state;
 mod tidying;
 
 use std::sync::Arc;
 
 use ferro_chain::{ChainView, CheckedTxs, Tx, UndoneTxs};
 
-pub(crate) use plan::Plan;
 pub use returning::{Reorganization, Returning};
-pub(crate) use tidying::Leftovers;
+pub(crate) use state::{Leftovers, Plan};
 
 use crate::Pool;
 

@@ -14,8 +14,8 @@ use ferro_chain::{ChainView, Checked, CheckedTxs, Coin, GENESIS_TXID, OutPoint, 
 use smallvec::SmallVec;
 
 use super::returning::{Undone, txs_of};
-use super::tidying::Fates;
-use super::{BlockTxs, Leftovers, Returning};
+use super::state::Fates;
+use super::{BlockTxs, Leftovers, Plan, Returning};
 use crate::graph::{Stage, Successor, TxSlot, TxSlotSet};
 use crate::lookup::BATCH_TXS;
 use crate::stored::{Locks, Stored, feerate_of};
@@ -32,38 +32,6 @@ const OPS_SHARE: u64 = 5_000;
 /// Once only changes are left to plan, each slice is twice as long as the one before. This one goes on
 /// until all is done.
 const LATE_SLICES: u32 = 8;
-
-pub(crate) struct Plan {
-    pub(super) is_reorganization: bool,
-    /// Whether every pooled transaction must be checked, because the new blocks will not be read.
-    lacks_blocks: bool,
-    unix_s: u64,
-    /// What has yet to be read: the new blocks, the undone transactions, and the pool's stripes.
-    connected: VecDeque<BlockTxs>,
-    position: usize,
-    /// Where the transactions of the first of those blocks probably are.
-    pub(super) listed: CheckedTxs,
-    undone: std::vec::IntoIter<Undone>,
-    next_stripe: usize,
-    /// What leaves for a reason of its own.
-    fates: Fates,
-    /// What leaves only because of its group: descendants of the above, and what overfills a cluster.
-    group_fates: Fates,
-    /// What has yet to be checked against the new chain.
-    unchecked: TxSlotSet,
-    /// Parents first. Those from `next_returning` on have yet to be planned.
-    returning: Vec<TxSlot>,
-    next_returning: usize,
-    /// What leaves and has relatives. Relatives mostly lie together, so these are taken in order of slot.
-    leaving_clusters: TxSlotSet,
-    /// A member of each pooled cluster that may need a plan.
-    to_plan: VecDeque<TxSlot>,
-    /// What has changed since the start, or is joined to that. It may change again, so it is last.
-    to_replan: TxSlotSet,
-    late_slices: u32,
-    budget_ops: u64,
-    successor: Successor,
-}
 
 /// Transactions that are joined on the old tip or the new one.
 #[derive(Default)]

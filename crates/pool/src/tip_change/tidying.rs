@@ -2,9 +2,9 @@
 //! except that a pool which is far over its cap takes a moment to come down to it.
 
 use ferro_chain::{Txid, prefetch};
-use ferro_linearize::FeeRate;
 
-use crate::graph::{TxKey, TxSlot, TxSlotSet};
+use super::state::{Fates, Leftovers};
+use crate::graph::{TxSlot, TxSlotSet};
 use crate::lookup::{BATCH_TXS, PurgeCursor};
 use crate::{AddCause, Pool, RemoveCause};
 
@@ -16,73 +16,6 @@ const OPS_PER_TX: u64 = 40;
 /// wakes saved packages and orphans.
 const NEWS_TXS: usize = 4;
 const EVICTION_TXS: usize = 8;
-
-/// Why transactions leave. Each has one cause, the first that it was given.
-#[derive(Default)]
-pub(super) struct Fates {
-    confirmed: TxSlotSet,
-    conflicted: TxSlotSet,
-    invalidated: TxSlotSet,
-}
-
-#[derive(Default)]
-pub(crate) struct Leftovers {
-    /// What is hidden and has yet to be freed.
-    fates: Fates,
-    /// Present while the confirmed transactions are being purged from the lookup tables.
-    purge: Option<PurgeCursor>,
-    is_swept: bool,
-    /// What has returned, parents first, and those of them that the log has yet to show.
-    returned: std::vec::IntoIter<TxSlot>,
-    unlogged: TxSlotSet,
-    /// By how much the pool is over its cap. Until that is evicted, verdicts do not count it.
-    pub surplus_vbytes: u64,
-    /// A member of each cluster that was not optimal at the switch.
-    unfinished: Vec<TxKey>,
-    /// Whether the surplus is what an old branch gave back.
-    is_reorganization: bool,
-    /// The most that evicting it may lift the floor to, once that is known.
-    highest_floor: Option<Option<FeeRate>>,
-}
-
-impl Fates {
-    pub fn of(&self, slot: TxSlot) -> Option<RemoveCause> {
-        if self.confirmed.contains(slot) {
-            Some(RemoveCause::Confirmed)
-        } else if self.conflicted.contains(slot) {
-            Some(RemoveCause::Conflicted)
-        } else {
-            self.invalidated.contains(slot).then_some(RemoveCause::Invalidated)
-        }
-    }
-
-    pub fn insert(&mut self, slot: TxSlot, cause: RemoveCause) {
-        match cause {
-            _ if self.of(slot).is_some() => false,
-            RemoveCause::Confirmed => self.confirmed.insert(slot),
-            RemoveCause::Conflicted => self.conflicted.insert(slot),
-            _ => self.invalidated.insert(slot),
-        };
-    }
-
-    pub fn remove(&mut self, slot: TxSlot) {
-        _ = self.confirmed.remove(slot)
-            || self.conflicted.remove(slot)
-            || self.invalidated.remove(slot);
-    }
-
-    pub fn union(&self, other: &Self) -> Self {
-        Self {
-            confirmed: TxSlotSet::union([&self.confirmed, &other.confirmed]),
-            conflicted: TxSlotSet::union([&self.conflicted, &other.conflicted]),
-            invalidated: TxSlotSet::union([&self.invalidated, &other.invalidated]),
-        }
-    }
-
-    fn has_unconfirmed(&self) -> bool {
-        !self.conflicted.is_empty() || !self.invalidated.is_empty()
-    }
-}
 
 impl Leftovers {
     pub(super) fn new(fates: Fates, returned: Vec<TxSlot>, is_reorganization: bool) -> Self {

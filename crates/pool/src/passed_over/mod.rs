@@ -9,13 +9,18 @@
 //! was dropped then bars its coins for as long as the pool is crowded. A bar keeps a package out of this
 //! pool, and not from the builders: carriers ignore it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+mod evidence;
+
+use std::collections::BTreeSet;
 
 use ferro_chain::{BlockPrices, OutPoint, Tx};
 use ferro_linearize::{Band, FeeRate};
 
 use crate::graph::{ChunkKey, TxSlot};
 use crate::{Pool, RemoveCause};
+use evidence::Bar;
+pub use evidence::BlockEvidence;
+pub(crate) use evidence::PassedOver;
 
 /// A transaction counts against a block only if it was pooled this long before the block was made.
 const GRACE_S: u64 = 3;
@@ -25,40 +30,6 @@ const STEPS_PER_CALL: usize = 1_024;
 /// payments spend. That bounds the memory against junk with very many inputs. The oldest go first.
 const VBYTES_PER_BARRED_COIN: u64 = 100;
 const LEAST_BARRED_COINS: u64 = 1 << 16;
-
-/// A new block, as evidence of which transactions its builder left out.
-#[derive(Clone, Copy, Debug)]
-pub struct BlockEvidence {
-    /// Its builder's number.
-    pub builder: u16,
-    /// Its height.
-    pub height: u32,
-    /// A time, by this node's clock, at which it had yet to be made.
-    pub unix_s: u64,
-    /// What space in it cost.
-    pub prices: BlockPrices,
-}
-
-#[derive(Default)]
-pub(crate) struct PassedOver {
-    /// The newest block, and the newest before it from another builder.
-    blocks_seen: [Option<BlockEvidence>; 2],
-    /// Present while chunks are being dropped: those ahead of this place are still to be looked at.
-    cursor: Option<ChunkKey>,
-    /// The coins that dropped transactions spent, by their keyed hashes.
-    barred: BTreeMap<u64, Bar>,
-    /// The same, oldest first, each with the number of its drop.
-    barred_order: VecDeque<(u64, u32)>,
-    drops: u32,
-}
-
-/// What was dropped together with the spender of a coin.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Bar {
-    /// Tells one drop from another.
-    number: u32,
-    fee_sat: u64,
-}
 
 impl Pool {
     /// Takes a block as evidence, on a relay. Call it before
