@@ -85,7 +85,6 @@ pub struct Blocks {
     /// The first and last arrival in the latest run of whole blocks that were far from their peer's tip.
     far_blocks: Option<(Moment, Moment)>,
     wake_at: Moment,
-    grace: Duration,
     stats: BlockStats,
 }
 
@@ -139,14 +138,8 @@ impl Blocks {
             wait: Wait::default(),
             far_blocks: None,
             wake_at: Moment::NEVER,
-            grace: Duration::ZERO,
             stats: BlockStats::default(),
         }
-    }
-
-    /// Takes gossip's [measure](ferro_relay::gossip::Gossip::grace) of how short of CPU this node is.
-    pub fn set_grace(&mut self, grace: Duration) {
-        self.grace = grace;
     }
 
     /// Takes a gossip link that has been greeted.
@@ -248,7 +241,7 @@ impl Blocks {
         let timers = self.neighbours.values().flat_map(|neighbour| {
             let dead_at = neighbour.asked.front().map(|_| neighbour.awaited_since + DEAD_AFTER);
             [
-                neighbour.due_at(self.grace),
+                neighbour.due_at(),
                 neighbour.resting_until,
                 neighbour.stays_apart_from,
                 dead_at.unwrap_or(Moment::NEVER),
@@ -292,7 +285,7 @@ impl Blocks {
 
     fn expire_requests(&mut self, context: &mut Context<'_>) {
         for (link, neighbour) in &mut self.neighbours {
-            if neighbour.due_at(self.grace) <= context.now {
+            if neighbour.due_at() <= context.now {
                 neighbour.asked.iter_mut().for_each(|ask| Self::release(&mut self.fetches, ask));
                 neighbour.strike(context.now);
                 self.stats.timeouts += 1;

@@ -19,9 +19,6 @@ pub(super) const WINDOW: usize = 48;
 /// After this long a request goes to another peer too, and this one is asked nothing more until it
 /// has caught up. A late answer is still used, so a slow link is slow and no worse.
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
-/// A node that is short of CPU leaves answers unread. It adds this many times what gossip adds to its own
-/// patience, since a window of a block takes longer to read. Otherwise it would ask everybody for everything.
-pub(super) const GRACES: u32 = 3;
 /// How long a peer that could not serve is left alone, for each of its strikes.
 const REST: Duration = Duration::from_millis(500);
 const MAX_STRIKES: u32 = 20;
@@ -257,9 +254,9 @@ impl Neighbour {
     }
 
     /// When the oldest request that we still count on becomes overdue.
-    pub(super) fn due_at(&self, grace: Duration) -> Moment {
+    pub(super) fn due_at(&self) -> Moment {
         let awaited = self.asked.iter().find(|ask| !ask.is_overdue);
-        awaited.map_or(Moment::NEVER, |ask| ask.at + PATIENCE + grace * GRACES)
+        awaited.map_or(Moment::NEVER, |ask| ask.at + PATIENCE)
     }
 
     pub(super) fn strike(&mut self, now: Moment) {

@@ -6,7 +6,7 @@ use ferro_chain::{Chain, HeaderId};
 use ferro_wire::{LinkId, Moment};
 
 use super::Blocks;
-use super::neighbour::{GRACES, PATIENCE};
+use super::neighbour::PATIENCE;
 use super::wait::SILENCE;
 
 /// A node that lacks this many blocks is behind. Fewer are ordinary news.
@@ -68,13 +68,13 @@ impl Blocks {
             || self.previews.coming(chain).next().is_some();
         // If it is our own disk or job that holds things up, the peers are not to be doubted.
         let is_our_delay = self.is_matching_first_try() || !chain.has_room();
-        let until = if is_our_delay { Moment::NEVER } else { self.stalls_at(SILENCE) };
+        let until = if is_our_delay { Moment::NEVER } else { self.wait.progress_at() + SILENCE };
         Some(until).filter(|until| is_shown && *until > now)
     }
 
     /// When the blocks that are lacking should be sought elsewhere, if no more of them arrives.
     pub fn needs_another_source_at(&self) -> Moment {
-        self.stalls_at(PATIENCE)
+        self.wait.progress_at() + PATIENCE
     }
 
     /// Whether whole blocks of a chain that is far ahead have been arriving for `least`, and still are.
@@ -128,9 +128,5 @@ impl Blocks {
         let is_waiting =
             !self.fetches.is_empty() || self.neighbours.values().any(|n| n.search.is_some());
         if is_waiting { now + PULSE } else { Moment::NEVER }
-    }
-
-    fn stalls_at(&self, after: Duration) -> Moment {
-        self.wait.progress_at() + after + self.grace * GRACES
     }
 }
