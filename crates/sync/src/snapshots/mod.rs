@@ -8,6 +8,7 @@
 //! A node that has a `need` gets the pieces that it lacks from its `sources`, has its store make new coins of them
 //! beside the old, and then starts again. Until then it goes on with the coins that it has.
 
+mod download;
 mod job;
 mod layers;
 mod need;
@@ -24,12 +25,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use ferro_chain::{Chain, ChainView, Diagnosis, PieceId, PieceStore, SHELF_ID, StoreError};
+use ferro_chain::{Chain, ChainView, Diagnosis, PieceStore, SHELF_ID, StoreError};
 use ferro_relay::{CloseReason, Outbox, Peer};
 use ferro_wire::heartbeat::Heartbeat;
-use ferro_wire::snapshot::{Certificate, Layer, Snapshot, SnapshotMessage};
+use ferro_wire::snapshot::{Snapshot, SnapshotMessage};
 use ferro_wire::{LinkId, Moment};
 
+use download::Download;
 use job::{Chore, Done, Finding, Work};
 pub use job::{SnapshotJob, SnapshotOutcome};
 pub use layers::{SnapshotCoins, extend};
@@ -97,22 +99,6 @@ pub struct Context<'a> {
     pub is_starting: bool,
     /// The time.
     pub now: Moment,
-}
-
-/// A snapshot whose pieces are being gathered.
-struct Download {
-    snapshot: Snapshot,
-    /// Absent if it is the node's own, and is only being mended.
-    certificate: Option<Arc<Certificate>>,
-    /// What the last survey found missing, and has not been asked for since. The newest layer is last, and is asked
-    /// for first: peers soon merge it into another.
-    unasked: Vec<PieceId>,
-    /// The oldest layer that lacked any.
-    first_lacking: Option<Layer>,
-    lacking_bytes: u64,
-    /// Whether a peer has lacked one, so that a later snapshot may be easier to get.
-    is_fading: bool,
-    stalls_at: Moment,
 }
 
 /// What the one job for chores is doing.
@@ -455,31 +441,5 @@ impl Snapshots {
         let heights = signed.into_iter().chain([self.shelf.active_height(chain)]);
         let heights = heights.chain(coming.map(|offer| offer.snapshot.height()));
         heights.filter(|height| self.is_keeper && *height >= chain.pruned_height()).min()
-    }
-}
-
-impl Download {
-    fn new(snapshot: Snapshot, certificate: Option<Arc<Certificate>>, now: Moment) -> Self {
-        Self {
-            lacking_bytes: snapshot.bytes(),
-            snapshot,
-            certificate,
-            unasked: Vec::new(),
-            first_lacking: None,
-            is_fading: false,
-            stalls_at: now + STALL,
-        }
-    }
-
-    fn note_missing(&mut self, missing: &[Vec<PieceId>]) {
-        let layers = self.snapshot.layers.iter().zip(missing).filter(|(_, ids)| !ids.is_empty());
-        let lacking_bytes =
-            |(layer, ids): (&Layer, &Vec<PieceId>)| match layer.lists.contains(&ids[0]) {
-                true => layer.bytes,
-                false => layer.bytes.min((ids.len() * pieces::PIECE_BYTES) as u64),
-            };
-        self.first_lacking = layers.clone().next().map(|(layer, _)| layer.clone());
-        self.lacking_bytes = layers.map(lacking_bytes).sum();
-        self.unasked = missing.concat();
     }
 }
