@@ -29,11 +29,11 @@ The hook also swallowed the panic that other tests look for. Their checks that t
 ## Fix
 
 A coin that cannot be read counts as missing, so nothing is accepted on its account. From then on every read, status and refusal is -28, and no record is taken for conflicted. The node goes on
-saving, offering and climbing. A job looks at the disk every 2 s, and nothing more happens while that is away or read-only. So no start meets the outage.
+saving, offering and climbing. A job looks at the disk every 2 s, and nothing more happens while that is away or read-only. So no start of its own meets the outage. A node that its operator starts during one looks in the same way, and restarts once its files are back.
 
 The node then makes new coins from a [snapshot](../snapshots.md), beside the old, and restarts itself from the main thread. With a short chain or no snapshot it restarts at once, and validates its own blocks again.
 
 ## Cost
 
 A package that spends an unreadable coin gets -28 until then. The restart ends the clients' connections and empties the pool. A block that becomes unreadable between two reads of one reorganization
-still restarts the node at once. A builder that its operator starts during an outage of `chain/` still goes on without that chain.
+still restarts the node at once.

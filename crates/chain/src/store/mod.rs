@@ -76,7 +76,12 @@ pub trait ChainStore: Send + Sync {
     /// Notes durably that the operator has ruled out a block. That outlasts the loss of all commits.
     fn rule_out(&self, hash: &BlockHash) -> Result<(), StoreError>;
 
-    /// Looks into that damage, which may take as long as reading all the coins.
+    /// Whether it reads as empty only because its disk gave back nothing at the start.
+    fn was_unreadable(&self) -> bool {
+        false
+    }
+
+    /// Looks into that, or into the damage, which may take as long as reading all the coins.
     fn diagnose(&self) -> Diagnosis;
 
     /// Where the pieces of snapshots go, if it has room for any.

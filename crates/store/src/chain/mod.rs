@@ -79,6 +79,7 @@ const DAMAGED_FILE: &str = "damaged";
 /// [`open`](Self::open) is at genesis, with the blocks from which the node makes them again.
 pub struct DiskChainStore {
     path: PathBuf,
+    may_prune: bool,
     /// Locked only to copy or swap the pointer. The main loop must not wait for a job that copies it.
     index: RwLock<Arc<Index>>,
     /// The blocks opened since the last commit, which may prune them. Oldest first.
@@ -106,6 +107,7 @@ impl DiskChainStore {
         let writer = writer.map_err(|it| StoreError::Io(format!("{}: {it}", path.display())))?;
         Ok(Self {
             path: path.to_owned(),
+            may_prune,
             index: RwLock::new(writer.index()),
             bodies: Mutex::default(),
             size_bytes: AtomicU64::new(writer.size_bytes()),
@@ -298,10 +300,18 @@ impl ChainStore for DiskChainStore {
         rulings::add(&self.path, hash).map_err(|error| self.report(Fault::Io(error)))
     }
 
+    fn was_unreadable(&self) -> bool {
+        self.hides_files.load(Ordering::Relaxed)
+    }
+
     fn diagnose(&self) -> Diagnosis {
         let (writer, path) = (lock(&self.writer), |name| self.path.join(name));
         if file::open_or_create(&path(SUSPECT_FILE)).is_err() || !writer.reads_anything() {
             Diagnosis::Unusable
+        } else if writer.may_be_only_copy {
+            let opens =
+                open_writer(&self.path, self.may_prune).is_ok_and(|next| !next.may_be_only_copy);
+            if opens { Diagnosis::Sound } else { Diagnosis::Unusable }
         } else if self.is_corrupt.load(Ordering::Relaxed) {
             let marked = file::open_or_create(&path(DAMAGED_FILE));
             marked.map_or(Diagnosis::Unusable, |_| Diagnosis::Damaged)

@@ -348,7 +348,8 @@ impl Snapshots {
 
     fn plan_chore(&mut self, need: Option<Need>, cx: &Context<'_>) -> Option<Chore> {
         let (chain, now) = (&*cx.chain, cx.now);
-        if chain.has_damaged_coins() && self.damaged_at == Moment::NEVER {
+        let is_in_doubt = chain.has_damaged_coins() || chain.store().was_unreadable();
+        if is_in_doubt && self.damaged_at == Moment::NEVER {
             return Some(Chore::Diagnose(chain.store().clone()));
         }
         if let Some(download) = &self.download {

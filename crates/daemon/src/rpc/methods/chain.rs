@@ -336,8 +336,10 @@ pub(super) fn find_block(chain: &Chain, hash: &BlockHash) -> Result<HeaderId, Rp
 }
 
 pub(super) fn body_of(chain: &Chain, id: HeaderId) -> Result<BlockReader, RpcError> {
+    if chain.is_backfilling() && chain.backfill_heights().contains(&chain.tree()[id].height()) {
+        return Err(Code::NotReady.because(BACKFILLING));
+    }
     chain.reader(id).ok_or_else(|| match chain.tree()[id].tx_count() {
-        0 if chain.is_backfilling() && chain.is_active(id) => Code::NotReady.because(BACKFILLING),
         0 if chain.is_active(id) => RpcError::pruned(),
         0 => Code::Misc.because("Block not available (not fully downloaded)"),
         _ => RpcError::pruned(),

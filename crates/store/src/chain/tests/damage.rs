@@ -87,6 +87,7 @@ fn a_chain_that_cannot_be_read_is_kept_until_a_peer_sends_blocks() {
         FAILING_READS.set(u32::MAX);
         assert!(DiskChainStore::open(dir.path()).is_err());
         let store = DiskChainStore::open(dir.path()).unwrap();
+        assert_eq!(store.diagnose(), Diagnosis::Unusable);
         FAILING_READS.set(0);
         store
     };
@@ -95,6 +96,7 @@ fn a_chain_that_cannot_be_read_is_kept_until_a_peer_sends_blocks() {
     let headers = Commit { blocks: Vec::new(), steps: Vec::new(), ..first.clone() };
     let store = after_two_failed_starts(&fixture.dir);
     assert!(store.commit(&headers).is_err() && store.commit(&own).is_err());
+    assert!(store.was_unreadable() && store.diagnose() == Diagnosis::Sound);
     let fixture = fixture.reopen();
     fixture.check();
 
