@@ -14,6 +14,7 @@ pub(super) struct Mending {
     /// As the store had it at the start.
     pub(super) former_height: u32,
     pub(super) awaits_snapshot: bool,
+    pub(super) is_skipping: bool,
 }
 
 impl Chain {
@@ -51,6 +52,11 @@ impl Chain {
     /// Says whether the tip stays where it is until the store has adopted a snapshot.
     pub fn set_awaits_snapshot(&mut self, awaits_snapshot: bool) {
         self.mending.awaits_snapshot = awaits_snapshot;
+    }
+
+    /// Says whether a snapshot is coming so fast that no bodies should be fetched beside it.
+    pub fn set_skipping(&mut self, is_skipping: bool) {
+        self.mending.is_skipping = is_skipping;
     }
 
     /// Whether the coins are of use only until others have been made: they are damaged, or the tip awaits a snapshot.

@@ -90,9 +90,12 @@ impl Chain {
             .filter(|it| is_held && *it > self.height_of(self.tip_id()))
     }
 
-    /// Whether more bodies are welcome now. They are not while many wait for the store, or for the tip.
+    /// Whether more bodies are welcome now. They are not while many wait for the store, or for the tip,
+    /// or while a snapshot overtakes them.
     pub fn has_room(&self) -> bool {
-        self.has_room_to_save() && (self.has_room_ahead() || self.awaits_lost_body())
+        !self.mending.is_skipping
+            && self.has_room_to_save()
+            && (self.has_room_ahead() || self.awaits_lost_body())
     }
 
     fn has_room_to_save(&self) -> bool {

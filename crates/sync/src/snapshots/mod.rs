@@ -51,6 +51,8 @@ const LOOK: Duration = Duration::from_millis(500);
 const STALL: Duration = Duration::from_secs(30);
 /// With damaged coins and no snapshot after this long, the node starts again and validates all its blocks.
 const OFFERS_WAIT: Duration = Duration::from_secs(10);
+/// Each piece lets a new node fetch no blocks for this long. So a peer that trickles them cannot keep the blocks away.
+const SKIP_PER_PIECE: Duration = Duration::from_millis(100);
 /// Pieces that are on their way or wait for the disk: 32 MiB.
 const MAX_PENDING_PIECES: usize = 128;
 /// One job takes a snapshot this much further, and at least one block.
@@ -79,6 +81,8 @@ pub struct Snapshots {
     download: Option<Download>,
     /// The pieces that jobs are checking and storing.
     keeping: usize,
+    /// Until when a new node fetches no blocks.
+    skips_until: Moment,
     /// When the coins were found to be damaged for good.
     damaged_at: Moment,
     starved_since: Moment,
@@ -133,6 +137,7 @@ impl Snapshots {
             sources: Sources::default(),
             download: None,
             keeping: 0,
+            skips_until: now,
             damaged_at: Moment::NEVER,
             starved_since: Moment::NEVER,
             worker: Worker::Idle(now),
@@ -210,10 +215,13 @@ impl Snapshots {
             Done::Kept(link, result) => {
                 self.keeping -= 1;
                 match result {
-                    Ok(true) => self
-                        .download
-                        .iter_mut()
-                        .for_each(|download| download.stalls_at = cx.now + STALL),
+                    Ok(true) => {
+                        self.download
+                            .iter_mut()
+                            .for_each(|download| download.stalls_at = cx.now + STALL);
+                        self.skips_until =
+                            (self.skips_until.max(cx.now) + SKIP_PER_PIECE).min(cx.now + RETRY);
+                    }
                     Ok(false) => cx.outbox.close(link, CloseReason::Misbehaved("false piece")),
                     Err(error) => {
                         tracing::warn!(%error, "cannot store a piece of the snapshot");
@@ -247,6 +255,8 @@ impl Snapshots {
         }
         let is_at_work = self.progress().is_some() || self.needs_restart();
         cx.chain.set_awaits_snapshot(is_at_work && need.is_some() && !cx.is_starting);
+        let is_quick = cx.now < self.skips_until || matches!(self.worker, Worker::Adopting(..));
+        cx.chain.set_skipping(is_quick && need == Some(Need::New));
         cx.chain.set_covered_height(self.covered_height(cx.chain));
 
         self.jobs.extend(self.server.begin_turn(cx.now).map(|(link, ids)| Work::Serve(link, ids)));
