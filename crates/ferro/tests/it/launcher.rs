@@ -106,16 +106,15 @@ fn a_node_whose_job_meets_damage_says_so_and_starts_over() {
     let said = std::thread::spawn(|| std::io::read_to_string(stderr).unwrap());
     // Serving the block to the other builder is a job, and the first to read it.
     other.call("setnetworkactive", json!([true]));
-    until("the node to stop", || process.try_wait().unwrap().is_some());
-    let said = said.join().unwrap();
-    assert_eq!(process.wait().unwrap().code(), Some(1), "{said}");
-    assert!(said.contains("error: the chain's data is damaged") && said.contains("Restart"));
-
-    node.start();
-    assert_eq!(node.call("getblockcount", json!([])), 1);
+    until("the node to follow the other", || {
+        assert_eq!(process.try_wait().unwrap(), None);
+        node.try_call("getblockcount", json!([])).is_ok_and(|height| height == 1)
+    });
     until("the saved package", || node.holds([&payment(0, 1_000)]));
     // The other builder could have filled the pool, but not the store.
     node.call("getpackagestatus", json!([payment(0, 1_000).txid().to_string()]));
+    process.kill().and_then(|()| process.wait()).unwrap();
+    assert!(said.join().unwrap().contains("the chain's data is damaged"));
 }
 
 #[test]

@@ -26,12 +26,23 @@ pub struct Changes<'a> {
     marks: Vec<u64>,
     /// The blocks that these steps have connected and not undone, with each transaction's flags.
     connected: Vec<(&'a Block, Vec<Flags>)>,
+    /// If so, the blocks are skipped ones, and all that they spend is marked already.
+    pub is_backfill: bool,
 }
 
 impl<'a> Changes<'a> {
     pub fn new(base: &'a Index, next_flags: Flags, salt: Salt) -> Self {
-        let (pointers, marks, connected) = Default::default();
-        Self { base, salt, first_new_flag: next_flags.0, next_flags, pointers, marks, connected }
+        let (pointers, marks, connected, is_backfill) = Default::default();
+        Self {
+            base,
+            salt,
+            first_new_flag: next_flags.0,
+            next_flags,
+            pointers,
+            marks,
+            connected,
+            is_backfill,
+        }
     }
 
     /// Appends the records of `block` to `ledger`. Each group of its transactions is shown to `visit`
@@ -55,6 +66,7 @@ impl<'a> Changes<'a> {
                         Some(parent) => {
                             self.mark(flags[parent as usize].spent(outpoint.vout), true)
                         }
+                        None if self.is_backfill => {}
                         None => older.push(outpoint),
                     }
                 }

@@ -317,6 +317,7 @@ fn write_blocks<'a>(
         }
     }
     for (height, block) in &commit.backfilled {
+        changes.is_backfill = true;
         connect(changes, block, *height)?;
         changes.replace_skipped(block)?;
     }

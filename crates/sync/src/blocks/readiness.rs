@@ -24,8 +24,8 @@ pub struct Shown {
     pub standing: Standing,
     /// Whether it says that it is ready, and so vouches for that tip.
     pub is_ready: bool,
-    /// Whether it says that it has every block up to that tip.
-    pub is_whole: bool,
+    /// It says that it has the blocks above this height.
+    pub pruned_height: u32,
 }
 
 /// How another node's tip compares with our best block.
@@ -49,8 +49,8 @@ impl Blocks {
                 None => Standing::Had,
             };
             let tip = peer.claim.filter(|_| peer.search.is_none());
-            let (is_ready, is_whole) = (peer.is_caught_up, peer.pruned_height == 0);
-            Shown { link: *link, tip, standing, is_ready, is_whole }
+            let (is_ready, pruned_height) = (peer.is_caught_up, peer.pruned_height);
+            Shown { link: *link, tip, standing, is_ready, pruned_height }
         })
     }
 

@@ -76,7 +76,8 @@ impl<'a> Context<'a> {
     /// What each gossip peer has said.
     pub(super) fn peers_words(&self) -> impl Iterator<Item = Word> {
         self.blocks.shown(self.chain).filter_map(|shown| {
-            let Shown { link, tip, standing, is_ready, is_whole } = shown;
+            let Shown { link, tip, standing, is_ready, pruned_height } = shown;
+            let is_whole = pruned_height == 0;
             let peer = &self.peers.info(link)?.peer;
             let (id, trust, is_builder) = (peer.id, self.peers.trust(peer), peer.is_builder);
             Some(Word { id, trust, is_builder, tip, standing, is_ready, is_whole })

@@ -34,7 +34,8 @@ pub(super) enum Chore {
     /// Store the shelf, and delete all pieces but those of its snapshots.
     Tidy(Shelf),
     Survey(Snapshot),
-    Adopt(Box<dyn FnOnce() -> Result<(), StoreError> + Send>),
+    /// Store the shelf for the next start, and make the coins.
+    Adopt(Shelf, Box<dyn FnOnce() -> Result<(), StoreError> + Send>),
     Diagnose(Arc<dyn ChainStore>),
 }
 
@@ -98,7 +99,10 @@ impl Chore {
                 pieces::retain(store, &shelf.layers()).and(stored).map(|()| Finding::Tidied(shelf))
             }
             Self::Survey(snapshot) => pieces::missing(store, &snapshot).map(Finding::Missing),
-            Self::Adopt(adopt) => adopt().map(|()| Finding::Adopted),
+            Self::Adopt(shelf, adopt) => {
+                store.put(&SHELF_ID, &shelf.encode())?;
+                adopt().map(|()| Finding::Adopted)
+            }
             Self::Diagnose(chain) => Ok(Finding::Diagnosed(chain.diagnose())),
         }
     }

@@ -371,7 +371,10 @@ impl Snapshots {
             let (block, read_bytes) = (chain.tree().find(&snapshot.block())?, Arc::default());
             self.worker = Worker::Adopting(Arc::clone(&read_bytes), snapshot.bytes());
             let coins = SnapshotCoins { store: self.store.clone()?, snapshot, read_bytes };
-            return Some(Chore::Adopt(Box::new(chain.plan_adoption(block, Box::new(coins)))));
+            return Some(Chore::Adopt(
+                self.shelf.clone(),
+                Box::new(chain.plan_adoption(block, Box::new(coins))),
+            ));
         }
         let is_fetching = self.download.is_some();
         // What a starting node has found on its disk may be what it turns out to need.

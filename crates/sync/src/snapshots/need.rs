@@ -11,10 +11,10 @@ use crate::blocks::{FAR_BEHIND, Standing};
 
 /// Validating this much of the chain takes about as long as adopting the least snapshot, with its restart.
 pub(super) const WORTHWHILE_BYTES: u64 = 64 << 20;
-/// Once blocks are being sought beyond the peers that there are, that gets this long to find them.
-const SEEKING: Duration = Duration::from_secs(8);
-/// The same at a new node, which loses little by a snapshot that it did not need.
-const SHORT_SEEKING: Duration = Duration::from_secs(2);
+/// How long other peers are sought for blocks that the present ones have pruned.
+const SEEKING: Duration = Duration::from_secs(10);
+/// The same at a node that is new or prunes, and so loses little by a snapshot that it did not need.
+const SHORT_SEEKING: Duration = Duration::from_secs(3);
 
 /// Why a snapshot may be of use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,15 +36,16 @@ impl Need {
         let height = chain.tree()[highest].height();
         // Every node keeps its last two blocks.
         let had = chain.tree().last_ancestor(highest, |id| chain.tree()[id].is_complete());
-        let is_starved = height >= chain.tree()[had].height() + FAR_BEHIND
-            && cx.blocks.needs_another_source_at() <= cx.now
-            && cx
-                .blocks
-                .shown(chain)
-                .any(|peer| peer.standing == Standing::Ahead && !peer.is_whole);
+        let had = chain.tree()[had].height();
+        let ahead = || cx.blocks.shown(chain).filter(|peer| peer.standing == Standing::Ahead);
+        // Any stranger can say that it has the blocks.
+        let is_starved = height >= had + FAR_BEHIND
+            && ahead().any(|peer| peer.pruned_height > had)
+            && (ahead().all(|peer| peer.pruned_height > had)
+                || cx.blocks.needs_another_source_at() <= cx.now);
         *starved_since = if is_starved { cx.now.min(*starved_since) } else { Moment::NEVER };
         let is_new = cx.is_starting && height > 2 * chain.tip().height;
-        let seeking = if is_new { SHORT_SEEKING } else { SEEKING };
+        let seeking = if is_new || chain.is_pruning() { SHORT_SEEKING } else { SEEKING };
         match height > best_height(chain) {
             true if *starved_since + seeking <= cx.now => Some(Self::Starved),
             true if !chain.can_reach(highest) => Some(Self::Stranded),
