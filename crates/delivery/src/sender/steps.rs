@@ -191,11 +191,8 @@ impl Sender {
         else {
             return;
         };
-        // A retry that works at once costs little, or a fallen floor would let payments in slowly.
-        if attempt.resent == builder
-            && parcel.answers.holding & builder != 0
-            && attempt.retries == 0
-        {
+        // A retry that works costs little, or a fallen floor would let payments in slowly.
+        if attempt.resent == builder && parcel.answers.holding & builder != 0 {
             self.retries[usize::from(parcel.is_urgent)]
                 .refund(parcel.contents.cost_bytes() * 7 / 8);
         }
