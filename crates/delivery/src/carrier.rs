@@ -27,9 +27,10 @@ const COPIED_BYTES: (u64, u64) = (512 << 10, 2 << 20);
 /// A link's *load* is what it has lately had carried and not paid for. It fades by this much a second, and goes no
 /// higher than this. All links together fade more slowly than an allowance fills, so no crowd can use one up and stay quiet.
 const LOAD_BYTES: (u64, u64) = (1 << 10, 64 << 10);
-/// A parcel pays for a byte with this much that it adds to the carrier's pool. A bump loop adds less.
-const SAT_PER_BYTE: u64 = 4;
-/// What comes unpaid by a link with this load is taken for junk. It goes patiently and through one builder, out of an
+/// A parcel pays for a byte with this much that it adds to the carrier's pool, if it is patient and if it is urgent.
+/// A bump loop adds less than that.
+const SAT_PER_BYTE: [u64; 2] = [1, 4];
+/// What comes urgent and unpaid by a link with this load is taken for junk. It goes patiently and through one builder, out of an
 /// allowance of its own, in which each request counts as at least this large.
 const JUNK_LOAD_BYTES: u64 = 32 << 10;
 const JUNK_BYTES: (u64, u64) = (128 << 10, 1 << 20);
@@ -153,12 +154,14 @@ impl Carrier {
         }
         let Some(quietness) = self.quietness.get_mut(&from) else { return };
         let budget = &mut quietness[usize::from(request.is_urgent) + 2 * request.path.len().min(1)];
-        let is_paid = paid_sat / SAT_PER_BYTE >= bytes;
+        let paid_bytes = paid_sat / SAT_PER_BYTE[usize::from(request.is_urgent)];
+        let is_paid = paid_bytes >= bytes;
         // What the last carrier has taken for junk must not make that carrier seem busy.
-        let is_junk =
-            !is_paid && (request.rank == 0 || LOAD_BYTES.1 - budget.left(now) >= JUNK_LOAD_BYTES);
+        let is_junk = !is_paid
+            && (request.rank == 0
+                || request.is_urgent && LOAD_BYTES.1 - budget.left(now) >= JUNK_LOAD_BYTES);
         budget.spend(if request.rank > 0 { bytes.min(budget.left(now)) } else { 0 }, now);
-        budget.refund(paid_sat / SAT_PER_BYTE);
+        budget.refund(paid_bytes);
         let quietness =
             if is_paid { LOAD_BYTES.1 } else { budget.left(now) * u64::from(request.rank.min(1)) };
         if is_junk {

@@ -32,7 +32,7 @@ impl Node {
                 Work::Tip => self.poll_chain_timeout().min(self.poll_move_timeout()),
                 Work::Fresh => self.poll_pool_timeout(),
                 Work::Repair => self.gossip.poll_repair(),
-                Work::Strangers => Moment::NEVER,
+                Work::Payments | Work::Strangers => Moment::NEVER,
             })
         })
     }

@@ -24,7 +24,9 @@ pub enum Work {
     Rescues,
     /// Following the chain, and what that means for saved packages.
     Tip,
-    /// New transactions.
+    /// Payments that proven links carry. Gossip only repeats those.
+    Payments,
+    /// Other new transactions.
     Fresh,
     /// Other nodes' repeats and questions, and forks.
     Repair,
@@ -55,12 +57,12 @@ pub struct Scheduler {
 
 impl Work {
     /// Each is at its own number.
-    pub const ALL: [Self; 5] =
-        [Self::Rescues, Self::Tip, Self::Fresh, Self::Repair, Self::Strangers];
+    pub const ALL: [Self; 6] =
+        [Self::Rescues, Self::Tip, Self::Payments, Self::Fresh, Self::Repair, Self::Strangers];
 
     fn weight(self) -> u64 {
         match self {
-            Self::Rescues => 32,
+            Self::Rescues | Self::Payments => 32,
             Self::Tip => 24,
             // A courier's link also brings carried packages, and the rescues that a reorganization has undone.
             Self::Fresh | Self::Repair => 12,
@@ -110,7 +112,7 @@ mod tests {
 
     #[test]
     fn busy_classes_share_by_weight_and_their_sources_equally() {
-        let (mut scheduler, mut turns) = (Scheduler::default(), [[0u64; 3]; 5]);
+        let (mut scheduler, mut turns) = (Scheduler::default(), [[0u64; 3]; Work::ALL.len()]);
         for _ in 0..3 * 100 * Work::ALL.map(Work::weight).iter().sum::<u64>() {
             let (work, source) = take_turn(&mut scheduler, |_| true);
             turns[work as usize][source as usize] += 1;

@@ -95,15 +95,9 @@ impl Message {
             Self::Group(message) => message.lane(),
             Self::Snapshot(message) => message.lane(),
             Self::Carry(_) | Self::Courier(_) if self.is_express() => Lane::Express,
-            // These are on their way to a builder, where gossip only repeats what they bring.
-            Self::Carry(CarryMessage::Request(request))
-                if !request.path.is_empty() && request.rank > 0 =>
-            {
-                Lane::Tip
-            }
-            Self::Carry(CarryMessage::Reply(path, _)) if path.len() > 1 => Lane::Tip,
-            Self::Heartbeat(_) => Lane::Tip,
-            Self::Peer(_) | Self::Gossip(_) | Self::Courier(_) | Self::Carry(_) => Lane::Usual,
+            Self::Carry(CarryMessage::Request(request)) if request.rank == 0 => Lane::Usual,
+            Self::Heartbeat(_) | Self::Carry(_) => Lane::Tip,
+            Self::Peer(_) | Self::Gossip(_) | Self::Courier(_) => Lane::Usual,
         }
     }
 

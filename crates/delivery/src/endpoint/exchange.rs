@@ -54,7 +54,7 @@ impl Exchange {
 
     pub(super) fn handle_request(
         &mut self,
-        (link, request): (LinkId, Box<Request>),
+        (link, mut request): (LinkId, Box<Request>),
         judge: &mut Judge,
         neighbours: &Neighbours,
         cx: &mut Context<'_>,
@@ -64,6 +64,11 @@ impl Exchange {
         let watch = |key| Watch::Carried { asker, key, is_urgent };
         let found = |is_held| if is_held { Finding::Holding } else { Finding::Lacking };
         self.signer.subscribe((link, &request), false, &mut judge.watches, cx.now);
+        if let Body::Questions(questions) = &mut request.body {
+            // To say that those are lacking would have them sent again, behind the same backlog.
+            let is_open = |question: &&Question| !judge.is_judging(Key::asked_by(question));
+            *questions = questions.iter().filter(is_open).cloned().collect();
+        }
         match request.body.clone() {
             Body::Parcel(id, txs) if !is_pooled(&txs, cx.pool) => {
                 let offer = Offer::new(

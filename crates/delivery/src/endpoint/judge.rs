@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use ferro_chain::table::ShardedMap;
 use ferro_chain::{ChainView, Tx, Txid};
 use ferro_pool::{Pool, Reason, Refusal};
 use ferro_relay::intake::{Arrival, Origin, Outcome, Verdict};
 use ferro_relay::{childless, connected_parts};
-use ferro_wire::carry::Request;
+use ferro_wire::carry::{Key, Request};
 use ferro_wire::courier::{Answer, Question, start_of};
 
 use super::watches::{Watch, Watches};
@@ -27,6 +28,8 @@ pub(super) struct Judge {
     /// The offers that the intake has parts of, by token. Its queue bounds them.
     offers: BTreeMap<u64, Offer>,
     tokens: u64,
+    /// The token of the last of those that each carried parcel has.
+    carried: ShardedMap<Key, u64>,
 }
 
 /// An offer, and what has become of it so far.
@@ -49,7 +52,12 @@ pub(super) struct Offer {
 
 impl Judge {
     pub fn new(seed: u64) -> Self {
-        Self { watches: Watches::new(seed), offers: BTreeMap::new(), tokens: 0 }
+        Self {
+            watches: Watches::new(seed),
+            offers: BTreeMap::new(),
+            tokens: 0,
+            carried: ShardedMap::new(seed),
+        }
     }
 
     /// Hands each connected part to the intake. Returns false if there are too many childless transactions.
@@ -59,6 +67,9 @@ impl Judge {
             return false;
         }
         self.tokens += 1;
+        if let Watch::Carried { key, .. } = offer.watch {
+            self.carried.insert(key, self.tokens);
+        }
         offer.submit_parts(self.tokens, connected_parts(txs), cx);
         self.offers.insert(self.tokens, offer);
         true
@@ -71,6 +82,10 @@ impl Judge {
         offer.note(token, verdict, cx);
         if offer.parts_left > 0 {
             return None;
+        } else if let Watch::Carried { key, .. } = offer.watch
+            && self.carried.get(&key) == Some(&token)
+        {
+            self.carried.remove(&key);
         }
         let mut offer =
             self.offers.remove(&token).filter(|offer| cx.intake.is_open(offer.origin))?;
@@ -88,6 +103,11 @@ impl Judge {
         }
         offer.ops = TXID_OPS * offer.childless.len().max(offer.blockers.len()) as u64;
         Some(offer)
+    }
+
+    /// Whether a carried parcel waits for its verdict.
+    pub fn is_judging(&self, key: Key) -> bool {
+        self.carried.contains_key(&key)
     }
 
     /// Whether the pool or the chain has these. A pool never drops a parent and keeps its child, so the

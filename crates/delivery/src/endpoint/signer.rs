@@ -17,7 +17,7 @@ use super::watches::{Asker, Watches};
 
 /// The least time between signatures for what is urgent, and for all else. A busy node checks every signature
 /// of every builder.
-const GAPS: [Duration; 2] = [Duration::from_millis(200), Duration::from_millis(20)];
+const GAPS: [Duration; 2] = [Duration::from_millis(400), Duration::from_millis(20)];
 /// So many of the longest refusals fit a message.
 const MAX_REFUSALS: usize = 96;
 /// Askers cost nothing to make up. Beyond this many, which take about 20 MiB, only those that add to the pool are kept.

@@ -7,7 +7,6 @@ use ferro_wire::{LinkId, Moment};
 use rand::Rng;
 
 use super::Sender;
-use super::steps::LEAST_WAITS;
 use crate::Context;
 use crate::contents::request_bytes;
 
@@ -119,7 +118,7 @@ impl Sender {
 
     fn send_questions(&mut self, cx: &mut Context<'_>) {
         // Slow answers mean busy builders, so fewer are asked for.
-        let price = if self.wait(false) > LEAST_WAITS[0] { 4 } else { 1 };
+        let price = if self.is_slow() { 4 } else { 1 };
         let mut lots: [Vec<_>; 2] = Default::default();
         while self.questions.solvent_at() <= cx.now
             && let Some((id, wanted)) = self.asking.pop(|_, _| 1)

@@ -21,6 +21,7 @@ use crate::{Context, Courier};
 pub(super) const LEAST_WAITS: [Duration; 2] =
     [Duration::from_millis(1_500), Duration::from_millis(800)];
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
+const SLOW: Duration = Duration::from_millis(1_100);
 /// The payments that go by courier before their time is up, or to builders that do sign for others. Those are
 /// overloaded, and would otherwise be sent all the traffic a second time. Half is kept for new payments.
 pub(super) const DOUBTFUL_PAYMENTS: (u64, u64) = (4, 128);
@@ -98,6 +99,11 @@ impl Sender {
     pub(super) fn wait(&self, is_urgent: bool) -> Duration {
         (2 * self.lags[usize::from(is_urgent)])
             .clamp(LEAST_WAITS[usize::from(is_urgent)], LONGEST_WAIT)
+    }
+
+    /// Whether patient answers take so long that the builders must be busy.
+    pub(super) fn is_slow(&self) -> bool {
+        self.lags[0] > SLOW
     }
 
     /// Asks these builders about a parcel, each by the best way.
@@ -394,7 +400,7 @@ impl Sender {
         attempt.retries = attempt.retries.saturating_add(1);
         attempt.due_at = now + if attempt.retries > 3 { ROUND[1] } else { wait };
         // While builders that carriers do reach are slow, more copies of a payment would only slow them further.
-        let is_worth_copies = parcel.is_urgent || unreached != 0 || wait == LEAST_WAITS[0];
+        let is_worth_copies = parcel.is_urgent || unreached != 0 || !self.is_slow();
         if self.permissions.payments_by_courier
             && missing & self.courier.reach & !parcel.direct != 0
         {

@@ -45,7 +45,7 @@ impl Class {
             (Way::Gossip, _) => Work::Fresh,
             (_, Trust::Stranger) => Work::Strangers,
             (Way::Rescue | Way::CarriedPackage, _) => Work::Rescues,
-            (Way::CarriedPayment, _) => Work::Fresh,
+            (Way::CarriedPayment, _) => Work::Payments,
             (Way::Courier | Way::Fork, _) => Work::Repair,
         }
     }
@@ -57,6 +57,7 @@ impl Class {
         match self.way {
             Way::Gossip | Way::Courier | Way::Fork => 24 << 20,
             Way::Rescue => 16 << 20,
+            Way::CarriedPayment if self.trust != Trust::Stranger => 12 << 20,
             Way::CarriedPackage | Way::CarriedPayment => 6 << 20,
         }
     }
