@@ -196,6 +196,12 @@ impl Sender {
                 self.timers.hurried |= bit;
             }
         }
+        // Whatever has got it into one builder's pool may have done so at the others.
+        let absent = parcel.answers.given & !parcel.answers.holding;
+        if finding == Finding::Holding && absent & bit != 0 && absent != bit {
+            *self.noticed.entry(id).or_default() |=
+                absent & !self.builders.taking(parcel.priority, now);
+        }
         let news = match &finding {
             Finding::Refused(_, refusal) if is_package => {
                 let refusal = Some((self.id_of(builder), (**refusal).clone()));
