@@ -17,6 +17,7 @@ use ferro_node::{CallId, Input, Node, Output, Reply, Write};
 use ferro_relay::scheduler::{Scheduler, Source, Turn, Work};
 use ferro_relay::{CloseReason, LinkAction};
 use ferro_transport::{Event, Links, Stopwatch};
+use ferro_wire::gossip::GossipMessage;
 use ferro_wire::{Clock, Contact, LinkId, Message, Moment};
 use tokio::sync::oneshot;
 use tracing::debug;
@@ -417,7 +418,12 @@ impl MainLoop {
                         LinkAction::Send { message: message @ Message::Block(_), .. } => {
                             self.pace.note(message, self.links.now())
                         }
-                        LinkAction::Send { message: Message::Gossip(_), .. } => {}
+                        LinkAction::Send { message: Message::Gossip(message), .. } => {
+                            if matches!(message, GossipMessage::Invite(bytes) if bytes.value() > 0)
+                            {
+                                self.pace.note_invitation(self.links.now());
+                            }
+                        }
                         LinkAction::Send { message, .. } => {
                             self.has_urgent_output |=
                                 message.is_express() || matches!(message, Message::Group(_));

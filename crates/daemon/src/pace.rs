@@ -51,11 +51,15 @@ impl Pace {
         let (until, span) = match message {
             Message::Block(_) => (&mut self.listens_until, AFTER_BLOCK),
             Message::Carry(_) if message.is_express() => (&mut self.listens_until, AFTER_RESCUE),
-            Message::Gossip(_) if message.is_express() => (&mut self.hurries_until, AFTER_RESCUE),
             _ if message.lane() == Lane::Bulk => (&mut self.listens_until, AFTER_BLOCK),
             _ => return,
         };
         *until = (now + span).max(*until);
+    }
+
+    /// Notes that gossip has invited pushes, which it does only when a rescue may depend on them.
+    pub(crate) fn note_invitation(&mut self, now: Moment) {
+        self.hurries_until = self.hurries_until.max(now + AFTER_RESCUE);
     }
 
     /// Notes that the node has listened from one moment to another.
@@ -95,11 +99,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_pushed_rescue_shortens_the_gaps_for_a_while() {
+    fn an_invitation_shortens_the_gaps_for_a_while_and_a_stranger_s_push_does_not() {
         let (mut pace, now) = (Pace::new(&NodeFile::default(), false), Moment::START);
-        pace.note(&GossipMessage::Floor { sat_per_kvb: 0 }.into(), now);
+        pace.note(&GossipMessage::Push(Vec::new()).into(), now);
         assert_eq!((pace.gap(now), pace.listens_from(now)), (pace.gather, Moment::NEVER));
-        pace.note(&GossipMessage::Push(Default::default()).into(), now);
+        pace.note_invitation(now);
         assert_eq!(
             [now, now + AFTER_RESCUE].map(|at| pace.gap(at)),
             [pace.gather / HURRY, pace.gather]

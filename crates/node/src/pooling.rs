@@ -1,5 +1,7 @@
 //! The pool's place in the node: gossip feeds it, and its changes reach all who watch it.
 
+use std::time::Duration;
+
 use ferro_chain::{Tx, prefetch};
 use ferro_pool::{Bid, BidAccepted, Change, Options, Pool, Refusal};
 use ferro_relay::gossip::{Context, Gossip};
@@ -9,6 +11,8 @@ use crate::{Node, PoolLog};
 
 /// The linearization done in one idle turn: about half a millisecond.
 const IMPROVE_OPS: u64 = 30_000;
+/// The longest that gossip waits for a block. A builder that withholds one gains no more.
+const BLOCK_FIRST: Duration = Duration::from_secs(5);
 
 impl Node {
     /// The pool.
@@ -40,10 +44,11 @@ impl Node {
 
     /// Gives gossip an input.
     pub(crate) fn drive_gossip(&mut self, input: impl FnOnce(&mut Gossip, &mut Context<'_>)) {
+        let trails_for = self.readiness.trails_for(&self.situation());
         let mut context = Context {
             clock: self.clock,
             is_ready: self.is_relaying(),
-            is_yielding: false,
+            is_connecting: !trails_for.is_zero() && trails_for < BLOCK_FIRST,
             is_unanswered: !self.delivery.is_answered(self.clock.now)
                 || !self.courier().hears_a_builder(),
             pool: &mut self.pool,

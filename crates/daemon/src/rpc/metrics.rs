@@ -256,6 +256,8 @@ fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
     page.add("ferro_peer_sent_bytes_total", "Bytes written to peer sockets.",
         traffic.sent_bytes as f64);
     page.add("ferro_gossip_offers_total", "Offers received by gossip.", gossip.offers as f64);
+    page.add("ferro_gossip_hurried_ticks_total", "Ticks at which gossip hurried, for lack of receipts or of honest peers.",
+        gossip.hurried_ticks as f64);
     page.add("ferro_gossip_transactions_total", "Transactions received by gossip.", gossip.bodies as f64);
     page.add("ferro_gossip_duplicates_total", "Transactions received by gossip that were already pooled.",
         gossip.duplicate_bodies as f64);

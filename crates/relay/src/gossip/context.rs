@@ -28,8 +28,8 @@ pub struct Context<'a> {
     pub forks: &'a Forks,
     /// Whether the node has caught up with the chain. Until then it fetches nothing.
     pub is_ready: bool,
-    /// Whether the node needs its time for a block. Offers then only queue up.
-    pub is_yielding: bool,
+    /// Whether the node has lately begun to fetch or validate a better block.
+    pub is_connecting: bool,
     /// Whether delivery is failing, or could not take a neighbour's package straight to a builder.
     pub is_unanswered: bool,
     /// Where messages go.

@@ -134,7 +134,10 @@ impl Downloads {
             (self.is_hurried(cx), self.ticks.is_multiple_of(SLOW_TICKS));
         let counts = is_slow_tick || now >= self.behind_until;
         let (moves_on, is_besieged) = (self.in_flight.settings.move_on, self.is_besieged);
-        let widest_bytes = self.widest_bytes;
+        // A node that is short of time connects a block first. Its links are still read, for the carriers.
+        let yields = cx.is_connecting && now < self.behind_until && !cx.is_unanswered;
+        let widest_bytes = if yields { 0 } else { self.widest_bytes };
+        common.stats.hurried_ticks += u64::from(is_hurried);
         let mut links = Vec::from_iter(self.suppliers.keys().copied());
         links.retain(|&link| {
             let mut fetcher = self.fetcher(link, common, cx);

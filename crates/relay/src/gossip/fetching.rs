@@ -210,7 +210,7 @@ impl Fetcher<'_, '_> {
     /// Refills the window with the best of the queue.
     pub(super) fn drain(&mut self) {
         let mut taken = 0;
-        while taken < WANTS_PER_TURN && self.supplier.window.is_ajar() && !self.cx.is_yielding {
+        while taken < WANTS_PER_TURN && self.supplier.window.is_ajar() {
             let Supplier { queue, window, .. } = self.supplier;
             let best = std::iter::from_fn(|| queue.pop()).take(window.room());
             let best = Vec::from_iter(best.map(|(.., want)| want));
@@ -229,12 +229,12 @@ impl Fetcher<'_, '_> {
         let floor = Magnitude::of_feerate(self.cx.pool.floor());
         // A whole message's worth would push its own start out of the cache.
         for batch in wants.chunks(2 * prefetch::BATCH) {
-            let lookups = if self.cx.is_yielding { 0 } else { self.supplier.window.room() };
+            let lookups = self.supplier.window.room();
             self.cx
                 .pool
                 .prefetch_prefixes(batch.iter().take(lookups).map(|want| want.offer.id.prefix));
             for want in batch.iter().filter(|want| want.offer.feerate >= floor) {
-                if self.cx.is_yielding || self.supplier.window.room() == 0 {
+                if self.supplier.window.room() == 0 {
                     self.enqueue(*want);
                 } else if self.must_wait(want, record) {
                     self.supplier.parked.push(*want);

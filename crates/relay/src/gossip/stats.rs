@@ -9,6 +9,8 @@ pub struct GossipStats {
     pub offers: u64,
     /// Chunks that pool sync has named, for its own sketches and to compare the neighbours'.
     pub chunks_named: u64,
+    /// Ticks at which gossip was in a hurry.
+    pub hurried_ticks: u64,
     /// Transactions received.
     pub bodies: u64,
     /// Of those, the ones that the pool already held.

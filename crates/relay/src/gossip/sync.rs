@@ -283,7 +283,7 @@ impl PoolSync {
     /// Asks for a page, if the budget allows.
     pub(super) fn send_sketch(&mut self, link: LinkId, common: &mut Common, cx: &mut Context<'_>) {
         let now = cx.clock.now;
-        if !cx.is_ready || cx.is_yielding || self.budget.left(now) == 0 {
+        if !cx.is_ready || self.budget.left(now) == 0 {
             return self.due.clear();
         }
         let peer = self.progress(link);

@@ -129,7 +129,7 @@ impl Window {
 
     /// Whether so much is free that more requests are worth a message.
     pub(super) fn is_ajar(&self) -> bool {
-        self.room_bytes() >= self.width_bytes.min(self.widest_bytes) / 8
+        self.room_bytes() > self.width_bytes.min(self.widest_bytes) / 8
     }
 
     /// Whether our own slowness has narrowed it.

@@ -26,7 +26,7 @@ pub(super) struct Member {
     pub(super) job_ms: u64,
     /// It gets round to its timer only once in this many milliseconds.
     pub(super) timer_ms: u64,
-    pub(super) is_yielding: bool,
+    pub(super) is_connecting: bool,
     view: MemoryView,
     outbox: Outbox,
 }
@@ -68,7 +68,7 @@ impl Mesh {
             signatures_left: 0,
             job_ms: 1,
             timer_ms: 1,
-            is_yielding: false,
+            is_connecting: false,
             view: MemoryView::new(),
             outbox: Outbox::default(),
         };
@@ -237,9 +237,9 @@ impl Mesh {
 
     /// Does what a node does around each call into gossip, and gives the intake one slice.
     pub(super) fn drive(&mut self, index: usize, call: impl FnOnce(&mut Gossip, &mut Context<'_>)) {
-        let Member { pool, gossip, intake, forks, view, outbox, jobs, is_yielding, .. } =
+        let Member { pool, gossip, intake, forks, view, outbox, jobs, is_connecting, .. } =
             &mut self.members[index];
-        let (is_yielding, is_unanswered) = (*is_yielding, !self.has_receipts);
+        let (is_connecting, is_unanswered) = (*is_connecting, !self.has_receipts);
         let clock = Clock { now: self.now, unix_ms: 0 };
         call(
             gossip,
@@ -251,7 +251,7 @@ impl Mesh {
                 forks,
                 is_ready: true,
                 is_unanswered,
-                is_yielding,
+                is_connecting,
                 outbox,
             },
         );
@@ -270,7 +270,7 @@ impl Mesh {
             forks,
             is_ready: true,
             is_unanswered,
-            is_yielding,
+            is_connecting,
             outbox,
         };
         gossip.handle_verdicts(verdicts, &mut cx);

@@ -106,12 +106,17 @@ fn a_node_that_is_short_of_cpu_waits_longer_for_a_peer_but_not_for_ever() {
 #[test]
 fn a_node_that_needs_its_time_for_a_block_fetches_nothing_until_it_is_done() {
     let (mut mesh, tx) = (Mesh::line(2), payment(0, 5_000));
-    mesh.members[1].is_yielding = true;
+    (mesh.has_receipts, mesh.members[1].is_connecting) = (true, true);
+    mesh.submit(0, &[&payment(1, 5_000)]);
+    mesh.run_ms(300);
+    assert_eq!(mesh.members[1].pool.len(), 1, "it has time for both");
+    mesh.members[1].timer_ms = 70;
+    mesh.run_ms(500);
     mesh.submit(0, &[&tx]);
     mesh.run_ms(2_000);
-    assert_eq!(mesh.members[1].gossip.stats().bodies, 0);
-    mesh.members[1].is_yielding = false;
-    mesh.run_ms(200);
+    assert_eq!(mesh.members[1].gossip.stats().bodies, 1);
+    mesh.members[1].is_connecting = false;
+    mesh.run_ms(300);
     assert!(mesh.holds(1, &[&tx]));
 }
 
