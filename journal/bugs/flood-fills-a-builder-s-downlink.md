@@ -32,7 +32,8 @@ Builder 0's downlink took 514 MB. Of that, 373 MB were courier offers from the `
 
 Our own serving does fill one uplink, that of relay 15: 495 MB, of which 303 MB were deliveries to honest peers, with a queue of 3.3 s. Once the downlinks were fast that queue was still there, and nothing was late.
 
-The test is a smaller run at 25 Mbit/s. It has 215 of 459 late, and none if every card, or only builder 0's downlink, is ten times as fast. Seeds 2 to 4 have 3, 263 and 242 late.
+The test was a smaller run at 25 Mbit/s. It had 215 of 459 late, and none if every card, or only builder 0's downlink, is ten times as fast. Seeds 2 to 4 had 3, 263 and 242 late.
+With [slow gossip](../slow-gossip.md) its slowest took 9.95 s, so it now runs at 17 Mbit/s, where 136 of 398 are late.
 Its `Undelivered` violations are transactions that the builders lacked ten seconds after the traffic ended. All of the ordinary traffic was confirmed later.
 
 A simulated card has one queue for all links, of any length, and senders never back off. TCP would drop packets and share the wire otherwise, so real figures will differ. No real network was measured.

@@ -71,12 +71,12 @@ fn what_faults_have_piled_up_is_delivered_in_time() {
     assert!(summary.late == 0, "known bug slow-disk-or-stacked-faults-are-late");
 }
 
-/// Hostile couriers fill one builder's downlink, which has a quarter of the usual bandwidth.
-/// Nearly half of the packages are late, and none if that downlink alone is ten times as wide.
+/// Hostile couriers fill one builder's downlink, which has a sixth of the usual bandwidth.
+/// A third of the packages are late.
 #[test]
 #[should_panic(expected = "known bug flood-fills-a-builder-s-downlink")]
 fn packages_reach_a_builder_in_time_while_couriers_flood_its_downlink() {
-    let costs = Costs { bits_per_s: Costs::default().bits_per_s / 4, ..Costs::default() };
+    let costs = Costs { bits_per_s: Costs::default().bits_per_s / 6, ..Costs::default() };
     let plan = plan("hostile --nodes 8 --builders 2 --tx-per-s 40 --seconds 16");
     let summary = ferro_sim::run(&Plan { costs, ..plan }, |_| ());
     println!("{summary}");
