@@ -1,7 +1,8 @@
 //! The downloads from all peers: who is late, and who is invited to push.
 //!
 //! Waits are counted in ticks, and not on the clock. A node that is behind cannot tell a late peer from its own
-//! backlog, and downloading everything twice would keep it behind. So it counts only one tick in a few.
+//! backlog, and downloading everything twice would keep it behind. So it counts only one tick in a few, and
+//! only a part of that while its receipts come.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +14,8 @@ use ferro_wire::{LinkId, Moment};
 use super::context::{Common, Context};
 use super::fetching::{Fetcher, InFlight, Supplier};
 use super::settings::Settings;
-use super::window::{Record, Source, Want};
+use super::wants::{Source, Want};
+use super::window::Record;
 use crate::{CloseReason, Direction};
 
 /// Of so many ticks, one counts while the node is behind. Without a hurry, that goes for the waits of offers too.
@@ -71,8 +73,8 @@ impl Downloads {
         Fetcher { supplier, neighbour, in_flight: &mut self.in_flight, inventory, stats, cx }
     }
 
-    pub(super) fn is_hurried(&self, cx: &Context<'_>) -> bool {
-        cx.is_unanswered || self.is_besieged
+    pub(super) fn is_hurried(&self) -> bool {
+        self.in_flight.is_hurried
     }
 
     /// Whether anything is wanted, so that ticks are needed.
@@ -93,7 +95,7 @@ impl Downloads {
     /// Whether some peer's page has more on it than we can fetch at once.
     pub(super) fn is_fetching_listed(&self) -> bool {
         self.suppliers.values().any(|Supplier { window, queue, .. }| {
-            !window.is_late() && queue.peek().is_some_and(|(.., want)| want.source == Source::Sync)
+            !window.is_late() && queue.iter().next().is_some_and(|want| want.source == Source::Sync)
         })
     }
 
@@ -101,7 +103,7 @@ impl Downloads {
     pub(super) fn awaits_listed(&self, link: LinkId, least: Magnitude) -> bool {
         let is_listed = |want: &Want| want.source == Source::Sync && want.offer.feerate >= least;
         self.suppliers[&link].requests().any(|request| is_listed(&request.want))
-            || self.suppliers[&link].queue.iter().any(|(.., want)| is_listed(want))
+            || self.suppliers[&link].queue.iter().any(is_listed)
     }
 
     /// Moves the waits on, at a tick that may itself be late. Returns the links whose offers have been dropped.
@@ -130,12 +132,19 @@ impl Downloads {
             stalls => (self.widest_bytes.min(STALLED_BYTES.1) / (1 + stalls)).max(STALLED_BYTES.0),
         };
         self.ticks += 1;
-        let (is_hurried, is_slow_tick) =
-            (self.is_hurried(cx), self.ticks.is_multiple_of(SLOW_TICKS));
-        let counts = is_slow_tick || now >= self.behind_until;
-        let (moves_on, is_besieged) = (self.in_flight.settings.move_on, self.is_besieged);
+        let (is_behind, is_slow_tick) =
+            (now < self.behind_until, self.ticks.is_multiple_of(SLOW_TICKS));
+        // An overload makes receipts and peers late too, and a hurry would feed it.
+        let is_hurried = (cx.is_unanswered || self.is_besieged) && !is_behind;
+        self.in_flight.is_hurried = is_hurried;
+        let counts = is_slow_tick || !is_behind;
+        let step = if is_behind && !cx.is_unanswered { period / SLOW_TICKS as u32 } else { period };
+        let (moves_on, is_besieged) = (
+            self.in_flight.settings.move_on && self.in_flight.settings.limit_each_peer,
+            self.is_besieged,
+        );
         // A node that is short of time connects a block first. Its links are still read, for the carriers.
-        let yields = cx.is_connecting && now < self.behind_until && !cx.is_unanswered;
+        let yields = cx.is_connecting && is_behind && !cx.is_unanswered;
         let widest_bytes = if yields { 0 } else { self.widest_bytes };
         common.stats.hurried_ticks += u64::from(is_hurried);
         let mut links = Vec::from_iter(self.suppliers.keys().copied());
@@ -143,10 +152,10 @@ impl Downloads {
             let mut fetcher = self.fetcher(link, common, cx);
             fetcher.supplier.window.widest_bytes = widest_bytes;
             if counts && moves_on {
-                fetcher.await_answers(period);
+                fetcher.await_answers(step);
             }
             if counts && is_hurried || is_slow_tick {
-                fetcher.review(period);
+                fetcher.review(step);
             }
             fetcher.drain();
             let Fetcher {

@@ -8,8 +8,7 @@
 //! only way in which one peer can affect another's offers, and **an offer waits at most [`MAX_WAIT`] in all**,
 //! whatever any number of identities offer, deliver or withhold.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap};
+use std::collections::HashMap;
 use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
@@ -25,7 +24,8 @@ use super::inventory::{Inventory, find_pooled};
 use super::neighbour::Neighbour;
 use super::settings::Settings;
 use super::stats::GossipStats;
-use super::window::{Record, Request, Source, Want, Window};
+use super::wants::{Source, Want, WantQueue};
+use super::window::{Record, Request, Window};
 use crate::intake::{Arrival, Origin, Outcome, Verdict};
 
 /// The longest that other peers can delay an offer, by the [downloads' clock](super::downloads). An honest peer across
@@ -42,6 +42,7 @@ const UNDEFENDED_WINDOW: usize = 1024;
 /// What is being fetched from all peers.
 pub(super) struct InFlight {
     pub(super) settings: Settings,
+    pub(super) is_hurried: bool,
     /// Who was last asked for each prefix, its record then, and whether it had ever delivered. The windows bound it.
     pub(super) asked: HashMap<u32, (LinkId, Record, bool), KeyedHasher>,
     /// The prefixes of all that was ever refused, if [`Settings::refuse_by_witness`] is off.
@@ -51,8 +52,7 @@ pub(super) struct InFlight {
 /// One peer, as a source of packages.
 pub(super) struct Supplier {
     pub(super) window: Window,
-    /// The wants that the window has no room for: the best first, and parents before children at equal feerates.
-    pub(super) queue: BinaryHeap<(Magnitude, Reverse<u64>, Want)>,
+    pub(super) queue: WantQueue,
     /// Those that wait for a request for the same prefix, or for their parent.
     pub(super) parked: Vec<Want>,
     /// Those that spend from a rival branch which the peer is on, and which we do not have yet.
@@ -77,7 +77,12 @@ pub(super) struct Fetcher<'a, 'cx> {
 
 impl InFlight {
     pub(super) fn new(settings: Settings, hasher: KeyedHasher) -> Self {
-        Self { settings, asked: HashMap::with_hasher(hasher), undefended_txids: Vec::new() }
+        Self {
+            settings,
+            is_hurried: true,
+            asked: HashMap::with_hasher(hasher),
+            undefended_txids: Vec::new(),
+        }
     }
 
     /// Lets the offers go on that wait for this request.
@@ -104,9 +109,8 @@ impl Supplier {
 
 impl Fetcher<'_, '_> {
     pub(super) fn handle_offers(&mut self, offers: &[Offer], source: Source) {
-        let mut wants = Vec::with_capacity(offers.len());
-        let offered = offers.iter().map(|offer| Want::new(*offer, source));
-        wants.extend(offered.filter(|want| !self.is_recent(want)));
+        let mut wants = Vec::from_iter(offers.iter().map(|offer| Want::new(*offer, source)));
+        self.drop_recent(&mut wants);
         self.pursue(&wants);
     }
 
@@ -187,10 +191,10 @@ impl Fetcher<'_, '_> {
     /// Looks again at what has waited, now that `step` more has passed.
     pub(super) fn review(&mut self, step: Duration) {
         let mut wants = std::mem::take(&mut self.supplier.parked);
-        wants.retain_mut(|want| {
-            want.waited_ms = want.waited_ms.saturating_add(step.as_millis() as u16);
-            !self.is_recent(want)
-        });
+        self.drop_recent(&mut wants);
+        for want in &mut wants {
+            want.waited_ms = want.waited_ms.saturating_add(step.as_millis().max(1) as u16);
+        }
         if !self.cx.forks.awaits_branch_of(self.neighbour.peer.link) {
             wants.extend(std::mem::take(&mut self.supplier.premature));
         }
@@ -212,10 +216,9 @@ impl Fetcher<'_, '_> {
         let mut taken = 0;
         while taken < WANTS_PER_TURN && self.supplier.window.is_ajar() {
             let Supplier { queue, window, .. } = self.supplier;
-            let best = std::iter::from_fn(|| queue.pop()).take(window.room());
-            let best = Vec::from_iter(best.map(|(.., want)| want));
+            let best = queue.take_best(window.room());
             if best.is_empty() {
-                return queue.shrink_to_fit();
+                return;
             }
             taken += best.len();
             self.ask(&best);
@@ -252,9 +255,10 @@ impl Fetcher<'_, '_> {
     }
 
     fn must_wait(&self, want: &Want, record: Record) -> bool {
-        self.in_flight.asked.get(&want.offer.id.prefix).is_some_and(|(_, other, _)| {
-            let is_worth_it =
-                *other <= record && u128::from(want.waited_ms) <= MAX_WAIT.as_millis();
+        self.in_flight.asked.get(&want.offer.id.prefix).is_some_and(|(_, other, delivers)| {
+            // After each block many honest answers are empty, and that must not have everything asked twice.
+            let is_trusted = *other <= record || *delivers && !self.in_flight.is_hurried;
+            let is_worth_it = is_trusted && u128::from(want.waited_ms) <= MAX_WAIT.as_millis();
             (is_worth_it || !self.in_flight.settings.move_on)
                 && self.supplier.parked.len() < self.capacity()
         })
@@ -306,22 +310,20 @@ impl Fetcher<'_, '_> {
     }
 
     fn enqueue(&mut self, want: Want) {
-        let capacity = self.capacity();
-        let Supplier { queue, serial, has_shed, .. } = self.supplier;
-        *serial += 1;
-        // A question about relatives takes eight times the room, and eight steps are a doubling.
-        let rank = want.offer.feerate.0.saturating_sub(if want.scope.is_some() { 24 } else { 0 });
-        queue.push((Magnitude(rank), Reverse(*serial), want));
-        if queue.len() >= capacity {
-            let mut wants = std::mem::take(queue).into_vec();
-            wants.select_nth_unstable(capacity / 2);
-            wants.drain(..capacity / 2);
-            (*queue, *has_shed) = (wants.into(), true);
+        self.supplier.queue.push(want);
+        if self.supplier.queue.len() >= self.capacity() {
+            self.supplier.queue.truncate(self.capacity() / 2);
+            self.supplier.has_shed = true;
         }
     }
 
     fn capacity(&self) -> usize {
         QUEUED_WANTS[usize::from(self.neighbour.is_stranger())]
+    }
+
+    fn drop_recent(&mut self, wants: &mut Vec<Want>) {
+        self.inventory.recent.prefetch(wants.iter().map(|want| want.offer.id.prefix));
+        wants.retain(|want| !self.is_recent(want));
     }
 
     /// Whether we have lately accepted what is offered. If so, notes that the peer has it too.

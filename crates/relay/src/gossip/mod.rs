@@ -39,6 +39,7 @@ mod sync;
 #[cfg(test)]
 mod tests;
 mod ticker;
+mod wants;
 mod window;
 
 use std::collections::BTreeMap;
@@ -67,7 +68,7 @@ use self::sketching::Sketcher;
 pub use self::stats::{GossipStats, PeerStats};
 use self::sync::PoolSync;
 use self::ticker::Ticker;
-use self::window::Source;
+use self::wants::Source;
 use crate::intake::{Outcome, Verdict};
 use crate::{CloseReason, Peer};
 
@@ -408,7 +409,7 @@ impl Gossip {
         for link in self.downloads.tick((period, now - self.ticker.next), common, cx) {
             self.sync.note_missed(link, now);
         }
-        self.announcer.tick(self.downloads.is_hurried(cx), common, cx);
+        self.announcer.tick(self.downloads.is_hurried(), common, cx);
         let downloads = &self.downloads;
         let has_queue = |link| downloads.has_queue(link);
         self.sync.tick((has_queue, downloads.is_fetching_listed()), common, cx);

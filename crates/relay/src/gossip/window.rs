@@ -14,9 +14,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ferro_wire::Moment;
-use ferro_wire::gossip::{Magnitude, Offer, Scope};
+use ferro_wire::gossip::Magnitude;
 
 use super::stats::PeerStats;
+use super::wants::Want;
 
 /// The narrowest window, that of a new link, and the widest, which carries 5 MiB a second across the world.
 const WIDTH_BYTES: (u64, u64, u64) = (128 << 10, 256 << 10, 2 << 20);
@@ -44,28 +45,6 @@ const BAD_RECORD: u16 = 64;
 const NEEDLESS: u64 = 16;
 /// The doubt under which a link is invited, that at which a new link starts, and the highest.
 const DOUBT: (u64, u64, u64) = (32, 64, 256);
-
-/// One peer's offer of something that we lack.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Want {
-    pub(super) offer: Offer,
-    pub(super) source: Source,
-    /// Present if the peer is to be asked for these relatives too.
-    pub(super) scope: Option<Scope>,
-    /// How long it has waited for requests to other peers.
-    pub(super) waited_ms: u16,
-}
-
-/// How an offer reached us.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Source {
-    /// It was announced or pushed as new.
-    Fresh,
-    /// It was announced as restored, so a refusal that we remember may be out of date.
-    Again,
-    /// It was on a page of a pool sync.
-    Sync,
-}
 
 /// A want that has room in the window.
 #[derive(Clone, Copy)]
@@ -108,12 +87,6 @@ pub(super) struct Window {
     allowed_bytes: u64,
     doubt: u64,
     reviewed: PeerStats,
-}
-
-impl Want {
-    pub(super) fn new(offer: Offer, source: Source) -> Self {
-        Self { offer, source, scope: None, waited_ms: 0 }
-    }
 }
 
 impl Window {

@@ -111,7 +111,7 @@ fn a_node_that_needs_its_time_for_a_block_fetches_nothing_until_it_is_done() {
     mesh.run_ms(300);
     assert_eq!(mesh.members[1].pool.len(), 1, "it has time for both");
     mesh.members[1].timer_ms = 70;
-    mesh.run_ms(500);
+    mesh.run_ms(3_000);
     mesh.submit(0, &[&tx]);
     mesh.run_ms(2_000);
     assert_eq!(mesh.members[1].gossip.stats().bodies, 1);
