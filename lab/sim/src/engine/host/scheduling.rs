@@ -12,7 +12,7 @@ use super::{Host, Surroundings};
 use crate::engine::event::{Event, Scheduled};
 
 /// The queue of a wire's events that are not read ahead. The others have the numbers of their classes of work.
-const USUAL: usize = Work::Fresh as usize;
+const USUAL: usize = Work::Tip as usize + 1;
 
 /// Events whose time has come.
 #[derive(Default)]
