@@ -27,7 +27,7 @@ The first version offered only confirmed packages, and those without the parents
 ## Fix
 
 We had argued that no fix was possible, since no header commits to the coins and a relay's could be forged. The builders now sign a [snapshot](../snapshots.md) of them, which pruning relays keep
-with those signatures. A builder that can get no blocks for 10 s takes it, and then the blocks that follow it. `assumeready` is left for a network whose relays keep no snapshot.
+with those signatures. A builder that can get no blocks for 3 s takes it, and then the blocks that follow it. `assumeready` is left for a network whose relays keep no snapshot.
 
 ## Cost
 

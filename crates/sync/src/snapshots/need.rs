@@ -15,14 +15,17 @@ pub(super) const WORTHWHILE_BYTES: u64 = 64 << 20;
 const SEEKING: Duration = Duration::from_secs(10);
 /// The same at a node that is new or prunes, and so loses little by a snapshot that it did not need.
 const SHORT_SEEKING: Duration = Duration::from_secs(3);
+/// The same if the snapshot is longer than those blocks, and is not small.
+const LONG_SEEKING: Duration = Duration::from_secs(120);
+const SMALL_BYTES: u64 = 16 << 20;
 
 /// Why a snapshot may be of use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Need {
     /// The coins must be made again.
     Damaged,
-    /// Peers are ahead, and have pruned the blocks that come next.
-    Starved,
+    /// Peers are ahead, and have pruned the blocks that come next. With whether others have long been sought.
+    Starved(bool),
     /// There is a higher branch, and following it would undo a pruned block.
     Stranded,
     /// The node is starting, and lacks most of the chain.
@@ -47,7 +50,9 @@ impl Need {
         let is_new = cx.is_starting && height > 2 * chain.tip().height;
         let seeking = if is_new || chain.is_pruning() { SHORT_SEEKING } else { SEEKING };
         match height > best_height(chain) {
-            true if *starved_since + seeking <= cx.now => Some(Self::Starved),
+            true if *starved_since + seeking <= cx.now => {
+                Some(Self::Starved(*starved_since + LONG_SEEKING <= cx.now))
+            }
             true if !chain.can_reach(highest) => Some(Self::Stranded),
             _ => is_new.then_some(Self::New),
         }
@@ -57,7 +62,7 @@ impl Need {
     pub(super) fn height(self, chain: &Chain) -> u32 {
         match self {
             Self::Damaged => chain.pruned_height().saturating_sub(1),
-            Self::Starved | Self::Stranded => best_height(chain),
+            Self::Starved(_) | Self::Stranded => best_height(chain),
             Self::New => 2 * chain.tip().height,
         }
     }
@@ -70,7 +75,11 @@ impl Need {
         snapshot.height() > self.height(chain)
             && match self {
                 Self::Damaged => is_quicker || chain.pruned_height() > 0,
-                Self::Starved => true,
+                Self::Starved(is_hopeless) => {
+                    let mean_bytes = snapshot.block_bytes() / u64::from(snapshot.height());
+                    let lacking = u64::from(snapshot.height() - self.height(chain));
+                    is_hopeless || snapshot.bytes() <= SMALL_BYTES.max(mean_bytes * lacking)
+                }
                 Self::Stranded => !chain.can_reach(block),
                 Self::New => is_quicker,
             }

@@ -36,21 +36,21 @@ fn read_list(store: &dyn PieceStore, id: &PieceId) -> Result<Vec<PieceId>, Store
     Ok(read(store, id)?.as_chunks().0.to_vec())
 }
 
-/// The pieces of a layer, as far as its lists can be read.
-fn known_pieces(store: &dyn PieceStore, layer: &Layer) -> Vec<PieceId> {
-    let listed = layer.lists.iter().flat_map(|id| read_list(store, id).unwrap_or_default());
-    layer.lists.iter().copied().chain(listed).collect()
-}
-
 /// For each layer, the pieces that are known to be missing. Once those have come, there may be more.
 pub(super) fn missing(
     store: &dyn PieceStore,
     snapshot: &Snapshot,
 ) -> Result<Vec<Vec<PieceId>>, StoreError> {
-    let mut layers = Vec::from_iter(snapshot.layers.iter().map(|layer| known_pieces(store, layer)));
     let present = BTreeSet::from_iter(store.list()?);
-    layers.iter_mut().for_each(|ids| ids.retain(|id| !present.contains(id)));
-    Ok(layers)
+    let missing_of = |list: &PieceId| match read_list(store, list) {
+        Ok(ids) => ids.into_iter().filter(|id| !present.contains(id)).collect(),
+        Err(_) => vec![*list],
+    };
+    Ok(snapshot
+        .layers
+        .iter()
+        .map(|layer| layer.lists.iter().flat_map(missing_of).collect())
+        .collect())
 }
 
 /// Deletes the pieces of all other layers.

@@ -168,6 +168,19 @@ fn no_coin_is_lost_between_two_pieces_or_two_threads() {
 }
 
 #[test]
+fn a_large_snapshot_is_not_fetched_for_a_few_blocks_until_those_have_long_been_sought() {
+    let (mut whole, mut chain) = (Whole::new(0), open(MemoryStore::default()));
+    (0..12).for_each(|_| add(&mut chain, &whole.mine(Vec::new())));
+    (0..4).for_each(|_| _ = chain.add_header(whole.mine(Vec::new()).header()));
+    let mut is_met = |megabytes: u64, is_hopeless| {
+        let layer = &mut whole.snapshot.layers[0];
+        (layer.bytes, layer.block_bytes) = (megabytes << 20, (16 * 50) << 20);
+        Need::Starved(is_hopeless).is_met_by(&whole.snapshot, &chain)
+    };
+    assert_eq!([is_met(150, false), is_met(250, false), is_met(250, true)], [true, false, true]);
+}
+
+#[test]
 fn a_snapshot_grows_with_the_coins_and_not_with_the_age_of_the_chain() {
     let (mut whole, mut coin) = (Whole::new(0), Utxo::genesis(0));
     let mut bytes_at = |height| {
