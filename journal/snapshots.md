@@ -37,9 +37,36 @@ is an ordinary commit, which replaces the snapshot's records.
 
 **A pruning relay keeps the blocks above its signed snapshot,** up to 256 MiB. That is what let errands go where two builders are apart, and neither is a majority.
 
+## What it gains and costs
+
+An emptied relay behind 100 full blocks, by `tools/catch-up`: three builders, all four nodes on three cores of a busy machine, and directories in memory. 070efa2 made the chain. The programs ran one after
+another and not alternately, since the old one cannot open a directory again.
+
+| | Ready, s | CPU, s |
+|---|---|---|
+| 070efa2 | 63.7, 64.8, 55.9 | 95, 94, 91 |
+| A snapshot of 1.44 GB, loaded on four threads | 13.2, 13.8, 15.5 | 24, 22, 25 |
+| The same, with no blocks fetched beside it | 11.8, 12.1, 10.4 | 19, 19, 16 |
+
+The download takes 5 s of that, at the three builders' limit. On one thread, loading took 0.2 s for each of ten blocks, so 20 s is the estimate for these. In this traffic most outputs stay unspent, so the coins are a
+quarter of the chain, and grow with it.
+
+A pruning relay used 25.6 s of CPU over 20 full blocks, and its twin with `keep_snapshot = false` 18.7 s. That is 0.34 s a block, or 1.9 µs a transaction, where we had guessed 1. It grows with each digit of the height.
+Their peaks were 288 and 260 MB. An upgraded builder took 54 s to make its first snapshot of the 100 blocks. The effect on a builder's rescues was not measured. The work has threads of its own, at low priority.
+
+The old blocks came at 5 s each on that machine, against 0.6 s when they are validated, since each output is looked up in the snapshot's records. Their inputs no longer are, and that was not timed again.
+
 ## What we got wrong
 
 - That rule first held while a relay was catching up too, and one that was to keep 1 MB kept 28. A relay that lacks over twelve blocks now waits for no signature.
 - We took a spent output that the store knows for one that was spent after the snapshot. The comparison with a whole chain showed that this is false while the old blocks come in.
 - We expected old transactions to leave a snapshot after 288 blocks. They leave only when their layer is merged, so each large layer has up to 288 blocks of them.
 - A first version gave up a chain inside the arguments of a log line, which are not evaluated when logs are off.
+- The wait before a snapshot was first 10 s for all, and began again with each header. That broke promise 3 after a lost chain. At 3 s, crowded relays that lacked four blocks fetched all the coins. It now depends on which is longer.
+
+## What is left
+
+- A node that finds its damage at a start saves nothing new and climbs no ladder until it has caught up, like any node that starts.
+- A new relay with no courier, whose peers all keep every block, is offered no snapshot and validates the chain.
+- A pruning relay that has validated a block could hand its sorted inputs to the snapshot, and a skipped block needs one lookup for each transaction, not each output.
+- A block that no peer has can still maroon a node, since two builders that disagree sign no snapshot. So that mechanism stays.
