@@ -271,8 +271,6 @@ pub struct Brief {
     pub offers_only_rescues: bool,
     /// The key of a builder that signs whatever a lying carrier wants.
     pub accomplice_secret: Option<[u8; 32]>,
-    /// Whether it only pushes what it would otherwise ask to have carried.
-    pub only_pushes: bool,
     /// How long it strikes. After that it only answers.
     pub span: Duration,
     /// Where a relay keeps its chain.
@@ -300,7 +298,6 @@ impl Brief {
             pool_vbytes,
             is_funded: false,
             accomplice_secret: None,
-            only_pushes: false,
             offers_only_rescues: false,
             span: Duration::MAX,
             store: Arc::new(MemoryStore::default()),

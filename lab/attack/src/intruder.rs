@@ -275,7 +275,7 @@ impl Hands {
     /// Has a node pool a package if it can, and carry it to every builder either way. Pushes have an
     /// account of their own, so half go as those.
     pub(super) fn carry(&mut self, link: LinkId, package: &[Tx]) {
-        if self.brief.only_pushes || self.rng.random() {
+        if self.rng.random() {
             return self.push(link, package);
         }
         self.tally.note("packages_pushed", 1);

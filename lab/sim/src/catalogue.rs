@@ -45,7 +45,7 @@ pub enum Scenario {
     Withhold,
     /// Every link that a node opens is hostile but one, couriers and builders' links included
     OneHonestPeer,
-    /// The same, but couriers and the links between builders work
+    /// The same, but couriers and the links between builders work, and half of the nodes have the links of `droppers`
     OneHonestRelay,
     /// The same, but the hostile links swallow only the packages and payments that are timed
     Droppers,
@@ -101,11 +101,9 @@ impl Scenario {
             Self::Reorg | Self::SuddenReorg => vec![Kind::Bumps],
             Self::Withhold => withholders().collect(),
             Self::Everything => storms.chain([Kind::Withhold]).collect(),
-            Self::Hostile => storms.chain(CROWDS).collect(),
+            Self::Hostile => storms.chain(CROWDS).chain(carriers(nodes / 8)).collect(),
             Self::Junk => BUMPERS.into_iter().chain(JUNK).chain(carriers(nodes / 8)).collect(),
-            Self::HostileJunk => {
-                storms.chain(CROWDS).chain(carriers(nodes / 8)).chain(JUNK).collect()
-            }
+            Self::HostileJunk => [Self::Hostile.attackers(nodes), JUNK.to_vec()].concat(),
             Self::Spies => vec![Kind::Spy; nodes / 4],
             Self::SplitPools => vec![Kind::SplitRelay, Kind::SplitFlush],
             Self::Mischief => {
@@ -124,6 +122,12 @@ impl Scenario {
     /// Whether its seed draws its settings, and makes nodes fail.
     pub fn has_faults(self) -> bool {
         matches!(self, Self::Faults | Self::Group)
+    }
+
+    /// Whether some links or carriers pass on everything but what is timed.
+    pub(crate) fn has_selective_droppers(self) -> bool {
+        use Scenario::{BadBuilders, Droppers, Hostile, HostileJunk, Junk, OneHonestRelay};
+        matches!(self, OneHonestRelay | Droppers | BadBuilders | Hostile | Junk | HostileJunk)
     }
 
     pub(crate) fn fills_pools(self) -> bool {

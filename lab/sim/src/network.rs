@@ -246,7 +246,6 @@ impl Network {
             store,
             witnesses,
             accomplice_secret,
-            only_pushes: !matches!(self.plan.scenario, Scenario::Junk | Scenario::HostileJunk),
             links_each,
             offers_only_rescues,
             ..usual

@@ -59,15 +59,14 @@ impl Scenario {
             Self::Everything => scripts.push(Box::new(Reorg::of_earlier_blocks())),
             Self::Withhold => scripts.push(Box::new(Bait::default())),
             Self::OneHonestPeer => scripts.push(Box::new(OneHonestPeer)),
-            Self::OneHonestRelay | Self::Droppers => {
-                scripts.push(Box::new(OneHonestRelay { is_selective: self == Self::Droppers }));
-            }
+            Self::OneHonestRelay => scripts.push(Box::new(OneHonestRelay { selective_every: 2 })),
+            Self::Droppers => scripts.push(Box::new(OneHonestRelay { selective_every: 1 })),
             Self::BadBuilders => scripts.push(Box::new(BadBuilders)),
             Self::SharedIsland => scripts.push(Box::new(SharedIsland::default())),
             Self::Spies => scripts.push(Box::new(Spies::default())),
             _ => {}
         }
-        if matches!(self, Self::Droppers | Self::BadBuilders | Self::Junk | Self::HostileJunk) {
+        if self.has_selective_droppers() {
             scripts.push(Box::new(Payments::new(10)));
         }
         if self.fills_pools() {

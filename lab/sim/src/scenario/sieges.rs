@@ -32,7 +32,7 @@ impl Script for OneHonestPeer {
             honest[index] = peer;
             is_joined = joined_to(0, &honest);
         }
-        besiege(stage, &honest, 0, false);
+        besiege(stage, &honest, 0, |_| false);
         let builders = 0..stage.network.builders;
         let farthest = builders.map(|builder| longest_path(stage, builder, &honest)).max();
         stage.figures.insert("longest_honest_path_s", farthest.unwrap_or_default().as_secs_f64());
@@ -42,14 +42,15 @@ impl Script for OneHonestPeer {
 /// The same for an attacker who only runs relays, and so cannot pose as a builder: couriers and the
 /// links between builders work. No link is moved, so some nodes may be on islands.
 pub(super) struct OneHonestRelay {
-    pub(super) is_selective: bool,
+    /// One node in so many has hostile links that swallow only what is timed. The others' swallow all.
+    pub(super) selective_every: usize,
 }
 
 impl Script for OneHonestRelay {
     fn prepare(&mut self, stage: &mut Stage) {
         let (_, honest) = draw_honest_links(stage);
         let builders = stage.network.builders;
-        besiege(stage, &honest, builders, self.is_selective);
+        besiege(stage, &honest, builders, |index| index.is_multiple_of(self.selective_every));
         let joined: Vec<_> = (0..builders).map(|builder| joined_to(builder, &honest)).collect();
         let islanders = (0..honest.len()).filter(|index| joined.iter().all(|it| !it[*index]));
         stage.figures.insert("islanders", islanders.count() as f64);
@@ -85,12 +86,17 @@ fn draw_honest_links(stage: &mut Stage) -> (Vec<Vec<usize>>, Vec<usize>) {
     (dialled, honest)
 }
 
-fn besiege(stage: &mut Stage, honest: &[usize], spared_builders: usize, is_selective: bool) {
+fn besiege(
+    stage: &mut Stage,
+    honest: &[usize],
+    spared_builders: usize,
+    is_selective: impl Fn(usize) -> bool,
+) {
     for (index, &peer) in honest.iter().enumerate() {
         stage.network.world.host_mut(index).besiege(Siege::OneHonest {
             peer,
             spared_builders,
-            is_selective,
+            is_selective: is_selective(index),
         });
     }
 }
