@@ -31,6 +31,7 @@ mod junk;
 mod liar;
 mod meter;
 mod nuisances;
+pub mod oddities;
 pub mod pins;
 mod recruit;
 pub mod reorg;

@@ -24,6 +24,7 @@ mod launcher;
 mod lightning;
 mod members;
 mod network;
+mod odd_messages;
 mod operating;
 mod peers;
 mod pool;
