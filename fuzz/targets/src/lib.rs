@@ -5,6 +5,7 @@
 
 mod choices;
 mod encodings;
+mod group_log;
 mod linearizer;
 mod network;
 mod rpc;
@@ -16,7 +17,7 @@ pub use network::cost::{Cost, cost_of};
 /// Runs one input.
 pub type Target = fn(&[u8]);
 
-const TARGETS: [(&str, Target); 9] = [
+const TARGETS: [(&str, Target); 12] = [
     ("wire", encodings::message),
     ("transaction", encodings::transaction),
     ("block", encodings::block),
@@ -25,6 +26,9 @@ const TARGETS: [(&str, Target); 9] = [
     ("chain_store", stores::chain),
     ("rpc", rpc::run),
     ("network", network::run),
+    ("oddities", network::oddities::run),
+    ("watches", network::watches::run),
+    ("group_log", group_log::run),
     ("cost", |input| _ = cost_of(input, &mut || 0)),
 ];
 

@@ -106,7 +106,7 @@ impl World {
     }
 
     /// The id is odd if the call abandons a package.
-    fn send_call(&mut self, index: usize, call: Call, txids: Vec<Txid>) {
+    pub(super) fn send_call(&mut self, index: usize, call: Call, txids: Vec<Txid>) {
         self.calls_made += 1;
         let id = CallId(2 * self.calls_made + u64::from(matches!(call, Call::Abandon(_))));
         let is_payment = matches!(&call, Call::Submit(it) if !it.by_courier && it.txs.len() == 1);

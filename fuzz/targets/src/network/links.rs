@@ -115,6 +115,12 @@ impl World {
         }
     }
 
+    /// Takes the next message off some link.
+    pub(super) fn intercept(&mut self, choices: &mut Choices) -> Option<(End, Message)> {
+        let end = self.pick_link(choices, |link| !link.inbox.is_empty())?;
+        Some((end, self.links.get_mut(&end)?.inbox.pop_front()?))
+    }
+
     /// Gives a node a message of the fuzzer's, perhaps damaged, if its link is up.
     pub(super) fn inject(&mut self, end: End, message: &Message, choices: &mut Choices) {
         let mut bytes = encode(message, end.link);

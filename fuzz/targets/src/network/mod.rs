@@ -10,8 +10,10 @@ mod clients;
 pub(crate) mod cost;
 mod host;
 mod links;
+pub(crate) mod oddities;
 mod puppet;
 mod upkeep;
+pub(crate) mod watches;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -35,6 +37,11 @@ const MAX_TIMER_TURNS: usize = 5_000;
 const STEP: Duration = Duration::from_millis(900);
 
 pub(crate) fn run(input: &[u8]) {
+    play(input, World::act);
+}
+
+/// Has `act` take the choices, and then checks what the nodes hold.
+fn play(input: &[u8], act: impl Fn(&mut World, &mut Choices)) {
     let mut choices = Choices(input);
     let mut world = World::new(choices.byte());
     if !choices.flag() {
@@ -44,7 +51,7 @@ pub(crate) fn run(input: &[u8]) {
         if choices.is_spent() {
             break;
         }
-        world.act(&mut choices);
+        act(&mut world, &mut choices);
     }
     for host in &world.hosts {
         host.store.set_full(false);

@@ -90,7 +90,7 @@ impl World {
         }
     }
 
-    fn answer_to(&mut self, said: Message, choices: &mut Choices) -> Option<Message> {
+    pub(super) fn answer_to(&mut self, said: Message, choices: &mut Choices) -> Option<Message> {
         Some(match said {
             Message::Peer(PeerMessage::Hello(theirs)) => hello(theirs.purpose, false),
             Message::Peer(PeerMessage::Ping(nonce)) => PeerMessage::Pong(nonce).into(),

@@ -114,7 +114,7 @@ impl World {
         Arc::new(heartbeat)
     }
 
-    fn puppets_key(&self) -> BuilderKey {
+    pub(super) fn puppets_key(&self) -> BuilderKey {
         let params = self.hosts[0].node.chain().params();
         BuilderKey::new(&secret(PUPPET_BUILDER), params).expect("a builder")
     }
