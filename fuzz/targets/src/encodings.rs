@@ -13,6 +13,11 @@ use ferro_wire::Message;
 use crate::choices::Choices;
 use crate::wallet::Wallet;
 
+static KEY: LazyLock<BuilderKey> = LazyLock::new(|| {
+    let builders = [BuilderKey::public_key(&[1; 32])].into();
+    BuilderKey::new(&[1; 32], &ChainParams { builders, ..ChainParams::default() }).unwrap()
+});
+
 /// A message has one plain encoding, and its compact one says the same.
 pub(crate) fn message(bytes: &[u8]) {
     let Ok(message) = Message::decode(bytes) else { return };
@@ -54,15 +59,8 @@ pub(crate) fn transaction(bytes: &[u8]) {
 
 /// A real block, damaged. What still decodes must be what its header commits to.
 pub(crate) fn block(input: &[u8]) {
-    static KEY: LazyLock<BuilderKey> = LazyLock::new(|| {
-        let builders = [BuilderKey::public_key(&[1; 32])].into();
-        BuilderKey::new(&[1; 32], &ChainParams { builders, ..ChainParams::default() }).unwrap()
-    });
     let (mut choices, mut wallet) = (Choices(input), Wallet::default());
-    let txs = choices.list(8, |choices| wallet.package(choices)).concat();
-    let (parent, payout) = (MemoryView::new().tip(), Script::faucet());
-    let draft = Draft { parent, unix_ms: 0, txs, fee_sat: 0, payout, extra_nonce: 0 };
-    let Ok(block) = draft.assemble(&KEY) else { return };
+    let Some(block) = drawn_block(&mut wallet, &mut choices) else { return };
     let mut damaged = |mut bytes: Vec<u8>| {
         for _ in 0..choices.below(4) {
             let at = choices.below(bytes.len());
@@ -83,4 +81,12 @@ pub(crate) fn block(input: &[u8]) {
         assert_eq!((ours.hash(), ours.weight()), (theirs.block_hash(), theirs.weight().to_wu()));
         assert_eq!(Outline::decode(&ours.outline().encode()).as_ref(), Ok(&**ours.outline()));
     }
+}
+
+/// A signed block of the wallet's transactions, which need not be valid.
+pub(crate) fn drawn_block(wallet: &mut Wallet, choices: &mut Choices) -> Option<Block> {
+    let txs = choices.list(8, |choices| wallet.package(choices)).concat();
+    let (parent, payout) = (MemoryView::new().tip(), Script::faucet());
+    let draft = Draft { parent, unix_ms: 0, txs, fee_sat: 0, payout, extra_nonce: 0 };
+    draft.assemble(&KEY).ok()
 }

@@ -9,6 +9,7 @@ mod group_log;
 mod linearizer;
 mod network;
 mod rpc;
+mod snapshot;
 mod stores;
 mod wallet;
 
@@ -17,13 +18,14 @@ pub use network::cost::{Cost, cost_of};
 /// Runs one input.
 pub type Target = fn(&[u8]);
 
-const TARGETS: [(&str, Target); 12] = [
+const TARGETS: [(&str, Target); 13] = [
     ("wire", encodings::message),
     ("transaction", encodings::transaction),
     ("block", encodings::block),
     ("linearizer", linearizer::run),
     ("saved_store", stores::saved),
     ("chain_store", stores::chain),
+    ("snapshot", snapshot::run),
     ("rpc", rpc::run),
     ("network", network::run),
     ("oddities", network::oddities::run),
