@@ -76,9 +76,10 @@ fn no_odd_message_stops_a_relay_or_a_builder() {
     let messages = &messages;
     let as_peer = [builder, relay].map(|index| async move {
         let tolerated = door(index, Way::Dials(Purpose::Gossip)).try_all(messages).await;
-        // A node is slow to dial, and to shake hands with those who never greet it. So these get fewer.
+        // A node is slow to dial, and waits for a greeting. So these get fewer.
         door(index, Way::IsDialled).try_together(&tolerated).await;
-        door(index, Way::NeverGreets).try_each(&messages[..MESSAGES_PER_BATCH]).await;
+        let ungreeted = messages.chunks(2).take(2 * LINKS_AT_ONCE);
+        join_all(ungreeted.map(|pair| door(index, Way::NeverGreets).try_each(pair))).await;
     });
     let as_sender = [Purpose::Courier, Purpose::Rescue]
         .map(|purpose| door(builder, Way::Dials(purpose)).try_all(messages));
