@@ -33,8 +33,11 @@ pub(crate) fn run(input: &[u8]) {
         choices.damage(&mut piece, at);
     }
     layer.lists = vec![put(&put(&piece))];
-    _ = SnapshotCoins { store, snapshot, read_bytes: Arc::default() }.visit(&mut |group| {
-        assert_eq!(group.outputs.len(), group.place.map_or(0, |_| group.vouts().count()));
-        Ok(())
-    });
+    _ = SnapshotCoins { store, snapshot, read_bytes: Arc::default() }.visit(
+        choices.byte() / 2..=u8::MAX,
+        &mut |group| {
+            assert_eq!(group.outputs.len(), group.place.map_or(0, |_| group.vouts().count()));
+            Ok(())
+        },
+    );
 }
