@@ -149,9 +149,12 @@ impl Door<'_> {
         tolerated
     }
 
-    /// Sends them in the opposite order, and without waiting.
+    /// Sends the short ones in the opposite order, and without waiting. Long ones would have the link paused.
     async fn try_together(self, messages: &[&Message]) {
-        for batch in messages.chunks(MESSAGES_PER_BATCH) {
+        let short = Vec::from_iter(
+            messages.iter().copied().filter(|message| message.encoded_len() < 4_096),
+        );
+        for batch in short.chunks(MESSAGES_PER_BATCH) {
             self.open().await.is_tolerated(batch.iter().rev().copied()).await;
         }
     }
