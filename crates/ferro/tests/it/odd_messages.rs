@@ -196,6 +196,10 @@ impl Door<'_> {
             let address = stranger.transport.listen((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
             let call = json!([Contact { id: identity.id(), address }.to_string(), "onetry"]);
             self.node.client.call::<Value>("addnode", call).await.ok()?;
+            let Event::Incoming(incoming) = stranger.transport.next_event().await else {
+                return None;
+            };
+            stranger.transport.accept(Stranger::LINK, incoming);
         } else {
             stranger.transport.dial(Stranger::LINK, self.contact);
         }
@@ -243,10 +247,9 @@ impl Stranger {
             self.transport.flush();
             match self.transport.next_event().await {
                 event if is_awaited(&event) => return Some(()),
-                Event::Incoming(incoming) => self.transport.accept(Self::LINK, incoming),
                 Event::Down { .. } => return None,
                 Event::Malformed { error, .. } => panic!("the node sent no message: {error}"),
-                Event::Up { .. } | Event::Message { .. } => {}
+                Event::Incoming(_) | Event::Up { .. } | Event::Message { .. } => {}
             }
         }
     }
