@@ -165,7 +165,7 @@ impl Downloads {
             if let Some(bytes) = window.invite(is_welcome && is_hurried) {
                 cx.outbox.send(link, GossipMessage::Invite(bytes));
             }
-            if window.is_abandoned(now) {
+            if window.is_abandoned() {
                 cx.outbox.close(link, CloseReason::Unwanted("does not answer requests"));
             }
             std::mem::take(has_shed)

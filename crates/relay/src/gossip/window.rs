@@ -32,7 +32,7 @@ const QUEUEING: Duration = Duration::from_millis(150);
 const JUDGING: Duration = Duration::from_millis(80);
 /// A peer that owes an answer and says nothing for this long is late. It covers the world's longest round trip.
 const PATIENCE: Duration = Duration::from_millis(650);
-/// A late peer that owes an answer for this long will never be asked again, so its link is useless.
+/// One that says nothing for this long will never be asked again, so its link is useless.
 const ABANDON: Duration = Duration::from_secs(30);
 /// Each lateness takes this long to be forgotten, and two at a time are forgiven.
 const STRIKE: Duration = Duration::from_secs(10);
@@ -119,8 +119,8 @@ impl Window {
         !self.is_late() && self.strikes_end - now <= 2 * STRIKE
     }
 
-    pub(super) fn is_abandoned(&self, now: Moment) -> bool {
-        self.is_late() && self.owed.front().is_some_and(|oldest| now - oldest.since > ABANDON)
+    pub(super) fn is_abandoned(&self) -> bool {
+        self.silence > ABANDON
     }
 
     pub(super) fn record(&self, now: Moment) -> Record {
