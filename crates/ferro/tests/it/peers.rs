@@ -13,6 +13,20 @@ pub fn contacts(network: &Network) -> Vec<Contact> {
     Directory::new(network.dir()).unwrap().contacts().unwrap()
 }
 
+/// Wipes a builder and its relay, so that neither will dial by itself.
+fn stop_and_part(network: &Network) -> anyhow::Result<()> {
+    // A builder that is slow to start would call the relay, which is the bootstrap node.
+    let (file, relay) = (network.dir().join("network.toml"), contacts(network)[1].address);
+    fs::write(&file, fs::read_to_string(&file)?.replace(&relay.to_string(), "127.0.0.1:1"))?;
+    for node in network.iter() {
+        let file = network.dir().join(&node.entry.name).join("node.toml");
+        fs::write(&file, fs::read_to_string(&file)?.replace("outbound = 8", "outbound = 0"))?;
+        node.kill();
+        node.wipe();
+    }
+    Ok(())
+}
+
 fn links(node: &Node) -> Vec<String> {
     let links = node.call("getpeerinfo", json!([]));
     let gossip = links.as_array().unwrap().iter().filter(|link| link["purpose"] == "gossip");
@@ -70,12 +84,7 @@ fn an_added_name_leads_the_courier_to_a_builder_that_has_left_its_published_addr
 fn an_added_address_is_dialled_though_a_file_gives_its_node_a_name() -> anyhow::Result<()> {
     let network = Network::start("--nodes 2 --builders 1");
     let (relay, Contact { id, address }) = (&network[1], contacts(&network)[0]);
-    for node in network.iter() {
-        let file = network.dir().join(&node.entry.name).join("node.toml");
-        fs::write(&file, fs::read_to_string(&file)?.replace("outbound = 8", "outbound = 0"))?;
-        node.kill();
-        node.wipe();
-    }
+    stop_and_part(&network)?;
     let file = network.dir().join("network.toml");
     fs::write(&file, fs::read_to_string(&file)?.replace(&address.to_string(), "localhost:1"))?;
     network.iter().for_each(Node::spawn);
@@ -90,13 +99,7 @@ fn an_added_address_is_dialled_though_a_file_gives_its_node_a_name() -> anyhow::
 fn an_added_node_is_kept_linked_until_it_is_removed() -> anyhow::Result<()> {
     let network = Network::start("--nodes 2 --builders 1");
     let (builder, relay) = (&network[0], &network[1]);
-    // Neither dials by itself any more.
-    for node in network.iter() {
-        let file = network.dir().join(&node.entry.name).join("node.toml");
-        fs::write(&file, fs::read_to_string(&file)?.replace("outbound = 8", "outbound = 0"))?;
-        node.kill();
-        node.wipe();
-    }
+    stop_and_part(&network)?;
     network.iter().for_each(Node::spawn);
     network.until_all("the restart", |node| node.try_call("uptime", json!([])).is_ok());
     assert!(links(relay).is_empty());
