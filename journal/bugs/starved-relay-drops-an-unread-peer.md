@@ -26,4 +26,4 @@ The share is of the node's CPU, but the seven seconds after which a link counts 
 
 The test is a model of the schedule, with the share of a core that was measured. The 5 ms that it gives an attacker's turn is assumed.
 
-No fix was tried. One would serve any link that has waited a second, but that gives free identities more of a starved node's time.
+Gossip's own limit for unanswered requests now stretches with the node's lateness. For silence, no fix was tried. One would serve any link that has waited a second, but that gives free identities more of a starved node's time.
