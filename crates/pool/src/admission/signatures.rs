@@ -9,32 +9,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
-use ferro_chain::hashing::KeyedHasher;
-use ferro_chain::{ChainView, Coin, Generations, OutPoint, SpendError, Tx, Txid, Verifier, Wtxid};
+use ferro_chain::{ChainView, Coin, OutPoint, SpendError, Tx, Txid, Verifier, Wtxid};
 use ferro_linearize::TxSet;
 use smallvec::SmallVec;
 
 use super::inputs::Resolved;
 use super::package::Package;
+use super::signature_cache::Answer;
 use super::verdict::PendingVerdict;
 use super::work::{BYTES_PER_HASH_OP, CHEAP_WITNESS_OPS, COIN_OPS, OUTPUT_OPS, TX_OPS};
 use crate::{Pool, Reason, Refusal, policy};
 
-/// The answers in one of the cache's two generations. It bounds what a flood of forgeries can
-/// take to about 2 MiB. An answer that is pushed out is only worked out again.
-const GENERATION_ANSWERS: usize = 16_384;
-
-type Answer = Result<(), SpendError>;
 /// A transaction, and the coins that it spends.
 type Spend = (Tx, SmallVec<[Coin; 2]>);
-
-/// The pool's only access to the verifier. It checks cheap signatures itself, and for costly ones
-/// only looks up earlier answers.
-pub(crate) struct SignatureCache {
-    pub(super) verifier: Arc<dyn Verifier>,
-    hasher: KeyedHasher,
-    answers: Generations<Wtxid, Answer, GENERATION_ANSWERS>,
-}
 
 /// Signatures to verify, on any thread.
 pub struct SignatureCheck {
@@ -51,16 +38,6 @@ pub struct Verified {
     signatures: usize,
     /// The answers are for the first of its spends. It is freed by the thread that made it, which costs far less.
     pub(super) check: SignatureCheck,
-}
-
-impl SignatureCache {
-    pub fn new(verifier: Arc<dyn Verifier>, seed: u64) -> Self {
-        Self { verifier, hasher: KeyedHasher::new(seed), answers: Generations::default() }
-    }
-
-    fn get(&self, tx: &Tx) -> Option<Answer> {
-        self.answers.get(&tx.wtxid()).copied()
-    }
 }
 
 impl SignatureCheck {
