@@ -111,7 +111,8 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [What a block costs](block-cost.md) | It was mostly waiting for memory. Writing at a pace would save 20 ms, so we do not. |
 | [Judging once](judge-once.md) | A verdict waits for its signatures, and a block takes the word of a pool on its parent. Both gained less than their goals. |
 | [Writing a block once](block-bytes.md) | Its outputs are only in the ledger, and a young coin is found with one read of the disk. |
-| [Crowded blocks](crowded-blocks.md) | Long transactions are stored with their ids, saving gives way to validating, and a starved node asks for a block only once. |
+| [Crowded blocks](crowded-blocks.md) | Long transactions are stored with their ids, and saving gives way to validating. |
+| [Previews](previews.md) | Signed short ids and checked pages travel ahead of a block, and builders are served first. The goals for a crowded host, CPU and memory are missed. |
 | [Few blocks](few-blocks.md) | A relay may bound its blocks in bytes. Snapshots have replaced its starting over. |
 | [Snapshots](snapshots.md) | Builders sign the coins, as layers that grow by a block at a time. That one thing starts a new node, mends a damaged one, and carries a chain across pruned relays. |
 | [Six blocks undone](deep-reorganizations.md) | A relay holds its price for wallets, takes back only the best, and never decodes all the blocks at once. |

@@ -39,5 +39,5 @@ the next 144 blocks. Strangers that show another such branch and serve nothing c
 
 ## Left to try
 
-A builder could [plead](two-pruned-relays-carry-no-branch.md) for the pruned blocks. This was not built. A branch is read oldest first, and from its start after a restart, so new payments would wait for all
-its old blocks unless the gaps were tracked too. Each relay on the way would hold up to 256 MiB.
+A node could dial a builder of the other side for the pruned blocks. This was not built. A branch is read oldest first, and from its start after a restart, so new payments would wait for all
+its old blocks unless the gaps were tracked too. A relay that keeps a snapshot now prunes such blocks only if they exceed 256 MiB.

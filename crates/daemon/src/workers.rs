@@ -52,7 +52,7 @@ impl Workers {
         let runtime = match urgency {
             Urgency::Urgent => &self.urgent,
             Urgency::Short => &self.short,
-            Urgency::Overdue => &self.overdue,
+            Urgency::NextBlock | Urgency::Overdue => &self.overdue,
             Urgency::Usual => &self.main,
             Urgency::Background => &self.background,
             Urgency::Upkeep => &self.upkeep,

@@ -238,6 +238,8 @@ pub enum Urgency {
     Urgent,
     /// Gossip does, so it must not queue behind long jobs.
     Short,
+    /// The only block that the node lacks does. That is little work, which would take many times as long if it gave way.
+    NextBlock,
     /// A tip that is already late does, so it must not give way to the main loop or to other programs.
     Overdue,
     /// A tip, a peer or a client does.
