@@ -10,7 +10,7 @@ Passwords and ladders' unshown rungs crossed the network in the clear. The docum
 |---|---|---|
 | Who proves itself? | The server by its certificate, and the client by its password. | Clients' certificates. Roles already hang on passwords, and Bitcoin's client libraries have nothing else. |
 | One port, or two? | One, which answers clear text with a 400 that says to use `https://`. | Clear text from loopback on the same port, which would spare local commands a certificate. Any proxy on that machine would then open it to all. |
-| How does `--config` trust its server? | It takes exactly the certificate that the file names. | By authority and name. The file knows neither, and the command dials 127.0.0.1. The cost is that it fails while a renewal is refused. `--url` and `--ca` work then. |
+| How does `--config` trust its server? | It takes the certificate that the file names. | By authority and name. The file knows neither, and the command dials 127.0.0.1. The cost is that it needs `--ca` while a renewal is refused. Without that it says what is wrong with the files. |
 | When is a renewal noticed? | A thread reads the files four times a second, and acts once two readings agree. | SIGHUP, which needs a hook in every renewing tool. The files' times, which `cp -p` and swapped links keep. A read at each handshake, which lets a hung disk stop all clients. |
 | What is a wrong renewal? | One that does not parse, has another key, is outside its dates, or drops a name. | Refusing only one that shares no name. Two machines' certificates often share `localhost`. |
 | An expired certificate at a start | The server starts, and warns. | Refusing it would stop the node's ladders from climbing. |

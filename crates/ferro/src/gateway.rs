@@ -66,11 +66,9 @@ fn check(config: &Config, is_offline: bool) -> anyhow::Result<ExitCode> {
             code = ExitCode::FAILURE;
         };
         match role {
-            Ok(Some(Role::Operator)) => println!("{rpc}: ok"),
-            Ok(Some(_)) => println!("{rpc}: ok for wallets. Backups would need its `rpc.auth`"),
-            Ok(None) => fail(
-                "this password's role cannot save packages: give its `rpc.wallet_auth` or `rpc.auth`",
-            ),
+            Ok(Ok(Role::Operator)) => println!("{rpc}: ok"),
+            Ok(Ok(_)) => println!("{rpc}: ok for wallets. Backups would need its `rpc.auth`"),
+            Ok(Err(problem)) => fail(problem),
             Err(error) if error.node_is_down() || error == CallError::TimedOut => {
                 eprintln!("warning: {rpc} was not checked: {error}");
             }
@@ -80,14 +78,20 @@ fn check(config: &Config, is_offline: bool) -> anyhow::Result<ExitCode> {
     Ok(code)
 }
 
-/// The role that the node gives the gateway, if that is enough for one.
-async fn best_role(node: &NodeAddress, trust: &Trust) -> Result<Option<Role>, CallError> {
+/// The role that the node gives the gateway, or why it is of no use.
+async fn best_role(
+    node: &NodeAddress,
+    trust: &Trust,
+) -> Result<Result<Role, &'static str>, CallError> {
     let client = node.client(trust)?.with_timeout(CHECK_PATIENCE);
     for role in [Role::Operator, Role::Wallet] {
-        match client.clone().with_role(role).call::<u64>("uptime", ()).await {
+        match client.clone().with_role(role).routed_batch(None, [("uptime", ())]).await {
+            Ok(replies) if replies.committed.is_none() => {
+                return Ok(Err("this is no node, and may be a gateway"));
+            }
             Err(CallError::Http(status, _)) if status == 403 => {}
-            outcome => return outcome.map(|_| Some(role)),
+            outcome => return outcome.map(|_| Ok(role)),
         }
     }
-    Ok(None)
+    Ok(Err("this password's role cannot save packages: give its `rpc.wallet_auth` or `rpc.auth`"))
 }

@@ -13,6 +13,8 @@ use crate::rpc::{RETRY, is_not_running, print};
 use crate::target::{Credentials, Target};
 
 const PATIENCE: Duration = Duration::from_secs(15);
+/// The same for the screen that follows a wait in vain.
+const LAST_LOOK: Duration = Duration::from_secs(2);
 /// A guess beyond this says only that the blocks are nearly empty.
 const MANY_DAYS: u64 = 3_650;
 
@@ -36,21 +38,21 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         {
             return outcome;
         }
-        ask(&args.target).await
+        ask(&args.target, if args.wait > Some(0) { LAST_LOOK } else { PATIENCE }).await
     })?;
     print(&if args.json { serde_json::to_string_pretty(&status)? } else { screen(&url, &status) })?;
     Ok(if status.status == "ok" { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-async fn ask(target: &Target) -> anyhow::Result<(String, Status)> {
+async fn ask(target: &Target, patience: Duration) -> anyhow::Result<(String, Status)> {
     let server = target.resolve()?;
-    let status = server.client()?.with_timeout(PATIENCE).call("getstatus", ()).await;
+    let status = server.client()?.with_timeout(patience).call("getstatus", ()).await;
     Ok((server.url.clone(), status.context(server.url)?))
 }
 
 async fn until_ok(target: &Target) -> anyhow::Result<(String, Status)> {
     let ask_for_ok = || async {
-        let (url, status) = ask(target).await?;
+        let (url, status) = ask(target, PATIENCE).await?;
         let progress = status.node.as_ref().and_then(|node| node.catching_up.as_ref());
         ensure!(
             status.status == "ok",
@@ -159,7 +161,10 @@ fn standing(member: &MemberStatus) -> String {
         MemberState::Down => "down",
     };
     let mut words = vec![state.to_owned()];
-    let behind = member.behind.filter(|_| member.state != MemberState::Leader);
+    let behind = member.behind.filter(|behind| match member.state {
+        MemberState::CatchingUp => *behind > 0,
+        state => state == MemberState::Follower,
+    });
     words.extend(behind.map(|behind| match behind {
         0 => "up to date".into(),
         _ => format!("{} behind", counted(behind, "change")),

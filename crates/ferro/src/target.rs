@@ -61,12 +61,7 @@ impl Target {
             (.., Some(auth)) => (RpcSection::default(), Credentials::Given(auth.clone())),
             _ => bail!("give a network with --dir, or a node with --config, --cookie or --auth"),
         };
-        let trust = match (&self.ca, &port.tls) {
-            (None, Some(tls)) => Trust::only(&tls.certificate)?,
-            // The address in its file need not be one that the certificate names.
-            (_, Some(tls)) if self.url.is_none() => Trust::only(&tls.certificate)?,
-            (ca, _) => Trust::authorities(ca.as_deref())?,
-        };
+        let trust = port.tls.iter().fold(Trust::authorities(self.ca.as_deref())?, Trust::with_own);
         let mut url = self.url.clone().unwrap_or_else(|| own_address(port.listen).to_string());
         if !url.contains("://") {
             let has_tls = port.tls.is_some() || self.ca.is_some() && self.config.is_none();

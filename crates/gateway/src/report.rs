@@ -78,6 +78,14 @@ fn diagnose(gateway: &Gateway, view: &View) -> (&'static str, Vec<String>) {
     let (group, members) = (&gateway.group, view.all.iter().enumerate());
     let mut warnings =
         Vec::from_iter(members.flat_map(|(at, member)| troubles(group.url(at), member)));
+    warnings.extend(view.all.iter().enumerate().filter_map(|(at, member)| {
+        let first = view.place_of(&member.info.as_ref()?.node_id).filter(|first| *first != at)?;
+        Some(format!(
+            "{} and {} have the same node.key: give each its own",
+            group.url(first),
+            group.url(at)
+        ))
+    }));
     warnings.extend(risks(group, view));
     warnings.extend(gateway.certificate.iter().flat_map(Certificate::warnings));
     warnings.extend(gateway.trust.warning());

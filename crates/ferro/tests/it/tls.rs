@@ -116,6 +116,9 @@ fn a_wrong_renewal_keeps_the_old_certificate_and_a_right_one_needs_no_restart() 
         until(complaint, || {
             call(&network, "status --wait 120 --ca ca.pem").unwrap().contains(complaint)
         });
+        let own =
+            ferro(dir, &format!("status --config {}", network[0].entry.command[3])).unwrap_err();
+        assert!(own.contains(complaint), "{own}");
         until("the log", || read("log").contains(complaint));
     }
 

@@ -78,16 +78,8 @@ impl Renewable for Identity {
         let claims =
             claims.ok_or_else(|| files[0].error("a certificate in it is damaged"))?.remove(0);
         // A start takes one that has lapsed: a node must look after its packages even if no client can call.
-        if let Some(old) = old.map(|old| &old.claims) {
-            if let Some(lapse) = claims.lapse() {
-                return Err(files[0].error(lapse));
-            }
-            if let Some(name) =
-                old.names.difference(&claims.names).next().filter(|_| old.lapse().is_none())
-            {
-                return Err(files[0]
-                    .error(format!("it lacks the name {name:?}, which only a restart gives up")));
-            }
+        if let Some(objection) = old.and_then(|old| claims.objection(&old.claims)) {
+            return Err(files[0].error(objection));
         }
         let config = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()

@@ -83,6 +83,14 @@ impl Claims {
         Some(Self { validity: parsed.validity().clone(), names: names.collect() })
     }
 
+    /// Why it must not take the place of `old` in a running server.
+    pub fn objection(&self, old: &Self) -> Option<String> {
+        self.lapse().or_else(|| {
+            let name = old.names.difference(&self.names).next().filter(|_| old.lapse().is_none())?;
+            Some(format!("it lacks the name {name:?}, which the old one has (if you mean that, restart the server)"))
+        })
+    }
+
     /// Why clients refuse it at present, if its dates are the reason.
     pub fn lapse(&self) -> Option<String> {
         let (Validity { not_before, not_after }, now) = (&self.validity, ASN1Time::now());

@@ -20,6 +20,7 @@ use tokio_rustls::rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
 };
 
+use super::certificate::CertificateFiles;
 use super::pem::{Claims, PemFile};
 use super::provider;
 use super::renewal::{Renewable, Renewed};
@@ -34,14 +35,15 @@ const NOT_ITS_OWN: Error =
 
 /// Which certificates a client takes. By default, those that the system's authorities have signed.
 #[derive(Clone, Default)]
-pub struct Trust(Anchor);
+pub struct Trust {
+    file: Option<Arc<Renewed<Authorities>>>,
+    own: Option<Arc<Own>>,
+}
 
-#[derive(Clone, Default)]
-enum Anchor {
-    #[default]
-    System,
-    File(Arc<Renewed<Authorities>>),
-    Own(CertificateDer<'static>),
+/// What a server's own files hold.
+struct Own {
+    certificate: Option<CertificateDer<'static>>,
+    fault: Option<ConfigError>,
 }
 
 struct Authorities {
@@ -53,18 +55,22 @@ impl Trust {
     /// The certificates in the file at `path`, and those that they have signed. Without a file, the default.
     pub fn authorities(path: Option<&Path>) -> Result<Self, ConfigError> {
         let file = path.map(|path| Renewed::load(vec![path.to_owned()])).transpose()?;
-        Ok(Self(file.map_or(Anchor::System, Anchor::File)))
+        Ok(Self { file, own: None })
     }
 
-    /// Only the certificate in a server's own file, whatever its names and dates. That is for commands on the
+    /// Also the certificate in a server's own files, whatever its names and dates. That is for commands on the
     /// server's machine, which do not call it by its name.
-    pub fn only(path: &Path) -> Result<Self, ConfigError> {
-        Ok(Self(Anchor::Own(PemFile::read(path)?.certificates()?.remove(0))))
+    pub fn with_own(self, files: &CertificateFiles) -> Self {
+        let read = |()| Ok(PemFile::read(&files.certificate)?.certificates()?.remove(0));
+        // A reader of the settings may have no right to the key.
+        let is_sound = if PemFile::read(&files.key).is_ok() { files.check() } else { Ok(()) };
+        let own = Own { certificate: read(()).ok(), fault: is_sound.and_then(read).err() };
+        Self { own: Some(Arc::new(own)), ..self }
     }
 
     /// What the operator must see to.
     pub fn warning(&self) -> Option<String> {
-        if let Anchor::File(file) = &self.0 { file.warning() } else { None }
+        self.file.as_ref()?.warning()
     }
 
     pub(crate) fn client_config(&self) -> ClientConfig {
@@ -89,11 +95,11 @@ impl ServerCertVerifier for Trust {
         _: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        match &self.0 {
-            Anchor::System => SYSTEM.verify(shown, chain, name, now)?,
-            Anchor::File(file) => file.get().verify(shown, chain, name, now)?,
-            Anchor::Own(own) if own == shown => {}
-            Anchor::Own(_) => return Err(NOT_ITS_OWN),
+        if self.own.as_ref().is_none_or(|own| own.certificate.as_ref() != Some(shown)) {
+            let file = self.file.as_ref().map(|file| file.get());
+            let verdict =
+                file.as_deref().unwrap_or_else(|| &SYSTEM).verify(shown, chain, name, now);
+            verdict.map_err(|error| self.own.as_ref().map_or(error, |own| own.mismatch(shown)))?;
         }
         Ok(ServerCertVerified::assertion())
     }
@@ -124,6 +130,16 @@ impl ServerCertVerifier for Trust {
 impl fmt::Debug for Trust {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.debug_tuple("Trust").finish_non_exhaustive()
+    }
+}
+
+impl Own {
+    /// Why the server has `shown` another certificate.
+    fn mismatch(&self, shown: &CertificateDer<'_>) -> Error {
+        let objection = || Claims::of(self.certificate.as_ref()?)?.objection(&Claims::of(shown)?);
+        self.fault.as_ref().map(ToString::to_string).or_else(objection).map_or(NOT_ITS_OWN, |why| {
+            Error::General(format!("the server keeps its old certificate, since the new one is wrong: {why}. Mend that, or add --ca"))
+        })
     }
 }
 
@@ -178,15 +194,21 @@ pub(crate) fn explain(error: &Error) -> String {
     use CertificateError::{BadSignature, NotValidForNameContext, Other, UnknownIssuer};
     match error {
         _ if is_awaiting_renewal(error) => {
-            "the server's certificate is not the one in its file. If it has refused a renewal, its log says why".into()
+            "the server's certificate is not the one that these settings name".into()
         }
         Error::InvalidCertificate(why @ (UnknownIssuer | BadSignature | Other(_))) => {
-            format!("no trusted authority has signed the server's certificate ({why}): name the right one with --ca, or `ca` in the settings")
+            format!(
+                "no trusted authority has signed the server's certificate ({why}): name the right one with --ca, or `ca` in the settings"
+            )
         }
         Error::InvalidCertificate(why @ NotValidForNameContext { .. }) => {
-            format!("{why}. Call the server by a name in its subjectAltName")
+            format!(
+                "{why}. Call the server by a name in its subjectAltName, or give it the right certificate"
+            )
         }
-        Error::InvalidMessage(_) => "the server does not speak TLS: give it a certificate, or use http://".into(),
+        Error::InvalidMessage(_) => {
+            "the server does not speak TLS: give it a certificate, or use http://".into()
+        }
         Error::General(words) => words.clone(),
         _ => error.to_string(),
     }
