@@ -121,7 +121,7 @@ pub struct Status {
 pub struct Figures {
     /// Its key.
     pub id: String,
-    /// While it is not ready: what it waits for, how far it has come, and the time left.
+    /// While it is not ready, or fetches old blocks: what it waits for, how far it has come, and the time left.
     pub catching_up: Option<String>,
     /// Its tip.
     pub tip: Tip,

@@ -24,6 +24,15 @@ impl SubjectIndex {
         Self { hasher: KeyedHasher::new(seed), table: OrderedTable::default() }
     }
 
+    /// The same with room for `count` words. Growing to millions would leave freed memory that nothing uses again.
+    pub(super) fn with_capacity(seed: u64, count: usize) -> Self {
+        Self { table: OrderedTable::with_capacity(count), ..Self::new(seed) }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.table.len()
+    }
+
     pub(super) fn insert(&mut self, subjects: impl Iterator<Item = Subject>, slot: u32) {
         self.words(subjects, slot).into_iter().for_each(|word| self.table.insert(word));
     }
@@ -57,7 +66,8 @@ impl SubjectIndex {
     pub(super) fn find_places(&self, subjects: impl Iterator<Item = Subject>) -> Vec<(usize, u32)> {
         let (mut tags, mut found) = (Vec::new(), Vec::new());
         subjects.for_each(|subject| tags.push(self.tag(subject)));
-        for (place, tag) in prefetch::ahead(&tags, |tag| self.table.prefetch(*tag)).enumerate() {
+        for (place, tag) in prefetch::ahead(&tags, |tag| self.table.prefetch_run(*tag)).enumerate()
+        {
             found.extend(self.filed_under(*tag).map(|slot| (place, slot)));
         }
         found

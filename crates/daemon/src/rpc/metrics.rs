@@ -68,7 +68,8 @@ impl Submissions {
 }
 
 pub(super) async fn scrape(State(backend): State<Backend>) -> Response {
-    let snapshot = backend.node.inspect(|node, gauges| {
+    let keeps_snapshot = backend.keeps_snapshot;
+    let snapshot = backend.node.inspect(move |node, gauges| {
         let mut page = Page::default();
         pool(&mut page, node);
         chain_and_saved(&mut page, node);
@@ -76,7 +77,7 @@ pub(super) async fn scrape(State(backend): State<Backend>) -> Response {
         peers(&mut page, node, gauges);
         main_loop(&mut page, gauges);
         group(&mut page, node);
-        (page, DiskUse::of(node))
+        (page, DiskUse::of(node, keeps_snapshot))
     });
     let Ok((mut page, disk_use)) = snapshot.await else {
         return StatusCode::SERVICE_UNAVAILABLE.into_response();

@@ -75,6 +75,7 @@ struct Shared {
     node: NodeHandle,
     identity: NodeIdentity,
     file: NodeFile,
+    keeps_snapshot: bool,
     certificate: Option<Certificate>,
     events: EventLog,
     hosts: Arc<Hosts>,
@@ -114,10 +115,13 @@ impl Server {
         // A builder's requests may hold a block. A vbyte is at most four bytes, and a byte is two hex digits.
         let block_digits =
             if config.is_builder() { 8 * config.network.block_vbytes as usize } else { 0 };
+        let chain = &config.node.chain;
+        let is_pruning = chain.keep_blocks.is_some() || chain.keep_bytes.is_some();
         let stopping = CancellationToken::new();
         let backend = Backend(Arc::new(Shared {
             node,
             identity,
+            keeps_snapshot: config.is_builder() || is_pruning && chain.keep_snapshot != Some(false),
             file: config.node.clone(),
             certificate: certificate.clone(),
             events,

@@ -17,6 +17,8 @@ use crate::config::NodeAddress;
 const RECENT_BLOCKS: u32 = 144;
 /// What a transaction leaves in the coins and their index: 16 MB for a full block. See `journal/status.md`.
 const COINS_BYTES_PER_TX: u64 = 90;
+/// The same in a snapshot: 13 MB.
+const SNAPSHOT_BYTES_PER_TX: u64 = 72;
 const DAY_S: u64 = 86_400;
 
 pub(super) async fn read(backend: &Backend) -> Result<Status, Stopped> {
@@ -27,7 +29,7 @@ pub(super) async fn read(backend: &Backend) -> Result<Status, Stopped> {
         let (tip, freshness) = (tip(node), node.freshness());
         let figures = Figures {
             id: id.to_string(),
-            catching_up: reason,
+            catching_up: reason.or_else(|| node.progress().map(|progress| progress.to_string())),
             tip,
             tip_age_s: (tip.height > 0).then(|| node.tip_age().as_secs()),
             builders: freshness.builders,
@@ -46,7 +48,7 @@ pub(super) async fn read(backend: &Backend) -> Result<Status, Stopped> {
                 .map(|listed| member(listed, listed.id == id, &group))
                 .collect()
         });
-        (status, warnings, members, figures, DiskUse::of(node))
+        (status, warnings, members, figures, DiskUse::of(node, shared.keeps_snapshot))
     };
     let (status, warnings, members, figures, disk_use) = backend.node.read(read).await?;
     let node = Some(Figures { disk: disk_use.on(&backend.file.datadir), ..figures });
@@ -100,13 +102,14 @@ pub(super) struct DiskUse {
 impl DiskUse {
     /// It goes by the blocks, and not by the directory's size over time, so it is right just after a start, and
     /// neither catching up nor a compaction sways it.
-    pub fn of(node: &Node) -> Self {
+    pub fn of(node: &Node, keeps_snapshot: bool) -> Self {
         let (chain, tree) = (node.chain(), node.chain().tree());
         let (mut block, mut added) = (&tree[chain.tip_id()], 0);
+        let bytes_per_tx = COINS_BYTES_PER_TX + u64::from(keeps_snapshot) * SNAPSHOT_BYTES_PER_TX;
         let count = block.height().min(RECENT_BLOCKS);
         for _ in 0..count {
             let body = if chain.is_pruning() { 0 } else { block.size() };
-            added += u64::from(body) + COINS_BYTES_PER_TX * u64::from(block.tx_count());
+            added += u64::from(body) + bytes_per_tx * u64::from(block.tx_count());
             block = &tree[block.parent()];
         }
         // Blocks that come on request are taken to come once a minute.

@@ -32,6 +32,8 @@ struct Line {
 struct Batch {
     records: Vec<String>,
     digits: usize,
+    /// Whether some are not armed. Those may need an ancestor that comes before them, and the best should be first.
+    is_ordered: bool,
     outcomes: BTreeMap<String, usize>,
     failures: Failures,
 }
@@ -108,6 +110,7 @@ impl Batch {
         if line.has_ended() {
             self.count("ended".to_owned());
         } else if let Some(record) = line.record {
+            self.is_ordered |= line.state != "armed";
             self.digits += record.len();
             self.records.push(record);
         }
@@ -116,9 +119,9 @@ impl Batch {
 
     async fn send(&mut self, client: &Client) -> anyhow::Result<()> {
         let records: Vec<&str> = self.records.iter().map(String::as_str).collect();
-        let outcomes = import(client, &records, &mut self.failures).await?;
-        outcomes.into_iter().flatten().for_each(|outcome| self.count(outcome));
-        (self.records, self.digits) = Default::default();
+        let outcomes = import(client, &records, self.is_ordered, &mut self.failures).await?;
+        outcomes.into_iter().for_each(|outcome| self.count(outcome));
+        (self.records, self.digits, self.is_ordered) = Default::default();
         Ok(())
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use ferro_rpc::client::{CallError, Client, Reply};
 use ferro_rpc::error::Code;
 use ferro_rpc::requests::MAX_REQUEST_BYTES;
+use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -14,6 +15,8 @@ use tokio::time::{Instant, sleep};
 const RECORDS_PER_BATCH: usize = 500;
 /// The same in hexadecimal digits. A larger record goes alone.
 pub const DIGITS_PER_BATCH: usize = 4 << 20;
+/// So that a node decodes one while it saves another, if their order does not matter.
+const BATCHES_IN_FLIGHT: usize = 4;
 /// How long a backup or a restore waits for a node that is not ready. A stall of a second causes that.
 const READINESS_PATIENCE: Duration = Duration::from_secs(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -62,17 +65,18 @@ impl Display for Failures {
     }
 }
 
-/// Gives `records` to a node in order, and returns its outcome for each that did not fail.
+/// Gives `records` to a node, and returns its outcome for each that did not fail.
 pub async fn import(
     client: &Client,
     mut records: &[&str],
+    is_ordered: bool,
     failures: &mut Failures,
-) -> Result<Vec<Option<String>>, CallError> {
+) -> Result<Vec<String>, CallError> {
     #[derive(Deserialize)]
     struct Imported {
         outcome: String,
     }
-    let mut outcomes = Vec::with_capacity(records.len());
+    let (mut outcomes, mut batches) = (Vec::with_capacity(records.len()), Vec::new());
     while let Some(first) = records.first() {
         let mut digits = 0;
         let fits = |record: &&&str| {
@@ -85,12 +89,16 @@ pub async fn import(
         // The node would close the connection, which says nothing of why.
         if first.len() + 1_024 > MAX_REQUEST_BYTES {
             failures.note(format!("a record of {} bytes is too large", first.len() / 2));
-            outcomes.push(None);
-            continue;
+        } else {
+            batches.push(batch);
         }
-        for reply in call_each(client, "importpackage", &batch).await? {
+    }
+    let replies = stream::iter(&batches).map(|batch| call_each(client, "importpackage", batch));
+    let mut replies = replies.buffered(if is_ordered { 1 } else { BATCHES_IN_FLIGHT });
+    while let Some(replies) = replies.next().await {
+        for reply in replies? {
             let imported = reply.parse::<Imported>().map_err(|error| failures.note(error));
-            outcomes.push(imported.ok().map(|it| it.outcome));
+            outcomes.extend(imported.map(|imported| imported.outcome));
         }
     }
     Ok(outcomes)

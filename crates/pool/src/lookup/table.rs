@@ -34,6 +34,16 @@ struct Shard {
 }
 
 impl OrderedTable {
+    /// An empty one that will be three quarters used at `count` words.
+    pub fn with_capacity(count: usize) -> Self {
+        let mut table = Self::default();
+        for shard in table.shards.iter_mut().filter(|_| count > 0) {
+            shard.homes = ((count + count / 3) >> SHARD_BITS) as u32;
+            shard.grow();
+        }
+        table
+    }
+
     /// The words in `range`, whose ends must agree in their `PLACE_BITS`.
     #[inline]
     pub fn range(&self, range: RangeInclusive<u64>) -> impl Iterator<Item = u64> {
@@ -48,6 +58,13 @@ impl OrderedTable {
     pub fn prefetch(&self, word: u64) {
         let shard = &self.shards[shard_of(word)];
         shard.cells.get(shard.home(word)).map(prefetch::start_of);
+    }
+
+    /// The same with the cells that a search for an absent word mostly reads, which may be on the next line.
+    #[inline]
+    pub fn prefetch_run(&self, word: u64) {
+        let shard = &self.shards[shard_of(word)];
+        shard.cells[shard.home(word)..].iter().step_by(5).take(2).for_each(prefetch::start_of);
     }
 
     /// Adds a word, even if it is there already.
@@ -79,7 +96,9 @@ impl OrderedTable {
         Some(visited)
     }
 
-    pub(super) fn len(&self) -> usize {
+    /// How many words it has.
+    #[allow(clippy::len_without_is_empty, reason = "nobody asks that")]
+    pub fn len(&self) -> usize {
         self.shards.iter().map(|shard| shard.len as usize).sum()
     }
 

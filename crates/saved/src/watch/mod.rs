@@ -90,10 +90,11 @@ impl Watcher {
     pub fn new(settings: &SavedSettings, store: &Store, seed: u64) -> Self {
         // Without its mark, a start checks every row.
         let mark = table::read(Key::Mark, store).ok().flatten();
+        let size = table::read(Key::Size, store).ok().flatten().unwrap_or_default();
         let changes = Changes::new(settings, KeyedHasher::new(seed).hash("the table's id"));
         let (scan, removals) = Default::default();
         Self {
-            table: Table::new(mark, seed),
+            table: Table::new(mark, size, seed),
             scan,
             removals,
             changes,

@@ -22,6 +22,7 @@ pub(super) enum Key {
     Head,
     Mark,
     Own,
+    Size,
 }
 
 /// What a wallet has asked for. Every member has the same.
@@ -56,6 +57,13 @@ pub(super) struct Own {
     /// Those from this slot on came from a log that was the same as the group's up to `shared_index`.
     pub logged_from: Slot,
     pub shared_index: u64,
+}
+
+/// About how much memory the table took lately, so that a start can set that aside at once.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Size {
+    pub index_words: u32,
+    pub fundings: u32,
 }
 
 /// A block, with its height.
@@ -104,6 +112,7 @@ impl Key {
             Self::Head,
             Self::Mark,
             Self::Own,
+            Self::Size,
         ];
         kinds.into_iter().find(|kind| kind.number() == key).ok_or(WireError::Invalid("key"))
     }
@@ -115,6 +124,7 @@ impl Key {
             Self::Head => (2, Slot(0)),
             Self::Mark => (2, Slot(1)),
             Self::Own => (2, Slot(2)),
+            Self::Size => (2, Slot(3)),
         };
         KEYS.start + (kind << u32::BITS) + u64::from(slot)
     }
@@ -208,6 +218,7 @@ impl Codec for Spender {
 
 codec_of_fields!(Head: id, last_serial);
 codec_of_fields!(Own: end, logged_from, shared_index);
+codec_of_fields!(Size: index_words, fundings);
 codec_of_fields!(BlockId: height, hash);
 codec_of_fields!(Mark: block, serial);
 codec_of_fields!(Finding: serial, block, spender);

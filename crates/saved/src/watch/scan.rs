@@ -343,7 +343,7 @@ fn look_up<'a>(
 ) -> impl Iterator<Item = (Slot, OutPoint, &'a Tx)> + use<'a> {
     let (has_armed, mut starts, mut count) =
         (!table.armed.is_empty(), Vec::with_capacity(txs.len()), 0);
-    let subjects = prefetch::without_witnesses(txs).flat_map(|tx| {
+    let subjects = prefetch::with_inputs(txs).flat_map(|tx| {
         starts.push(count);
         count += tx.input_count() + usize::from(has_armed);
         tx.outpoints().map(Subject::Coin).chain(has_armed.then(|| Subject::Tx(tx.txid())))

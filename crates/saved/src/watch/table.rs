@@ -7,7 +7,7 @@ use ferro_pool::blockers::Subject;
 use ferro_wire::WireError;
 
 use super::codec::Codec;
-use super::row::{BlockId, Finding, Head, Item, Key, Mark, Own, Row};
+use super::row::{BlockId, Finding, Head, Item, Key, Mark, Own, Row, Size};
 use super::slots::{Slot, SlotSet};
 use crate::StorageError;
 use crate::disk::Store;
@@ -15,6 +15,8 @@ use crate::index::SubjectIndex;
 
 /// Stands in the index for all the armed rows of a funding outpoint. A busy channel has too many for one tag.
 pub(super) const CHANNEL: Slot = Slot(Slot::END.0 - 1);
+/// The [`Size`] is saved again once the index has changed by so many words.
+const SIZE_STEP: u32 = 1 << 16;
 
 pub(super) struct Table {
     pub head: Head,
@@ -29,6 +31,7 @@ pub(super) struct Table {
     by_funding: BTreeSet<u64>,
     /// The same during a start, since a tree is quicker to build at once, and smaller then.
     loaded_fundings: Vec<u64>,
+    saved_size: Size,
     /// What a start has yet to put in the index.
     loaded_words: Vec<u64>,
     /// Those of watched outpoints, by the serials of their rows.
@@ -60,9 +63,8 @@ pub(super) struct Found {
 }
 
 impl Table {
-    pub fn new(mark: Option<Mark>, seed: u64) -> Self {
-        let (head, slots, armed, armed_bytes, by_funding, loaded_fundings, loaded_words) =
-            Default::default();
+    pub fn new(mark: Option<Mark>, size: Size, seed: u64) -> Self {
+        let (head, slots, armed, armed_bytes, by_funding, loaded_words) = Default::default();
         let (findings, unchecked, unchecked_armed, woken, fired, ending, scanned_height) =
             Default::default();
         Self {
@@ -70,11 +72,14 @@ impl Table {
             slots,
             own: Own::default(),
             own_count: 0,
-            index: SubjectIndex::new(seed),
+            index: SubjectIndex::with_capacity(seed, size.index_words as usize),
             armed,
             armed_bytes,
             by_funding,
-            loaded_fundings,
+            loaded_fundings: Vec::with_capacity(
+                size.fundings as usize + SIZE_STEP.min(size.fundings) as usize,
+            ),
+            saved_size: size,
             loaded_words,
             findings,
             unchecked,
@@ -111,7 +116,7 @@ impl Table {
                 }
             }
             Key::Head => self.head = Head::decode(bytes)?,
-            Key::Mark | Key::Own => {}
+            Key::Mark | Key::Own | Key::Size => {}
         }
         Ok(())
     }
@@ -194,6 +199,7 @@ impl Table {
     pub fn insert(&mut self, slot: Slot, row: &Row, store: &mut Store) {
         // A refill brings rows that are older than some which have been checked.
         self.lower_mark(row.serial - 1, store);
+        self.save_size(store);
         self.index.insert(row.item.subjects(), slot.0);
         if let Some(funding) = self.add(slot, row) {
             if self.channel(funding, Slot(0)).next().is_none() {
@@ -205,6 +211,7 @@ impl Table {
 
     /// Forgets a row. The caller deletes it.
     pub fn remove(&mut self, slot: Slot, row: &Row, store: &mut Store) {
+        self.save_size(store);
         self.own_count -= usize::from(self.is_own(slot));
         let Self { slots, armed, unchecked, unchecked_armed, woken, fired, ending, .. } = self;
         [slots, armed, unchecked, unchecked_armed, woken, fired, ending]
@@ -259,6 +266,15 @@ impl Table {
             None => store.delete_later(Key::Mark.number()),
         }
         self.mark = mark;
+    }
+
+    fn save_size(&mut self, store: &mut Store) {
+        let size =
+            Size { index_words: self.index.len() as u32, fundings: self.by_funding.len() as u32 };
+        if size.index_words.abs_diff(self.saved_size.index_words) > SIZE_STEP {
+            self.saved_size = size;
+            store.put_later(Key::Size.number(), size.encode());
+        }
     }
 
     pub fn lower_mark(&mut self, serial: u64, store: &mut Store) {

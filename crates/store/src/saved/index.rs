@@ -62,9 +62,15 @@ impl Index {
 
     /// The record with the lowest key that is at least `key`.
     pub fn first_from(&self, key: u64) -> Option<Located> {
-        let (key, location) = self.records.first_from(key)?;
-        let later = self.segments.partition_point(|segment| segment.start <= location.position);
-        Some(Located { key, location, segment: self.segments[later - 1].clone() })
+        self.all_from(key).next()
+    }
+
+    /// That one, and those after it.
+    pub fn all_from(&self, key: u64) -> impl Iterator<Item = Located> {
+        self.records.all_from(key).map(|(key, location)| {
+            let later = self.segments.partition_point(|segment| segment.start <= location.position);
+            Located { key, location, segment: self.segments[later - 1].clone() }
+        })
     }
 }
 

@@ -53,11 +53,11 @@ impl Locations {
         Some(page[search(page, key).ok()?].1)
     }
 
-    /// The lowest key that is at least `key`, with its location.
-    pub fn first_from(&self, key: u64) -> Option<(u64, Location)> {
-        self.0.range(key >> 8..).find_map(|(high, page)| {
+    /// The keys from `key` on, in order, with their locations.
+    pub fn all_from(&self, key: u64) -> impl Iterator<Item = (u64, Location)> {
+        self.0.range(key >> 8..).flat_map(move |(high, page)| {
             let at = page.partition_point(|(low, _)| (high << 8 | u64::from(*low)) < key);
-            page.get(at).map(|(low, location)| (high << 8 | u64::from(*low), *location))
+            page[at..].iter().map(move |(low, location)| (high << 8 | u64::from(*low), *location))
         })
     }
 }
@@ -87,7 +87,7 @@ mod tests {
                 assert_eq!(map.remove(key), model.remove(&key));
             }
             assert_eq!(map.get(key ^ 1), model.get(&(key ^ 1)).copied());
-            assert_eq!(map.first_from(key), model.range(key..).next().map(|(k, v)| (*k, *v)));
+            assert_eq!(map.all_from(key).next(), model.range(key..).next().map(|(k, v)| (*k, *v)));
         }
     }
 }

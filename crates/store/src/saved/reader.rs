@@ -46,14 +46,10 @@ impl SavedReader {
         from_key: u64,
         mut visit: impl FnMut(u64, &[u8]) -> ControlFlow<()>,
     ) -> Result<(), SavedError> {
-        let mut all = self.locate_from(from_key).peekable();
-        while let Some(first) = all.next() {
-            let (start, mut run) = (first.position(), vec![first]);
-            while let Some(next) = all.next_if(|next| {
-                next.position() < start + RUN_BYTES && next.closely_follows(&run[run.len() - 1])
-            }) {
-                run.push(next);
-            }
+        let mut next_key = Some(from_key);
+        while let Some(run) = next_key.and_then(|key| self.run_from(key)) {
+            let start = run[0].position();
+            next_key = run[run.len() - 1].key.checked_add(1);
             let bytes = run[0].read_through(&run[run.len() - 1]).unwrap_or_default();
             for located in run {
                 // A read of the record alone says what is wrong, and has its segment salvaged.
@@ -125,6 +121,22 @@ impl SavedReader {
             next_key = located.key.checked_add(1);
             Some(located)
         })
+    }
+
+    /// The first record from `key` on, and those after it that are best read with it.
+    fn run_from(&self, key: u64) -> Option<Vec<Located>> {
+        let index = self.index();
+        let mut all = index.all_from(key);
+        let mut run = vec![all.next()?];
+        for next in all {
+            if next.position() >= run[0].position() + RUN_BYTES
+                || !next.closely_follows(&run[run.len() - 1])
+            {
+                break;
+            }
+            run.push(next);
+        }
+        Some(run)
     }
 
     pub(super) fn read(&self, located: &Located) -> Result<Vec<u8>, Failure> {

@@ -54,7 +54,7 @@ pub struct Options {
     /// How many builders there are
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=40))]
     pub builders: u8,
-    /// At the end, time a backup, and its restore to a new group. That needs about 5 GB more of disk
+    /// Time a backup, and at the end its restore to a new group. That needs about 5 GB more of disk
     #[arg(long)]
     pub restore: bool,
     /// Decides the traffic, the channels and the cheats
@@ -96,6 +96,13 @@ pub async fn run(program: &Path, options: &Options, say: impl Fn(String)) -> any
     let (seconds, _) = restart_member(&mut network, Disk::Emptied).await?;
     say(format!("one that is emptied does after {seconds:.1} s"));
 
+    // The traffic's records would be sent to the builders again, since the new group has a new chain.
+    let (elsewhere, held) =
+        (TempDir::with_prefix("ferro-")?, (options.channels as usize, options.armed.into()));
+    if options.restore {
+        say(transfer(program, "backup", gateway.entry(), elsewhere.path()).await?);
+    }
+
     let mut load = start_load(
         program,
         scratch.path(),
@@ -111,8 +118,6 @@ pub async fn run(program: &Path, options: &Options, say: impl Fn(String)) -> any
     say(format!("killed under traffic, it lists spends after {seconds:.1} s, and has every cheat"));
     if options.restore {
         load.kill().await?;
-        let (elsewhere, held) = (TempDir::with_prefix("ferro-")?, holdings(&wallet).await?);
-        say(transfer(program, "backup", gateway.entry(), elsewhere.path()).await?);
         drop((gateway, network, scratch));
         let (_network, gateway) = start_network(program, elsewhere.path(), 1)?;
         say(transfer(program, "restore", gateway.entry(), elsewhere.path()).await?);

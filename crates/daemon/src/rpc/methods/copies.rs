@@ -417,7 +417,10 @@ impl FromArg for Exported {
             #[serde(borrow)]
             record: &'a RawValue,
         }
-        let record = serde_json::from_str::<Listed>(json.get()).map_or(json, |it| it.record);
+        // The parser's error for a string would quote all of it.
+        let listed =
+            json.get().starts_with('{').then(|| serde_json::from_str::<Listed>(json.get()).ok());
+        let record = listed.flatten().map_or(json, |listed| listed.record);
         let bytes = faster_hex::hex_decode_vec(String::from_arg(record)?.as_bytes());
         bytes.map(Self).map_err(|_| not_a_record("not hexadecimal"))
     }
