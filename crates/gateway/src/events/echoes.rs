@@ -34,6 +34,8 @@ struct Entry {
     hash: u64,
     /// The set of nodes that are past it.
     past: u32,
+    /// Those of them that have told it themselves.
+    tellers: u32,
     /// Whether a call ended the package here.
     is_ending: bool,
 }
@@ -53,7 +55,7 @@ impl Echoes {
         }
         let story = self.stories.entry(key).or_default();
         let is_ending = event["event"] == "ended" && event["reason"] != "buried";
-        story.push_back(Entry { hash, past: 0, is_ending });
+        story.push_back(Entry { hash, past: 0, tellers: bit, is_ending });
         story.iter_mut().for_each(|entry| entry.past |= bit);
         self.by_age.push_back((now, key));
         true
@@ -64,7 +66,15 @@ impl Echoes {
         let ((key, hash), bit) = (self.hashes(event), 1 << node);
         let Some(story) = self.stories.get_mut(&key) else { return false };
         let place = story.iter().position(|entry| entry.hash == hash && entry.past & bit == 0);
-        let Some(place) = place else { return false };
+        // Each member tells of a saving once, as it applies the entry. That can be after it has joined, or after news
+        // of its own about the copy that it had parked.
+        let late_saving = || {
+            let last = story.iter().rposition(|entry| entry.hash == hash || entry.is_ending)?;
+            let is_untold = story[last].hash == hash && story[last].tellers & bit == 0;
+            (is_untold && event["event"] == "saved").then_some(last)
+        };
+        let Some(place) = place.or_else(late_saving) else { return false };
+        story[place].tellers |= bit;
         story.range_mut(..=place).for_each(|entry| entry.past |= bit);
         true
     }
@@ -149,6 +159,16 @@ mod tests {
             told.map(|(node, name)| echoes.note(node, &event(name), now)),
             [true, false, true]
         );
+    }
+
+    #[test]
+    fn a_saving_is_told_once_although_members_apply_it_late() {
+        let (mut echoes, now) = (Echoes::default(), Instant::now());
+        assert!(echoes.note(0, &event("saved"), now));
+        echoes.join(1);
+        let told = [(1, "saved"), (2, "restored"), (2, "saved"), (1, "ended"), (1, "saved")];
+        let news = told.map(|(node, name)| echoes.note(node, &event(name), now));
+        assert_eq!(news, [false, true, false, true, true]);
     }
 
     #[test]
