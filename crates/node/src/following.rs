@@ -149,6 +149,7 @@ impl Node {
     fn start_chain_jobs(&mut self) {
         // A pruned node should not need a snapshot for a reorganization that revives a record.
         self.chain.want_bodies_from(self.saved.lowest_revivable_height(self.chain.tip().height));
+        self.chain.set_scanned_height(self.saved.scanned_height());
         self.chain.need_bodies_from(self.saved.lowest_undone_height());
         self.chain.set_starting(!self.has_started());
         let (mut listing, mut is_unfinished) = (self.following.listing.take(), false);

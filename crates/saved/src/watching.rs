@@ -69,6 +69,11 @@ impl Saved {
         self.watcher.advance_scan(&mut self.reconciler.records.store, sight)
     }
 
+    /// The blocks above this have yet to be searched for spends.
+    pub fn scanned_height(&self) -> u32 {
+        self.watcher.first_unread_height() - 1
+    }
+
     /// How much is watched and armed.
     pub fn watch_stats(&self) -> WatchStats {
         self.watcher.stats()

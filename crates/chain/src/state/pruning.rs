@@ -14,7 +14,7 @@ const ALWAYS_KEPT_BLOCKS: u32 = 2;
 
 /// Blocks are fetched this far ahead of the tip, however few bytes are to be kept.
 const MIN_AHEAD_BYTES: u64 = 4 << 20;
-/// What may outlast the [`Retention`] because no snapshot covers it. Stops builders that sign none from filling the disk.
+/// What may outlast the [`Retention`] because no snapshot or scan covers it. Stops builders that sign none from filling the disk.
 const MAX_UNCOVERED_BYTES: u64 = 256 << 20;
 
 /// Which bodies a chain keeps. By default, all.
@@ -34,7 +34,9 @@ pub(super) struct Pruning {
     needed_height: u32,
     /// See [`Chain::set_covered_height`].
     covered_height: u32,
-    /// Whether that kept any body at the last commit, and whether it has risen since.
+    /// See [`Chain::set_scanned_height`].
+    scanned_height: u32,
+    /// Whether those kept any body at the last commit, and whether either has risen since.
     is_waiting: bool,
     pub(super) is_due: bool,
     /// Readers on other threads look at it too.
@@ -57,6 +59,7 @@ impl Pruning {
             wanted_height: u32::MAX,
             needed_height: u32::MAX,
             covered_height: u32::MAX,
+            scanned_height: u32::MAX,
             is_waiting: false,
             is_due: false,
             is_starting: false,
@@ -98,6 +101,14 @@ impl Chain {
         pruning.covered_height = height;
     }
 
+    /// Keeps the bodies above this height within the same bound. A wallet wants the bytes of a spend that it watches.
+    pub fn set_scanned_height(&mut self, height: u32) {
+        let is_in_the_way =
+            self.pruning.is_waiting && self.pruning.scanned_height <= self.pruned_height();
+        self.pruning.is_due |= is_in_the_way && height > self.pruning.scanned_height;
+        self.pruning.scanned_height = height;
+    }
+
     /// While a node is starting, nothing is pruned on a branch that does not lead to the best header. Whoever
     /// kept a lost branch can serve it first, and would strand the node on it.
     pub fn set_starting(&mut self, is_starting: bool) {
@@ -122,7 +133,9 @@ impl Chain {
 
     /// Gives up the oldest bodies, and the stale branches that could be reached only through them.
     pub(super) fn prune(&mut self) -> Vec<HeaderId> {
-        let Pruning { retention, wanted_height, needed_height, .. } = self.pruning;
+        let Pruning {
+            retention, wanted_height, needed_height, covered_height, scanned_height, ..
+        } = self.pruning;
         let (tip, mut pruned) = (self.tip_id(), Vec::new());
         // A reorganization, running or due, may need any body that is left.
         let may_turn_back =
@@ -143,7 +156,8 @@ impl Chain {
             }
             let size_at = |height| u64::from(self.tree[self.active[height as usize]].size());
             let due_bytes = || excess_bytes.max((height..first_kept).map(size_at).sum());
-            let is_uncovered = height > self.pruning.covered_height && !self.is_store_failing();
+            let is_uncovered =
+                height > covered_height.min(scanned_height) && !self.is_store_failing();
             if is_uncovered && due_bytes() <= MAX_UNCOVERED_BYTES {
                 self.pruning.is_waiting = true;
                 break;

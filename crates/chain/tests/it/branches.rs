@@ -123,6 +123,17 @@ fn a_limit_in_bytes_counts_stale_blocks_and_spares_only_what_is_needed() {
 }
 
 #[test]
+fn a_block_outlasts_the_limit_until_it_has_been_scanned_for_spends() {
+    let mut rig = Rig::keeping(Retention { blocks: None, bytes: Some(1) });
+    rig.chain.set_scanned_height(5);
+    rig.mine_empty(20);
+    assert_eq!(rig.chain.pruned_height(), 5);
+    rig.chain.set_scanned_height(20);
+    rig.mine_empty(1);
+    assert_eq!(rig.chain.pruned_height(), 19);
+}
+
+#[test]
 fn blocks_are_not_fetched_far_ahead_of_a_tip_that_must_prune_them() {
     let mut rig = Rig::keeping(Retention { blocks: None, bytes: Some(1) });
     let mut parent = rig.tip();
