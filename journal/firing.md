@@ -29,6 +29,5 @@ Our first guess was that three members' copies swamp the leader. Putting those o
 
 ## What is left
 
-- The goal is 3 s. It was not met under traffic on these cores, and has not been timed with cores for each process.
-- The benchmark's justice has stand-in signatures. Real ones took about twice as long.
+- The goal of 3 s is [not met with 40 builders and real signatures](watching.md#starts-restores-and-forty-builders).
 - A removal that only a resumed group's lost entries had is lost, so that row is armed or watched again.

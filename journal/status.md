@@ -24,3 +24,9 @@ so some do while a machine is gone. At the end each member must know every recor
 |---|---|
 | `tracing-appender` | It replaces the log's queue. At an exit with a full queue it prints to standard output, which may be the same stalled pipe, so its guard is dropped on another thread. |
 | `prometheus`'s process collector | Not taken. It counts CPU in whole seconds, and the dashboard, a benchmark and a test take differences of less. It has no peak of memory either. |
+| `eventsource-stream` | Not taken. It parses a line again for each piece that arrives. In pieces of 16 KiB, an event of 800 kB took 37 ms against our 2.2, and one of 8 MB 2.3 s against 32 ms. 15,000 small ones took 59 ms against 50. |
+| `backon` | It paces `ferro status --wait`, and the client's wait for a renewal. The gateway's loops wait for a change of leader and not for a time, so they stay. |
+| `tower`'s limits | Not taken, and not tried. They make a newcomer wait or fail. Ours make a stalled holder give way, which is what the tests of slow uploads ask for. |
+| One crate for hex | `hex` is gone. `faster-hex` stays, and so does the one that `bitcoin` brings with it. |
+
+The gateway no longer imports the daemon, but has not shrunk: it has 2,780 lines with its tests, against a goal of 1,500. Parking, the choice of a tip and the merging of events make up most of it, and each keeps a promise.

@@ -52,7 +52,9 @@ The scan itself was never slow: 21 slices of 2 ms. But each waited 40 ms for its
 
 ## What is left
 
-- A run with cores for each process, with 40 builders, and with a cold cache. A start reads the whole store twice, 2.1 GB here, so a slow disk will miss the 10 s.
+- The cost of 15,000 firings grows with the builders, and [misses its 3 s at 40](#starts-restores-and-forty-builders). Followers could leave the first second of delivery to the leader.
+- A start under traffic also hashes every ordinary record, 600,000 after three blocks, and then catches up with the log. That keeps it over 10 s.
+- A run of full size with cores for each process, and one with a cold cache. A start reads the whole store twice, 2.1 GB here, so a slow disk will miss the 10 s.
 - Once many slots have been used again, neighbours by key are no longer neighbours on disk, and a start goes back towards a system call for each row. It could read in the order of the disk.
 - When a channel closes, each of its other rows is read and noted. One finding for the channel would do.
 - A transaction is looked up twice, in the pool and in its block. Tags of 32 bits cost about 1,000 needless reads of the disk for each full block, and as many for the pool.
@@ -74,4 +76,42 @@ Two builders, the members, the gateway and the load shared three cores of an ove
 | From an emptied disk, s | | 42 |
 | Outpoints / records added a second | | 105,000 / 29,000 |
 
-[Performance](../docs/performance.md#watching-and-arming) has a run with cores enough.
+## A run with cores enough
+
+`ferro bench-watch --seed 5` gives a group of three 900,000 outpoints and 5,000,000 armed records through its gateway, and cheats it under the main benchmark's traffic.
+Two builders, the members, the gateway and the load shared ten cores, with warm caches, simulated signatures and no delays on the links. The justice is timed from when a member has the cheat until both builders hold it.
+
+| | Goal | One run |
+|---|--:|--:|
+| Justice for a cheat in the pool, p50 / p99, s | p99 0.5 | 0.001 / 0.006 |
+| For 20 cheats in each of three full blocks, s | 0.5 | 0.11, 0.15, 0.13 |
+| For 15,000 in one full block, s | 3 | 1.75 |
+| Peak memory for an outpoint / an armed record, bytes | 64 | 44 / **65** |
+| From a kill to the first `listspends`, s | 10 | 6.0 |
+| The same under traffic, just after those 15,000 | 10 | **11.5** |
+| From an emptied disk, s | | 16.5 |
+| Outpoints / records added a second | | 151,000 / 61,000 |
+
+By a profile of a follower, scanning a full block takes about **65 ms** of CPU, against a goal of 50. Looking up a minute's arrivals in the pool takes about 120 ms more. An armed record takes 400 bytes of disk.
+
+## Starts, restores and forty builders
+
+That run missed three goals. Profiles on three crowded cores, of a lone node with 5,900,000 rows, led to these changes. The first two were timed together.
+
+| Change | Before | After |
+|---|--:|--:|
+| The index's size is saved, and a start sets that aside at once. Peak memory, MB | 382 | 336 |
+| That, and a scan of the store walks its index in place of a search for each record. CPU of a start, s | 7.9, 6.6 | 5.3, 5.0, 5.5 |
+| The scan of a block prefetches only inputs. A model with 180,000 scattered transactions and 11,600,000 words, ms | 26.8, 25.7, 27.4 | 25.6, 23.6, 23.8 |
+| It also prefetches the index's next line | the last | 22.0, 22.2, 20.0 |
+| A restore has four batches of armed records in flight, and a record is no longer quoted in an error that was thrown away. To a lone node, s | 228 | 119 |
+
+We guessed that a small index of its own for coins would stay in the cache. In the model it gained nothing (26.2, 25.9, 25.4), nor did prefetching in batches of 64.
+
+In real members, five scans of 165,000 transactions then took 40, 41, 47, 52 and 120 ms. That is a temporary timer around `read_block`, less the time that the thread waited for a core. It includes waits for the disk, which may explain the last.
+
+With 40 builders and real signatures, 15,000 cheats took 6.8 to 9.2 s in six runs on idle cores, where two builders and stand-in signatures had taken 1.75. A member's own pool had them all only after 5.4 to 7.5 s.
+With 16 builders, each member's main loop spent 6 to 7 s on them. The profile was flat, and its largest part was searches of B-trees. Each of the three members sends every justice to every builder.
+A member that was killed just then needed 9 to 47 s to answer, although it starts in about one when all is calm.
+
+The promise check found that a relay with `chain.keep_bytes` could prune a block before the scan had read it, and then told of a spend without its transaction. Pruning now waits for the scan, for up to 256 MiB.
