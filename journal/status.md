@@ -9,7 +9,7 @@ An operator had to put `/health`, `getgroupinfo`, `getblockchaininfo` and `/metr
 | Question | Chosen | What else was considered |
 |---|---|---|
 | Who gathers the figures? | The server, in one method, `getstatus`. A gateway asks its members. The command and the dashboard only lay it out. | The command, from the nodes in a gateway's file. It would then show its own reach and not the gateway's, and need the nodes' passwords. |
-| A member's lag | As the leader knows it. | The difference between two members' answers. They are up to 50 ms apart, which is 150 changes at peak. |
+| A member's lag | Against the furthest member, as the leader knows both. | The difference between two members' answers. They are up to 50 ms apart, which is 150 changes at peak. The committed index: under load the page then said that even the leader lacked seven changes. |
 | Days of disk | The free space, over what the last 144 blocks added: their bytes unless the node prunes, and 90 bytes of coins for a transaction. That is [16 MB for a full block](few-blocks.md), and a snapshot adds 13. | The directory's size over time. It has no answer after a start, and a wild one while the node catches up or compacts. |
 | The exit status | 0 only for `ok`, and `--wait` waits for that. A rolling restart is then a loop of four lines. | |
 

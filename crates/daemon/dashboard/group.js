@@ -32,6 +32,6 @@ function outlook(members) {
 
 function copy({ state, behind }) {
   if (behind === null) return span("quiet", "unknown");
-  if (behind > 0) return `lacks the last ${plural(behind, "change")}`;
+  if (behind > 0) return `is ${plural(behind, "change")} behind`;
   return state === "catching-up" ? "is being compared with the others" : "is up to date";
 }

@@ -68,7 +68,8 @@ fn lag(view: &View, member: &Standing) -> u64 {
     let by_leader = view.leaders_group().and_then(|group| {
         let known =
             group.members.iter().find(|known| Some(&known.id) == member.node_id.as_ref())?;
-        Some(group.committed.saturating_sub(known.applied?))
+        let furthest = group.members.iter().filter_map(|other| other.applied).max()?;
+        Some(furthest.saturating_sub(known.applied?))
     });
     by_leader.unwrap_or_else(|| missing(view, member))
 }

@@ -163,7 +163,7 @@ pub struct MemberStatus {
     pub address: String,
     /// What it is doing.
     pub state: MemberState,
-    /// How many committed changes it lacks, if that is known.
+    /// By how many changes it trails the furthest member, if that is known.
     pub behind: Option<u64>,
     /// Its own figures, which only a gateway asks for.
     #[serde(skip_serializing_if = "Option::is_none")]

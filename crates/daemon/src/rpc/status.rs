@@ -83,7 +83,8 @@ fn member(listed: &NodeAddress, is_own: bool, group: &GroupStatus) -> MemberStat
         GroupRole::Recovering | GroupRole::CatchingUp if is_own => MemberState::CatchingUp,
         _ => MemberState::Follower,
     };
-    let behind = known.and_then(|member| Some(group.committed.saturating_sub(member.applied?)));
+    let furthest = group.members.iter().filter_map(|member| member.applied).max();
+    let behind = known.and_then(|member| Some(furthest?.saturating_sub(member.applied?)));
     MemberStatus {
         id: Some(listed.id.to_string()),
         address: listed.address.to_string(),
