@@ -56,7 +56,7 @@ Missing figures are blocks during which a relay stopped its reads, or the run's 
 those that have not, and had ten times their weight. The default now does what the last row does, for a single block only; it was not measured itself, nor was its cost to the rescues of crowded relays.
 
 Relays lacked about 40% of each block, against 23 to 30% before. Eight of their requests timed out in two blocks, against under one, and 4 to 7% of transactions came twice.
-That is the price of dropping the [longer patience](crowded-blocks.md) of a starved node, and its test, when gossip's measure of lateness went. So sources that lag by 3 s are asked twice again.
+That build had lost the [longer patience](crowded-blocks.md) of a starved node. Requests now wait twice as long as the quickest recent answer took, up to 5 s. This is tested only in virtual time.
 
 ## CPU
 
@@ -103,6 +103,5 @@ Neither run was kept, so neither cause is proved.
 
 ## What is left
 
-- Requests should wait longer where answers have lately been slow.
 - Missing transactions still go hop by hop, and their pages are hashed on the main loop.
 - Forks are still in `relay`, because gossip reads them.

@@ -136,6 +136,7 @@ impl Blocks {
         let mut ask = neighbour.asked.pop_front().ok_or(Misbehaviour("unrequested block data"))?;
         let is_available = response != BlockResponse::Unavailable;
         neighbour.awaited_since = context.now;
+        neighbour.last_answer = Some((context.now, context.now - ask.at));
         neighbour.strikes =
             neighbour.strikes.saturating_sub((is_available && !ask.is_overdue).into());
         Self::release(&mut self.fetches, &mut ask);

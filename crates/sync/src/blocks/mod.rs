@@ -229,7 +229,8 @@ impl Blocks {
         if !context.chain.has_room() {
             self.wait.start_over(now);
         }
-        self.expire_requests(context);
+        let patience = neighbour::patience(self.neighbours.values(), now);
+        self.expire_requests(patience, context);
         self.neighbours.values_mut().for_each(|it| it.note_distance(context.chain, now));
         self.choose_far_block(context.chain, now);
         self.choose_downloads(context.chain, now);
@@ -241,7 +242,7 @@ impl Blocks {
         let timers = self.neighbours.values().flat_map(|neighbour| {
             let dead_at = neighbour.asked.front().map(|_| neighbour.awaited_since + DEAD_AFTER);
             [
-                neighbour.due_at(),
+                neighbour.due_at(patience),
                 neighbour.resting_until,
                 neighbour.stays_apart_from,
                 dead_at.unwrap_or(Moment::NEVER),
@@ -283,9 +284,9 @@ impl Blocks {
         self.wake_at = self.wake_at.min(now);
     }
 
-    fn expire_requests(&mut self, context: &mut Context<'_>) {
+    fn expire_requests(&mut self, patience: Duration, context: &mut Context<'_>) {
         for (link, neighbour) in &mut self.neighbours {
-            if neighbour.due_at() <= context.now {
+            if neighbour.due_at(patience) <= context.now {
                 neighbour.asked.iter_mut().for_each(|ask| Self::release(&mut self.fetches, ask));
                 neighbour.strike(context.now);
                 self.stats.timeouts += 1;

@@ -19,6 +19,10 @@ pub(super) const WINDOW: usize = 48;
 /// After this long a request goes to another peer too, and this one is asked nothing more until it
 /// has caught up. A late answer is still used, so a slow link is slow and no worse.
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
+/// What that grows to at most, while answers are slow.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(5);
+/// How long an answer counts for that: until the next block.
+const LATELY: Duration = Duration::from_secs(70);
 /// How long a peer that could not serve is left alone, for each of its strikes.
 const REST: Duration = Duration::from_millis(500);
 const MAX_STRIKES: u32 = 20;
@@ -60,6 +64,8 @@ pub(super) struct Neighbour {
     pub(super) asked: VecDeque<SentRequest>,
     /// When it last answered, or was first asked after that. At first, when the link came up.
     pub(super) awaited_since: Moment,
+    /// When its last answer came, and how long that took.
+    pub(super) last_answer: Option<(Moment, Duration)>,
     /// Recent failures. Each good answer takes one away.
     pub(super) strikes: u32,
     pub(super) resting_until: Moment,
@@ -101,6 +107,7 @@ impl Neighbour {
             search: None,
             asked: VecDeque::new(),
             awaited_since: now,
+            last_answer: None,
             strikes: 0,
             resting_until: Moment::START,
             is_slow_until: Moment::START,
@@ -254,9 +261,9 @@ impl Neighbour {
     }
 
     /// When the oldest request that we still count on becomes overdue.
-    pub(super) fn due_at(&self) -> Moment {
+    pub(super) fn due_at(&self, patience: Duration) -> Moment {
         let awaited = self.asked.iter().find(|ask| !ask.is_overdue);
-        awaited.map_or(Moment::NEVER, |ask| ask.at + PATIENCE)
+        awaited.map_or(Moment::NEVER, |ask| ask.at + patience)
     }
 
     pub(super) fn strike(&mut self, now: Moment) {
@@ -269,4 +276,21 @@ impl Neighbour {
         self.strike(now);
         self.resting_until = now + REST * self.strikes;
     }
+}
+
+/// How long requests are counted on. If several chosen peers have been asked lately, and all are slow, the cause is this node's
+/// own link or CPU, and asking twice would only add to it.
+pub(super) fn patience<'a>(
+    peers: impl Iterator<Item = &'a Neighbour> + Clone,
+    now: Moment,
+) -> Duration {
+    let chosen = peers.filter(|peer| !peer.is_stranger());
+    let answered_in =
+        |peer: &Neighbour| Some(peer.last_answer.filter(|(at, _)| now < *at + LATELY)?.1);
+    let delays = chosen
+        .clone()
+        .filter_map(|peer| answered_in(peer).or(peer.asked.front().map(|ask| now - ask.at)));
+    let is_shown =
+        delays.clone().count() > 1 && chosen.clone().any(|peer| answered_in(peer).is_some());
+    (2 * delays.min().filter(|_| is_shown).unwrap_or_default()).clamp(PATIENCE, LONGEST_PATIENCE)
 }

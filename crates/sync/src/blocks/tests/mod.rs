@@ -154,6 +154,17 @@ fn a_link_slower_than_our_patience_still_delivers() {
     assert_eq!((net.height(1), net.nodes[1].blocks.stats().transactions_fetched), (1, 5_000));
 }
 
+#[test]
+fn a_node_that_is_short_of_cpu_asks_for_nothing_twice() {
+    let mut net = Net::new(3);
+    (net.nodes[0].lag, net.nodes[1].lag) = (seconds(3), seconds(3));
+    net.mine(&[0, 1], payments(0..5_000));
+    net.link(2, 0);
+    net.link(2, 1);
+    net.run_for(seconds(30));
+    assert_eq!((net.height(2), net.nodes[2].blocks.stats().transactions_fetched), (1, 5_000));
+}
+
 /// Node 1 is a third of the way through node 0's chain.
 fn half_way() -> Net {
     let mut net = Net::new(2);
