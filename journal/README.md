@@ -156,6 +156,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Strict scenarios](strict-scenarios.md) | A rescue whose rival confirms has not arrived, contests keep clear of blocks beforehand, and every plant must fail each scenario that claims it. |
 | [The hostile tail](hostile-tail.md) | With blocks the machine runs out of cores and the attacked builders fall behind. Longer waits did not help. |
 | [Hostile carriers](hostile-carriers.md) | Junk showed that a carrier multiplied strangers' bytes. Lies made nothing late, and spies name far fewer sources. |
+| [Odd messages](odd-messages.md) | The decoder itself shows how to take every kind of message to its extremes. Trials of the redesigns found two bugs, and no crash. |
 | [A node that is behind](being-behind.md) | The backlog stays in the queues of offers, where it costs least and the best goes first. The collapse is gone, but only gossip alone meets its goal. |
 | [Catching up with a block](catching-up.md) | Signatures on several threads, and pools that fill again. Faster fetching did not help the hostile benchmark, whose gate passed once in nine runs. |
 | [Sharing time](sharing-time.md) | Traces showed unread links, blocks served before payments, and rescues behind ranks. The main loop now shares measured time, and a relay's block jobs give way. |

@@ -58,8 +58,29 @@ A false route now lures far less, since a node prefers the carriers that have br
 
 The figures above are from attackers that always asked to be carried. That spared gossip's account, and `clusters` then caused no refusal there. So they now push half, and ask for half.
 
+## Selective droppers in `hostile` and `one-honest-relay`
+
+`hostile` now has hostile carriers and timed payments, and its attackers ask to be carried half of the time. In `one-honest-relay`, every other node has the links of `droppers`.
+
+One test then failed: with 12 nodes and seed 3, `hostile` passed although restoration was planted off. Its only two cycled rescues came back after up to 5.9 s, which is about what all traffic was queueing for.
+A contest's moves are 2 s apart, so we infer that they reached the builders out of order. That was not traced. The planted run now has network cards ten times as fast, and its control is unchanged.
+
+Each run below has 14 s of traffic at 30 tx/s, with the courier, once. *Renewals* is the sender before [the one loop](one-loop.md). All have the old gossip.
+
+| Scenario | Sender | Nodes | Seed | Late | p99; slowest, s | CPU, s | GiB |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `one-honest-peer` | 070efa2 | 1,000 | 7101 | 0 of 406 | 3.42; 3.99 | 103 | 1.1 |
+| `one-honest-peer` | Renewals | 1,000 | 7101 | 0 of 406 | 3.18; 3.47 | 359 | 1.2 |
+| `one-honest-relay` | Renewals | 1,000 | 7101 | 0 of 546 | 0.30; 2.24 | 301 | 1.1 |
+| `hostile` | Renewals | 1,000 | 7101 | 0 of 540 | 0.30; 1.98 | 797 | 2.3 |
+| `hostile`, 40 tx/s | Renewals | 24 | 1 | 0 of 524 | 6.23; 7.81 | 30 | 0.2 |
+| The same, courier off | Renewals | 24 | 1 | 0 of 524 | 7.11; 7.11 | 32 | 0.2 |
+| `one-honest-relay` | Renewals | 12,000 | 7101 | stopped when that sender was replaced | | 706 | |
+| `one-honest-relay` | One loop | 12,000 | 7101 | 0 of 549 | 0.26; 1.24 | 3,996 | 11.9 |
+| `hostile` | One loop | 12,000 | 7102 | stopped for lack of time | | over 6,200 | over 12 |
+
 ## What is left
 
-- The simulator's older scenarios still only push, and `hostile` has no hostile carriers. With both it passed at 24 nodes before the scheduler, in 8.3 s, and was not seen through afterwards.
-- The new scenarios have not been run at 1,000 or 12,000 nodes.
-- No attacker sends hostile sketches, or blocks that a builder has signed although they are invalid.
+- Five seeds of each at 12,000 nodes, on today's code. That is about 20 core-hours, if `hostile` costs 2.6 times as much there too.
+- `tools/storms` at its 1,000 nodes, and `one-honest-peer` beside 070efa2 with the slow gossip.
+- No attacker sends real processes a block that a builder has signed although it is invalid. Only the fuzzer does that.

@@ -1,15 +1,11 @@
 # junk-through-a-node-demotes-its-rescue
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a model's trial on real processes
-- **Cases:** `junk_through_a_node_does_not_make_its_rescue_junk`
-- **Tests:** none
-
-## Known issue
-
-With the courier off, strangers can keep a large rescue that your peers do not pool from being carried. Leave the courier on.
+- **Cases:** none
+- **Tests:** `junk_through_a_node_does_not_make_its_rescue_junk`
 
 ## Conditions
 
@@ -20,3 +16,7 @@ Before carriers had an allowance for junk it took 0.02 s. Rescues of 0.4 and 1.3
 
 A carrier judges a link by all that comes by it. What the node passes on for fresh strangers has a high rank, so it loads the node's link, and the node's own unpaid parcel then counts as junk.
 The allowance for junk has no queue, so small requests take it before it has room for a large one.
+
+## Fix
+
+A carrier keeps the load of a neighbour's own requests apart from that of those which it passes on. Up to 16 KiB, a lighter request has no advantage.
