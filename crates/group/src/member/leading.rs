@@ -15,6 +15,9 @@ use crate::{GroupId, NotLeader};
 const SPREAD_TICKS: usize = 5;
 /// A member that would soon hand over lets a better one stand first.
 const DEFERENCE_TICKS: usize = 6;
+/// A start and an election with a split vote see this many terms. Each further one doubles the timeouts, up to this often.
+const USUAL_TERMS: u64 = 3;
+const MOST_DOUBLINGS: u64 = 2;
 /// How long a leader goes on judging once a better member is there.
 const HANDOVER_GRACE: Duration = Duration::from_millis(100);
 /// How long it then waits for its open proposals, so that their callers get an answer.
@@ -112,7 +115,10 @@ impl Member {
         // Raft would draw this from the system, and no seed could replay the run.
         let timeout = if self.may_stand() { self.election_ticks() } else { NEVER_TICKS };
         self.raft.raft.set_randomized_election_timeout(timeout);
-        self.raft.tick();
+        self.ticks += 1;
+        if self.ticks.is_multiple_of(self.slowdown()) {
+            self.raft.tick();
+        }
         let has_waited =
             self.raft.raft.election_elapsed > ELECTION_TICKS + SPREAD_TICKS + DEFERENCE_TICKS;
         if has_waited && !self.leads() {
@@ -121,6 +127,16 @@ impl Member {
         if self.leads() {
             self.consider_handover();
         }
+    }
+
+    /// How many times slower Raft's clock runs. A term begins only if a majority answers, so a row of terms
+    /// without a commit shows that the answers take longer than the timeouts.
+    fn slowdown(&mut self) -> u64 {
+        let log = &self.raft.raft.raft_log;
+        if log.term(log.committed).is_ok_and(|term| term == self.term()) {
+            self.vain_terms = 0;
+        }
+        1 << self.vain_terms.saturating_sub(USUAL_TERMS).min(MOST_DOUBLINGS)
     }
 
     /// Waits for no more than the random part of a timeout. Members that still hear a leader will not vote.
@@ -168,6 +184,7 @@ impl Member {
         if leader.is_some() {
             self.leadership.led_at = self.now;
         }
+        self.vain_terms += u64::from(term != self.leadership.known.0);
         if (term, leader) != self.leadership.known {
             if let Some(leader) = leader {
                 tracing::info!(term, %leader, is_self = self.leads(), "the group has a leader");

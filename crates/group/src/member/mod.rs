@@ -48,6 +48,9 @@ pub struct Member {
     limits: LogLimits,
     now: Moment,
     next_tick: Moment,
+    ticks: u64,
+    /// The terms that it has seen since the last one with a commit.
+    vain_terms: u64,
     random: ChaCha8Rng,
     raft: RawNode<Log>,
     writer: Writer,
@@ -98,6 +101,8 @@ impl Member {
             limits,
             now,
             next_tick: now,
+            ticks: 0,
+            vain_terms: 0,
             raft: raft_of(me, log),
             recovery: Recovery::new(writer.last),
             writer,

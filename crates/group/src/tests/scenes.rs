@@ -321,3 +321,14 @@ fn garbled_messages_are_refused() {
         assert!(world.member(at[1]).handle_message(from, bytes).is_err());
     }
 }
+
+#[test]
+fn members_whose_answers_take_longer_than_an_election_timeout_still_commit() {
+    for seed in 0..10 {
+        let mut world = World::new(3, seed);
+        let pairs = (0..3).flat_map(|from| (0..3).map(move |to| (from, to)));
+        world.delays.extend(pairs.map(|pair| (pair, Duration::from_millis(175))));
+        world.run_for(Duration::from_secs(30));
+        assert!(world.commits_within(Duration::from_secs(2)), "seed {seed}");
+    }
+}
