@@ -17,7 +17,7 @@ use super::ports::{self, Claim};
 use super::{Directory, NetworkError, NodeEntry, Options, Placement, Plan, Signal, at, readiness};
 
 /// A builder has several times a relay's work, and would have a machine to itself. On a shared host
-/// the relays give way to it, and to whatever measures them.
+/// the relays give way to it, to a group's member, and to whatever measures them.
 const RELAY_NICENESS: i32 = 10;
 
 /// Running nodes, one process each. Dropping it stops them. Its methods block.
@@ -87,12 +87,16 @@ impl LocalNetwork {
         stagger: Duration,
     ) -> Result<Self, NetworkError> {
         let mut network = Self::empty(Directory::new(dir)?)?;
-        let names = plan.write(&network.directory, &plan.share(host))?;
+        let share = plan.share(host);
+        let names = plan.write(&network.directory, &share)?;
         network.describe(program, &names)?;
-        for index in 0..names.len() {
+        for (index, node) in share.iter().enumerate() {
             network.spawn(index..index + 1)?;
             let NodeEntry { builder, pid, .. } = network.nodes[index];
-            if !builder && let Some(pid) = Pid::from_raw(pid.cast_signed()) {
+            if !builder
+                && !plan.is_in_group(node.index)
+                && let Some(pid) = Pid::from_raw(pid.cast_signed())
+            {
                 _ = setpriority_process(Some(pid), RELAY_NICENESS);
             }
             std::thread::sleep(stagger);

@@ -53,7 +53,7 @@ pub(super) async fn close(run: &Run, mine: bool, start_meters: Vec<Option<Meter>
     for builder in run.running_builders() {
         _ = record_pool(run, builder).await;
     }
-    judge(run).await
+    judge(run, Ledger::report).await
 }
 
 /// Reads what the nodes have spent, and where the ordinary traffic ended up.
@@ -63,19 +63,15 @@ pub(super) async fn take_stock(run: &Run, meters: Vec<Option<Meter>>) -> Report 
     record_usage(run, meters).await;
     let pools = run.running_builders().map(|builder| record_pool(run, builder));
     _ = timeout(2 * patience, join_all(pools)).await;
-    let report = judge_by(run, Ledger::report_under_attack).await;
+    let report = judge(run, Ledger::report_under_attack).await;
     if is_slow {
         eprintln!("the tips were slow to agree, and were judged after {:.0?}", began.elapsed());
     }
     report
 }
 
-pub(super) async fn judge(run: &Run) -> Report {
-    judge_by(run, Ledger::report).await
-}
-
 /// A block may come at any time, so the tips are compared and judged in one step.
-async fn judge_by(run: &Run, report: fn(&Ledger, Percentiles) -> Report) -> Report {
+pub(super) async fn judge(run: &Run, report: fn(&Ledger, Percentiles) -> Report) -> Report {
     let polling_gap = run.watchlist().polling_gap();
     let give_up = Instant::now() + AGREEMENT_PATIENCE;
     loop {

@@ -251,7 +251,12 @@ impl<'a> Merger<'a> {
             }
             ledger.add_subtotal(subtotal);
         }
-        let report = ledger.report(polling_gap.unwrap_or_else(|| [].into_iter().collect()));
+        let rules = if self.script.hostility.is_some() {
+            Ledger::report_under_attack
+        } else {
+            Ledger::report
+        };
+        let report = rules(&ledger, polling_gap.unwrap_or_else(|| [].into_iter().collect()));
         let hosts = self.plan.hosts().len();
         let hostile = self.script.hostility.and_then(|it| {
             let facts = (hosts, it.scale_percent, self.nodes_died.len());
