@@ -125,6 +125,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Cold caches](cold-caches.md) | A relay pays for each turn, so it reads ordinary gossip twice a tick, and sooner only for blocks and rescues. |
 | [Payments together](payments-together.md) | Lone payments from several wallets share a trip to the main loop and a sync, and leave in time for the tick. |
 | [Resting](resting.md) | A calm relay takes one turn for each tick, payments join it, and builders nap. Longer ticks gain nothing. |
+| [Reading ahead](read-ahead.md) | Rescues and blocks have lanes that are read past a link's gossip. A relay is ready once most builders confirm its tip. |
 | [The scheduler](scheduler.md) | Five classes of work share the main thread, and naps are gone. A thread for the links would cost a calm relay 39%, so only a busy node gets one. |
 | [A recorded profile](profile-guided.md) | Release builds are guided by one, which is in the repository and takes about a tenth off a node's CPU. |
 | [Cheaper calls](cheaper-calls.md) | Replying from the main loop, other ways to sync and a cache for the allocator each gained 3% or less, and none was kept. |
