@@ -396,8 +396,11 @@ impl Node {
     /// The same under a wall clock that is fast. `faketime` would run it as a child, out of reach.
     pub fn spawn_ahead_by(&self, seconds: u32) {
         let mut faketime = crate::tools::command("faketime");
-        let library =
-            crate::tools::output(faketime.args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]));
+        faketime.args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]);
+        // It fails if a killed process with the same id has left its semaphore behind.
+        let mut tries = (0..100).map(|_| faketime.output().unwrap());
+        let found = tries.find(|output| output.status.success()).expect("faketime runs");
+        let library = String::from_utf8(found.stdout).unwrap();
         let mut command = self.command();
         command.env("LD_PRELOAD", library.trim()).env("FAKETIME", format!("+{seconds}"));
         self.spawn_as(command.env("FAKETIME_DONT_FAKE_MONOTONIC", "1"));
