@@ -31,6 +31,12 @@ These are single runs of release builds without LTO or a renewed profile, on a m
 `ferro bench --hostile --seconds 10 --without split-relay,split-flush --seed 9411` on 26 cores, still without the third and fourth decisions, had no late rescue of 511. The worst p99 was 1.66 s by courier and 2.94 s by
 `sendrawtransaction`. It failed its gates, with 43 of 504 ordinary payments late.
 
+| Goals that were missed | Goal | Now |
+|---|--:|--:|
+| `ferro bench --herd 15000 --nodes 10 --builders 4 --blocks 1 --block-interval 6`: p99, and to the acknowledgement, s | 2 | 2.23; 1.87 |
+| `ferro throughput --ecdsa --rate 17000 --seconds 6` on one core, tx/s by its 83 µs of CPU | 15,000 | 12,100 |
+| The same at 100,000 on eight cores, passed on. The main loop takes 21 µs. | 100,000 | 66,000 |
+
 | Percent of a relay's CPU, by `perf` | Calm, with a tenth of the wallets | In that hostile run |
 |---|--:|--:|
 | The pool's verdict and commit | 12 | 20 |
