@@ -205,6 +205,16 @@ impl Delivery {
         self.sender.handle_word(builder, word, now);
     }
 
+    /// A peer has sent a heartbeat, new or not. Builders keep their couriers' links to each other for passing on.
+    pub fn handle_heartbeat(&mut self, peer: &Peer, now: Moment) {
+        if self.endpoint.exchange.is_some() {
+            let Sender { neighbours, builders, courier, .. } = &mut self.sender;
+            let link = (peer.purpose == Purpose::Courier).then_some(peer.link);
+            neighbours.note_heartbeat(builder_bit(&builders.ids, peer.id), link, now);
+            courier.keep_warm(now);
+        }
+    }
+
     /// A block has come, so the builders' pools have changed.
     pub fn handle_block(&mut self) {
         self.sender.hurry_round();

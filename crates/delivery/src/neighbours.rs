@@ -2,6 +2,7 @@
 //!
 //! Strangers are left out, or anyone could draw a node's parcels to itself.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferro_relay::Budget;
@@ -19,6 +20,8 @@ const MOST_CARRIERS: usize = 8;
 /// The replies that are passed back from one link, in bytes a second and at once. A hostile builder or peer can
 /// name any way back.
 const REPLY_BYTES: (u64, u64) = (2 << 20, 4 << 20);
+/// A link that has missed two heartbeats may have been cut.
+const DIRECT_FOR: Duration = Duration::from_secs(8);
 
 pub(crate) type Links = SmallVec<[LinkId; MOST_CARRIERS]>;
 
@@ -27,8 +30,10 @@ pub(crate) type Links = SmallVec<[LinkId; MOST_CARRIERS]>;
 pub(crate) struct Neighbours {
     /// Each with its bit, or 0 for a relay.
     peers: Vec<(BuilderSet, LinkId)>,
-    /// Those links and the courier's, which alone may bring replies.
-    replies: std::collections::BTreeMap<LinkId, Budget>,
+    /// At a builder, its courier's links that have lately brought a heartbeat, with when.
+    direct: BTreeMap<BuilderSet, (LinkId, Moment)>,
+    /// The peers' links and the courier's, which alone may bring replies.
+    replies: BTreeMap<LinkId, Budget>,
     for_payments: Option<Term>,
     /// The last that were first with a package's receipts, latest first.
     quickest: Links,
@@ -55,6 +60,7 @@ impl Neighbours {
     pub fn remove(&mut self, link: LinkId) {
         if self.replies.remove(&link).is_some() {
             self.peers.retain(|(_, other)| *other != link);
+            self.direct.retain(|_, (other, _)| *other != link);
             self.note_failure(link);
         }
     }
@@ -64,9 +70,19 @@ impl Neighbours {
         self.replies.get_mut(&link).is_some_and(|budget| budget.try_spend(bytes, now))
     }
 
-    /// The links to these builders.
+    /// A builder's heartbeat has come, perhaps on the courier's `link` to it.
+    pub fn note_heartbeat(&mut self, builder: BuilderSet, link: Option<LinkId>, now: Moment) {
+        self.direct.extend(link.map(|link| (builder, (link, now))));
+        self.direct.retain(|_, (_, heard_at)| now - *heard_at < DIRECT_FOR);
+    }
+
+    /// The links to these builders. The courier's come first, since no backlog of gossip fills them.
     pub fn builders(&self, wanted: BuilderSet) -> impl Iterator<Item = (BuilderSet, LinkId)> {
-        self.peers.iter().copied().filter(move |(bit, _)| bit & wanted != 0)
+        let direct = self.direct.iter().map(|(bit, (link, _))| (*bit, *link));
+        let others = self.peers.iter().copied().filter(move |(bit, _)| bit & wanted != 0);
+        direct
+            .filter(move |(bit, _)| bit & wanted != 0)
+            .chain(others.filter(|(bit, _)| !self.direct.contains_key(bit)))
     }
 
     /// Where a node without a courier sends another's request: by the best of gossip's `routes`, and some

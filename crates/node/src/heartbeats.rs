@@ -96,6 +96,7 @@ impl Node {
 
     fn hear(&mut self, peer: &Peer, heartbeat: &Arc<Heartbeat>, proof: Option<&Proof>) {
         let (status, now) = (heartbeat.status, self.clock.now);
+        self.delivery.handle_heartbeat(peer, now);
         let before = self.last_word_of(heartbeat.builder).filter(|word| word.is_fresh(now));
         let before = before.map(|word| word.status);
         if !self.is_news(peer.link, heartbeat, proof) {
