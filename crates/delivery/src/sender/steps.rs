@@ -385,9 +385,12 @@ impl Sender {
         let is_unheard = attempt.answers_left > 0;
         if is_unheard && 2 * missing.count_ones() > expected.count_ones() {
             self.timers.unanswered_until = now + 2 * ROUND[1];
+            // One that reaches some builders is kept while nothing reaches the others.
+            let is_blameless = expected & parcel.answers.given & !attempt.silent != 0
+                && self.builders.unreached(missing, attempt.began_at) == missing;
             attempt
                 .carrier
-                .take()
+                .take_if(|_| !is_blameless)
                 .into_iter()
                 .for_each(|carrier| self.neighbours.note_failure(carrier));
         }
@@ -397,7 +400,7 @@ impl Sender {
             *lag = (31 * *lag + wait) / 32;
         }
         self.due.remove(&(attempt.due_at, id));
-        attempt.retries = attempt.retries.saturating_add(1);
+        (attempt.retries, attempt.resent) = (attempt.retries.saturating_add(1), 0);
         attempt.due_at = now + if attempt.retries > 3 { ROUND[1] } else { wait };
         // While builders that carriers do reach are slow, more copies of a payment would only slow them further.
         let is_worth_copies = parcel.is_urgent || unreached != 0 || !self.is_slow();
