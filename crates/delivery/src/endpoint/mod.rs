@@ -8,11 +8,12 @@ mod signer;
 mod watches;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use ferro_chain::{BuilderKey, Tx};
 use ferro_pool::{Change, Reason, Refusal};
 use ferro_relay::intake::{Origin, Verdict, receiving_ops};
-use ferro_relay::{CloseReason, Outbox};
+use ferro_relay::{Budget, CloseReason, Generations, Outbox};
 use ferro_wire::carry::{Finding, Request};
 use ferro_wire::courier::{Answer, Checked, CourierMessage, ParcelId, Question};
 use ferro_wire::{LinkId, Moment, NodeId};
@@ -26,6 +27,11 @@ use crate::neighbours::Neighbours;
 
 /// Reading a request and writing its receipt, in the intake's operations.
 const REQUEST_OPS: u64 = 600;
+/// A courier without credit waits among the floods, so carriers bring its rescue first, and it never earns any. So
+/// an offer of up to this size is judged on trust, if its link has made none for this long.
+const TRUSTED: (u32, Duration) = (2 << 10, Duration::from_secs(1));
+/// Identities are free, so only this many are, in a second and at once.
+const TRUSTED_OFFERS: (u64, u64) = (200, 200);
 
 /// A builder's end of every courier link, and of every carrier's request.
 pub struct Endpoint {
@@ -34,6 +40,8 @@ pub struct Endpoint {
     pub(crate) exchange: Option<Box<Exchange>>,
     /// The newest main link of each sender, which also takes the answers to its rescues.
     main_links: BTreeMap<NodeId, LinkId>,
+    offered_at: Generations<Option<LinkId>, Moment, 16_384>,
+    trust: Budget,
     stats: EndpointStats,
 }
 
@@ -54,8 +62,9 @@ impl Endpoint {
     /// A builder has its key, with the epoch of its heartbeats. `seed` must be secret.
     pub(crate) fn new(key: Option<(BuilderKey, u64)>, seed: u64, now: Moment) -> Self {
         let exchange = key.map(|(key, epoch)| Box::new(Exchange::new(key, epoch, now)));
-        let (main_links, stats) = Default::default();
-        Self { judge: Judge::new(seed), exchange, main_links, stats }
+        let (main_links, offered_at, stats) = Default::default();
+        let trust = Budget::new(TRUSTED_OFFERS.0, TRUSTED_OFFERS.1, now);
+        Self { judge: Judge::new(seed), exchange, main_links, offered_at, trust, stats }
     }
 
     /// Tells a sender that has dialled us where our count of lapses starts.
@@ -196,6 +205,15 @@ impl Endpoint {
         cx: &mut Context<'_>,
     ) {
         let offer = Offer::new(origin, Watch::Courier(link, id), id.priority.0, None);
+        let is_quiet =
+            self.offered_at.get(&origin.link()).is_none_or(|at| cx.now - *at >= TRUSTED.1);
+        self.offered_at.insert(origin.link(), cx.now);
+        if is_quiet
+            && txs.iter().map(Tx::size).sum::<u32>() <= TRUSTED.0
+            && self.trust.try_spend(1, cx.now)
+        {
+            cx.intake.reward(origin);
+        }
         // A pool that is behind the chain would refuse good packages and hold spent ones.
         let answer = if !cx.is_ready {
             Answer::Later
