@@ -65,11 +65,4 @@ Medians fell, and the rush and the reorganization got worse. So the budgets shra
 
 One run after the fix, without LTO or the two splits, had no dead node and no wrong answer. It still failed: 49 of 2,211 rescues and 289 of 1,015 ordinary payments were late. The worst p99 was 2.62 s by courier, 10.5 s without one, and never by `sendrawtransaction`.
 
-## What is left
-
-- Renewals grow with the open payments, at one question for each every four seconds. With scarce blocks and 12,000 nodes that is far more than builders tolerate, and it has not been run. A signed count of losses for each asker would replace them, as the count of lapses does for the courier.
-- Bump loops that are sent as requests load a builder's downlink more than pushes did: 368 late against 75, in that limit's test.
-- The courier keeps rounds and repeats of its own beside the loop, and its probes may be needless now that rescues have their own link.
-- No honest node sends gossip's Push. Tests and attackers still do.
-- Gossip is as quick and as costly as before, although it could slow down while receipts come.
-- Not measured: 12,000 simulated nodes, a busy builder's bytes, and how soon 9,600 couriers are back after its restart. Their dials are spread over 11 s.
+[One loop](one-loop.md) has what came of that.

@@ -26,3 +26,33 @@ The options were reasoned, and only the chosen ones were built.
 | What is junk to a carrier? | What comes unpaid by a link that has sent 32 KiB unpaid | All that comes by a busy link | A busy wallet's node counted as junk too. |
 | Which payments are urgent? | Those of version 3, and those that spend by a script | All of a quiet node's | With 12,000 nodes, nearly all are quiet. |
 | Who has a second link? | A node that has sent a package | Every courier | 9,600 pairs do not fit 20,000 open files. |
+
+## What each step gained
+
+`ferro bench --hostile --seconds 10 --without split-relay,split-flush` on 32 idle cores, in release builds without LTO. Each row is three runs, alternated with the other row of its seed. Times are the worst class's p99, in seconds, which here is its slowest rescue.
+
+| Seed | Build | Late rescues, of 395 to 516 | Late payments, of 410 to 840 | By courier | Without | By `sendrawtransaction` |
+|--:|---|---|---|---|---|---|
+| 4102 | The decisions above. Two runs never got to the reorganization | 0, 21, 0 | 339, 272, 309 | 1.5, 1.2, 1.0 | 1.6, never, 1.3 | 2.7, never, 2.1 |
+| 4102 | A builder passes on what gossip has overtaken. One never got there | 21, 0, 0 | 141, 66, 114 | 1.2, 0.72, 1.4 | 13, 3.0, 7.9 | 13, 3.4, 7.7 |
+| 4103 | Links are read ahead, gossip is slow, and blocks are passed on early | none | 178, 105, 118 | 3.4, 0.56, 1.1 | 4.0, 1.3, 1.0 | 7.0, 6.4, 6.5 |
+| 4103 | Payments are read ahead of gossip, and junk is not asked about | none | 87, 116, 125 | 1.2, 2.1, 0.74 | 2.5, 2.8, 1.0 | 2.0, 3.5, 1.5 |
+| 4104 | Payments have a class of work, and retries are not junk | none | 9, 0, 0 | 3.3, 1.2, 1.3 | 3.2, 1.1, 1.4 | 4.3, 1.9, 4.2 |
+| 4104 | Builders pass on by their couriers' links | none | 0, 0, 20 | 1.9, 0.50, 2.0 | 2.0, 0.62, 0.79 | 2.7, 1.2, 2.9 |
+
+Rows of different seeds also differ by other changes. In the last two, the worst class is nearly always the reorganization, in which the reply alone took up to 3 s: the honest nodes' 24 cores are full.
+
+## What went wrong
+
+- **Patient requests were first taken for junk too.** Honest retries and questions pay nothing, so in an overload carriers dropped up to half of all payments.
+- **A builder said that it lacked what waited in its own intake**, and so had it sent again.
+- **A retry's budget was spent even if it worked.** 3,000 payments returned to a restarted builder at 130 a second.
+- **Gossip's backlog held up passed parcels** once it had filled what a link is read ahead into, and then had the link closed.
+
+## What is left
+
+- The builders' links to each other are read among the rescues, and in order. A starved builder should skip the cheapest.
+- A herd costs its node a message and several lookups for each parcel at each builder. 15,000 take 7 to 9 s with 40 builders, against 1.75 s with two. Offers and receipts could go in batches.
+- Each busy node checks every builder's signature 2.5 times a second, and decompresses the key each time.
+- A carrier that knows an asker can divert its notices. That costs a round, and then a question about each parcel.
+- `delivery` is no shorter than before, although it has fewer mechanisms.

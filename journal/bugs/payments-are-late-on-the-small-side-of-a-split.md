@@ -1,15 +1,11 @@
 # payments-are-late-on-the-small-side-of-a-split
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** the promise check, as B3 and S29 in `island`
 - **Cases:** `payments_are_late_at_the_one_builder_that_is_left`
 - **Tests:** `payments_are_late_at_the_one_builder_that_is_left`
-
-## Known issue
-
-If most builders and one of a busy node's carriers go silent together, and gossip has no path, some payments take over ten seconds to the builders that are left. Use `submitpackage` for anything with a deadline.
 
 ## Conditions
 
@@ -19,3 +15,7 @@ The node takes 40 payments a second or more. Only carriers and couriers lead to 
 
 This is read from the code. A carrier counts as failed unless most builders answer, so the node goes back and forth between the good one and the silent one. What went to the silent one is not sent again, since retries
 for the lost builders have spent the budget. Nor does most of it go by courier, since the builder that is left does sign for other payments.
+
+## Fix
+
+A carrier through which some builder has answered is kept, unless one of the others has signed for anything meanwhile.

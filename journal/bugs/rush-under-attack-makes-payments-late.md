@@ -9,7 +9,7 @@
 
 ## Known issue
 
-While builders are flooded and short of CPU, a rush of full blocks makes 1% to 4% of payments by `sendrawtransaction` take over ten seconds. Use `submitpackage` for anything with a deadline.
+While builders are flooded and short of CPU, a rush of full blocks can make up to 4% of payments by `sendrawtransaction` take over ten seconds. Use `submitpackage` for anything with a deadline.
 
 ## Conditions
 
@@ -53,6 +53,11 @@ In both failures some relays answered -28, and all but two of the late rescues w
 
 Shedding is new since 33d1d67, and it held the slowest builder of one run to 400 requests a second. So we built a node that does not shed if it is a builder. In its [one run](../runs/cost-of-the-fixes.md#which-payments-are-late) 16 were late, against 21,
 and the branches were not ready in time for the reorganization. The slowest builder then asked for 1,800 to 3,800 a second, and still fell behind. That is no cure, and it was not kept.
+
+## Since carriers
+
+The above is of gossip. Payments now go through carriers, and have [a class of work of their own](../one-loop.md). In six short runs, 9, 0, 0, 0, 0 and 20 of about 450 were late.
+The flooded builder then has less CPU than the traffic needs, and reads what the others pass on in order, whatever it pays.
 
 ## Left to try
 
