@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-320 of 339 are fixed, and 8 are physical limits.
+320 of 340 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -163,6 +163,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [repeated-pauses-hold-calls-for-ever](repeated-pauses-hold-calls-for-ever.md) | 2 | crash or hang | fixed |
 | [replies-take-gigabytes](replies-take-gigabytes.md) | 2 | crash or hang | fixed |
 | [self-restart-goes-wrong](self-restart-goes-wrong.md) | 2 | crash or hang | fixed |
+| [spends-wait-for-blocks-that-nobody-has](spends-wait-for-blocks-that-nobody-has.md) | 2 | crash or hang, broken promise | **open** |
 | [template-is-invalid-at-extremes](template-is-invalid-at-extremes.md) | 2 | crash or hang, broken promise | fixed |
 | [unservable-branch-stops-builders](unservable-branch-stops-builders.md) | 2 | crash or hang, broken promise | fixed |
 | [backup-chases-the-bumps](backup-chases-the-bumps.md) | 2 | broken promise | fixed |

@@ -1,0 +1,20 @@
+# spends-wait-for-blocks-that-nobody-has
+
+- **State:** open
+- **Rank:** 2
+- **Kind:** crash or hang, broken promise
+- **Found by:** the promise check, as W1 in `watching+lost-chain`
+- **Cases:** `spends_are_listed_although_nobody_has_the_old_blocks`
+- **Tests:** `spends_are_listed_although_nobody_has_the_old_blocks`
+
+## Known issue
+
+After a start from a snapshot, a node that keeps every block can answer `listspends` with -28 until it has fetched the old blocks, which is for ever if no peer has them. Set `chain.keep_bytes` at a node that watches, or ask another member.
+
+## Conditions
+
+One watched outpoint was spent below the snapshot, and the node has no finding for it. That holds back the whole list, also the spends in new blocks. `/events` still tells those, and armed records still fire.
+
+## Cause
+
+While old blocks are being fetched, the scan sets such an outpoint aside as unchecked, and a node lists nothing until all are checked. It could list that spend as `searching`.
