@@ -43,14 +43,16 @@ The third column is from `perf`, and counts all hash tables as gossip's. In the 
 | `ferro sim one-honest-peer --nodes 1000 --seconds 14 --tx-per-s 179`: p99; the longest honest path, s | 070efa2 | d8f69828 | Slow gossip |
 |---|---|---|---|
 | With couriers, which the attacker cuts | 2.81; 2.27 | 3.14; 2.13 | 2.93; 1.98 |
-| Without | 2.85; 2.56 | 3.14; 2.65 | 3.23; 2.49, before late peers ceased to be waited for |
+| Without | 2.85; 2.56 | 3.14; 2.65 | 2.79; 1.51 |
 
-Each build draws another graph.
+Each build draws another graph. The last has the shortest paths, so for a like path it is probably slower.
 
 ## What was given up
 
 Where carriers fail too, junk that outbids a rescue holds it in gossip more easily. Junk of its size at two relays held it for 18 s in gossip's own test, where ranks had kept that under 1.5 s.
 Those attacks are now [tested between whole nodes](../crates/node/tests/it/floods.rs) that have no courier.
+
+**One case is a regression.** At a node whose outbound links lead to no builder, a payment used to cross a link that busy signature checks had throttled in a second. It is now [held there](bugs/junk-starves-a-link-off-the-routes.md).
 
 ## What failed
 
@@ -70,4 +72,4 @@ Those attacks are now [tested between whole nodes](../crates/node/tests/it/flood
 - Those last cures have not been timed apart, nor on full hosts, and neither has connecting a block first.
 - A node without a courier's link always hurries, and costs its neighbours as many messages as before.
 - Each transaction is still offered to a node about eight times, and twice as often to one that is behind. A receiver could mute all but a few links while they serve it well.
-- On 1,000 nodes, only `one-honest-peer` was run with the last code. `peak`, `one-honest-relay`, `hostile` and `withhold` passed there with the first, in one of the courier's two settings each.
+- On 1,000 nodes, only `one-honest-peer` was run with the last code. `peak`, `one-honest-relay`, `hostile` and `withhold` passed there with the first, in one of the courier's two settings each. Thirteen storms passed on 100 nodes.

@@ -23,6 +23,7 @@ use super::lists::List;
 use super::neighbour::Neighbour;
 use super::packing::{self, LIGHT_BYTES, is_relayable};
 use super::sketching::start_of;
+use crate::Budget;
 
 /// What a peer may have us send beyond what we offered it. This stops a few bytes of requests from filling our uplink,
 /// and still refills a restarted peer's pool in seconds. A hundred strangers get 24 MiB a second between them.
@@ -32,6 +33,8 @@ const SERVED: Rates = Rates {
     shared: (12 << 20, 16 << 20),
     welcome_bytes: 0,
 };
+/// Their heavy requests get this much a second together, so they cannot spend all that they have saved at once.
+const STRANGERS_HEAVY_BYTES: u64 = 28 << 20;
 /// A peer keeps this much of the credit for our offers. The rest fades by this fraction at each tick.
 const KEPT_CREDIT: (u64, u64) = (2 << 20, 64);
 /// One slice, which is also one message. It leaves room in that for the heaviest package.
@@ -65,6 +68,7 @@ pub(super) struct PageRequest {
 pub(super) struct Serving {
     clients: BTreeMap<LinkId, Client>,
     allowances: Allowances,
+    strangers_heavy: Budget,
     /// Who waits for packages and who for a list, in turn. One that cannot pay is left out until the next tick.
     fetchers: VecDeque<LinkId>,
     listers: VecDeque<LinkId>,
@@ -85,7 +89,14 @@ struct Client {
 impl Serving {
     pub(super) fn new(now: Moment) -> Self {
         let (clients, fetchers, listers) = Default::default();
-        Self { clients, allowances: Allowances::new(SERVED, now), fetchers, listers }
+        let strangers_heavy = Budget::new(STRANGERS_HEAVY_BYTES, STRANGERS_HEAVY_BYTES / 10, now);
+        Self {
+            clients,
+            allowances: Allowances::new(SERVED, now),
+            strangers_heavy,
+            fetchers,
+            listers,
+        }
     }
 
     pub(super) fn add_peer(&mut self, neighbour: &Neighbour, now: Moment) {
@@ -209,9 +220,15 @@ impl Serving {
             }
             let (mut package, may_wait) = request.answer(neighbour, &mut common.inventory, cx.pool);
             let bytes = bytes_of(&package).max(LOOKUP_COST_BYTES * request.ids() as u64);
+            let is_smoothed = may_wait && bytes > LIGHT_BYTES && neighbour.is_stranger();
+            let smoothed = if is_smoothed { bytes } else { 0 };
             if may_wait && bytes <= neighbour.credit_bytes {
                 neighbour.credit_bytes -= bytes;
-            } else if !self.allowances.budget(neighbour, bytes, now).try_spend(bytes, now) {
+            } else if smoothed <= self.strangers_heavy.left(now)
+                && self.allowances.budget(neighbour, bytes, now).try_spend(bytes, now)
+            {
+                self.strangers_heavy.spend(smoothed, now);
+            } else {
                 if may_wait {
                     common.stats.pauses += 1;
                     break;

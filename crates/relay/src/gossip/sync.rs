@@ -186,7 +186,7 @@ impl PoolSync {
     pub(super) fn ask_for_refills(&mut self, former: FeeRate, now: Moment) {
         for peer in self.peers.values_mut() {
             peer.wanted = peer.wanted.max(Some(Magnitude::of_feerate(former)));
-            peer.due = peer.due.min(now + FULL_PAGE_GAP);
+            peer.due = peer.due.min(now.max(peer.asked + FULL_PAGE_GAP));
         }
     }
 

@@ -91,6 +91,24 @@ fn a_fallen_floor_is_refilled_from_a_neighbour_that_gets_the_block_late() {
     assert_arrives(&mut mesh, (1, &[&cheap]), 1_000, |_| {});
 }
 
+#[test]
+fn what_is_under_a_floor_that_a_block_is_about_to_lower_comes_when_it_falls() {
+    let dear: Vec<Tx> =
+        (1..10).map(|coin| payment(coin, 50_000 + u64::from(coin) * 1_000)).collect();
+    let (mut mesh, cheap) = (ending_in_a_small_pool(2, vbytes(&dear[2..])), payment(0, 5_000));
+    for tx in &dear {
+        mesh.submit(0, &[tx]);
+        mesh.run_ms(500);
+    }
+    mesh.mine(0, &dear);
+    let offers = mesh.members[1].gossip.stats().offers;
+    mesh.submit(0, &[&cheap]);
+    mesh.run_ms(1_500);
+    assert_eq!(mesh.members[1].gossip.stats().offers, offers);
+    mesh.mine(1, &dear);
+    assert_arrives(&mut mesh, (1, &[&cheap]), 300, |_| {});
+}
+
 /// The full pool has room for the parent, and would have to evict better payments for its large child.
 #[test]
 fn a_parent_that_fits_a_full_pool_gets_in_although_its_child_does_not() {
