@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-320 of 340 are fixed, and 8 are physical limits.
+321 of 340 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -257,7 +257,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [slow-members-elect-for-ever](slow-members-elect-for-ever.md) | 3 | crash or hang | fixed |
 | [a-crowd-closes-a-wallets-connection](a-crowd-closes-a-wallets-connection.md) | 3 | broken promise | fixed |
 | [a-stall-ends-a-backup](a-stall-ends-a-backup.md) | 3 | broken promise | fixed |
-| [added-node-that-dialled-first-carries-nothing](added-node-that-dialled-first-carries-nothing.md) | 3 | broken promise | **open** |
+| [added-node-that-dialled-first-carries-nothing](added-node-that-dialled-first-carries-nothing.md) | 3 | broken promise | fixed |
 | [addnode-is-overruled-by-a-name](addnode-is-overruled-by-a-name.md) | 3 | broken promise | fixed |
 | [bad-sector-costs-every-slot](bad-sector-costs-every-slot.md) | 3 | broken promise | fixed |
 | [barred-package-waits-for-a-block](barred-package-waits-for-a-block.md) | 3 | broken promise | fixed |

@@ -120,13 +120,14 @@ impl Delivery {
     }
 
     /// A link has been greeted.
-    pub fn handle_peer_up(&mut self, peer: &Peer, cx: &mut Context<'_>) {
+    pub fn handle_peer_up(&mut self, peer: &Peer, is_added: bool, cx: &mut Context<'_>) {
         let (link, sender) = (peer.link, &mut self.sender);
         if peer.purpose == Purpose::Gossip {
             if let Some(carrier) = &mut self.carrier {
                 carrier.handle_peer_up(link, cx.now);
             }
-            if peer.direction == Direction::Outbound || peer.is_builder {
+            // Only a peer that this node chose may carry, whichever of the two dialled first.
+            if peer.direction == Direction::Outbound || peer.is_builder || is_added {
                 sender.neighbours.insert(builder_bit(&sender.builders.ids, peer.id), link);
                 sender.neighbours.expect_replies(link, cx.now);
                 sender.handle_carrier_up(link, cx);

@@ -120,7 +120,8 @@ impl Node {
             self.drive_gossip(|gossip, context| gossip.handle_peer_up(peer, context));
             self.drive_blocks(|blocks, context| blocks.handle_peer_up(peer, context));
         }
-        self.drive_delivery(|delivery, cx| delivery.handle_peer_up(peer, cx));
+        let is_added = self.peers.is_added(peer.id);
+        self.drive_delivery(|delivery, cx| delivery.handle_peer_up(peer, is_added, cx));
     }
 
     /// A link that was up is gone, or the courier's dial failed.
