@@ -58,7 +58,8 @@ The old blocks came at 5 s each on that machine, against 0.6 s when they are val
 
 ## What we got wrong
 
-- That rule first held while a relay was catching up too, and one that was to keep 1 MB kept 28. A relay that lacks over twelve blocks now waits for no signature.
+- A watch on an output that a snapshot had left out reported no spend, and we first wrote that down as a limit. But a node that was away while an old channel closed would then hide the close. Such an outpoint is now listed as `forgotten`.
+- The rule on keeping blocks first held while a relay was catching up too, and one that was to keep 1 MB kept 28. A relay that lacks over twelve blocks now waits for no signature.
 - We took a spent output that the store knows for one that was spent after the snapshot. The comparison with a whole chain showed that this is false while the old blocks come in.
 - We expected old transactions to leave a snapshot after 288 blocks. They leave only when their layer is merged, so each large layer has up to 288 blocks of them.
 - A first version gave up a chain inside the arguments of a log line, which are not evaluated when logs are off.

@@ -99,8 +99,13 @@ impl SpendPage {
             let (outpoint, state) = (sought.outpoint, SpendState::Searching);
             (*serial, Item::Read(Spend { outpoint, spender: None, state }))
         });
+        let forgotten = scan.forgotten.range(first..).filter_map(|(serial, &outpoint)| {
+            let spend = Spend { outpoint, spender: None, state: SpendState::Forgotten };
+            (!pool.contains(&outpoint.txid)).then_some((*serial, Item::Read(spend)))
+        });
         let mut items = BTreeMap::from_iter(sought.take(limit + 1));
         let is_searching = !items.is_empty();
+        items.extend(forgotten.take(limit + 1));
         items.extend(pooled.take(limit + 1).chain(confirmed.take(limit + 1)));
 
         let cursor = match items.keys().nth(limit).copied() {

@@ -51,6 +51,8 @@ pub(super) struct Scan {
     /// By the serials of their rows. Some may have left the pool since the last block.
     pub pooled: BTreeMap<u64, OutPoint>,
     pub searching: BTreeMap<u64, Sought>,
+    /// Outputs of transactions that a snapshot may have left out. Some may have shown up since the last block.
+    pub forgotten: BTreeMap<u64, OutPoint>,
     pub search: Search,
     /// What the search has found, until it is recorded.
     searched: Vec<(Sought, Option<Finding>)>,
@@ -66,7 +68,7 @@ impl Scan {
     pub fn start(&mut self, table: &mut Table, store: &mut Store, chain: &Chain) {
         let (tree, tip) = (chain.tree(), chain.tip_id());
         let marked = table.mark.and_then(|mark| tree.find(&mark.block.hash));
-        if marked.is_none() {
+        if marked.is_none() || chain.has_forgotten() {
             table.doubt_all(store);
         }
         table.scanned_height = tree[marked.map_or(tip, |id| tree.fork(id, tip))].height();
@@ -129,6 +131,7 @@ impl Scan {
 
     pub fn forget(&mut self, serial: u64) {
         self.pooled.remove(&serial);
+        self.forgotten.remove(&serial);
         self.searching.remove(&serial);
     }
 
@@ -217,6 +220,7 @@ impl Scan {
         if txs.is_none() || end == count {
             (table.scanned_height, self.position) = (height, 0);
             self.pooled.retain(|_, outpoint| sight.pool.spender(outpoint).is_some());
+            self.forgotten.retain(|_, outpoint| chain.confirmed_height(&outpoint.txid).is_none());
         }
     }
 
@@ -261,7 +265,15 @@ impl Scan {
             {
                 return self.unreadable.push(slot);
             }
-            let Some(made_at) = made_at else { return };
+            let Some(made_at) = made_at else {
+                if chain.has_forgotten()
+                    && !pool.contains(&outpoint.txid)
+                    && self.forgotten.insert(serial, outpoint).is_none()
+                {
+                    self.tell(Spend { outpoint, spender: None, state: SpendState::Forgotten });
+                }
+                return;
+            };
             let sought = Sought { slot, serial, outpoint, made_at };
             self.searching.insert(serial, sought);
             self.search.add(sought, chain);

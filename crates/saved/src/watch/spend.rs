@@ -28,6 +28,8 @@ pub enum SpendState {
     Searching,
     /// In a block that the node has pruned or cannot read, or that is too deep to look for.
     Pruned,
+    /// The node cannot tell. The outpoint was spent before the snapshot that it started from, or has yet to be made.
+    Forgotten,
 }
 
 impl SpendState {
@@ -37,6 +39,7 @@ impl SpendState {
             Self::Pooled => "pooled",
             Self::Confirmed(_) | Self::Searching | Self::Pruned => "confirmed",
             Self::Undone(_) => "undone",
+            Self::Forgotten => "unknown",
         }
     }
 }

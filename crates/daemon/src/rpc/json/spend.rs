@@ -30,6 +30,7 @@ impl Spend {
             SpendState::Undone(block) => (spender.as_ref().map(|_| block.hash.into()), None, None),
             SpendState::Searching => (None, None, Some("searching")),
             SpendState::Pruned => (None, None, Some("pruned")),
+            SpendState::Forgotten => (None, None, Some("forgotten")),
         };
         let tx = spender.as_ref().and_then(|spender| spender.tx.as_ref()).filter(|_| with_hex);
         Self {

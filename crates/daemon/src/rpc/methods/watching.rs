@@ -72,7 +72,9 @@ pub(super) const METHODS: &[Method] = &[
                  while `more`. With `undone_above`, forget the confirmations above that height: those that \
                  still hold are listed again. If `spendingtxid` is null, a block has spent the outpoint, and \
                  `unknown` says why the node cannot name it: it is `searching`, and will list the spend \
-                 again, or the block is `pruned`, unreadable or over 4,320 deep. `spendingtx` is absent if \
+                 again, or the block is `pruned`, unreadable or over 4,320 deep. Only `forgotten` leaves open \
+                 whether it is spent: the node started from a snapshot, and the outpoint was either spent \
+                 before that or has yet to be made. `spendingtx` is absent if \
                  a confirmed spender's size times its inputs is over 256 KiB. The last three are as in \
                  `getblockchaininfo`.",
         plan: listspends,

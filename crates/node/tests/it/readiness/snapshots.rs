@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{ChainStore, ChainView, PieceId, SHELF_ID, Tx};
+use ferro_chain::{ChainStore, ChainView, OutPoint, PieceId, SHELF_ID, Tx};
 use ferro_node::{
-    BlockCall, Call, LadderSubmission, PackageState, Reply, SavedReply, Settings, Stage,
-    Submission, Unready,
+    BlockCall, Call, LadderSubmission, PackageState, Reply, SavedReply, Settings, SpendState,
+    Stage, Submission, Unready, WatchChange,
 };
 use ferro_wire::snapshot::{Certificate, SnapshotMessage};
 use ferro_wire::{Message, Purpose};
@@ -279,6 +279,37 @@ fn a_record_that_a_snapshot_has_forgotten_is_not_called_conflicted() {
     rig.run_s(5);
     let states = [&old, &young, &loser].map(|tx| rig.state_of(1, tx));
     assert_eq!(states, [PackageState::Unknown, PackageState::Confirmed, PackageState::Conflicted]);
+}
+
+#[test]
+fn a_spend_that_a_snapshot_hides_is_not_passed_off_as_none() {
+    let mut settings = layout(1, 2, &[(2, 0), (1, 2)]);
+    settings[1..].iter_mut().for_each(|relay| relay.chain.keep_bytes = Some(1));
+    let mut rig = chain_of(settings, 1);
+    let fundings = [0, 1, 2].map(|coin| payment(coin, 1_000));
+    let [closed, open, future] = fundings.each_ref().map(|tx| OutPoint::new(tx.txid(), 0));
+    rig.mine_with(0, &fundings[..2]);
+    rig.run_s(5);
+    rig.reply_to(1, Call::Watch(WatchChange::watch(vec![closed, open, future])));
+    rig.kill(1, 0);
+    rig.mine_with(0, &[child_of(&fundings[0], 1_000)]);
+    rig.mine(0, 1_024);
+    rig.run_s(10);
+
+    let listed = |rig: &mut Rig| {
+        rig.run_s(5);
+        let spends = rig.node(1).spends(None, 10).unwrap().read().unwrap();
+        Vec::from_iter(spends.iter().map(|spend| (spend.outpoint, spend.state)))
+    };
+    for _restart in 0..2 {
+        rig.start(1);
+        assert_eq!(rig.first_answer(1, 60), Some(1_027));
+        assert_eq!(listed(&mut rig), [closed, future].map(|coin| (coin, SpendState::Forgotten)));
+        rig.stop(1);
+    }
+    rig.start(1);
+    rig.mine_with(0, &fundings[2..]);
+    assert_eq!(listed(&mut rig), [(closed, SpendState::Forgotten)]);
 }
 
 #[test]
