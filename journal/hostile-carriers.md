@@ -79,6 +79,9 @@ Each run below has 14 s of traffic at 30 tx/s, with the courier, once. *Renewals
 | `one-honest-relay` | One loop | 12,000 | 7101 | 0 of 549 | 0.26; 1.24 | 3,996 | 11.9 |
 | `hostile` | One loop | 12,000 | 7102 | stopped for lack of time | | over 6,200 | over 12 |
 
+With the slow gossip and previews, the 40 runs of `tools/storms` were made with 120 nodes in place of 1,000, and seed 7103. 39 passed, and `hostile-junk` without the courier was not finished.
+**`one-honest-peer` was slower there than at 070efa2:** its p99 was 2.71 s against 1.85 with the courier, and 2.62 against 1.85 without. That is not traced.
+
 ## What is left
 
 - Five seeds of each at 12,000 nodes, on today's code. That is about 20 core-hours, if `hostile` costs 2.6 times as much there too.

@@ -15,6 +15,8 @@ A node with many damaged files in `chain/snapshot` can take hours to make new co
 
 The node needs a snapshot, because its coins are damaged or it must undo a pruned block, and many of the pieces that it has are damaged. A snapshot of 2 MB took 42 and 75 s. One of 27 MB was not loaded after 90 s.
 
+Once, with only a few damaged pieces, a relay did nothing for 59 s after its second try. That is not traced.
+
 ## Cause
 
 A survey only lists the names of pieces. Loading stops at the first bad one, deletes it, and begins again two seconds later. So the time grows with the square of the size.
