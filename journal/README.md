@@ -163,7 +163,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Sharing time](sharing-time.md) | Traces showed unread links, blocks served before payments, and rescues behind ranks. The main loop now shares measured time, and a relay's block jobs give way. |
 | [Many machines](many-machines.md) | Each host judges its own traffic, and the timed packages follow from the seed, so a large run needs no centre. |
 | [12,000 nodes](full-size.md) | The storm needs more cores than could be had, and five builders' couriers were too many for one machine's network. The courier held, and gossip did not. |
-| [Rehearsals](rehearsals.md) | What a crowded host spends beside its relays goes by packets. |
+| [Rehearsals](rehearsals.md) | The storm leaves a host of 8 cores a quarter idle with 20 relays, and collapses with 51. At 20 to 32, only the herd is late. |
 | [Gossipsub](gossipsub.md) | It is quicker while it has the CPU, at three times ours and five times the bytes, so we keep announcing. |
 
 ## The repository

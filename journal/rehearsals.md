@@ -44,4 +44,32 @@ The ladder stops at the first step that fails, so 12,000 nodes at 1% of the traf
 
 ## At how many relays to a host does it fit?
 
-That decides the largest network that 2,048 cores can run with a quarter idle, and one machine has neither those hosts' caches nor their tunnels. The same 24 machines run the storm with 20 to 38 relays on each of the seven.
+That decides the largest network that 2,048 cores can run with a quarter idle, and one machine has neither those hosts' caches nor their tunnels. The same 24 machines run the storm with 20 to 32 relays on each of the seven.
+
+The build was d7c09272, with LTO, a new profile and `job_niceness = 0`. So the gain over the last run is not the density's alone. The leader's host and two builders lost power. The timetable, with one calm minute, took under nine.
+
+| 220 nodes, one run: p99, s | [Calm](../results/scale/rehearsals/220-calm.txt) | [The storm's](../results/scale/rehearsals/220-storm.txt) worst class |
+|---|--:|--:|
+| By courier | 0.19 | 0.60 |
+| Without one | 0.23 | 0.50 |
+| By `sendrawtransaction` | 0.64 | 0.84 |
+| Late, apart from the herd | 0 of 1,555 | 0 of 97,140 |
+| Late in the herd | | **1,132 of 15,000** |
+
+| Relays on a host | 20 | 24 | 28 | 32 |
+|---|--:|--:|--:|--:|
+| Idle in the storm | 25% | 19% | 15% | 12% |
+| Cores for each relay | 0.21 | 0.19 | 0.17 | 0.16 |
+
+**A quarter idle takes 20 relays to a host, which on 2,048 cores is about 4,600 nodes.** That is a low estimate, since here 176 relays served all the wallets, and each host was a different machine.
+A relay's cost more than doubles in the storm, and a quarter of it is then the real signatures of the rescues.
+
+**The herd fails the gates.** Its median close took 9.7 s, nearly all before the acknowledgement. The largest operator takes 8,000 closes on a host where every other relay verifies them too.
+But that is not the whole cause. On 20 shared cores of one machine, `ferro bench --herd 15000 --nodes 44 --builders 40 --rate 100 --blocks 1` had a p99 of 7.8 s, where ten nodes have about 2.
+That operator's main thread used 4.2 s in the run, with a flat profile that is led by the courier's offers and receipts, 40 of each for every close.
+
+## What is left
+
+- Batch a herd's offers and receipts, or send each close of a long queue to a few builders, who pass it on.
+- Pass the storm twice at one density, and then try all the links of the large network at 1% of the traffic.
+- `ferro net host` now spares a group's members the relays' `nice`. That eases later runs, so their reports must say so. Neither run here had it.
