@@ -56,3 +56,22 @@ Rows of different seeds also differ by other changes. In the last two, the worst
 - Each busy node checks every builder's signature 2.5 times a second, and decompresses the key each time.
 - A carrier that knows an asker can divert its notices. That costs a round, and then a question about each parcel.
 - `delivery` is no shorter than before, although it has fewer mechanisms.
+
+## The whole benchmark, before and after
+
+`ferro bench --hostile --seed 4105`, three runs of each commit in turn, on 32 idle cores, built without LTO. The later commit also has the new gossip and block relay, so the gain is not delivery's alone.
+
+| | 070efa2 | 4ac7d6b7 | Goal |
+|---|---|---|---|
+| Runs that pass the gates | 0 of 3 | 0 of 3 | all |
+| Late rescues, of 2,296 | 1, 0, 1 | 0, 0, 0 | 0 |
+| Late ordinary payments | 104/982, 45/797, 79/898 | 27/750, 9/744, 25/761 | 0 |
+| Worst p99 by courier, s | 4.00, 4.39, 6.40 | 1.12, 1.60, 1.08 | 0.4 |
+| Without a courier | 8.98, 6.57, 4.47 | 1.54, 1.54, 1.23 | 0.8 |
+| By `sendrawtransaction` | 10.3, 8.74, never | 2.55, 5.73, 1.56 | 1.5 |
+| The storm's p50 by `sendrawtransaction` | 0.69, 0.65, 0.68 | 0.24, 0.24, 0.28 | |
+| A builder's µs per transaction | 173, 183, 179 | 197, 194, 187 | |
+
+Ordinary payments still fail the gates, and these runs were not traced. The benchmark's `sendrawtransaction` rescues are version 3, which now travels as urgent, so that row says little about ordinary payments. The later runs were shorter, and were offered about 270,000 ordinary transactions against 284,000 to 354,000.
+
+One simulation got slower: `ferro sim one-honest-peer --nodes 120 --seconds 14 --tx-per-s 179 --seed 7103` has a p99 of 2.71 s at d2b585a3, against 1.85 s at 070efa2. The cause is not known.
