@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-321 of 342 are fixed, and 8 are physical limits.
+322 of 342 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -320,7 +320,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [receipt-under-the-floor-is-missed](receipt-under-the-floor-is-missed.md) | 3 | broken promise | **open** |
 | [refills-wait-for-the-only-refilled-node](refills-wait-for-the-only-refilled-node.md) | 3 | broken promise | fixed |
 | [refusal-expires-among-many-packages](refusal-expires-among-many-packages.md) | 3 | broken promise | fixed |
-| [refusal-goes-when-the-parent-confirms](refusal-goes-when-the-parent-confirms.md) | 3 | broken promise | **open** |
+| [refusal-goes-when-the-parent-confirms](refusal-goes-when-the-parent-confirms.md) | 3 | broken promise | fixed |
 | [refusals-of-large-packages-expire](refusals-of-large-packages-expire.md) | 3 | broken promise | fixed |
 | [relays-split-a-package](relays-split-a-package.md) | 3 | broken promise | **open** |
 | [remounted-disk-has-no-reserve](remounted-disk-has-no-reserve.md) | 3 | broken promise | fixed |

@@ -19,7 +19,7 @@ Builds were release builds without LTO, and data was in memory. Up to four runs 
 | [After a snapshot, `listspends` waits for the old blocks](../bugs/spends-wait-for-blocks-that-nobody-has.md) | W1 | Open |
 | [No quote comes from behind a refusing builder](../bugs/no-quote-from-behind-a-refusing-builder.md) | S27 | Open |
 | [A holder whose floor is above a payment can stay uncounted](../bugs/receipt-under-the-floor-is-missed.md) | S28 | Open |
-| [A refusal goes when part of the package confirms](../bugs/refusal-goes-when-the-parent-confirms.md) | S27 | Open |
+| [A refusal goes when part of the package confirms](../bugs/refusal-goes-when-the-parent-confirms.md) | S27 | Fixed after these runs |
 | A healthy follower failed one `listpackages`, with a world's latency between members. Its statuses were `may_be_stale` in that second, and denied no record. The error was not recorded, and now is. | G5 | Not traced further |
 
 ### The slow refill of `builders` 18028

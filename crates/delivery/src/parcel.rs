@@ -59,6 +59,8 @@ pub(crate) struct Answers {
     ticks: Vec<u32>,
     /// Each stays until its builder gives another answer to the parcel itself.
     pub refusals: Vec<(u16, Box<Refusal>, Moment)>,
+    /// The same from before a part of it confirmed. Wallets are shown these, but no ladder or retry goes by them.
+    pub outdated: Vec<(u16, Box<Refusal>, Moment)>,
 }
 
 /// The wait for some builders' answers.
@@ -141,6 +143,7 @@ impl Answers {
         if !matches!(finding, Finding::Holding | Finding::Refused(..)) {
             return false;
         }
+        self.outdated.retain(|(other, ..)| *other != builder);
         let old = self.refusals.extract_if(.., |(other, ..)| *other == builder).next();
         let Finding::Refused(_, refusal) = finding else { return false };
         let is_new = old.is_none_or(|(_, old, _)| old != refusal);

@@ -159,8 +159,9 @@ impl Sender {
         change: impl FnOnce(&mut Answers) -> T,
     ) -> T {
         let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
-        let before = parcel.answers.refusals.len();
+        let (before, outdated) = (parcel.answers.refusals.len(), parcel.answers.outdated.len());
         let (outcome, refusals) = (change(&mut parcel.answers), &mut parcel.answers.refusals);
+        self.refusals = self.refusals + parcel.answers.outdated.len() - outdated;
         if self.refusals >= MAX_REFUSALS << u8::from(parcel.is_package) {
             refusals.truncate(before);
         }

@@ -252,7 +252,7 @@ impl Sender {
         if let Some(old) = self.parcels.get_mut(&id).filter(|old| old.contents != contents) {
             old.answers.given = old.answers.holding;
             if contents.txs.iter().all(|tx| old.contents.txs.contains(tx)) {
-                self.change_answers(id, |answers| answers.refusals.clear());
+                self.change_answers(id, |answers| answers.outdated.append(&mut answers.refusals));
             } else {
                 self.clear(id);
             }

@@ -71,7 +71,8 @@ impl Sender {
 
     /// The builders whose last answer about a parcel was a refusal, however long ago.
     pub fn refusals(&self, id: ParcelId, now: Moment) -> Vec<BuilderRefusal> {
-        let all = self.parcels.get(&id).into_iter().flat_map(|parcel| &parcel.answers.refusals);
+        let answers = self.parcels.get(&id).into_iter().map(|parcel| &parcel.answers);
+        let all = answers.flat_map(|answers| answers.outdated.iter().chain(&answers.refusals));
         let shown = all.map(|(builder, refusal, at)| BuilderRefusal {
             builder: self.id_of(*builder),
             refusal: (**refusal).clone(),
