@@ -1,11 +1,15 @@
 # payments-are-late-on-the-small-side-of-a-split
 
-- **State:** fixed
+- **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** the promise check, as B3 and S29 in `island`
 - **Cases:** `payments_are_late_at_the_one_builder_that_is_left`
 - **Tests:** `payments_are_late_at_the_one_builder_that_is_left`
+
+## Known issue
+
+While a node can reach fewer than half of the builders, a few of its payments by `sendrawtransaction` can take over ten seconds to reach those. Use `submitpackage` with the courier on for anything with a deadline.
 
 ## Conditions
 
@@ -16,6 +20,6 @@ The node takes 40 payments a second or more. Only carriers and couriers lead to 
 This is read from the code. A carrier counts as failed unless most builders answer, so the node goes back and forth between the good one and the silent one. What went to the silent one is not sent again, since retries
 for the lost builders have spent the budget. Nor does most of it go by courier, since the builder that is left does sign for other payments.
 
-## Fix
+## What has been tried
 
-A carrier through which some builder has answered is kept, unless one of the others has signed for anything meanwhile.
+A carrier through which some builder has answered is kept, unless one of the others has signed for anything meanwhile. We took that for a cure, but the unchanged case still failed in 2 of 16 runs on two cores each, with 6 and 8 of its 1,000 payments late. Those are not traced.

@@ -12,7 +12,7 @@ Builds were release builds without LTO, and data was in memory. Up to four runs 
 |---|---|---|
 | [Receipts expired while another builder was silent](../bugs/receipts-lag-through-carriers.md) | S28 | Fixed |
 | [Payments came back to a builder at 80 a second](../bugs/payments-trickle-back-through-carriers.md) | B3, B4 | Fixed |
-| [Payments were late at the one builder that was left](../bugs/payments-are-late-on-the-small-side-of-a-split.md) | B3, S29 | Fixed |
+| [Payments were late at the one builder that was left](../bugs/payments-are-late-on-the-small-side-of-a-split.md) | B3, S29 | Open, but rarer |
 | [An added node carried nothing if it had dialled first](../bugs/added-node-that-dialled-first-carries-nothing.md) | S28 | Fixed |
 | Nodes waited 10 to 22 s before they asked for a snapshot | B3 | Fixed in 78a7e14 and 22ab2e3 |
 | A relay pruned new blocks before it had scanned them, and could not name a spend | W2 | Fixed in 2b45a65 |
