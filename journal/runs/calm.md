@@ -1,6 +1,6 @@
 # The calm benchmark, up to e160449
 
-Everything here was measured on real processes, by the methods of [benchmark.md](../../docs/benchmark.md), on a
+Everything here was measured on real processes, by the methods of [the lab](../../lab/README.md), on a
 32-core AMD EPYC virtual machine that ran nothing else, unless it says otherwise. The pool alone is in
 [pool.md](pool.md), and networks of many machines are in [scale.md](scale.md).
 

@@ -1,6 +1,6 @@
 # Runs of the hostile benchmark
 
-[The benchmark](../../docs/benchmark.md) has the method. Later runs are in [being behind](../being-behind.md) and [catching up](../catching-up.md).
+[The benchmark](../../lab/README.md) has the method. Later runs are in [being behind](../being-behind.md) and [catching up](../catching-up.md).
 
 ## At f63d73a
 

@@ -102,7 +102,7 @@ the daemon's metering of links is not simulated.
 
 ## On real processes
 
-**Everything in this section was measured at or before e160449, and not repeated.** [`ferro bench --hostile`](../../docs/benchmark.md) has taken its place.
+**Everything in this section was measured at or before e160449, and not repeated.** [`ferro bench --hostile`](../../lab/README.md) has taken its place.
 
 These are 48 real nodes, 8 of them builders, with world latency and 3,000 tx/s, all on **one 8-core
 machine** together with the load and the attackers. Several machines of one type ran side by side.
@@ -213,7 +213,7 @@ its ticks. Nodes now send [spare copies](../relay-design.md#later-spare-copies) 
         --attack withhold-route=3 --hostile-outbound 2 --reorg WHICH [--courier off]
 
 Twelve of the 60 nodes withhold. The mass exit is ten times what a block holds, so in all these runs **the deadline is
-extended from 3 blocks to 13** ([why](../../docs/benchmark.md#what-is-eligible)).
+extended from 3 blocks to 13** ([why](../../lab/README.md#what-is-eligible)).
 
 **On a 32-core machine**, at d2bb46b, with `--reorg raced --pins`, once each. `--pins` adds 54 contested
 closes, whose attacker uses `submitpackage` too. **The pinned and cycled times are too kind**: `--pins` then counted a rescue
