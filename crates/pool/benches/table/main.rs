@@ -1,6 +1,6 @@
 //! Prints the pool's performance table: `cargo bench -p ferro-pool`.
 //!
-//! Decoding and signatures are left out, and every answer is checked. `docs/benchmark.md`
+//! Decoding and signatures are left out, and every answer is checked. `lab/README.md`
 //! explains the rows.
 
 mod contest;
