@@ -34,7 +34,7 @@ Two more came from the code, and were not seen from outside:
 
 ## From preparing the fuzzers
 
-The [fuzzers](../docs/reliability.md#fuzzing) found none of these. They came from reading the code that was to be fuzzed.
+The [fuzzers](../docs/testing.md#fuzzing) found none of these. They came from reading the code that was to be fuzzed.
 
 | What could happen | Cause | Test |
 |---|---|---|

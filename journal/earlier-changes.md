@@ -189,7 +189,7 @@ These were the changelog's entries up to 070efa2. Much of what they describe has
 - New blocks take a quarter less disk. An older chain is read as it is. An older program takes the new format for damage, and fetches the chain again.
 - The setting `pool.floor_halving` is now `pool.falling_floor`. `courier.door_ms_per_s`, `rpc.gather_ms` and the metric `ferro_door_queued_total` are gone.
 - `cargo build --release --no-default-features` makes a program without the lab. It refuses the [settings that switch off a
-  defence](../docs/attacks.md#switching-a-defence-off). The default build logs a warning for each.
+  defence](../docs/security.md#switching-a-defence-off). The default build logs a warning for each.
 - Release builds stop on an arithmetic overflow, and carry line tables. Those make the file five times as large, and `strip` removes them.
 - Release builds are guided by a recorded profile, and use about a tenth less CPU. Delete `target/release` once to get that.
 - A courier with no packages pings after 75 s, not 15, so it can count a builder that has vanished without a word as linked for 80 s.

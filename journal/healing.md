@@ -4,7 +4,7 @@ Promise 3 was still broken in two known cases, both after a partition.
 
 ## Where the time went
 
-**Real nodes, seed 4113** of the [*splits*](../docs/reliability.md). The record has whole pools and blocks, and
+**Real nodes, seed 4113** of the [*splits*](../docs/testing.md). The record has whole pools and blocks, and
 says when each payment was acknowledged and where. The late ones had waited in the pools of the losing side.
 
 | Seconds after the healing | What the record shows |

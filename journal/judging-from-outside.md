@@ -3,7 +3,7 @@
 The node's own tests were written with the node, so they share its reading of the
 specification. We wanted a judge that does not. `lab/check` and `lab/faults` were written from
 the documents, and the judge depends on none of our crates. The counts are in
-[docs/reliability.md](../docs/reliability.md); all runs were of real processes.
+[docs/testing.md](../docs/testing.md); all runs were of real processes.
 
 ## Decisions
 

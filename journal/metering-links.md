@@ -24,7 +24,7 @@ Forbidding empty records was the obvious patch. Records of one byte would have d
 ## Time is measured, and shared by class
 
 Every turn of a link is timed, with what the node then does about the message, and the
-[classes](../docs/threat-model.md#floods) have fixed shares. Nothing estimates a cost, so a new way to
+[classes](../docs/security.md#floods) have fixed shares. Nothing estimates a cost, so a new way to
 make bytes expensive needs no new defence. The wall clock would charge a link for being preempted, and
 the CPU clock is a system call, so long readings of the first are corrected by the second.
 

@@ -1,7 +1,7 @@
 # One excuse for lateness
 
 The judge passed runs that it should have failed. It now has one rule: a package's clock runs from when it was scheduled, and stops
-only while a recorded fault cuts that package off from the builders. [docs/reliability.md](../docs/reliability.md) states it. All
+only while a recorded fault cuts that package off from the builders. [docs/testing.md](../docs/testing.md) states it. All
 runs here were of real processes on a busy machine, mostly at a sixth or a third of peak traffic.
 
 ## How we knew

@@ -6,7 +6,7 @@ confirms, the pin included. And a scenario can pass because its attack was never
 **What we did.** Each scenario keeps blocks full at a going rate, reads what both sides paid from the
 blocks, and runs again with the defence off, where it must fail. Templates skip what does not fit, so
 the backlog has small payments too, or a cheap rescue could slip into the gap at the end of a block.
-All figures are from `ferro scenarios` on real processes; `docs/attacks.md` has the table.
+All figures are from `ferro scenarios` on real processes; `docs/security.md` has the table.
 
 **What it showed.** With pins at 19 sat/vB and a usual bid of 25:
 

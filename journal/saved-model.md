@@ -10,7 +10,7 @@ unprompted, and that would then hold [the rewrite](saved-convergence.md) to the 
 ## The design
 
 The model is in [`crates/node/tests/it`](../crates/node/tests/it/model/mod.rs). Its first version was written before the rewrite
-could be read. Where the specification can be read two ways, it has since taken [the node's reading](../docs/spec-notes.md). It drives a whole `Node` through `Input` and `Output`. Strangers are real links, and a relay gets its blocks from a real builder.
+could be read. Where the specification can be read two ways, it has since taken [the node's reading](../docs/spec.md). It drives a whole `Node` through `Input` and `Output`. Strangers are real links, and a relay gets its blocks from a real builder.
 
 After each step the node has two seconds from the last change of its pool, price or tip. Then the model checks:
 
@@ -126,7 +126,7 @@ All three [have since been settled](superseding.md#the-model).
   the rival and the refusal of the lower rung, so we read this as the model's mistake.
 - **177439, no rival in the event.** The shown rung was evicted, and the rival that the model means had displaced an ancestor of a *higher* rung. We read this as its mistake too.
 - **134230, a superseded record is there.** We think that it was imported again while the package that ended it was confirmed, and a reorganization then revived both.
-  That would be the [known departure](../docs/spec-notes.md) that only open records supersede each other. We did not trace it further.
+  That would be the [known departure](../docs/spec.md) that only open records supersede each other. We did not trace it further.
 
 A step takes about 0.2 ms of one core. **A clean run is not the end of the bugs.** Between the first two runs the node's saved packages did not
 change. We added one action, which gave every seed a new history, and three faults appeared, each once in ten million steps. Expect more at that rate,

@@ -3,7 +3,7 @@
 ## The problem
 
 Fault runs broke promise 3 whenever a partition healed with both sides at the same height
-([reliability](../docs/reliability.md), note (d)). A package that has confirmed on one branch is in no
+([reliability](../docs/testing.md), note (d)). A package that has confirmed on one branch is in no
 pool there, and nobody fetched a block that would not move their tip. So it reached the other
 branch's builders with the next block: up to a minute later, and too late to be in that block.
 

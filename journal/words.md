@@ -1,7 +1,7 @@
 # One meaning for each word
 
 The code had grown a private vocabulary. Some of its words hid things that the field already has names for, and some had several meanings:
-`Place` named five types, `Slot` three, and a *witness* could be a block. The [glossary](../docs/glossary.md) now has the words that stayed.
+`Place` named five types, `Slot` three, and a *witness* could be a block. The [glossary](../ARCHITECTURE.md#glossary) now has the words that stayed.
 
 Earlier entries of this journal keep the words of their day. This table translates them.
 

@@ -1,7 +1,7 @@
 # Earlier runs
 
 Measurements of earlier commits, with their commands, as they were written down at the time.
-[Performance](../../docs/performance.md) and [reliability](../../docs/reliability.md) have those of the present code.
+[Performance](../../docs/performance.md) and [reliability](../../docs/testing.md) have those of the present code.
 
 | | |
 |---|---|

@@ -1,6 +1,6 @@
 # Runs under faults
 
-[Reliability](../../docs/reliability.md) has the method.
+[Reliability](../../docs/testing.md) has the method.
 
 ## At d3cee21
 
@@ -273,7 +273,7 @@ At `b4cfc0f`, **all 10,000 seeds** of `ferro sim faults --nodes 16 --seed 50000 
 So did 600 more, from 61000, at `32049f9`. Each draws its own network, settings and faults, and must end healed, with pools that agree and nothing late. Seed
 52338 had failed before, by [a mistake in that check](../bugs.md#known-for-a-while-and-fixed-last).
 
-[Fuzzing](../../docs/reliability.md#fuzzing) has had over 14 CPU-hours at several commits, with no panic or unbounded allocation. It found one
+[Fuzzing](../../docs/testing.md#fuzzing) has had over 14 CPU-hours at several commits, with no panic or unbounded allocation. It found one
 call that was never answered, since fixed. Only 0.4 of those hours were at `b4cfc0f`.
 
 ## The main benchmark

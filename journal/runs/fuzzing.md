@@ -1,6 +1,6 @@
 # Runs of the fuzzers
 
-[Reliability](../../docs/reliability.md#fuzzing) has the targets.
+[Reliability](../../docs/testing.md#fuzzing) has the targets.
 
 ## The dearest messages
 

@@ -294,7 +294,7 @@ of the other branch, and its node had restarted since. It arrived with the rest 
 ## A reorganization between two readings
 
 In one of 385 trials, a full relay saved a package at 7.27 sat/vB, under its floor of 7.75 and a going price of 16.09. It did not pool it. A reorganization had returned a block to its pool 0.9 s before, and no block had
-come since, so it [went on saving what it took before](../../docs/spec-notes.md), as 33d1d67 does. The check allows for that, but looks for reorganizations only in its readings of the pool. This relay was on the losing block for
+come since, so it [went on saving what it took before](../../docs/spec.md), as 33d1d67 does. The check allows for that, but looks for reorganizations only in its readings of the pool. This relay was on the losing block for
 0.2 s, between two of them. Its log, three of its status replies and its `revived` events all show that. So the report is the check's mistake. The check was not changed, and can make it again.
 
 ## A pruned parent
@@ -322,7 +322,7 @@ Seed 9501 had the like in an event: such a payment was `delivered` at 30.54 s, a
 ## The project's own fault runs
 
 These had four or five cores. *Ample* and *scarce* are `tools/campaign`. *Mishaps* and *loaded* are `ferro faults --gateway`, with the flags in
-[reliability](../../docs/reliability.md) and in [the watchtower's guide](../../docs/watchtower.md).
+[reliability](../../docs/testing.md) and in [the watchtower's guide](../../docs/watchtower.md).
 
 | Commit | Run | Seed | Faults | Verdict |
 |---|---|--:|--:|---|
@@ -395,4 +395,4 @@ The gateway saw a restarted node a second or more late, and by then the next had
 
 ## The attacks
 
-`ferro scenarios` passed at 5bcf3a1, and 25 of its 26 prices were those in [attacks](../../docs/attacks.md). The other is that of `flood-and-loot`, which varies from run to run.
+`ferro scenarios` passed at 5bcf3a1, and 25 of its 26 prices were those in [attacks](../../docs/security.md). The other is that of `flood-and-loot`, which varies from run to run.

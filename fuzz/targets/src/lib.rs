@@ -1,7 +1,7 @@
 //! What the fuzzer runs. Each target takes any bytes, and panics if ferro does wrong by them.
 //!
 //! The targets are plain functions, so the ordinary test suite replays their corpus without
-//! libFuzzer. `docs/reliability.md` says what each one checks.
+//! libFuzzer. `docs/testing.md` says how to run them.
 
 mod choices;
 mod encodings;

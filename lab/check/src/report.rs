@@ -10,7 +10,7 @@ use crate::line::Line;
 /// One bug usually shows thousands of times, and the first few tell the story.
 const MAX_EXAMPLES: usize = 3;
 
-/// One thing that the documents promise. `docs/reliability.md` says how each is judged.
+/// One thing that the documents promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 #[expect(missing_docs, reason = "`Check::ALL` describes each")]

@@ -1,4 +1,4 @@
-//! Every scenario, with its defence and how that is turned off. `docs/attacks.md` discusses them.
+//! Every scenario, with its defence and how that is turned off. `docs/security.md` discusses them.
 
 use super::{Off, Scenario, censorship, displacement, free_relay, pins, splits};
 

@@ -1,7 +1,7 @@
 //! The settings that switch off a defence, so that `ferro scenarios` can show the attack working.
 //!
 //! They are not for operators. Only a build with the `lab` feature accepts them, and it warns of
-//! each one at the start. `docs/attacks.md` lists them.
+//! each one at the start.
 
 use ferro_node::SavedSettings;
 use ferro_pool::{Defences, Limits};

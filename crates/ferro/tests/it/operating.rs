@@ -44,7 +44,7 @@ fn every_metric_that_is_named_exists_and_every_alert_is_explained() {
 #[test]
 fn the_threat_model_knows_both_passwords_and_the_reference_knows_what_estimates_go_by() {
     let read = |name| fs::read_to_string(tools::root().join("docs").join(name)).unwrap();
-    let threats = read("threat-model.md");
+    let threats = read("security.md");
     assert!(threats.contains("`rpc.auth`") && threats.contains("`rpc.wallet_auth`"));
     assert!(read("rpc.md").contains("`estimatesmartfee` goes by recent blocks"));
 }

@@ -6,7 +6,7 @@ use std::fmt;
 /// One bug usually shows many times, and the first few tell the story.
 const MAX_EXAMPLES: usize = 3;
 
-/// One thing that the documents promise of a gateway. `docs/reliability.md` says how each is judged.
+/// One thing that the documents promise of a gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[expect(missing_docs, reason = "`Promise::ALL` describes each")]
 pub enum Promise {
