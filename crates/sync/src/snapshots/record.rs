@@ -1,4 +1,4 @@
-//! What a layer says of sixteen neighbouring outputs, and its bytes. `docs/storage.md` has the format.
+//! What a layer says of sixteen neighbouring outputs, and its bytes. `docs/wire.md` has the format.
 
 use ferro_chain::{
     CoinGroup, CoinVisitor, GROUP_OUTPUTS, Output, StoreError, Tx, TxLocation, Txid,
