@@ -74,6 +74,6 @@ We guessed 4, and were wrong. At 16 it meets the 0.45 s that forged signatures c
 - A package is ranked when it arrives. Clusters that grow while it waits make it dearer than its rank.
 - While over 64 couriers of its class wait, a wallet gets no quote for a pin in a large cluster, and its ladder climbs rung by rung.
 - A new link needs a handshake, and a flood of those was not attacked again.
-- Cold coins, draining the headroom, and the two limits on a peer's witness swap and linearizing are as [the threat model](../docs/security.md#packages) says.
+- Cold coins, draining the headroom, and the two limits on a peer's witness swap and linearizing are as [the threat model](../docs/security.md#floods) says.
 - With 5,000 to 12,000 links, three of 16 real runs had a turn of 10 to 15 ms of CPU. We did not find out why.
 - 15,000 subscribers to prices delay a report by 7 s, and 2,048 take every place for arrivals.

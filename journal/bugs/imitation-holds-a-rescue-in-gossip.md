@@ -18,7 +18,7 @@ An attacker with many links to two nodes in a row, on every path to the builders
 ## Cause
 
 Gossip [goes by feerate and age](../slow-gossip.md). Sharing among the links that brought the packages is no cure: at the second node the rescue and the first one's junk come by one link, and nothing tells them apart.
-[crowds.md](../crowds.md) has the orders that were tried, and the [threat model](../../docs/security.md#gossip-alone) has the variants.
+[crowds.md](../crowds.md) has the orders that were tried.
 
 ## Why no fix is possible
 

@@ -1,6 +1,6 @@
 # Runs under faults
 
-[Reliability](../../docs/testing.md) has the method.
+[Testing](../../docs/testing.md#faults) has the method.
 
 ## At d3cee21
 

@@ -1,6 +1,6 @@
 # Runs of the fuzzers
 
-[Reliability](../../docs/testing.md#fuzzing) has the targets.
+[Testing](../../docs/testing.md#fuzzing) says how to run them.
 
 ## The dearest messages
 

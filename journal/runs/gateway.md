@@ -1,6 +1,6 @@
 # The wide test of the gateway
 
-[Reliability](../../docs/testing.md#the-gateway) says what it does and judges. These runs were real, two or three at a time on four cores of a machine with a load of 50 to 130.
+[Testing](../../docs/testing.md#the-gateway) says what it does and judges. These runs were real, two or three at a time on four cores of a machine with a load of 50 to 130.
 33d1d67 was a release build, and the others were test builds. Each run is 60 s of this, with odd seeds on five nodes (`--nodes 6 --fronted 5 --copies 3`) and even ones on three (`--nodes 4`):
 
     ferro faults --gateway --dir DIR --builders 1 --block-interval 0 --rate 0 --silence-ms 1500 --wide --seed SEED
