@@ -8,7 +8,7 @@ Without a courier, or by `sendrawtransaction`, promise 3 rested on gossip, expre
 ## What was decided
 
 Any node carries a neighbour's parcel, builders sign their answers, and the node that saved the parcel tries one way after another until they have.
-[ARCHITECTURE.md](../ARCHITECTURE.md#delivery) has the parts. The options below were reasoned, and only the chosen ones were built.
+[`delivery`](../crates/delivery/src/lib.rs) has the parts. The options below were reasoned, and only the chosen ones were built.
 
 | Question | Chosen | Instead of | Why |
 |---|---|---|---|
