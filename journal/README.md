@@ -1,10 +1,58 @@
 # Journal
 
-One entry for each decision that mattered: the problem, what was tried, what was measured and what
-we guessed wrong. An entry describes its own day, and [docs/](../docs) describes the system as it is.
-[Each known bug](bugs/README.md) has a page, open or fixed. [Earlier bugs](bugs.md) share one, and [earlier runs](runs/README.md) keeps the old measurements.
+Read an entry to learn why a part of ferro is as it is. Each gives the problem, the options with their measurements, and what we guessed wrong. An entry describes its own day, so go to [the manual](../README.md#pages) for today's behaviour. [Words](words.md) translates the older entries' names.
 
-## The pool
+The decisions that still hold come first, and a note in italics marks any part that has since changed. [Investigations](#investigations) and [replaced decisions](#replaced-decisions) follow. The journal also keeps [each known bug](bugs/README.md), [the earliest bugs](bugs.md), [every run](runs/README.md) and [the old changelog](earlier-changes.md).
+
+For the design as a whole, start with [courier](courier.md), [carriers](carriers.md), [one look](saved-convergence.md), [heartbeats](heartbeats.md), [one log](one-log.md) and [the scheduler](scheduler.md).
+
+## Decisions that still hold
+
+### Delivery to the builders
+
+| Entry | What was decided |
+|---|---|
+| [Carriers](carriers.md) | Any node carries a neighbour's parcel, builders sign for it, and one loop at its source retries. |
+| [One loop](one-loop.md) | A builder vouches for all its receipts at once, the courier and carriers share one ledger, and carriers copy only what pays. |
+| [Courier](courier.md) | A wallet's package also goes straight to the builders, whose receipts drive its ladder. *[One loop](one-loop.md) now keeps its receipts true.* |
+| [Heartbeats](heartbeats.md) | Builders sign their tips and prices over the askers' nonces. That one word gives freshness, readiness, the going price and a ladder's count of blocks. |
+| [Dialling again](dialling-again.md) | A new link lost its courier's credit, and could not earn more. Credit now belongs to the identity, a pass shows it early, and a slow link is kept until the next is up. |
+| [Fallen floors](fallen-floors.md) | A refused parcel is offered again when the builder reports a floor that it beats, and not only when its turn comes after a block. |
+| [Idle couriers](idle-couriers.md) | A builder's reports show that it lives, so its 12,000 courier links are seldom pinged. *[Heartbeats](heartbeats.md) replaced the reports.* |
+| [Attacking the courier afresh](attacking-the-courier.md) | Others chose when an honest link was paused, and small packages could be dear. Senders are told to hold back, and packages rank by what they touch. |
+| [Ties](ties.md) | A rival branch of equal work is fetched, and what only it has confirmed goes into the pool. |
+| [Healing](healing.md) | After a partition the time went to our own sweeps, and to orphans. Ties at peak still have little margin. |
+| [Crossing once](crossing-once.md) | After a partition the courier brings what confirmed on one side, a branch crosses each link once, and builders go first. |
+
+### Saved packages and ladders
+
+| Entry | What was decided |
+|---|---|
+| [Submission and return](saved-packages.md) | Disk first and pool second. States are worked out, not stored, and a package wakes when its obstacle goes. |
+| [One look](saved-convergence.md) | One function makes a record what it should be, and all news only says which record. Waiting and settled records live on the disk. |
+| [Superseding](superseding.md) | The shared coins cancel, so the rule needs only the two calls, and settled records take part. *[Remainders](remainders.md) now keep the members that are not beaten.* |
+| [Remainders](remainders.md) | A bump ends only what it beats, and the rest of the package is saved again as records of its own. Strangers' records stand apart. |
+| [A record can be `unknown`](unknown-state.md) | A node that lacks an ancestor says so, and keeps nothing that only helped it guess. |
+| [Lineage](lineage.md) | Sharing ancestors between records saved two fifths of the disk, and gave eight ways to a wrong answer. Each keeps its own copy. |
+| [Watching and arming](watching.md) | Both are rows of one compact table. Each member finds spends for itself, a cursor is a block and a serial, and firing is a move. |
+| [Firing](firing.md) | An armed record is offered before it is written, and ends no other. |
+| [Segments](saved-segments.md) | That log grew to be the whole store: it can be read on a full disk, gives space back, and tells damage from a torn write. |
+| [A store knows that it is incomplete](incomplete-store.md) | A start salvages by itself. A file beside the store finds a loss, and the node then denies nothing. |
+| [Salvage without an operator](salvage-without-an-operator.md) | A running node writes damaged records again from memory, and no unreadable file or old format ends a start. |
+| [A backup of one moment](backup-of-one-moment.md) | A copy of two indexes is a snapshot, since the store overwrites nothing. |
+| [Endings](endings.md) | Deleting old records held rescues up for half a second, from the 25th minute on. The benchmark was too short to see it. |
+| [Memory for records](memory-for-records.md) | The hour's growth was the load moving wallets. Evicted records did leak, and a waiting package now takes 206 bytes. |
+| [Overpaying ladders](overpaying-ladders.md) | One of the model's four reports was a builder's half refilled pool, and three were the model's own blindness. |
+
+### Groups and gateways
+
+| Entry | What was decided |
+|---|---|
+| [One log](one-log.md) | A group shares one Raft log. Every start is suspect, and five members need more than three do to forget a dead run's promises. |
+| [Entries](entries.md) | An entry is a call's effects. The leader pools a package as it proposes it, and whatever is not in the log is parked. |
+| [The router](router.md) | A gateway finds the leader, parks what has no verdict, and never lets a retry take effect twice. |
+
+### The pool
 
 | Entry | What was decided |
 |---|---|
@@ -16,130 +64,86 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Going price](going-price.md) | A wallet's package is judged by the builders' word, relays drop what blocks pass over, and free relay is held to a rate. |
 | [Estimates](estimates.md) | The margin is a depth in recent blocks, calibrated on their history, and never a relay's own pool. |
 | [Restoration](restoration.md) | A displaced package is tried again when the price of getting in falls, and pays for waking in vain. |
-| [Memory](pool-memory.md) | Raw bodies shared with blocks and gossip, entries in pages, and no cluster for a lone transaction. |
+| [The pool's memory](pool-memory.md) | Raw bodies shared with blocks and gossip, entries in pages, and no cluster for a lone transaction. *[Lookup tables](pool-lookup.md) replaced its tables.* |
 | [Lookup tables](pool-lookup.md) | Ordered tables of one word an entry, which can be prefetched. Gossip searches the pool's and keeps no copy. |
 | [A relay's memory](relay-memory.md) | Where each MiB is with a full pool, and what was cut. A relay with many wallets still misses the goal. |
-| [Scarce blocks](scarce-cpu.md) | The cost is refused calls and idle ticks, divided by the few transactions that get in. The goal is missed. |
-| [Kaspa again](kaspa-again.md) | Two published ratios came from a machine on which Kaspa's pool was slow. These are the true ones. |
-| [Model](pool-model.md) | The pool is checked against a naive model, and the model by breaking each rule in turn. |
 
-## Relay
+### Gossip
 
 | Entry | What was decided |
 |---|---|
-| [Carriers](carriers.md) | Any node carries a neighbour's parcel, builders sign for it, and one loop at its source retries. |
-| [One loop](one-loop.md) | A builder vouches for all its receipts at once, the courier and carriers share one ledger, and carriers copy only what pays. |
-| [Wire, version 2](wire-2.md) | The messages have a crate of their own and a kind each, other versions are refused, and a pass works once. |
-| [Heartbeats](heartbeats.md) | Builders sign their tips and prices over the askers' nonces. That one word gives freshness, readiness, the going price and a ladder's count of blocks. |
-| [Which relay](relay-design.md) | Announce to every link every 100 ms and push only a wallet's own packages, after building the alternatives. |
-| [Gossip](gossip.md) | Offer the child under a six-byte name, let the sender attach its parents, and repair by sweeps. |
+| [Slow gossip](slow-gossip.md) | Links take turns at one log, one window follows the link and the intake, and ranks, shortlists and the request tracker are gone. |
+| [Sketches](sketches.md) | Pool sync sends digests of what a node holds, so that only the difference is offered. |
+| [Which relay](relay-design.md) | Announce to every link every 100 ms and push only a wallet's own packages, after building the alternatives. *[Slow gossip](slow-gossip.md) replaced that pace, and [carriers](carriers.md) the pushing.* |
+| [Gossip](gossip.md) | Offer the child under a six-byte name, let the sender attach its parents, and repair by sweeps. *[Sketches](sketches.md) replaced the sweeps.* |
 | [Compact transactions](compact-transactions.md) | Bytes are saved in the transactions' encoding, since every link must keep carrying offers. |
 | [Vacancies](vacancies.md) | A pool remembers who won, not who lost, and asks for the loser when the winner leaves. |
-| [Request tracker](request-tracker.md) | Each offer has a deadline of its own, so nothing that others send delays it by more than half a second and a tick. |
-| [Express](express.md) | Replaced by [carriers](carriers.md). What cannot be pushed free is offered at once, and what beats recent blocks is carried through floors. |
-| [Attacking gossip](attacking-gossip.md) | Six ways to delay a rescue are closed, mostly by filing a note under all that it depends on. Two more are narrowed, and three remain. |
-| [Crowds](crowds.md) | One ranking, by the bytes ahead of a package, cures four of those attacks. Imitation at two relays in a row cannot be cured. |
-| [Throttled links](throttled-links.md) | Six kinds of junk, each far short of a flood, starved an honest link, and strangers could queue requests without end. Those are cured, and two attacks remain. |
-| [Putting off](putting-off.md) | A question about relatives that cannot be paid for waits in the order of ranks, which cures both of those. A light package's feerate improves its rank. |
-| [Attacking again](attacking-again.md) | Two more passes. The turn to the courier could be blinded or outlasted in five ways, and a slow builder was dialled for ever. Those are cured, and two more remain. |
-| [What gossip costs](gossip-weight.md) | Most of the lost throughput is back. Of 34 mechanisms only one could go, and gossip grew. |
-| [Eager relay](eager-relay.md) | A link that a node depends on skips the tick, the offer and the request, so one honest peer is enough at 1,000 nodes. |
-| [Islands](islands.md) | Replaced by [carriers](carriers.md). Builders send everyone a summary of what they received, so a node can check on a payment without naming it. |
+| [Eager relay](eager-relay.md) | A link that a node depends on skips the tick, the offer and the request, so one honest peer is enough at 1,000 nodes. *Since [slow gossip](slow-gossip.md), only a node that cannot count on receipts does this.* |
+| [Overload](overload.md) | Windows follow the delay, so that the queue forms where the best goes first. |
+| [Attacking gossip](attacking-gossip.md) | Six ways to delay a rescue are closed, mostly by filing a note under all that it depends on. Two more are narrowed, and three remain. *[Slow gossip](slow-gossip.md) replaced much of that code.* |
+
+### Links and hostile peers
+
+| Entry | What was decided |
+|---|---|
+| [Wire, version 2](wire-2.md) | The messages have a crate of their own and a kind each, other versions are refused, and a pass works once. |
+| [Transport](transport.md) | libp2p's Noise without its swarm, and two lanes of our own instead of yamux. *[Our own code](metering-links.md) replaced libp2p's, and there are now [four lanes](read-ahead.md).* |
+| [Discovery](discovery.md) | Address messages of our own instead of Kademlia, and a graph without hubs. |
+| [Metering links](metering-links.md) | Each link's time is measured and shared out by class, and Noise's records are read by our own code. |
 | [One way in](intake.md) | One intake judges every remote package, counts its work, and leaves signatures to jobs. |
 | [Ranking strangers](ranking-strangers.md) | Least debt plus size, by turns with longest unserved. Fees and coins are free to claim. |
-| [Attacking the courier afresh](attacking-the-courier.md) | Others chose when an honest link was paused, and small packages could be dear. Senders are told to hold back, and packages rank by what they touch. |
-| [Courier](courier.md) | A wallet's package also goes straight to the builders, whose receipts drive its ladder. |
-| [Fallen floors](fallen-floors.md) | A refused parcel is offered again when the builder reports a floor that it beats, and not only when its turn comes after a block. |
-| [Sketches](sketches.md) | Pool sync sends digests of what a node holds, so that only the difference is offered. |
-| [Slow gossip](slow-gossip.md) | Links take turns at one log, one window follows the link and the intake, and ranks, shortlists and the request tracker are gone. |
-| [Rivals come back](rivals-come-back.md) | Replaced by [carriers](carriers.md). A node that refuses an express package sends the conflict back, and a ladder without a courier verifies it and outbids it. |
+
+### The chain
+
+| Entry | What was decided |
+|---|---|
 | [Blocks](block-relay.md) | A block is pulled in pages that its header proves, so any peer can take over at any point. |
-| [Ties](ties.md) | A rival branch of equal work is fetched, and what only it has confirmed goes into the pool. |
-| [Healing](healing.md) | After a partition the time went to our own sweeps, and to orphans. Ties at peak still have little margin. |
-| [Crossing once](crossing-once.md) | After a partition the courier brings what confirmed on one side, a branch crosses each link once, and builders go first. |
-| [Discovery](discovery.md) | Address messages of our own instead of Kademlia, and a graph without hubs. |
-| [Transport](transport.md) | libp2p's Noise without its swarm, and two lanes of our own instead of yamux. |
-| [Dialling again](dialling-again.md) | A new link lost its courier's credit, and could not earn more. Credit now belongs to the identity, a pass shows it early, and a slow link is kept until the next is up. |
-| [Metering links](metering-links.md) | Each link's time is measured and shared out by class, and Noise's records are read by our own code. |
-| [Overload](overload.md) | Windows follow the delay, so that the queue forms where the best goes first. |
-| [Short of CPU](short-of-cpu.md) | A node whose own timer is late gives its peers more time, instead of downloading everything twice. |
-| [Hostile peers](hostile-peers.md) | The same attackers run on sockets and in the simulator. What they broke, and what is still open. |
-
-## Saved packages
-
-| Entry | What was decided |
-|---|---|
-| [Submission and return](saved-packages.md) | Disk first and pool second. States are worked out, not stored, and a package wakes when its obstacle goes. |
-| [A store knows that it is incomplete](incomplete-store.md) | A start salvages by itself. A file beside the store finds a loss, and the node then denies nothing. |
-| [Salvage without an operator](salvage-without-an-operator.md) | A running node writes damaged records again from memory, and no unreadable file or old format ends a start. |
-| [A record can be `unknown`](unknown-state.md) | A node that lacks an ancestor says so, and keeps nothing that only helped it guess. |
-| [One look](saved-convergence.md) | One function makes a record what it should be, and all news only says which record. Waiting and settled records live on the disk. |
-| [Model](saved-model.md) | A judge that tries every record and every rung after every step. It finds all the old bugs, and found fourteen in the rewrite. |
-| [Stamps](stamps.md) | What a node holds depends on which changes it has had, not on their order. A bump is one write, and an abandonment is a record. |
-| [Remainders](remainders.md) | A bump ends only what it beats, and the rest of the package is saved again as records of its own. Strangers' records stand apart. |
-| [Superseding](superseding.md) | The shared coins cancel, so the rule needs only the two calls, and settled records take part. |
-| [The last failures](last-failures.md) | A ladder names the block that it climbed ahead of. A restarted builder's wait had three holes. TCP slept through heals. |
-| [Overpaying ladders](overpaying-ladders.md) | One of the model's four reports was a builder's half refilled pool, and three were the model's own blindness. |
-| [Waiting builders](waiting-builders.md) | Every pause makes a builder ask its peers again, and a courier replaces a silent link. Gossip alone can still be outrun. |
-| [Memory for records](memory-for-records.md) | The hour's growth was the load moving wallets. Evicted records did leak, and a waiting package now takes 206 bytes. |
-| [Entries](entries.md) | An entry is a call's effects. The leader pools a package as it proposes it, and whatever is not in the log is parked. |
-| [Firing](firing.md) | An armed record is offered before it is written, and ends no other. |
-| [One log](one-log.md) | A group shares one Raft log. Every start is suspect, and five members need more than three do to forget a dead run's promises. |
-| [The router](router.md) | A gateway finds the leader, parks what has no verdict, and never lets a retry take effect twice. |
-| [Watching and arming](watching.md) | Both are rows of one compact table. Each member finds spends for itself, a cursor is a block and a serial, and firing is a move. |
-| [Herds, outages and stages](harder-loads.md) | A herd is timed by a sample. Half of its time comes after the acknowledgement. |
-| [Linearizability](linearizability.md) | An existing checker searches each channel for an order. A call in doubt keeps every outcome possible, within two limits. |
-| [A backup of one moment](backup-of-one-moment.md) | A copy of two indexes is a snapshot, since the store overwrites nothing. |
-| [Lineage](lineage.md) | Sharing ancestors between records saved two fifths of the disk, and gave eight ways to a wrong answer. Each keeps its own copy. |
-| [Store](saved-store.md) | redb, though fjall is faster, because of how each fails. |
-| [Log](saved-log.md) | A short log in front of redb makes a commit one page and one sync. |
-| [Segments](saved-segments.md) | That log grew to be the whole store: it can be read on a full disk, gives space back, and tells damage from a torn write. |
-| [Checking the gateway](gateway-check.md) | Real gateways against a model: superseding is not transitive, and one source is not a refill. |
-| [Gateway](gateway.md) | Copies on several nodes with no state and no election: count the disks, compare digests, bracket each read. |
-| [Endings](endings.md) | Deleting old records held rescues up for half a second, from the 25th minute on. The benchmark was too short to see it. |
-| [Long runs](long-runs.md) | Why memory kept growing for an hour. Confirmed records are packed by block; waiting ones stay in memory. |
-
-## The chain
-
-| Entry | What was decided |
-|---|---|
+| [Previews](previews.md) | Signed short ids and checked pages travel ahead of a block, and builders are served first. The goals for a crowded host, CPU and memory are missed. |
+| [Snapshots](snapshots.md) | Builders sign the coins, as layers that grow by a block at a time. That one thing starts a new node, mends a damaged one, and carries a chain across pruned relays. |
+| [Few blocks](few-blocks.md) | A relay may bound the blocks that it keeps in bytes. *[Snapshots](snapshots.md) replaced its starting over.* |
 | [Connecting a block](block-connection.md) | The tip moves first and the disk follows, with no undo data. |
 | [Coins](chain-store.md) | A ledger and sorted runs of our own, measured against general stores. |
 | [Naming coins](naming-coins.md) | New ledgers use SipHash. Old ones hold no txids, so they keep XXH3. |
+| [Writing a block once](block-bytes.md) | Its outputs are only in the ledger, and a young coin is found with one read of the disk. |
 | [A new tip](tip-change.md) | Only the pool moves with the tip. The rest catches up in slices, so a rescue does not wait for it. |
 | [Preparing a tip](prepared-tips.md) | The pool works out its next state in slices beside the old tip, and switches in one short step. |
 | [What a block costs](block-cost.md) | It was mostly waiting for memory. Writing at a pace would save 20 ms, so we do not. |
 | [Judging once](judge-once.md) | A verdict waits for its signatures, and a block takes the word of a pool on its parent. Both gained less than their goals. |
-| [Writing a block once](block-bytes.md) | Its outputs are only in the ledger, and a young coin is found with one read of the disk. |
 | [Crowded blocks](crowded-blocks.md) | Long transactions are stored with their ids, and saving gives way to validating. |
-| [Previews](previews.md) | Signed short ids and checked pages travel ahead of a block, and builders are served first. The goals for a crowded host, CPU and memory are missed. |
-| [Few blocks](few-blocks.md) | A relay may bound its blocks in bytes. Snapshots have replaced its starting over. |
-| [Snapshots](snapshots.md) | Builders sign the coins, as layers that grow by a block at a time. That one thing starts a new node, mends a damaged one, and carries a chain across pruned relays. |
+| [Catching up with a block](catching-up.md) | Signatures on several threads, and pools that fill again. Faster fetching did not help the hostile benchmark, whose gate passed once in nine runs. |
 | [Six blocks undone](deep-reorganizations.md) | A relay holds its price for wallets, takes back only the best, and never decodes all the blocks at once. |
+| [Waiting builders](waiting-builders.md) | Every pause makes a builder ask its peers again, and a courier replaces a silent link. Gossip alone can still be outrun. |
 
-## The process and its clients
+### The process
 
 | Entry | What was decided |
 |---|---|
 | [Main loop](main-loop.md) | One thread owns the node and its links, gathers messages before waking, and allocates with mimalloc. |
-| [Cold caches](cold-caches.md) | A relay pays for each turn, so it reads ordinary gossip twice a tick, and sooner only for blocks and rescues. |
-| [Payments together](payments-together.md) | Lone payments from several wallets share a trip to the main loop and a sync, and leave in time for the tick. |
-| [Resting](resting.md) | A calm relay takes one turn for each tick, payments join it, and builders nap. Longer ticks gain nothing. |
+| [The scheduler](scheduler.md) | Classes of work share the main thread by weight. A thread for the links would cost a calm relay 39%, so only a busy node gets one. |
 | [Reading ahead](read-ahead.md) | Rescues and blocks have lanes that are read past a link's gossip. A relay is ready once most builders confirm its tip. |
-| [The scheduler](scheduler.md) | Five classes of work share the main thread, and naps are gone. A thread for the links would cost a calm relay 39%, so only a busy node gets one. |
-| [A recorded profile](profile-guided.md) | Release builds are guided by one, which is in the repository and takes about a tenth off a node's CPU. |
-| [Cheaper calls](cheaper-calls.md) | Replying from the main loop, other ways to sync and a cache for the allocator each gained 3% or less, and none was kept. |
-| [Idle couriers](idle-couriers.md) | A builder's reports show that it lives, so its 12,000 courier links are seldom pinged. |
+| [Resting](resting.md) | A calm relay takes one turn for each tick, payments join it, and builders nap. Longer ticks gain nothing. *[The scheduler](scheduler.md) replaced the naps.* |
+| [Cold caches](cold-caches.md) | A relay pays for each turn, so it reads ordinary gossip twice a tick, and sooner only for blocks and rescues. *It now does so [once a tick](resting.md).* |
+| [Payments together](payments-together.md) | Lone payments from several wallets share a trip to the main loop and a sync, and leave in time for the tick. |
 | [Signatures](signatures-off-the-main-loop.md) | Costly ones are checked by a job, between a dry run and the real submission. |
+| [A recorded profile](profile-guided.md) | Release builds are guided by one, which is in the repository and takes about a tenth off a node's CPU. |
+| [Release checks](release-checks.md) | Overflow checks and line tables are on, since each costs under 1% of instructions. |
+
+### Clients and operators
+
+| Entry | What was decided |
+|---|---|
 | [JSON-RPC](rpc-envelope.md) | An envelope of our own, because existing wallets' clients are not strict JSON-RPC 2.0. |
 | [Closed calls](closed-calls.md) | A silent connection is told 408 before it is closed, and a stall of the node's own is not held against it. |
 | [Reading the whole pool](rpc-snapshots.md) | Copy it in slices, and copy again what changed meanwhile. |
+| [Roles](roles.md) | Each method names who may call it, and a server in between lowers its role by a header. |
+| [TLS](tls.md) | One port with `rustls`, certificates that follow their files, and no clear text off loopback unasked. |
+| [`ferro status`](status.md) | The server gathers the figures in one method, and the disk's days come from the latest blocks. |
 | [Dashboard](dashboard.md) | It has routes of its own that do bounded work in a turn, instead of using the RPC. |
 | [The Electrum server](electrum.md) | One moment of chain and pool or an error, turns by address, and subscribers told from memory. |
-| [Its index](electrum-index.md) | fjall, a sorted table for each block, and rows that bear a block's serial, so that a reorganization deletes nothing. |
+| [The Electrum index](electrum-index.md) | fjall, a sorted table for each block, and rows that bear a block's serial, so that a reorganization deletes nothing. |
 | [Lightning](ldk.md) | LDK's fee bump is given the quoted shortfall, for that one channel. |
 
-## Testing and measuring
+### Testing and measuring
 
 | Entry | What was decided |
 |---|---|
@@ -147,32 +151,62 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [The hostile benchmark](hostile-benchmark.md) | Every attack runs at once, each as a process that knows only the wire. Its baseline is 81c61a1. |
 | [Workload](workload.md) | Arithmetic decides which packages are covered by the promise, so a node cannot excuse itself. |
 | [Rescue time](rescue-time-from-outside.md) | It is observed from outside, with one call to a builder for everything on its way. |
+| [Herds, outages and stages](harder-loads.md) | A mass close of channels is timed by a sample of it. Half of its time comes after the acknowledgement. |
+| [Many machines](many-machines.md) | Each host judges its own traffic, and the timed packages follow from the seed, so a large run needs no centre. |
 | [Judging the promises](judging-from-outside.md) | Record what clients saw first, and judge the record afterwards. |
 | [One excuse](one-excuse.md) | A package's clock stops while a fault cuts it off, and nothing else excuses lateness or a missed deadline. |
-| [Reviewing the checks](reviewing-the-checks.md) | Every changed test was compared with the one before it. Five were made strict again, and new checks found a wrong event. A second review found a weakened attacker and a bug in the pool. |
-| [Suspicions](suspicions.md) | The verdict on each that a model review left open, and why one test fails on starved cores. |
-| [Traced last](traced-last.md) | Lost transactions were on islands, and an odd refusal was right. Orphans still cross twice, and one ended ladder can still return. |
-| [Pins](pins.md) | Each attack runs against full blocks, and again with its defence off, where the rescue must fail. |
+| [Linearizability](linearizability.md) | An existing checker searches each channel for an order. A call in doubt keeps every outcome possible, within two limits. |
+| [The pool's model](pool-model.md) | The pool is checked against a naive model, and the model by breaking each rule in turn. |
+| [The model of saved packages](saved-model.md) | A judge that tries every record and every rung after every step. It finds all the old bugs, and found fourteen in the rewrite. |
 | [Simulator](simulator.md) | The real node code runs in windows of time, with the same result on any number of threads. |
 | [Strict scenarios](strict-scenarios.md) | A rescue whose rival confirms has not arrived, contests keep clear of blocks beforehand, and every plant must fail each scenario that claims it. |
-| [The hostile tail](hostile-tail.md) | With blocks the machine runs out of cores and the attacked builders fall behind. Longer waits did not help. |
+| [Pins](pins.md) | Each attack runs against full blocks, and again with its defence off, where the rescue must fail. |
+| [Hostile peers](hostile-peers.md) | The same attackers run on sockets and in the simulator. What they broke, and what is still open. |
 | [Hostile carriers](hostile-carriers.md) | Junk showed that a carrier multiplied strangers' bytes. Lies made nothing late, and spies name far fewer sources. |
 | [Odd messages](odd-messages.md) | The decoder itself shows how to take every kind of message to its extremes. Trials of the redesigns found two bugs, and no crash. |
-| [A node that is behind](being-behind.md) | The backlog stays in the queues of offers, where it costs least and the best goes first. The collapse is gone, but only gossip alone meets its goal. |
-| [Catching up with a block](catching-up.md) | Signatures on several threads, and pools that fill again. Faster fetching did not help the hostile benchmark, whose gate passed once in nine runs. |
-| [Sharing time](sharing-time.md) | Traces showed unread links, blocks served before payments, and rescues behind ranks. The main loop now shares measured time, and a relay's block jobs give way. |
-| [Many machines](many-machines.md) | Each host judges its own traffic, and the timed packages follow from the seed, so a large run needs no centre. |
-| [12,000 nodes](full-size.md) | The storm needs more cores than could be had, and five builders' couriers were too many for one machine's network. The courier held, and gossip did not. |
-| [Rehearsals](rehearsals.md) | The storm leaves a host of 8 cores a quarter idle with 20 relays, and collapses with 51. At 20 to 32, only the herd is late. |
-| [Gossipsub](gossipsub.md) | It is quicker while it has the CPU, at three times ours and five times the bytes, so we keep announcing. |
 
-## The repository
+### The repository
 
 | Entry | What was decided |
 |---|---|
-| [TLS](tls.md) | One port with `rustls`, certificates that follow their files, and no clear text off loopback unasked. |
-| [`ferro status`](status.md) | The server gathers the figures in one method, and the disk's days come from the latest blocks. |
-| [Roles](roles.md) | Each method names who may call it, and a server in between lowers its role by a header. |
 | [Layout](layout.md) | The lab has its own folder and feature, defence switches keep their names, and host names stay outside the node. |
 | [Words](words.md) | The code uses the field's words. Its table translates those of earlier entries. |
-| [Release checks](release-checks.md) | Overflow checks and line tables are on, since each costs under 1% of instructions. |
+
+## Investigations
+
+| Entry | What was found |
+|---|---|
+| [12,000 nodes](full-size.md) | The storm needs more cores than could be had, and five builders' couriers were too many for one machine's network. The courier held, and gossip did not. |
+| [Rehearsals](rehearsals.md) | The storm leaves a host of 8 cores a quarter idle with 20 relays, and collapses with 51. At 20 to 32, only the herd is late. |
+| [The hostile tail](hostile-tail.md) | With blocks the machine runs out of cores and the attacked builders fall behind. Longer waits did not help. |
+| [Scarce blocks](scarce-cpu.md) | The cost is refused calls and idle ticks, divided by the few transactions that get in. The goal is missed. |
+| [Cheaper calls](cheaper-calls.md) | Replying from the main loop, other ways to sync and a cache for the allocator each gained 3% or less, and none was kept. |
+| [Kaspa again](kaspa-again.md) | Two published ratios came from a machine on which Kaspa's pool was slow. These are the true ones. |
+| [Gossipsub](gossipsub.md) | It is quicker while it has the CPU, at three times ours and five times the bytes, so we keep announcing. |
+| [The last failures](last-failures.md) | A ladder names the block that it climbed ahead of. A restarted builder's wait had three holes. TCP slept through heals. |
+| [Traced last](traced-last.md) | Lost transactions were on islands, and an odd refusal was right. Orphans still cross twice, and one ended ladder can still return. |
+| [Suspicions](suspicions.md) | The verdict on each that a model review left open, and why one test fails on starved cores. |
+| [Reviewing the checks](reviewing-the-checks.md) | Every changed test was compared with the one before it. Five were made strict again, and new checks found a wrong event. A second review found a weakened attacker and a bug in the pool. |
+
+## Replaced decisions
+
+| Entry | What was decided | Replaced by |
+|---|---|---|
+| [Express](express.md) | What cannot be pushed free is offered at once, and what beats recent blocks is carried through floors. | [Carriers](carriers.md). |
+| [Islands](islands.md) | Builders send everyone a summary of what they received, so a node can check on a payment without naming it. | [Carriers](carriers.md). |
+| [Rivals come back](rivals-come-back.md) | A node that refuses an express package sends the conflict back, and a ladder without a courier verifies it and outbids it. | [Carriers](carriers.md). |
+| [Attacking again](attacking-again.md) | Two more passes. The turn to the courier could be blinded or outlasted in five ways, and a slow builder was dialled for ever. Those are cured, and two more remain. | [Carriers](carriers.md). |
+| [Request tracker](request-tracker.md) | Each offer has a deadline of its own, so nothing that others send delays it by more than half a second and a tick. | [Slow gossip](slow-gossip.md). The bound on an offer's wait still holds. |
+| [Crowds](crowds.md) | One ranking, by the bytes ahead of a package, cures four of those attacks. Imitation at two relays in a row cannot be cured. | [Slow gossip](slow-gossip.md). |
+| [Throttled links](throttled-links.md) | Six kinds of junk, each far short of a flood, starved an honest link, and strangers could queue requests without end. Those are cured, and two attacks remain. | [Slow gossip](slow-gossip.md). |
+| [Putting off](putting-off.md) | A question about relatives that cannot be paid for waits in the order of ranks, which cures both of those. A light package's feerate improves its rank. | [Slow gossip](slow-gossip.md). |
+| [What gossip costs](gossip-weight.md) | Most of the lost throughput is back. Of 34 mechanisms only one could go, and gossip grew. | [Slow gossip](slow-gossip.md). |
+| [Short of CPU](short-of-cpu.md) | A node whose own timer is late gives its peers more time, instead of downloading everything twice. | [Slow gossip](slow-gossip.md). |
+| [A node that is behind](being-behind.md) | The backlog stays in the queues of offers, where it costs least and the best goes first. The collapse is gone, but only gossip alone meets its goal. | [Slow gossip](slow-gossip.md) and [the scheduler](scheduler.md). The best offers still go first. |
+| [Sharing time](sharing-time.md) | Traces showed unread links, blocks served before payments, and rescues behind ranks. The main loop now shares measured time, and a relay's block jobs give way. | [The scheduler](scheduler.md). Block jobs still give way. |
+| [Gateway](gateway.md) | Copies on several nodes with no state and no election: count the disks, compare digests, bracket each read. | [One log](one-log.md) and [the router](router.md). |
+| [Checking the gateway](gateway-check.md) | Real gateways against a model: superseding is not transitive, and one source is not a refill. | [Linearizability](linearizability.md). |
+| [Stamps](stamps.md) | What a node holds depends on which changes it has had, not on their order. A bump is one write, and an abandonment is a record. | [Entries](entries.md). Stamps still order imports. |
+| [Store](saved-store.md) | redb, though fjall is faster, because of how each fails. | [Segments](saved-segments.md). |
+| [Log](saved-log.md) | A short log in front of redb makes a commit one page and one sync. | [Segments](saved-segments.md). |
+| [Long runs](long-runs.md) | Why memory kept growing for an hour. Confirmed records are packed by block; waiting ones stay in memory. | [One look](saved-convergence.md). |

@@ -1,5 +1,7 @@
 # Attacking again: the fallback had not been attacked
 
+*Since replaced by [carriers](carriers.md).*
+
 Twice more, a check made apart from the defences attacked the newest ones, with the source in hand. Both looked for a late rescue, a crash or
 memory without bound. Neither found a crash. Times are simulated unless they are called real, and *never* is over 30 s.
 

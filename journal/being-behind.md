@@ -1,5 +1,7 @@
 # A node that is behind must do less for each transaction
 
+*Since replaced by [slow gossip](slow-gossip.md) and [the scheduler](scheduler.md). The best offers still go first.*
+
 [The hostile tail](hostile-tail.md) left a congestion collapse. Around blocks the two attacked builders get 20 to 40% of a core, and
 they answered by downloading everything two to four times. **The collapse is gone. Gossip alone meets its goal. The other paths and the gate on ordinary transactions do not.**
 

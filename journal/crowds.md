@@ -1,5 +1,7 @@
 # Crowds: one ranking for junk that cannot be priced
 
+*Since replaced by [slow gossip](slow-gossip.md).*
+
 ## The problem
 
 [An earlier pass](attacking-gossip.md) left four attacks as ignored tests. Three were one kind: a rescue was told from

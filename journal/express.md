@@ -1,5 +1,7 @@
 # Express: never skipped, never charged, and through floors
 
+*Since replaced by [carriers](carriers.md).*
+
 ## The problem
 
 Express had four ways to stop: a package over 24 KiB, a used-up allowance for replacements, a relay that

@@ -1,5 +1,7 @@
 # Checking the gateway
 
+*Since replaced by [linearizability](linearizability.md).*
+
 ## The problem
 
 The gateway had only example tests, and the scheme behind it had only been modelled on paper records. Its promises are about

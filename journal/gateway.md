@@ -1,5 +1,7 @@
 # A gateway with no state
 
+*Since replaced by [one log](one-log.md) and [the router](router.md).*
+
 ## The problem
 
 A wallet had one node. While that node was killed or paused, rescues waited for it: p99 was 2.4 to 3.3 s at peak with

@@ -1,5 +1,7 @@
 # Islands: asking the builders without naming the payment
 
+*Since replaced by [carriers](carriers.md).*
+
 ## The problem
 
 With one honest outbound peer each, a few nodes can have no honest path to a builder. Promise 3 still covers

@@ -1,5 +1,7 @@
 # Why memory kept growing
 
+*Since replaced by [one look](saved-convergence.md).*
+
 ## The problem
 
 In the first hour at peak, two relays that each save half of the network's traffic rose by 14% in the

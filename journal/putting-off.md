@@ -1,5 +1,7 @@
 # Putting off: a question about relatives gets nothing now, and its turn later
 
+*Since replaced by [slow gossip](slow-gossip.md).*
+
 ## The problem
 
 [An earlier pass](throttled-links.md) left one attack that stopped a rescue for ever. If the next node lacks a rescue's parent, it must ask. Answers to such

@@ -1,5 +1,7 @@
 # The request tracker: a deadline that belongs to the offer
 
+*Since replaced by [slow gossip](slow-gossip.md). The bound on an offer's wait still holds.*
+
 ## The problem
 
 Nine links and no coins kept a payment from every builder for three blocks. Each prefix had one

@@ -1,5 +1,7 @@
 # A rival comes back along the express path
 
+*Since replaced by [carriers](carriers.md).*
+
 ## The problem
 
 Under `ferro bench --hostile`, up to 4 ladders in 80 at a node without a courier lost to a pin that only the builders held. It was the only way left

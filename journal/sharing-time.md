@@ -1,5 +1,7 @@
 # A starved main loop shares time, and block jobs give way
 
+*Since replaced by [the scheduler](scheduler.md). Block jobs still give way.*
+
 [The last attempt](catching-up.md) left `ferro bench --hostile` failing its gate in two runs of three, with a longest turn of 29 to 60 ms whose cause was unknown.
 This time we traced first. All figures are real.
 

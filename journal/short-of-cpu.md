@@ -1,5 +1,7 @@
 # A node that is short of CPU must not blame its peers
 
+*Since replaced by [slow gossip](slow-gossip.md).*
+
 All figures are real, one run each, on virtual machines of 8 cores with 41 or 48 nodes on each. Their
 speed changes from minute to minute, so only large differences mean anything. The commands are those of
 [docs/scale.md](runs/scale.md), with `--builder-weight 8 --no-courier-every 5`.

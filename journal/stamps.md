@@ -1,5 +1,7 @@
 # Stamps, abandonments and one write for a bump
 
+*Since replaced by [entries](entries.md). Stamps still order imports.*
+
 ## The problem
 
 Several nodes are to hold the same packages, and to be repaired by copying what one lacks. With the records as they

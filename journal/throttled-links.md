@@ -1,5 +1,7 @@
 # Throttled links: starving gossip with less junk than a flood
 
+*Since replaced by [slow gossip](slow-gossip.md).*
+
 A separate check attacked the newer defences of gossip, with the source in hand. No arithmetic crash was found, by reading or
 by [fuzzing](runs/fuzzing.md#results). One way to exhaust memory was, and six ways to keep a payment from crossing an honest link.
 The output is in [`results/throttled-links.txt`](../results/throttled-links.txt).

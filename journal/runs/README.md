@@ -1,12 +1,13 @@
-# Earlier runs
+# Runs
 
-Measurements of earlier commits, with their commands, as they were written down at the time.
-[Performance](../../docs/performance.md) and [reliability](../../docs/testing.md) have those of the present code.
+Each page records measurements with their commands and commits, as they were written down at the time.
+For today's figures, read [performance](../../docs/performance.md) and [testing](../../docs/testing.md#results).
 
 | | |
 |---|---|
-| [The final code](final.md) | Every closing run, after the last fix |
+| [Closing 070efa2](final.md) | Every closing run of that release |
 | [Hostile](hostile.md) | The main benchmark, before and after the first defences |
+| [First attacks](first-attacks.md) | What ten hostile peers did to e160449 |
 | [Calm](calm.md) | The calm benchmark, step by step |
 | [The pool](pool.md) | The pool alone, and Kaspa's |
 | [Throughput](throughput.md) | The most that one node passes on, overload, and gossipsub |

@@ -1,4 +1,4 @@
-# The final code
+# The closing runs of 070efa2
 
 The program last changed at be554db. Later commits add only tests and documents. Every run on its release build is here, each made once, and most on cores of their own.
 [What the fixes cost](cost-of-the-fixes.md) has the benchmarks: the calm one passed three times, and **the hostile one failed two runs of three**.
