@@ -7,6 +7,9 @@ use ferro_relay::heartbeats::{FRESH_FOR, Word, bit_of};
 use ferro_wire::courier::{BuilderSet, BuildersTip, Priority, builder_bit};
 use ferro_wire::{Moment, NodeId};
 
+/// For how long gossip may still be bringing a builder what a low floor let it ask for.
+const LOW_FLOOR_LASTS: Duration = Duration::from_secs(10);
+
 /// The network's builders, by their positions.
 #[derive(Debug)]
 pub(crate) struct Builders {
@@ -26,6 +29,8 @@ struct Heard {
     stamp: u64,
     at: Moment,
     floor: Priority,
+    /// Its lowest floor of late, and until when that is remembered. A new run begins with none.
+    low_floor: (Priority, Moment),
     tip: BuildersTip,
     /// Until when it counts as running and ready.
     ready_until: Moment,
@@ -59,8 +64,13 @@ impl Builders {
         let &Word { status, stamp, at, .. } = word;
         let ready_until = if status.is_ready { at + FRESH_FOR } else { Moment::START };
         let floor = status.report.floor.into();
-        let heard = Heard { stamp, at, floor, ready_until, tip: status.tip };
         let is_same_run = self.date(builder, stamp, 2 * FRESH_FOR, at).is_some();
+        let low_floor = match self.words[usize::from(builder)].map(|old| old.low_floor) {
+            Some(_) if !is_same_run => (Priority::default(), at + LOW_FLOOR_LASTS),
+            Some((low, until)) if low < floor && at < until => (low, until),
+            _ => (floor, at + LOW_FLOOR_LASTS),
+        };
+        let heard = Heard { stamp, at, floor, low_floor, ready_until, tip: status.tip };
         let old = self.words[usize::from(builder)].replace(heard);
         Changes {
             has_restarted: !is_same_run,
@@ -99,6 +109,11 @@ impl Builders {
     /// Those whose floors are not known to keep this out.
     pub fn taking(&self, priority: Priority, now: Moment) -> BuilderSet {
         self.others & !self.those(|word| now < word.ready_until && word.floor > priority)
+    }
+
+    /// Those whose floors have lately let this in, even if they no longer do.
+    pub fn lately_taking(&self, priority: Priority, now: Moment) -> BuilderSet {
+        self.others & !self.those(|word| now < word.ready_until && word.low_floor.0 > priority)
     }
 
     /// When a builder gave something this stamp, unless that is further than `limit` from now. One from

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use ferro_chain::{Input, Tx};
+use ferro_pool::Pool;
 use ferro_wire::MAX_MESSAGE_BYTES;
 use ferro_wire::carry::Body;
-use ferro_wire::courier::MAX_PARCEL_TXS;
+use ferro_wire::courier::{MAX_PARCEL_TXS, Priority};
 
 /// What a request and its answer cost beyond their contents.
 const REQUEST_COST_BYTES: u64 = 64;
@@ -38,6 +39,12 @@ impl Contents {
     /// All that an offer has.
     pub(super) fn whole(&self) -> Arc<[Tx]> {
         if self.joints.is_empty() { self.txs.clone() } else { self.iter().cloned().collect() }
+    }
+
+    /// What its worst chunk pays in `pool`, or nothing unless all of it is there.
+    pub(super) fn priority_in(&self, pool: &Pool) -> Priority {
+        let pays = |tx: &Tx| pool.chunk_feerate(pool.key_of(&tx.txid())?).map(Priority::from);
+        self.txs.iter().map(pays).min().flatten().unwrap_or_default()
     }
 
     /// What an offer weighs in its sender's budget.

@@ -18,13 +18,12 @@ mod steps;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use ferro_chain::Tx;
 use ferro_chain::Txid;
 use ferro_chain::table::ShardedMap;
 use ferro_relay::{Budget, FairQueue, Generations};
 use ferro_wire::Moment;
 use ferro_wire::carry::{Key, Request};
-use ferro_wire::courier::{BuilderSet, ParcelId, Priority};
+use ferro_wire::courier::{BuilderSet, ParcelId};
 use ferro_wire::heartbeat::Nonce;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -260,11 +259,10 @@ impl Sender {
         if self.parcels.is_empty() {
             self.plan_round(cx.now);
         }
-        let pays = |tx: &Tx| cx.pool.chunk_feerate(cx.pool.key_of(&tx.txid())?).map(Priority::from);
         let new = || Box::new(Parcel { is_package, salt: self.rng.random(), ..Parcel::default() });
         let parcel = self.parcels.entry(id).or_insert_with(new);
         parcel.priority =
-            id.priority.max(contents.txs.iter().map(pays).min().flatten().unwrap_or_default());
+            id.priority.max(contents.priority_in(cx.pool));
         parcel.is_urgent = is_package || contents.is_of_a_contract();
         parcel.direct |= if is_package { self.courier.reach } else { 0 };
         parcel.contents = contents;

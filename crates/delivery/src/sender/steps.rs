@@ -7,6 +7,7 @@
 use std::ops::Bound;
 use std::time::Duration;
 
+use ferro_pool::Pool;
 use ferro_wire::courier::{BuilderSet, ParcelId};
 use ferro_wire::{LinkId, Moment};
 use rand::Rng;
@@ -278,7 +279,7 @@ impl Sender {
         if !self.noticed.is_empty() && self.timers.rest_ends_at <= now {
             self.heed_notices(now);
         }
-        self.advance_round(now);
+        self.advance_round(cx.pool, now);
         self.carry_queued(cx);
     }
 
@@ -293,7 +294,7 @@ impl Sender {
         }
     }
 
-    fn advance_round(&mut self, now: Moment) {
+    fn advance_round(&mut self, pool: &Pool, now: Moment) {
         let Some(mut round) = self.timers.round.take().or_else(|| self.begin_round(now)) else {
             return;
         };
@@ -315,6 +316,11 @@ impl Sender {
             let absent = sure & !answers.holding;
             let taking = if absent == 0 { 0 } else { self.builders.taking(parcel.priority, now) };
             asked |= absent & taking;
+            if absent & !taking != 0 {
+                // Gossip may have brought it under a lower floor or with a stranger's child, and the hint be lost.
+                let priority = parcel.priority.max(parcel.contents.priority_in(pool));
+                asked |= absent & self.builders.lately_taking(priority, now);
+            }
             if round.is_regular && !parcel.is_confirmed {
                 let [direct, carried @ ..] = &mut round.unasked;
                 let carried = &mut carried[usize::from(parcel.is_package)];
