@@ -53,6 +53,8 @@ pub(super) struct Scan {
     pub searching: BTreeMap<u64, Sought>,
     /// Outputs of transactions that a snapshot may have left out. Some may have shown up since the last block.
     pub forgotten: BTreeMap<u64, OutPoint>,
+    /// Those of these two kinds that are to be checked again once the blocks below a snapshot have come.
+    postponed: BTreeMap<u64, Slot>,
     pub search: Search,
     /// What the search has found, until it is recorded.
     searched: Vec<(Sought, Option<Finding>)>,
@@ -132,6 +134,7 @@ impl Scan {
     pub fn forget(&mut self, serial: u64) {
         self.pooled.remove(&serial);
         self.forgotten.remove(&serial);
+        self.postponed.remove(&serial);
         self.searching.remove(&serial);
     }
 
@@ -151,7 +154,7 @@ impl Scan {
             || is_ready && !table.unchecked.is_empty();
         match has_work {
             true => Moment::START,
-            false if self.unreadable.is_empty() => Moment::NEVER,
+            false if self.unreadable.is_empty() && self.postponed.is_empty() => Moment::NEVER,
             false => self.retry_at,
         }
     }
@@ -160,6 +163,12 @@ impl Scan {
         if self.retry_at <= sight.now {
             self.retry_at = sight.now + RETRY;
             self.unreadable.drain(..).for_each(|slot| table.doubt(slot));
+            if !sight.chain.is_backfilling() {
+                for (serial, slot) in std::mem::take(&mut self.postponed) {
+                    self.forget(serial);
+                    table.unchecked.insert(slot);
+                }
+            }
         }
         let allowance = DiskAllowance::new(sight.chain);
         for _ in (0..ROWS_PER_SLICE).take_while(|_| allowance.is_left(sight.chain)) {
@@ -190,8 +199,8 @@ impl Scan {
 
     /// What has all its spends among the findings, once the scan [is complete](Self::is_complete).
     pub fn covered(&self, table: &Table, chain: &dyn ChainView) -> Mark {
-        let first_sought = self.searching.first_key_value();
-        let serial = first_sought.map_or(table.head.last_serial, |(serial, _)| serial - 1);
+        let open = self.searching.keys().take(1).chain(self.postponed.keys().take(1));
+        let serial = open.min().map_or(table.head.last_serial, |serial| serial - 1);
         Mark { block: BlockId::at(self.tip_height, chain), serial }
     }
 
@@ -220,7 +229,15 @@ impl Scan {
         if txs.is_none() || end == count {
             (table.scanned_height, self.position) = (height, 0);
             self.pooled.retain(|_, outpoint| sight.pool.spender(outpoint).is_some());
-            self.forgotten.retain(|_, outpoint| chain.confirmed_height(&outpoint.txid).is_none());
+            let is_known =
+                |_: &u64, coin: &mut OutPoint| chain.confirmed_height(&coin.txid).is_some();
+            for (serial, _) in self.forgotten.extract_if(.., is_known) {
+                // Its transaction may have come with the old blocks, which the scan does not read.
+                self.postponed
+                    .remove(&serial)
+                    .into_iter()
+                    .for_each(|slot| table.unchecked.insert(slot));
+            }
         }
     }
 
@@ -260,10 +277,11 @@ impl Scan {
         } else if chain.coin(&outpoint).is_none() && !self.searching.contains_key(&serial) {
             let genesis = (outpoint.txid == *GENESIS_TXID).then_some(1);
             let made_at = genesis.or_else(|| chain.confirmed_height(&outpoint.txid));
-            if chain.has_damaged_coins()
-                || chain.is_backfilling() && (made_at.is_some() || chain.has_forgotten())
-            {
+            if chain.has_damaged_coins() {
                 return self.unreadable.push(slot);
+            }
+            if chain.is_backfilling() && (made_at.is_some() || chain.has_forgotten()) {
+                self.postponed.insert(serial, slot);
             }
             let Some(made_at) = made_at else {
                 if chain.has_forgotten()
@@ -276,7 +294,9 @@ impl Scan {
             };
             let sought = Sought { slot, serial, outpoint, made_at };
             self.searching.insert(serial, sought);
-            self.search.add(sought, chain);
+            if !chain.is_backfilling() {
+                self.search.add(sought, chain);
+            }
         }
     }
 
