@@ -1,7 +1,7 @@
 //! A builder's part in carrying: it signs for what carriers bring, and passes it on to the other builders.
 //!
-//! Only a pooled parcel goes on whole, and only the first time. Of anything else the others are only asked whether they
-//! hold it, so neither junk nor replays are multiplied.
+//! A pooled parcel goes on whole, the first time. So do a few that were outbid, since the others may take them, or owe
+//! a quote. Of anything else the others are only asked whether they hold it, so neither junk nor replays are multiplied.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +26,8 @@ const PASSED_NAME_OPS: u64 = 8;
 /// The parcels that are passed on, in bytes a second and at once: this much of packages, and as much of
 /// payments. It bounds what a bump loop makes us send. The rest are left to their senders and to gossip.
 const PASSED_BYTES: (u64, u64) = (4 << 20, 16 << 20);
+/// The same for parcels that were outbid. Nobody has paid for those, so this is all the free relay that there is.
+const OUTBID_BYTES: (u64, u64) = (64 << 10, 256 << 10);
 /// The least time between the batches of all that is not urgent.
 const BATCH: Duration = Duration::from_millis(50);
 
@@ -33,10 +35,18 @@ pub(crate) struct Exchange {
     pub signer: Signer,
     own: BuilderSet,
     passed: [Budget; 2],
+    outbid: Budget,
     batch: Vec<(LinkId, Message)>,
     next_batch_at: Moment,
     pub passed_on: u64,
     pub dropped: u64,
+}
+
+/// Why the other builders should have a parcel whole.
+#[derive(Clone, Copy)]
+enum Ground {
+    New,
+    Outbid,
 }
 
 impl Exchange {
@@ -45,6 +55,7 @@ impl Exchange {
             own: ferro_relay::heartbeats::bit_of(key.index()),
             signer: Signer::new(key, epoch),
             passed: [PASSED_BYTES; 2].map(|(rate, burst)| Budget::new(rate, burst, now)),
+            outbid: Budget::new(OUTBID_BYTES.0, OUTBID_BYTES.1, now),
             batch: Vec::new(),
             next_batch_at: now,
             passed_on: 0,
@@ -91,7 +102,13 @@ impl Exchange {
                     &request,
                     [(key, found(judge.holds(watch(key), &childless, cx)))],
                 );
-                return self.tell_others(link, *request, is_first, neighbours, cx);
+                return self.tell_others(
+                    link,
+                    *request,
+                    is_first.then_some(Ground::New),
+                    neighbours,
+                    cx,
+                );
             }
             Body::Questions(_) if request.wanted & self.own == 0 => {}
             Body::Questions(questions)
@@ -125,31 +142,40 @@ impl Exchange {
             Answer::Refused(refusal) => Finding::Refused(digest_of(txs), refusal),
             Answer::Later => return,
         };
-        let is_new = offer.fee_gain_sat.is_some();
-        if is_new {
+        let is_outbid = matches!(&finding, Finding::Refused(_, refusal)
+            if !refusal.conflicts.is_empty() || request.is_urgent && refusal.shortfall_sat.is_some());
+        let ground = if offer.fee_gain_sat.is_some() {
             self.signer.subscribe((link, &request), true, watches, cx.now);
-        }
+            Some(Ground::New)
+        } else {
+            (is_outbid && request.rank > 0).then_some(Ground::Outbid)
+        };
         self.answer(link, &request, [(key, finding)]);
-        self.tell_others(link, *request, is_new, neighbours, cx);
+        self.tell_others(link, *request, ground, neighbours, cx);
     }
 
-    /// Gives the other wanted builders a parcel that `is_new`, and asks them about any other.
+    /// Gives the other wanted builders a parcel for which there is a `ground`, and asks them about any other.
     fn tell_others(
         &mut self,
         link: LinkId,
         mut request: Request,
-        is_new: bool,
+        ground: Option<Ground>,
         neighbours: &Neighbours,
         cx: &mut Context<'_>,
     ) {
         let copies = neighbours.builders(request.wanted).count() as u64;
         if let Body::Parcel(_, txs) = &mut request.body
-            && is_new
+            && let Some(ground) = ground
             && copies > 0
         {
-            *txs = Arc::from(cx.pool.sendable(txs, false, cx.view));
+            let budget = match ground {
+                Ground::New => {
+                    *txs = Arc::from(cx.pool.sendable(txs, false, cx.view));
+                    &mut self.passed[usize::from(request.is_urgent)]
+                }
+                Ground::Outbid => &mut self.outbid,
+            };
             let (is_left, bytes) = (!txs.is_empty(), request_bytes(&request.body));
-            let budget = &mut self.passed[usize::from(request.is_urgent)];
             if is_left && bytes <= MAX_REQUEST_BYTES && budget.try_spend(copies * bytes, cx.now) {
                 self.passed_on += 1;
                 request.path.push(link.0);

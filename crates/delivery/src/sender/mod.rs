@@ -261,8 +261,7 @@ impl Sender {
         }
         let new = || Box::new(Parcel { is_package, salt: self.rng.random(), ..Parcel::default() });
         let parcel = self.parcels.entry(id).or_insert_with(new);
-        parcel.priority =
-            id.priority.max(contents.priority_in(cx.pool));
+        parcel.priority = id.priority.max(contents.priority_in(cx.pool));
         parcel.is_urgent = is_package || contents.is_of_a_contract();
         parcel.direct |= if is_package { self.courier.reach } else { 0 };
         parcel.contents = contents;
