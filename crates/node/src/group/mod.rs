@@ -175,9 +175,11 @@ impl Node {
             }
         }
         *has_backlog |= member.has_note();
-        while let Some((id, reply)) =
-            barriers.poll_reply(|| self.saved.has_offered(), self.clock.now)
-        {
+        while let Some((id, reply)) = barriers.poll_reply(
+            member.leader().is_some(),
+            || self.saved.has_offered(),
+            self.clock.now,
+        ) {
             self.outputs.push_back(Output::Reply(id, reply));
         }
     }

@@ -46,6 +46,17 @@ fn a_cursor_that_goes_from_member_to_member_misses_no_spend() {
     seeds().for_each(|seed| World::new(seed, 3).run());
 }
 
+#[test]
+fn members_across_the_world_from_each_other_answer_reads() {
+    let mut world = World::new(0, 3);
+    world.rig.delay = Duration::from_millis(120);
+    let settled = world.rig.now + Duration::from_secs(20);
+    while world.rig.turn(settled).is_some() {}
+    for member in 1..=3 {
+        assert!(matches!(world.call(member, Call::ReadBarrier), Reply::Done), "at {member}");
+    }
+}
+
 fn seeds() -> impl Iterator<Item = u64> {
     let range = std::env::var("WATCH_SEEDS").unwrap_or("0..16".into());
     let (start, end) = range.split_once("..").expect("a range of seeds");
