@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-321 of 342 are fixed, and 8 are physical limits.
+324 of 342 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -163,7 +163,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [repeated-pauses-hold-calls-for-ever](repeated-pauses-hold-calls-for-ever.md) | 2 | crash or hang | fixed |
 | [replies-take-gigabytes](replies-take-gigabytes.md) | 2 | crash or hang | fixed |
 | [self-restart-goes-wrong](self-restart-goes-wrong.md) | 2 | crash or hang | fixed |
-| [spends-wait-for-blocks-that-nobody-has](spends-wait-for-blocks-that-nobody-has.md) | 2 | crash or hang, broken promise | **open** |
+| [spends-wait-for-blocks-that-nobody-has](spends-wait-for-blocks-that-nobody-has.md) | 2 | crash or hang, broken promise | fixed |
 | [template-is-invalid-at-extremes](template-is-invalid-at-extremes.md) | 2 | crash or hang, broken promise | fixed |
 | [unservable-branch-stops-builders](unservable-branch-stops-builders.md) | 2 | crash or hang, broken promise | fixed |
 | [backup-chases-the-bumps](backup-chases-the-bumps.md) | 2 | broken promise | fixed |
@@ -308,7 +308,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [missed-probes-undo-a-refill](missed-probes-undo-a-refill.md) | 3 | broken promise | fixed |
 | [net-up-waits-for-a-builders-relays](net-up-waits-for-a-builders-relays.md) | 3 | broken promise | fixed |
 | [no-alert-for-a-damaged-chain](no-alert-for-a-damaged-chain.md) | 3 | broken promise | fixed |
-| [no-quote-from-behind-a-refusing-builder](no-quote-from-behind-a-refusing-builder.md) | 3 | broken promise | **open** |
+| [no-quote-from-behind-a-refusing-builder](no-quote-from-behind-a-refusing-builder.md) | 3 | broken promise | fixed |
 | [node-too-slow-for-its-own-work](node-too-slow-for-its-own-work.md) | 3 | broken promise | limit |
 | [nodes-differ-after-a-quick-bump](nodes-differ-after-a-quick-bump.md) | 3 | broken promise | fixed |
 | [one-honest-link-is-too-slow-at-full-size](one-honest-link-is-too-slow-at-full-size.md) | 3 | broken promise | **open** |
@@ -317,7 +317,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [pause-refuses-a-waiting-status](pause-refuses-a-waiting-status.md) | 3 | broken promise | fixed |
 | [payment-keeps-its-old-feerate](payment-keeps-its-old-feerate.md) | 3 | broken promise | fixed |
 | [payments-are-late-on-the-small-side-of-a-split](payments-are-late-on-the-small-side-of-a-split.md) | 3 | broken promise | **open** |
-| [receipt-under-the-floor-is-missed](receipt-under-the-floor-is-missed.md) | 3 | broken promise | **open** |
+| [receipt-under-the-floor-is-missed](receipt-under-the-floor-is-missed.md) | 3 | broken promise | fixed |
 | [refills-wait-for-the-only-refilled-node](refills-wait-for-the-only-refilled-node.md) | 3 | broken promise | fixed |
 | [refusal-expires-among-many-packages](refusal-expires-among-many-packages.md) | 3 | broken promise | fixed |
 | [refusal-goes-when-the-parent-confirms](refusal-goes-when-the-parent-confirms.md) | 3 | broken promise | fixed |
