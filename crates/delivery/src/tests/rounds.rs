@@ -222,6 +222,14 @@ fn large_parcels_that_stay_pinned_do_not_hold_up_the_checks_of_the_others() {
         network.run_ms(1_000);
         assert!(ids.iter().all(|id| network.holding(*id) == 1));
     }
+    // Only a reorganization makes each of them need a question.
+    let asks = network.sender.courier.stats().asks;
+    for _ in 0..2 {
+        network.builders[0].endpoint.handle_reorganization();
+        network.run_ms(5_000);
+    }
+    let asks = network.sender.courier.stats().asks - asks;
+    assert!(asks >= 2_000, "{asks}");
 }
 
 #[test]
