@@ -7,6 +7,7 @@ from judge_pools import Replay
 
 STALE_S, NO_READS_S, IN_TOUCH_S = 15, 60, 20
 AGE_SLACK_S = 2
+LONG_PAUSE_S, WAKING_S = 1.5, 9
 PARTIAL_LOSSES = ("no-saved", "damaged")
 
 
@@ -18,6 +19,12 @@ class Doubts:
     def run(self) -> None:
         for line in self.history.of["health"]:
             self.health(line)
+        pauses = {}
+        for fault in self.history.of["fault"]:
+            if fault["what"] == "pause":
+                pauses[fault["n"]] = fault["u"]
+            elif fault["what"] == "resume" and fault["t"] - pauses.get(fault["n"], fault["t"]) > LONG_PAUSE_S:
+                self.waking(fault)
         for line in self.history.of["status"]:
             self.freshness(line)
             for row in line["rows"]:
@@ -40,6 +47,18 @@ class Doubts:
         return (
             n not in history.builders and n != history.gateway and line["t"] > seconds and not history.ever_reaches_a_builder(n, line["t"] - seconds, line["u"])
         )
+
+    def waking(self, resume: dict) -> None:
+        """After a pause it needs a new heartbeat, so it answers from no lower tip than the lowest of the other builders had when it woke."""
+        n, woke = resume["n"], resume["t"]
+        first = next((reading for reading in self.replay.views[n].readings if resume["u"] < reading[0] and reading[1] < woke + WAKING_S), None)
+        others = [self.replay.views[builder] for builder in self.history.builders if builder != n]
+        if not first or any(order["t"] < first[1] for order in self.history.of["invalidate"]):
+            return
+        if all(view.tip_at(woke) and self.history.steady(view.n, view.tip_at(woke)[0], first[1]) for view in others):
+            lowest = min(view.tip_at(woke)[3] for view in others)
+            text = f"node {n} woke at {woke:.2f} s and answered from height {first[3]}, and every other builder was at {lowest} or more"
+            self.report.judge("wake-up", first[3] >= lowest, "behind the builders", text, resume)
 
     def health(self, line: dict) -> None:
         n, is_well = line["n"], line["http"] == 200

@@ -4,11 +4,14 @@ from judge_calls import OPEN, Replies
 from judge_pools import TEN_SECONDS
 
 SETTLING_S = 2  # A climb that was committed just before may still be on its way.
+NOTICING_S = 5  # For an election, or for a gateway to miss its members.
 
 
 def judge_group(history: History, report: Report, replies: Replies) -> None:
     if history.is_group:
         judge_climbs(history, report)
+        judge_commits(history, report, replies)
+        judge_outages(history, report)
         for line in history.of["status"]:
             judge_denials(history, report, line)
         for line in history.of["submit"]:
@@ -56,6 +59,39 @@ def judge_climbs(history: History, report: Report) -> None:
             rungs = calls[0].rungs
             report.judge("no-leader-no-climb", row["txs"][-1] in (*rungs[: rungs.index(shown) + 1], rungs[-1]), "climbed",
                          f"member {line['n']} raised the ladder of {row['id']}, with no majority in reach", before, line, once=row["id"])
+
+
+def judge_commits(history: History, report: Report, replies: Replies) -> None:
+    """While a majority is well, some submission succeeds in any five seconds, whatever has become of the rest."""
+    calls = [line for line in history.of["submit"] if line["n"] == history.gateway]
+    sure = [line for line in history.of["status"] if not any(row.get("stale") for row in line["rows"])]
+    timeline = history.timeline
+
+    def is_well(n: int, start: float, end: float) -> bool:
+        has_caught_up = any(line["n"] == n and line["u"] < start and history.one_process(n, line["t"], end) for line in sure)
+        is_ready = all(ok for t, _, ok in replies.views[n].answers if start <= t <= end)
+        hears_a_builder = any(history.has_a_way(n, builder, start, end) for builder in history.builders)
+        return has_caught_up and is_ready and hears_a_builder and not timeline.ever("full", n, start, end)
+
+    for end in range(2 * NOTICING_S, int(history.end)):
+        start, recent = end - 2 * NOTICING_S, [line for line in calls if end - NOTICING_S < line["t"] and line["u"] < end]
+        if len(recent) < 10 or not history.steady(history.gateway, start, end):
+            continue
+        well = [n for n in history.backends if is_well(n, start, end)]
+        if 2 * len(well) > len(history.backends) and all(timeline.throughout("talks", (a, b), start, end) for a in well for b in well):
+            text = f"members {well} have been well since {start} s, and none of {len(recent)} submissions succeeded in the 5 s before {end} s"
+            report.judge("commits-go-on", any(line["ok"] for line in recent), "stopped", text, recent[0], recent[-1])
+
+
+def judge_outages(history: History, report: Report) -> None:
+    """With most of its members down, a gateway refuses nothing, and is not healthy."""
+    for line in history.of["gateway-health"]:
+        if lacks_a_majority(history, line["t"] - NOTICING_S, line["u"]):
+            report.judge("outage-said", line["http"] != 200, "health", "most members have been down for 5 s, and the gateway's health is 200", line)
+    for line in history.of["submit"]:
+        if line["n"] == history.gateway and lacks_a_majority(history, line["t"] - SETTLING_S, line["u"]):
+            is_verdict = line["ok"] or "msg" in line or line.get("code") in (-25, -26)
+            report.judge("outage-said", not is_verdict, "verdict", f"most members are down, and the gateway gave a verdict: {line.get('reason')}", line)
 
 
 def lacks_a_majority(history: History, start: float, end: float) -> bool:

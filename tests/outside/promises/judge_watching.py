@@ -32,10 +32,17 @@ class Watching:
                 self.report.fail(
                     "spend-listed", "error", f"node {line['n']} answered listspends with {line['code']}: {line['detail']}", line, once=line["code"]
                 )
+        for line in self.history.of["armed"]:
+            self.armed(line)
         for view in self.replies.views:
             for before, after in zip(view.readings, view.readings[1:], strict=False):
                 if before[2] != after[2]:
                     self.new_tip(view.n, before, after)
+
+    def armed(self, line: dict) -> None:
+        for call in (call for txid in line["claims"] for call in self.history.holding.get(txid, ())):
+            if call.u < line["t"] and self.history.owed(call, line["u"]):
+                self.report.judge("armed-listed", call.held[0] in line["listed"], "missed", f"{call}: `listarmed` leaves it out", call.line, line)
 
     def owed(self, n: int, start: float, end: float) -> dict[int, dict]:
         """The outpoints that this node certainly watched all through that time."""

@@ -26,15 +26,14 @@ class Watchers(Wallets):
             self.net.acknowledged(n)
         self.log.write(method, t, n=n, vout=coin.vout, ok=not failed(result) or None, code=getattr(result, "code", None))
 
-    def arm(self, n, awaited, txs, rungs=()):
+    def arm(self, n, awaited, txs, rungs=(), names_funding=False):
         self.note(*awaited, *txs, *rungs)
         t, client, hexes, more = self.log.now(), self.net.clients[n], [tx.hex for tx in txs], {"awaited": [tx.id for tx in awaited]}
-        funding = [outpoint(tx.coins[0]) for tx in awaited if self.rng.random() < 0.5]
+        funding = [outpoint(tx.coins[0]) for tx in awaited if names_funding or self.rng.random() < 0.5]
         if rungs:
             more.update(rungs=[rung.wid for rung in rungs], blocks=self.rng.choice([3, 4, 30]))
-            self.outcome(n, t, "arm", txs, client.ask("armladder", hexes, [rung.hex for rung in rungs], more["blocks"], *funding), **more)
-        else:
-            self.outcome(n, t, "arm", txs, client.ask("armpackage", hexes, *funding), **more)
+            return self.outcome(n, t, "arm", txs, client.ask("armladder", hexes, [rung.hex for rung in rungs], more["blocks"], *funding), **more)
+        return self.outcome(n, t, "arm", txs, client.ask("armpackage", hexes, *funding), **more)
 
     def arm_against(self, n, cheat):
         """Arms a claim, a claim that must wait some blocks, or a ladder. Returns what to ask about."""
@@ -79,6 +78,23 @@ class Watchers(Wallets):
             self.publish(state)
             yield rng.choice([0, 1])
         yield from self.watch(n, claims, [0.5, 2, 6, 6])
+
+    def disarm(self):
+        """A channel's claims are listed and abandoned by its funding output. It is then cheated, and nothing may fire."""
+        n, funding = self.node(), self.coin()
+        states = [Built([funding], fee, outputs=2) for fee in (2000, 3000)]
+        claims, client = [Built([state.out()], rate=self.rate()) for state in states], self.net.clients[n]
+        for state, claim in zip(states, claims, strict=True):
+            self.arm(n, [state], [claim], names_funding=True)
+        yield self.rng.uniform(0, 8)
+        t, listed = self.log.now(), client.ask("listarmed", outpoint(funding))
+        if not failed(listed):
+            self.log.write("armed", t, n=n, claims=[claim.id for claim in claims], listed=[short(entry["txids"][0]) for entry in listed["armed"]])
+        t, result = self.log.now(), client.ask("abandonarmed", outpoint(funding))
+        for claim in claims:
+            self.log.write("abandon", t, n=n, id=claim.id, ok=not failed(result) or None, code=getattr(result, "code", None))
+        self.publish(states[0])
+        yield from self.watch(n, claims, [0.5, 6])
 
     def sweep(self):
         """A transaction that is armed before its lock time."""
