@@ -12,25 +12,12 @@
 
 mod api;
 mod building;
-mod completeness;
-mod delivering;
-mod following;
 mod group;
-mod heartbeats;
-mod links;
-mod moving;
 mod node;
 mod pool_log;
-mod pooling;
 mod prices;
-mod readiness;
-mod receiving;
 mod return_job;
 mod settings;
-mod snapshots;
-mod wallets;
-mod watching;
-mod work;
 
 pub use api::{Call, Input, Job, JobOutcome, Output, Reply, Urgency};
 pub use building::{Assembled, Assembly, BlockCall, BlockRefusal};

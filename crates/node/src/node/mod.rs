@@ -1,6 +1,20 @@
 //! The node itself: hands each input to the part that it concerns, then lets the parts react to
 //! each other until all is still.
 
+mod completeness;
+mod delivering;
+mod following;
+mod heartbeats;
+mod links;
+mod moving;
+mod pooling;
+mod readiness;
+mod receiving;
+mod snapshots;
+mod wallets;
+mod watching;
+mod work;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -23,8 +37,8 @@ use ferro_wire::{Clock, Contact, LinkId, Moment};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::following::Following;
 use crate::building::Orders;
-use crate::following::Following;
 use crate::group::Group;
 use crate::pool_log::PoolLog;
 use crate::prices::GoingPrice;
