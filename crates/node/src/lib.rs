@@ -11,6 +11,7 @@
 //! Between inputs the pool and the tip are in step, so whatever is read then describes one moment.
 
 mod api;
+mod builders;
 mod building;
 mod group;
 mod node;

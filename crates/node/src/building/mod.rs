@@ -11,20 +11,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::{
-    Block, BlockError, BlockHash, BuilderKey, ChainParams, ChainView, Checked, CheckedTxs, Draft,
-    HeaderId, InvalidateError, Script,
+    Block, BlockError, BlockHash, BuilderKey, Chain, ChainParams, ChainView, Checked, CheckedTxs,
+    Draft, HeaderId, InvalidateError, Script,
 };
 use ferro_linearize::FeeRate;
-use ferro_pool::{Template, TemplateDraft};
-use ferro_relay::gossip::Heard;
+use ferro_pool::{Pool, Template, TemplateDraft};
+use ferro_relay::gossip::{Gossip, Heard};
+use ferro_relay::peers::Peers;
+use ferro_sync::blocks::Blocks;
 use ferro_sync::readiness::PAUSE;
-use ferro_wire::Moment;
+use ferro_wire::{Clock, Moment};
 
 use api::Source;
 pub use api::{Assembled, Assembly, BlockCall, BlockRefusal};
 use schedule::Schedule;
 
-use crate::{CallId, Job, Node, Output, Reply};
+use crate::{CallId, Job, Output, Reply};
 
 /// A builder does not sign a client's block that is dated further ahead than this.
 const MAX_FUTURE_S: u32 = 2 * 60 * 60;
@@ -38,6 +40,18 @@ const WAIT_FOR_HALF: Duration = Duration::from_secs(8);
 const LONGEST_REFILL: Duration = Duration::from_secs(30);
 /// How often it looks meanwhile.
 const REFILL_LOOK: Duration = Duration::from_millis(20);
+
+/// The rest of the node, as far as an order needs it.
+pub(crate) struct Context<'a> {
+    pub clock: Clock,
+    pub is_ready: bool,
+    pub pool: &'a Pool,
+    pub peers: &'a Peers,
+    pub chain: &'a mut Chain,
+    pub blocks: &'a mut Blocks,
+    pub gossip: &'a mut Gossip,
+    pub outputs: &'a mut VecDeque<Output>,
+}
 
 /// The orders, and what a builder needs to fill them.
 pub(crate) struct Orders {
@@ -146,96 +160,88 @@ impl Orders {
             *error = Some(found);
         }
     }
-}
 
-impl Node {
-    /// Whether this node can sign blocks.
-    pub fn is_builder(&self) -> bool {
-        self.orders.can_sign()
+    /// Queues a client's order.
+    pub(crate) fn push(&mut self, id: CallId, call: BlockCall) {
+        self.queue.push_back(Order { client: Some(id), call });
     }
 
     /// A builder's position, and the height of the best block that it has or has begun.
-    pub(crate) fn own_height(&self) -> Option<(u16, u32)> {
-        let is_making = matches!(self.orders.stage, Stage::Assembling | Stage::Writing { .. });
-        let height = self.chain.tree()[self.chain.best_block()].height() + u32::from(is_making);
-        Some((self.orders.builder_index()?, height))
-    }
-
-    pub(crate) fn handle_block_call(&mut self, id: CallId, call: BlockCall) {
-        // A node that has started is unready only for a while, and the order waits.
-        if let Some(why) = self.why_not_ready().filter(|_| !self.has_started()) {
-            return self.reply(id, Reply::NotReady(why));
-        }
-        self.orders.queue.push_back(Order { client: Some(id), call });
-        self.follow();
+    pub(crate) fn own_height(&self, chain: &Chain) -> Option<(u16, u32)> {
+        let is_making = matches!(self.stage, Stage::Assembling | Stage::Writing { .. });
+        let height = chain.tree()[chain.best_block()].height() + u32::from(is_making);
+        Some((self.builder_index()?, height))
     }
 
     /// Takes the orders as far as they can go, and says when the schedule next needs a look.
     /// `is_behind` means that peers have shown blocks which are still on their way.
-    pub(crate) fn advance_orders(&mut self, is_behind: bool) -> Moment {
-        let (is_behind, refill_at) = (is_behind || !self.is_ready(), self.await_refill());
+    pub(crate) fn advance(&mut self, is_behind: bool, cx: &mut Context<'_>) -> Moment {
+        let (is_behind, refill_at) = (is_behind || !cx.is_ready, self.await_refill(cx));
         // A turn gives way to the orders, so it gets another look after each.
-        let mut turn_at = self.take_turn(is_behind);
-        while let Some(reply) = self.advance_first_order(is_behind) {
-            self.finish_order(reply);
-            turn_at = self.take_turn(is_behind);
+        let mut turn_at = self.take_turn(is_behind, cx);
+        while let Some(reply) = self.advance_first_order(is_behind, cx) {
+            self.finish_order(reply, cx);
+            turn_at = self.take_turn(is_behind, cx);
         }
-        if self.orders.draft.is_some() { Moment::START } else { refill_at.min(turn_at) }
+        if self.draft.is_some() { Moment::START } else { refill_at.min(turn_at) }
     }
 
-    pub(crate) fn handle_assembled(&mut self, assembled: Result<Box<Assembled>, BlockRefusal>) {
-        let stage = std::mem::replace(&mut self.orders.stage, Stage::Waiting);
-        if matches!(stage, Stage::Trying(tip) if tip != self.chain.tip_id()) {
+    pub(crate) fn handle_assembled(
+        &mut self,
+        assembled: Result<Box<Assembled>, BlockRefusal>,
+        cx: &mut Context<'_>,
+    ) {
+        let stage = std::mem::replace(&mut self.stage, Stage::Waiting);
+        if matches!(stage, Stage::Trying(tip) if tip != cx.chain.tip_id()) {
             // The order starts again, from the new tip.
-            return self.follow();
+            return;
         }
-        match assembled.and_then(|assembled| self.add_own_block(*assembled)) {
+        match assembled.and_then(|assembled| self.add_own_block(*assembled, cx)) {
             Ok(None) => {}
-            Ok(Some(block)) => self.finish_order(Reply::Block(Ok(block))),
-            Err(refusal) => self.finish_order(Reply::Block(Err(refusal))),
+            Ok(Some(block)) => self.finish_order(Reply::Block(Ok(block)), cx),
+            Err(refusal) => self.finish_order(Reply::Block(Err(refusal)), cx),
         }
-        self.follow();
     }
 
     /// Takes the news that the chain has the first order's block or ruling on its disk, or has dropped it.
-    pub(crate) fn handle_decided(&mut self, is_written: bool) {
+    pub(crate) fn handle_decided(&mut self, is_written: bool, cx: &mut Context<'_>) {
         let refused = |refusal| Reply::Block(Err(refusal));
-        match std::mem::replace(&mut self.orders.stage, Stage::Waiting) {
+        match std::mem::replace(&mut self.stage, Stage::Waiting) {
             Stage::Writing { block, is_trusted } if is_written => {
-                let Some(id) = self.chain.tree().find(&block.hash()) else {
-                    return self.finish_order(refused(BlockError::InvalidParent.into()));
+                let Some(id) = cx.chain.tree().find(&block.hash()) else {
+                    return self.finish_order(refused(BlockError::InvalidParent.into()), cx);
                 };
                 // One that was overtaken meanwhile is made again, from the new tip.
-                if self.chain.best_block() == id || !self.orders.is_for_any_tip() {
-                    self.orders.stage = Stage::Connecting { id, block, is_trusted, error: None };
+                if cx.chain.best_block() == id || !self.is_for_any_tip() {
+                    self.stage = Stage::Connecting { id, block, is_trusted, error: None };
                 }
             }
-            Stage::Writing { .. } => self.finish_order(refused(BlockRefusal::StorageFailed)),
-            _ if is_written => self.orders.stage = Stage::Invalidating,
-            _ => self.finish_order(Reply::Invalidated(Err(InvalidateError::StorageFailed))),
+            Stage::Writing { .. } => self.finish_order(refused(BlockRefusal::StorageFailed), cx),
+            _ if is_written => self.stage = Stage::Invalidating,
+            _ => self.finish_order(Reply::Invalidated(Err(InvalidateError::StorageFailed)), cx),
         }
     }
 
     /// Says when to look again at whether the pool has refilled.
-    fn await_refill(&mut self) -> Moment {
-        let now = self.clock.now;
-        match self.orders.refill {
-            _ if !self.is_builder() => {}
-            Refill::Due { least } if self.is_ready() => {
-                self.orders.refill = Refill::Waiting { began: now, least };
-                self.gossip.ask_for_best_of_pools(now);
+    fn await_refill(&mut self, cx: &mut Context<'_>) -> Moment {
+        let now = cx.clock.now;
+        match self.refill {
+            _ if !self.can_sign() => {}
+            Refill::Due { least } if cx.is_ready => {
+                self.refill = Refill::Waiting { began: now, least };
+                cx.gossip.ask_for_best_of_pools(now);
             }
             // Peers' pools mean little to a node that is behind their chain.
-            Refill::Waiting { .. } | Refill::Over if !self.is_ready() => {
-                self.orders.refill = Refill::Due { least: Duration::ZERO };
+            Refill::Waiting { .. } | Refill::Over if !cx.is_ready => {
+                self.refill = Refill::Due { least: Duration::ZERO };
             }
             _ => {}
         }
-        let Refill::Waiting { began, least } = self.orders.refill else { return Moment::NEVER };
+        let Refill::Waiting { began, least } = self.refill else { return Moment::NEVER };
         // While a peer is missing, those that have answered may be cut off, or have just started too.
-        let (heard, progress_at) = self.gossip.best_of_pools(&self.pool, now);
+        let (heard, progress_at) = cx.gossip.best_of_pools(cx.pool, now);
         let ends_at = match heard {
-            Heard::All if !self.peers.is_missing_peers() => began + least,
+            Heard::All if !cx.peers.is_missing_peers() => began + least,
             Heard::All => began + WAIT_FOR_ALL,
             Heard::Half => began.max(progress_at) + WAIT_FOR_ALL,
             Heard::Few => began.max(progress_at) + WAIT_FOR_HALF,
@@ -243,33 +249,33 @@ impl Node {
         if now < ends_at.min(began + LONGEST_REFILL) {
             return now + REFILL_LOOK;
         }
-        self.orders.refill = Refill::Over;
+        self.refill = Refill::Over;
         Moment::NEVER
     }
 
-    fn take_turn(&mut self, is_behind: bool) -> Moment {
-        let Some(schedule) = &mut self.orders.schedule else { return Moment::NEVER };
-        let (best, unix_ms) = (&self.chain.tree()[self.chain.best_block()], self.clock.unix_ms);
+    fn take_turn(&mut self, is_behind: bool, cx: &Context<'_>) -> Moment {
+        let Some(schedule) = &mut self.schedule else { return Moment::NEVER };
+        let (best, unix_ms) = (&cx.chain.tree()[cx.chain.best_block()], cx.clock.unix_ms);
         schedule.observe(best.height(), best.header().header().time, unix_ms);
         if schedule.wait(unix_ms).is_zero() {
             // Whatever is in the way will bring us back here when it ends.
-            let is_busy = self.orders.refill != Refill::Over || !self.orders.queue.is_empty();
-            if is_behind || is_busy || !self.chain.is_settled() {
+            let is_busy = self.refill != Refill::Over || !self.queue.is_empty();
+            if is_behind || is_busy || !cx.chain.is_settled() {
                 return Moment::NEVER;
             }
             schedule.fill(unix_ms);
             let call = BlockCall::Generate { payout: Script::faucet(), txs: None, submit: true };
-            self.orders.queue.push_back(Order { client: None, call });
+            self.queue.push_back(Order { client: None, call });
         }
-        self.clock.now + schedule.wait(unix_ms)
+        cx.clock.now + schedule.wait(unix_ms)
     }
 
     /// Returns the first order's reply, once it has one.
-    fn advance_first_order(&mut self, is_behind: bool) -> Option<Reply> {
-        let chain = &self.chain;
+    fn advance_first_order(&mut self, is_behind: bool, cx: &mut Context<'_>) -> Option<Reply> {
+        let chain = &*cx.chain;
         let is_over = chain.is_settled() && (chain.is_saved() || chain.is_store_failing());
-        match &self.orders.stage {
-            Stage::Waiting => self.start_first_order(is_behind),
+        match &self.stage {
+            Stage::Waiting => self.start_first_order(is_behind, cx),
             Stage::Assembling | Stage::Trying(_) | Stage::Writing { .. } | Stage::WritingRuling => {
                 None
             }
@@ -286,75 +292,78 @@ impl Node {
         }
     }
 
-    fn start_first_order(&mut self, is_behind: bool) -> Option<Reply> {
-        let draft = self.orders.draft.take();
-        if !self.is_ready() && !self.chain.is_stuck() && !self.chain.is_store_failing() {
+    fn start_first_order(&mut self, is_behind: bool, cx: &mut Context<'_>) -> Option<Reply> {
+        let draft = self.draft.take();
+        if !cx.is_ready && !cx.chain.is_stuck() && !cx.chain.is_store_failing() {
             return None;
         }
-        let source = match &mut self.orders.queue.front_mut()?.call {
+        let source = match &mut self.queue.front_mut()?.call {
             BlockCall::Invalidate(hash) => {
-                if let Err(error) = self.chain.rule_out(hash) {
+                if let Err(error) = cx.chain.rule_out(hash) {
                     return Some(Reply::Invalidated(Err(error)));
                 }
-                self.orders.stage = Stage::WritingRuling;
+                self.stage = Stage::WritingRuling;
                 return None;
             }
-            _ if self.orders.key.is_none() => {
+            _ if self.key.is_none() => {
                 return Some(Reply::Block(Err(BlockRefusal::NotABuilder)));
             }
-            _ if self.chain.is_store_failing() => {
+            _ if cx.chain.is_store_failing() => {
                 return Some(Reply::Block(Err(BlockRefusal::StorageFailed)));
             }
             BlockCall::Submit(bytes) => Source::Bytes(std::mem::take(bytes)),
-            BlockCall::Generate { .. } if is_behind || !self.chain.is_settled() => return None,
-            BlockCall::Generate { txs: None, .. } if self.orders.refill != Refill::Over => {
+            BlockCall::Generate { .. } if is_behind || !cx.chain.is_settled() => return None,
+            BlockCall::Generate { txs: None, .. } if self.refill != Refill::Over => {
                 return None;
             }
             BlockCall::Generate { payout, txs, .. } => {
                 let (payout, txs) = (payout.clone(), txs.clone());
                 let template = match txs {
                     Some(txs) => Template { txs, ..Template::default() },
-                    None => self.advance_template(draft.unwrap_or_default())?,
+                    None => self.advance_template(draft.unwrap_or_default(), cx)?,
                 };
-                Source::Draft(self.block_of(template, payout))
+                Source::Draft(self.block_of(template, payout, cx))
             }
         };
-        let key = self.orders.key.clone()?;
-        let is_tried =
-            matches!(self.orders.queue[0].call, BlockCall::Generate { submit: false, .. });
-        let price = match self.orders.queue[0].call {
-            BlockCall::Generate { txs: None, .. } => self.pool.first_left_out(),
+        let key = self.key.clone()?;
+        let is_tried = matches!(self.queue[0].call, BlockCall::Generate { submit: false, .. });
+        let price = match self.queue[0].call {
+            BlockCall::Generate { txs: None, .. } => cx.pool.first_left_out(),
             _ => FeeRate::new(0, 1),
         };
-        let assembly = Assembly { source, key, price, trial: is_tried.then(|| self.chain.trial()) };
-        self.outputs.push_back(Output::Job(Job::Assemble(Box::new(assembly))));
-        self.orders.stage =
-            if is_tried { Stage::Trying(self.chain.tip_id()) } else { Stage::Assembling };
+        let assembly = Assembly { source, key, price, trial: is_tried.then(|| cx.chain.trial()) };
+        cx.outputs.push_back(Output::Job(Job::Assemble(Box::new(assembly))));
+        self.stage = if is_tried { Stage::Trying(cx.chain.tip_id()) } else { Stage::Assembling };
         None
     }
 
-    fn advance_template(&mut self, mut draft: TemplateDraft) -> Option<Template> {
-        let template =
-            self.pool.advance_template(&mut draft, self.chain.params().template_vbytes());
-        self.orders.draft = template.is_none().then_some(draft);
+    fn advance_template(&mut self, mut draft: TemplateDraft, cx: &Context<'_>) -> Option<Template> {
+        let template = cx.pool.advance_template(&mut draft, cx.chain.params().template_vbytes());
+        self.draft = template.is_none().then_some(draft);
         template
     }
 
-    fn block_of(&mut self, Template { txs, fee_sat, .. }: Template, payout: Script) -> Draft {
-        self.orders.extra_nonce = self.orders.extra_nonce.wrapping_add(1);
-        let (unix_ms, extra_nonce) = (self.clock.unix_ms, self.orders.extra_nonce);
-        Draft { parent: self.chain.tip(), unix_ms, txs, fee_sat, payout, extra_nonce }
+    fn block_of(
+        &mut self,
+        Template { txs, fee_sat, .. }: Template,
+        payout: Script,
+        cx: &Context<'_>,
+    ) -> Draft {
+        self.extra_nonce = self.extra_nonce.wrapping_add(1);
+        let (unix_ms, extra_nonce) = (cx.clock.unix_ms, self.extra_nonce);
+        Draft { parent: cx.chain.tip(), unix_ms, txs, fee_sat, payout, extra_nonce }
     }
 
     /// Returns the block if that is all that the order wanted.
     fn add_own_block(
         &mut self,
         Assembled { block, preview, ids }: Assembled,
+        cx: &mut Context<'_>,
     ) -> Result<Option<Arc<Block>>, BlockRefusal> {
-        let Some(order) = self.orders.queue.front() else { return Ok(None) };
-        let tree = self.chain.tree();
+        let Some(order) = self.queue.front() else { return Ok(None) };
+        let tree = cx.chain.tree();
         let is_overtaken =
-            block.header().parent() != tree[self.chain.best_block()].hash() || !self.is_ready();
+            block.header().parent() != tree[cx.chain.best_block()].hash() || !cx.is_ready;
         let is_trusted = match &order.call {
             BlockCall::Generate { submit: false, .. } => return Ok(Some(block)),
             BlockCall::Generate { .. } if is_overtaken && order.client.is_none() => {
@@ -364,39 +373,39 @@ impl Node {
             BlockCall::Generate { .. } if is_overtaken => return Ok(None),
             BlockCall::Generate { txs, .. } => txs.is_none(),
             BlockCall::Submit(_) | BlockCall::Invalidate(_) => {
-                self.check_submitted(&block)?;
+                check_submitted(&block, cx)?;
                 false
             }
         };
         // Others take their pools' word for much of a block, so its builder checks all that again.
         let known = if is_trusted { Checked::Witnesses } else { Checked::Nothing };
         let txs = vec![known; block.txs().len()].into();
-        self.chain.add_own_block(block.clone(), CheckedTxs { pool_tip: None, txs })?;
-        self.blocks.add_own_preview(preview, ids, self.clock.now);
-        self.orders.stage = Stage::Writing { block, is_trusted };
+        cx.chain.add_own_block(block.clone(), CheckedTxs { pool_tip: None, txs })?;
+        cx.blocks.add_own_preview(preview, ids, cx.clock.now);
+        self.stage = Stage::Writing { block, is_trusted };
         Ok(None)
     }
 
-    fn check_submitted(&self, block: &Block) -> Result<(), BlockRefusal> {
-        let tree = self.chain.tree();
-        // Another builder's clock can have taken the chain's time beyond ours.
-        let parent = tree.find(&block.header().parent());
-        let earliest_s = parent.map_or(0, |id| tree[id].median_time().saturating_add(1));
-        let latest_s = self.clock.unix_s().saturating_add(MAX_FUTURE_S).max(earliest_s);
-        match tree.find(&block.hash()).map(|id| &tree[id]) {
-            Some(known) if known.is_invalid() => Err(BlockRefusal::DuplicateInvalid),
-            Some(known) if known.tx_count() > 0 => Err(BlockRefusal::Duplicate),
-            _ if block.header().header().time > latest_s => Err(BlockError::TimeTooNew.into()),
-            _ => Ok(()),
-        }
-    }
-
-    fn finish_order(&mut self, reply: Reply) {
-        self.orders.stage = Stage::Waiting;
-        match (self.orders.queue.pop_front().and_then(|order| order.client), reply) {
-            (Some(id), reply) => self.reply(id, reply),
+    fn finish_order(&mut self, reply: Reply, cx: &mut Context<'_>) {
+        self.stage = Stage::Waiting;
+        match (self.queue.pop_front().and_then(|order| order.client), reply) {
+            (Some(id), reply) => cx.outputs.push_back(Output::Reply(id, reply)),
             (None, Reply::Block(Err(refusal))) => tracing::warn!(%refusal, "lost a turn"),
             (None, _) => {}
         }
+    }
+}
+
+fn check_submitted(block: &Block, cx: &Context<'_>) -> Result<(), BlockRefusal> {
+    let tree = cx.chain.tree();
+    // Another builder's clock can have taken the chain's time beyond ours.
+    let parent = tree.find(&block.header().parent());
+    let earliest_s = parent.map_or(0, |id| tree[id].median_time().saturating_add(1));
+    let latest_s = cx.clock.unix_s().saturating_add(MAX_FUTURE_S).max(earliest_s);
+    match tree.find(&block.hash()).map(|id| &tree[id]) {
+        Some(known) if known.is_invalid() => Err(BlockRefusal::DuplicateInvalid),
+        Some(known) if known.tx_count() > 0 => Err(BlockRefusal::Duplicate),
+        _ if block.header().header().time > latest_s => Err(BlockError::TimeTooNew.into()),
+        _ => Ok(()),
     }
 }

@@ -2,18 +2,21 @@
 
 mod barriers;
 mod channel;
-mod feeding;
 mod links;
+mod log;
 
-use ferro_group::{Fitness, GroupStatus, LogLimits, Member, ResumeError, StoredLog};
-use ferro_relay::CloseReason;
+use std::collections::VecDeque;
+
+use ferro_group::{Event, Fitness, LogLimits, Member, StoredLog};
+use ferro_relay::Outbox;
 use ferro_relay::peers::Membership;
+use ferro_saved::Saved;
 use ferro_wire::{Contact, LinkId, Message, Moment, NodeId};
 use rand::Rng;
 
 use self::barriers::Barriers;
 use self::links::MemberLinks;
-use crate::{CallId, Node, Output, Reply, SavedReply, StorageError};
+use crate::{CallId, Output, StorageError};
 
 /// A node's group.
 #[derive(Clone, Debug, Default)]
@@ -25,7 +28,7 @@ pub struct GroupSettings {
 }
 
 pub(crate) struct Group {
-    member: Member,
+    pub(crate) member: Member,
     links: MemberLinks,
     barriers: Barriers,
     /// The saved packages have more to be fed, and are only giving other inputs a turn.
@@ -58,139 +61,123 @@ impl Group {
             whole_at: None,
         })
     }
-}
 
-impl Node {
-    /// Where this node stands in its group, if it is in one.
-    pub fn group(&self) -> Option<GroupStatus> {
-        self.group.as_ref().map(|group| group.member.status())
-    }
-
-    /// The highest index of its group's log that it knows to be committed. A lone node numbers its own records.
-    pub fn committed(&self) -> u64 {
-        self.group.as_ref().map_or(self.saved.highest_index(), |group| group.member.committed())
-    }
-
-    /// Lets the log see the time, before any input.
-    pub(crate) fn tick_group(&mut self) {
-        let Some(is_due) =
-            self.group.as_ref().map(|group| group.member.poll_timeout() <= self.clock.now)
-        else {
-            return;
-        };
-        let fitness = is_due.then(|| self.fitness());
-        let Some(Group { member, links, has_offered, .. }) = &mut self.group else { return };
-        member.handle_timeout(self.clock.now);
+    /// Lets the log see the time. `fitness` is present if its timer is due.
+    pub(crate) fn tick(
+        &mut self,
+        fitness: Option<Fitness>,
+        is_active: bool,
+        outbox: &mut Outbox,
+        now: Moment,
+    ) {
+        self.member.handle_timeout(now);
         if let Some(fitness) = fitness {
-            *has_offered = member.is_caught_up() && (*has_offered || fitness.has_offered);
-            member.set_fitness(Fitness { has_offered: *has_offered, ..fitness });
-            links.handle_timeout(self.peers.is_active(), member, &mut self.outbox, self.clock.now);
+            self.has_offered =
+                self.member.is_caught_up() && (self.has_offered || fitness.has_offered);
+            self.member.set_fitness(Fitness { has_offered: self.has_offered, ..fitness });
+            self.links.handle_timeout(is_active, &mut self.member, outbox, now);
         }
     }
 
-    pub(crate) fn poll_group_timeout(&self) -> Moment {
-        match &self.group {
-            None => Moment::NEVER,
-            Some(group) if group.has_backlog && !self.chain.is_between_tips() => Moment::START,
-            Some(group) => group.member.poll_timeout(),
-        }
+    pub(crate) fn poll_timeout(&self, may_feed: bool) -> Moment {
+        if self.has_backlog && may_feed { Moment::START } else { self.member.poll_timeout() }
     }
 
-    /// Whether a link carries the group's log.
-    pub fn is_group_link(&self, link: LinkId) -> bool {
-        self.group.as_ref().is_some_and(|group| group.links.owns(link))
+    pub(crate) fn owns(&self, link: LinkId) -> bool {
+        self.links.owns(link)
     }
 
     /// Returns whether the link is the group's, so that no other part may hear of it.
-    pub(crate) fn handle_group_link_up(&mut self, link: LinkId, peer: NodeId) -> bool {
-        self.group
-            .as_mut()
-            .is_some_and(|group| group.links.handle_link_up(link, peer, &mut self.outbox))
+    pub(crate) fn handle_link_up(
+        &mut self,
+        link: LinkId,
+        peer: NodeId,
+        outbox: &mut Outbox,
+    ) -> bool {
+        self.links.handle_link_up(link, peer, outbox)
     }
 
-    pub(crate) fn handle_group_link_down(&mut self, link: LinkId) {
-        if let Some(Group { member, links, .. }) = &mut self.group {
-            links.handle_link_down(link, member, self.clock.now);
+    pub(crate) fn handle_link_down(&mut self, link: LinkId, now: Moment) {
+        self.links.handle_link_down(link, &mut self.member, now);
+    }
+
+    /// Takes a message from a link that has not greeted. Returns whether that is a member's.
+    pub(crate) fn handle_message(
+        &mut self,
+        link: LinkId,
+        message: Message,
+        outbox: &mut Outbox,
+        now: Moment,
+    ) -> bool {
+        self.links.adopt(link, &mut self.member, outbox, now);
+        let is_members = self.links.owns(link);
+        if is_members {
+            self.links.handle_message(link, message, &mut self.member, outbox, now);
         }
+        is_members
     }
 
-    /// Takes any message on a link of the group, and a message of the group on any link.
-    pub(crate) fn handle_group_message(&mut self, link: LinkId, message: Message) {
-        let (now, is_greeted) = (self.clock.now, self.peers.info(link).is_some());
-        if let Some(Group { member, links, .. }) = self.group.as_mut().filter(|_| !is_greeted) {
-            links.adopt(link, member, &mut self.outbox, now);
-            if links.owns(link) {
-                self.peers.handle_link_down(now, link, None);
-                return links.handle_message(link, message, member, &mut self.outbox, now);
-            }
-        }
-        // It may be a member that has been given its list before this node.
-        self.outbox.close(link, CloseReason::Unwanted("it is no member of this node's group"));
-    }
-
-    pub(crate) fn handle_log_written(&mut self, result: Result<(), StorageError>) {
-        let Some(group) = &mut self.group else { return };
-        match (std::mem::replace(&mut group.is_log_failing, result.is_err()), &result) {
+    pub(crate) fn handle_written(&mut self, result: Result<(), StorageError>) {
+        match (std::mem::replace(&mut self.is_log_failing, result.is_err()), &result) {
             (false, Err(error)) => tracing::error!(%error, "the group's log cannot be written"),
             (true, Ok(())) => tracing::info!("the group's log is being written again"),
             _ => {}
         }
-        group.member.handle_written(result.is_ok());
+        self.member.handle_written(result.is_ok());
     }
 
-    pub(crate) fn handle_read_barrier(&mut self, id: CallId, reads_pool: bool) {
-        match &mut self.group {
-            None if reads_pool && !self.saved.has_offered() => {
-                self.reply(id, Reply::Saved(SavedReply::NotLeader))
-            }
-            None => self.reply(id, Reply::Done),
-            // While a group is being formed, a package or its ending may be at one member only.
-            Some(Group { member, .. })
-                if member.leader().is_none() || !member.is_log_complete() =>
-            {
-                self.reply(id, Reply::Saved(SavedReply::NotLeader));
-            }
-            Some(group) => {
-                group.barriers.push(id, group.member.confirm(), reads_pool, self.clock.now)
-            }
+    /// Returns whether the read will be answered by [`drain_outputs`](Self::drain_outputs).
+    pub(crate) fn begin_read(&mut self, id: CallId, reads_pool: bool, now: Moment) -> bool {
+        // While a group is being formed, a package or its ending may be at one member only.
+        let can_confirm = self.member.leader().is_some() && self.member.is_log_complete();
+        if can_confirm {
+            self.barriers.push(id, self.member.confirm(), reads_pool, now);
         }
+        can_confirm
     }
 
-    pub(crate) fn resume_group(&mut self) -> Result<(), ResumeError> {
-        self.group.as_mut().ok_or(ResumeError::NoGroup)?.member.resume()
+    pub(crate) fn handle_confirmed(&mut self, token: u64) {
+        self.barriers.handle_confirmed(token);
+    }
+
+    /// The log's next event for the saved packages, if they may be fed now.
+    pub(crate) fn poll_event(&mut self, saved: &Saved, may_feed: bool) -> Option<Event> {
+        self.member.set_state(saved.applied_on_disk(), saved.can_apply());
+        if self.member.has_diverged() && saved.is_on_disk() {
+            self.member.handle_kept();
+        }
+        self.has_backlog = !may_feed;
+        if may_feed { self.member.poll_event() } else { None }
+    }
+
+    /// A member whose store was incomplete has started from nothing, so it is whole once it has caught up.
+    pub(crate) fn has_completed(&mut self, saved: &Saved) -> bool {
+        saved.incomplete().is_some()
+            && self.member.is_caught_up()
+            && *self.whole_at.get_or_insert(saved.applied()) <= saved.applied_on_disk()
     }
 
     /// Passes on what the log wants sent and written, and answers the reads that may now be made.
-    pub(crate) fn drain_group(&mut self) {
-        let Some(Group { member, links, barriers, has_backlog, .. }) = &mut self.group else {
-            return;
-        };
-        member.set_unlogged(self.saved.has_unlogged());
-        while let Some(output) = member.poll_output() {
+    pub(crate) fn drain_outputs(
+        &mut self,
+        saved: &Saved,
+        outbox: &mut Outbox,
+        outputs: &mut VecDeque<Output>,
+        now: Moment,
+    ) {
+        self.member.set_unlogged(saved.has_unlogged());
+        while let Some(output) = self.member.poll_output() {
             match output {
-                ferro_group::Output::Send(to, message) => links.send(to, message, &mut self.outbox),
-                ferro_group::Output::Write(write) => {
-                    self.outputs.push_back(Output::WriteLog(write))
-                }
+                ferro_group::Output::Send(to, message) => self.links.send(to, message, outbox),
+                ferro_group::Output::Write(write) => outputs.push_back(Output::WriteLog(write)),
             }
         }
-        *has_backlog |= member.has_note();
-        while let Some((id, reply)) = barriers.poll_reply(
-            member.leader().is_some(),
-            || self.saved.has_offered(),
-            self.clock.now,
-        ) {
-            self.outputs.push_back(Output::Reply(id, reply));
-        }
-    }
-
-    fn fitness(&self) -> Fitness {
-        let work = self.chain.tree()[self.chain.tip_id()].chainwork();
-        Fitness {
-            is_ready: self.is_ready(),
-            hears_outside: !self.readiness.is_stale(&self.situation()),
-            has_offered: self.saved.has_offered(),
-            work,
+        self.has_backlog |= self.member.has_note();
+        let has_leader = self.member.leader().is_some();
+        while let Some((id, reply)) =
+            self.barriers.poll_reply(has_leader, || saved.has_offered(), now)
+        {
+            outputs.push_back(Output::Reply(id, reply));
         }
     }
 }

@@ -15,14 +15,14 @@ impl Node {
         self.saved.incomplete()
     }
 
-    pub(crate) fn mark_complete(&mut self) {
+    pub(super) fn mark_complete(&mut self) {
         if self.saved.mark_complete() {
             tracing::info!("the saved packages are taken to be complete again");
             self.outputs.push_back(Output::MarkComplete);
         }
     }
 
-    pub(crate) fn handle_saved_loss(&mut self, keys: Vec<u64>, mark: Incomplete) {
+    pub(super) fn handle_saved_loss(&mut self, keys: Vec<u64>, mark: Incomplete) {
         tracing::error!(?keys, "{mark}");
         let needs_start = self.group.is_some() || keys.iter().any(Saved::is_watchers);
         let lost = self.saved.write_again(&keys.into_iter().collect(), &self.chain);
@@ -36,7 +36,7 @@ impl Node {
     }
 
     /// Turns a reply that denies a record into one that does not, if that record may have been lost.
-    pub(crate) fn without_denial(&self, output: Output) -> Output {
+    pub(super) fn without_denial(&self, output: Output) -> Output {
         match output {
             Output::Reply(
                 id,

@@ -22,7 +22,7 @@ impl Node {
     }
 
     /// Gives delivery an input.
-    pub(crate) fn drive_delivery<T>(
+    pub(super) fn drive_delivery<T>(
         &mut self,
         input: impl FnOnce(&mut Delivery, &mut Context<'_>) -> T,
     ) -> T {
@@ -38,12 +38,12 @@ impl Node {
         input(&mut self.delivery, &mut context)
     }
 
-    pub(crate) fn handle_delivery_timeout(&mut self) {
+    pub(super) fn handle_delivery_timeout(&mut self) {
         self.drive_delivery(Delivery::handle_timeout);
     }
 
     /// Does what the saved packages have asked for. Gossip must have seen the pool's changes.
-    pub(crate) fn apply_effect(&mut self, effect: Effect) {
+    pub(super) fn apply_effect(&mut self, effect: Effect) {
         let now = self.clock.now;
         match effect {
             Effect::Package { id, contents, is_new } => {
@@ -73,7 +73,7 @@ impl Node {
     }
 
     /// A builder's answer can make a ladder climb, so it waits until the node is ready.
-    pub(crate) fn pass_on_news(&mut self) {
+    pub(super) fn pass_on_news(&mut self) {
         for news in self.delivery.take_news() {
             if news.refusal.is_some() || !self.held_news.contains_key(&news.id) {
                 self.held_news.insert(news.id, news);

@@ -22,7 +22,7 @@ const READING: Duration = Duration::from_millis(100);
 const LATE_TIP: Duration = Duration::from_secs(30);
 
 /// What the node remembers between looks at the chain.
-pub(crate) struct Following {
+pub(super) struct Following {
     tick_at: Moment,
     /// When a wait for blocks, or for a builder's turn, runs out.
     look_at: Moment,
@@ -31,7 +31,7 @@ pub(crate) struct Following {
 }
 
 impl Following {
-    pub(crate) const NEW: Self =
+    pub(super) const NEW: Self =
         Self { tick_at: Moment::NEVER, look_at: Moment::NEVER, listing: None };
 }
 
@@ -47,25 +47,25 @@ impl Node {
     }
 
     /// Whether better blocks than the tip have been awaited for so long that they must come before gossip.
-    pub(crate) fn is_tip_late(&self) -> bool {
+    pub(super) fn is_tip_late(&self) -> bool {
         self.readiness.trails_for(&self.situation()) >= LATE_TIP
     }
 
     /// Gives the block protocol an input, and acts on what that changed.
-    pub(crate) fn drive_blocks(&mut self, input: impl FnOnce(&mut Blocks, &mut Context<'_>)) {
+    pub(super) fn drive_blocks(&mut self, input: impl FnOnce(&mut Blocks, &mut Context<'_>)) {
         self.with_blocks(input);
         self.follow();
     }
 
     /// As [`drive_blocks`](Self::drive_blocks), but if the timer is now due, that acts on it.
-    pub(crate) fn feed_blocks(&mut self, input: impl FnOnce(&mut Blocks, &mut Context<'_>)) {
+    pub(super) fn feed_blocks(&mut self, input: impl FnOnce(&mut Blocks, &mut Context<'_>)) {
         self.with_blocks(input);
         if self.blocks.poll_timeout() > self.clock.now {
             self.follow();
         }
     }
 
-    pub(crate) fn handle_chain_outcome(&mut self, outcome: ChainOutcome) {
+    pub(super) fn handle_chain_outcome(&mut self, outcome: ChainOutcome) {
         match self.chain.finish(outcome) {
             Some(ChainEvent::MoveReady(next)) => self.handle_next_tip(next),
             Some(ChainEvent::Invalid(hash, error)) => {
@@ -75,7 +75,7 @@ impl Node {
             Some(ChainEvent::StoreFailed(StoreError::Replaced)) => {}
             Some(ChainEvent::StoreFailed(error)) => log_store_failure(error),
             Some(ChainEvent::Decided(written)) => {
-                self.handle_decided(written.is_ok());
+                self.drive_orders(|orders, cx| orders.handle_decided(written.is_ok(), cx));
                 written.unwrap_or_else(log_store_failure);
             }
             None => {}
@@ -83,7 +83,7 @@ impl Node {
         self.drive_blocks(Blocks::advance);
     }
 
-    pub(crate) fn handle_chain_timeout(&mut self) {
+    pub(super) fn handle_chain_timeout(&mut self) {
         if self.snapshots.poll_timeout() <= self.clock.now {
             self.drive_snapshots(Snapshots::advance);
         }
@@ -96,21 +96,22 @@ impl Node {
         self.drive_blocks(Blocks::advance);
     }
 
-    pub(crate) fn poll_chain_timeout(&self) -> Moment {
+    pub(super) fn poll_chain_timeout(&self) -> Moment {
         (self.blocks.poll_timeout().min(self.snapshots.poll_timeout()))
             .min(self.following.tick_at)
             .min(self.following.look_at)
     }
 
     /// Starts whatever the state of the chain now calls for.
-    pub(crate) fn follow(&mut self) {
+    pub(super) fn follow(&mut self) {
         let now = self.clock.now;
         self.drive_snapshots(Snapshots::advance);
         let blocks_until = self.blocks.awaits_blocks_until(&self.chain, now);
         let mut look_at =
             blocks_until.unwrap_or(Moment::NEVER).min(self.drive_readiness(Readiness::review));
         if self.has_started() {
-            look_at = look_at.min(self.advance_orders(blocks_until.is_some()));
+            let is_behind = blocks_until.is_some();
+            look_at = look_at.min(self.drive_orders(|orders, cx| orders.advance(is_behind, cx)));
         }
         self.following.look_at = look_at;
         self.update_beacon();

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use ferro_chain::ChainView;
 use ferro_relay::heartbeats::{Context, Word, bit_of};
 use ferro_relay::{Direction, Peer};
 use ferro_sync::blocks::Blocks;
@@ -12,9 +11,10 @@ use ferro_wire::heartbeat::{Heartbeat, HeartbeatMessage, Proof};
 use ferro_wire::{LinkId, Moment, NodeId, Purpose};
 
 use crate::Node;
+use crate::builders::agreed_height;
 
 impl Node {
-    pub(crate) fn listen_on(&mut self, peer: &Peer) {
+    pub(super) fn listen_on(&mut self, peer: &Peer) {
         let builder = self.position_of(peer.id);
         self.listener.handle_peer_up(peer, builder, self.clock.now);
         if let Some((beacon, builder)) = self.beacon.as_mut().zip(builder)
@@ -24,14 +24,14 @@ impl Node {
         }
     }
 
-    pub(crate) fn stop_listening_on(&mut self, peer: &Peer) {
+    pub(super) fn stop_listening_on(&mut self, peer: &Peer) {
         self.beacon.iter_mut().for_each(|beacon| beacon.handle_peer_down(peer.link));
         if !is_visiting_courier(peer) {
             self.listener.handle_peer_down(peer.link);
         }
     }
 
-    pub(crate) fn handle_heartbeat_message(&mut self, peer: &Peer, message: HeartbeatMessage) {
+    pub(super) fn handle_heartbeat_message(&mut self, peer: &Peer, message: HeartbeatMessage) {
         match message {
             HeartbeatMessage::Ask(nonce, wanted) => {
                 self.listener.handle_ask(peer.link, nonce, wanted);
@@ -49,7 +49,7 @@ impl Node {
     }
 
     /// Has a builder's heartbeats say where it now stands.
-    pub(crate) fn update_beacon(&mut self) {
+    pub(super) fn update_beacon(&mut self) {
         let is_ready = self.is_ready() && !self.chain.awaits_new_coins();
         let Some(beacon) = &mut self.beacon else { return };
         let shown = if is_ready { self.chain.tip_id() } else { self.chain.best_block() };
@@ -63,35 +63,22 @@ impl Node {
     }
 
     /// Asks for the words that are wanted. A new rung has just left for the builders, so their answers come after it.
-    pub(crate) fn ask_builders(&mut self) {
+    pub(super) fn ask_builders(&mut self) {
         if self.saved.awaited_round() >= Some(self.listener.next_round()) {
             self.listener.ask_all();
         }
         self.listener.advance(&mut self.outbox, self.clock.now);
     }
 
-    pub(crate) fn poll_heartbeat_timeout(&self) -> Moment {
+    pub(super) fn poll_heartbeat_timeout(&self) -> Moment {
         let beats_at = self.beacon.as_ref().map(|beacon| beacon.poll_timeout(&self.pool));
         self.listener.poll_timeout().min(beats_at.unwrap_or(Moment::NEVER))
     }
 
-    pub(crate) fn handle_heartbeat_timeout(&mut self) {
+    pub(super) fn handle_heartbeat_timeout(&mut self) {
         if let Some(beacon) = &mut self.beacon {
             beacon.advance(&self.pool, &mut self.outbox, self.clock.now);
         }
-    }
-
-    /// The highest block of the active chain that more than half of the builders have been heard to have.
-    /// Above that, this node may be on the losing side of a partition, however many blocks it has seen.
-    pub(crate) fn find_agreed_height(&self) -> u32 {
-        let (tree, tip) = (self.chain.tree(), self.chain.tip_id());
-        let shared_height =
-            |word: &Word| Some(tree[tree.fork(tip, tree.find(&word.status.tip.hash)?)].height());
-        let others = self.listener.words().filter_map(|words| shared_height(words.last_ready()?));
-        let mut heights: Vec<_> =
-            others.chain(self.is_builder().then(|| self.chain.tip().height)).collect();
-        heights.sort_unstable_by(|a, b| b.cmp(a));
-        heights.get(self.chain.params().builders.len() / 2).copied().unwrap_or(0)
     }
 
     fn hear(&mut self, peer: &Peer, heartbeat: &Arc<Heartbeat>, proof: Option<&Proof>) {
@@ -115,7 +102,7 @@ impl Node {
             self.follow_reports();
         }
         if before.is_none_or(|old| (old.tip, old.is_ready) != (status.tip, status.is_ready)) {
-            self.agreed_height = self.find_agreed_height();
+            self.agreed_height = agreed_height(&self.situation());
         } else if self.is_ready() {
             return;
         }

@@ -15,8 +15,9 @@ impl Node {
         &self.peers
     }
 
-    pub(crate) fn handle_link_up(&mut self, link: LinkId, id: NodeId, address: SocketAddr) {
-        if self.handle_group_link_up(link, id) {
+    pub(super) fn handle_link_up(&mut self, link: LinkId, id: NodeId, address: SocketAddr) {
+        if self.group.as_mut().is_some_and(|group| group.handle_link_up(link, id, &mut self.outbox))
+        {
             return;
         }
         let remote = Contact { id, address };
@@ -28,14 +29,16 @@ impl Node {
     }
 
     /// Tells every part that a link is gone. `reason` is present if we ended it.
-    pub(crate) fn handle_link_down(&mut self, link: LinkId, reason: Option<CloseReason>) {
-        self.handle_group_link_down(link);
+    pub(super) fn handle_link_down(&mut self, link: LinkId, reason: Option<CloseReason>) {
+        if let Some(group) = &mut self.group {
+            group.handle_link_down(link, self.clock.now);
+        }
         if let Some(peer) = self.peers.handle_link_down(self.clock.now, link, reason) {
             self.handle_peer_down(&peer);
         }
     }
 
-    pub(crate) fn handle_message(&mut self, link: LinkId, message: Message) {
+    pub(super) fn handle_message(&mut self, link: LinkId, message: Message) {
         let now = self.clock.now;
         if matches!(message, Message::Group(_)) || self.is_group_link(link) {
             return self.handle_group_message(link, message);
@@ -87,14 +90,14 @@ impl Node {
         }
     }
 
-    pub(crate) fn handle_peers_timeout(&mut self) {
+    pub(super) fn handle_peers_timeout(&mut self) {
         let usefulness = |link| self.gossip.peer_stats(link).map_or(0, |stats| stats.accepted);
         self.peers.handle_timeout(&mut self.outbox, self.clock.now, usefulness);
         self.outputs.extend(self.peers.poll_contacts(self.clock.now).map(Output::RememberContacts));
     }
 
     /// Passes an action on to the driver, once the parts that it concerns have seen it.
-    pub(crate) fn handle_link_action(&mut self, action: LinkAction) {
+    pub(super) fn handle_link_action(&mut self, action: LinkAction) {
         match action {
             LinkAction::Dial { link, .. } if self.is_group_link(link) => {}
             LinkAction::Dial { link, contact } => {

@@ -1,13 +1,19 @@
 //! The node itself: hands each input to the part that it concerns, then lets the parts react to
 //! each other until all is still.
+//!
+//! Each file here wires in one part. The parts know nothing of [`Node`]: they are lent what they need in a context.
 
+mod building;
 mod completeness;
 mod delivering;
+mod feeding;
 mod following;
+mod group;
 mod heartbeats;
 mod links;
 mod moving;
 mod pooling;
+mod prices;
 mod readiness;
 mod receiving;
 mod snapshots;
@@ -49,41 +55,41 @@ use crate::{
 
 /// One node. See the [crate documentation](crate) for how to drive it.
 pub struct Node {
-    pub(crate) clock: Clock,
-    pub(crate) outbox: Outbox,
-    pub(crate) outputs: VecDeque<Output>,
-    pub(crate) peers: Peers,
-    pub(crate) pool: Pool,
-    pub(crate) pool_log: PoolLog,
+    clock: Clock,
+    outbox: Outbox,
+    outputs: VecDeque<Output>,
+    peers: Peers,
+    pool: Pool,
+    pool_log: PoolLog,
     /// The tip that the chain and the pool are about to move to.
-    pub(crate) next_tip: Option<Arc<NextTip>>,
+    next_tip: Option<Arc<NextTip>>,
     /// When the tip last moved, or else when the node started.
-    pub(crate) tip_moved: Moment,
+    tip_moved: Moment,
     /// When the work on the tip last had a slice.
-    pub(crate) tip_reviewed: Moment,
+    tip_reviewed: Moment,
     /// Writes and signature checks that ended while the chain was between tips. No new ones start meanwhile.
     postponed: VecDeque<Input>,
-    pub(crate) intake: Intake,
-    pub(crate) forks: Forks,
-    pub(crate) gossip: Gossip,
-    pub(crate) chain: Chain,
-    pub(crate) blocks: Blocks,
-    pub(crate) snapshots: Snapshots,
-    pub(crate) following: Following,
-    pub(crate) readiness: Readiness,
-    pub(crate) orders: Orders,
-    pub(crate) saved: Saved,
+    intake: Intake,
+    forks: Forks,
+    gossip: Gossip,
+    chain: Chain,
+    blocks: Blocks,
+    snapshots: Snapshots,
+    following: Following,
+    readiness: Readiness,
+    orders: Orders,
+    saved: Saved,
     /// Only a member has one.
-    pub(crate) group: Option<Group>,
-    pub(crate) delivery: Delivery,
+    group: Option<Group>,
+    delivery: Delivery,
     /// The builders' answers, until the node is ready to act on them. There is one for each parcel at most.
-    pub(crate) held_news: BTreeMap<ParcelId, News>,
-    pub(crate) listener: Listener,
+    held_news: BTreeMap<ParcelId, News>,
+    listener: Listener,
     /// Only a builder has one.
-    pub(crate) beacon: Option<Beacon>,
-    /// See [`find_agreed_height`](Self::find_agreed_height).
-    pub(crate) agreed_height: u32,
-    pub(crate) going: GoingPrice,
+    beacon: Option<Beacon>,
+    /// See [`agreed_height`](crate::builders::agreed_height).
+    agreed_height: u32,
+    going: GoingPrice,
 }
 
 /// Why a node cannot start from what is on its disk.
@@ -231,7 +237,10 @@ impl Node {
                 self.drive_snapshots(|snapshots, cx| snapshots.finish(outcome, cx));
                 self.update_beacon();
             }
-            Input::JobDone(JobOutcome::Assembled(block)) => self.handle_assembled(block),
+            Input::JobDone(JobOutcome::Assembled(block)) => {
+                self.drive_orders(|orders, cx| orders.handle_assembled(block, cx));
+                self.follow();
+            }
             Input::JobDone(JobOutcome::Verified(outcome)) => self.handle_verified(outcome),
             Input::JobDone(JobOutcome::Fork(outcome)) => {
                 self.forks.handle_read(outcome, &mut self.intake, &self.pool);
@@ -241,7 +250,11 @@ impl Node {
                 self.drive_saved(|saved, cx| saved.handle_written(id, result, cx))
             }
             Input::SavedLost(keys, mark) => self.handle_saved_loss(keys, mark),
-            Input::LogWritten(result) => self.handle_log_written(result),
+            Input::LogWritten(result) => {
+                if let Some(group) = &mut self.group {
+                    group.handle_written(result);
+                }
+            }
         }
         self.settle();
         for question in self.saved.release_questions(self.is_ready(), self.clock.now) {
@@ -354,7 +367,7 @@ impl Node {
         }
     }
 
-    pub(crate) fn reply(&mut self, id: CallId, reply: Reply) {
+    fn reply(&mut self, id: CallId, reply: Reply) {
         self.outputs.push_back(Output::Reply(id, reply));
     }
 
@@ -366,7 +379,9 @@ impl Node {
         self.feed_saved_from_log();
         self.pass_on_news();
         self.apply_saved_effects();
-        self.drain_group();
+        if let Some(group) = &mut self.group {
+            group.drain_outputs(&self.saved, &mut self.outbox, &mut self.outputs, self.clock.now);
+        }
         self.ask_builders();
         while let Some(action) = self.outbox.poll() {
             self.handle_link_action(action);

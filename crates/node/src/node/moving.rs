@@ -17,6 +17,7 @@ use ferro_sync::blocks::Blocks;
 use ferro_sync::readiness::Readiness;
 use ferro_wire::Moment;
 
+use crate::builders::agreed_height;
 use crate::return_job::ReturnJob;
 use crate::{Job, Node, Output};
 
@@ -36,7 +37,7 @@ impl Node {
         self.chain.tree()[self.chain.shown_tip()].header().header().time
     }
 
-    pub(crate) fn handle_next_tip(&mut self, next: Arc<NextTip>) {
+    pub(super) fn handle_next_tip(&mut self, next: Arc<NextTip>) {
         self.next_tip = Some(next.clone());
         let change = next.change();
         let reorganization = match change.passed {
@@ -48,7 +49,7 @@ impl Node {
         self.outputs.push_back(Output::Job(job));
     }
 
-    pub(crate) fn begin_move(&mut self, returning: Option<Returning>) {
+    pub(super) fn begin_move(&mut self, returning: Option<Returning>) {
         let next = self.next_tip.as_ref().expect("the chain is ready to move");
         let unix_s = self.clock.unix_s().into();
         self.pool.begin_tip_change(contents(&next.change().connected), returning, unix_s);
@@ -56,13 +57,13 @@ impl Node {
         self.advance_move();
     }
 
-    pub(crate) fn poll_move_timeout(&self) -> Moment {
+    pub(super) fn poll_move_timeout(&self) -> Moment {
         let has_work = self.pool.wants_tidying() || self.pool.is_preparing();
         if has_work { Moment::START } else { Moment::NEVER }
     }
 
     /// Does one slice of finishing the last move, or else of preparing the next.
-    pub(crate) fn advance_move(&mut self) {
+    pub(super) fn advance_move(&mut self) {
         if self.pool.wants_tidying() && !self.pool.may_prepare() {
             return self.pool.tidy(TIDY_TXS);
         }
@@ -80,7 +81,7 @@ impl Node {
         let usual_price = self.usual_price();
         self.chain.move_tip(next);
         self.tip_moved = self.clock.now;
-        self.agreed_height = self.find_agreed_height();
+        self.agreed_height = agreed_height(&self.situation());
         self.drive_readiness(Readiness::review_freshness);
         self.follow_prices(change);
         let vbytes_before = self.pool.totals().vbytes;

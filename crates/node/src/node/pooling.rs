@@ -43,7 +43,7 @@ impl Node {
     }
 
     /// Gives gossip an input.
-    pub(crate) fn drive_gossip(&mut self, input: impl FnOnce(&mut Gossip, &mut Context<'_>)) {
+    pub(super) fn drive_gossip(&mut self, input: impl FnOnce(&mut Gossip, &mut Context<'_>)) {
         let trails_for = self.readiness.trails_for(&self.situation());
         let mut context = Context {
             clock: self.clock,
@@ -60,20 +60,20 @@ impl Node {
         input(&mut self.gossip, &mut context);
     }
 
-    pub(crate) fn poll_pool_timeout(&self) -> Moment {
+    pub(super) fn poll_pool_timeout(&self) -> Moment {
         let wants_restore = self.pool.wants_restore() && !self.chain.is_between_tips();
         let has_work = wants_restore || self.pool.wants_to_drop() || !self.pool.is_optimal();
         if has_work { Moment::START } else { self.gossip.poll_timeout() }
     }
 
-    pub(crate) fn handle_pool_timeout(&mut self) {
+    pub(super) fn handle_pool_timeout(&mut self) {
         self.pool.improve(IMPROVE_OPS);
         self.drop_passed_over();
         self.drive_gossip(Gossip::handle_timeout);
     }
 
     /// Lets back in what the last input freed, and tells the other parts of every change.
-    pub(crate) fn publish_pool_changes(&mut self) {
+    pub(super) fn publish_pool_changes(&mut self) {
         if !self.chain.is_between_tips() {
             self.pool.restore(&self.chain, self.clock.unix_s().into());
         }

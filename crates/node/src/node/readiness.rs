@@ -8,6 +8,7 @@ use ferro_sync::blocks::Blocks;
 use ferro_sync::readiness::{Action, Context, PAUSE, Progress, Readiness, Unready};
 use ferro_wire::{Clock, Moment};
 
+use crate::builders::agreed_height;
 use crate::{Node, Output, Reply};
 
 /// An idle node runs this often, or it could not tell a short pause from its own sleep.
@@ -45,12 +46,12 @@ impl Node {
     }
 
     /// Whether it gossips, and takes couriers' parcels.
-    pub(crate) fn is_relaying(&self) -> bool {
+    pub(super) fn is_relaying(&self) -> bool {
         self.readiness.is_relaying(&self.situation())
     }
 
     /// What readiness goes by.
-    pub(crate) fn situation(&self) -> Context<'_> {
+    pub(super) fn situation(&self) -> Context<'_> {
         let Self { chain, blocks, peers, snapshots, listener, .. } = self;
         Context {
             chain,
@@ -64,7 +65,7 @@ impl Node {
     }
 
     /// Gives readiness an input, and does what it then wants.
-    pub(crate) fn drive_readiness<T>(
+    pub(super) fn drive_readiness<T>(
         &mut self,
         input: impl FnOnce(&mut Readiness, &Context<'_>) -> T,
     ) -> T {
@@ -85,13 +86,13 @@ impl Node {
             }
         }
         if self.has_started() && !had_started {
-            self.agreed_height = self.find_agreed_height();
+            self.agreed_height = agreed_height(&self.situation());
         }
         result
     }
 
     /// The reply, unless it is a refusal that the blocks which a stale relay has missed could undo.
-    pub(crate) fn unless_stale(&self, reply: Reply) -> Reply {
+    pub(super) fn unless_stale(&self, reply: Reply) -> Reply {
         let Reply::Saved(saved) = &reply else { return reply };
         let Some(refusal) = saved.refusal() else { return reply };
         let is_in_doubt =
@@ -110,12 +111,12 @@ impl Node {
         on_the_wall.saturating_sub(clock.now - self.clock.now)
     }
 
-    pub(crate) fn poll_pulse_timeout(&self) -> Moment {
+    pub(super) fn poll_pulse_timeout(&self) -> Moment {
         self.clock.now + PULSE
     }
 
     /// Moves the node's clock on, and notes any pause since the last input.
-    pub(crate) fn advance_clock(&mut self, clock: Clock) {
+    pub(super) fn advance_clock(&mut self, clock: Clock) {
         let was_paused = self.was_paused(clock);
         if self.time_suspended(clock) >= FRESH_FOR {
             self.listener.forget_words();

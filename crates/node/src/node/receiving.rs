@@ -27,14 +27,14 @@ impl Node {
         self.intake.take_rescue_times()
     }
 
-    pub(crate) fn judge_arrivals(&mut self, work: Work) {
+    pub(super) fn judge_arrivals(&mut self, work: Work) {
         let (pool, view, outbox) = (&mut self.pool, &self.chain, &mut self.outbox);
         self.intake.work(work, &mut Context { clock: self.clock, pool, view, outbox });
         self.pass_on_verdicts();
     }
 
     /// This comes before the pool's changes are published, so that each part first learns who sent what.
-    pub(crate) fn pass_on_verdicts(&mut self) {
+    pub(super) fn pass_on_verdicts(&mut self) {
         let mut verdicts = self.intake.take_verdicts();
         for verdict in verdicts.extract_if(.., |it| !matches!(it.origin, Origin::Gossip(_))) {
             if verdict.origin == Origin::Fork {
@@ -49,7 +49,7 @@ impl Node {
         }
     }
 
-    pub(crate) fn follow_forks(&mut self) {
+    pub(super) fn follow_forks(&mut self) {
         self.outputs.extend(self.forks.poll_job().map(|job| Output::Job(Job::Fork(job))));
         while let Some(tip) = self.forks.poll_untold() {
             self.drive_gossip(|gossip, context| gossip.tell_of_branch(tip, context));
@@ -59,13 +59,13 @@ impl Node {
         }
     }
 
-    pub(crate) fn handle_verified(&mut self, outcome: SignatureOutcome) {
+    pub(super) fn handle_verified(&mut self, outcome: SignatureOutcome) {
         for token in self.intake.handle_verified(outcome, &mut self.pool) {
             self.drive_saved(|saved, cx| saved.handle_verified(token, cx));
         }
     }
 
-    pub(crate) fn start_signature_jobs(&mut self) {
+    pub(super) fn start_signature_jobs(&mut self) {
         while let Some((token, check)) = self.saved.poll_check() {
             self.intake.verify(token, check);
         }

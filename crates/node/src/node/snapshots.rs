@@ -6,7 +6,7 @@ use crate::{EventKind, Job, LadderVerdict, Node, Output, Reply, SavedReply, Unre
 
 impl Node {
     /// Gives the snapshots an input, and starts their jobs.
-    pub(crate) fn drive_snapshots(&mut self, input: impl FnOnce(&mut Snapshots, &mut Context<'_>)) {
+    pub(super) fn drive_snapshots(&mut self, input: impl FnOnce(&mut Snapshots, &mut Context<'_>)) {
         let (is_starting, now) = (!self.has_started(), self.clock.now);
         let Self { chain, blocks, outbox, snapshots, outputs, .. } = self;
         let had_ended = snapshots.needs_restart();
@@ -22,7 +22,7 @@ impl Node {
 
     /// A coin or a transaction that cannot be read passes for missing. So whatever is accepted is right, and a
     /// refusal or a record's state may not be.
-    pub(crate) fn unless_damaged(&self, output: Output) -> Option<Output> {
+    pub(super) fn unless_damaged(&self, output: Output) -> Option<Output> {
         let is_damaged = || self.chain.has_damaged_coins();
         match &output {
             Output::Reply(

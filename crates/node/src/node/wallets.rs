@@ -1,14 +1,11 @@
 //! What local wallets ask of the node: to judge, save and look after their packages.
 
-use std::time::Duration;
-
-use ferro_chain::{BlockHash, ChainView, Tx, Txid};
-use ferro_delivery::BuilderRefusal;
+use ferro_chain::{BlockHash, Tx, Txid};
 use ferro_saved::{Context, HeardHeights, LocalStatus, Question, Request, Saved, Sequence, Test};
 
+use crate::builders::holders;
 use crate::{
-    Builders, CallId, Listing, Node, PackageState, PackageStatus, Reply, SavedReply, SavedStats,
-    StorageError,
+    CallId, Listing, Node, PackageState, PackageStatus, Reply, SavedReply, SavedStats, StorageError,
 };
 
 impl Node {
@@ -70,12 +67,12 @@ impl Node {
 
     /// Whether records are offered and ladders climb. A node whose disk holds its tip back may never be
     /// ready, so it does that as one that is cut off would.
-    pub(crate) fn tends_records(&self) -> bool {
+    pub(super) fn tends_records(&self) -> bool {
         self.is_ready() || self.chain.held_back_from().is_some()
     }
 
     /// Gives the saved packages an input.
-    pub(crate) fn drive_saved<T>(
+    pub(super) fn drive_saved<T>(
         &mut self,
         input: impl FnOnce(&mut Saved, &mut Context<'_>) -> T,
     ) -> T {
@@ -85,7 +82,10 @@ impl Node {
             steps_being_saved: self.chain.steps_being_saved(),
             agreed_height: self.agreed_height,
             coming: self.coming_block(),
-            heights: &HeardHeights { listener: &self.listener, own: self.own_height() },
+            heights: &HeardHeights {
+                listener: &self.listener,
+                own: self.orders.own_height(&self.chain),
+            },
             is_builder: self.is_builder(),
             going_price: self.ladder_price(),
             saving_price: self.saving_price(),
@@ -97,7 +97,7 @@ impl Node {
         input(&mut self.saved, &mut cx)
     }
 
-    pub(crate) fn handle_request(&mut self, id: CallId, request: Request, sequence: Sequence) {
+    pub(super) fn handle_request(&mut self, id: CallId, request: Request, sequence: Sequence) {
         self.delivery.courier_mut().keep_warm(self.clock.now);
         let member = match &request {
             Request::Submit(submission) if submission.by_courier => submission.txs.last(),
@@ -110,12 +110,12 @@ impl Node {
         self.drive_saved(|saved, cx| saved.handle_request(id, request, sequence, cx));
     }
 
-    pub(crate) fn handle_test(&mut self, id: CallId, test: Test) {
+    pub(super) fn handle_test(&mut self, id: CallId, test: Test) {
         self.delivery.courier_mut().keep_warm(self.clock.now);
         self.drive_saved(|saved, cx| saved.handle_test(id, test, cx));
     }
 
-    pub(crate) fn handle_status(&mut self, question: Question) {
+    pub(super) fn handle_status(&mut self, question: Question) {
         let Question { id, txid, .. } = question;
         self.delivery.courier_mut().keep_warm(self.clock.now);
         let status = self.drive_saved(|saved, cx| saved.status(txid, cx));
@@ -131,7 +131,8 @@ impl Node {
         }
         let reply = match status {
             Ok(status) => Reply::PackageStatus(status.map(|local| {
-                Box::new(PackageStatus { builders: self.builders(&local), ..local.status })
+                let builders = holders(&local, &self.delivery, self.freshness(), &self.situation());
+                Box::new(PackageStatus { builders, ..local.status })
             })),
             Err(error) => Reply::Saved(SavedReply::StorageFailed(error)),
         };
@@ -141,7 +142,7 @@ impl Node {
     }
 
     /// Does what the saved packages asked for. Gossip must have seen the pool's changes.
-    pub(crate) fn apply_saved_effects(&mut self) {
+    pub(super) fn apply_saved_effects(&mut self) {
         self.saved.handle_chain_saved(self.chain.steps_being_saved().start);
         self.saved.drain_outputs(&mut self.outputs, self.clock.now);
         while let Some(effect) = self.saved.poll_effect() {
@@ -150,7 +151,7 @@ impl Node {
     }
 
     /// A node that is slow to start hands its packages to the courier as they were saved.
-    pub(crate) fn carry_while_starting(&mut self) {
+    pub(super) fn carry_while_starting(&mut self) {
         if self.readiness.is_slow_to_start(&self.situation()) {
             self.drive_saved(Saved::carry_unjudged);
         }
@@ -159,34 +160,5 @@ impl Node {
     fn coming_block(&self) -> Option<BlockHash> {
         let (tree, tip, best) = (self.chain.tree(), self.chain.tip_id(), self.chain.best_header());
         (tree[best].height() > tree[tip].height()).then(|| tree[best].hash())
-    }
-
-    /// A builder's own node counts itself.
-    fn builders(&self, LocalStatus { status, parcel, own_refusal, .. }: &LocalStatus) -> Builders {
-        let me = self.peers.membership();
-        let total = me.network.builders.len();
-        let asked = self.delivery.asks_builders() && status.state != PackageState::Armed;
-        let mut holding = parcel.map_or(0, |id| self.delivery.receipts(id, self.clock.now).holding);
-        let refusing =
-            parcel.map(|id| self.delivery.refusals(id, self.clock.now)).unwrap_or_default();
-        // A confirmed package is not asked after. Whoever's tip leads back to its block has it.
-        if asked && status.state == PackageState::Confirmed {
-            let (tree, height) =
-                (self.chain.tree(), self.chain.tip().height + 1 - status.confirmations);
-            let block = self.chain.hash_at(height).and_then(|hash| tree.find(&hash));
-            let tips =
-                self.situation().fresh_words().filter_map(|word| tree.find(&word.status.tip.hash));
-            holding =
-                tips.filter(|tip| block.is_some_and(|block| tree.leads_to(block, *tip))).count();
-        }
-        let mut builders =
-            Builders { asked, total, holding, refusing, freshness: self.freshness() };
-        if me.network.is_builder(me.id) {
-            let is_held = matches!(status.state, PackageState::Pooled | PackageState::Confirmed);
-            builders.holding += usize::from(is_held && own_refusal.is_none());
-            let own = |refusal| BuilderRefusal { builder: me.id, refusal, age: Duration::ZERO };
-            builders.refusing.extend(own_refusal.clone().map(own));
-        }
-        builders
     }
 }

@@ -24,7 +24,7 @@ impl Node {
         is_in_step.then(|| self.saved.spends((cursor, limit), &self.chain, &self.pool))?
     }
 
-    pub(crate) fn handle_arming(&mut self, id: CallId, arming: Arming, routing: Option<Routing>) {
+    pub(super) fn handle_arming(&mut self, id: CallId, arming: Arming, routing: Option<Routing>) {
         match arming.vet(&self.pool, &self.chain) {
             Ok(Ok(armed)) => match self.saved.void_arming(&armed, routing) {
                 Some(void) => self.reply(id, Reply::Saved(void)),
@@ -35,7 +35,7 @@ impl Node {
         }
     }
 
-    pub(crate) fn advance_watching(&mut self) {
+    pub(super) fn advance_watching(&mut self) {
         // A justice must not wait for its links to be dialled.
         if self.watch_stats().armed > 0 {
             self.delivery.courier_mut().warm_up(self.clock.now);

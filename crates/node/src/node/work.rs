@@ -44,7 +44,7 @@ impl Node {
     }
 
     /// Does one slice of each class that is chosen.
-    pub(crate) fn work(&mut self, is_chosen: impl Fn(Work) -> bool) {
+    pub(super) fn work(&mut self, is_chosen: impl Fn(Work) -> bool) {
         if is_chosen(Work::Rescues) {
             self.handle_peers_timeout();
         }

@@ -5,109 +5,22 @@
 mod forecast;
 mod going;
 
-use ferro_chain::{ChainView, TipChange};
 use ferro_linearize::FeeRate;
-use ferro_pool::BlockEvidence;
-use ferro_wire::courier::Report;
 use ferro_wire::gossip::sat_per_kvb;
 
 pub use forecast::{Confidence, estimate_feerate};
 pub(crate) use going::GoingPrice;
 
-use crate::Node;
-
 /// Wallets pay for weight, and pools round each transaction up to whole vbytes. That adds at most 1.25%,
 /// and LDK drops 0.4% more when it converts the feerate.
 const ROUNDING_MARGIN_PERCENT: u64 = 2;
 
-impl Node {
-    /// The least feerate that gets a package into the builders' pools and the next block.
-    pub fn going_price(&self) -> FeeRate {
-        if self.is_builder() { self.pool.next_block_price() } else { self.going.price() }
+/// What to tell a wallet, so that it pays `price` at least.
+pub(crate) fn with_rounding_margin(price: FeeRate, minimum: FeeRate) -> FeeRate {
+    // Wallets allow for rounding at the minimum by themselves: they never pay under 253 sat/kW.
+    if price.cmp_rate(minimum).is_le() {
+        return price;
     }
-
-    /// The least feerate at which a wallet's package is saved and sent on, if only this pool's floor or
-    /// cap keeps it out. It is the going price, except after a reorganization that overfilled the pool.
-    pub fn saving_price(&self) -> FeeRate {
-        if self.is_builder() { self.going_price() } else { self.going.saving_price() }
-    }
-
-    /// The going price, if there is evidence enough for a ladder to climb to it.
-    pub fn ladder_price(&self) -> FeeRate {
-        if self.is_builder() { self.going_price() } else { self.going.ladder_price() }
-    }
-
-    /// A feerate that this node takes from a wallet, and that has lately got into blocks.
-    pub(crate) fn usual_price(&self) -> FeeRate {
-        self.pool.entry_price().lower(self.saving_price()).higher(self.recent_block_price())
-    }
-
-    /// The feerate that should get a small package confirmed within `target_blocks`, from 1 up.
-    pub fn estimate_feerate(&self, target_blocks: usize, confidence: Confidence) -> FeeRate {
-        let report =
-            if self.is_builder() { Some(Report::of(&self.pool)) } else { self.going.reported() };
-        let estimate =
-            estimate_feerate(self.chain.recent_prices(), report, target_blocks, confidence);
-        // This node must accept what it recommends, by one way in or the other.
-        let price = estimate.higher(self.pool.entry_price().lower(self.going_price()));
-        // Wallets allow for rounding at the minimum by themselves: they never pay under 253 sat/kW.
-        if price.cmp_rate(self.pool.limits().min_relay_feerate()).is_le() {
-            return price;
-        }
-        let with_margin = sat_per_kvb(price).saturating_mul(100 + ROUNDING_MARGIN_PERCENT) / 100;
-        FeeRate::new(with_margin.cast_signed(), 1_000).higher(price)
-    }
-
-    /// The median price of the last three blocks, and at least the minimum relay feerate.
-    pub fn recent_block_price(&self) -> FeeRate {
-        self.going.recent_block_price()
-    }
-
-    /// The lower medians of the builders' current reports, if a quorum has reported.
-    pub fn builders_report(&self) -> Option<Report> {
-        self.going.reported()
-    }
-
-    /// How many builders' reports are current.
-    pub fn report_count(&self) -> usize {
-        self.going.report_count()
-    }
-
-    /// Does one slice of dropping what blocks have passed over.
-    pub(crate) fn drop_passed_over(&mut self) {
-        self.pool.drop_passed_over(|tx| self.saved.holds(&tx.txid()));
-    }
-
-    /// Takes in the prices of new blocks. It comes before the pool's own change of tip, which evicts.
-    pub(crate) fn follow_prices(&mut self, change: &TipChange) {
-        let heights = (0..=self.chain.tip().height).rev();
-        let joined: Vec<_> =
-            heights.zip(self.chain.recent_prices()).take(change.joined()).collect();
-        for (height, prices) in joined.into_iter().rev() {
-            let block = self.chain.active_at(height).expect("it has joined");
-            // A builder will mine what it holds, whatever other builders do.
-            if !self.is_builder() {
-                let builder = self.chain.tree()[block].header().builder();
-                let age_s = self
-                    .situation()
-                    .last_lacked_at(block)
-                    .map(|at| (self.clock.now - at).as_secs());
-                let unix_s =
-                    age_s.map_or(0, |it| u64::from(self.clock.unix_s()).saturating_sub(it));
-                self.pool.note_evidence(BlockEvidence { builder, height, unix_s, prices });
-            }
-            self.pool.note_block_price(prices.price);
-        }
-        self.going.handle_tip_change(change.joined(), self.chain.recent_prices());
-        self.follow_reports();
-    }
-
-    /// Takes the prices in the builders' fresh words. While no word and no block comes, the old ones stand.
-    pub(crate) fn follow_reports(&mut self) {
-        if !self.is_builder() {
-            let reports: Vec<_> =
-                self.situation().fresh_words().map(|word| word.status.report).collect();
-            self.going.handle_reports(&reports);
-        }
-    }
+    let with_margin = sat_per_kvb(price).saturating_mul(100 + ROUNDING_MARGIN_PERCENT) / 100;
+    FeeRate::new(with_margin.cast_signed(), 1_000).higher(price)
 }

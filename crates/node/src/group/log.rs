@@ -1,0 +1,62 @@
+//! The group's log, as the saved packages see it.
+
+use ferro_saved::Log;
+use ferro_wire::NodeId;
+
+use super::Group;
+
+/// A member that is catching up may have hundreds of megabytes of committed entries, and applies those without
+/// a leader. It parks only this much of them, in case its disk has failed.
+const MAX_BACKLOG_BYTES: usize = 4 << 20;
+
+impl Log for Group {
+    fn leader(&self) -> Option<NodeId> {
+        self.member.leader()
+    }
+
+    fn may_judge(&self) -> bool {
+        self.member.may_judge()
+    }
+
+    fn is_leading(&self) -> bool {
+        self.member.is_leading()
+    }
+
+    fn is_caught_up(&self) -> bool {
+        self.member.is_caught_up()
+    }
+
+    fn is_complete(&self) -> bool {
+        self.member.is_log_complete()
+    }
+
+    fn propose(&mut self, entry: Vec<u8>) -> Option<u64> {
+        self.member.propose(entry).ok()
+    }
+
+    fn confirm(&mut self) -> u64 {
+        self.member.confirm()
+    }
+
+    fn behind(&self, index: u64) -> Vec<NodeId> {
+        self.member.behind(index)
+    }
+
+    fn is_linked(&self, member: NodeId) -> bool {
+        self.member.is_linked(member)
+    }
+
+    fn send(&mut self, to: NodeId, note: Vec<u8>) {
+        self.member.send_note(to, note.into());
+    }
+
+    fn unapplied(&self) -> Vec<(u64, Vec<u8>)> {
+        let (all, mut bytes) = (Vec::from_iter(self.member.unapplied()), 0);
+        let left_out = all.iter().rposition(|(index, entry)| {
+            bytes += entry.len();
+            *index <= self.member.committed() && bytes > MAX_BACKLOG_BYTES
+        });
+        let latest = &all[left_out.map_or(0, |last| last + 1)..];
+        latest.iter().map(|(index, entry)| (*index, entry.to_vec())).collect()
+    }
+}

@@ -1,0 +1,74 @@
+//! The group's place in the node. A lone node has none, and answers for itself.
+
+use ferro_group::{Fitness, GroupStatus, ResumeError};
+use ferro_relay::CloseReason;
+use ferro_wire::{LinkId, Message, Moment};
+
+use crate::{CallId, Node, Reply, SavedReply};
+
+impl Node {
+    /// Where this node stands in its group, if it is in one.
+    pub fn group(&self) -> Option<GroupStatus> {
+        self.group.as_ref().map(|group| group.member.status())
+    }
+
+    /// The highest index of its group's log that it knows to be committed. A lone node numbers its own records.
+    pub fn committed(&self) -> u64 {
+        self.group.as_ref().map_or(self.saved.highest_index(), |group| group.member.committed())
+    }
+
+    /// Whether a link carries the group's log.
+    pub fn is_group_link(&self, link: LinkId) -> bool {
+        self.group.as_ref().is_some_and(|group| group.owns(link))
+    }
+
+    /// Lets the log see the time, before any input.
+    pub(super) fn tick_group(&mut self) {
+        let now = self.clock.now;
+        let is_due = self.group.as_ref().is_some_and(|group| group.member.poll_timeout() <= now);
+        let fitness = is_due.then(|| self.fitness());
+        if let Some(group) = &mut self.group {
+            group.tick(fitness, self.peers.is_active(), &mut self.outbox, now);
+        }
+    }
+
+    pub(super) fn poll_group_timeout(&self) -> Moment {
+        let Some(group) = &self.group else { return Moment::NEVER };
+        group.poll_timeout(!self.chain.is_between_tips())
+    }
+
+    /// Takes any message on a link of the group, and a message of the group on any link.
+    pub(super) fn handle_group_message(&mut self, link: LinkId, message: Message) {
+        let (now, is_greeted) = (self.clock.now, self.peers.info(link).is_some());
+        if let Some(group) = self.group.as_mut().filter(|_| !is_greeted)
+            && group.handle_message(link, message, &mut self.outbox, now)
+        {
+            self.peers.handle_link_down(now, link, None);
+        } else {
+            // It may be a member that has been given its list before this node.
+            self.outbox.close(link, CloseReason::Unwanted("it is no member of this node's group"));
+        }
+    }
+
+    pub(super) fn handle_read_barrier(&mut self, id: CallId, reads_pool: bool) {
+        match self.group.as_mut().map(|group| group.begin_read(id, reads_pool, self.clock.now)) {
+            Some(true) => {}
+            None if !reads_pool || self.saved.has_offered() => self.reply(id, Reply::Done),
+            _ => self.reply(id, Reply::Saved(SavedReply::NotLeader)),
+        }
+    }
+
+    pub(super) fn resume_group(&mut self) -> Result<(), ResumeError> {
+        self.group.as_mut().ok_or(ResumeError::NoGroup)?.member.resume()
+    }
+
+    fn fitness(&self) -> Fitness {
+        let work = self.chain.tree()[self.chain.tip_id()].chainwork();
+        Fitness {
+            is_ready: self.is_ready(),
+            hears_outside: !self.readiness.is_stale(&self.situation()),
+            has_offered: self.saved.has_offered(),
+            work,
+        }
+    }
+}
