@@ -28,7 +28,7 @@ slow pass over the waiting records makes that a delay. It counts what it finds, 
 
 [We had decided against this](long-runs.md#what-we-did-not), reckoning that it saved two fifths. That was wrong because it left
 the courier holding every package. It now holds the pooled ones and the best 16 MiB of the waiting, and those are the only
-transactions in memory. [The watchtower](../docs/watchtower.md) has the figures: its memory fell by almost half.
+transactions in memory. [The watchtower](runs/watchtower.md) has the figures: its memory fell by almost half.
 
 - **Reads are on the main loop**, one `pread` each, and at most 64 in a turn. A job for them was dropped on paper. The dry run
   that follows asks the chain's disk for coins in the same turn, so the loop would be no safer, and every call would gain a state

@@ -69,5 +69,5 @@ Where it could be read two ways, we took the one that keeps a record.
   submitted witness. We save the submitted one only if it is lighter and valid. Otherwise resubmitting
   a package with a broken witness would have replaced a good record with a useless one.
 
-The figures for scale are in `docs/watchtower.md`. Profiles of saving and of restarting were flat: the
+The figures for scale are in `journal/runs/watchtower.md`. Profiles of saving and of restarting were flat: the
 largest items in a restart were SHA-256 (18%) and filling hash tables (10%).

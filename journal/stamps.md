@@ -51,4 +51,4 @@ A node can tell that a coin is spent, but not since when. A record that was impo
 
 Listing walks the catalog too, once for each page, and keeps the best. An index in that order would cost every submission
 something for a rare reader. Only the choosing is on the main loop: a worker thread reads the records themselves.
-[The watchtower](../docs/watchtower.md) has the times.
+[The watchtower](runs/watchtower.md) has the times.

@@ -31,3 +31,4 @@ For today's figures, read [performance](../../docs/performance.md) and [testing]
 | [Ladders](ladders.md) | Ten million steps of the model, and what they found |
 | [Fuzzing](fuzzing.md) | What it found, and the dearest message of each kind |
 | [The redesigns](redesigns.md) | Attempts to break the group, heartbeats, remainders, salvage, the Electrum server and the wire |
+| [A watchtower](watchtower.md) | One node with 900,000 saved packages |

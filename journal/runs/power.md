@@ -61,7 +61,7 @@ So the cause of the second spell is not shown. It fits a known limit: [a builder
 ## What these runs do not show
 
 - **A package that only a destroyed machine had is gone.** The measurement found 127 ordinary transactions neither confirmed nor at the builders, and none in the run that destroyed nothing.
-  The [gateway](../../docs/watchtower.md) is for that, and was not in these runs.
+  The [gateway](../../docs/replication.md) is for that, and was not in these runs.
 - Only 28 of 185 first tips after a restart could be judged, since most nodes started together with a peer.
 - A machine that lost power was back at once, so its peers got resets. Only the destroyed ones were silent.
 - Pools never filled, and no chain was longer than 50 blocks.

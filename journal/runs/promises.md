@@ -322,7 +322,7 @@ Seed 9501 had the like in an event: such a payment was `delivered` at 30.54 s, a
 ## The project's own fault runs
 
 These had four or five cores. *Ample* and *scarce* are `tools/campaign`. *Mishaps* and *loaded* are `ferro faults --gateway`, with the flags in
-[reliability](../../docs/testing.md) and in [the watchtower's guide](../../docs/watchtower.md).
+[reliability](../../docs/testing.md) and in [the watchtower's guide](../../docs/replication.md).
 
 | Commit | Run | Seed | Faults | Verdict |
 |---|---|--:|--:|---|

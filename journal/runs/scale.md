@@ -3,7 +3,7 @@
 The largest network that has been run is **12,000 nodes on 241 machines**, at the full 3,000 tx/s. When calm, nothing was late. **Under attack, 192 packages took over ten seconds**,
 none of them a rescue by courier. The largest that has had no late package in a storm is still 5,672 nodes, of older code and under milder attacks.
 
-[deploy.md](../../docs/deploy.md) explains the commands and the method, and the merged reports are in
+[The page on many hosts](../../lab/load/README.md) explains the commands and the method, and the merged reports are in
 [`results/scale`](../../results/scale). Every figure here is from real processes unless it says
 otherwise, and each row is a single run.
 

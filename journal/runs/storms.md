@@ -111,7 +111,7 @@ machine** together with the load and the attackers. Several machines of one type
 whenever a block comes, 48 nodes want those 8 cores at once. That alone puts the p99 of a calm run
 at 0.5 to 1.0 s. So the tables also give the p99 of the rescues that met no block. With the usual
 bursts of 10,000 tx/s even a calm run reached 1.17 s, so these runs have none.
-[deploy.md](../../docs/deploy.md) shows how to give the nodes more machines.
+[The page on many hosts](../../lab/load/README.md) shows how to give the nodes more machines.
 
 The commands below use:
 

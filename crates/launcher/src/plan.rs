@@ -134,7 +134,7 @@ impl Plan {
     /// Writes it to a file that only its owner can read.
     pub fn save(&self, path: &Path) -> Result<(), NetworkError> {
         let text = toml::to_string(self).map_err(io::Error::other)?;
-        write_private(path, &format!("# Keep this secret. See docs/deploy.md.\n{text}"))
+        write_private(path, &format!("# Keep this secret. See lab/load/README.md.\n{text}"))
     }
 
     /// The hosts, in the order of their numbers.

@@ -115,7 +115,7 @@ pub enum LoadError {
     #[error("cannot start an attacker: {0}")]
     Attacker(io::Error),
     /// A hostile run was asked of a plan without attackers.
-    #[error("no host of the plan attacks: see docs/deploy.md")]
+    #[error("no host of the plan attacks: see lab/load/README.md")]
     NoAttackers,
     /// The run that a host was to join is over.
     #[error("the run is over already: is the start time right?")]

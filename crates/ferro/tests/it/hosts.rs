@@ -1,4 +1,4 @@
-//! The commands of `docs/deploy.md`, with loopback addresses for hosts.
+//! The commands of `lab/load/README.md`, with loopback addresses for hosts.
 
 use std::fs;
 use std::process::{Child, Command, Stdio};

@@ -192,7 +192,7 @@ fn an_event_that_fails_keeps_no_close_from_being_submitted() {
     assert_eq!(accepted(step(&mut alice).remove(0)).len(), 2);
 }
 
-/// While this holds, `docs/clients.md` must send Lightning nodes to `ferro electrum`.
+/// While this holds, `docs/wallets.md` must send Lightning nodes to `ferro electrum`.
 #[test]
 fn ldks_own_client_reads_no_block_of_over_four_megabytes() {
     let network = Network::solo();

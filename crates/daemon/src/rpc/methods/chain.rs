@@ -258,7 +258,7 @@ fn warn_if_too_large_for_bitcoin(block: BlockHash, bytes: usize) {
             %block,
             bytes,
             "a client asked for a raw block of over 4 MB. If it is ldk-node, or another that assumes \
-             Bitcoin's block size, it has stopped following the chain: see docs/clients.md"
+             Bitcoin's block size, it has stopped following the chain: see docs/wallets.md"
         );
     }
 }

@@ -1,7 +1,7 @@
 # A watchtower's load
 
 A watchtower, or a large channel operator, may have to close every channel at once. This is what one
-node does under that load, alone or in [a group](replication.md).
+node does under that load, alone or in [a group](../../docs/replication.md).
 
     cargo run --release -- bench-saved --seed 1        # about 3 minutes and 2 GiB
 
@@ -14,7 +14,7 @@ of all 960,000 records. Last it lists them all, and imports them into an empty s
 
 Real release builds, on a 32-core machine that other work kept at a load of 50 to 75. The two versions ran at
 the same time, so compare them with each other: on an idle machine the replies of an earlier one had a p99 under 3 ms.
-The three figures in a cell are seeds 1, 2 and 3 ([raw output](../results/watchtower.txt)).
+The three figures in a cell are seeds 1, 2 and 3 ([raw output](../../results/watchtower.txt)).
 
 | | Goal | e160449 | 96b922b |
 |---|---|---|---|
@@ -36,19 +36,3 @@ replies' p99 from 3.2–4.3 to 2.6–3.4 ms. CPU for each call was again 6 to 8%
 
 A block costs time for the packages that it touches, and next to none for the others. With 900,000 the pool
 is full, so each block also makes room for waiting packages to come back.
-
-## Running one
-
-- **Memory** grows by about 235 bytes for each waiting package, whose transactions stay on the disk
-  ([measured](../journal/memory-for-records.md) while one node took 1,500,000). A pooled
-  package also has its transactions in memory. A ladder costs more for each rung, and has not been measured at this scale.
-- **A restart** reads and hashes every record, and then answers. Records are offered to the pool in
-  the background, best first. `getpackagestatus` is right from the first answer on, and
-  `ferro_saved_packages{state="unjudged"}` in `/metrics` counts down the work that is left.
-- **Follow `/events`** rather than polling 900,000 statuses.
-- **Checks take turns at this scale.** The courier looks after the pooled packages and the best 16 MiB of the waiting
-  ones, about 15,000. The other waiting ones come to it for 12 s each, at `saved.rechecks_per_s`, and have no receipts in between: 900,000 take an hour.
-  Every three seconds it asks each builder about its best 1,024, and about the next 1,024 in turn. A builder also reports each loss: by a notice for the 200,000 packages
-  that it has room to watch, which is every package of a group of three. After a reorganization, or on a new link, receipts come back at a few thousand a second.
-  The courier keeps the 4,096 best refusals from each builder, so for a package that pays less than those, the
-  builder is in neither `holding` nor `refusing`.
