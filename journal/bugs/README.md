@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-324 of 342 are fixed, and 8 are physical limits.
+324 of 343 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -61,6 +61,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [import-revives-a-record-that-was-ended-twice](import-revives-a-record-that-was-ended-twice.md) | 1 | wrong answer | fixed |
 | [ladder-counts-old-blocks](ladder-counts-old-blocks.md) | 1 | wrong answer | fixed |
 | [ladder-outbids-its-parked-bump](ladder-outbids-its-parked-bump.md) | 1 | wrong answer | fixed |
+| [late-member-revives-a-disarmed-record](late-member-revives-a-disarmed-record.md) | 1 | wrong answer | **open** |
 | [lock-released-before-the-last-write](lock-released-before-the-last-write.md) | 1 | wrong answer | fixed |
 | [new-disk-climbs-a-stale-ladder](new-disk-climbs-a-stale-ladder.md) | 1 | wrong answer | fixed |
 | [overtaken-call-gets-a-short-bump-acknowledged](overtaken-call-gets-a-short-bump-acknowledged.md) | 1 | wrong answer | fixed |
