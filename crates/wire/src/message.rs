@@ -108,7 +108,8 @@ impl Message {
             Self::Carry(CarryMessage::Reply(_, statement)) => statement.is_urgent,
             _ => matches!(
                 self,
-                Self::Courier(CourierMessage::Offer(..)) | Self::Gossip(GossipMessage::Push(_))
+                Self::Courier(CourierMessage::Offer(..) | CourierMessage::Batch(_))
+                    | Self::Gossip(GossipMessage::Push(_))
             ),
         }
     }

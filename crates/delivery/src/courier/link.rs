@@ -1,11 +1,13 @@
 //! One of a route's two links, and the requests on it that have no answer yet.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
+use ferro_chain::Tx;
 use ferro_relay::{CloseReason, Outbox};
 use ferro_wire::Moment;
-use ferro_wire::courier::{CourierMessage, ParcelId, Question};
+use ferro_wire::courier::{CourierMessage, MAX_BATCH_TXS, ParcelId, Question};
 
 use super::dialer::Dialer;
 use crate::Contents;
@@ -20,11 +22,18 @@ const SILENCE_ON_REPEATS: Duration = Duration::from_secs(5);
 /// A builder that owes answers and is silent for this long is dialled afresh. So is one that answers others, and
 /// leaves the best offer for twice as long.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// First offers go in batches once this many are unanswered. A flooded builder reads a stranger's short messages
+/// soonest, and those then earn the link its credit.
+const UNBATCHED: usize = 4;
+/// A batch is judged only when all of it has come, so it is about as long as one of the transport's records.
+const BATCH_BYTES: u64 = 16 << 10;
 
 #[derive(Debug)]
 pub(super) struct Link {
     pub dialer: Dialer,
     offers: BTreeMap<ParcelId, Request>,
+    /// The last of those, until [`send_batch`](Self::send_batch).
+    batch: Batch,
     /// Oldest first.
     checks: VecDeque<(Vec<ParcelId>, Request)>,
     /// What those take at the builder, and what all but the first offers do.
@@ -38,6 +47,13 @@ pub(super) struct Link {
     /// Whether this link took the place of a silent one, and has owed answers ever since. Then the builder
     /// is slow, and yet another link would only lose our place.
     is_second_try: bool,
+}
+
+#[derive(Debug, Default)]
+struct Batch {
+    offers: Vec<(ParcelId, Arc<[Tx]>)>,
+    txs: usize,
+    bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +70,7 @@ impl Link {
         Self {
             dialer,
             offers,
+            batch: Batch::default(),
             checks,
             bytes,
             repeated_bytes: 0,
@@ -86,6 +103,7 @@ impl Link {
         self.is_second_try || self.silent_at() <= now
     }
 
+    /// After first offers, [`send_batch`](Self::send_batch) must be called.
     pub fn offer(
         &mut self,
         (id, contents): (ParcelId, &Contents),
@@ -95,15 +113,35 @@ impl Link {
     ) {
         let request =
             Request { sent_at: now, bytes: contents.queued_bytes(), is_offer: true, is_first };
-        self.send(request, CourierMessage::Offer(id, contents.whole()), outbox);
+        self.begin(request);
         self.offers.insert(id, request);
+        let (txs, bytes) = (contents.whole(), contents.cost_bytes());
+        if self.batch.txs + txs.len() > MAX_BATCH_TXS || self.batch.bytes + bytes > BATCH_BYTES {
+            self.send_batch(outbox);
+        }
+        self.batch.txs += txs.len();
+        self.batch.bytes += bytes;
+        self.batch.offers.push((id, txs));
+        if !is_first || self.new_parcels <= UNBATCHED {
+            self.send_batch(outbox);
+        }
+    }
+
+    pub fn send_batch(&mut self, outbox: &mut Outbox) {
+        let Batch { offers, .. } = std::mem::take(&mut self.batch);
+        match &offers[..] {
+            [] => {}
+            [(id, txs)] => self.send(CourierMessage::Offer(*id, txs.clone()), outbox),
+            _ => self.send(CourierMessage::Batch(offers), outbox),
+        }
     }
 
     pub fn check(&mut self, questions: Vec<Question>, outbox: &mut Outbox, now: Moment) {
         let bytes = check_cost_bytes(questions.iter().map(|question| question.names.len()).sum());
         let request = Request { sent_at: now, bytes, is_offer: false, is_first: false };
         let ids = questions.iter().map(|question| question.id).collect();
-        self.send(request, CourierMessage::Check(questions), outbox);
+        self.begin(request);
+        self.send(CourierMessage::Check(questions), outbox);
         self.checks.push_back((ids, request));
     }
 
@@ -158,14 +196,17 @@ impl Link {
         }
     }
 
-    fn send(&mut self, request: Request, message: CourierMessage, outbox: &mut Outbox) {
+    fn send(&self, message: CourierMessage, outbox: &mut Outbox) {
+        outbox.send(self.dialer.link().expect("it is up"), message);
+    }
+
+    fn begin(&mut self, request: Request) {
         if self.unanswered() == 0 {
             self.silent_since = request.sent_at;
         }
         self.bytes += request.bytes;
         self.repeated_bytes += if request.is_first { 0 } else { request.bytes };
         self.new_parcels += usize::from(request.is_first);
-        outbox.send(self.dialer.link().expect("it is up"), message);
     }
 
     fn end(&mut self, request: Request, now: Moment) {

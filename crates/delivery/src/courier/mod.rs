@@ -1,6 +1,7 @@
 //! The direct way: the node's routes to the builders. The sender says what goes by them.
 
 mod dialer;
+mod gathering;
 mod link;
 mod route;
 mod window;
@@ -17,6 +18,7 @@ use rand::seq::{IteratorRandom, index};
 use smallvec::SmallVec;
 
 use self::dialer::{Dialer, Need};
+use self::gathering::{Gathering, NewPackage};
 use self::route::Route;
 use crate::Settings;
 use crate::parcel::Parcels;
@@ -35,6 +37,7 @@ pub struct Courier {
     routes: Vec<Route>,
     /// The routes whose links are kept for good, so that no dial shows when a payment was made.
     standing: Vec<usize>,
+    gathering: Gathering,
     warm_for: Duration,
     /// Present while links are kept without any parcel.
     warm_until: Option<Moment>,
@@ -84,6 +87,7 @@ impl Courier {
             builders,
             in_use: 0,
             routes: Vec::new(),
+            gathering: Gathering::new(now),
             warm_for,
             warm_until: settings.warm_from_start.then_some(now + warm_for),
             wants_lanes: false,
@@ -180,8 +184,20 @@ impl Courier {
     }
 
     /// Queues a package for these builders, ahead of all that follows. They must have been engaged.
-    pub(crate) fn offer_first(&mut self, id: ParcelId, builders: BuilderSet, is_lone: bool) {
-        self.queue(builders, |route| route.offer_first(id, is_lone));
+    pub(crate) fn offer_first(&mut self, id: ParcelId, builders: BuilderSet) {
+        self.queue(builders, |route| route.offer_first(id, false));
+    }
+
+    /// The same for one that its wallet has just handed over, and that may be one of a herd.
+    pub(crate) fn offer_new(
+        &mut self,
+        id: ParcelId,
+        builders: BuilderSet,
+        is_lone: bool,
+        now: Moment,
+    ) {
+        self.gathering.add(NewPackage { id, builders, is_lone }, now);
+        self.next_timeout = self.next_timeout.min(self.gathering.poll_timeout());
     }
 
     /// Queues a question for these builders, which must be linked.
@@ -201,6 +217,7 @@ impl Courier {
 
     /// Takes a parcel out of all queues.
     pub(crate) fn withdraw(&mut self, id: ParcelId) {
+        self.gathering.withdraw(id);
         self.routes.iter_mut().for_each(|route| route.withdraw(id));
     }
 
@@ -283,6 +300,10 @@ impl Courier {
                 });
             }
             CourierMessage::Receipt(..) => {}
+            CourierMessage::Held(mut ids) => {
+                ids.retain(|id| route.handle_receipt(*id, &Answer::Holding, now));
+                findings.extend(ids.into_iter().map(|id| (id, Finding::Holding)));
+            }
             CourierMessage::Checked(Checked { held, lapses }) => {
                 // A builder greets us with an answer to no check.
                 let before = route.lapses.replace(lapses);
@@ -305,7 +326,7 @@ impl Courier {
                 route.paused_until = now + span;
                 route.window.slow_down(span, now);
             }
-            CourierMessage::Offer(..) | CourierMessage::Check(_) => {
+            CourierMessage::Offer(..) | CourierMessage::Batch(_) | CourierMessage::Check(_) => {
                 outbox.close(link, CloseReason::Misbehaved("a builder sent a parcel"));
             }
         }
@@ -324,8 +345,15 @@ impl Courier {
         }
         self.warm_until.take_if(|until| *until <= now);
         self.wants_lanes &= self.warm_until.is_some();
-        self.next_timeout = self.warm_until.unwrap_or(Moment::NEVER);
         self.open_routes(now);
+        let due = self.gathering.take_due(now);
+        for route in &mut self.routes {
+            let bit = route.bit;
+            let own = due.iter().filter(|package| package.builders & bit != 0);
+            own.for_each(|package| route.offer_first(package.id, package.is_lone));
+        }
+        self.next_timeout =
+            self.warm_until.unwrap_or(Moment::NEVER).min(self.gathering.poll_timeout());
         self.drive(self.reach, parcels, outbox, now);
     }
 

@@ -182,6 +182,8 @@ impl Route {
                 stats.offers += 1;
             }
         }
+        self.lane.send_batch(outbox);
+        self.main.send_batch(outbox);
         while self.next_repeat_at() <= now {
             let may_offer = !self.to_offer.is_empty() && self.waste.solvent_at() <= now;
             self.is_checks_turn = !(self.to_ask.is_empty() || self.is_checks_turn && may_offer);

@@ -38,6 +38,8 @@ pub(super) struct Offer {
     pub watch: Watch,
     /// Present if a carrier has brought it.
     pub request: Option<Box<Request>>,
+    /// Whether a courier has brought it in a batch.
+    pub is_batched: bool,
     /// That of the first part that did not get in.
     pub answer: Answer,
     /// Present if it has added to the pool.
@@ -146,6 +148,7 @@ impl Offer {
             origin,
             watch,
             request,
+            is_batched: false,
             answer,
             fee_gain_sat,
             ops,

@@ -4,6 +4,7 @@
 
 mod exchange;
 mod judge;
+mod replies;
 mod signer;
 mod watches;
 
@@ -21,6 +22,7 @@ use ferro_wire::{LinkId, Moment, NodeId};
 use self::exchange::Exchange;
 pub use self::judge::heavier_twin;
 use self::judge::{Judge, MAX_TXIDS, NAME_OPS, Offer};
+use self::replies::Replies;
 use self::watches::{Asker, Notice, Watch};
 use crate::Context;
 use crate::neighbours::Neighbours;
@@ -40,6 +42,7 @@ pub struct Endpoint {
     pub(crate) exchange: Option<Box<Exchange>>,
     /// The newest main link of each sender, which also takes the answers to its rescues.
     main_links: BTreeMap<NodeId, LinkId>,
+    replies: Replies,
     offered_at: Generations<Option<LinkId>, Moment, 16_384>,
     trust: Budget,
     stats: EndpointStats,
@@ -62,9 +65,9 @@ impl Endpoint {
     /// A builder has its key, with the epoch of its heartbeats. `seed` must be secret.
     pub(crate) fn new(key: Option<(BuilderKey, u64)>, seed: u64, now: Moment) -> Self {
         let exchange = key.map(|(key, epoch)| Box::new(Exchange::new(key, epoch, now)));
-        let (main_links, offered_at, stats) = Default::default();
+        let (main_links, replies, offered_at, stats) = Default::default();
         let trust = Budget::new(TRUSTED_OFFERS.0, TRUSTED_OFFERS.1, now);
-        Self { judge: Judge::new(seed), exchange, main_links, offered_at, trust, stats }
+        Self { judge: Judge::new(seed), exchange, main_links, replies, offered_at, trust, stats }
     }
 
     /// Tells a sender that has dialled us where our count of lapses starts.
@@ -90,8 +93,8 @@ impl Endpoint {
         cx: &mut Context<'_>,
     ) {
         match message {
-            CourierMessage::Offer(id, txs) => {
-                self.submit(Origin::Courier(link), (link, id), &txs, cx)
+            CourierMessage::Offer(..) | CourierMessage::Batch(_) => {
+                self.handle_offers(Origin::Courier(link), link, &message, cx)
             }
             CourierMessage::Check(questions) => self.answer_check(link, &questions, cx),
             _ => cx.outbox.close(link, CloseReason::Misbehaved("an answer from a sender")),
@@ -107,8 +110,8 @@ impl Endpoint {
     ) {
         let main = *self.main_links.get(&sender).unwrap_or(&link);
         match message {
-            CourierMessage::Offer(id, txs) => {
-                self.submit(Origin::Rescue(link), (main, id), &txs, cx)
+            CourierMessage::Offer(..) | CourierMessage::Batch(_) => {
+                self.handle_offers(Origin::Rescue(link), main, &message, cx)
             }
             _ => cx.outbox.close(link, CloseReason::Misbehaved("no offer on a link for rescues")),
         }
@@ -145,7 +148,8 @@ impl Endpoint {
             if offer.fee_gain_sat.is_none() {
                 charge(Origin::Courier(link), offer.ops, cx);
             }
-            self.send_receipt((link, id), offer.answer, offer.fee_gain_sat.is_some(), cx);
+            self.count(&offer.answer, offer.fee_gain_sat.is_some());
+            self.send_receipt((link, id), offer.answer, offer.is_batched, cx);
         } else if let Some(exchange) = &mut self.exchange {
             exchange.handle_judged(offer, &mut self.judge.watches, neighbours, cx);
         }
@@ -164,20 +168,21 @@ impl Endpoint {
     pub(crate) fn poll_timeout(&self) -> Moment {
         match &self.exchange {
             _ if self.judge.watches.has_work() => Moment::START,
-            Some(exchange) => exchange.poll_timeout(),
-            None => Moment::NEVER,
+            Some(exchange) => exchange.poll_timeout().min(self.replies.poll_timeout()),
+            None => self.replies.poll_timeout(),
         }
     }
 
     /// Sends some of the notices that are due, and signs.
     pub(crate) fn handle_timeout(&mut self, outbox: &mut Outbox, now: Moment) {
+        self.replies.handle_timeout(outbox, now);
         for (watch, notice) in self.judge.watches.fire_some() {
             match (watch, notice, &mut self.exchange) {
                 (Watch::Courier(link, id), Notice::Lost, _) => {
-                    outbox.send(link, CourierMessage::Notice(id))
+                    self.replies.send(link, CourierMessage::Notice(id), outbox)
                 }
                 (Watch::Courier(link, id), Notice::Hint, _) => {
-                    outbox.send(link, CourierMessage::Hint(id))
+                    self.replies.send(link, CourierMessage::Hint(id), outbox)
                 }
                 (Watch::Carried { asker, key, is_urgent }, _, Some(exchange)) => {
                     let finding =
@@ -197,14 +202,28 @@ impl Endpoint {
         self.stats
     }
 
+    /// They are answered on `link`.
+    fn handle_offers(
+        &mut self,
+        origin: Origin,
+        link: LinkId,
+        message: &CourierMessage,
+        cx: &mut Context<'_>,
+    ) {
+        let is_batched = matches!(message, CourierMessage::Batch(_));
+        message.offers().for_each(|(id, txs)| self.submit(origin, (link, id), txs, is_batched, cx));
+    }
+
     fn submit(
         &mut self,
         origin: Origin,
         (link, id): (LinkId, ParcelId),
         txs: &[Tx],
+        is_batched: bool,
         cx: &mut Context<'_>,
     ) {
-        let offer = Offer::new(origin, Watch::Courier(link, id), id.priority.0, None);
+        let mut offer = Offer::new(origin, Watch::Courier(link, id), id.priority.0, None);
+        offer.is_batched = is_batched;
         let is_quiet =
             self.offered_at.get(&origin.link()).is_none_or(|at| cx.now - *at >= TRUSTED.1);
         self.offered_at.insert(origin.link(), cx.now);
@@ -224,25 +243,33 @@ impl Endpoint {
             Answer::refused(&Refusal::new(Reason::PackageTooManyTransactions, detail))
         };
         charge(origin, receiving_ops(txs), cx);
-        self.send_receipt((link, id), answer, false, cx);
+        self.count(&answer, false);
+        self.send_receipt((link, id), answer, is_batched, cx);
     }
 
     fn send_receipt(
         &mut self,
         (link, id): (LinkId, ParcelId),
         answer: Answer,
-        has_added: bool,
+        is_batched: bool,
         cx: &mut Context<'_>,
     ) {
+        if !cx.intake.is_open(Origin::Courier(link)) {
+            return;
+        }
+        match answer {
+            Answer::Holding if is_batched => self.replies.gather(link, id, cx.outbox, cx.now),
+            _ => self.replies.send(link, CourierMessage::Receipt(id, answer), cx.outbox),
+        }
+    }
+
+    fn count(&mut self, answer: &Answer, has_added: bool) {
         *match answer {
             Answer::Holding if has_added => &mut self.stats.accepted,
             Answer::Holding => &mut self.stats.duplicates,
             Answer::Refused(_) => &mut self.stats.refused,
             Answer::Later => &mut self.stats.postponed,
         } += 1;
-        if cx.intake.is_open(Origin::Courier(link)) {
-            cx.outbox.send(link, CourierMessage::Receipt(id, answer));
-        }
     }
 
     fn answer_check(&mut self, link: LinkId, questions: &[Question], cx: &mut Context<'_>) {
@@ -257,9 +284,9 @@ impl Endpoint {
         self.send_checked(link, held, cx.outbox);
     }
 
-    fn send_checked(&self, link: LinkId, held: u16, outbox: &mut Outbox) {
+    fn send_checked(&mut self, link: LinkId, held: u16, outbox: &mut Outbox) {
         let lapses = self.judge.watches.lapses(Asker::Courier(link));
-        outbox.send(link, CourierMessage::Checked(Checked { held, lapses }));
+        self.replies.send(link, CourierMessage::Checked(Checked { held, lapses }), outbox);
     }
 }
 

@@ -162,7 +162,7 @@ impl Sender {
             return self.ask(id, lacking, cx.now);
         }
         self.courier.warm_up(cx.now);
-        self.courier.offer_first(id, lacking, is_lone);
+        self.courier.offer_new(id, lacking, is_lone, cx.now);
         self.courier.handle_timeout(&self.parcels, cx.outbox, cx.now);
         let lacks_courier = 2 * self.courier.links() < self.builders.others.count_ones() as usize;
         if lacks_courier && self.permissions.packages_by_carrier {

@@ -138,7 +138,7 @@ impl Sender {
     pub(super) fn send_anew(&mut self, id: ParcelId, builder: BuilderSet, now: Moment) {
         let [direct, carried] = self.ways(id, builder, now);
         self.parcels.entry(id).and_modify(|parcel| parcel.is_new |= carried != 0);
-        self.courier.offer_first(id, direct, false);
+        self.courier.offer_first(id, direct);
         self.resend_by_carrier(id, carried);
     }
 

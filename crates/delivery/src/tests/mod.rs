@@ -1,5 +1,6 @@
 //! One courier and some builders' endpoints, joined by links that take time and carry real bytes.
 
+mod herds;
 mod hostile;
 mod rounds;
 
@@ -258,8 +259,7 @@ impl Network {
                             &mut builder.reads_last_at[usize::from(builder.lane == Some(link))];
                         at = (at + builder.lag).max(*last_at + builder.reads_every);
                         *last_at = at;
-                        at += builder.backlog
-                            * u32::from(matches!(message, CourierMessage::Offer(..)));
+                        at += builder.backlog * u32::from(message.offers().next().is_some());
                     }
                     self.post(at, Packet::ToEndpoint(link, message));
                     continue;

@@ -19,6 +19,10 @@ use crate::{Reader, WireError, Writer};
 
 /// The most transactions in a parcel. A package has 64, but saved ancestors come on top.
 pub const MAX_PARCEL_TXS: usize = 512;
+/// The most transactions in a batch of offers, so that it has no more to be judged than one offer can.
+pub const MAX_BATCH_TXS: usize = 64;
+/// The most parcels that one message says are held.
+pub const MAX_HELD: usize = 256;
 /// A refusal is cut to this many conflicts and this much text, so a builder that lies cannot fill
 /// the sender's memory.
 const MAX_CONFLICTS: usize = 128;
@@ -31,6 +35,10 @@ pub enum CourierMessage {
     Offer(ParcelId, Arc<[Tx]>),
     /// The builder's answer.
     Receipt(ParcelId, Answer),
+    /// Several offers. Each is answered by a `Receipt`, or in a `Held`.
+    Batch(Vec<(ParcelId, Arc<[Tx]>)>),
+    /// The answer [`Holding`](Answer::Holding) to each of these, which came in batches.
+    Held(Vec<ParcelId>),
     /// The package was held, and has left the pool.
     Notice(ParcelId),
     /// It was not held, and it or what stood in its way has come or gone.
@@ -108,17 +116,46 @@ pub(crate) fn write_refusal<'w, W: Writer>(writer: &'w mut W, refusal: &Refusal)
 }
 
 pub(crate) fn read_parcel(reader: &mut Reader<'_>) -> Result<Arc<[Tx]>, WireError> {
-    let txs = reader.list(MAX_PARCEL_TXS, Reader::tx)?;
+    read_txs(reader, MAX_PARCEL_TXS)
+}
+
+fn read_batch(reader: &mut Reader<'_>) -> Result<CourierMessage, WireError> {
+    let mut room = MAX_BATCH_TXS;
+    let offers = reader.list(MAX_BATCH_TXS, |reader| {
+        let (id, txs) = (ParcelId::read(reader)?, read_txs(reader, room)?);
+        room -= txs.len();
+        Ok((id, txs))
+    })?;
+    if offers.is_empty() {
+        return Err(WireError::Invalid("empty batch"));
+    }
+    Ok(CourierMessage::Batch(offers))
+}
+
+fn read_txs(reader: &mut Reader<'_>, most: usize) -> Result<Arc<[Tx]>, WireError> {
+    let txs = reader.list(most, Reader::tx)?;
     if txs.is_empty() { Err(WireError::Invalid("empty package")) } else { Ok(txs.into()) }
 }
 
 impl CourierMessage {
+    /// The packages that it offers.
+    pub fn offers(&self) -> impl Iterator<Item = (ParcelId, &[Tx])> {
+        let (single, batch) = match self {
+            Self::Offer(id, txs) => (Some((*id, &txs[..])), &[][..]),
+            Self::Batch(offers) => (None, &offers[..]),
+            _ => (None, &[][..]),
+        };
+        single.into_iter().chain(batch.iter().map(|(id, txs)| (*id, &txs[..])))
+    }
+
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         Ok(match reader.u8()? {
             0 => Self::Offer(ParcelId::read(reader)?, read_parcel(reader)?),
             2 => Self::Receipt(ParcelId::read(reader)?, Answer::read(reader)?),
             3 => Self::Notice(ParcelId::read(reader)?),
             4 => Self::Hint(ParcelId::read(reader)?),
+            5 => read_batch(reader)?,
+            6 => Self::Held(reader.list(MAX_HELD, ParcelId::read)?),
             9 => Self::Check(reader.list(MAX_QUESTIONS, Question::read)?),
             10 => Self::Checked(Checked { held: reader.u16()?, lapses: reader.varint()? }),
             15 => Self::SlowDown(Duration::from_millis(reader.u32()?.into())),
@@ -130,6 +167,10 @@ impl CourierMessage {
     pub(crate) fn write(&self, writer: &mut impl Writer) {
         match self {
             Self::Offer(id, txs) => id.write(writer.u8(0)).list(txs, Writer::tx),
+            Self::Batch(offers) => writer
+                .u8(5)
+                .list(offers, |writer, (id, txs)| id.write(writer).list(txs, Writer::tx)),
+            Self::Held(ids) => writer.u8(6).list(ids, |writer, id| id.write(writer)),
             Self::Check(questions) => writer.u8(9).list(questions, Question::write),
             Self::Checked(Checked { held, lapses }) => writer.u8(10).u16(*held).varint(*lapses),
             Self::Receipt(id, answer) => answer.write(id.write(writer.u8(2))),

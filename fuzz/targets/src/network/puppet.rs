@@ -7,7 +7,7 @@ use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{Block, BlockHash, BuilderKey, ChainView, Draft, Script, Tip, Tx};
 use ferro_pool::{MAX_VACANCIES, Reason, Refusal};
 use ferro_wire::blocks::{BlockMessage, BlockRequest, BlockResponse};
-use ferro_wire::courier::{Answer, CourierMessage, ParcelId, Priority, Question};
+use ferro_wire::courier::{Answer, CourierMessage, MAX_BATCH_TXS, ParcelId, Priority, Question};
 use ferro_wire::gossip::{
     GossipMessage, Magnitude, Offer, PageEnd, PageStart, Salt, Scope, ShortId, Sketch,
 };
@@ -102,6 +102,9 @@ impl World {
             }
             Message::Courier(CourierMessage::Offer(id, _)) => {
                 CourierMessage::Receipt(id, self.receipt(choices)).into()
+            }
+            Message::Courier(CourierMessage::Batch(offers)) => {
+                CourierMessage::Held(offers.iter().map(|(id, _)| *id).collect()).into()
             }
             Message::Gossip(said) => self.answer_gossip(said, choices)?.into(),
             said => self.answer_upkeep(&said, choices)?,
@@ -278,9 +281,17 @@ impl World {
             9 => CourierMessage::Paused(Duration::from_millis(choices.number())),
             0 if choices.flag() => CourierMessage::Hint(id),
             0 => CourierMessage::Notice(id),
+            1 if kind >= 192 => CourierMessage::Held(vec![id; 2]),
             1 => CourierMessage::Receipt(id, self.receipt(choices)),
             2 | 3 => {
                 CourierMessage::Check(Vec::from_iter(Question::new(id, &self.wallet.old(choices))))
+            }
+            7 if kind >= 128 => {
+                let mut offer = || {
+                    let txs = self.wallet.package(choices).into_iter().take(MAX_BATCH_TXS / 2);
+                    (id, txs.collect())
+                };
+                CourierMessage::Batch(vec![offer(), offer()])
             }
             _ => CourierMessage::Offer(id, self.wallet.package(choices).into()),
         }
