@@ -32,6 +32,8 @@ pub(crate) struct Parcel {
     pub is_urgent: bool,
     /// Whether it has yet to be delivered for the first time.
     pub is_new: bool,
+    /// Whether it came among so many that it may have to wait its turn.
+    pub is_in_herd: bool,
     /// Whether its wallet has been told that it is delivered.
     pub is_told: bool,
     /// Then it is kept only until the `direct` builders have answered.

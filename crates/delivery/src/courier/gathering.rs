@@ -33,13 +33,14 @@ impl Gathering {
         Self { waiting: Vec::new(), due_at: Moment::NEVER, prompt }
     }
 
-    /// One that does not wait takes the others along.
-    pub fn add(&mut self, package: NewPackage, now: Moment) {
+    /// Returns whether it is one of a herd. Any other leaves at once, and takes those along.
+    pub fn add(&mut self, package: NewPackage, now: Moment) -> bool {
         let is_prompt = (package.is_lone || self.waiting.is_empty())
             && self.prompt[usize::from(package.is_lone)].try_spend(1, now);
         self.waiting.push(package);
         let is_due = is_prompt || self.waiting.len() >= MAX_GATHERED;
         self.due_at = self.due_at.min(if is_due { now } else { now + LONGEST_WAIT });
+        !is_prompt
     }
 
     pub fn withdraw(&mut self, id: ParcelId) {

@@ -188,16 +188,23 @@ impl Courier {
         self.queue(builders, |route| route.offer_first(id, false));
     }
 
-    /// The same for one that its wallet has just handed over, and that may be one of a herd.
+    /// The same for one that its wallet has just handed over. Returns whether it is one of a herd.
     pub(crate) fn offer_new(
         &mut self,
         id: ParcelId,
         builders: BuilderSet,
         is_lone: bool,
         now: Moment,
-    ) {
-        self.gathering.add(NewPackage { id, builders, is_lone }, now);
+    ) -> bool {
+        let is_in_herd = self.gathering.add(NewPackage { id, builders, is_lone }, now);
         self.next_timeout = self.next_timeout.min(self.gathering.poll_timeout());
+        is_in_herd
+    }
+
+    /// Those of `builders` that are briskly taking first offers, and have yet to come to this one.
+    pub(crate) fn coming_to(&self, id: ParcelId, builders: BuilderSet, now: Moment) -> BuilderSet {
+        let routes = self.routes.iter().filter(|route| route.bit & builders != 0);
+        routes.filter(|route| route.is_coming_to(id, now)).map(|route| route.bit).sum()
     }
 
     /// Queues a question for these builders, which must be linked.

@@ -33,6 +33,8 @@ const WASTE_BYTES: (u64, u64) = (96 << 10, 1 << 20);
 const LONGEST_DEBT: Duration = Duration::from_millis(400);
 /// A check takes no more parcels once it names this many transactions.
 const NAMES_PER_CHECK: usize = 16;
+/// A builder that has taken this many first offers within this time counts as *brisk* for as long again.
+const BRISK: (usize, Duration) = (64, Duration::from_secs(1));
 
 /// The courier's dealings with one builder.
 #[derive(Debug)]
@@ -55,6 +57,9 @@ pub(super) struct Route {
     /// Until when the builder has said that it will not read the main link.
     pub paused_until: Moment,
     waste: Budget,
+    /// How many first offers it has taken since when.
+    taken: (usize, Moment),
+    brisk_until: Moment,
 }
 
 impl Route {
@@ -73,6 +78,8 @@ impl Route {
             window: Window::default(),
             paused_until: now,
             waste: Budget::new(WASTE_BYTES.0, WASTE_BYTES.1, now),
+            taken: (0, now),
+            brisk_until: now,
         }
     }
 
@@ -143,8 +150,17 @@ impl Route {
         if is_in_vain && self.waste.solvent_at() <= now + LONGEST_DEBT {
             self.waste.spend(request.bytes, now);
         }
+        if request.is_first && !is_in_vain {
+            self.note_taken(now);
+        }
         self.withdraw(id);
         true
+    }
+
+    /// Whether the builder is brisk, and this parcel's first offer is in line for it.
+    pub fn is_coming_to(&self, id: ParcelId, now: Moment) -> bool {
+        now < self.brisk_until
+            && (self.lane.has_offered(id) || self.fresh.contains(&id) || self.main.has_offered(id))
     }
 
     /// Returns the parcels of the check that has been answered.
@@ -217,6 +233,14 @@ impl Route {
             return Moment::NEVER;
         }
         self.next_repeat_at().min(self.main.poll_timeout()).min(self.lane.poll_timeout())
+    }
+
+    fn note_taken(&mut self, now: Moment) {
+        let (count, since) = self.taken;
+        self.taken = if now - since > BRISK.1 { (1, now) } else { (count + 1, since) };
+        if self.taken.0 == BRISK.0 {
+            (self.taken, self.brisk_until) = ((0, now), now + BRISK.1);
+        }
     }
 
     /// The builder answers the lane on the main link that it has greeted.

@@ -162,7 +162,8 @@ impl Sender {
             return self.ask(id, lacking, cx.now);
         }
         self.courier.warm_up(cx.now);
-        self.courier.offer_new(id, lacking, is_lone, cx.now);
+        let is_in_herd = self.courier.offer_new(id, lacking, is_lone, cx.now);
+        self.parcels.entry(id).and_modify(|parcel| parcel.is_in_herd = is_in_herd);
         self.courier.handle_timeout(&self.parcels, cx.outbox, cx.now);
         let lacks_courier = 2 * self.courier.links() < self.builders.others.count_ones() as usize;
         if lacks_courier && self.permissions.packages_by_carrier {

@@ -112,7 +112,7 @@ impl Sender {
         if builders == 0 {
             return;
         }
-        let [direct, carried] = self.ways(id, builders, now);
+        let [direct, carried] = self.ways(id, builders & !self.in_line_at(id, builders, now), now);
         self.courier.ask(id, direct);
         let unreached = self.builders.unreached(carried, now.earlier_by(UNREACHED));
         let running = self.builders.running(now);
@@ -239,6 +239,11 @@ impl Sender {
         let carried =
             if may_be_carried { !(parcel.direct & self.courier.answering(now)) } else { 0 };
         [builders & parcel.direct & self.courier.linked(), builders & carried]
+    }
+
+    /// Those of `builders` that are working through this parcel's herd. Questions and copies would only slow them.
+    fn in_line_at(&self, id: ParcelId, builders: BuilderSet, now: Moment) -> BuilderSet {
+        if self.parcels[&id].is_in_herd { self.courier.coming_to(id, builders, now) } else { 0 }
     }
 
     fn turn_at(&self) -> Moment {
@@ -378,15 +383,20 @@ impl Sender {
         let (now, parcel) = (cx.now, &self.parcels[&id]);
         let (is_hurried, mut attempt) =
             (parcel.is_urgent && parcel.is_new, **parcel.attempt.as_ref().expect("it is due"));
-        let (wait, [direct, carried]) = (self.wait(is_hurried), self.ways(id, attempt.silent, now));
+        let silent = attempt.silent & !self.in_line_at(id, attempt.silent, now);
+        let (wait, [direct, carried]) = (self.wait(is_hurried), self.ways(id, silent, now));
         let may_be_carried = !parcel.is_package || self.permissions.packages_by_carrier;
         let expected = self.builders.running(now) & self.builders.taking(parcel.priority, now);
         // A new package goes through carriers even to a builder that answers us about others.
         let missing =
-            missing(expected, if is_hurried && may_be_carried { attempt.silent } else { carried });
+            missing(expected, if is_hurried && may_be_carried { silent } else { carried });
         self.courier.ask(id, direct);
-        if missing == 0 {
+        if missing == 0 && silent == attempt.silent {
             return self.end_attempt(id);
+        }
+        self.due.remove(&(attempt.due_at, id));
+        if missing == 0 {
+            return self.go_on_waiting(id, Attempt { due_at: now + wait, ..attempt }, now);
         }
         let is_unheard = attempt.answers_left > 0;
         if is_unheard && 2 * missing.count_ones() > expected.count_ones() {
@@ -405,7 +415,6 @@ impl Sender {
             let lag = &mut self.lags[usize::from(is_hurried)];
             *lag = (31 * *lag + wait) / 32;
         }
-        self.due.remove(&(attempt.due_at, id));
         (attempt.retries, attempt.resent) = (attempt.retries.saturating_add(1), 0);
         attempt.due_at = now + if attempt.retries > 3 { ROUND[1] } else { wait };
         // While builders that carriers do reach are slow, more copies of a payment would only slow them further.
@@ -418,8 +427,12 @@ impl Sender {
         if !(is_worth_copies && self.send_to_all(id, missing, cx)) {
             self.ask_by_carrier(id, missing & carried);
         }
+        self.go_on_waiting(id, attempt, now);
+    }
+
+    fn go_on_waiting(&mut self, id: ParcelId, attempt: Attempt, now: Moment) {
         self.due.insert((attempt.due_at, id));
-        *self.expect(id, missing, None, now) = attempt;
+        *self.expect(id, attempt.silent, None, now) = attempt;
     }
 
     /// Gives a payment to the courier if it is time to, or else has its attempt come due by then.

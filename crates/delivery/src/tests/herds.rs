@@ -45,3 +45,16 @@ fn a_batch_is_neither_empty_nor_long() {
     };
     assert_eq!([0, MAX_BATCH_TXS, MAX_BATCH_TXS + 1].map(is_read), [false, true, false]);
 }
+
+#[test]
+fn a_builder_that_is_working_through_a_herd_is_not_asked_about_the_rest_of_it() {
+    let mut network = Network::start(1, &Settings::default(), true);
+    network.builders[0].reads_every = Duration::from_millis(15);
+    let ids = Vec::from_iter((0..30_000).map(|k| network.send(k.into(), &payment(k, 1_000))));
+    network.run_ms(5_000);
+    assert!(network.builders[0].pool.len() < ids.len());
+    network.run_ms(4_000);
+    assert!(ids.iter().all(|id| network.holding(*id) == 1));
+    let CourierStats { offers, asks, .. } = network.sender.courier.stats();
+    assert!(offers == 30_000 && asks < 50, "{offers} offers, {asks} questions");
+}
