@@ -19,6 +19,8 @@ use crate::parcel::Parcels;
 /// The first offers that a link may have unanswered, and how many more for lone rescues. With the largest offer on top, they fit its line at the builder.
 const LANE_BYTES: u64 = 3_400 << 10;
 const LONE_BYTES: u64 = 128 << 10;
+/// A full lane takes more of a herd only when it has this much room, or its batches would get ever smaller.
+const REFILL_BYTES: u64 = 128 << 10;
 /// What the main link's repeats may have unanswered.
 const WINDOW_BYTES: u64 = 128 << 10;
 /// Without a lane, a new parcel waits this long behind repeats before another link is dialled. It can be short,
@@ -181,7 +183,9 @@ impl Route {
         if !self.main.is_up() {
             return;
         }
-        while self.has_room_for_new_parcel(now)
+        let may_refill = self.lane.bytes + REFILL_BYTES <= LANE_BYTES || !self.lone.is_empty();
+        while may_refill
+            && self.has_room_for_new_parcel(now)
             && let Some(id) = self.lone.pop_first().or(self.fresh.first().copied())
         {
             self.fresh.remove(&id);
