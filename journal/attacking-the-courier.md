@@ -7,7 +7,7 @@ knowledge. A rescue over 0.5 s counted as a finding.
 "Real" below means one builder and one wallet's node on loopback, on a busy machine, attacked by a throwaway script,
 two rescues a run. The time is until the builder's receipt, since gossip was not attacked. What is kept of each attack
 is a test, which was seen to fail with its fix taken out unless it is marked †. "Simulated" is the p99 of a new wallet
-under 15,000 links, from `FERRO_SIEGE=full cargo test -p ferro-relay siege -- --nocapture` ([raw](../results/siege.txt)).
+under 15,000 links, from `FERRO_SIEGE=full cargo test -p ferro-relay siege -- --nocapture` (raw: `070efa2:results/siege.txt`).
 
 ## What worked
 

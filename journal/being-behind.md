@@ -7,7 +7,7 @@ they answered by downloading everything two to four times. **The collapse is gon
 
 All figures are real, from `ferro bench --hostile` on 32 cores. The steps below are one run each, built with 16 codegen units and temporary
 probes. The host's speed changed between runs, and other work on the node landed between them, so only large differences mean anything.
-The counts of second copies are far steadier than the times. [Summaries of all runs](../results/hostile/being-behind.txt) are kept.
+The counts of second copies are far steadier than the times. Summaries of all runs (`070efa2:results/hostile/being-behind.txt`) are kept.
 
 | Step | Host's wait for cores, s | Worst p99: courier | gossip | `sendrawtransaction` | Ordinary late | Most second copies a second at an attacked builder |
 |---|--:|--:|--:|--:|--:|--:|
@@ -19,7 +19,7 @@ The counts of second copies are far steadier than the times. [Summaries of all r
 | And offers left unread, few pages, and second copies that shrink the quota | 37 | 1.30 | 2.5 | 3.3 | 26 of 811 | **1,500** |
 | And the last three changes below, on an overloaded host | 307 | 6.6 | 5.2 | never | 279 of 1,066 | 1,500 |
 
-The release build of 263f2c2, three runs in a row ([raw](../results/hostile/263f2c2.txt)). No rescue was late, and all three failed the gate on ordinary transactions.
+The release build of 263f2c2, three runs in a row (raw: `070efa2:results/hostile/263f2c2.txt`). No rescue was late, and all three failed the gate on ordinary transactions.
 
 | Host's wait for cores, s | Worst p99: courier | gossip | `sendrawtransaction` | Ordinary late | Longest turn, ms | Switch, s |
 |--:|--:|--:|--:|--:|--:|--:|

@@ -12,7 +12,7 @@ We had been [touching 32 transactions at a time](block-connection.md#what-it-cos
 other but not with the work, and did nothing for the tables.
 
 All figures are real, from a shared virtual machine with a load of 20 to 85 on 32 cores. Rivals ran at the same
-time, so compare only within a table. Raw output is in [`results/block-cost`](../results/block-cost).
+time, so compare only within a table. Raw output is in `070efa2:results/block-cost`.
 
 ## What we changed
 

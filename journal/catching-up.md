@@ -5,10 +5,10 @@
 
 | Three runs of each, on 32 cores | Worst p99: courier | gossip | `sendrawtransaction` | Ordinary late | Switch, s | Builders' pools, % |
 |---|--:|--:|--:|--:|--:|--:|
-| [263f2c2](../results/hostile/263f2c2.txt), before | 0.49, 1.60, 0.94 | 1.16, 1.90, 1.18 | 3.16, 3.68, 3.62 | 8, 14, 27 | 3.4 to 3.9 | 92 to 96 |
-| [2acd2a4](../results/hostile/2acd2a4.txt), with the changes below | 4.74, 1.59, 1.96 | 2.69, 2.58, 1.47 | 7.76, 4.84, 2.78 | 78, 31, 13 | 4.6 to 6.0 | 97 to 98 |
-| [44a5c3c](../results/hostile/44a5c3c.txt), with later work on couriers and serving | 0.52, 0.82, 0.60 | 1.82, 1.87, 1.55 | 3.20, 3.34, 2.79 | 14, 1, 21 | 3.6 to 4.8 | 97 to 98 |
-| [89ff140](../results/hostile/89ff140.txt), the same without block requests sized by bytes | 0.59, 0.84, 0.45 | 1.33, 2.38, 0.86 | 2.25, 3.55, 1.82 | 10, 9, **0** | 3.1 to 4.2 | 97 to 98 |
+| 263f2c2 (`070efa2:results/hostile/263f2c2.txt`), before | 0.49, 1.60, 0.94 | 1.16, 1.90, 1.18 | 3.16, 3.68, 3.62 | 8, 14, 27 | 3.4 to 3.9 | 92 to 96 |
+| 2acd2a4 (`070efa2:results/hostile/2acd2a4.txt`), with the changes below | 4.74, 1.59, 1.96 | 2.69, 2.58, 1.47 | 7.76, 4.84, 2.78 | 78, 31, 13 | 4.6 to 6.0 | 97 to 98 |
+| 44a5c3c (`070efa2:results/hostile/44a5c3c.txt`), with later work on couriers and serving | 0.52, 0.82, 0.60 | 1.82, 1.87, 1.55 | 3.20, 3.34, 2.79 | 14, 1, 21 | 3.6 to 4.8 | 97 to 98 |
+| 89ff140 (`070efa2:results/hostile/89ff140.txt`), the same without block requests sized by bytes | 0.59, 0.84, 0.45 | 1.33, 2.38, 0.86 | 2.25, 3.55, 1.82 | 10, 9, **0** | 3.1 to 4.2 | 97 to 98 |
 
 Only the last two rows alternated on one machine. Their ranges overlap, except for a relay's mean memory (311 to 358 MiB, against 279 to 290) and the
 wait for the host's cores (49 to 78 s, against 9 to 20). We do not know whether the build caused that wait.

@@ -11,7 +11,7 @@ submission also goes to the thread that saves. We counted, in a real network of 
 | A builder | 95, 286 | 43, 408 | |
 
 A sleep and its wake-up cost about 28 µs here. `perf trace -s` showed no system call to spare: a call is one read, one write, and the wake-ups.
-Payments already share a turn and a sync. [The raw output](../results/cost-per-transaction/cheaper-calls.txt) has the commands of the comparisons.
+Payments already share a turn and a sync. The raw output (`070efa2:results/cost-per-transaction/cheaper-calls.txt`) has the commands of the comparisons.
 
 ## What we tried
 

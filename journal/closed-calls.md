@@ -1,6 +1,6 @@
 # Calls that were closed before their answer
 
-**The problem.** In [one run](../results/closing/406b07f/calm-48-on-8-cores.txt) of 48 nodes on 8 cores, 13 calls failed with "connection closed before
+**The problem.** In one run (`070efa2:results/closing/406b07f/calm-48-on-8-cores.txt`) of 48 nodes on 8 cores, 13 calls failed with "connection closed before
 message completed". e160449 had none. Since then, a new connection gets 2 s to send a request's head.
 
 We suspected the accept queue, which closes connections unread. It does so only while 1,024 strangers are connected, and that run had no attacker.

@@ -34,7 +34,7 @@ for a whole input, so a message may not expand beyond the limit for plain ones.
 | Simulated: `ferro sim peak --nodes 48 --builders 8 --seconds 6 --tx-per-s 3000` | 1.27 | 1.14 (1.33) |
 | Real: `ferro bench --nodes 20 --builders 4 --blocks 2 --block-interval 40 --seed 11`, against e160449 | 1.22 (1.32) | 1.10 (1.20) |
 
-Each is one run ([the real one](../results/cost-per-transaction/bench-20.txt)). The worst relay is the one with the most links,
+Each is one run (the real one: `070efa2:results/cost-per-transaction/bench-20.txt`). The worst relay is the one with the most links,
 and in a network of 48 it may still be just over 1.3. Wallets that set a lock time lose four of the bytes saved.
 Encoding and expanding are each about 0.8% of a relay's profile, and part of that was copying before.
 

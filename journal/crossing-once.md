@@ -5,7 +5,7 @@
 After a minute's partition at peak, the last package took 8.6 to 12.4 s to reach the builders, which breaks promise 3. A rescue that had
 confirmed on its own side took as long as any payment. [Healing](healing.md) had made the sweeps quicker. This time we printed, four times a
 second, each node's bytes, queues and sources. Everything here is **simulated**, on links of 100 Mbit/s with the world's delays
-([raw output](../results/reorganizations/heals.txt)).
+(raw output: `070efa2:results/reorganizations/heals.txt`).
 
     ferro sim splits --nodes 12 --builders 3 --tx-per-s 3000 --seconds 80 --seed S
     ferro sim uneven-splits ...          # one side is a block short
@@ -78,5 +78,5 @@ For a rescue, a dial and a handshake across the world take 2.5 round trips, whic
 full, p99 is 0.73, 0.97 and 1.18 s in seeds 4, 6 and 7. Starting a dial afresh every 100 ms, and not 400, gave 0.63, 0.77 and 0.83 s. We did not
 keep that: 12,000 couriers would send a dead builder 120,000 packets a second.
 
-On real nodes we ran only one check, [`ferro faults`](../results/reorganizations/faults-31.txt) with `--nodes 10 --builders 3 --seed 31` and the kinds
+On real nodes we ran only one check, `ferro faults` (`070efa2:results/reorganizations/faults-31.txt`) with `--nodes 10 --builders 3 --seed 31` and the kinds
 `partition`, `one-way-partition`, `isolation` and `kill-in-reorg`. No package was late. It failed `rescues/outrun`, which is a known failure.

@@ -5,7 +5,7 @@
 Two goals wait on blocks. Under `ferro bench --hostile` the machine runs out of cores while six blocks are rushed and undone. And with
 over 50 relays on 8 cores, the slowest rescues are those that meet a block. [Earlier work](block-cost.md) had measured one block at
 a few relays. This time we profiled whole machines (`perf record -a`), kernel included. All figures are real, from one virtual
-machine of 32 cores on which other work ran at a lower priority. Raw output is in [`results/crowded-blocks`](../results/crowded-blocks).
+machine of 32 cores on which other work ran at a lower priority. Raw output is in `070efa2:results/crowded-blocks`.
 
 ## Where the time went
 

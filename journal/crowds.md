@@ -19,7 +19,7 @@ and keeps it within the link. Older nodes take a rank for a high feerate, so the
 peer's turns. **Express offers are paid for**, at an eighth of their bytes, which brings them inside the bound on free relay.
 
 Times are virtual, between real pools with 30 ms of delay and no limit on bandwidth. "Never" is over 30 s. The first four tests are unchanged.
-The output is in [`results/crowds/`](../results/crowds).
+The output is in `070efa2:results/crowds`.
 
     cargo test -p ferro-relay --lib jamming -- --show-output
 
@@ -37,7 +37,7 @@ The output is in [`results/crowds/`](../results/crowds).
 
 The last two rows are worse. A third of the rate no longer goes to each link in turn.
 
-On real processes, the shared scripts `flight_jam.py` (three ways), `push_clog.py` and `split_flush.py` were withstood ([output](../results/crowds/attacks.txt)).
+On real processes, the shared scripts `flight_jam.py` (three ways), `push_clog.py` and `split_flush.py` were withstood (output: `070efa2:results/crowds/attacks.txt`).
 
 ## What cannot be cured
 

@@ -4,7 +4,7 @@
 
 When six ample blocks were undone, a relay refused hundreds of packages that the workload calls eligible, took 1.3 GiB, and was
 over its cap for half a minute. A template took over a second. All figures here are from real processes, built with the `quick`
-profile, on 32 cores with a load of 25 to 60. Raw output is in [`results/reorganizations`](../results/reorganizations).
+profile, on 32 cores with a load of 25 to 60. Raw output is in `070efa2:results/reorganizations`.
 
     ferro bench --nodes 5 --builders 3 --burst-rate 0 --blocks 7 --reorg scheduled          # once each
 

@@ -5,7 +5,7 @@ We suspected a new link's handshake, standing behind the flood's. **The handshak
 
 [`tools/starved-builder`](../tools/starved-builder) reproduces it with real processes. A builder shares a core with six busy loops, in a network that carries
 3,000 transactions a second. One wallet's node keeps its links, and another has them cut every 5 s. The time is until the builder's receipt, since gossip is not jammed.
-The builds are `quick` ones, and the host was itself overloaded, so only large differences mean anything. [All runs](../results/dialling-again.txt) are kept.
+The builds are `quick` ones, and the host was itself overloaded, so only large differences mean anything. All runs (`070efa2:results/dialling-again.txt`) are kept.
 
     tools/starved-builder FERRO --busy 6 --rate 3000 --attack courier-memory --attack door-signatures --attack identities --attack empty-records
     tools/starved-builder FERRO --busy 6 --rate 3000 --handshakes 3000

@@ -35,7 +35,7 @@ It is written as an offer that older nodes ignore. The simulator's hostile links
 Changes to discovery drew other graphs for the last rows, with longer paths. The aim of 4 s is missed where the path alone takes 3.5 s.
 A relay's simulated CPU in this scenario rose from 25 to 33 µs a transaction, since batches are smaller. `peak` at 24 nodes did not change at all.
 In `withhold` at 200 nodes, downloads of each body rose from 1.02 to 1.06.
-The output is in [`results/crowds/`](../results/crowds).
+The output is in `070efa2:results/crowds`.
 
 `one-honest-relay` leaves the couriers and the links between builders alone. With `--nodes 200 --courier off --seed 7` its rescue p99 fell from 2.20 to 1.40 s, and its
 slowest payment from 2.42 to 2.04 s. With `--nodes 12000 --courier on --seed 1` nothing was late, and the median payment took 1.7 s. The slowest took 8.5 s, which is the time

@@ -31,7 +31,7 @@ A package must outbid the backlog and the arrivals. Neither is measured in a rel
 It is a simulated market of one pool, with 48 shapes of demand, bids and sizes, 4 runs of 200 blocks each, and one
 estimate at a random moment before each block. Each cell is the percentage in time and the median overpayment, over
 all shapes. The last column counts shapes in which some target misses the goal. The raw output is
-[results/estimates.txt](../results/estimates.txt).
+`070efa2:results/estimates.txt`.
 
 | Conservative | 1 block | 3 | 12 | Shapes too late, too dear |
 |---|---|---|---|---|

@@ -40,7 +40,7 @@ did both: a block is proof of what space costs, and an empty one brings the floo
 the size limit, so that a builder's gift to itself in the last 5% moves nothing.
 
 Real processes agree. Six nodes got a third more than blocks hold, for 240 blocks of 100,000 vbytes, one a second, on a
-busy machine. These are one relay's figures in the second half, from one run each ([raw](../results/prices.txt)):
+busy machine. These are one relay's figures in the second half, from one run each (raw: `070efa2:results/prices.txt`):
 
     LOAD_FERRO=old/ferro tools/overload FERRO DIR 240 1 100000
 

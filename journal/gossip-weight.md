@@ -2,7 +2,7 @@
 
 *Since replaced by [slow gossip](slow-gossip.md).*
 
-Two aims were missed here. **Gossip is not smaller, and it is still slower than at e160449.** The output is in [`results/putting-off.txt`](../results/putting-off.txt).
+Two aims were missed here. **Gossip is not smaller, and it is still slower than at e160449.** The output is in `070efa2:results/putting-off.txt`.
 
 ## Throughput
 

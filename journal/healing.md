@@ -101,7 +101,7 @@ nothing, so the gain below is somewhat more than a real network would see.
 
     ferro sim splits --nodes 12 --builders 3 --tx-per-s R --seconds 80 --seed S
 
-Seconds from the heal, to within 0.25 ([raw output](../results/tip-change/splits.txt)):
+Seconds from the heal, to within 0.25 (raw output: `070efa2:results/tip-change/splits.txt`):
 
 | Rate, seed | Pooled and sent by courier, p99: before | After | The slowest of all: before | After |
 |---|--:|--:|--:|--:|

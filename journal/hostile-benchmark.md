@@ -29,7 +29,7 @@ in by courier, because what goes in by RPC is saved and would come back whenever
 
 ## Does each port hurt as its script did?
 
-Each alone against the old node, on a busy machine ([raw output](../results/hostile/each-alone.txt)):
+Each alone against the old node, on a busy machine (raw output: `070efa2:results/hostile/each-alone.txt`):
 
     ferro bench --hostile --nodes 10 --builders 4 --rate 100 --seconds 30 --only KIND
 
@@ -73,5 +73,5 @@ the ordinary traffic had not reached the builders when the costs were read. We h
 One ladder in 240 without a courier lost to a pin that only the builders held, as 2 in 80 had in a trial. Our guess is that a block made it climb to a rung
 with a better feerate and a smaller fee than the pin. Neither replaces the other, so its node would never hear of the pin.
 
-A [later trial](../results/hostile/58acfa1-trial.txt), on a somewhat busy host, lost 4 such ladders in 80. It also showed when the ordinary transactions are late:
+A later trial (`070efa2:results/hostile/58acfa1-trial.txt`), on a somewhat busy host, lost 4 such ladders in 80. It also showed when the ordinary transactions are late:
 a few at the first full block, and most while the six rushed blocks spread, before they are undone. No rescue is timed in that stretch yet.

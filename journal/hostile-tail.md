@@ -4,7 +4,7 @@ Before the first full block, `ferro bench --hostile` is within the goals or near
 transactions take over 10 s. **We found where the time goes, and did not cure it.** [A later entry](being-behind.md) goes on from here.
 
 We made four full runs of real nodes on 32 cores, with temporary probes: each builder's time for every slow package, the nodes' metrics four times a
-second, and the wall and CPU time of every long job. The probes add load, and the host was not equally quiet. [Their summaries](../results/hostile/tail.txt) are kept.
+second, and the wall and CPU time of every long job. The probes add load, and the host was not equally quiet. Their summaries (`070efa2:results/hostile/tail.txt`) are kept.
 
 ## What we saw
 

@@ -24,7 +24,7 @@ While blocks come, a courier never pings. Old and new nodes still answer each ot
 Our first version forgot the summaries. After a partition a builder would have queued 1.7 MB for each of the hundreds of subscribers that were cut off.
 So a link that takes summaries is still pinged after 30 s.
 
-| ms of CPU a second, real ([raw](../results/cost-per-transaction/idle-couriers.txt)) | 400 links | 12,000 | |
+| ms of CPU a second, real (raw: `070efa2:results/cost-per-transaction/idle-couriers.txt`) | 400 links | 12,000 | |
 |---|--:|--:|--:|
 | edc33df | 147.7 | 183.0 | +24% |
 | The same, seats swapped | 149.5 | 199.7 | +34% |

@@ -11,7 +11,7 @@ and to 0.029 and 0.046.
 
     cargo run --release --manifest-path benchmarks/kaspa/Cargo.toml
 
-Real CPU time at 49aa3b9, in three runs on a machine with a load average of 24 to 55 ([raw](../results/pool/kaspa.txt)). Each cell is the range of the runs' medians.
+Real CPU time at 49aa3b9, in three runs on a machine with a load average of 24 to 55 (raw: `070efa2:results/pool/kaspa.txt`). Each cell is the range of the runs' medians.
 
 | | ferro | Kaspa | Ratio |
 |---|--:|--:|--:|

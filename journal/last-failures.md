@@ -1,7 +1,7 @@
 # The failures that the last check left
 
 [Superseding](superseding.md) has an entry of its own. All runs here were of real processes on a busy machine, and
-[`results/faults/after`](../results/faults/after) has their judgements.
+`070efa2:results/faults/after` has their judgements.
 
 ## `climbs`: the judge lacked the evidence, and the node had a gap
 

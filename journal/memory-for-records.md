@@ -1,6 +1,6 @@
 # What grows in an hour of overload
 
-All figures are from real processes on a busy machine ([raw](../results/record-memory.txt)).
+All figures are from real processes on a busy machine (raw: `070efa2:results/record-memory.txt`).
 
 ## The unexplained growth was the load
 
@@ -52,6 +52,6 @@ it, so by that cruder measure the goal of 250 is met only after a restart.
 
 ## The hour again
 
-`tools/overload` at 34bda57, once ([raw](../results/overload.txt)). In the second half the five relays' memory changed by −1, 2, 7, 10 and 27%. The two whose
+`tools/overload` at 34bda57, once (raw: `070efa2:results/overload.txt`). In the second half the five relays' memory changed by −1, 2, 7, 10 and 27%. The two whose
 records fell stayed level, and the one that grew most went from 361,000 records to 1,525,000. That is about 110 B for each, so the goal of 2% is
 met only where a relay's own wallets are steady. The saved files stayed within 1.3 times their records, and shrank with them.

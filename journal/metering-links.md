@@ -56,7 +56,7 @@ The tick over all links, flushing, and serving blocks from memory now work in sl
 
 ## Measured
 
-Real nodes on a busy machine, one run each; [raw output](../results/link-floods.txt). The attacker has
+Real nodes on a busy machine, one run each; raw output (`070efa2:results/link-floods.txt`). The attacker has
 15,000 links or as many as it can reopen, up to 100 MB/s, and the wallets' own address.
 
     ferro net up --dir net --nodes 3 --builders 1 --block-interval 0 &

@@ -67,7 +67,7 @@ requests queued, up to the 40,960 at which a link is paused. It was the sinks th
 rescues waited with the rest. And credit for an offer lapses, which left the queue to the allowance of 4 MiB/s. Now a turn serves up to
 seven more slices of what was offered. What comes from an allowance still gets one.
 
-Real, release builds, one run each, side by side on a busy machine ([output](../results/throughput-regression.txt)):
+Real, release builds, one run each, side by side on a busy machine (output: `070efa2:results/throughput-regression.txt`):
 
 | `ferro throughput` | Program | Passed on, a second | Missing at the end | Dearest fifth within 2 s | Rescues p99 | Pauses | Duplicates |
 |---|---|---|---|---|---|---|---|

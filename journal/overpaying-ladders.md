@@ -32,7 +32,7 @@ but beat the going price, so it was shown to the builders. The price rose, and n
 first. Only rungs above the ladder's least had set an alarm for a rising price. Now any rung that relies on the price does (eba48b7).
 The slow pass over all ladders would have hidden this within seconds, and the model turns that pass off in most histories.
 
-Both faults of the node have an example test. After them, at eba48b7, the command above reported [nothing](../results/known-failures/model.txt). By 33d1d67 it had found [another bug](bugs/ladder-shows-no-rung.md).
+Both faults of the node have an example test. After them, at eba48b7, the command above reported nothing (`070efa2:results/known-failures/model.txt`). By 33d1d67 it had found [another bug](bugs/ladder-shows-no-rung.md).
 
 ## A sixth, from the model of copies
 

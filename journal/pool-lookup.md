@@ -21,7 +21,7 @@ double, and [doubled once more](long-runs.md) in a pool that stayed full, probab
 
 Real processes on a busy machine, in one network: six relays without wallets, two of each build, at 3,000 tx/s with a block every
 20 s. The builds had frame pointers and no link-time optimization. The table counts the samples of
-`perf record -F 4000 -g` in 35 s whose stack has any of these tables, prefetching included ([raw](../results/pool/lookup.txt)).
+`perf record -F 4000 -g` in 35 s whose stack has any of these tables, prefetching included (raw: `070efa2:results/pool/lookup.txt`).
 
 | | Samples in two relays | MiB with a full pool |
 |---|--:|--:|

@@ -66,7 +66,7 @@ This part was written with the pool's code in view, so agreement proves less tha
 
 With the old traffic a barred coin was spent once in 400 histories, and all passed. Now most of a relay's blocks ignore its pool,
 and what was dropped is offered again. That gives about 4,000 drops and 5,000 such spends. `tools/break-rules/run Junk` breaks the rule in 11
-ways, and [each is caught](../results/pool/broken-junk-rules.md).
+ways, and each is caught (`070efa2:results/pool/broken-junk-rules.md`).
 
 | Bug in the pool | Effect | Fix |
 |---|---|---|
@@ -75,7 +75,7 @@ ways, and [each is caught](../results/pool/broken-junk-rules.md).
 | The same, if it had two parents in that cluster, which was then counted twice. | The same. History 2,942 found it, once the model was stricter. | Each cluster counts once. |
 
 The model had let a package wait for a block if nothing kept it out at the moment it was displaced. It no longer does, and the old code then fails
-within the usual 400 histories. [The run at `FERRO_EFFORT=10`](../results/pool/model.txt) is of the mended code.
+within the usual 400 histories. The run at `FERRO_EFFORT=10` (`070efa2:results/pool/model.txt`) is of the mended code.
 
 ## Breaking each rule
 

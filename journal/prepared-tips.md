@@ -43,7 +43,7 @@ index side by side takes 5.5.
 ## What it gave
 
 Real processes, on a shared machine with a load of 50 to 100 on 32 cores, so wall times are rough. Raw output is in
-[`results/tip-change`](../results/tip-change).
+`070efa2:results/tip-change`.
 
     tools/block-cost target/release/ferro --blocks 2          # both programs at once
 

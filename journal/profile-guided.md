@@ -9,7 +9,7 @@ branches are taken changes all of them, so that a turn touches fewer lines of co
 ## What it gave
 
 Real processes, side by side in one network, on a shared machine with a load of 20 to 100. The figures are µs of the whole process for each
-transaction. **Compare only within a row.** [The raw output](../results/cost-per-transaction/profile-guided.txt) has each command, which is like this:
+transaction. **Compare only within a row.** The raw output (`070efa2:results/cost-per-transaction/profile-guided.txt`) has each command, which is like this:
 
     tools/compare-nodes --seconds 25 --seed 39 --net "--nodes 22 --builders 6 --block-interval 20 --block-vbytes 20000000" WITHOUT WITH
 

@@ -8,7 +8,7 @@
 questions had an allowance, and what it did not cover was dropped. So 1,500 orphans a second that outbid the rescue used it up. The kind of bug: **a link
 had a second cost, which no rank knew of and no queue stood behind.**
 
-Times are virtual, between real pools with 30 ms of delay. *Never* is over 30 s. All output is in [`results/putting-off.txt`](../results/putting-off.txt).
+Times are virtual, between real pools with 30 ms of delay. *Never* is over 30 s. All output is in `070efa2:results/putting-off.txt`.
 
     cargo test -p ferro-relay --lib gossip -- --show-output
 

@@ -18,7 +18,7 @@ closed at 1,000 a second. Each attack is the answer to some ranking:
 | Volley, Paced | a forgery just smaller than a rescue: all at once, or just faster than they are verified |
 
 **Nine rankings** are in 142be3a, where `cargo test -p ferro-relay rankings -- --ignored --nocapture`
-prints them ([raw](../results/rankings.txt)). All are simulated, and pause wasteful links in the same way.
+prints them (raw: `070efa2:results/rankings.txt`). All are simulated, and pause wasteful links in the same way.
 The figures are the p99 wait in seconds of a new wallet with two signatures. The last two columns are the
 worst attack on a rescue with 21, from a link that has delivered one payment and from one that has not.
 

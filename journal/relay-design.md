@@ -23,7 +23,7 @@ All of these run at commit 931f933, and were removed by the commit after it.
     tools/compare-relays real|sim honest|withhold SEED SETTINGS...
 
 The courier is off, and traffic is 3,000 tx/s with bursts. "Withhold" adds a fifth of hostile relays
-of four kinds. Every line is in [`results/relay-designs.jsonl`](../results/relay-designs.jsonl). No
+of four kinds. Every line is in `070efa2:results/relay-designs.jsonl`. No
 package was late in any run.
 
 ## Real: 32 processes with world latency

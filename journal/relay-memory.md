@@ -37,7 +37,7 @@ just after the block. The first is from a network of five nodes. The raw samples
 
 The store's cache shrank with other work on blocks.
 
-| Peak MiB of eight relays ([raw](../results/pool/memory.txt)) | Least | Mean | Most |
+| Peak MiB of eight relays (raw: `070efa2:results/pool/memory.txt`) | Least | Mean | Most |
 |---|--:|--:|--:|
 | e160449 | 389 | 408 | 435 |
 | Now, two runs | 311, 312 | **343, 343** | **400, 408** |

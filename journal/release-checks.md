@@ -4,7 +4,7 @@ Tests and fuzzers ran with overflow checks, and operators ran without. So a fee 
 crash in a test and a silent wrong answer in production. And a backtrace from production had no line numbers.
 We decided beforehand to turn each on if it cost under 2%.
 
-Three release builds of one commit were compared ([output and commands](../results/release-checks.txt)). The machine has no
+Three release builds of one commit were compared (output and commands: `070efa2:results/release-checks.txt`). The machine has no
 hardware counters, so instructions were counted by cachegrind, on the simulator, which runs the production node. CPU time is from
 real nodes inside one network at 3,500 transactions a second, with each build taking each seat.
 

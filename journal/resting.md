@@ -8,7 +8,7 @@ Gossip was 19%, admission 18% and the links 14%.
 
 Every comparison below is of real processes inside one network, on a shared machine with a load of 30 to 50. The figures
 are µs of the whole process for each transaction, as means over all seats. **Compare only within a row.** Quick builds cost
-more than release builds. [The raw output](../results/cost-per-transaction) has each command, which is mostly:
+more than release builds. The raw output (`070efa2:results/cost-per-transaction`) has each command, which is mostly:
 
     tools/compare-nodes --seconds 20 --net "--nodes 20 --builders 4 --block-interval 0" BEFORE AFTER
 

@@ -17,7 +17,7 @@ then fails, fix the node or name the failure.
 A transport test, that a courier does not wait for a round of gossip, had gone with its queue. It is back, and passes.
 
 Twenty of the 119 entries of `tools/break-rules` had stopped matching the source, three of them during the review. Mended,
-[118 are caught](../results/broken-rules.md). The model missed "a ladder ignores its parent's other children" in 500,000 steps, where an
+118 are caught (`070efa2:results/broken-rules.md`). The model missed "a ladder ignores its parent's other children" in 500,000 steps, where an
 earlier mix of actions had found it in 120,000.
 
 ## Left as they are
@@ -35,7 +35,7 @@ earlier mix of actions had found it in 120,000.
 
 `climbs` asked a ladder to climb for every block that its node connected after a look. But a block that was made before a rung was shown
 cannot have passed that rung over. It now counts from the earlier rung, if some node showed the block before the `climbed` event was heard.
-With no such proof the old rule holds. [Both judgements](../results/faults/first-pass) of the record that showed this are kept.
+With no such proof the old rule holds. Both judgements (`070efa2:results/faults/first-pass`) of the record that showed this are kept.
 
 Two later runs failed `climbs` with blocks that had been *ordered* before the climb, and shown after it. An order is no proof that the block
 existed, so we left them failing. Recording when each node first has a header would settle it.
@@ -73,7 +73,7 @@ package: if it went by courier, every builder that would take it must have it.
 
 The short fault run of `cargo test` had failed once on a crowded machine, and its findings were lost. We ran the commands of both such tests 100 times, 20 at a time on six busy cores, and two runs failed `thrift`. In the one that we read, a ladder was saved two blocks
 before its deadline, so it had to start on top. A damaged file then cost its node the only copy of its branch, and the tip fell by one. `rungs` demanded that the ladder stay up, and `thrift` that it be at the
-bottom, so no node could pass. `thrift` now goes by the highest tip that this node showed between the call and the look. That changes nothing unless a tip has fallen. [Both records pass now](../results/faults/crowded). We cannot know that the lost failure was of this kind.
+bottom, so no node could pass. `thrift` now goes by the highest tip that this node showed between the call and the look. That changes nothing unless a tip has fallen. Both records pass now (`070efa2:results/faults/crowded`). We cannot know that the lost failure was of this kind.
 
 ### Changed, and as strict
 

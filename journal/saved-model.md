@@ -43,7 +43,7 @@ Decisions that mattered:
 ## On the old code
 
 Commit b5d0b91 is e160449 with the model and nothing else. Of 32,961 histories (2,000,258 steps), 22,274 broke a promise
-([the tally](../results/saved-model/before.txt)).
+(the tally: `070efa2:results/saved-model/before.txt`).
 
     git checkout b5d0b91
     FERRO_STEPS=2000000 FERRO_THREADS=4 cargo test -p ferro-node --test it one_node -- --ignored --nocapture
@@ -103,7 +103,7 @@ and the model said so after 60,000 steps. `cargo test` runs 40,000, so the mista
 
 ## The long runs
 
-[The tallies](../results/saved-model/after.txt) are of simulated time on a busy machine, and [the commands](../docs/testing.md) are the usual ones.
+The tallies (`070efa2:results/saved-model/after.txt`) are of simulated time on a busy machine, and [the commands](../docs/testing.md) are the usual ones.
 
 | Commit | Test | Steps | Histories that broke a promise |
 |---|---|--:|---|
@@ -133,7 +133,7 @@ change. We added one action, which gave every seed a new history, and three faul
 and run other seeds (`FERRO_FIRST_SEED`) and not only these.
 
 To see that the model still has teeth, [`tools/break-rules/run Saved`](../tools/break-rules/run) breaks 30 rules in turn
-([the table](../results/saved-model/breaks.md)). It caught 29, and 25 of those within 7,000 steps. It missed a ladder that sleeps through a falling
+(the table: `070efa2:results/saved-model/breaks.md`). It caught 29, and 25 of those within 7,000 steps. It missed a ladder that sleeps through a falling
 price, because prices fell only with blocks. That is the action that we added, and it now catches that one too.
 
 ## Where the model was wrong

@@ -18,7 +18,7 @@ Each could have had a mechanism of its own, on top of two that already existed t
 
     cargo bench -p ferro-store --bench rivals      # at d027868; removed in c8f426a
 
-200,000 records of about 650 bytes, on real files and a busy machine, three runs ([raw](../results/saved-store.txt)). The
+200,000 records of about 650 bytes, on real files and a busy machine, three runs (raw: `070efa2:results/saved-store.txt`). The
 libraries were called directly. The log's commits include handing the write to its thread and back, which a node would add
 to the others too.
 

@@ -10,7 +10,7 @@ each link, which now carries little. Refusing sooner what will be evicted anyway
 
 ## Where it goes
 
-We had expected waste in the pool: fetching what is then refused, evicting, and restoring. A profile of real relays ([raw](../results/pool/scarce.txt)) has little of it.
+We had expected waste in the pool: fetching what is then refused, evicting, and restoring. A profile of real relays (raw: `070efa2:results/pool/scarce.txt`) has little of it.
 
 | Share of a relay's CPU | % |
 |---|--:|

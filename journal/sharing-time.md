@@ -5,7 +5,7 @@
 [The last attempt](catching-up.md) left `ferro bench --hostile` failing its gate in two runs of three, with a longest turn of 29 to 60 ms whose cause was unknown.
 This time we traced first. All figures are real.
 
-**The gate now passes in three runs of three, and two of them meet all three goals for rescues.** These are of the release build of b9577cf ([reports](../results/hostile/b9577cf.txt)),
+**The gate now passes in three runs of three, and two of them meet all three goals for rescues.** These are of the release build of b9577cf (reports: `070efa2:results/hostile/b9577cf.txt`),
 which also has that day's other work on gossip and on the cost of blocks.
 
 | Run | Worst p99: courier (goal 0.5) | gossip (2) | `sendrawtransaction` (2) | Ordinary late | Longest turn, ms (10) | Switch, s |
@@ -46,7 +46,7 @@ The cores are all busy at the first block, and from the six rushed blocks until 
 - **A relay's block jobs run at `job_niceness = 10`.** A builder's do not, since its template waits for its tip.
 
 The announcer's tick was cut into slices, and ranks were made to follow feerates, in other work at the same time. The steps below are one run each, with probes, on a machine that was also compiling.
-The first build passed here too, so only the slowest ordinary transaction says much about the gate. [The reports](../results/hostile/sharing-time.txt) are kept.
+The first build passed here too, so only the slowest ordinary transaction says much about the gate. The reports (`070efa2:results/hostile/sharing-time.txt`) are kept.
 
 | Step | Host's wait for cores, s | Worst p99: courier | gossip | `sendrawtransaction` | Slowest ordinary, s | Longest turn, ms | Switch, s |
 |---|--:|--:|--:|--:|--:|--:|--:|

@@ -62,7 +62,7 @@ ladder's parent a stranger's child and take it away again. That break is now cau
 
 ## The long runs
 
-The new actions gave every seed a new history ([the tallies](../results/saved-model/after.txt)). Ten million steps from seed 100,000 found one fault, three times.
+The new actions gave every seed a new history (the tallies: `070efa2:results/saved-model/after.txt`). Ten million steps from seed 100,000 found one fault, three times.
 After a reorganization a relay saves below the going price for some blocks, and a ladder that was acceptable only so got no look when that ended. Fixed, those
 seeds ran clean. Ten million more, from seed 0, left five reports.
 

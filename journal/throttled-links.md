@@ -4,7 +4,7 @@
 
 A separate check attacked the newer defences of gossip, with the source in hand. No arithmetic crash was found, by reading or
 by [fuzzing](runs/fuzzing.md#results). One way to exhaust memory was, and six ways to keep a payment from crossing an honest link.
-The output is in [`results/throttled-links.txt`](../results/throttled-links.txt).
+The output is in `070efa2:results/throttled-links.txt`.
 
 ## The kind of bug
 

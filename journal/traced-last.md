@@ -2,7 +2,7 @@
 
 ## Undelivered transactions at 12,000 nodes were on islands
 
-Three of five [simulated runs](../results/closing/406b07f/one-honest-peer.txt) of `one-honest-relay --courier off` left 1 to 12 transactions undelivered. That scenario does not repair its graph.
+Three of five simulated runs (`070efa2:results/closing/406b07f/one-honest-peer.txt`) of `one-honest-relay --courier off` left 1 to 12 transactions undelivered. That scenario does not repair its graph.
 We built 406b07f again with a probe that lists the nodes which no honest link joins to a builder. The graph is drawn before the traffic starts, so that takes 20 s and 1.4 GB for each seed.
 
     ferro sim one-honest-relay --nodes 12000 --seconds 14 --tx-per-s 179 --courier off --seed S
@@ -15,12 +15,12 @@ We built 406b07f again with a probe that lists the nodes which no honest link jo
 | 11, 14 | 36, 116 | 0 | | |
 
 Seed 12 was run to its end, with the same digest as before. Its four lost rescues were not traced, since the run needs 31 GB. At 1,000 nodes, five seeds of six had no island and lost nothing.
-The sixth lost nine transactions and four rescues, all from islands ([raw output](../results/known-failures/islands.txt)). So this is no bug: nothing leaves an island without a courier.
+The sixth lost nine transactions and four rescues, all from islands (raw output: `070efa2:results/known-failures/islands.txt`). So this is no bug: nothing leaves an island without a courier.
 We did not give the check an excuse.
 
 ## One `too-large-cluster` was right
 
-In [a run](../results/closing/406b07f/crowded-48-tick200.txt) whose relays were blocks behind, one of 2.1 million transactions was refused so, and the benchmark called that wrong. Its wallets spend a coin
+In a run (`070efa2:results/closing/406b07f/crowded-48-tick200.txt`) whose relays were blocks behind, one of 2.1 million transactions was refused so, and the benchmark called that wrong. Its wallets spend a coin
 as soon as a *builder* has it in a block. A relay that lacks the block must count the coin's ancestors, and two large packages in a row are over 64.
 
 That run cannot be replayed. So we fed the workload to a real pool that saw no block, while the wallets saw each payment confirm at once. In 60 seeds and 12.6 million transactions that gave
@@ -34,7 +34,7 @@ and then none was. But a real heal has few such orphans, and it gained nothing t
 
     ferro sim splits --nodes 12 --builders 3 --tx-per-s 3000 --seconds 80 --seed S
 
-| [Simulated](../results/known-failures/heals.txt) | Seed 6 | Seed 22 | Seed 7 | Seed 19 |
+| Simulated (`070efa2:results/known-failures/heals.txt`) | Seed 6 | Seed 22 | Seed 7 | Seed 19 |
 |---|--:|--:|--:|--:|
 | The slowest package, s | 6.6 | 6.3 | 8.3 | 9.4 |
 | With eight shares | 6.6 | 6.8 | 8.6 | 9.6 |

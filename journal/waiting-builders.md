@@ -17,7 +17,7 @@ and up to 8 s for half. Every pause begins the wait again.
 
 **The problem.** In the last check, [489 rescues](runs/faults.md) missed a deadline without excuse. A split in `ferro faults` orders up to four blocks in a second, and a deadline is three.
 We ran five of those seeds again with real nodes, and had the judge print how long each such rescue's path had been clear when its last block was made.
-**It was never more than 1.0 s** ([all runs](../results/known-failures/outrun.txt)). Nearly all had been cut off by one split, and met the blocks of the next.
+**It was never more than 1.0 s** (all runs: `070efa2:results/known-failures/outrun.txt`). Nearly all had been cut off by one split, and met the blocks of the next.
 
 **With a courier there was something to cure.** A link that was cut counted as stuck only if many questions were ahead of the package. Otherwise the courier waited 15 s, or until TCP sent
 its bytes again. Now it dials a replacement after a second of silence about a new package, and a dial is repeated every 0.4 s. It does so once until it has an answer, since a builder that
@@ -30,9 +30,9 @@ takes dials and stays silent is slow, and a new link would only lose its place.
 | edc33df | 0.53 | 0.94 |
 | 20b46bd | 0.17 | 0.36 |
 
-[That kernel](../results/known-failures/heal-time.txt) sends lost bytes again at least once a second. Before Linux 6.15 the old wait was about as long as the cut.
+That kernel (`070efa2:results/known-failures/heal-time.txt`) sends lost bytes again at least once a second. Before Linux 6.15 the old wait was about as long as the cut.
 
-It also changes the [simulated heals](../results/known-failures/heals.txt) at peak. The rescues that waited are quicker in five seeds of six. The slowest ordinary package is quicker in three and slower in three, once by 1.5 s. We did not find out why.
+It also changes the simulated heals (`070efa2:results/known-failures/heals.txt`) at peak. The rescues that waited are quicker in five seeds of six. The slowest ordinary package is quicker in three and slower in three, once by 1.5 s. We did not find out why.
 
     ferro sim splits --nodes 12 --builders 3 --tx-per-s 3000 --seconds 80 --seed S
 

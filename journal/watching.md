@@ -22,7 +22,7 @@ The goals were 900,000 outpoints and 5,000,000 armed records at 64 bytes of memo
 ## Measured
 
 `ferro bench-watch`, in release builds without LTO or a renewed profile. Its two builders, three members, gateway, load and wallet shared three cores, on a machine at a load of 60 to 180.
-So the times by the clock are those of an overloaded node. [performance.md](../docs/performance.md#watching-and-arming) has the last run.
+So the times by the clock are those of an overloaded node. [A later run](runs/earlier-figures.md#watching-and-arming) has more.
 
 | Change | Before | After |
 |---|--:|--:|

@@ -2,9 +2,11 @@
 
 Each page records measurements with their commands and commits, as they were written down at the time.
 For today's figures, read [performance](../../docs/performance.md) and [testing](../../docs/testing.md#results).
+Where any page of the journal names a file as `070efa2:results/NAME`, give that to `git show`.
 
 | | |
 |---|---|
+| [Earlier figures](earlier-figures.md) | What the manual gave before the final comparison |
 | [Closing 070efa2](final.md) | Every closing run of that release |
 | [Hostile](hostile.md) | The main benchmark, before and after the first defences |
 | [First attacks](first-attacks.md) | What ten hostile peers did to e160449 |

@@ -4,15 +4,15 @@
 
 ## At d3cee21
 
-After the courier began to offer a parcel again when a floor falls, a separate check made [25 real runs](../../results/faults/d3cee21) with `tools/campaign`, new seeds and scarce blocks, five at a time on 20 busy cores, 7 of them at 3,000 tx/s.
+After the courier began to offer a parcel again when a floor falls, a separate check made 25 real runs (`070efa2:results/faults/d3cee21`) with `tools/campaign`, new seeds and scarce blocks, five at a time on 20 busy cores, 7 of them at 3,000 tx/s.
 They had 590 faults and 1,664,041 acknowledged submissions: **no acknowledged record was lost**, 24 passed, seed 3545 had one `rescues/outrun`, and none was dropped or repeated.
-[The black-box cases pass, and four attacks on the courier and the floor are withstood](../../results/faults/d3cee21/outside-scripts.txt).
+The black-box cases pass, and four attacks on the courier and the floor are withstood (`070efa2:results/faults/d3cee21/outside-scripts.txt`).
 
 ## At 9bfe2af
 
-After the fix of the index (30d5c34), a separate check made [40 real runs](../../results/faults/9bfe2af) with `tools/campaign` and new seeds, up to five at a time on 20 busy cores. Four in five had little but faults of disks and restarts.
+After the fix of the index (30d5c34), a separate check made 40 real runs (`070efa2:results/faults/9bfe2af`) with `tools/campaign` and new seeds, up to five at a time on 20 busy cores. Four in five had little but faults of disks and restarts.
 They had 1,590 faults and 3,782,884 acknowledged submissions. **No acknowledged record was lost.** 33 passed, 2 had only `rescues/outrun`, and **5 failed in other ways**. None was dropped or repeated.
-We traced the cases that the reports quote. None points to the index, and each is of a kind that is described below. [The black-box cases pass, and old directories open](../../results/faults/9bfe2af/outside-scripts.txt).
+We traced the cases that the reports quote. None points to the index, and each is of a kind that is described below. The black-box cases pass, and old directories open (`070efa2:results/faults/9bfe2af/outside-scripts.txt`).
 
 | Seed | Failed | Why |
 |---|---|---|
@@ -72,7 +72,7 @@ Seeds 421 and 622, which had failed by a paused builder, no longer do. Of the 64
 Real runs do not repeat exactly, so each fix has a test on virtual time. For the third we also killed a real builder while three relays fetched its chain again. Some relay answered from a lower tip in 5 of 8 rounds,
 and in 0 of 32 with the fix, in a debug build. The judge saw that bug only by luck: the restart was too quick for it to notice, so it took two processes for one.
 
-At `508bba0` seed 2810 passes, and so do [the black-box cases, the attacks and the old directories](../../results/faults/508bba0/outside-scripts.txt), with 0 of 8 such rounds.
+At `508bba0` seed 2810 passes, and so do the black-box cases, the attacks and the old directories (`070efa2:results/faults/508bba0/outside-scripts.txt`), with 0 of 8 such rounds.
 Its other runs have new seeds, so the failures below are no less possible there. Two of them are its own.
 
 ### Time that the node really lost
@@ -97,11 +97,11 @@ We gave it no new excuse, so these count as failures.
 | 3329, at `508bba0` | `delivery/late`: one payment, 50 s. `gates`: 14 | The payment confirmed at one builder, and its node lost its disk. Five splits in a row kept the builders apart for 51 s, and the relays between them kept two blocks. The 14 are right answers of -28 from a relay that started over, too quickly for the benchmark to see it go. |
 
 **The judge was wrong once.** In seed 2919 it blamed 193 `storage-failed` on a node whose quota of 400,000 bytes was full. It counted a record's ancestors by their depth at the refusal, which gave 335,612 bytes.
-As they were saved they took 404,338. It now goes by the tips at the saving, and someone else reviewed that. [The same record](../../results/faults/42f53de/2919-judged-again.txt) passes, and fails if the quota is said to be 5% larger.
+As they were saved they took 404,338. It now goes by the tips at the saving, and someone else reviewed that. The same record (`070efa2:results/faults/42f53de/2919-judged-again.txt`) passes, and fails if the quota is said to be 5% larger.
 
 ### Beside those runs
 
-All of this was real, and [at `8b735b2`](../../results/faults/8b735b2/outside-scripts.txt).
+All of this was real, and at `8b735b2` (`070efa2:results/faults/8b735b2/outside-scripts.txt`).
 
 - 5 runs of `--gateway` broke no promise in 95,789 calls.
 - Both sets of black-box cases and 16 runs of 11 attack scripts passed. One of the attacks only measures.
@@ -181,9 +181,9 @@ deadline, and **489 of those misses have no excuse**. 29 runs passed, 18 had onl
 - Both failures were of [a builder that was paused](../last-failures.md#rescuesrestarted-builder-three-holes-in-one-wait). `58c6e7d` and `06912dc` fix them. Real runs do not repeat
   exactly, so each fix also has a test on virtual time.
 - 5 runs of `--gateway` broke no promise in 91,674 calls.
-- The black-box cases and 16 runs of 11 attack scripts passed at `406b07f`, `3500134` and [`06912dc`](../../results/faults/06912dc/outside-scripts.txt).
-- Four nodes of e160449 were killed and [started as the new program](../../results/faults/406b07f/upgrade.txt). Their blocks, coins and records read the same. They then followed three reorganizations of 45 blocks, one
-  across the old format and two with kills, while one relay pruned. A network that was [half old and half new](../../results/faults/58c6e7d/mixed-versions.txt) delivered everything and lost no link.
+- The black-box cases and 16 runs of 11 attack scripts passed at `406b07f`, `3500134` and `06912dc` (`070efa2:results/faults/06912dc/outside-scripts.txt`).
+- Four nodes of e160449 were killed and started as the new program (`070efa2:results/faults/406b07f/upgrade.txt`). Their blocks, coins and records read the same. They then followed three reorganizations of 45 blocks, one
+  across the old format and two with kills, while one relay pruned. A network that was half old and half new (`070efa2:results/faults/58c6e7d/mixed-versions.txt`) delivered everything and lost no link.
 - `ferro sim faults --nodes 16` passed 400 seeds from 71000 at `d2006b7`, 200 from 72000 at `3500134`, and 100 from 73000 at `06912dc`.
 - The short runs of `cargo test` failed twice in 100 on crowded cores, by [a mistake in the judge](../reviewing-the-checks.md#two-checks-that-were-wrong).
 
@@ -223,16 +223,16 @@ Three runs passed, ten had only `rescues/outrun` or `supersessions/conflicted`, 
   setting for a quota. That run shows only that nothing else broke while 6,778 calls were turned away.
 - The rate is 500 tx/s unless a row says otherwise, but 200 and 300 in the untimed runs. Only seed 241 saw records end after the real 144 blocks.
 
-[`results/faults`](../../results/faults) has every judgement, with its command on the first line, and the runs of earlier commits and
+`070efa2:results/faults` has every judgement, with its command on the first line, and the runs of earlier commits and
 [earlier forms of the judge](../one-excuse.md). `tools/campaign FERRO DIR FIRST LAST FLAGS` runs a range of seeds: odd ones with
 ample blocks, even ones with scarce. At both commits, two sets of black-box cases and 16 runs of 11 attack scripts
-[all passed](../../results/faults/5fe7569/outside-scripts.txt). They are not in this repository, and one of the attacks only measures.
+all passed (`070efa2:results/faults/5fe7569/outside-scripts.txt`). They are not in this repository, and one of the attacks only measures.
 [The journal](../reviewing-the-checks.md) has the review of the tests themselves.
 
 ## The gateway
 
 Seeds 1 to 20 of the command above, real and on a busy machine, broke no promise in 319,071 calls on 37,626 channels, under 883
-faults of which 134 lost a disk ([raw output](../../results/gateway)).
+faults of which 134 lost a disk (raw output: `070efa2:results/gateway`).
 They do not rule out the one way in which an ended ladder can come back.
 [The journal](../gateway-check.md) has what the check found at first, and the planted bugs that it does and does not catch.
 The runs on separate machines are in watchtower.md.

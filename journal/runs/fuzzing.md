@@ -12,7 +12,7 @@ with the most CPU time and memory for each byte and with the longest step of the
 
 These are of c247dd6. They come from the records of an earlier search of 32,000 inputs and from 10,581 more, in 19 CPU-minutes
 of a busy machine. Transactions are now sent compact, so there are fewer bytes to divide by. Each figure is the least of four runs, with a
-counting allocator that is slower than the node's, and without encryption. [The inputs are in `results/`](../../results/dearest.hex).
+counting allocator that is slower than the node's, and without encryption. The inputs are in `results/` (`070efa2:results/dearest.hex`).
 *Paid* means that the pool changed. A figure with † ended its link, and is for the message and a 240-byte handshake together.
 Up to 0.2 ms, and 14 bytes for each byte, is what the node's timers take anyway.
 
@@ -89,7 +89,7 @@ The scripts in [`tests/outside/attacks`](../../tests/outside/attacks/README.md) 
 
 ### In the last check
 
-`fuzz/run` had **21.6 CPU-hours**: 16.7 over all nine targets at 42f53de, and 4.9 at 508bba0. `network` had 10.3 of them. [The output is kept](../../results/fuzzing.txt). The seven findings have three causes.
+`fuzz/run` had **21.6 CPU-hours**: 16.7 over all nine targets at 42f53de, and 4.9 at 508bba0. `network` had 10.3 of them. The output is kept (`070efa2:results/fuzzing.txt`). The seven findings have three causes.
 
 - **A damaged chain store gave a wrong answer.** A run of the index is checksummed with its id, and the id of a merge that the log had not yet named was used again after a restart. If the disk then gave back the old
   file, its pages passed, and a confirmed transaction was not found. Ids now start at random (30d5c34). **The ledger has the same hole, and it is not closed**: it writes a commit over one that a crash dropped, and its
@@ -100,7 +100,7 @@ The scripts in [`tests/outside/attacks`](../../tests/outside/attacks/README.md) 
 ### On earlier code
 
 Three runs between e513f63 and 2acd2a4 took **2.9 CPU-hours** and found nothing: 1.9 for `network` (204,127 inputs, 33,854 edges), 0.4 for `rpc`, and
-0.1 to 0.2 each for `wire`, `chain_store`, `saved_store` and `cost`. [The output is kept](../../results/fuzzing.txt). Before the second run, the stranger learnt eager
+0.1 to 0.2 each for `wire`, `chain_store`, `saved_store` and `cost`. The output is kept (`070efa2:results/fuzzing.txt`). Before the second run, the stranger learnt eager
 relay, `Express`, `Rival`, compact transactions and a builder's prices. The targets ignore pauses and do not time rescues, so they could not find
 [what reading did](../throttled-links.md).
 

@@ -5,7 +5,7 @@
 ## At f63d73a
 
 Real processes on 32 otherwise idle cores, three runs of each commit, timed alternately. The baseline, 81c61a1, is the node
-of e160449 under this benchmark. The host was busy during the third run of f63d73a. [Raw output](../../results/hostile).
+of e160449 under this benchmark. The host was busy during the third run of f63d73a. Raw output (`070efa2:results/hostile`).
 
 | | Goal | 81c61a1 | f63d73a, run by run |
 |---|---|---|---|
@@ -25,5 +25,5 @@ of e160449 under this benchmark. The host was busy during the third run of f63d7
 ¹ It was too stalled to let in more than 652 couriers. Under that flood alone it grows by 3,063 MiB.
 
 **Every run so far has failed a gate.** At f63d73a most of the tail comes with blocks. The rescue that never arrived was a ladder at a
-node without a courier. Two single trials on somewhat busy hosts, one just before and [one after](../../results/hostile/58acfa1-trial.txt), were like the third
+node without a courier. Two single trials on somewhat busy hosts, one just before and one after (`070efa2:results/hostile/58acfa1-trial.txt`), were like the third
 run, and lost 2 and 4 such ladders.

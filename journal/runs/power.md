@@ -21,7 +21,7 @@ Eight machines of two cores ran twelve nodes. Four had a builder and a relay, an
 
 ## The runs
 
-[The judgements](../../results/faults/42f53de) have the measurements and the noted faults beside them.
+The judgements (`070efa2:results/faults/42f53de`) have the measurements and the noted faults beside them.
 
 | Seed | Flags, and slow disks | Seconds | Power cuts | Destroyed | Acknowledged | Lost | Timed | Late | Slowest by its clock, s | Missed deadlines | Failed |
 |---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
@@ -68,11 +68,11 @@ So the cause of the second spell is not shown. It fits a known limit: [a builder
 
 ## The rehearsal
 
-[One run of `edc33df`](../../results/faults/edc33df/machines-2601.txt) had 21 power cuts and two destroyed machines. It failed: 995 of 9,840 packages were late by up to 39 s, and 56 rescues missed their deadlines.
+One run of `edc33df` (`070efa2:results/faults/edc33df/machines-2601.txt`) had 21 power cuts and two destroyed machines. It failed: 995 of 9,840 packages were late by up to 39 s, and 56 rescues missed their deadlines.
 
 The recording wallet was to blame. It leaves a node that its monitor has found stopped, and at that commit the monitor ignored a call that timed out. So a silent machine
 counted as running until its successor refused a connection, and the wallet waited on it, 30 s to a call. Since `e1c15f8` the monitor also tries a closed port of that machine, and gives it up
 after 4.5 s in all. That time is charged to the package, and is why the slowest took about 5 s above.
 
 Its eight records that `ended-early` were acknowledged in the first moments, before the noted loss of their disks began. With the loss noted from before the traffic,
-[the same record](../../results/faults/edc33df/machines-2601-judged-again.txt) has none.
+the same record (`070efa2:results/faults/edc33df/machines-2601-judged-again.txt`) has none.

@@ -11,7 +11,7 @@ withhold. `ferro attack --help` lists the attackers.
 
 That is 6% of peak traffic, with 20 rescues a second and 40 builders, and in `everything` the full mass exit of 250 a second.
 These are **one run each**, with seed 1. The node is that of fbc0984, or of 3f23300 for `everything` and `hostile`. Each cell has the figure with the courier, and then
-without. The output is in [`results/storms/`](../../results/storms).
+without. The output is in `070efa2:results/storms`.
 
 | Scenario | Rescue p99 of the worst class, s | Slowest of any, s | Late | Timed | Violations | Downloads of each body |
 |---|--:|--:|--:|--:|--:|--:|
@@ -45,7 +45,7 @@ The slowest cycled one took 0.01 / 0.01 s, which was 0.81 / 0.73 s from the with
 ### Older: at 12,000 nodes
 
 **These are from before gossip, the intake and saved packages were rewritten**, just before 9331ab3 was rebased, and are all in
-[`results/simulated.jsonl`](../../results/simulated.jsonl). That file also has runs of `everything` and `one-honest-peer`.
+`070efa2:results/simulated.jsonl`. That file also has runs of `everything` and `one-honest-peer`.
 We have withdrawn those, because [the scenarios were too kind](../strict-scenarios.md).
 
     ferro sim SCENARIO --nodes 12000 --seconds 14 --seed S --courier on|off
@@ -275,7 +275,7 @@ now cost about the limit, which counts only buffers: each link also has some sta
 ### A reorganization of ample blocks
 
 `ferro bench --nodes 5 --builders 3 --burst-rate 0 --blocks 7 --reorg scheduled` undoes 975,000 transactions. Once each, on a
-busy machine ([raw output](../../results/tip-change)):
+busy machine (raw output: `070efa2:results/tip-change`):
 
 | | e160449 | 50f7a0d |
 |---|--:|--:|

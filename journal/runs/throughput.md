@@ -95,7 +95,7 @@ than in the calm benchmark, and ten or twenty of them share all the wallets.
 
 The same machine had been quicker twenty minutes earlier, with ferro at a7b6117. The first pair then cost
 152 and 44 µs, and the last had a p99 of 3.7 and 0.31 s. With only 8 nodes, gossipsub's p99 in bursts was
-0.29 s, and ours 0.15. [Every run](../../results/gossipsub.txt) is kept.
+0.29 s, and ours 0.15. Every run (`070efa2:results/gossipsub.txt`) is kept.
 
 To see whether ferro itself had slowed, we timed the two commits alternately on an idle machine of 32 cores,
 through seven blocks. A relay cost 53.1, 50.4 and 49.6 µs at a7b6117, and 52.2, 54.1 and 50.3 at 186967a: no

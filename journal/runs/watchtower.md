@@ -14,7 +14,7 @@ of all 960,000 records. Last it lists them all, and imports them into an empty s
 
 Real release builds, on a 32-core machine that other work kept at a load of 50 to 75. The two versions ran at
 the same time, so compare them with each other: on an idle machine the replies of an earlier one had a p99 under 3 ms.
-The three figures in a cell are seeds 1, 2 and 3 ([raw output](../../results/watchtower.txt)).
+The three figures in a cell are seeds 1, 2 and 3 (raw output: `070efa2:results/watchtower.txt`).
 
 | | Goal | e160449 | 96b922b |
 |---|---|---|---|
