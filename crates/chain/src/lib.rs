@@ -15,6 +15,7 @@
 
 mod block;
 mod coin;
+mod fields;
 mod generations;
 pub mod hashing;
 mod memory_store;
@@ -37,6 +38,7 @@ pub use block::{
     Outline, PAGE_TXS, SignedHeader, coinbase_value_sat, subsidy_sat, witness_commitment_script,
 };
 pub use coin::{COIN_SAT, Coin, GENESIS_TXID, genesis_outpoint};
+pub use fields::{DecodeError, Fields};
 pub use generations::Generations;
 pub use memory_store::{BlockLibrary, MemoryStore};
 pub use positions::PositionTable;
@@ -51,5 +53,5 @@ pub use store::{
     GROUP_OUTPUTS, HeaderRecord, Loss, PieceId, PieceStore, REMEMBERED_BLOCKS, SHELF_ID, Step,
     StoreError, StoredBody, StoredChain, StoredOutput, TxLocation, UndoneBlock, UndoneTxs,
 };
-pub use tx::{DecodeError, Input, Output, Tx, Witness};
+pub use tx::{Input, Output, Tx, Witness};
 pub use view::{ChainView, DiskAllowance, MemoryView, Tip};

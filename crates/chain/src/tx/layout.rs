@@ -4,6 +4,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 
 use super::{Input, Output, Witness};
+use crate::fields::{DecodeError, Fields};
 
 /// Far beyond any block's worth, and small enough that a weight fits in 32 bits.
 const MAX_TX_BYTES: usize = 1 << 28;
@@ -11,29 +12,6 @@ const MAX_TX_BYTES: usize = 1 << 28;
 /// Every so many outputs, the offset is noted. Otherwise each spend of a transaction with thousands
 /// of outputs would walk past them all.
 pub(super) const OUTPUTS_PER_MARK: u32 = 16;
-
-/// Why some bytes are not a transaction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum DecodeError {
-    /// The bytes end early, or a count promises more than there is.
-    #[error("the transaction is cut short")]
-    Truncated,
-    /// More bytes follow the transaction.
-    #[error("bytes follow the end of the transaction")]
-    TrailingBytes,
-    /// A count or length is longer than it needs to be.
-    #[error("a count is not in its shortest form")]
-    NonCanonicalCount,
-    /// The segwit marker is followed by something other than 1.
-    #[error("the transaction has no inputs, or an unknown flag ({0})")]
-    UnknownFlag(u8),
-    /// It spends nothing.
-    #[error("the transaction has no inputs")]
-    NoInputs,
-    /// It has the segwit marker, but every witness is empty.
-    #[error("the transaction is marked as having witnesses, but has none")]
-    SuperfluousWitness,
-}
 
 /// Offsets and counts within one transaction's bytes, unless they can be read off its start.
 ///
@@ -53,8 +31,8 @@ impl Layout {
     /// `OUTPUTS_PER_MARK`th output but the first.
     pub fn scan(bytes: &[u8], marks: &mut Vec<u8>) -> Result<Self, DecodeError> {
         let bytes = &bytes[..bytes.len().min(MAX_TX_BYTES)];
-        let offset = |reader: &Reader| (bytes.len() - reader.0.len()) as u32;
-        let mut reader = Reader(bytes);
+        let offset = |reader: &Fields| (bytes.len() - reader.0.len()) as u32;
+        let mut reader = Fields(bytes);
         reader.u32()?;
 
         let mut input_count = reader.count()?;
@@ -112,65 +90,27 @@ impl Layout {
     }
 }
 
-/// The bytes that remain to be read.
-#[derive(Clone)]
-pub(super) struct Reader<'a>(pub &'a [u8]);
-
-impl<'a> Reader<'a> {
+impl<'a> Fields<'a> {
     /// An input, without its witness.
     #[inline]
-    pub fn input(&mut self) -> Result<Input<'a>, DecodeError> {
+    pub(super) fn input(&mut self) -> Result<Input<'a>, DecodeError> {
         let outpoint = OutPoint::new(Txid::from_byte_array(self.array()?), self.u32()?);
         let script_sig = self.sized()?;
         Ok(Input { outpoint, script_sig, sequence: self.u32()?, witness: Witness::default() })
     }
 
     #[inline]
-    pub fn output(&mut self) -> Result<Output<'a>, DecodeError> {
-        Ok(Output { value_sat: u64::from_le_bytes(self.array()?), script: self.sized()? })
+    pub(super) fn output(&mut self) -> Result<Output<'a>, DecodeError> {
+        Ok(Output { value_sat: self.u64()?, script: self.sized()? })
     }
 
     #[inline]
-    pub fn witness(&mut self) -> Result<Witness<'a>, DecodeError> {
+    pub(super) fn witness(&mut self) -> Result<Witness<'a>, DecodeError> {
         let len = self.count()?;
         let start = self.0;
         for _ in 0..len {
             self.sized()?;
         }
         Ok(Witness { len, items: &start[..start.len() - self.0.len()] })
-    }
-
-    /// Bytes behind their length.
-    #[inline]
-    pub fn sized(&mut self) -> Result<&'a [u8], DecodeError> {
-        let len = self.count()? as usize;
-        self.0.split_off(..len).ok_or(DecodeError::Truncated)
-    }
-
-    #[inline]
-    pub fn u32(&mut self) -> Result<u32, DecodeError> {
-        self.array().map(u32::from_le_bytes)
-    }
-
-    /// Bitcoin's CompactSize. Nothing is allocated on its word.
-    #[inline]
-    pub fn count(&mut self) -> Result<u32, DecodeError> {
-        let (count, least) = match self.array()? {
-            [0xfd] => (u64::from(u16::from_le_bytes(self.array()?)), 0xfd),
-            [0xfe] => (u64::from(self.u32()?), 1 << 16),
-            [0xff] => (u64::from_le_bytes(self.array()?), 1 << 32),
-            [count] => return Ok(count.into()),
-        };
-        if count < least {
-            return Err(DecodeError::NonCanonicalCount);
-        }
-        u32::try_from(count).map_err(|_| DecodeError::Truncated)
-    }
-
-    #[inline]
-    fn array<const N: usize>(&mut self) -> Result<[u8; N], DecodeError> {
-        let (array, rest) = self.0.split_first_chunk().ok_or(DecodeError::Truncated)?;
-        self.0 = rest;
-        Ok(*array)
     }
 }

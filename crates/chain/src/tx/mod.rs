@@ -10,9 +10,9 @@ use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid, Wtxid};
 use triomphe::ThinArc;
 
-pub use layout::DecodeError;
-use layout::{Layout, OUTPUTS_PER_MARK, Reader};
+use layout::{Layout, OUTPUTS_PER_MARK};
 
+use crate::fields::{DecodeError, Fields};
 use crate::hashing::sha256d;
 use crate::script::is_unspendable;
 
@@ -286,8 +286,8 @@ impl Tx {
     }
 
     #[inline]
-    fn reader_at(&self, offset: u32) -> Reader<'_> {
-        Reader(&self.0.slice[offset as usize..])
+    fn reader_at(&self, offset: u32) -> Fields<'_> {
+        Fields(&self.0.slice[offset as usize..])
     }
 }
 
@@ -338,7 +338,7 @@ impl<'a> Witness<'a> {
     /// The items, from the bottom of the stack.
     #[inline]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &'a [u8]> + use<'a> {
-        let mut reader = Reader(self.items);
+        let mut reader = Fields(self.items);
         (0..self.len).map(move |_| reader.sized().expect(CHECKED))
     }
 

@@ -14,11 +14,11 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::Path;
 
-use ferro_chain::{Block, BlockHash, Outline, Tx, prefetch};
+use ferro_chain::{Block, BlockHash, Fields, Outline, Tx, prefetch};
 use rustix::io::Errno;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::file::{self, Appender, Fault, Fields};
+use super::file::{self, Appender, Fault};
 use super::ledger::{self, Extent};
 use super::salt::Salt;
 use crate::checksum::CHECKSUM_BYTES;
@@ -130,8 +130,7 @@ impl Body {
         file::read_at(&file, &mut checksummed, 0)?;
         let open = |format: Format| {
             let checksummed = &checksummed[..format.count_bytes()];
-            let mut fields =
-                Fields::strip_checksum(checksummed, !place ^ format as u64, DAMAGE).ok()?;
+            let mut fields = file::checked(checksummed, !place ^ format as u64, DAMAGE).ok()?;
             Some((format, fields.u32().ok()?, fields.u64().map_or(Salt::NONE, Salt)))
         };
         let opened = Format::ALL.into_iter().find_map(open);
@@ -196,7 +195,7 @@ impl Body {
     ) -> Result<Fields<'a>, Fault> {
         bytes.resize((bounds[1] - bounds[0]) as usize, 0);
         file::read_at(&self.file, bytes, bounds[0])?;
-        Fields::strip_checksum(bytes, self.place ^ u64::from(part), DAMAGE)
+        file::checked(bytes, self.place ^ u64::from(part), DAMAGE)
     }
 }
 

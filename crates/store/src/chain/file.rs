@@ -7,6 +7,8 @@ use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
+use ferro_chain::{DecodeError, Fields};
+
 use crate::checksum::{append_checksum, strip_checksum};
 use crate::waiting::timed;
 
@@ -17,7 +19,6 @@ const WRITE_BYTES: usize = 256 << 10;
 const SYNC_BYTES: u64 = 1 << 20;
 /// A read that fails is tried again after each of these. Some errors pass, and the node cannot do without a coin.
 const READ_PAUSES_MS: [u64; 3] = [1, 10, 100];
-const TOO_SHORT: Fault = Fault::Damaged("a record is too short");
 
 /// Why the store could not go on.
 #[derive(Debug, thiserror::Error)]
@@ -40,55 +41,20 @@ impl From<io::Error> for Fault {
     }
 }
 
-/// Bytes that are being taken apart. They passed a checksum, so any that are missing are damage.
-pub struct Fields<'a>(pub &'a [u8]);
-
-impl<'a> Fields<'a> {
-    /// What was checksummed for `place`.
-    pub fn strip_checksum(
-        checksummed: &'a [u8],
-        place: u64,
-        damage: &'static str,
-    ) -> Result<Self, Fault> {
-        strip_checksum(checksummed, place)
-            .map(|(bytes, _)| Self(bytes))
-            .ok_or(Fault::Damaged(damage))
+/// The bytes passed a checksum, so any that are missing are damage.
+impl From<DecodeError> for Fault {
+    fn from(_: DecodeError) -> Self {
+        Self::Damaged("a record is too short")
     }
+}
 
-    pub fn bytes(&mut self, len: usize) -> Result<&'a [u8], Fault> {
-        self.0.split_off(..len).ok_or(TOO_SHORT)
-    }
-
-    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Fault> {
-        let (array, rest) = self.0.split_first_chunk().ok_or(TOO_SHORT)?;
-        self.0 = rest;
-        Ok(*array)
-    }
-
-    /// What [`append_count`] wrote.
-    #[inline]
-    pub fn count(&mut self) -> Result<usize, Fault> {
-        Ok(match self.array()? {
-            [0xfd] => u16::from_le_bytes(self.array()?).into(),
-            [0xfe] => self.u32()? as usize,
-            [count] => count.into(),
-        })
-    }
-
-    /// What [`append_sized`] wrote.
-    #[inline]
-    pub fn sized(&mut self) -> Result<&'a [u8], Fault> {
-        let len = self.count()?;
-        self.bytes(len)
-    }
-
-    pub fn u32(&mut self) -> Result<u32, Fault> {
-        self.array().map(u32::from_le_bytes)
-    }
-
-    pub fn u64(&mut self) -> Result<u64, Fault> {
-        self.array().map(u64::from_le_bytes)
-    }
+/// What was checksummed for `place`.
+pub fn checked<'a>(
+    checksummed: &'a [u8],
+    place: u64,
+    damage: &'static str,
+) -> Result<Fields<'a>, Fault> {
+    strip_checksum(checksummed, place).map(|(bytes, _)| Fields(bytes)).ok_or(Fault::Damaged(damage))
 }
 
 /// Appends a number under 2³² as Bitcoin's CompactSize.

@@ -12,9 +12,9 @@ use std::fs::File;
 use std::io;
 use std::sync::Arc;
 
-use ferro_chain::{Coin, CoinGroup, Output, Tx, TxLocation, Txid};
+use ferro_chain::{Coin, CoinGroup, Fields, Output, Tx, TxLocation, Txid};
 
-use super::file::{self, Appender, Fault, Fields};
+use super::file::{self, Appender, Fault};
 use super::salt::{Salt, Salts};
 use super::secret::{RECORD_OUTPUTS, Secret};
 
@@ -245,7 +245,7 @@ struct Record<'a> {
 
 impl<'a> Page<'a> {
     fn open(checksummed: &'a [u8], extent: Extent, salt: Salt) -> Result<Self, Fault> {
-        let mut fields = Fields::strip_checksum(checksummed, !extent.offset() ^ salt.0, DAMAGE)?;
+        let mut fields = file::checked(checksummed, !extent.offset() ^ salt.0, DAMAGE)?;
         let number = fields.u32()?;
         let place = TxLocation { height: fields.u32()?, index: fields.u32()? };
         let flags = Flags(fields.u64()?);
@@ -296,7 +296,7 @@ fn find_in_first_format(
     txid: &Txid,
     vout: u32,
 ) -> Result<Option<Found>, Fault> {
-    let mut fields = Fields::strip_checksum(checksummed, extent.offset(), DAMAGE)?;
+    let mut fields = file::checked(checksummed, extent.offset(), DAMAGE)?;
     if fields.bytes(32)? != &txid[..] || fields.u32()? != vout / RECORD_OUTPUTS {
         return Ok(None);
     }

@@ -8,9 +8,9 @@ use std::fs::File;
 use std::io;
 
 use bitcoin::hashes::Hash;
-use ferro_chain::{BlockHash, BlockPrices, HeaderRecord};
+use ferro_chain::{BlockHash, BlockPrices, Fields, HeaderRecord};
 
-use super::file::{self, Appender, Fault, Fields};
+use super::file::{self, Appender, Fault};
 use super::ledger::Flags;
 use super::run::Shape;
 use super::salt::Salt;

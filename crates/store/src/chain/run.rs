@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-use super::file::{self, Appender, Fault, Fields};
+use super::file::{self, Appender, Fault};
 use super::filter::Filter;
 use crate::checksum::CHECKSUM_BYTES;
 
@@ -137,8 +137,7 @@ impl Run {
         checksummed: &'a [u8],
     ) -> Result<&'a [[u8; 16]], Fault> {
         let place = self.shape.place(page);
-        let mut fields =
-            Fields::strip_checksum(checksummed, place, "the index fails its checksum")?;
+        let mut fields = file::checked(checksummed, place, "the index fails its checksum")?;
         let count = fields.u64()? as usize;
         Ok(fields.bytes(16 * count)?.as_chunks().0)
     }

@@ -6,6 +6,7 @@
 //! entry that fails its checksum without more blank sectors than that was written whole, and has
 //! been damaged since.
 
+use ferro_chain::Fields;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, strip_checksum};
@@ -125,12 +126,12 @@ impl Stored<'_> {
 
 impl Head {
     pub fn read(bytes: &[u8], address: Address) -> Option<Self> {
-        let (mut fields, _) = strip_checksum(bytes.get(..HEAD_BYTES)?, address.seed)?;
+        let mut fields = Fields(strip_checksum(bytes.get(..HEAD_BYTES)?, address.seed)?.0);
         Some(Self {
-            changes_bytes: u32::from_le_bytes(take(&mut fields)?),
-            blank_sectors: u32::from_le_bytes(take(&mut fields)?),
-            needed_from: u64::from_le_bytes(take(&mut fields)?),
-            checksum: u64::from_le_bytes(take(&mut fields)?),
+            changes_bytes: fields.u32().ok()?,
+            blank_sectors: fields.u32().ok()?,
+            needed_from: fields.u64().ok()?,
+            checksum: fields.u64().ok()?,
         })
     }
 
@@ -175,10 +176,10 @@ pub fn with_right_lengths(bytes: &[u8], address: Address) -> Option<&[u8]> {
 
 /// The change whose label is at `at`, if there is room for it. Nothing is checked.
 pub fn change_at(bytes: &[u8], at: usize) -> Option<Stored<'_>> {
-    let mut rest = bytes.get(at..)?;
-    let key = u64::from_le_bytes(take(&mut rest)?);
-    let len = u32::from_le_bytes(take(&mut rest)?);
-    let checksummed = if len == DELETED { None } else { Some(rest.get(..len as usize)?) };
+    let mut rest = Fields(bytes.get(at..)?);
+    let key = rest.u64().ok()?;
+    let len = rest.u32().ok()?;
+    let checksummed = if len == DELETED { None } else { Some(rest.bytes(len as usize).ok()?) };
     Some(Stored { key, offset: at + LABEL_BYTES, checksummed })
 }
 
@@ -196,9 +197,4 @@ fn count_blank_sectors(entry: &[u8], address: Address) -> u32 {
     let in_first = SECTOR_BYTES - address.offset as usize % SECTOR_BYTES;
     let sectors = entry.get(in_first..).unwrap_or_default().chunks(SECTOR_BYTES);
     sectors.filter(|sector| is_blank(sector)).count() as u32
-}
-
-/// Removes the first `N` bytes.
-pub fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
-    bytes.split_off(..N)?.try_into().ok()
 }

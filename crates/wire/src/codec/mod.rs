@@ -3,7 +3,7 @@
 mod compact;
 
 use bitcoin::hashes::Hash;
-use ferro_chain::{Tx, Txid};
+use ferro_chain::{Fields, Tx, Txid};
 
 pub(super) use self::compact::Compactor;
 use self::compact::Expander;
@@ -36,7 +36,7 @@ pub enum WireError {
 /// Takes fields from the front of a message.
 #[derive(Debug)]
 pub struct Reader<'a> {
-    rest: &'a [u8],
+    rest: Fields<'a>,
     /// Present if the message's transactions are compact.
     expander: Option<Box<Expander>>,
 }
@@ -44,7 +44,7 @@ pub struct Reader<'a> {
 impl<'a> Reader<'a> {
     /// Starts at the first byte.
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { rest: bytes, expander: None }
+        Self { rest: Fields(bytes), expander: None }
     }
 
     pub(super) fn expect_compact(&mut self) {
@@ -53,19 +53,17 @@ impl<'a> Reader<'a> {
 
     /// What has not been read.
     pub fn rest(&self) -> &'a [u8] {
-        self.rest
+        self.rest.0
     }
 
     /// The next `len` bytes.
     pub fn bytes(&mut self, len: usize) -> Result<&'a [u8], WireError> {
-        self.rest.split_off(..len).ok_or(WireError::Truncated)
+        self.rest.bytes(len).or(Err(WireError::Truncated))
     }
 
     /// The next `N` bytes.
     pub fn array<const N: usize>(&mut self) -> Result<[u8; N], WireError> {
-        let (head, rest) = self.rest.split_first_chunk().ok_or(WireError::Truncated)?;
-        self.rest = rest;
-        Ok(*head)
+        self.rest.array().or(Err(WireError::Truncated))
     }
 
     /// One byte.
@@ -117,13 +115,14 @@ impl<'a> Reader<'a> {
     /// A transaction, which needs no length. It is in Bitcoin's encoding, unless the message is compact.
     pub fn tx(&mut self) -> Result<Tx, WireError> {
         if let Some(expander) = &mut self.expander {
-            let mut reader = Reader::new(self.rest);
+            let mut reader = Reader::new(self.rest.0);
             let tx = expander.tx(&mut reader)?;
             self.rest = reader.rest;
             return Ok(tx);
         }
-        let (tx, len) = Tx::decode_prefix(self.rest).or(Err(WireError::Invalid("transaction")))?;
-        self.rest = &self.rest[len..];
+        let (tx, len) =
+            Tx::decode_prefix(self.rest()).or(Err(WireError::Invalid("transaction")))?;
+        self.bytes(len)?;
         Ok(tx)
     }
 
@@ -143,7 +142,7 @@ impl<'a> Reader<'a> {
         if count > max as u64 {
             return Err(WireError::TooMany { count, max });
         }
-        if count > self.rest.len() as u64 {
+        if count > self.rest().len() as u64 {
             return Err(WireError::Truncated);
         }
         let mut items = Vec::with_capacity(count as usize);
@@ -155,7 +154,7 @@ impl<'a> Reader<'a> {
 
     /// Checks that nothing is left.
     pub fn finish(self) -> Result<(), WireError> {
-        if self.rest.is_empty() { Ok(()) } else { Err(WireError::TrailingBytes) }
+        if self.rest().is_empty() { Ok(()) } else { Err(WireError::TrailingBytes) }
     }
 }
 

@@ -5,13 +5,15 @@
 
 use std::path::Path;
 
+use ferro_chain::Fields;
+
 use super::{
     OLD_HEAD_BYTES, OLD_LOG_FILE, OldLog, Records, TABLE_FILE, TABLE_NOTE_FILE, UNFINISHED_FILE,
     copy_to_segments, finish, read_number,
 };
 use crate::checksum::strip_checksum;
 use crate::saved::disk::{DAMAGED, Directory, read_sectors};
-use crate::saved::entry::{is_blank, take};
+use crate::saved::entry::is_blank;
 use crate::saved::error::Failure;
 use crate::saved::segment::Segment;
 use crate::saved::{Record, Salvaged};
@@ -87,10 +89,10 @@ fn scan_table(table: &[u8]) -> (Records, u64) {
     while at < table.len() {
         // A stranger's transaction can look like a leaf, so no intact record is searched.
         let mut used_bytes = 1;
-        for (key, mut bytes, end) in leaf_rows(&table[at..]).unwrap_or_default() {
+        for (key, bytes, end) in leaf_rows(&table[at..]).unwrap_or_default() {
             match key {
                 Some(key) => _ = records.entry(key).or_insert_with(|| bytes.to_vec()),
-                None => commits = take(&mut bytes).map_or(0, u64::from_le_bytes).max(commits),
+                None => commits = Fields(bytes).u64().unwrap_or(0).max(commits),
             }
             used_bytes = end;
         }
@@ -104,12 +106,12 @@ type Row<'a> = (Option<u64>, &'a [u8], usize);
 
 /// A leaf has its kind, a count, the end of each value, the keys, and then the values.
 fn leaf_rows(page: &[u8]) -> Option<Vec<Row<'_>>> {
-    let mut rest = page;
-    let [LEAF, _, count @ ..] = take::<4>(&mut rest)? else { return None };
+    let mut rest = Fields(page);
+    let [LEAF, _, count @ ..] = rest.array::<4>().ok()? else { return None };
     let count = usize::from(u16::from_le_bytes(count));
-    let (ends, _) = rest.split_off(..4 * count)?.as_chunks();
-    let (keys, _) = rest.split_off(..KEY_BYTES * count)?.as_chunks::<KEY_BYTES>();
-    let mut start = page.len() - rest.len();
+    let (ends, _) = rest.bytes(4 * count).ok()?.as_chunks();
+    let (keys, _) = rest.bytes(KEY_BYTES * count).ok()?.as_chunks::<KEY_BYTES>();
+    let mut start = page.len() - rest.0.len();
     let rows = keys.iter().zip(ends).filter_map(|([flag, number @ ..], end)| {
         let (key, end) = (u64::from_le_bytes(*number), u32::from_le_bytes(*end) as usize);
         let (bytes, _) = strip_checksum(page.get(std::mem::replace(&mut start, end)..end)?, key)?;
