@@ -58,7 +58,6 @@ use self::context::Common;
 pub use self::context::Context;
 use self::downloads::Downloads;
 use self::inventory::Inventory;
-pub use self::neighbour::MAX_NEIGHBOURS;
 use self::neighbour::{Neighbour, NeighbourSet};
 pub use self::refill::Heard;
 use self::routes::{Route, Routes};

@@ -5,9 +5,6 @@ use ferro_wire::gossip::Salt;
 use super::stats::PeerStats;
 use crate::{Direction, Peer};
 
-/// The most gossip links that a node can have.
-pub const MAX_NEIGHBOURS: usize = NeighbourSet::BITS as usize;
-
 /// A bit for each neighbour.
 ///
 /// A set can outlive a member, and then names whoever has its bit next. That costs the newcomer at most a round

@@ -94,10 +94,6 @@ pub struct Peers {
 pub struct Stats {
     /// Links that were greeted.
     pub greeted: u64,
-    /// Links closed on purpose, or turned away: to make room, as duplicates, or as unwelcome.
-    pub dismissed: u64,
-    /// Links closed because the peer fell silent.
-    pub timed_out: u64,
     /// Links closed because the peer misbehaved.
     pub banned: u64,
 }
@@ -348,7 +344,6 @@ impl Peers {
                 Pulse::Fine => {}
                 Pulse::Send(message) => out.send(id, message),
                 Pulse::Dead => {
-                    self.stats.timed_out += 1;
                     out.close(id, CloseReason::Unwanted("the peer is silent"));
                 }
             }
@@ -398,7 +393,6 @@ impl Peers {
     fn dismiss(&mut self, out: &mut Outbox, id: LinkId, goodbye: GoodbyeReason) {
         let Some(link) = self.links.link_mut(id) else { return };
         link.is_dismissed = true;
-        self.stats.dismissed += 1;
         if link.stage != Stage::Dialling {
             out.send(id, PeerMessage::Goodbye(goodbye));
         }

@@ -31,8 +31,6 @@ pub struct ParcelId {
 impl ParcelId {
     /// No parcel sorts before this.
     pub const BEST: Self = Self { priority: Priority(u32::MAX), serial: 0 };
-    /// And none after this.
-    pub const WORST: Self = Self { priority: Priority(0), serial: u64::MAX };
 
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         Ok(Self { priority: Priority(reader.u32()?), serial: reader.varint()? })
