@@ -154,6 +154,20 @@ pub struct SavedStats {
     pub missed_wakeups: u64,
 }
 
+impl SavedStats {
+    /// The counts, under the names that clients see.
+    pub fn by_state(&self) -> [(&'static str, u64); 6] {
+        [
+            ("unjudged", self.unjudged),
+            ("pooled", self.pooled),
+            ("waiting", self.waiting),
+            ("confirmed", self.confirmed),
+            ("conflicted", self.conflicted),
+            ("abandoned", self.abandoned),
+        ]
+    }
+}
+
 impl Entry {
     pub(super) fn new(serial: Serial, record: &Record, disk_bytes: usize) -> Self {
         Self {

@@ -17,7 +17,7 @@ pub struct NodeId(pub [u8; 32]);
 
 impl fmt::Display for NodeId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+        f.write_str(&faster_hex::hex_string(&self.0))
     }
 }
 

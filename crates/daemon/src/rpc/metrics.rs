@@ -154,14 +154,7 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
     ]);
     page.add("ferro_block_timeouts_total", "Times that requests for a block left a slow peer.",
         blocks.timeouts as f64);
-    page.add_by("ferro_saved_packages", "Saved packages.", "state", [
-        ("unjudged", saved.unjudged),
-        ("pooled", saved.pooled),
-        ("waiting", saved.waiting),
-        ("confirmed", saved.confirmed),
-        ("conflicted", saved.conflicted),
-        ("abandoned", saved.abandoned),
-    ]);
+    page.add_by("ferro_saved_packages", "Saved packages.", "state", saved.by_state());
     page.add("ferro_saved_failing", "Whether the disk, damage or the quota keeps packages from being saved.",
         saving_troubles(node).next().is_some());
     page.add("ferro_saved_incomplete", "Whether saved packages may have been lost.",

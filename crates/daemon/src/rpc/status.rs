@@ -62,17 +62,9 @@ pub(super) fn tip(node: &Node) -> Tip {
 }
 
 fn records(node: &Node) -> BTreeMap<String, u64> {
-    let saved = node.saved_stats();
-    let counts = [
-        ("unjudged", saved.unjudged),
-        ("pooled", saved.pooled),
-        ("waiting", saved.waiting),
-        ("confirmed", saved.confirmed),
-        ("conflicted", saved.conflicted),
-        ("abandoned", saved.abandoned),
-        ("armed", node.watch_stats().armed as u64),
-    ];
-    counts.into_iter().map(|(state, count)| (state.to_owned(), count)).collect()
+    let armed = ("armed", node.watch_stats().armed as u64);
+    let counts = node.saved_stats().by_state().into_iter().chain([armed]);
+    counts.map(|(state, count)| (state.to_owned(), count)).collect()
 }
 
 fn member(listed: &NodeAddress, is_own: bool, group: &GroupStatus) -> MemberStatus {
