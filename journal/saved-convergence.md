@@ -10,7 +10,7 @@ its own code for moving a record from one state to the next. A case that nobody 
 
 ## What we chose
 
-**One function decides, and it is not told why it was called.** A [look](../crates/saved/src/reconciler.rs) asks the chain
+**One function decides, and it is not told why it was called.** A [look](../crates/saved/src/reconciler/mod.rs) asks the chain
 for the record's fate, the ladder for its rung, and the pool to take it. Blocks, reorganizations, rivals, builders and
 restarts now only say *which* records to look at. Saying too many costs time. Saying too few is the one mistake left, and a
 slow pass over the waiting records makes that a delay. It counts what it finds, and the model runs with it turned off.

@@ -4,6 +4,7 @@
 //! that the one before it left.
 
 mod api;
+mod refill;
 mod schedule;
 
 use std::collections::VecDeque;
@@ -16,7 +17,7 @@ use ferro_chain::{
 };
 use ferro_linearize::FeeRate;
 use ferro_pool::{Pool, Template, TemplateDraft};
-use ferro_relay::gossip::{Gossip, Heard};
+use ferro_relay::gossip::Gossip;
 use ferro_relay::peers::Peers;
 use ferro_sync::blocks::Blocks;
 use ferro_sync::readiness::PAUSE;
@@ -24,22 +25,13 @@ use ferro_wire::{Clock, Moment};
 
 use api::Source;
 pub use api::{Assembled, Assembly, BlockCall, BlockRefusal};
+use refill::Refill;
 use schedule::Schedule;
 
 use crate::{CallId, Job, Output, Reply};
 
 /// A builder does not sign a client's block that is dated further ahead than this.
 const MAX_FUTURE_S: u32 = 2 * 60 * 60;
-
-/// How long a builder that has just started or woken waits for the best of every peer's pool. One peer
-/// that never answers can delay one block by this much.
-const WAIT_FOR_ALL: Duration = Duration::from_secs(2);
-/// How long it waits for half of them. After ten seconds the next builder would step in.
-const WAIT_FOR_HALF: Duration = Duration::from_secs(8);
-/// Those waits run while no pool that is being read makes progress. This stops a peer whose pool has no end.
-const LONGEST_REFILL: Duration = Duration::from_secs(30);
-/// How often it looks meanwhile.
-const REFILL_LOOK: Duration = Duration::from_millis(20);
 
 /// The rest of the node, as far as an order needs it.
 pub(crate) struct Context<'a> {
@@ -65,21 +57,6 @@ pub(crate) struct Orders {
     refill: Refill,
     /// Present while the first order's template is being collected.
     draft: Option<TemplateDraft>,
-}
-
-/// A pool starts empty, and a block made from it would pass over rescues whose deadlines count blocks.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Refill {
-    /// The wait begins when the node is ready, and will last for `least` in any case.
-    Due {
-        least: Duration,
-    },
-    /// The best of the peers' pools has been awaited since `began`, and is for `least` in any case.
-    Waiting {
-        began: Moment,
-        least: Duration,
-    },
-    Over,
 }
 
 struct Order {
@@ -220,37 +197,6 @@ impl Orders {
             _ if is_written => self.stage = Stage::Invalidating,
             _ => self.finish_order(Reply::Invalidated(Err(InvalidateError::StorageFailed)), cx),
         }
-    }
-
-    /// Says when to look again at whether the pool has refilled.
-    fn await_refill(&mut self, cx: &mut Context<'_>) -> Moment {
-        let now = cx.clock.now;
-        match self.refill {
-            _ if !self.can_sign() => {}
-            Refill::Due { least } if cx.is_ready => {
-                self.refill = Refill::Waiting { began: now, least };
-                cx.gossip.ask_for_best_of_pools(now);
-            }
-            // Peers' pools mean little to a node that is behind their chain.
-            Refill::Waiting { .. } | Refill::Over if !cx.is_ready => {
-                self.refill = Refill::Due { least: Duration::ZERO };
-            }
-            _ => {}
-        }
-        let Refill::Waiting { began, least } = self.refill else { return Moment::NEVER };
-        // While a peer is missing, those that have answered may be cut off, or have just started too.
-        let (heard, progress_at) = cx.gossip.best_of_pools(cx.pool, now);
-        let ends_at = match heard {
-            Heard::All if !cx.peers.is_missing_peers() => began + least,
-            Heard::All => began + WAIT_FOR_ALL,
-            Heard::Half => began.max(progress_at) + WAIT_FOR_ALL,
-            Heard::Few => began.max(progress_at) + WAIT_FOR_HALF,
-        };
-        if now < ends_at.min(began + LONGEST_REFILL) {
-            return now + REFILL_LOOK;
-        }
-        self.refill = Refill::Over;
-        Moment::NEVER
     }
 
     fn take_turn(&mut self, is_behind: bool, cx: &Context<'_>) -> Moment {

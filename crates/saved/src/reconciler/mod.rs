@@ -4,6 +4,8 @@
 //! conflicted, picks the rung if it is a ladder, and offers it to the pool. So it comes out right
 //! whatever has happened since the last look. The other modules only decide when a record gets one.
 
+mod events;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -21,13 +23,13 @@ use super::completeness::Incomplete;
 use super::context::Context;
 use super::disk::format::Note;
 use super::disk::progress::Progress;
-use super::event::{Event, EventKind, Events};
+use super::event::{EventKind, Events};
 use super::fate::{Fate, Outlook, RungOutlook};
 use super::ladder::choice::choose;
 use super::ladder::climb::{self, Climb};
 use super::ladder::{Alarm, Ladders};
 use super::offer::offer;
-use super::record::{Record, Submitter, Terms};
+use super::record::{Record, Terms};
 use super::records::Records;
 use super::scanner::BlockScanner;
 use super::siblings;
@@ -244,77 +246,6 @@ impl Reconciler {
         );
     }
 
-    /// A transaction that this record may be showing has left the pool.
-    pub(super) fn note_departure(&mut self, slot: RecordSlot, txid: Txid) {
-        let shown = self.records.cache.get(slot);
-        let Some(shown) = shown.filter(|it| it.txs.iter().any(|tx| tx.txid() == txid)) else {
-            return;
-        };
-        let record = shown.record.clone();
-        if self.records.catalog[slot].state == State::Pooled && !self.is_changing(slot) {
-            self.records.catalog.update(slot, |entry| {
-                (entry.state, entry.told, entry.vain_wakings) =
-                    (State::Waiting, Told::Displaced, 0);
-            });
-            self.records.cache.note_departure(slot);
-            self.emit(slot, &record, EventKind::Displaced { txid, by: Vec::new() });
-        }
-    }
-
-    /// Tells clients that a record is saved. That means pooled unless another event follows, so a
-    /// repeat tells again of its refusal, or of what the chain has made of it.
-    pub(super) fn tell_of_saving(
-        &mut self,
-        slot: RecordSlot,
-        record: &Arc<Record>,
-        cx: &Context<'_>,
-    ) {
-        let ahead_of = self.ladders.get(slot).and_then(|climb| climb.ahead_of(cx));
-        self.emit(slot, record, EventKind::Saved { ahead_of });
-        let Entry { state, told, .. } = self.records.catalog[slot];
-        if matches!(told, Told::Waiting | Told::Unknown) {
-            self.records.catalog.update(slot, |entry| entry.told = Told::Displaced);
-        }
-        if state.settled_height().is_some()
-            && let Ok(judged) = self.with_ancestors(slot, record.clone(), cx)
-        {
-            match judged.outlook.fate() {
-                Fate::Open => {}
-                Fate::Confirmed { height, .. } => {
-                    self.emit(slot, record, EventKind::Confirmed { height })
-                }
-                Fate::Conflicted => {
-                    let (height, by) = self.conflict(&judged, cx.chain);
-                    self.emit(slot, record, EventKind::Conflicted { height, by });
-                }
-            }
-        }
-    }
-
-    /// Tells clients that a record is refused, unless they know.
-    pub(super) fn tell_of_refusal(&mut self, slot: RecordSlot, record: &Record, refusal: Refusal) {
-        if self.records.catalog[slot].told != Told::Waiting {
-            self.records.catalog.update(slot, |entry| entry.told = Told::Waiting);
-            self.emit(slot, record, EventKind::Waiting(Some(Box::new(refusal))));
-        }
-    }
-
-    /// Tells clients that a record lacks an ancestor, unless they know.
-    pub(super) fn tell_of_missing(&mut self, slot: RecordSlot, record: &Record, missing: Txid) {
-        if self.records.catalog[slot].told != Told::Unknown {
-            self.records.catalog.update(slot, |entry| entry.told = Told::Unknown);
-            self.emit(slot, record, EventKind::Unknown { missing });
-        }
-    }
-
-    /// Tells clients that a record which the pool would take is out of it, unless they know.
-    pub(super) fn tell_of_delay(&mut self, slot: RecordSlot, record: &Record) {
-        if matches!(self.records.catalog[slot].told, Told::Nothing | Told::Unknown) {
-            self.records.catalog.update(slot, |entry| entry.told = Told::Displaced);
-            self.emit(slot, record, EventKind::Waiting(None));
-        }
-    }
-
     /// What the note of a record should say now.
     pub(super) fn note(&self, slot: RecordSlot, chain: &dyn ChainView) -> Note {
         let entry = &self.records.catalog[slot];
@@ -355,18 +286,6 @@ impl Reconciler {
         let has_base = |old: &Progress| old.least > 0 && climb.progress.base & !old.base != 0;
         if old.is_some_and(|old| climb.progress.is_above(&old) || has_base(&old)) {
             self.records.store.note_climb(self.records.catalog[slot].serial.note_key());
-        }
-    }
-
-    pub(super) fn emit(&mut self, slot: RecordSlot, record: &Record, kind: EventKind) {
-        // A wallet would take the end of a stranger's copy of its package for the end of its own.
-        let entry = &self.records.catalog[slot];
-        let is_unsure = entry.is_in_doubt && matches!(kind, EventKind::Saved { .. });
-        if entry.is_wanted() && entry.submitter == Submitter::Wallet && !is_unsure {
-            let txids = record.txids(self.ladders.shown(slot)).collect();
-            let children = record.rungs().iter().map(|rung| rung.child.txid());
-            let children = (children.len() > 0).then(|| children.collect());
-            self.events.push(slot, Event { txids, children, kind });
         }
     }
 

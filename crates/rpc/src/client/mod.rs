@@ -2,6 +2,9 @@
 //!
 //! Connections are kept alive and opened on demand, so concurrent calls never wait for each other.
 
+mod error;
+mod events;
+
 use std::collections::VecDeque;
 use std::error::Error;
 use std::io;
@@ -21,13 +24,14 @@ use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 use serde_json::value::RawValue;
 use tokio_rustls::rustls;
 
+pub use self::error::{CallError, RpcError};
+pub use self::events::Events;
 use crate::auth::{ROLE_HEADER, Role};
 use crate::route::{COMMITTED_HEADER, ROUTE_HEADER, Route};
-use crate::text::{Budget, NO_ROOM};
+use crate::text::Budget;
 use crate::tls::{self, Trust};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -275,38 +279,6 @@ fn was_never_read(outcome: &Result<Response<Incoming>, legacy::Error>) -> bool {
     }
 }
 
-/// A node's stream of server-sent events.
-#[derive(Debug)]
-pub struct Events {
-    body: Incoming,
-    unread: VecDeque<u8>,
-    /// How much of that is known to hold no event's end.
-    searched: usize,
-}
-
-impl Events {
-    /// The next event's id, if it has one, and its data.
-    pub async fn next<T: DeserializeOwned>(&mut self) -> Result<(Option<u64>, T), CallError> {
-        loop {
-            let unread = self.unread.make_contiguous();
-            let end = unread[self.searched..].windows(2).position(|pair| pair == b"\n\n");
-            if let Some(end) = end.map(|end| end + std::mem::take(&mut self.searched)) {
-                let text: Vec<u8> = self.unread.drain(..end + 2).collect();
-                let text = String::from_utf8_lossy(&text);
-                let field = |name| text.lines().find_map(|line| line.strip_prefix(name));
-                let Some(data) = field("data:") else { continue };
-                let id = field("id:").and_then(|id| id.trim().parse().ok());
-                return Ok((id, serde_json::from_str(data)?));
-            }
-            self.searched = self.unread.len().saturating_sub(1);
-            let Some(Ok(frame)) = self.body.frame().await else {
-                return Err(CallError::Unreachable("the stream ended".to_owned()));
-            };
-            self.unread.extend(&frame.into_data().unwrap_or_default()[..]);
-        }
-    }
-}
-
 /// A node's metrics at one moment, as Prometheus text.
 #[derive(Clone, Debug)]
 pub struct Metrics(pub String);
@@ -365,78 +337,5 @@ impl Reply {
             Some(error) => Err(CallError::Rpc(error)),
             None => Ok(serde_json::from_str(self.result.as_deref().map_or("null", RawValue::get))?),
         }
-    }
-}
-
-/// An error object, as the node sent it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
-#[error("error {code}: {message}")]
-pub struct RpcError {
-    /// Bitcoin Core's code for this error.
-    pub code: i32,
-    /// What was wrong, in words.
-    pub message: String,
-    /// The refusal, when `sendrawtransaction` was refused.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub data: Option<Value>,
-}
-
-impl RpcError {
-    /// The code of a node that is still catching up with the chain.
-    pub const WARMING_UP: i32 = -28;
-}
-
-/// Why a call has no result.
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
-pub enum CallError {
-    /// The node answered with an error.
-    #[error(transparent)]
-    Rpc(RpcError),
-    /// The connection could not be made, so the call was not sent.
-    #[error("the node cannot be reached: {0}")]
-    NotConnected(String),
-    /// The connection broke. The call may or may not have taken effect.
-    #[error("the node cannot be reached: {0}")]
-    Unreachable(String),
-    /// No answer came in time. The call may or may not have taken effect.
-    #[error("the node did not answer in time")]
-    TimedOut,
-    /// The request was turned away before it was read, for example for wrong credentials, in these words.
-    #[error("the node answered HTTP {0}{colon}{1}", colon = if .1.is_empty() { "" } else { ": " })]
-    Http(StatusCode, String),
-    /// The reply was not the JSON that the caller expected.
-    #[error("unexpected JSON: {0}")]
-    Malformed(String),
-    /// The reply was too large to be read just now.
-    #[error("{NO_ROOM}")]
-    NoRoom,
-    /// The node's address does not parse. It is not shown, since it may hold a password.
-    #[error(
-        "the address must be like https://host:port or http://host:port, with no password in it"
-    )]
-    BadUrl,
-    /// The password would cross the network unencrypted, so the call was not sent.
-    #[error("{0} would get the password in the clear")]
-    Cleartext(String),
-    /// The server is not one that the client trusts, so the call was not sent.
-    #[error("TLS failed: {0}")]
-    Tls(String),
-}
-
-impl CallError {
-    /// Whether the node is dead or still starting, as opposed to slow or wrong.
-    pub fn node_is_down(&self) -> bool {
-        matches!(
-            self,
-            Self::NotConnected(_)
-                | Self::Unreachable(_)
-                | Self::Rpc(RpcError { code: RpcError::WARMING_UP, .. })
-        )
-    }
-}
-
-impl From<serde_json::Error> for CallError {
-    fn from(error: serde_json::Error) -> Self {
-        Self::Malformed(error.to_string())
     }
 }

@@ -1,5 +1,8 @@
 //! The little that memory holds of every record, and the index that finds one by txid or by coin.
 
+mod entry;
+mod stats;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, Range};
@@ -8,10 +11,12 @@ use ferro_chain::prefetch;
 use ferro_pool::blockers::Subject;
 use ferro_wire::courier::Priority;
 
-use super::disk::format::{Body, Note, Serial};
+pub(super) use self::entry::{Entry, State, Told};
+pub use self::stats::SavedStats;
+use super::disk::format::Serial;
 use super::index::SubjectIndex;
-use super::record::{PackageId, Record, RecordKind, Stamp, Submitter};
-use super::supersede::{Bid, UNBEATEN_FACTOR, hash_of, outside_coins, successors_kept};
+use super::record::{Record, RecordKind, Stamp, Submitter};
+use super::supersede::{Bid, UNBEATEN_FACTOR, outside_coins};
 
 /// A confirmed payment is kept for no more blocks than this: nobody's deadline hangs on it.
 const PAYMENT_KEEP_BLOCKS: u32 = 24;
@@ -59,215 +64,6 @@ pub(super) struct RecordSlot(u32);
 
 /// Orders records best first.
 pub(super) type Rank = (Reverse<Priority>, RecordSlot);
-
-/// One record, in 72 bytes.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Entry {
-    pub(super) serial: Serial,
-    pub(super) id: PackageId,
-    pub(super) stamp: Stamp,
-    /// A hash of the coins that it spends and does not create.
-    pub(super) coins: u32,
-    pub(super) bid: Bid,
-    /// See [`successors_kept`].
-    pub(super) successors_kept: u8,
-    pub(super) priority: Priority,
-    pub(super) disk_bytes: u32,
-    pub(super) kind: RecordKind,
-    pub(super) submitter: Submitter,
-    pub(super) is_remainder: bool,
-    pub(super) was_armed: bool,
-    /// Whether a call to this node's group made it. It is then later than any import.
-    pub(super) is_of_group: bool,
-    /// Whether a group's member has it from a call that may never be committed.
-    pub(super) is_in_doubt: bool,
-    /// See [`Note::logged_rung`].
-    pub(super) logged_rung: u8,
-    pub(super) state: State,
-    /// It follows the chain until blocks end it, and is never offered or shown.
-    pub(super) is_abandoned: bool,
-    /// The same, because this node has a later package that supersedes it.
-    pub(super) is_superseded: bool,
-    pub(super) has_note: bool,
-    pub(super) told: Told,
-    /// Whether only the pool's floor or cap refused it the last time.
-    pub(super) is_under_floor: bool,
-    /// How often in a row it was woken to no effect.
-    pub(super) vain_wakings: u8,
-}
-
-/// Where a record stood when it was last looked at.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum State {
-    /// It has not been offered since it was loaded, imported or revived.
-    Unjudged,
-    /// All that is unconfirmed of it is in the pool.
-    Pooled,
-    /// The pool has dropped or refused some of it.
-    Waiting,
-    /// Its last member confirmed at this height.
-    Confirmed { height: u32 },
-    /// A conflict confirmed at this height, or unseen before it.
-    Conflicted { height: u32 },
-}
-
-/// What clients have heard of a record's being out of the pool.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Told {
-    Nothing,
-    Displaced,
-    Waiting,
-    /// It lacks an ancestor. Listings go by this too.
-    Unknown,
-}
-
-/// How many records are in each state. A ladder counts once.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct SavedStats {
-    /// Not looked at since a restart, an import or a reorganization.
-    pub unjudged: u64,
-    /// In the pool.
-    pub pooled: u64,
-    /// Out of the pool.
-    pub waiting: u64,
-    /// Those of the waiting ones that it has not held since the node started or was given them.
-    pub refused: u64,
-    /// Confirmed, and kept in case of a reorganization.
-    pub confirmed: u64,
-    /// Conflicted, and kept in case of a reorganization.
-    pub conflicted: u64,
-    /// Abandoned and superseded records, and the abandonments themselves.
-    pub abandoned: u64,
-    /// Those that a member keeps beside its group's log.
-    pub parked: u64,
-    /// The size on disk of the pooled and waiting records, which is what the quota limits.
-    pub open_bytes: u64,
-    /// The same for those that were armed, which count toward the quota of armed records instead.
-    pub fired_bytes: u64,
-    /// The same for abandoned and superseded records and abandonments, which have a quota of their own.
-    pub ended_bytes: u64,
-    /// The size on disk of strangers' records in any state. They count toward neither of those.
-    pub stranger_bytes: u64,
-    /// The size on disk of all records, whatever their state.
-    pub bytes: u64,
-    /// How often the background pass has moved a record that nothing had woken.
-    pub missed_wakeups: u64,
-}
-
-impl SavedStats {
-    /// The counts, under the names that clients see.
-    pub fn by_state(&self) -> [(&'static str, u64); 6] {
-        [
-            ("unjudged", self.unjudged),
-            ("pooled", self.pooled),
-            ("waiting", self.waiting),
-            ("confirmed", self.confirmed),
-            ("conflicted", self.conflicted),
-            ("abandoned", self.abandoned),
-        ]
-    }
-}
-
-impl Entry {
-    pub(super) fn new(serial: Serial, record: &Record, disk_bytes: usize) -> Self {
-        Self {
-            serial,
-            id: record.id(),
-            stamp: record.stamp,
-            coins: hash_of(outside_coins(record)),
-            bid: Bid::of(record),
-            successors_kept: successors_kept(record),
-            priority: record.priority,
-            disk_bytes: u32::try_from(disk_bytes).unwrap_or(u32::MAX),
-            kind: record.kind(),
-            submitter: record.submitter,
-            is_remainder: record.is_remainder,
-            was_armed: record.fuse.is_some(),
-            is_of_group: record.after.is_some(),
-            is_in_doubt: record.after.is_some() && !serial.is_logged() && record.is_of_a_call(),
-            logged_rung: 0,
-            state: State::Unjudged,
-            is_abandoned: false,
-            is_superseded: false,
-            has_note: false,
-            told: Told::Nothing,
-            is_under_floor: false,
-            vain_wakings: 0,
-        }
-    }
-
-    /// Whether a member has it from outside its group's log, where clients may have been told of it.
-    pub(super) fn is_from_before(&self) -> bool {
-        !self.serial.is_logged() && !self.is_of_group
-    }
-
-    /// Whether a member is to have it adopted. An ending from before may be one that another member missed.
-    pub(super) fn is_parked(&self) -> bool {
-        self.is_from_before() || !self.serial.is_logged() && self.is_wanted()
-    }
-
-    fn is_like(&self, other: &Self) -> bool {
-        let likeness = |entry: &Self| (entry.is_superseded, entry.coins, entry.submitter);
-        likeness(self) == likeness(other)
-    }
-
-    /// Whether it is a package or ladder that a client still wants.
-    pub(super) fn is_wanted(&self) -> bool {
-        !self.is_idle() && self.kind != RecordKind::Abandonment
-    }
-
-    /// Whether a later call has ended it.
-    pub(super) fn is_idle(&self) -> bool {
-        self.is_abandoned || self.is_superseded
-    }
-
-    /// Whether it is listed only on request.
-    pub(super) fn is_hidden(&self) -> bool {
-        self.is_superseded && self.kind != RecordKind::Ladder
-    }
-
-    /// Its place among the [committed](Catalog::is_committed) records, if it is one.
-    pub(super) fn index(&self) -> u64 {
-        self.serial.index().unwrap_or(self.serial.0 + 1)
-    }
-
-    /// Orders records by their stamps, the earliest first. A remainder comes after its record, and an ended
-    /// copy after a live one.
-    pub(super) fn recency(&self) -> impl Ord + use<> {
-        let is_abandonment = self.kind == RecordKind::Abandonment;
-        (self.stamp, is_abandonment, self.is_remainder, self.id, self.is_idle())
-    }
-
-    /// Whether it belongs in the pool, as far as is known.
-    pub(super) fn is_open(&self) -> bool {
-        self.is_wanted() && self.state.settled_height().is_none()
-    }
-
-    /// The keys that the disk may hold it under.
-    pub(super) fn keys(&self) -> impl Iterator<Item = u64> + use<> {
-        [self.serial.body_key()].into_iter().chain(self.has_note.then_some(self.serial.note_key()))
-    }
-}
-
-impl Body {
-    /// Its entry, and the keys and values that hold it with this note.
-    pub(super) fn puts(&self, note: Note, serial: Serial) -> (Entry, Vec<(u64, Vec<u8>)>) {
-        let (bytes, has_note) = (self.encode(), note != Note::default());
-        let entry = Entry { has_note, ..Entry::new(serial, &self.record, bytes.len()) };
-        let note = has_note.then(|| (serial.note_key(), note.encode()));
-        (entry, [(serial.body_key(), bytes)].into_iter().chain(note).collect())
-    }
-}
-
-impl State {
-    /// The height of the block that decided the record's fate.
-    pub(super) fn settled_height(self) -> Option<u32> {
-        match self {
-            Self::Confirmed { height } | Self::Conflicted { height } => Some(height),
-            _ => None,
-        }
-    }
-}
 
 impl Catalog {
     pub(super) fn new(keep_blocks: u32, is_member: bool, seed: u64) -> Self {

@@ -1,0 +1,98 @@
+//! Tells clients what has become of a record, once for each change.
+
+use std::sync::Arc;
+
+use ferro_chain::Txid;
+use ferro_pool::Refusal;
+
+use super::Reconciler;
+use crate::catalog::{Entry, RecordSlot, State, Told};
+use crate::context::Context;
+use crate::event::{Event, EventKind};
+use crate::fate::Fate;
+use crate::record::{Record, Submitter};
+
+impl Reconciler {
+    /// A transaction that this record may be showing has left the pool.
+    pub(crate) fn note_departure(&mut self, slot: RecordSlot, txid: Txid) {
+        let shown = self.records.cache.get(slot);
+        let Some(shown) = shown.filter(|it| it.txs.iter().any(|tx| tx.txid() == txid)) else {
+            return;
+        };
+        let record = shown.record.clone();
+        if self.records.catalog[slot].state == State::Pooled && !self.is_changing(slot) {
+            self.records.catalog.update(slot, |entry| {
+                (entry.state, entry.told, entry.vain_wakings) =
+                    (State::Waiting, Told::Displaced, 0);
+            });
+            self.records.cache.note_departure(slot);
+            self.emit(slot, &record, EventKind::Displaced { txid, by: Vec::new() });
+        }
+    }
+
+    /// Tells clients that a record is saved. That means pooled unless another event follows, so a
+    /// repeat tells again of its refusal, or of what the chain has made of it.
+    pub(crate) fn tell_of_saving(
+        &mut self,
+        slot: RecordSlot,
+        record: &Arc<Record>,
+        cx: &Context<'_>,
+    ) {
+        let ahead_of = self.ladders.get(slot).and_then(|climb| climb.ahead_of(cx));
+        self.emit(slot, record, EventKind::Saved { ahead_of });
+        let Entry { state, told, .. } = self.records.catalog[slot];
+        if matches!(told, Told::Waiting | Told::Unknown) {
+            self.records.catalog.update(slot, |entry| entry.told = Told::Displaced);
+        }
+        if state.settled_height().is_some()
+            && let Ok(judged) = self.with_ancestors(slot, record.clone(), cx)
+        {
+            match judged.outlook.fate() {
+                Fate::Open => {}
+                Fate::Confirmed { height, .. } => {
+                    self.emit(slot, record, EventKind::Confirmed { height })
+                }
+                Fate::Conflicted => {
+                    let (height, by) = self.conflict(&judged, cx.chain);
+                    self.emit(slot, record, EventKind::Conflicted { height, by });
+                }
+            }
+        }
+    }
+
+    /// Tells clients that a record is refused, unless they know.
+    pub(crate) fn tell_of_refusal(&mut self, slot: RecordSlot, record: &Record, refusal: Refusal) {
+        if self.records.catalog[slot].told != Told::Waiting {
+            self.records.catalog.update(slot, |entry| entry.told = Told::Waiting);
+            self.emit(slot, record, EventKind::Waiting(Some(Box::new(refusal))));
+        }
+    }
+
+    /// Tells clients that a record lacks an ancestor, unless they know.
+    pub(crate) fn tell_of_missing(&mut self, slot: RecordSlot, record: &Record, missing: Txid) {
+        if self.records.catalog[slot].told != Told::Unknown {
+            self.records.catalog.update(slot, |entry| entry.told = Told::Unknown);
+            self.emit(slot, record, EventKind::Unknown { missing });
+        }
+    }
+
+    /// Tells clients that a record which the pool would take is out of it, unless they know.
+    pub(crate) fn tell_of_delay(&mut self, slot: RecordSlot, record: &Record) {
+        if matches!(self.records.catalog[slot].told, Told::Nothing | Told::Unknown) {
+            self.records.catalog.update(slot, |entry| entry.told = Told::Displaced);
+            self.emit(slot, record, EventKind::Waiting(None));
+        }
+    }
+
+    pub(crate) fn emit(&mut self, slot: RecordSlot, record: &Record, kind: EventKind) {
+        // A wallet would take the end of a stranger's copy of its package for the end of its own.
+        let entry = &self.records.catalog[slot];
+        let is_unsure = entry.is_in_doubt && matches!(kind, EventKind::Saved { .. });
+        if entry.is_wanted() && entry.submitter == Submitter::Wallet && !is_unsure {
+            let txids = record.txids(self.ladders.shown(slot)).collect();
+            let children = record.rungs().iter().map(|rung| rung.child.txid());
+            let children = (children.len() > 0).then(|| children.collect());
+            self.events.push(slot, Event { txids, children, kind });
+        }
+    }
+}
