@@ -170,7 +170,7 @@ fn handle_signals(handle: &NodeHandle) -> io::Result<()> {
 pub fn ignore_harmless_signals() -> io::Result<()> {
     [Signal::XFSZ, Signal::HUP]
         .iter()
-        .try_for_each(|it| signal(SignalKind::from_raw(it.as_raw())).map(drop))
+        .try_for_each(|kind| signal(SignalKind::from_raw(kind.as_raw())).map(drop))
 }
 
 /// Raises the limit on open files as far as is allowed, and returns it.

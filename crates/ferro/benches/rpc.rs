@@ -55,7 +55,8 @@ impl Bench {
         let txids: Vec<Value> = self.client.call("getrawmempool", ()).await?;
         for batch in [1, BATCH] {
             let watched = |call| (0..20).map(move |k| genesis_outpoint((call * 20 + k) as u32));
-            let watched = |call| watched(call).map(|it| json!({"txid": it.txid, "vout": it.vout}));
+            let watched =
+                |call| watched(call).map(|coin| json!({"txid": coin.txid, "vout": coin.vout}));
             let rows: [(&str, Vec<Value>); 5] = [
                 ("uptime", vec![json!([]); CALLS]),
                 ("getbestblockhash", vec![json!([]); CALLS]),
@@ -150,8 +151,10 @@ impl Bench {
     /// The time on a CPU so far of the RPC thread, and of the main loop.
     fn cpu(&self) -> Result<[Duration; 2]> {
         let process = format!("/proc/{}", self.node.pid);
-        let is_rpc = |path: &PathBuf| fs::read(path.join("comm")).is_ok_and(|it| it == b"rpc\n");
-        let mut threads = fs::read_dir(format!("{process}/task"))?.flatten().map(|it| it.path());
+        let is_rpc =
+            |path: &PathBuf| fs::read(path.join("comm")).is_ok_and(|name| name == b"rpc\n");
+        let mut threads =
+            fs::read_dir(format!("{process}/task"))?.flatten().map(|entry| entry.path());
         let time = |thread: PathBuf| -> Result<Duration> {
             let stat = fs::read_to_string(thread.join("schedstat"))?;
             Ok(Duration::from_nanos(stat.split(' ').next().unwrap_or_default().parse()?))

@@ -86,7 +86,7 @@ impl Config {
         source.require_passwords(config.passwords().map(|(key, _, password)| (key, password)))?;
         source.require_log_filter(&config.log)?;
         let urls: HashSet<&str> =
-            config.nodes.iter().map(|it| it.rpc.trim_end_matches('/')).collect();
+            config.nodes.iter().map(|node| node.rpc.trim_end_matches('/')).collect();
         let count = config.nodes.len();
         source.require((1..=MAX_NODES).contains(&count), "nodes", "must list 1 to 32 nodes")?;
         source.require(

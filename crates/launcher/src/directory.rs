@@ -279,7 +279,8 @@ pub(super) fn node_name(index: usize, is_builder: bool) -> String {
 fn key_at(path: &Path, region: Region) -> Result<Secret, NetworkError> {
     if !path.exists() {
         let mut draws = std::iter::repeat_with(Secret::random);
-        let secret = draws.find(|it| Region::of(it.id()) == region).expect("the draws never end");
+        let secret =
+            draws.find(|secret| Region::of(secret.id()) == region).expect("the draws never end");
         secret.create(path).map_err(at(path))?;
     }
     Ok(Secret::load_or_create(path)?)

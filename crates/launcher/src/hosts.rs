@@ -83,7 +83,8 @@ pub(super) fn share_out(
         .zip(relays)
         .ok_or_else(|| problem("the hosts have more parts than there are nodes"))?;
 
-    let mut free: Vec<_> = hosts.iter_mut().filter(|it| it.nodes() == 0 && !it.attacks).collect();
+    let mut free: Vec<_> =
+        hosts.iter_mut().filter(|host| host.nodes() == 0 && !host.attacks).collect();
     for nth in 0..builders + relays {
         let work = |host: &&mut &mut Host| host.builders * builder_weight.max(1) + host.relays;
         match free.iter_mut().min_by_key(work) {

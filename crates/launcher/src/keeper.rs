@@ -66,7 +66,9 @@ impl Keeper {
     }
 
     pub(super) fn signal(&self, pid: u32, signal: Signal) {
-        self.ask(move |children| children.get(&pid).into_iter().for_each(|it| send(it, signal)));
+        self.ask(move |children| {
+            children.get(&pid).into_iter().for_each(|child| send(child, signal))
+        });
     }
 
     /// Kills a process, and waits until its ports and locks are free.

@@ -145,5 +145,5 @@ fn either<T: Copy + Send + Sync + 'static>(
     [(word, value), (other_word, other)]: [(&'static str, T); 2],
 ) -> impl TypedValueParser<Value = T> {
     PossibleValuesParser::new([word, other_word])
-        .map(move |it| if it == word { value } else { other })
+        .map(move |given| if given == word { value } else { other })
 }

@@ -178,7 +178,7 @@ impl Plan {
         let rpc_address = if is_open { own.address } else { Ipv4Addr::LOCALHOST.into() };
         let member = |(slot, index): (usize, usize)| {
             let port = self.first_port + 2 * slot as u16;
-            let is_hidden = self.lone.is_some_and(|it| it.node == index && it.is_hidden);
+            let is_hidden = self.lone.is_some_and(|lone| lone.node == index && lone.is_hidden);
             let address = if is_hidden { Ipv6Addr::LOCALHOST.into() } else { own.address };
             let (listen, rpc) = ((address, port).into(), (rpc_address, port + 1).into());
             let (builder, placement) = (slot < own.builders, Placement { listen, rpc });
@@ -223,7 +223,8 @@ impl Plan {
 
     /// The time between blocks, unless they are made only on request.
     pub fn block_interval(&self) -> Option<Duration> {
-        Some(Duration::from_secs(self.network.block_interval_s.into())).filter(|it| !it.is_zero())
+        Some(Duration::from_secs(self.network.block_interval_s.into()))
+            .filter(|interval| !interval.is_zero())
     }
 
     /// The cap of a builder's pool, or of a relay's.
@@ -259,7 +260,7 @@ impl Plan {
             if number.is_multiple_of(every) {
                 network
                     .bootstrap
-                    .extend(relays.first().or(builders.first()).map(|it| contact(it).into()));
+                    .extend(relays.first().or(builders.first()).map(|node| contact(node).into()));
             }
         }
         network
@@ -275,11 +276,11 @@ impl Plan {
             if self.lacks_courier(node.index) {
                 Override::new("courier.enabled", false).apply(&mut settings)?;
             }
-            for it in self.exceptions.iter().filter(|it| it.node == node.index) {
+            for it in self.exceptions.iter().filter(|exception| exception.node == node.index) {
                 Override::new(&it.key, it.value.clone()).apply(&mut settings)?;
             }
-            let lone = self.lone.filter(|it| it.node == node.index);
-            if let Some(other) = lone.and_then(|it| self.members().get(it.bootstrap).copied()) {
+            let lone = self.lone.filter(|lone| lone.node == node.index);
+            if let Some(other) = lone.and_then(|lone| self.members().get(lone.bootstrap).copied()) {
                 let bootstrap = vec![self.contact(&other).to_string()];
                 Override::new("peers.bootstrap", bootstrap).apply(&mut settings)?;
             }

@@ -48,7 +48,8 @@ pub fn claim_address() -> io::Result<SocketAddr> {
 /// The first port of each pair that lies outside the `outgoing` range, as the kernel prints it. If
 /// that leaves none, any pair has to do.
 fn usable_pairs(outgoing: &str) -> Vec<u16> {
-    let bounds: Vec<u16> = outgoing.split_whitespace().filter_map(|it| it.parse().ok()).collect();
+    let bounds: Vec<u16> =
+        outgoing.split_whitespace().filter_map(|port| port.parse().ok()).collect();
     let is_clear = |port: &u16| matches!(bounds[..], [low, high] if port + 1 < low || *port > high);
     let clear: Vec<u16> = PORTS.step_by(2).filter(is_clear).collect();
     if clear.is_empty() { PORTS.step_by(2).collect() } else { clear }

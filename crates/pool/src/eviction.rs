@@ -106,7 +106,8 @@ impl Pool {
     pub(crate) fn evict(&mut self, chunk: ChunkKey, highest_floor: Option<FeeRate>) {
         let lifted = self.floor.above(chunk.feerate());
         self.turned_away = self.turned_away.higher(lifted.feerate());
-        self.floor = highest_floor.map_or(lifted, |it| lifted.at_most(it.higher(self.floor())));
+        self.floor =
+            highest_floor.map_or(lifted, |highest| lifted.at_most(highest.higher(self.floor())));
         if self.graph.is_alone(chunk.slot) {
             return self.evict_alone(chunk);
         }

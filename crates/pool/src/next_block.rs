@@ -56,7 +56,9 @@ impl Pool {
             }
             let key = ChunkKey::of_newcomer(chunk.feerate);
             let mut parents = chunk.nodes.iter().flat_map(|node| &stage.nodes()[*node].parents);
-            if parents.all(|it| is_taken[*it] || chunk.nodes.contains(it)) && walk.reaches(key) {
+            if parents.all(|parent| is_taken[*parent] || chunk.nodes.contains(parent))
+                && walk.reaches(key)
+            {
                 walk.room_vbytes -= key.vbytes();
                 chunk.nodes.iter().for_each(|node| is_taken[*node] = true);
             }

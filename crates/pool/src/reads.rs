@@ -67,7 +67,8 @@ impl Pool {
     /// every step together.
     pub fn prefetch_prefixes(&self, prefixes: impl Iterator<Item = u32> + Clone) {
         prefixes.clone().for_each(|prefix| self.lookup.prefetch_prefix(prefix));
-        let slots: Vec<TxSlot> = prefixes.flat_map(|it| self.lookup.near_prefix(it)).collect();
+        let slots: Vec<TxSlot> =
+            prefixes.flat_map(|prefix| self.lookup.near_prefix(prefix)).collect();
         slots.iter().for_each(|slot| self.graph.prefetch(*slot));
         prefetch::touch_ids(slots.iter().map(|slot| self.tx_at(*slot)));
     }

@@ -52,8 +52,10 @@ pub(crate) fn spends(txs: &[Tx]) -> Vec<(usize, usize)> {
     }
     let mut by_txid: Vec<(Txid, usize)> = txs.iter().map(Tx::txid).zip(0..).collect();
     by_txid.sort_unstable();
-    let position = |txid| Some(by_txid[by_txid.binary_search_by_key(&txid, |it| it.0).ok()?].1);
-    let inputs = txs.iter().zip(0..).flat_map(|(tx, at)| tx.outpoints().map(move |it| (it, at)));
+    let position =
+        |txid| Some(by_txid[by_txid.binary_search_by_key(&txid, |entry| entry.0).ok()?].1);
+    let inputs =
+        txs.iter().zip(0..).flat_map(|(tx, at)| tx.outpoints().map(move |coin| (coin, at)));
     inputs.filter_map(|(outpoint, child)| Some((position(outpoint.txid)?, child))).collect()
 }
 

@@ -79,7 +79,7 @@ impl<W: Copy + Ord, E: Copy> Waiters<W, E> {
     }
 
     fn first(&self, key: u64) -> Option<W> {
-        self.by_key.range((key, None)..).next().filter(|it| it.0 == key)?.1
+        self.by_key.range((key, None)..).next().filter(|entry| entry.0 == key)?.1
     }
 }
 

@@ -102,7 +102,7 @@ mod tests {
         };
         let crowd: Vec<_> = (0..callers).map(call).collect();
         let (_, served) = accept_queue.next(is_crowded).await.unwrap();
-        crowd.iter().position(|it| it.local_addr().unwrap() == served).unwrap()
+        crowd.iter().position(|client| client.local_addr().unwrap() == served).unwrap()
     }
 
     #[tokio::test]

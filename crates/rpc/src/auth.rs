@@ -69,7 +69,8 @@ fn make_cookie(path: &Path) -> io::Result<String> {
     let credentials = format!("{COOKIE_PREFIX}{}", faster_hex::hex_string(&secret));
     let Err(error) = write_cookie(path, &credentials) else { return Ok(credentials) };
     tracing::warn!(?path, %error, "cannot write a new cookie: only the last one will do, if it is there");
-    let is_whole = |it: &String| it.starts_with(COOKIE_PREFIX) && it.len() == credentials.len();
+    let is_whole =
+        |cookie: &String| cookie.starts_with(COOKIE_PREFIX) && cookie.len() == credentials.len();
     Ok(fs::read_to_string(path).ok().filter(is_whole).unwrap_or(credentials))
 }
 

@@ -127,8 +127,9 @@ impl<E: Logged> EventLog<E> {
         // An id without data dispatches nothing, but lets a client resume before its first event.
         let opening = Bytes::from(format!(": ferro\nid: {position}\n\n"));
         let cursor = Cursor { log, position, filter, unwritten: None };
-        let rest =
-            stream::unfold(cursor, |mut it| async move { Some((it.next_chunk().await?, it)) });
+        let rest = stream::unfold(cursor, |mut cursor| async move {
+            Some((cursor.next_chunk().await?, cursor))
+        });
         let chunks = stream::iter([opening]).chain(rest).map(Ok::<_, Infallible>);
         let body = Body::from_stream(chunks.take_until(stopping.cancelled_owned()));
         ([(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache")], body).into_response()
@@ -217,7 +218,10 @@ impl<E: Logged> Cursor<E> {
             }
             Next::Event(event) => {
                 self.position += 1;
-                self.filter.txid.is_none_or(|it| event.concerns(&it)).then(|| event.describe())?
+                self.filter
+                    .txid
+                    .is_none_or(|txid| event.concerns(&txid))
+                    .then(|| event.describe())?
             }
         };
         Some(Box::new(whole(format!("id: {}\nevent: {name}\ndata: ", self.position)).chain(data)))

@@ -88,7 +88,7 @@ impl Requests {
         loop {
             let known_bytes = announced.unwrap_or(0).max(bytes.len());
             if known_bytes > most_bytes {
-                let (longest_bytes, room) = self.lanes.iter().find(|it| known_bytes <= it.0)?;
+                let (longest_bytes, room) = self.lanes.iter().find(|lane| known_bytes <= lane.0)?;
                 most_bytes = announced.unwrap_or(*longest_bytes).max(known_bytes);
                 place = Some(room.enter(most_bytes, guest).await);
                 bytes.reserve_exact(announced.unwrap_or(0));
@@ -145,7 +145,7 @@ mod tests {
             assert_eq!(block.len(), LIMIT);
             assert!(read(PACKAGE_REQUEST_BYTES + 1).is_none());
             let packages = (0..LIMIT / PACKAGE_REQUEST_BYTES).map(|_| read(PACKAGE_REQUEST_BYTES));
-            let _rooms = Vec::from_iter(packages.map(|it| it.flatten().unwrap()));
+            let _rooms = Vec::from_iter(packages.map(|read| read.flatten().unwrap()));
             assert!(read(SMALL_REQUEST_BYTES + 1).is_none());
             assert!(read(SMALL_REQUEST_BYTES).flatten().is_some());
         }

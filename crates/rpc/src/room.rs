@@ -125,10 +125,11 @@ impl Room {
             older > may_stay.min(self.0.size / 2)
         });
         let first_newer = *first_in_the_way.insert(*first_newer?.0);
-        let (guests, now) = (all.range(first_newer..).map(|(_, (_, it))| it), Instant::now());
-        let guests = guests.filter(|it| !it.asked_to_leave.is_cancelled());
+        let (guests, now) =
+            (all.range(first_newer..).map(|(_, (_, client))| client), Instant::now());
+        let guests = guests.filter(|client| !client.asked_to_leave.is_cancelled());
         let patience = self.patience(line_length, all.range(first_newer..).count());
-        let overdue = guests.map(|it| (*it.state(), it)).filter(|(state, _)| {
+        let overdue = guests.map(|client| (*client.state(), client)).filter(|(state, _)| {
             state.turn_end.min(state.progress_at + patience) <= now
                 && (self.0.ends_batches || !state.is_being_served)
         });
@@ -240,7 +241,7 @@ pub async fn long_poll<T>(patience: Duration, news: impl Future<Output = T>) -> 
 
 /// An error if the client must make way, so that the rest of its batch is not run.
 pub fn may_go_on() -> Result<(), RpcError> {
-    match GUEST.try_with(|it| it.asked_to_leave.is_cancelled()) {
+    match GUEST.try_with(|client| client.asked_to_leave.is_cancelled()) {
         Ok(true) => Err(Code::Misc.because("Not run: other clients are waiting; send it again")),
         _ => Ok(()),
     }

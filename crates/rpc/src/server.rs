@@ -354,7 +354,8 @@ mod tests {
     #[tokio::test]
     async fn an_idle_connection_makes_way_and_no_reply_is_cut_short() {
         let address = start();
-        let [mut slow, _waiting, _idle] = ["long", "never", "now"].map(|it| ask(address, it));
+        let [mut slow, _waiting, _idle] =
+            ["long", "never", "now"].map(|request| ask(address, request));
         assert!(is_served_within(address, 60).await);
         let mut reply = vec![0; LONG_REPLY_BYTES];
         slow.read_exact(&mut reply).await.unwrap();
@@ -363,7 +364,7 @@ mod tests {
     #[tokio::test]
     async fn a_newcomer_is_served_while_every_connection_waits_for_an_answer() {
         let address = start();
-        let _polls = ["never"; 3].map(|it| ask(address, it));
+        let _polls = ["never"; 3].map(|request| ask(address, request));
         assert!(is_served_within(address, 10).await);
     }
 
@@ -385,7 +386,7 @@ mod tests {
     async fn a_request_that_makes_way_is_answered_and_work_is_never_broken_off() {
         let crowd = async |(query, status)| {
             let address = start();
-            let [_first, mut second, _third] = [query; 3].map(|it| ask(address, it));
+            let [_first, mut second, _third] = [query; 3].map(|request| ask(address, request));
             assert!(is_served_within(address, 30).await, "{query}");
             let head = answer(&mut second).await;
             assert!(head.starts_with(&format!("HTTP/1.1 {status}")), "{query}: {head}");
@@ -405,7 +406,7 @@ mod tests {
             }
             pending::<()>().await;
         };
-        let loops = join_all(["now"; 3].map(|it| call_on(ask(address, it))));
+        let loops = join_all(["now"; 3].map(|request| call_on(ask(address, request))));
         tokio::select! {
             is_served = is_served_within(address, 30) => assert!(is_served),
             _ = loops => {}

@@ -59,7 +59,9 @@ pub(super) fn recently_confirmed(record: &Record, chain: &dyn ChainView) -> (Vec
             _ if misfits == MAX_MISFITS => return None,
             None => lookups_left = lookups_left.checked_sub(1)?,
             // The pool has just read these coins, and most are old enough to save a search of the disk.
-            Some(coin) if chain.coin(coin).is_some_and(|it| it.height < min_height) => return None,
+            Some(coin) if chain.coin(coin).is_some_and(|found| found.height < min_height) => {
+                return None;
+            }
             Some(_) => {}
         }
         let tx = chain.confirmed_tx(txid, min_height)?;

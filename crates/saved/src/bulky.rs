@@ -101,9 +101,9 @@ impl BulkyLine {
     /// The best, the shallowest, the oldest and the deferred in turn. A look at the best is the most work.
     pub(super) fn next(&mut self, now: Moment) -> Option<RecordSlot> {
         let (best, head) = (self.best.first(), self.shallowest.first());
-        let (best, head) = (best.map(|it| it.1), head.map(|it| it.1));
-        let oldest = self.oldest.first().map(|it| it.1);
-        let deferred = self.deferred.first().filter(|it| it.0 <= now).map(|it| it.1);
+        let (best, head) = (best.map(|entry| entry.1), head.map(|entry| entry.1));
+        let oldest = self.oldest.first().map(|entry| entry.1);
+        let deferred = self.deferred.first().filter(|entry| entry.0 <= now).map(|entry| entry.1);
         let slot =
             [best, head, oldest, deferred, head, oldest][self.turns % 6].or(head).or(deferred)?;
         (self.turns, self.others_left) = (self.turns + 1, OTHERS_PER_TURN);

@@ -257,10 +257,10 @@ impl Cache {
     /// the end starts again below the `count` best.
     pub(super) fn pooled_in_turn(&mut self, count: usize, price: Priority) -> Vec<Arc<[Tx]>> {
         let Some(&first) = self.pooled.iter().nth(count) else { return Vec::new() };
-        let from = self.next_in_turn.filter(|it| *it > first).unwrap_or(first);
-        let mut ranks = self.pooled.range(from..).take_while(|(it, _)| it.0 >= price);
+        let from = self.next_in_turn.filter(|rank| *rank > first).unwrap_or(first);
+        let mut ranks = self.pooled.range(from..).take_while(|(rank, _)| rank.0 >= price);
         let shown = ranks.by_ref().take(count).filter_map(|(_, slot)| self.get(*slot));
-        let packages = shown.map(|it| it.txs.clone()).collect();
+        let packages = shown.map(|shown| shown.txs.clone()).collect();
         self.next_in_turn = ranks.next().copied();
         packages
     }

@@ -48,7 +48,8 @@ impl Census {
 
     /// The census goes with the last record.
     pub(super) fn delete_if_void(records: &mut Records) {
-        if records.catalog.is_empty() && records.store.get(CENSUS_KEY).is_ok_and(|it| it.is_some())
+        if records.catalog.is_empty()
+            && records.store.get(CENSUS_KEY).is_ok_and(|bytes| bytes.is_some())
         {
             records.store.delete_later(CENSUS_KEY);
         }

@@ -62,7 +62,8 @@ impl ClientPackage {
 
     /// Whether the client is to be told that the call failed, although the pool has no objection.
     pub(super) fn fails_as_confirmed(&self, accepted: &Accepted) -> bool {
-        self.is_lone && accepted.members.last().is_some_and(|it| it.standing == Standing::Confirmed)
+        self.is_lone
+            && accepted.members.last().is_some_and(|member| member.standing == Standing::Confirmed)
     }
 }
 

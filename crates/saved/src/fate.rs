@@ -87,8 +87,8 @@ impl Outlook {
     }
 
     pub(super) fn fate(&self) -> Fate {
-        let confirmed = |(rung, it): (usize, &RungOutlook)| {
-            Some(Fate::Confirmed { rung, height: it.confirmed_height? })
+        let confirmed = |(rung, outlook): (usize, &RungOutlook)| {
+            Some(Fate::Confirmed { rung, height: outlook.confirmed_height? })
         };
         let is_open = self.rungs.iter().any(RungOutlook::is_open);
         let otherwise = if is_open { Fate::Open } else { Fate::Conflicted };

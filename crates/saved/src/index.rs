@@ -83,7 +83,8 @@ impl SubjectIndex {
         subjects: impl Iterator<Item = Subject>,
         slot: u32,
     ) -> SmallVec<[u64; 8]> {
-        let mut words: SmallVec<_> = subjects.map(|it| self.tag(it) | u64::from(slot)).collect();
+        let mut words: SmallVec<_> =
+            subjects.map(|subject| self.tag(subject) | u64::from(slot)).collect();
         words.iter().for_each(|word| self.table.prefetch(*word));
         words.sort_unstable();
         words.dedup();

@@ -102,7 +102,8 @@ pub(super) fn leave_group(
     if reconciler.records.store.get(APPLIED_KEY)?.is_none() {
         return Ok(());
     }
-    let all = reconciler.records.catalog.range(0..usize::MAX).map(|(slot, it)| (it.serial, slot));
+    let all =
+        reconciler.records.catalog.range(0..usize::MAX).map(|(slot, entry)| (entry.serial, slot));
     for slot in BTreeMap::from_iter(all).into_values() {
         make_own(slot, 0, reconciler, chain)?;
     }
@@ -206,7 +207,7 @@ impl Loader<'_> {
             }
         };
         let slot_of = |serial: &Serial| {
-            Some(self.slots[self.slots.binary_search_by_key(serial, |it| it.0).ok()?].1)
+            Some(self.slots[self.slots.binary_search_by_key(serial, |entry| entry.0).ok()?].1)
         };
         let ended = body.ends.iter().filter_map(slot_of);
         self.ended.extend(ended.map(|slot| (slot, Ending::by(entry.kind))));

@@ -38,7 +38,7 @@ impl HeldQuestions {
         now: Moment,
     ) -> bool {
         let Some(key) = answer.note_key else { return false };
-        let until = store.climb_wait(key, now).map_or(now, |it| it.min(question.until));
+        let until = store.climb_wait(key, now).map_or(now, |until| until.min(question.until));
         self.held.extend((now < until).then_some((key, Question { until, ..question })));
         now < until
     }
@@ -47,15 +47,16 @@ impl HeldQuestions {
     pub(super) fn release(&mut self, store: &Store, is_ready: bool, now: Moment) -> Vec<Question> {
         let waits = !is_ready && !self.held.is_empty();
         self.unready_until = waits.then(|| self.unready_until.unwrap_or(now + HOLD));
-        let is_over = |(key, it): &mut (u64, Question)| match self.unready_until {
+        let is_over = |(key, question): &mut (u64, Question)| match self.unready_until {
             Some(until) => until <= now,
-            None => it.until <= now || store.climb_wait(*key, now).is_none(),
+            None => question.until <= now || store.climb_wait(*key, now).is_none(),
         };
         self.held.extract_if(.., is_over).map(|(_, question)| question).collect()
     }
 
     pub(super) fn poll_timeout(&self) -> Moment {
-        let ends = self.held.iter().map(|(_, it)| self.unready_until.unwrap_or(it.until));
+        let ends =
+            self.held.iter().map(|(_, question)| self.unready_until.unwrap_or(question.until));
         ends.min().unwrap_or(Moment::NEVER)
     }
 }

@@ -63,8 +63,9 @@ impl Rechecker {
         let end = catalog.slot_count().min(self.position + SLOTS_PER_PERIOD);
         let mut passed = 0;
         while self.position < end && passed < self.records_per_period {
-            let found = catalog.range(self.position..self.position + 1).find(|(_, it)| {
-                it.is_open() && (it.state == State::Waiting || it.kind == RecordKind::Ladder)
+            let found = catalog.range(self.position..self.position + 1).find(|(_, entry)| {
+                entry.is_open()
+                    && (entry.state == State::Waiting || entry.kind == RecordKind::Ladder)
             });
             if let Some((slot, it)) = found {
                 let is_long_shot = it.kind == RecordKind::Payment && it.priority < floor;

@@ -291,7 +291,8 @@ impl Record {
             Some(parent) => Some(parent.output(coin.vout)?.value_sat),
             None => Some(chain.coin(&coin)?.value_sat),
         };
-        let inputs_sat = tx.outpoints().try_fold(0, |sum, it| value_sat(it)?.checked_add(sum))?;
+        let inputs_sat =
+            tx.outpoints().try_fold(0, |sum, coin| value_sat(coin)?.checked_add(sum))?;
         tx.outputs().try_fold(inputs_sat, |left: u64, output| left.checked_sub(output.value_sat))
     }
 

@@ -140,12 +140,15 @@ impl Records {
     ) -> impl Iterator<Item = Result<(RecordSlot, Arc<Record>), StorageError>> {
         let found = self.catalog.find(Subject::Tx(txid)).filter(|(_, entry)| is_wanted(entry));
         // A remainder has the stamp of its record, and comes after that.
-        let rank = |it: &Entry| (it.submitter, it.stamp, !it.is_remainder, it.serial);
+        let rank =
+            |entry: &Entry| (entry.submitter, entry.stamp, !entry.is_remainder, entry.serial);
         let mut found: Vec<_> = found.map(|(slot, entry)| (rank(entry), slot)).collect();
         found.sort_unstable();
         found.dedup();
         let records = found.into_iter().rev().map(|(.., slot)| Ok((slot, self.get(slot)?)));
-        records.filter(move |it| it.as_ref().map_or(true, |it| it.1.names().any(|it| it == txid)))
+        records.filter(move |read| {
+            read.as_ref().map_or(true, |found| found.1.names().any(|name| name == txid))
+        })
     }
 
     /// The records that have the same members as this one. Only a group's member can have two: a logged one
@@ -157,7 +160,9 @@ impl Records {
         let id = LazyCell::new(|| record.id());
         let txid = record.names().last().expect("every record has a name");
         let found = self.named(txid, |entry| entry.id == *id);
-        found.filter(|it| it.as_ref().map_or(true, |(_, other)| other.is_same(record))).collect()
+        found
+            .filter(|read| read.as_ref().map_or(true, |(_, other)| other.is_same(record)))
+            .collect()
     }
 
     /// The one of those that it repeats.

@@ -35,10 +35,10 @@ impl Resending {
     /// in those blocks. The newest come first.
     fn gather(&mut self, Records { catalog, cache, .. }: &Records) {
         let settled = |kind| catalog.settled_above(kind, self.height).rev();
-        let by_courier = |slot| catalog.get(slot).map(|it| it.kind.is_by_courier());
+        let by_courier = |slot| catalog.get(slot).map(|entry| entry.kind.is_by_courier());
         let rescues = settled(RecordKind::Package).chain(cache.slots());
-        let slots = (rescues.filter(|it| by_courier(*it) == Some(true)))
-            .chain(settled(RecordKind::Payment).filter(|it| by_courier(*it) == Some(false)));
+        let slots = (rescues.filter(|slot| by_courier(*slot) == Some(true)))
+            .chain(settled(RecordKind::Payment).filter(|slot| by_courier(*slot) == Some(false)));
         (self.slots, self.is_wanted) = (slots.take(MAX_RECORDS).collect(), false);
     }
 
@@ -66,18 +66,18 @@ impl Resending {
         Reconciler { records, ladders, .. }: &Reconciler,
         cx: &Context<'_>,
     ) -> Option<Shown> {
-        let entry = records.catalog.get(slot).filter(|it| it.is_wanted())?;
+        let entry = records.catalog.get(slot).filter(|entry| entry.is_wanted())?;
         let (record, rung) = (records.get(slot).ok()?, ladders.shown(slot));
         let young = records.read(slot).ok()?.confirmed_ancestors.decode();
         let height_of = |txid: &Txid| cx.chain.confirmed_height(txid);
-        let is_lacking = |tx: &Tx| height_of(&tx.txid()).is_none_or(|it| it > self.height);
+        let is_lacking = |tx: &Tx| height_of(&tx.txid()).is_none_or(|height| height > self.height);
         let young = missing_from(&record, |txid| find_tx(&young, txid).filter(is_lacking));
         let family = record.ancestors.iter().chain(record.package(rung)).cloned();
         let txs: Vec<Tx> = young.into_iter().chain(family.filter(is_lacking)).collect();
-        let is_carried = entry.is_open() && txs.iter().all(|it| height_of(&it.txid()).is_none());
+        let is_carried = entry.is_open() && txs.iter().all(|tx| height_of(&tx.txid()).is_none());
         let is_dormant = txs.iter().any(|tx| record.beaten.contains(&tx.txid()));
         (!is_carried && !is_dormant)
             .then(|| Shown::new(record, rung, &txs, cx))
-            .filter(|it| !it.txs.is_empty())
+            .filter(|shown| !shown.txs.is_empty())
     }
 }

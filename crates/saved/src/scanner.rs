@@ -93,7 +93,8 @@ impl BlockScanner {
         let fork_height = tip_height - connected.len() as u32;
         if !undone.is_empty() || matches!(connected.first(), Some(Joined::Stored(_))) {
             self.rivals.retain(|_, (height, _)| *height <= fork_height);
-            self.fork_height = Some(self.fork_height.map_or(fork_height, |it| it.min(fork_height)));
+            self.fork_height =
+                Some(self.fork_height.map_or(fork_height, |lowest| lowest.min(fork_height)));
             self.connected.retain(|(height, _)| *height <= fork_height);
             self.connected_txs = self.connected.iter().map(|(_, block)| block.txs().len()).sum();
         }
@@ -153,8 +154,9 @@ impl BlockScanner {
                     find(&txs, false, catalog, &mut wake);
                 }
                 Unread::ByRecords(block) => {
-                    let open =
-                        catalog.range(slice).filter(|it| it.1.state.settled_height().is_none());
+                    let open = catalog
+                        .range(slice)
+                        .filter(|found| found.1.state.settled_height().is_none());
                     open.for_each(|(slot, _)| find_record(&**block, slot, records, &mut wake));
                 }
             }
@@ -170,7 +172,7 @@ impl BlockScanner {
 
     /// Whether a look now could not say what has conflicted a record, because that is still on the disk.
     pub(super) fn lacks_rivals(&self) -> bool {
-        self.unread.iter().any(|it| matches!(it.block, Unread::Stored(..)))
+        self.unread.iter().any(|unread| matches!(unread.block, Unread::Stored(..)))
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -179,7 +181,7 @@ impl BlockScanner {
 
     /// The height of the lowest undone block that it may yet read.
     pub(super) fn lowest_undone_height(&self) -> Option<u32> {
-        let recalled = self.recalled.iter().map(|it| it.height);
+        let recalled = self.recalled.iter().map(|block| block.height);
         recalled.chain(self.fork_height.map(|height| height + 1)).min()
     }
 

@@ -97,7 +97,7 @@ impl Schedule {
         while self.carried < end && disk.is_left(cx.chain) {
             self.carried += 1;
             let entry = records.catalog.range(self.carried - 1..self.carried).next();
-            let open = entry.filter(|(_, it)| it.is_open() && it.kind.is_by_courier());
+            let open = entry.filter(|(_, entry)| entry.is_open() && entry.kind.is_by_courier());
             let Some((slot, _)) = open else { continue };
             let (Ok(record), rung) = (records.get(slot), ladders.shown(slot)) else { continue };
             let outlook = RungOutlook::of(record.txids(rung), &record, cx.pool, cx.chain);

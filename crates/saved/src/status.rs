@@ -129,7 +129,8 @@ pub(super) fn status(
     let (mut state, mut is_dormant) = (reconciler.records.catalog[slot].state, false);
     if state.settled_height().is_none() {
         missing = judged.outlook.missing_ancestor();
-        let rungs: Vec<_> = judged.outlook.rungs.iter().map(|it| it.unconfirmed.clone()).collect();
+        let rungs: Vec<_> =
+            judged.outlook.rungs.iter().map(|rung| rung.unconfirmed.clone()).collect();
         let dormancy = judged.outlook.rungs.iter().find_map(RungOutlook::dormancy);
         is_dormant = dormancy.is_some();
         // A ladder must not be found on a rung that the tip rules out. Any other record that is out
@@ -205,8 +206,8 @@ pub(super) fn kept_out(
         }
         let record = reconciler.records.get(slot)?;
         let mut shown = record.txids(reconciler.ladders.shown(slot));
-        let is_shown =
-            shown.any(|it| it == txid) || record.ancestors.iter().any(|it| it.txid() == txid);
+        let is_shown = shown.any(|shown| shown == txid)
+            || record.ancestors.iter().any(|ancestor| ancestor.txid() == txid);
         let outlook = RungOutlook::of([txid], &record, pool, chain);
         // The pool's log may be unread, and a record does not note why it has left.
         let has_rival = |tx: &Tx| {

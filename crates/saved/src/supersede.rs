@@ -35,7 +35,7 @@ pub(super) struct Bid {
 
 impl Bid {
     pub(super) fn of(record: &Record) -> Self {
-        let outputs = dearest(record).flat_map(Tx::outputs).map(|it| it.value_sat as u32);
+        let outputs = dearest(record).flat_map(Tx::outputs).map(|output| output.value_sat as u32);
         let shape = hash_of(dearest(record).flat_map(Tx::outpoints));
         Self { shape, left_sat: outputs.fold(0, u32::wrapping_add) }
     }
@@ -114,7 +114,8 @@ pub(super) fn margin_sat(
     };
     let fee_sat = |txs: &[&Tx], own: &BTreeSet<OutPoint>, others: &BTreeSet<OutPoint>| {
         let inputs = own.difference(others).map(|coin| value_sat(coin).map(i128::from));
-        let outputs = txs.iter().flat_map(|tx| tx.outputs()).map(|it| i128::from(it.value_sat));
+        let outputs =
+            txs.iter().flat_map(|tx| tx.outputs()).map(|output| i128::from(output.value_sat));
         Some(inputs.sum::<Option<i128>>()? - outputs.sum::<i128>())
     };
     coins.iter().all(is_covered).then_some(())?;

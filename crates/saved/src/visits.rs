@@ -29,7 +29,7 @@ impl Visits {
 
     /// When one more may begin.
     pub(super) fn room_at(&self) -> Moment {
-        self.order.front().filter(|_| self.bytes >= BYTES).map_or(Moment::START, |it| it.2)
+        self.order.front().filter(|_| self.bytes >= BYTES).map_or(Moment::START, |oldest| oldest.2)
     }
 
     pub(super) fn begin(&mut self, slot: RecordSlot, bytes: u32, now: Moment) {
@@ -41,7 +41,8 @@ impl Visits {
 
     /// Ends the oldest, if it has had its time and its room is needed.
     pub(super) fn end_one(&mut self, now: Moment) -> Option<RecordSlot> {
-        let (slot, bytes, _) = self.order.pop_front_if(|it| self.bytes >= BYTES && it.2 <= now)?;
+        let (slot, bytes, _) =
+            self.order.pop_front_if(|oldest| self.bytes >= BYTES && oldest.2 <= now)?;
         self.slots.remove(&slot);
         self.bytes -= u64::from(bytes);
         Some(slot)

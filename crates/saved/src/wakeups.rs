@@ -38,7 +38,9 @@ pub(super) fn pool_changed(reconciler: &mut Reconciler, change: &Change, pool: &
             let catalog = &reconciler.records.catalog;
             if catalog.stats().waiting > 0 || reconciler.ladders.nearest_deadline().is_some() {
                 let mut found = Slots::new();
-                pool.subjects_of(change, |it| found.extend(catalog.find(it).map(|it| it.0)));
+                pool.subjects_of(change, |subject| {
+                    found.extend(catalog.find(subject).map(|found| found.0))
+                });
                 found.dedup();
                 found.iter().for_each(|slot| note_rival(reconciler, *slot, tx));
                 woken.extend(found);
@@ -48,7 +50,8 @@ pub(super) fn pool_changed(reconciler: &mut Reconciler, change: &Change, pool: &
         // is added.
         Change::Removed { cause: RemoveCause::Confirmed | RemoveCause::WitnessSwapped, .. } => {}
         Change::Removed { tx, .. } => {
-            let holders = reconciler.records.catalog.find(Subject::Tx(tx.txid())).map(|it| it.0);
+            let holders =
+                reconciler.records.catalog.find(Subject::Tx(tx.txid())).map(|found| found.0);
             for slot in holders.collect::<Slots>() {
                 reconciler.note_departure(slot, tx.txid());
                 woken.push(slot);
@@ -62,7 +65,7 @@ pub(super) fn pool_changed(reconciler: &mut Reconciler, change: &Change, pool: &
 pub(super) fn ancestor_came(reconciler: &mut Reconciler, tx: &Tx) {
     let coins = (0..tx.output_count() as u32).map(|vout| OutPoint { txid: tx.txid(), vout });
     let spenders = coins.flat_map(|coin| reconciler.records.catalog.find(Subject::Coin(coin)));
-    let open: Slots = spenders.filter(|(_, entry)| entry.is_open()).map(|it| it.0).collect();
+    let open: Slots = spenders.filter(|(_, entry)| entry.is_open()).map(|found| found.0).collect();
     open.into_iter().for_each(|slot| reconciler.make_due(slot));
 }
 
@@ -85,9 +88,9 @@ pub(super) fn tip_changed(
     // Whatever else a ladder waits for, a block may have passed it over or brought its deadline.
     let Reconciler { ladders, work_queue, records, .. } = reconciler;
     work_queue.make_all_due(ladders.climbing().skip(FIRST_LADDERS));
-    let first = ladders.climbing().take(FIRST_LADDERS).map(|it| (it, Urgency::Early));
-    (ladders.pressing().map(|it| (it, Urgency::Pressing)).chain(first))
-        .for_each(|(it, urgency)| work_queue.make_due(records.catalog.rank(it), urgency));
+    let first = ladders.climbing().take(FIRST_LADDERS).map(|slot| (slot, Urgency::Early));
+    (ladders.pressing().map(|slot| (slot, Urgency::Pressing)).chain(first))
+        .for_each(|(slot, urgency)| work_queue.make_due(records.catalog.rank(slot), urgency));
 }
 
 /// The records have caught up with a new tip. If the block left out our best packages, they may
@@ -95,7 +98,7 @@ pub(super) fn tip_changed(
 pub(super) fn tip_followed(reconciler: &mut Reconciler, cx: &Context<'_>) {
     let cache = &mut reconciler.records.cache;
     let others = cache.pooled_in_turn(REOFFERS_PER_BLOCK, cx.saving_price.into());
-    let best = cache.best_pooled().take(REOFFERS_PER_BLOCK).map(|it| it.txs.clone());
+    let best = cache.best_pooled().take(REOFFERS_PER_BLOCK).map(|shown| shown.txs.clone());
     let effects: Vec<Effect> = best.chain(others).map(Effect::Remind).collect();
     cache.ask_for(effects.into_iter().chain([Effect::Audit]));
 }
@@ -110,7 +113,8 @@ pub(super) fn builders_answered(
 ) {
     let (catalog, cache) = (&reconciler.records.catalog, &reconciler.records.cache);
     // A payment's receipts show in its status, and make no event.
-    let holders = catalog.find(Subject::Tx(news.txid)).filter(|(_, it)| it.kind.is_by_courier());
+    let holders =
+        catalog.find(Subject::Tx(news.txid)).filter(|(_, entry)| entry.kind.is_by_courier());
     let mut holders = holders.map(|(slot, _)| slot);
     let Some(slot) = holders.find(|slot| cache.whole_parcel(*slot) == Some(news.id)) else {
         return;
@@ -160,9 +164,9 @@ fn note_rival(reconciler: &mut Reconciler, slot: RecordSlot, tx: &Tx) {
     // A reorganization brings back its members and ancestors, some of which it may not have saved yet.
     let (Shown { record, rung, .. }, txid) = (shown, tx.txid());
     let own = || record.package(*rung).chain(&record.ancestors);
-    let is_own = own().any(|own| own.txid() == txid || parents(own).any(|it| it == txid));
+    let is_own = own().any(|own| own.txid() == txid || parents(own).any(|parent| parent == txid));
     let is_contested = |coin: OutPoint| {
-        own().any(|own| own.txid() == coin.txid || own.outpoints().any(|it| it == coin))
+        own().any(|own| own.txid() == coin.txid || own.outpoints().any(|spent| spent == coin))
     };
     if !is_own && tx.outpoints().any(is_contested) && !rivals.contains(tx) {
         rivals.push(tx.clone());

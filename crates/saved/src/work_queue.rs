@@ -169,7 +169,8 @@ impl WorkQueue {
     /// Prepares one turn's calls of [`next`](Self::next).
     pub(super) fn begin_slice(&mut self, catalog: &Catalog, pool: &Pool, now: Moment) {
         let slots = self.backlog.drain(self.backlog.len().saturating_sub(BACKLOG_PER_SLICE)..);
-        let ranks = slots.filter(|it| catalog.get(*it).is_some()).map(|it| catalog.rank(it));
+        let ranks =
+            slots.filter(|slot| catalog.get(*slot).is_some()).map(|slot| catalog.rank(slot));
         let ranks = ranks.filter(|rank| !self.bulky.make_due(rank.1));
         self.due.extend(ranks.map(|rank| (Urgency::Usual, rank)));
         if self.backlog.is_empty() {

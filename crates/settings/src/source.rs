@@ -117,7 +117,8 @@ impl<'a> Source<'a> {
 
     /// Requires `credentials`, the value of `key`, to be a user and a password.
     pub fn require_password(&self, key: &str, credentials: &str) -> Result<(), ConfigError> {
-        let has_password = credentials.split_once(':').is_some_and(|(_, it)| !it.is_empty());
+        let has_password =
+            credentials.split_once(':').is_some_and(|(_, password)| !password.is_empty());
         self.require(has_password, key, "must be \"user:password\"")
     }
 
@@ -166,7 +167,7 @@ impl<'a> Source<'a> {
         let targets = filter.parse::<tracing_subscriber::filter::Targets>();
         let levels = "must be one of off, error, warn, info, debug or trace, followed by any \
                       exceptions, as in \"warn,ferro_relay=debug\"";
-        self.require(targets.is_ok_and(|it| it.default_level().is_some()), "log", levels)
+        self.require(targets.is_ok_and(|targets| targets.default_level().is_some()), "log", levels)
     }
 
     /// Requires `value`, the value of `key`, to lie in `range`.

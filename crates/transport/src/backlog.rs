@@ -68,8 +68,9 @@ mod tests {
     #[test]
     fn a_backlog_holds_little_more_memory_than_bytes_and_none_when_empty() {
         let mut backlog = Backlog::default();
-        let is_tight =
-            |it: &Backlog| it.allocated_bytes() <= it.len() * 101 / 100 + 3 * PIECE_BYTES;
+        let is_tight = |backlog: &Backlog| {
+            backlog.allocated_bytes() <= backlog.len() * 101 / 100 + 3 * PIECE_BYTES
+        };
         for _ in 0..100 {
             backlog.append(|frames| frames.extend(&[7; 90_000]));
             assert!(is_tight(&backlog));

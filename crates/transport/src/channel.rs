@@ -190,7 +190,9 @@ mod tests {
             assert!(node.allocated_bytes() >= cut);
             sender.socket.write_all(&record[cut..]).await.unwrap();
             while got.is_none() {
-                poll_fn(|cx| node.poll_read(cx, 64, |it| got = Some(it.to_vec()))).await.unwrap();
+                poll_fn(|cx| node.poll_read(cx, 64, |bytes| got = Some(bytes.to_vec())))
+                    .await
+                    .unwrap();
             }
             assert_eq!((got, node.allocated_bytes()), (Some(plain), 0));
         }

@@ -176,7 +176,7 @@ mod tests {
             let (mut outgoing, mut incoming): ([Backlog; LANES], [Frames; LANES]) =
                 Default::default();
             let (mut sent, mut wire) = ([const { Vec::new() }; LANES], Vec::new());
-            while sent[1].len() < 100_000 || outgoing.iter().any(|it| it.len() > 0) {
+            while sent[1].len() < 100_000 || outgoing.iter().any(|lane| lane.len() > 0) {
                 if sent[1].len() < 100_000 {
                     let (lane, len) = (rng.random_range(0..LANES), 1 << rng.random_range(0..16));
                     let bytes: Vec<u8> = (0..len).map(|_| rng.random()).collect();
@@ -189,7 +189,10 @@ mod tests {
             }
             let mut reading = Reading::default();
             wire.chunks(1 + seed as usize).for_each(|cut| reading.sort(cut, &mut incoming));
-            assert!(incoming.iter().zip(&sent).all(|(got, it)| got.waiting() == it), "seed {seed}");
+            assert!(
+                incoming.iter().zip(&sent).all(|(got, sent)| got.waiting() == sent),
+                "seed {seed}"
+            );
         }
     }
 }

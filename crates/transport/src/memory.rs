@@ -57,7 +57,7 @@ impl Memory {
             return None;
         }
         while let Some((since, link)) = self.victims.pop() {
-            if holding(link).is_some_and(|it| it.since == since) {
+            if holding(link).is_some_and(|held| held.since == since) {
                 return Some(link);
             }
         }
@@ -74,7 +74,7 @@ impl Memory {
             *bytes += holding.bytes;
             holders.push((holding.since, link, holding.bytes));
         }
-        let (_, mut holders) = classes.into_iter().max_by_key(|it| it.0).unwrap_or_default();
+        let (_, mut holders) = classes.into_iter().max_by_key(|class| class.0).unwrap_or_default();
         holders.sort_unstable_by_key(|(since, ..)| *since);
         let mut freed_bytes = 0;
         for (since, link, bytes) in holders {

@@ -49,7 +49,8 @@ impl Bumper {
 
     /// If this was a close that lacked only fee, has LDK make it again with the shortfall added.
     pub fn outbid(&mut self, submission: &Submission) {
-        let Some(shortfall_sat) = submission.refusal.as_ref().and_then(|it| it.shortfall_sat)
+        let Some(shortfall_sat) =
+            submission.refusal.as_ref().and_then(|refusal| refusal.shortfall_sat)
         else {
             return;
         };

@@ -117,7 +117,7 @@ impl Ferro {
                 // This quote is for outbidding our own bump.
                 Some(Some(_)) if bumps.next().is_some() => {}
                 Some(Some(_))
-                    if earlier.any(|(it, answer)| answer.is_none() && spends(txs, it)) =>
+                    if earlier.any(|(other, answer)| answer.is_none() && spends(txs, other)) =>
                 {
                     continue;
                 }
@@ -170,7 +170,7 @@ impl Ferro {
         let params = [json!(package), json!(0)];
         let mut reply: Value = self.rpc.call_method("submitpackage", &params).await?;
         let refusal: Option<Refusal> = serde_json::from_value(reply["refusal"].take())?;
-        let is_unsaved = refusal.as_ref().is_some_and(|it| it.reason == "storage-failed");
+        let is_unsaved = refusal.as_ref().is_some_and(|refusal| refusal.reason == "storage-failed");
         anyhow::ensure!(!is_unsaved, "ferro cannot save it");
         Ok(refusal)
     }

@@ -42,7 +42,7 @@ impl Sweeper {
     pub fn broadcast(&mut self, tip: BlockHash) {
         let estimate =
             self.ferro.get_est_sat_per_1000_weight(ConfirmationTarget::OutputSpendingFee);
-        let is_due = |it: &&mut Sweep| it.sent.is_none() && it.tried_at != Some(tip);
+        let is_due = |sweep: &&mut Sweep| sweep.sent.is_none() && sweep.tried_at != Some(tip);
         for sweep in self.sweeps.iter_mut().filter(is_due) {
             let (outputs, to) = (Vec::from_iter(&sweep.outputs), self.wallet.script());
             let sat_per_kw = estimate.max(sweep.sat_per_kw);

@@ -112,7 +112,8 @@ impl Listen for Wallet {
             for input in &tx.input {
                 coins.entry(input.previous_output).and_modify(|coin| coin.spent_at = Some(height));
             }
-            for (vout, output) in (0..).zip(&tx.output).filter(|(_, it)| it.script_pubkey == script)
+            for (vout, output) in
+                (0..).zip(&tx.output).filter(|(_, output)| output.script_pubkey == script)
             {
                 let coin = Coin { value: output.value, created_at: height, spent_at: None };
                 coins.insert(OutPoint::new(tx.compute_txid(), vout), coin);

@@ -24,7 +24,8 @@ pub fn child(parent: &Transaction, coin: u32, fee_sat: u64) -> Transaction {
 /// Gives the first input a simulated signature. An anchor needs none.
 fn signed(spent: &[OutPoint], output: Vec<TxOut>) -> Transaction {
     let sequence = Sequence::ENABLE_RBF_NO_LOCKTIME;
-    let input = spent.iter().map(|it| TxIn { previous_output: *it, sequence, ..TxIn::default() });
+    let input =
+        spent.iter().map(|coin| TxIn { previous_output: *coin, sequence, ..TxIn::default() });
     let lock_time = absolute::LockTime::ZERO;
     let mut tx = Transaction { version: Version(3), lock_time, input: input.collect(), output };
     let signed = [&faucet_key(), &tx.compute_txid()[..], &0u32.to_le_bytes()].concat();

@@ -79,8 +79,9 @@ impl Node {
                 let Some(lines) = &mut stream else {
                     thread::sleep(PAUSE);
                     let request = ureq::get(format!("{}/events?txid={txid}", self.rpc));
-                    let request =
-                        last_id.iter().fold(request, |it, id| it.header("Last-Event-ID", id));
+                    let request = last_id
+                        .iter()
+                        .fold(request, |request, id| request.header("Last-Event-ID", id));
                     let Ok(response) = self.prepare(request, QUIET).call() else { continue };
                     stream = Some(BufReader::new(response.into_body().into_reader()).lines());
                     return Some(json!({"event": "missed"}));
@@ -139,7 +140,9 @@ impl Node {
         while Instant::now() < give_up {
             let response = self.prepare(ureq::post(&self.rpc), PATIENCE).send(call.to_string());
             ensure!(!matches!(response, Err(ureq::Error::StatusCode(401))), "wrong password");
-            let body = response.and_then(|it| it.into_body().read_to_vec()).unwrap_or_default();
+            let body = response
+                .and_then(|response| response.into_body().read_to_vec())
+                .unwrap_or_default();
             let mut reply: Value = serde_json::from_slice(&body).unwrap_or_default();
             match reply["error"]["code"].as_i64() {
                 Some(-20 | -28) if reply["error"]["data"]["refusal"].is_null() => {}

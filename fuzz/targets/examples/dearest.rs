@@ -29,7 +29,7 @@ type Records = BTreeMap<(String, bool, usize), (f64, Cost, Vec<u8>)>;
 
 fn main() {
     let args: Vec<String> = env::args().skip(1).collect();
-    let number = |at: usize| args.get(at).and_then(|it| it.parse().ok()).expect("SECONDS SEED");
+    let number = |at: usize| args.get(at).and_then(|arg| arg.parse().ok()).expect("SECONDS SEED");
     let (end, mut rng) =
         (Instant::now() + Duration::from_secs(number(0)), SmallRng::seed_from_u64(number(1)));
     let (mut records, mut tried) = (Records::new(), 0);

@@ -28,7 +28,7 @@ pub(crate) fn run(input: &[u8]) {
     let (order, chunks) = (first.order.to_vec(), first.chunks.to_vec());
     let best = linearizer.linearize(&graph, Some(&order), u64::MAX);
     assert_parents_first(&graph, best);
-    let feerates = |chunks: &[Chunk]| chunks.iter().map(|it| it.feerate).collect::<Vec<_>>();
+    let feerates = |chunks: &[Chunk]| chunks.iter().map(|chunk| chunk.feerate).collect::<Vec<_>>();
     let change = compare_diagrams(feerates(best.chunks), feerates(&chunks));
     assert!(best.optimal && change.is_some_and(Ordering::is_ge));
     assert_eq!(best.order, Linearizer::new(0).linearize(&graph, None, u64::MAX).order);

@@ -39,7 +39,8 @@ impl Wallet {
                     _ => {
                         let forged = self.make(twin.bad_signature());
                         let coin = forged.output(0).map(|_| Utxo::of(forged, 0));
-                        coin.into_iter().for_each(|it| _ = self.make(paying(vec![it], fee_sat)));
+                        coin.into_iter()
+                            .for_each(|coin| _ = self.make(paying(vec![coin], fee_sat)));
                     }
                 }
             }
@@ -64,7 +65,7 @@ impl Wallet {
     pub fn old(&self, choices: &mut Choices) -> Vec<Tx> {
         if choices.flag() {
             return choices
-                .list(4, |it| it.pick(&self.txs).cloned())
+                .list(4, |choices| choices.pick(&self.txs).cloned())
                 .into_iter()
                 .flatten()
                 .collect();
@@ -76,7 +77,7 @@ impl Wallet {
     /// Whether a witness of `tx` is invalid. It is not if its coins are unknown.
     pub fn is_forged(&self, tx: &Tx) -> bool {
         static VERIFIER: LazyLock<StandInVerifier> = LazyLock::new(|| StandInVerifier::new(0));
-        let coin = |spent: OutPoint| match self.txs.iter().find(|it| it.txid() == spent.txid) {
+        let coin = |spent: OutPoint| match self.txs.iter().find(|tx| tx.txid() == spent.txid) {
             Some(parent) => parent.coin(spent.vout, 0),
             None => (spent.txid == *GENESIS_TXID).then(Coin::genesis),
         };

@@ -83,7 +83,7 @@ impl Actor {
 
     /// Submits a package that the story needs to be accepted.
     pub async fn place(&self, txs: &[Tx]) -> Result<(), StoryError> {
-        self.submit(txs).await?.map_or(Ok(()), |it| Err(StoryError::Refused(it.reason)))
+        self.submit(txs).await?.map_or(Ok(()), |refusal| Err(StoryError::Refused(refusal.reason)))
     }
 
     /// Submits a package that the story needs to be refused.

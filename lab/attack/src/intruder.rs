@@ -218,7 +218,8 @@ impl Attacker for Intruder {
 impl Hands {
     /// The greeted links that are held for this use.
     pub(super) fn links(&self, used_for: Use) -> Vec<LinkId> {
-        let held = self.links.iter().filter(|(_, it)| it.is_greeted && it.used_for == used_for);
+        let held =
+            self.links.iter().filter(|(_, state)| state.is_greeted && state.used_for == used_for);
         held.map(|(link, _)| *link).collect()
     }
 
@@ -231,7 +232,7 @@ impl Hands {
 
     /// Whether a link has been greeted and has not ended.
     pub(super) fn is_open(&self, link: LinkId) -> bool {
-        self.links.get(&link).is_some_and(|it| it.is_greeted)
+        self.links.get(&link).is_some_and(|state| state.is_greeted)
     }
 
     /// A coin that this attacker has not spent yet.

@@ -45,7 +45,7 @@ struct Target {
 impl FlightJam {
     fn aim_at(&mut self, child: &Tx, hands: &mut Hands) {
         let pairs = hands.brief.links_each.div_ceil(2);
-        let is_known = self.targets.iter().any(|it| it.copies[0].txid() == child.txid());
+        let is_known = self.targets.iter().any(|target| target.copies[0].txid() == child.txid());
         if is_known || self.targets.len() >= pairs * CHILDREN_PER_PAIR {
             return hands.tally.note("children_let_go", u64::from(!is_known));
         }

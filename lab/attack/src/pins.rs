@@ -80,7 +80,8 @@ impl Contest {
         let start = Instant::now();
         wallet.submit(&self.rescue).await?;
         while start.elapsed().as_secs_f64() <= PROMISED_S {
-            let answers = try_join_all(builders.iter().map(|it| self.has_rescue(it))).await?;
+            let answers =
+                try_join_all(builders.iter().map(|builder| self.has_rescue(builder))).await?;
             if answers.into_iter().filter(|has_it| *has_it).count() >= quorum(builders.len()) {
                 return Ok(start.elapsed().as_secs_f64());
             }
@@ -187,12 +188,13 @@ pub async fn run(
                 .await
         });
     let times = try_join_all(contests).await?;
-    let cycled = |time: fn(Return) -> f64| times.iter().filter_map(|it| it.1).map(time).collect();
+    let cycled =
+        |time: fn(Return) -> f64| times.iter().filter_map(|contest| contest.1).map(time).collect();
     Ok(Report {
         contests: times.len(),
-        pinned: times.iter().filter_map(|it| it.0).collect(),
-        cycled: cycled(|it| it.after_conflict_s),
-        cycled_from_withdrawal: cycled(|it| it.after_withdrawal_s),
-        cycled_absence: cycled(|it| it.absence_s),
+        pinned: times.iter().filter_map(|contest| contest.0).collect(),
+        cycled: cycled(|comeback| comeback.after_conflict_s),
+        cycled_from_withdrawal: cycled(|comeback| comeback.after_withdrawal_s),
+        cycled_absence: cycled(|comeback| comeback.absence_s),
     })
 }

@@ -68,7 +68,9 @@ impl Split {
         let groups = match self.goal {
             Goal::FreeRelay => vec![free_relay(hands)],
             Goal::Flush => flush(99_000, 200, hands).map(|coins| cancelled(coins, hands)).collect(),
-            Goal::PinnedFlush => flush(30_000, 130, hands).map(|it| pinned(&it, hands)).collect(),
+            Goal::PinnedFlush => {
+                flush(30_000, 130, hands).map(|flush| pinned(&flush, hands)).collect()
+            }
         };
         self.waves.clear();
         self.refusing.clear();

@@ -198,7 +198,10 @@ impl Traitor {
     fn false_contact(&mut self, real: &[Contact]) -> Contact {
         let dead = ([127, 67, self.rng.random(), self.rng.random()], DISCARD_PORT).into();
         let borrowed = real.choose(&mut self.rng).filter(|_| self.rng.random());
-        Contact { id: NodeId(self.rng.random()), address: borrowed.map_or(dead, |it| it.address) }
+        Contact {
+            id: NodeId(self.rng.random()),
+            address: borrowed.map_or(dead, |contact| contact.address),
+        }
     }
 
     /// Spoils whatever looks like a rescue, and says whether anything did.

@@ -88,7 +88,8 @@ fn main() {
         let mut draft = TemplateDraft::default();
         let mut advance = || pool.advance_template(&mut draft, params.template_vbytes());
         let slice = || stages.time("builder, main loop: template", &mut advance);
-        let template = std::iter::repeat_with(slice).find_map(|it| it).expect("it ends");
+        let template =
+            std::iter::repeat_with(slice).find_map(|template| template).expect("it ends");
         let (parent, payout) = (relay.chain.tip(), Script::faucet());
         let (txs, fee_sat) = (template.txs, template.fee_sat);
         let draft = Draft { parent, unix_ms: 0, txs, fee_sat, payout, extra_nonce: 0 };
@@ -174,13 +175,13 @@ fn connect(relay: &mut End, pool: &mut Pool, stages: &mut Stages) {
             let outcome = stages.time(&format!("job: {job:?}"), || job.run());
             if let Some(ChainEvent::MoveReady(next)) = relay.chain.finish(outcome) {
                 let TipChange { connected, disconnected, .. } = next.change();
-                let undone: Vec<_> = disconnected.iter().map(|it| it.clone() as _).collect();
+                let undone: Vec<_> = disconnected.iter().map(|block| block.clone() as _).collect();
                 let returning = (!undone.is_empty()).then(|| {
                     let reorganization = pool.reorganization(undone, Vec::new());
                     stages.time("job: find what returns", || reorganization.run(&*next))
                 });
                 pool.begin_tip_change(
-                    connected.iter().map(|it| it.clone() as _).collect(),
+                    connected.iter().map(|block| block.clone() as _).collect(),
                     returning,
                     0,
                 );

@@ -42,7 +42,7 @@ impl Expected {
         self.0
             .iter()
             .filter(was_run)
-            .map(|name| (name.as_str(), report.failures().any(|it| it == name)))
+            .map(|name| (name.as_str(), report.failures().any(|failure| failure == name)))
     }
 }
 

@@ -150,7 +150,8 @@ impl History {
             let setup: Setup = serde_json::from_str(text)?;
             source.origin_us = Some(setup.unix_us);
             self.builders = setup.builders.unwrap_or(self.builders);
-            self.block_vbytes = setup.terrain.map(|it| it.block_vbytes).or(self.block_vbytes);
+            self.block_vbytes =
+                setup.terrain.map(|terrain| terrain.block_vbytes).or(self.block_vbytes);
             source.height = setup.height.unwrap_or(0);
             setup.height.into_iter().for_each(|height| self.chain.start_from(height));
             return Ok(());
@@ -171,7 +172,8 @@ impl History {
                     eligible,
                     scheduled_us: scheduled_us.unwrap_or(sent_us),
                     sent_us,
-                    deadline: deadline_blocks.map(|it| height + 1..=height.saturating_add(it)),
+                    deadline: deadline_blocks
+                        .map(|blocks| height + 1..=height.saturating_add(blocks)),
                     arrived_us: None,
                     answers: Vec::with_capacity(1),
                     line,
@@ -181,7 +183,7 @@ impl History {
                 let package = &mut self.packages[place_of(id)?];
                 let is_bare_txid =
                     package.txids.len() == 1 && matches!(reply, Some(Value::String(_)));
-                let is_error = reply.as_ref().is_some_and(|it| it["code"].is_i64());
+                let is_error = reply.as_ref().is_some_and(|reply| reply["code"].is_i64());
                 let verdict = Verdict::read(reply, &package.txids);
                 package.answers.push(Answer { at_us, node, verdict, is_bare_txid, is_error, line });
             }

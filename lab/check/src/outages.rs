@@ -96,7 +96,7 @@ impl<'a> Outages<'a> {
         if span_us.is_empty() {
             return clock;
         }
-        let own = holders.iter().flat_map(|it| [it.during_us.start, it.during_us.end]);
+        let own = holders.iter().flat_map(|holder| [holder.during_us.start, holder.during_us.end]);
         let mut moments: BTreeSet<_> = own.filter(|at_us| span_us.contains(at_us)).collect();
         moments.extend(self.changes_us.range(span_us.clone()));
         moments.extend([span_us.start, span_us.end]);
@@ -112,7 +112,8 @@ impl<'a> Outages<'a> {
                 None => stops.push((fault, length_us)),
             }
         }
-        clock.stopped_by = stops.into_iter().max_by_key(|(_, total_us)| *total_us).map(|it| it.0);
+        clock.stopped_by =
+            stops.into_iter().max_by_key(|(_, total_us)| *total_us).map(|total| total.0);
         clock
     }
 
@@ -131,24 +132,24 @@ impl<'a> Outages<'a> {
             }
             self.in_force(at_us).find(|split| {
                 let side = |node: &usize| split.side.contains(node);
-                targets.iter().filter(|it| side(it) == side(&holder.node)).count() < needed
+                targets.iter().filter(|target| side(target) == side(&holder.node)).count() < needed
             })
         };
-        let present = holders.iter().filter(|it| it.during_us.contains(&at_us));
+        let present = holders.iter().filter(|holder| holder.during_us.contains(&at_us));
         // A node that is down passes nothing on, so it counts only while there is no other.
         let any_runs = !present.clone().all(is_down);
-        let mut obstacles = present.filter(|it| !(any_runs && is_down(it))).map(obstacle);
+        let mut obstacles = present.filter(|holder| !(any_runs && is_down(holder))).map(obstacle);
         let first = obstacles.next()??;
-        obstacles.all(|it| it.is_some()).then_some(first)
+        obstacles.all(|obstacle| obstacle.is_some()).then_some(first)
     }
 
     /// The fault that had filled a node's disk at some moment between these times, if one had.
     pub fn full_disk(&self, node: usize, from_us: u64, until_us: u64) -> Option<&'a Fault> {
-        self.faults.iter().copied().find(|it| {
-            it.kind == Fault::FULL_DISK
-                && it.nodes.contains(&node)
-                && it.from_us <= until_us
-                && from_us <= it.until_us
+        self.faults.iter().copied().find(|fault| {
+            fault.kind == Fault::FULL_DISK
+                && fault.nodes.contains(&node)
+                && fault.from_us <= until_us
+                && from_us <= fault.until_us
         })
     }
 
@@ -176,21 +177,27 @@ impl<'a> Outages<'a> {
 
     /// The first moment, from `at_us` on, at which a node was down.
     pub fn next_down_us(&self, node: usize, at_us: u64) -> u64 {
-        let unended = self.down_us.get(&node).into_iter().flatten().filter(|it| it.end > at_us);
+        let unended =
+            self.down_us.get(&node).into_iter().flatten().filter(|outage| outage.end > at_us);
         unended.map(|down| down.start.max(at_us)).min().unwrap_or(u64::MAX)
     }
 
     /// The last moment, up to `at_us`, at which a node was down.
     pub fn last_down_us(&self, node: usize, at_us: u64) -> u64 {
-        let begun = self.down_us.get(&node).into_iter().flatten().filter(|it| it.start <= at_us);
+        let begun =
+            self.down_us.get(&node).into_iter().flatten().filter(|outage| outage.start <= at_us);
         begun.map(|down| down.end.min(at_us)).max().unwrap_or(0)
     }
 
     fn cut_off_from_builders(&self, holders: &[Holder], at_us: u64) -> Option<&'a Fault> {
         let builders = 0..self.history.builders;
-        let running: Vec<_> = builders.clone().filter(|it| !self.is_down(*it, at_us)).collect();
+        let running: Vec<_> =
+            builders.clone().filter(|builder| !self.is_down(*builder, at_us)).collect();
         if running.is_empty() {
-            return builders.map(|it| self.fault_on(it, at_us)).collect::<Option<Vec<_>>>()?.pop();
+            return builders
+                .map(|builder| self.fault_on(builder, at_us))
+                .collect::<Option<Vec<_>>>()?
+                .pop();
         }
         self.cut_off(holders, &running, (95 * running.len()).div_ceil(100), at_us)
     }
@@ -204,6 +211,9 @@ impl<'a> Outages<'a> {
     }
 
     fn in_force(&self, at_us: u64) -> impl Iterator<Item = &'a Fault> {
-        self.faults.iter().copied().filter(move |it| (it.from_us..it.until_us).contains(&at_us))
+        self.faults
+            .iter()
+            .copied()
+            .filter(move |fault| (fault.from_us..fault.until_us).contains(&at_us))
     }
 }

@@ -81,7 +81,9 @@ impl Verdict {
                 Some(ALREADY_CONFIRMED | CATCHING_UP) => Some(Self::Silent),
                 Some(IN_DOUBT) => Some(Self::InDoubt),
                 Some(_) => Deserialize::deserialize(&reply["data"]).ok().map(Self::Refused),
-                None => PackageResult::deserialize(reply).ok().and_then(|it| it.verdict(sent)),
+                None => {
+                    PackageResult::deserialize(reply).ok().and_then(|result| result.verdict(sent))
+                }
             },
         };
         verdict.unwrap_or(Self::Malformed)
@@ -94,7 +96,8 @@ impl PackageResult {
             return (refusal.reason == self.package_msg).then(|| Verdict::Refused(refusal.into()));
         }
         let members = || self.members.values();
-        let is_taken = |txid: &Txid| members().any(|it| it.txid == *txid && it.error.is_none());
+        let is_taken =
+            |txid: &Txid| members().any(|member| member.txid == *txid && member.error.is_none());
         if self.package_msg != "success"
             || self.members.len() != sent.len()
             || !sent.iter().all(is_taken)
@@ -102,9 +105,9 @@ impl PackageResult {
             return None;
         }
         // As in Core, only a member that was judged in this call has an effective feerate.
-        let added = members().filter(|it| !it.fees["effective-feerate"].is_null());
+        let added = members().filter(|member| !member.fees["effective-feerate"].is_null());
         let replacement = (self.replacement.is_some() || !self.replaced.is_empty()).then(|| {
-            let added = added.map(|it| it.txid).collect();
+            let added = added.map(|member| member.txid).collect();
             Box::new(Replacement { added, replaced: self.replaced, figures: self.replacement })
         });
         Some(Verdict::Acknowledged(replacement))

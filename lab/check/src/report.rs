@@ -172,7 +172,11 @@ pub struct Violation {
 impl Report {
     /// The checks that failed.
     pub fn broken(&self) -> Vec<Check> {
-        self.findings.iter().filter(|(_, it)| it.broken > 0).map(|(check, _)| *check).collect()
+        self.findings
+            .iter()
+            .filter(|(_, finding)| finding.broken > 0)
+            .map(|(check, _)| *check)
+            .collect()
     }
 
     /// The name of each failure that occurred.

@@ -88,7 +88,8 @@ async fn agreement(witness: &Witness) -> Vec<(usize, Option<BlockHash>)> {
         let tips = join_all((0..witness.nodes.len()).map(ask)).await;
         let agree = tips.iter().all(|(_, tip)| tip.is_some() && *tip == tips[0].1);
         if agree || start.elapsed() > PATIENCE {
-            tips.iter().for_each(|(node, tip)| tip.iter().for_each(|it| witness.want(*it, *node)));
+            tips.iter()
+                .for_each(|(node, tip)| tip.iter().for_each(|hash| witness.want(*hash, *node)));
             return tips;
         }
         sleep(DRAIN_PAUSE).await;

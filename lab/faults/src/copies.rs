@@ -44,7 +44,7 @@ async fn copy(witness: &Witness, channel: &Fight) -> Option<()> {
     let id = witness.note_sent(&channel.close(0, 1, FEE_SAT));
     let reply = witness.reply_to(channel.away, "importpackage", json!([entry])).await;
     // An import's errors give no refusal, and promise nothing.
-    witness.note_answer(id, channel.away, txid, reply.filter(|it| it["code"].is_null()));
+    witness.note_answer(id, channel.away, txid, reply.filter(|reply| reply["code"].is_null()));
     Some(())
 }
 

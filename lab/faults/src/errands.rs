@@ -130,8 +130,10 @@ async fn verify_receipts(witness: &Witness, channel: &Fight, end: Instant) -> Op
         pause = RECEIPTS_PERIOD.min(4 * pause);
         let asked_us = witness.now_us();
         let status = witness.nodes[node].client.call::<Value>("getpackagestatus", [txid]).await;
-        let Some(status) = status.ok().filter(|it| it["state"] == "pooled") else { continue };
-        let count = |name| status["builders"][name].as_u64().map(|it| it as usize);
+        let Some(status) = status.ok().filter(|status| status["state"] == "pooled") else {
+            continue;
+        };
+        let count = |name| status["builders"][name].as_u64().map(|count| count as usize);
         let (total, holding) = (count("total")?, count("holding")?);
         let lacks = async |who: usize| {
             let found = witness.nodes[who].client.call::<String>("getrawtransaction", [txid]).await;

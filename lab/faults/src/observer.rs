@@ -45,7 +45,8 @@ pub(crate) async fn follow(witness: Arc<Witness>, node: usize) {
         let asked_us = witness.now_us();
         let answer = witness.tip(node).await;
         let at_us = witness.now_us();
-        let running = answer.as_ref().map_or_else(|it| was_running && !it.node_is_down(), |_| true);
+        let running =
+            answer.as_ref().map_or_else(|error| was_running && !error.node_is_down(), |_| true);
         if std::mem::replace(&mut was_running, running) != running {
             witness.record(Event::Liveness { at_us, node, running });
         }

@@ -146,7 +146,8 @@ impl Witness {
             self.record(Event::Ladder(Ladder { node, parent, rungs, height, deadline }));
         }
         for (rung, id) in rungs.iter().zip(ids) {
-            let is_named = |it: &Value| it["tx-results"].get(rung.wtxid().to_string()).is_some();
+            let is_named =
+                |reply: &Value| reply["tx-results"].get(rung.wtxid().to_string()).is_some();
             let reply = reply.clone().filter(is_named);
             match is_shared {
                 true => self.record(Event::Answered { at_us: self.now_us(), id, node, reply }),

@@ -80,10 +80,12 @@ impl Lookout {
                 let mut subjects = self.subjects();
                 subjects.retain(|_, subject| !subject.news.is_closed());
                 // A builder that answers seldom is asked about everything each time.
-                let is_due = |it: &&Subject| is_slow || it.packages[0].is_due(asked_us, round);
+                let is_due =
+                    |subject: &&Subject| is_slow || subject.packages[0].is_due(asked_us, round);
                 subjects.values().filter(is_due).cloned().collect()
             };
-            let packages: Vec<_> = due.iter().flat_map(|it| it.packages.clone()).collect();
+            let packages: Vec<_> =
+                due.iter().flat_map(|subject| subject.packages.clone()).collect();
             if packages.is_empty() {
                 continue;
             }

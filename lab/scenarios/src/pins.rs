@@ -153,7 +153,7 @@ pub(super) async fn partition_with_receipts(stage: &mut Stage) -> Result<(), Sto
     let mut quote = None;
     within(Duration::from_secs(10), async || {
         let refusing = stage.wallet.status(&child).await?.builders.refusing;
-        quote = refusing.iter().filter_map(|it| it.refusal.as_ref()?.shortfall_sat).max();
+        quote = refusing.iter().filter_map(|builder| builder.refusal.as_ref()?.shortfall_sat).max();
         Ok(quote.is_some())
     })
     .await?;

@@ -121,7 +121,9 @@ impl Stage {
 
     /// The attacker submits a package that must be accepted, and it spreads.
     pub(super) async fn attack(&mut self, txs: &[Tx]) -> Result<(), StoryError> {
-        self.try_attack(txs).await?.map_or(Ok(()), |it| Err(StoryError::Refused(it.reason)))
+        self.try_attack(txs)
+            .await?
+            .map_or(Ok(()), |refusal| Err(StoryError::Refused(refusal.reason)))
     }
 
     /// The attacker submits a package, which spreads unless it is refused.

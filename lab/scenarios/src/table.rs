@@ -14,11 +14,11 @@ impl fmt::Display for Trial {
         let Self { name, defence, turned_off_by, defended, undefended } = self;
         let Outcome { defender_paid_sat, attacker_paid_sat, attacker_staked_sat, .. } = defended;
         let times = *defender_paid_sat as f64 / defended.uncontested_sat as f64;
-        let displacement = defended.displacement.map_or("-".to_owned(), |it| {
+        let displacement = defended.displacement.map_or("-".to_owned(), |cost| {
             format!(
                 "{} ({:+})",
-                it.price_sat,
-                it.price_sat.cast_signed() - it.rescue_sat.cast_signed()
+                cost.price_sat,
+                cost.price_sat.cast_signed() - cost.rescue_sat.cast_signed()
             )
         });
         write!(

@@ -145,7 +145,7 @@ impl Network {
             host.storage.saved = Default::default();
         }
         let relay = index.checked_sub(self.builders);
-        if self.plan.scenario == Scenario::Islands && relay.is_some_and(|it| it % 3 == 0) {
+        if self.plan.scenario == Scenario::Islands && relay.is_some_and(|relay| relay % 3 == 0) {
             host.besiege(Siege::Marooned { builders: self.builders, companions: Vec::new() });
         }
         let disk = Disk {

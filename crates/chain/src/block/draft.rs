@@ -43,7 +43,8 @@ impl Draft {
         let mut txs = self.txs;
         txs.insert(0, coinbase.clone());
         let (merkle_root, coinbase_branch) = txid_tree(&txs);
-        let unix_s = u32::try_from(self.unix_ms / 1_000).ok().filter(|it| *it <= LAST_CLOCK_TIME);
+        let unix_s =
+            u32::try_from(self.unix_ms / 1_000).ok().filter(|time| *time <= LAST_CLOCK_TIME);
         let time = unix_s.unwrap_or(0).max(self.parent.median_time.saturating_add(1));
         let mut header = Header {
             version: Version::NO_SOFT_FORK_SIGNALLING,

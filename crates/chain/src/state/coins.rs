@@ -59,7 +59,8 @@ impl Coins {
         }
         let restores =
             |step: &Step| matches!(step, Step::Disconnect(_, it) if it.has_spent(outpoint));
-        let is_unspent = |it: &StoredOutput| !it.is_spent || self.newest_first().any(restores);
+        let is_unspent =
+            |output: &StoredOutput| !output.is_spent || self.newest_first().any(restores);
         Ok(self.stored_output(outpoint)?.filter(is_unspent).map(|output| output.coin))
     }
 

@@ -92,7 +92,7 @@ impl Chain {
         *has_job = true;
         let id = *id;
         let from = if self.is_active(id) { self.height_of(id) as usize } else { self.active.len() };
-        let undone = self.active[from..].iter().filter_map(|it| self.reader(*it)).collect();
+        let undone = self.active[from..].iter().filter_map(|id| self.reader(*id)).collect();
         Some(Work::RuleOut(self.coins.store.clone(), self.tree[id].hash(), undone))
     }
 

@@ -48,7 +48,7 @@ impl ChainJob {
             }
             Work::RuleOut(store, hash, undone) => {
                 // A ruling is for good, so the tip must be able to obey it.
-                let read = undone.iter().try_for_each(|it| it.block().map(drop));
+                let read = undone.iter().try_for_each(|reader| reader.block().map(drop));
                 Done::RuledOut(read.and_then(|()| store.rule_out(&hash)))
             }
             Work::Free(blocks) => {

@@ -176,7 +176,7 @@ impl Chain {
             decision: None,
             unseen_ruled_out: BTreeSet::new(),
         };
-        chain.mending.lost.lock().extend(stored.lost.into_iter().map(|it| (it, Loss::Certain)));
+        chain.mending.lost.lock().extend(stored.lost.into_iter().map(|hash| (hash, Loss::Certain)));
         chain.mending.former_height = stored.former_height;
         chain.recall_rulings(stored.ruled_out);
         chain.choose_best();
@@ -479,7 +479,7 @@ impl ChainView for Chain {
 
     fn confirmed_tx(&self, txid: &Txid, min_height: u32) -> Option<Tx> {
         let TxLocation { height, index } =
-            self.locate(txid).filter(|it| it.height >= min_height)?;
+            self.locate(txid).filter(|location| location.height >= min_height)?;
         self.reader(self.active[height as usize])?.transactions(index..index + 1).ok()?.pop()
     }
 }

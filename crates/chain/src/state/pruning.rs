@@ -145,9 +145,11 @@ impl Chain {
             return pruned;
         }
         let first_of_last = |blocks: u32| (self.height_of(tip) + 1).saturating_sub(blocks);
-        let first_young = retention.blocks.map_or(0, |it| first_of_last(it.max(MIN_KEEP_BLOCKS)));
+        let first_young =
+            retention.blocks.map_or(0, |count| first_of_last(count.max(MIN_KEEP_BLOCKS)));
         let first_needed = first_of_last(ALWAYS_KEPT_BLOCKS);
-        let mut excess_bytes = retention.bytes.map_or(0, |it| self.body_bytes().saturating_sub(it));
+        let mut excess_bytes =
+            retention.bytes.map_or(0, |limit| self.body_bytes().saturating_sub(limit));
         self.pruning.is_waiting = false;
         for height in self.pruned_height() + 1..first_needed {
             let first_kept = first_young.min(wanted_height);
@@ -180,7 +182,8 @@ impl Chain {
 
     /// Whether the bodies that wait for the tip are within the limit in bytes. Only the tip lets them be pruned.
     pub(super) fn has_room_ahead(&self) -> bool {
-        let Some(mut left) = self.pruning.retention.bytes.map(|it| it.max(MIN_AHEAD_BYTES)) else {
+        let Some(mut left) = self.pruning.retention.bytes.map(|limit| limit.max(MIN_AHEAD_BYTES))
+        else {
             return true;
         };
         let downward = std::iter::successors(Some(self.best), |id| Some(self.tree[*id].parent()));

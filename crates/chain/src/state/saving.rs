@@ -87,7 +87,7 @@ impl Chain {
             || self.mending.awaits_snapshot
             || (self.saving.has_failed || self.is_store_hung()) && is_full();
         Some(self.height_of(self.best_header))
-            .filter(|it| is_held && *it > self.height_of(self.tip_id()))
+            .filter(|height| is_held && *height > self.height_of(self.tip_id()))
     }
 
     /// Whether more bodies are welcome now. They are not while many wait for the store, or for the tip,

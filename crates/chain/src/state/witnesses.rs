@@ -51,7 +51,8 @@ impl<'a> Witnesses<'a> {
             let start = |_| thread::Builder::new().spawn_scoped(scope, work).ok();
             let helpers: Vec<_> = (1..self.threads()).filter_map(start).collect();
             let own = work();
-            let theirs = helpers.into_iter().map(|it| it.join().expect("verifying does not panic"));
+            let theirs =
+                helpers.into_iter().map(|thread| thread.join().expect("verifying does not panic"));
             theirs.chain([own]).flatten().min_by_key(|(at, _)| *at)
         });
         first_failure.map_or(Ok(()), |(_, error)| Err(error))
@@ -94,7 +95,7 @@ mod tests {
     #[test]
     fn each_is_checked_once_and_the_earliest_fault_is_reported() {
         let txs: Vec<Tx> =
-            (0..2_000).map(|it| TxBuilder::new([Utxo::genesis(it)]).build()).collect();
+            (0..2_000).map(|number| TxBuilder::new([Utxo::genesis(number)]).build()).collect();
         for bad in [&[][..], &[0], &[1_999], &[900, 901, 902, 1_500]] {
             let bad: Vec<&Tx> = bad.iter().map(|at| &txs[*at]).collect();
             let verifier = Refusing(&bad, AtomicUsize::new(0));

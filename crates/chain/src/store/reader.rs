@@ -134,7 +134,7 @@ impl BlockReader {
         let (body, lost) = match &self.source {
             Source::Memory(block) => return read(block.clone()),
             Source::Store(store, lost, lease) => {
-                (store.open_body(&self.hash).map_err(|it| lease.explain(it)), lost)
+                (store.open_body(&self.hash).map_err(|error| lease.explain(error)), lost)
             }
             Source::Open(body, lost) => (Ok(body.clone()), lost),
         };

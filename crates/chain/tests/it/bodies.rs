@@ -104,7 +104,7 @@ fn witnesses_need_a_commitment_and_a_block_without_them_does_not() {
     let plain = rework(&block_of(&mut rig, 1), uncommitted);
     assert_eq!(rig.offer(&Arc::new(Block::decode_and_sign(&plain, &rig.key).unwrap())), Ok(()));
 
-    let no_nonce = rework(&block_of(&mut rig, 2), |it| it.txdata[0].input[0].witness.clear());
+    let no_nonce = rework(&block_of(&mut rig, 2), |block| block.txdata[0].input[0].witness.clear());
     assert_eq!(rig.offer(&Arc::new(Block::decode_and_sign(&no_nonce, &rig.key).unwrap())), Ok(()));
 }
 

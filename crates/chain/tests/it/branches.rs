@@ -96,7 +96,10 @@ fn a_read_that_pruning_overtakes_is_no_fault_of_the_disk() {
     let readers = hashes.map(reader);
     rig.mine_empty(8);
     assert_eq!(rig.chain.pruned_height(), 1);
-    assert_eq!(readers.map(|it| it.block().err()), hashes.map(|it| Some(StoreError::Pruned(it))));
+    assert_eq!(
+        readers.map(|reader| reader.block().err()),
+        hashes.map(|hash| Some(StoreError::Pruned(hash)))
+    );
 }
 
 #[test]

@@ -113,7 +113,7 @@ impl World {
         let inputs = self.utxos.choose_multiple(&mut self.rng, count).cloned();
         let tx = TxBuilder::new(inputs).fee_sat(self.rng.random_range(0..9)).outputs(2).build();
         self.utxos.extend(
-            [0, 1].map(|vout| Utxo::of(&tx, vout)).into_iter().filter(|it| it.value_sat > 99),
+            [0, 1].map(|vout| Utxo::of(&tx, vout)).into_iter().filter(|utxo| utxo.value_sat > 99),
         );
         self.utxos.truncate(60);
         self.txs.push(tx.clone());
@@ -150,9 +150,11 @@ impl World {
         self.told.extend(next.change().connected.iter().map(|block| block.hash()));
         let chain = &self.rig.chain;
         assert_eq!(next.tip(), chain.tip());
-        assert!(self.utxos.iter().all(|it| next.coin(&it.outpoint) == chain.coin(&it.outpoint)));
+        assert!(
+            self.utxos.iter().all(|utxo| next.coin(&utxo.outpoint) == chain.coin(&utxo.outpoint))
+        );
         let mut txids = self.txs.iter().map(Tx::txid);
-        assert!(txids.all(|it| next.confirmed_height(&it) == chain.confirmed_height(&it)));
+        assert!(txids.all(|txid| next.confirmed_height(&txid) == chain.confirmed_height(&txid)));
     }
 
     /// As for a client, the call is over only when it is saved.
@@ -190,7 +192,7 @@ impl World {
         }
         self.drain();
         let is_allowed =
-            |tip| self.branch(tip).iter().all(|it| !self.ruled_out.contains(&it.hash()));
+            |tip| self.branch(tip).iter().all(|block| !self.ruled_out.contains(&block.hash()));
         let tips = self.made.iter().map(|block| block.hash());
         let valid = tips.filter(|tip| is_allowed(*tip) && self.replay(*tip).1);
         assert_eq!(self.told.len(), valid.map(|tip| self.branch(tip).len()).max().unwrap_or(0));
@@ -201,7 +203,11 @@ impl World {
         let (chain, (model, is_valid)) = (&self.rig.chain, self.replay(self.rig.tip()));
         assert!(
             is_valid
-                && self.branch(self.rig.tip()).iter().map(|it| it.hash()).eq(self.told.clone())
+                && self
+                    .branch(self.rig.tip())
+                    .iter()
+                    .map(|block| block.hash())
+                    .eq(self.told.clone())
         );
         for Utxo { outpoint, .. } in &self.utxos {
             assert_eq!(chain.coin(outpoint), model.coin(outpoint), "{outpoint}");

@@ -71,12 +71,14 @@ impl NetworkFile {
         let mut rules = self.block_vbytes.to_le_bytes().to_vec();
         rules.extend(builders.iter().flat_map(|id| id.0));
         let id = u64::from_le_bytes(*sha256(&[&rules]).first_chunk().expect("a hash is longer"));
-        Network { id, builders, published: self.published().map(|it| it.contact()).collect() }
+        Network { id, builders, published: self.published().map(|node| node.contact()).collect() }
     }
 
     /// The builders that publish an address.
     pub fn published(&self) -> impl Iterator<Item = NodeAddress> {
-        let address = |it: &Builder| Some(NodeAddress { id: it.id, address: it.address.clone()? });
+        let address = |builder: &Builder| {
+            Some(NodeAddress { id: builder.id, address: builder.address.clone()? })
+        };
         self.builders.iter().filter_map(address)
     }
 }

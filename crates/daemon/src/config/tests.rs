@@ -16,7 +16,8 @@ fn load(node_file: &str, flags: &[&str]) -> Result<Config, ConfigError> {
 #[test]
 fn the_documented_defaults_are_the_real_ones() {
     let is_setting = |rest: &&str| rest.starts_with(char::is_alphabetic);
-    let lines = NODE_DOCS.lines().map(|it| it.strip_prefix('#').filter(is_setting).unwrap_or(it));
+    let lines =
+        NODE_DOCS.lines().map(|line| line.strip_prefix('#').filter(is_setting).unwrap_or(line));
     let shown: NodeFile = toml::from_str(&lines.collect::<Vec<_>>().join("\n")).unwrap();
     assert_eq!(format!("{shown:#?}"), format!("{:#?}", NodeFile::default()));
 }

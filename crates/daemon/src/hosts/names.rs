@@ -94,7 +94,7 @@ impl Name {
     /// Takes a new answer, and stays with the address in use if that is still among them.
     fn update(&self, mut found: Vec<SocketAddr>) {
         let mut addresses = lock(&self.addresses);
-        found.sort_by_key(|it| (Some(it) != addresses.first(), it.is_ipv6()));
+        found.sort_by_key(|address| (Some(address) != addresses.first(), address.is_ipv6()));
         if addresses.first().is_some_and(|in_use| !found.contains(in_use)) {
             info!(host = self.host, addresses = ?found, "a peer's host has moved");
         }
@@ -129,7 +129,7 @@ mod tests {
 
     #[test]
     fn dials_go_round_a_names_addresses_and_follow_it_when_it_moves() {
-        let [a, b, c] = ["10.0.0.1:1", "[::2]:1", "10.0.0.3:1"].map(|it| it.parse().unwrap());
+        let [a, b, c] = ["10.0.0.1:1", "[::2]:1", "10.0.0.3:1"].map(|text| text.parse().unwrap());
         let (names, id) = (Names::default(), NodeId([1; 32]));
         let name = Arc::new(Name { host: "host".into(), port: 1, addresses: Mutex::default() });
         lock(&names.by_node).insert((id, Origin::File), name.clone());

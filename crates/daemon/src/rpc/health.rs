@@ -136,8 +136,14 @@ pub(super) fn warnings(node: &Node) -> Vec<&'static str> {
         (chain.is_damaged(), "the chain on the disk is damaged"),
         (peers.has_configured_peers() && !has_peers, "there are no peers"),
         (tip.height() > 0 && stale_s > 0 && node.tip_age().as_secs() > stale_s, "the tip is stale"),
-        (freshness.is_some_and(|it| it.is_stale), "no builder has lately confirmed the tip"),
-        (freshness.is_some_and(|it| it.heard > 0 && !it.hears_most()), FEW_BUILDERS),
+        (
+            freshness.is_some_and(|freshness| freshness.is_stale),
+            "no builder has lately confirmed the tip",
+        ),
+        (
+            freshness.is_some_and(|freshness| freshness.heard > 0 && !freshness.hears_most()),
+            FEW_BUILDERS,
+        ),
     ];
     saving_troubles(node).chain(those_that_hold(checks)).collect()
 }

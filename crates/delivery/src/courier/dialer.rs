@@ -122,7 +122,7 @@ impl Dialer {
     /// is only to be warm: such a dial may have failed because too many were made.
     /// Returns false if it was only the dial for a replacement.
     pub(super) fn handle_down(&mut self, link: LinkId, now: Moment, rng: &mut impl Rng) -> bool {
-        if self.replacement.take_if(|it| *it == link).is_some() {
+        if self.replacement.take_if(|replacement| *replacement == link).is_some() {
             return false;
         }
         if self.is_up && now - self.since >= PROVEN {

@@ -173,7 +173,8 @@ fn a_pin_is_outlasted_though_strangers_hold_every_watch() {
 fn an_offer_of_more_parts_than_a_package_has_is_not_kept() {
     let (mut builder, view) = (Builder::new(), MemoryView::new());
     builder.open(LinkId(1), Moment::START);
-    let offer = CourierMessage::Offer(FIRST, (0..65).flat_map(|it| payment(it, 1_000)).collect());
+    let offer =
+        CourierMessage::Offer(FIRST, (0..65).flat_map(|coin| payment(coin, 1_000)).collect());
     builder.step(Some((LinkId(1), offer)), &view, Moment::START);
     assert_eq!((builder.endpoint.stats().refused, builder.pool.len()), (1, 0));
 }
@@ -260,8 +261,10 @@ fn a_besieged_intake_that_reads_promptly_does_not_hold_rescues_back() {
         for coin in 0..2_000 {
             network.send(coin.into(), &payment(coin, 1_000));
             network.run_ms(10);
-            let due =
-                coin.checked_sub(350).filter(|it| *it > 200).map(|it| payment(it, 1_000)[0].txid());
+            let due = coin
+                .checked_sub(350)
+                .filter(|coin| *coin > 200)
+                .map(|coin| payment(coin, 1_000)[0].txid());
             assert!(due.is_none_or(|txid| network.builders[0].pool.contains(&txid)), "{coin}");
         }
     }
@@ -288,7 +291,7 @@ fn rescue_ms_with_a_lag_of_five_seconds(sent_ms: u64, has_lanes: bool) -> u64 {
         let millis = step * sent_ms;
         network.builders[0].lag = Duration::from_millis((millis / 2).min(5_000));
         network.send(step, &payment(100 + step as u32, 1_000));
-        if let Some(serial) = step.checked_sub(6_000 / sent_ms).filter(|it| *it > 0) {
+        if let Some(serial) = step.checked_sub(6_000 / sent_ms).filter(|serial| *serial > 0) {
             network.sender.forget(ParcelId { serial, ..FIRST });
         }
         if millis == 30_000 {
@@ -307,7 +310,7 @@ fn a_link_that_is_late_but_not_slow_holds_no_rescue_back() {
     for has_lanes in [false, true] {
         let times = [5, 20, 100, 500, 1_000]
             .map(|sent_ms| rescue_ms_with_a_lag_of_five_seconds(sent_ms, has_lanes));
-        assert!(times.iter().all(|it| *it < 5_100), "{times:?}");
+        assert!(times.iter().all(|ms| *ms < 5_100), "{times:?}");
     }
 }
 
@@ -332,7 +335,7 @@ fn slowest_rescue_ms(begin: impl Fn(&mut Network)) -> (u64, usize) {
     let times = [0, 150, 300, 600, 1_000, 1_500, 3_000]
         .map(|after_ms| [time(after_ms, false), time(after_ms, true)])
         .concat();
-    (times.iter().map(|it| it.0).max().unwrap(), times.iter().map(|it| it.1).max().unwrap())
+    (times.iter().map(|time| time.0).max().unwrap(), times.iter().map(|time| time.1).max().unwrap())
 }
 
 /// The builder has two in three of them already.
@@ -350,7 +353,7 @@ fn burst(network: &mut Network, count: u32) -> Vec<(ParcelId, Contents)> {
 #[test]
 fn a_rescue_does_not_wait_behind_what_a_reorganization_has_revived() {
     let revive = |network: &mut Network| {
-        burst(network, 2_000).into_iter().for_each(|(id, it)| network.keep(id, it, false))
+        burst(network, 2_000).into_iter().for_each(|(id, txs)| network.keep(id, txs, false))
     };
     let (millis, dials) = slowest_rescue_ms(revive);
     assert!(millis <= 250 && dials == 1, "{millis} ms, {dials} dials");

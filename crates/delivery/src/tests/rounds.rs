@@ -243,7 +243,8 @@ fn a_stranger_with_too_many_watches_does_not_void_the_receipts_of_others() {
     for checks in [12_000, 1, 1, 1, 1, 1] {
         for _ in 0..checks {
             let id = |serial| ParcelId { priority: Priority(0), serial };
-            let questions = serials.by_ref().take(16).filter_map(|it| Question::new(id(it), &txs));
+            let questions =
+                serials.by_ref().take(16).filter_map(|serial| Question::new(id(serial), &txs));
             let check = (stranger, CourierMessage::Check(questions.collect()));
             network.builders[0].step(Some(check), &network.chain, network.now);
         }

@@ -71,11 +71,13 @@ impl Judging {
     /// Names a gateway's failures, and returns whether all of them are expected.
     pub fn accepts(&self, report: &gateway::Report) -> bool {
         let mut is_accepted = true;
-        for promise in
-            report.broken().into_iter().filter(|it| !self.untimed || *it != Promise::Fresh)
+        for promise in report
+            .broken()
+            .into_iter()
+            .filter(|promise| !self.untimed || *promise != Promise::Fresh)
         {
             let name = promise.name();
-            let is_expected = self.expect.as_ref().is_some_and(|it| it.contains(&name));
+            let is_expected = self.expect.as_ref().is_some_and(|expected| expected.contains(&name));
             _ = writeln!(
                 io::stderr(),
                 "failed{}: {name}",
@@ -96,7 +98,9 @@ pub fn run(Args { mut histories, dir, judging }: Args) -> anyhow::Result<ExitCod
     if let Some(dir) = dir {
         let entries = dir.read_dir().with_context(|| format!("cannot read {}", dir.display()))?;
         let files = entries.flatten().map(|entry| entry.path());
-        histories.extend(files.filter(|path| path.extension().is_some_and(|it| it == "jsonl")));
+        histories.extend(
+            files.filter(|path| path.extension().is_some_and(|extension| extension == "jsonl")),
+        );
         histories.sort();
     }
     judging.conclude(&histories)

@@ -12,9 +12,9 @@ use super::check::Judging;
 use super::interrupt::until_interrupted;
 
 #[derive(Debug, clap::Args)]
-#[command(mut_arg("nodes", |it| it.default_value("6")))]
-#[command(mut_arg("builders", |it| it.default_value("2")))]
-#[command(mut_arg("block_interval_s", |it| it.default_value("10")))]
+#[command(mut_arg("nodes", |arg| arg.default_value("6")))]
+#[command(mut_arg("builders", |arg| arg.default_value("2")))]
+#[command(mut_arg("block_interval_s", |arg| arg.default_value("10")))]
 #[command(
     after_help = "It fails if a package was late or missed its deadline, unless a fault had cut that \
                   package off.\n\
@@ -103,6 +103,6 @@ fn conclude(
     measurements.iter().for_each(|measurements| println!("{measurements}\n"));
     let report = ferro_check::gateway::judge(&history);
     println!("{}\n{report}", gateway::summary(&history));
-    let is_in_time = judging.untimed || measurements.is_none_or(|it| it.passed());
+    let is_in_time = judging.untimed || measurements.is_none_or(|measured| measured.passed());
     if judging.accepts(&report) && is_in_time { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

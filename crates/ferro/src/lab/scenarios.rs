@@ -12,7 +12,7 @@ use super::interrupt::until_interrupted;
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The scenarios to run [default: all]
-    #[arg(value_parser = PossibleValuesParser::new(SCENARIOS.iter().map(|it| it.name)))]
+    #[arg(value_parser = PossibleValuesParser::new(SCENARIOS.iter().map(|scenario| scenario.name)))]
     names: Vec<String>,
     /// How many to run at once. Each takes twelve processes, which mostly wait
     #[arg(long, value_name = "N", default_value = "4")]
@@ -24,8 +24,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let program = std::env::current_exe()?;
-    let is_chosen =
-        |it: &&Scenario| args.names.is_empty() || args.names.iter().any(|name| name == it.name);
+    let is_chosen = |scenario: &&Scenario| {
+        args.names.is_empty() || args.names.iter().any(|name| name == scenario.name)
+    };
     let play = async |scenario: &Scenario| (scenario.name, scenario.run(&program).await);
     until_interrupted(async {
         if !args.json {

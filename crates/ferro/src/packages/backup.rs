@@ -46,7 +46,7 @@ struct Draft {
 
 pub async fn run(client: &Client, path: &Path) -> anyhow::Result<String> {
     // A link would be replaced, and what it leads to would stay old. To follow it would let its maker choose a victim.
-    let is_plain = fs::symlink_metadata(path).map_or(true, |it| it.is_file());
+    let is_plain = fs::symlink_metadata(path).map_or(true, |metadata| metadata.is_file());
     ensure!(is_plain, "a backup replaces only a regular file: give the real path of a link");
     let _lock = lock(&path.with_added_extension("lock"))?;
     let mut first = read_page(client.clone(), None).await?;

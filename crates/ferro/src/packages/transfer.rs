@@ -41,7 +41,7 @@ pub async fn call_each(
     loop {
         let calls = Vec::from_iter(params[replies.len()..].iter().map(|params| (method, params)));
         let mut new = client.batch(calls).await?;
-        replies.extend(new.drain(..new.iter().take_while(|it| is_ready(it)).count()));
+        replies.extend(new.drain(..new.iter().take_while(|reply| is_ready(reply)).count()));
         match new.into_iter().next() {
             None => return Ok(replies),
             Some(refusal) if Instant::now() >= deadline => refusal.parse()?,
@@ -84,7 +84,7 @@ pub async fn import(
             digits <= DIGITS_PER_BATCH
         };
         let count = records.iter().take(RECORDS_PER_BATCH).take_while(fits).count().max(1);
-        let batch: Vec<[&str; 1]> = records[..count].iter().map(|it| [*it]).collect();
+        let batch: Vec<[&str; 1]> = records[..count].iter().map(|record| [*record]).collect();
         records = &records[count..];
         // The node would close the connection, which says nothing of why.
         if first.len() + 1_024 > MAX_REQUEST_BYTES {

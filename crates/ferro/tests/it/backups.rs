@@ -104,7 +104,8 @@ fn a_salvage_by_hand_says_what_it_has_kept() {
     node.kill();
     let path = node.entry.datadir.join("saved/0000000000000000.segment");
     let lost = txs[1].bytes();
-    let at = fs::read(&path).unwrap().windows(lost.len()).position(|it| it == lost).unwrap();
+    let at =
+        fs::read(&path).unwrap().windows(lost.len()).position(|window| window == lost).unwrap();
     File::options().write(true).open(&path).unwrap().write_all_at(b"bad", at as u64).unwrap();
 
     let (program, args) = node.entry.command.split_first().unwrap();

@@ -26,12 +26,13 @@ fn every_band_lies_on_the_exact_diagram() {
     fill(&network[0]);
     let exact = network[0].call("getmempoolfeeratediagram", json!([]));
     let point =
-        |it: &Value| (it["weight"].as_u64().map(|weight| weight / 4), Some(sat(&it["fee"])));
+        |json: &Value| (json["weight"].as_u64().map(|weight| weight / 4), Some(sat(&json["fee"])));
     let exact: Vec<_> = exact.as_array().unwrap().iter().map(point).collect();
 
     let diagram = read(&network[0], "diagram");
     let bands = diagram["bands"].as_array().unwrap().iter();
-    let bands: Vec<_> = bands.map(|it| (it["vbytes"].as_u64(), it["fee_sat"].as_u64())).collect();
+    let bands: Vec<_> =
+        bands.map(|band| (band["vbytes"].as_u64(), band["fee_sat"].as_u64())).collect();
     assert!((128..400).contains(&bands.len()), "{} bands", bands.len());
     assert!(bands.iter().all(|band| exact.binary_search(band).is_ok()));
     assert_eq!(bands.last(), exact.last());
@@ -51,7 +52,8 @@ fn pages_give_each_package_once_newest_first() {
     let (mut listed, mut before) = (Vec::new(), json!(u64::MAX));
     while !before.is_null() {
         let page = read(node, &format!("packages?state=confirmed&before={before}"));
-        listed.extend(page["packages"].as_array().unwrap().iter().map(|it| it["txid"].clone()));
+        listed
+            .extend(page["packages"].as_array().unwrap().iter().map(|entry| entry["txid"].clone()));
         before = page["next"].clone();
     }
     assert_eq!(Value::from(listed), ids(confirmed.into_iter().rev()));

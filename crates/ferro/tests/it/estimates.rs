@@ -40,7 +40,7 @@ fn estimates_come_true_as_demand_swings() {
         let demand = 1.15 + 0.3 * wave(23.0) + 0.15 * wave(7.0);
         let count = (demand * BLOCK_TXS as f64) as usize - TARGETS.len() * MODES.len();
         let bids: Vec<_> = coins.by_ref().take(count).map(|coin| (coin, bid_sat(coin))).collect();
-        let bids: Vec<Tx> = bids.into_iter().map(|it| pay(it.0, it.1, &mut fees)).collect();
+        let bids: Vec<Tx> = bids.into_iter().map(|bid| pay(bid.0, bid.1, &mut fees)).collect();
         let (early, late) = bids.split_at(count * (height % 5) / 4);
         send(builder, early);
         if height == blocks / 2 {
@@ -69,7 +69,7 @@ fn estimates_come_true_as_demand_swings() {
     for (mode, goal_percent) in MODES {
         let score = |target: Option<usize>| {
             let is_wanted =
-                |it: &&Probe| it.mode == mode && target.is_none_or(|to| to == it.target);
+                |probe: &&Probe| probe.mode == mode && target.is_none_or(|to| to == probe.target);
             score(probes.iter().filter(is_wanted).collect(), &heights, &cheapest)
         };
         for target in TARGETS {
@@ -85,11 +85,12 @@ fn estimates_come_true_as_demand_swings() {
 
 /// The percentage that confirmed in time, and the median of what they paid over the least.
 fn score(probes: Vec<&Probe>, heights: &HashMap<String, usize>, cheapest: &[u64]) -> (usize, f64) {
-    let is_in_time =
-        |it: &&&Probe| heights.get(&it.txid).is_some_and(|&at| at < it.blocks + it.target);
-    let least = |it: &Probe| *cheapest[it.blocks..][..it.target].iter().min().unwrap();
+    let is_in_time = |probe: &&&Probe| {
+        heights.get(&probe.txid).is_some_and(|&at| at < probe.blocks + probe.target)
+    };
+    let least = |probe: &Probe| *cheapest[probe.blocks..][..probe.target].iter().min().unwrap();
     let mut ratios: Vec<f64> =
-        probes.iter().map(|it| it.fee_sat as f64 / least(it) as f64).collect();
+        probes.iter().map(|probe| probe.fee_sat as f64 / least(probe) as f64).collect();
     ratios.sort_by(f64::total_cmp);
     (100 * probes.iter().filter(is_in_time).count() / probes.len(), ratios[ratios.len() / 2])
 }

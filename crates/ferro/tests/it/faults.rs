@@ -64,7 +64,7 @@ fn the_judge_fails_an_empty_history_and_outlives_its_reader() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("history.jsonl");
     let check = |lines: &[&Value], stdout: Stdio| {
-        std::fs::write(&path, lines.iter().map(|it| format!("{it}\n")).collect::<String>())
+        std::fs::write(&path, lines.iter().map(|line| format!("{line}\n")).collect::<String>())
             .unwrap();
         Command::new(FERRO).arg("check").arg(&path).stdout(stdout).output().unwrap()
     };

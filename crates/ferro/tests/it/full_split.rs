@@ -73,10 +73,10 @@ fn split(network: &Network, round: u32, is_pinned: bool) {
     for_builders.extend((5_000..5_500).filter(|_| is_pinned).map(|at| lone(at, 10_000, 21)));
 
     let (builders, relays) = network.split_at(2);
-    builders.iter().for_each(|it| drop(it.call("setnetworkactive", json!([false]))));
+    builders.iter().for_each(|builder| drop(builder.call("setnetworkactive", json!([false]))));
     builders.iter().for_each(|builder| give(builder, &for_builders));
     relays.iter().for_each(|relay| give(relay, &junk));
-    builders.iter().for_each(|it| drop(it.call("setnetworkactive", json!([true]))));
+    builders.iter().for_each(|builder| drop(builder.call("setnetworkactive", json!([true]))));
     let links = |node: &Node| node.call("getpeerinfo", json!([])).as_array().unwrap().len();
     until("the builders to link again", || builders.iter().all(|builder| links(builder) >= 5));
     let pooled = |relay: &Node| relay.call("getmempoolinfo", json!([]))["bytes"].as_u64().unwrap();

@@ -27,7 +27,7 @@ fn run(flags: &str) -> (Vec<Entry>, bool, String) {
     let printed = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
     let printed = format!("ferro {flags} DIR\n{}", printed.concat());
     let text = std::fs::read_to_string(dir.path().join("gateway.jsonl")).expect(&printed);
-    let history = text.lines().map(|it| serde_json::from_str(it).unwrap()).collect();
+    let history = text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     (history, output.status.success(), printed)
 }
 

@@ -25,7 +25,7 @@ fn fires(alert: &str, node: &Node) -> bool {
     let series =
         finite.map(|(name, value)| json!({"series": name, "values": format!("{value}x20")}));
     let silence = json!({
-        "rule_files": (["alerts.yml", "gateway-alerts.yml"].map(|it| tools::root().join("deploy").join(it))),
+        "rule_files": (["alerts.yml", "gateway-alerts.yml"].map(|file| tools::root().join("deploy").join(file))),
         "tests": [{
             "interval": "1m",
             "input_series": Vec::from_iter(series),
@@ -98,9 +98,9 @@ fn a_tip_from_the_future_grows_stale_like_any_other() {
 /// Each of `alerts` is silent until `cause` has been done, and then fires.
 #[track_caller]
 fn fire_after(alerts: &[&str], node: &Node, cause: impl FnOnce()) {
-    alerts.iter().for_each(|it| until(&format!("{it} to be silent"), || !fires(it, node)));
+    alerts.iter().for_each(|alert| until(&format!("{alert} to be silent"), || !fires(alert, node)));
     cause();
-    alerts.iter().for_each(|it| until(&format!("{it} to fire"), || fires(it, node)));
+    alerts.iter().for_each(|alert| until(&format!("{alert} to fire"), || fires(alert, node)));
 }
 
 #[test]

@@ -46,7 +46,8 @@ fn no_node_outlives_its_launcher_even_if_paused() {
 
         kill_process(Pid::from_child(&launcher), *ending).unwrap();
         assert_eq!(launcher.wait().unwrap().success(), *ending != Signal::KILL);
-        let is_unlocked = |it: &NodeEntry| fs::File::open(&it.datadir).unwrap().try_lock().is_ok();
+        let is_unlocked =
+            |entry: &NodeEntry| fs::File::open(&entry.datadir).unwrap().try_lock().is_ok();
         until("the nodes to end", || nodes.iter().all(is_unlocked));
     }
 }

@@ -186,7 +186,11 @@ fn an_event_that_fails_keeps_no_close_from_being_submitted() {
     step(&mut alice);
     until("Mallory to accept", || {
         step(&mut mallory);
-        alice.channels.list_channels().iter().all(|it| it.confirmations_required.is_some())
+        alice
+            .channels
+            .list_channels()
+            .iter()
+            .all(|channel| channel.confirmations_required.is_some())
     });
     alice.channels.force_close_broadcasting_latest_txn(&id, &peer, "no reply".into()).unwrap();
     assert_eq!(accepted(step(&mut alice).remove(0)).len(), 2);

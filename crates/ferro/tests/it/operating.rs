@@ -112,7 +112,8 @@ fn a_healthy_node_logs_only_its_start_and_its_stop() {
     let lines = log.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     let messages = lines.map(|line| line["message"].as_str().unwrap().to_owned());
     // Whether a builder has enough file descriptors is up to the machine.
-    let mut messages: Vec<_> = messages.filter(|it| !it.contains("open-file limit")).collect();
+    let mut messages: Vec<_> =
+        messages.filter(|message| !message.contains("open-file limit")).collect();
     messages.sort();
     assert_eq!(messages, ["caught up with the chain", "started", "stopped"]);
 }

@@ -57,7 +57,7 @@ fn gossip_and_the_courier_find_a_builder_by_its_host_name() {
             .as_array()
             .unwrap()
             .iter()
-            .any(|it| it["addr"] == address)
+            .any(|peer| peer["addr"] == address)
     );
     assert!(builder.pool().is_empty());
 }
@@ -144,7 +144,7 @@ fn a_ban_closes_links_and_outlasts_a_restart() -> anyhow::Result<()> {
     relay.kill();
     relay.spawn();
     until("the restart", || {
-        relay.try_call("uptime", json!([])).is_ok_and(|it| it.as_u64() >= Some(2))
+        relay.try_call("uptime", json!([])).is_ok_and(|count| count.as_u64() >= Some(2))
     });
     assert!(is_alone(relay) && is_alone(builder));
     let ban = &corepc(relay).list_banned()?.0[0];

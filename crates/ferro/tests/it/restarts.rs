@@ -45,7 +45,7 @@ fn pruned_relay(program: &Path) -> (Network, Process, String) {
     let first = network[0].mine(6).remove(0);
     until("the relay to prune", || {
         let info = network[1].try_call("getblockchaininfo", json!([]));
-        info.is_ok_and(|it| it["blocks"] == 6 && it["pruneheight"].as_u64() > Some(1))
+        info.is_ok_and(|info| info["blocks"] == 6 && info["pruneheight"].as_u64() > Some(1))
     });
     (network, relay, first)
 }
@@ -130,7 +130,7 @@ fn a_node_whose_saved_files_are_deleted_acknowledges_nothing_until_it_is_restart
 fn nor_does_a_node_while_its_saved_files_are_moved_aside() {
     let network = Network::solo();
     let (node, package) = (&network[0], rescue(0, 1, 5_000));
-    let [saved, aside] = ["saved", "aside"].map(|it| node.entry.datadir.join(it));
+    let [saved, aside] = ["saved", "aside"].map(|name| node.entry.datadir.join(name));
     fs::rename(&saved, &aside).unwrap();
     fs::create_dir(&saved).unwrap();
     node.refuse("storage-failed", &package);
@@ -179,7 +179,7 @@ fn hang_chain(node: &Node, make_block: impl FnOnce()) {
     let status = || node.http("GET /health", "", "").status;
     until("health", || status() == 200);
     // Each commit opens the log, and opening a pipe that nobody reads never ends.
-    let [log, pipe] = ["chain/log", "pipe"].map(|it| node.entry.datadir.join(it));
+    let [log, pipe] = ["chain/log", "pipe"].map(|name| node.entry.datadir.join(name));
     assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
     fs::rename(pipe, log).unwrap();
     make_block();

@@ -43,7 +43,8 @@ fn unpack(release: &str) -> (TempDir, Expected) {
 }
 
 fn state(node: &Node, txid: &str) -> Value {
-    node.try_call("getpackagestatus", json!([txid])).map_or(Value::Null, |it| it["state"].clone())
+    node.try_call("getpackagestatus", json!([txid]))
+        .map_or(Value::Null, |status| status["state"].clone())
 }
 
 fn is_pooled(node: &Node, txid: &str) -> bool {
@@ -81,7 +82,9 @@ fn check_records(relay: &Node, expected: &Expected) {
             assert_eq!(state(relay, top_rung), "pooled", "the top rung of the {name}");
         }
     }
-    for Record { name, txid, .. } in expected.records.iter().filter(|it| it.state == "ended") {
+    for Record { name, txid, .. } in
+        expected.records.iter().filter(|record| record.state == "ended")
+    {
         assert!(!is_pooled(relay, txid), "the {name} has come back");
     }
 }

@@ -68,8 +68,10 @@ pub fn with_edit(node: &Node, edit: impl Fn(&str) -> String + Send + Sync + 'sta
         let (mut reader, mut request) = (BufReader::new(&near), String::new());
         while reader.read_line(&mut request)? > "\r\n".len() {}
         let head = request.to_lowercase();
-        let length = head.lines().find_map(|it| it.strip_prefix("content-length: "));
-        reader.take(length.map_or(0, |it| it.parse().unwrap())).read_to_string(&mut request)?;
+        let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+        reader
+            .take(length.map_or(0, |digits| digits.parse().unwrap()))
+            .read_to_string(&mut request)?;
         let request = if request.is_empty() { request } else { edit(&request) };
         if request.is_empty() {
             return Ok(());

@@ -256,7 +256,8 @@ fn end_a_ladder_and_its_bump(node: &Node) -> [Tx; 2] {
 fn head_of(node: &Node, kind: &str) -> String {
     let page = node.call("listpackages", json!([{"superseded": true}]));
     let mut entries = page["packages"].as_array().unwrap().iter();
-    entries.find(|it| it["kind"] == kind).unwrap()["record"].as_str().unwrap()[..80].to_owned()
+    entries.find(|entry| entry["kind"] == kind).unwrap()["record"].as_str().unwrap()[..80]
+        .to_owned()
 }
 
 #[test]

@@ -179,7 +179,7 @@ fn a_stream_follows_a_ladder_by_a_rung_that_it_has_left() {
     crate::gateway::until_healthy(&gateway);
     let rungs = [2_000, 4_000, 8_000].map(|fee_sat| payment(0, fee_sat));
     let query = format!("?txid={}", id(&rungs[0]));
-    let streams = [node, &gateway].map(|it| Events::open(it, &query, None));
+    let streams = [node, &gateway].map(|server| Events::open(server, &query, None));
     node.call("submitladder", json!([[], hexes(&rungs), 20]));
     node.mine_only([]);
     until("the climb", || node.holds([&rungs[1]]));

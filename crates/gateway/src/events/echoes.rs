@@ -95,7 +95,7 @@ impl Echoes {
 
     /// Notes that `node` has only now begun to be heard, so nothing that it tells is an echo yet.
     pub fn join(&mut self, node: usize) {
-        self.stories.values_mut().flatten().for_each(|it| it.past |= 1 << node);
+        self.stories.values_mut().flatten().for_each(|story| story.past |= 1 << node);
     }
 
     fn forget_old(&mut self, now: Instant) {

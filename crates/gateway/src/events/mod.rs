@@ -68,10 +68,10 @@ fn comparable(mut event: Value) -> Value {
 
 impl Told {
     fn new(event: &Value) -> Self {
-        let lists = ["txids", "children"].into_iter().filter_map(|it| event[it].as_array());
+        let lists = ["txids", "children"].into_iter().filter_map(|name| event[name].as_array());
         Self {
             name: event["event"].as_str().unwrap_or_default().into(),
-            names: lists.flatten().filter_map(|it| Txid::deserialize(it).ok()).collect(),
+            names: lists.flatten().filter_map(|name| Txid::deserialize(name).ok()).collect(),
             json: Bytes::copy_from_slice(event.to_string().as_bytes()),
         }
     }

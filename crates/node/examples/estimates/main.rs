@@ -25,11 +25,11 @@ const DESIGNS: [(&str, Design); 5] = [
     ("the going price", |rounds, _, _| rounds[rounds.len() - 1].report.next_block),
     ("quantile of past prices", past_prices),
     ("ours, with no reports", |rounds, target, confidence| {
-        estimate_feerate(past(rounds).map(|it| it.block), None, target, confidence)
+        estimate_feerate(past(rounds).map(|round| round.block), None, target, confidence)
     }),
     ("ours", |rounds, target, confidence| {
-        let report = rounds.last().map(|it| it.report);
-        estimate_feerate(past(rounds).map(|it| it.block), report, target, confidence)
+        let report = rounds.last().map(|round| round.report);
+        estimate_feerate(past(rounds).map(|round| round.block), report, target, confidence)
     }),
 ];
 
@@ -47,7 +47,7 @@ fn pool_depth(rounds: &[Round], target: usize, confidence: Confidence) -> FeeRat
 
 /// What would have been enough nearly every time in the last 144 blocks, or the going price.
 fn past_prices(rounds: &[Round], target: usize, confidence: Confidence) -> FeeRate {
-    let prices: Vec<_> = past(rounds).take(144).map(|it| it.needed).collect();
+    let prices: Vec<_> = past(rounds).take(144).map(|round| round.needed).collect();
     let mut cheapest: Vec<_> = prices.windows(target.min(prices.len())).map(least).collect();
     cheapest.sort_by(|a, b| b.cmp_rate(*a));
     let one_miss_in = if confidence == Confidence::Conservative { 50 } else { 10 };
@@ -96,7 +96,9 @@ fn shapes(is_tuning: bool) -> Vec<Shape> {
         )
     };
     let mut shapes = Vec::new();
-    for (&demand, &bids) in demands.iter().flat_map(|it| bids.iter().map(move |bids| (it, bids))) {
+    for (&demand, &bids) in
+        demands.iter().flat_map(|demand| bids.iter().map(move |bids| (demand, bids)))
+    {
         let sized = |&(block_txs, pool_blocks)| Shape { demand, bids, block_txs, pool_blocks };
         shapes.extend(sizes.iter().map(sized));
     }
@@ -107,7 +109,7 @@ fn shapes(is_tuning: bool) -> Vec<Shape> {
 fn ratios(runs: &[Vec<Round>], design: Design, target: usize, confidence: Confidence) -> Vec<f64> {
     let value = |rate: FeeRate| rate.fee as f64 / f64::from(rate.size);
     let ratio = |rounds: &[Round], at: usize| {
-        let needed: Vec<_> = rounds[at..at + target].iter().map(|it| it.needed).collect();
+        let needed: Vec<_> = rounds[at..at + target].iter().map(|round| round.needed).collect();
         let enough = least(&needed).higher(rounds[at].report.floor);
         value(design(&rounds[..=at], target, confidence)) / value(enough)
     };
@@ -136,12 +138,13 @@ fn main() {
         for (name, design) in DESIGNS {
             let of_shape = |runs| TARGETS.map(|target| ratios(runs, design, target, confidence));
             let all: Vec<_> = runs.iter().map(Vec::as_slice).map(of_shape).collect();
-            let pooled = |at: usize| score(all.iter().flat_map(|it| it[at].clone()).collect());
-            let cells: Vec<_> = all.iter().map(|it| it.clone().map(score)).collect();
+            let pooled =
+                |at: usize| score(all.iter().flat_map(|market| market[at].clone()).collect());
+            let cells: Vec<_> = all.iter().map(|market| market.clone().map(score)).collect();
             let count = |test: &dyn Fn(&(f64, f64)) -> bool| {
                 cells.iter().filter(|row| row.iter().any(test)).count()
             };
-            let (late, dear) = (count(&|it| it.0 < goal), count(&|it| it.1 > 2.0));
+            let (late, dear) = (count(&|score| score.0 < goal), count(&|score| score.1 > 2.0));
             let row = show(std::array::from_fn(pooled));
             println!(
                 "{name:24}{row} | shapes with a target too often late {late}, too dear {dear}"

@@ -94,8 +94,9 @@ impl Node {
         }
         self.pool.tidy(TIDY_TXS);
         self.drop_passed_over();
-        let passed = change.passed.iter().flatten().map(|it| Joined::Stored(Arc::new(it.clone())));
-        let connected = change.connected.iter().map(|it| Joined::InMemory(it.clone()));
+        let passed =
+            change.passed.iter().flatten().map(|block| Joined::Stored(Arc::new(block.clone())));
+        let connected = change.connected.iter().map(|block| Joined::InMemory(block.clone()));
         let joined = passed.chain(connected).collect();
         self.drive_saved(|saved, cx| {
             saved.handle_tip_change(undone(change), joined, cx);

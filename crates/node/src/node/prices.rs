@@ -76,7 +76,7 @@ impl Node {
                     .last_lacked_at(block)
                     .map(|at| (self.clock.now - at).as_secs());
                 let unix_s =
-                    age_s.map_or(0, |it| u64::from(self.clock.unix_s()).saturating_sub(it));
+                    age_s.map_or(0, |age_s| u64::from(self.clock.unix_s()).saturating_sub(age_s));
                 self.pool.note_evidence(BlockEvidence { builder, height, unix_s, prices });
             }
             self.pool.note_block_price(prices.price);

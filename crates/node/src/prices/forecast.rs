@@ -70,8 +70,9 @@ pub fn estimate_feerate(
     let targets = targets.filter(|&target| target <= target_blocks);
     let arrivals = targets.map(|target| history.outbid_arrivals(target, &margins)).min();
     let arrivals = arrivals.unwrap_or_default().ceiling();
-    report
-        .map_or(arrivals, |it| arrivals.higher(history.outbid_backlog(it, target_blocks, &margins)))
+    report.map_or(arrivals, |report| {
+        arrivals.higher(history.outbid_backlog(report, target_blocks, &margins))
+    })
 }
 
 type Depths = [Band; BlockPrices::DEPTHS];
@@ -109,12 +110,13 @@ impl History {
         let now = &self.markets[0];
         // For each past market, the greatest depth at which an estimate would still have confirmed
         // in time.
-        let depth = |(market, needed): (&Depths, Band)| market.partition_point(|&it| it >= needed);
+        let depth =
+            |(market, needed): (&Depths, Band)| market.partition_point(|&other| other >= needed);
         let mut depths: Vec<usize> = self.outcomes(target).map(depth).collect();
         depths.sort_unstable();
         let depth = depths
             .get(depths.len() / margins.one_miss_in)
-            .map_or(usize::MAX, |it| it.saturating_sub(1));
+            .map_or(usize::MAX, |count| count.saturating_sub(1));
         let with_margin = now[depth.clamp(SHALLOWEST, margins.deepest)];
 
         // A lower estimate is enough if prices fell in time whenever they were this high before.
@@ -132,7 +134,7 @@ impl History {
     /// The lowest reported feerate whose backlog clears in time, in the room that arrivals leave.
     fn outbid_backlog(&self, report: Report, target: usize, margins: &Margins) -> FeeRate {
         let clears = |&(blocks, band): &(usize, Band)| {
-            let arrivals_percent = 5 * self.markets[0].partition_point(|&it| it > band);
+            let arrivals_percent = 5 * self.markets[0].partition_point(|&other| other > band);
             let room_percent = 100 - arrivals_percent.max(margins.least_arrivals_percent);
             100 * (blocks - 1) <= room_percent * (target - 1)
         };

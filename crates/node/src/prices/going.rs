@@ -86,9 +86,11 @@ impl GoingPrice {
         self.report_count = reports.len();
         self.reported = reports.len().checked_sub(self.quorum).map(|place| Report {
             floor: self.reached_by(self.quorum, reports.iter().map(|report| report.floor)),
-            next_block: self.reached_by(self.quorum, reports.iter().map(|it| it.next_block)),
+            next_block: self
+                .reached_by(self.quorum, reports.iter().map(|report| report.next_block)),
             backlog: std::array::from_fn(|depth| {
-                let mut bands: Vec<_> = reports.iter().map(|it| it.backlog[depth]).collect();
+                let mut bands: Vec<_> =
+                    reports.iter().map(|report| report.backlog[depth]).collect();
                 *bands.select_nth_unstable(place).1
             }),
         });

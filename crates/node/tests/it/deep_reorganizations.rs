@@ -64,7 +64,7 @@ impl Scene {
     }
 
     fn name_of(&self, txid: Txid) -> Name {
-        self.names.iter().find(|it| it.0 == txid).map_or("?", |it| it.1)
+        self.names.iter().find(|named| named.0 == txid).map_or("?", |named| named.1)
     }
 
     /// Lets the loser follow the winner. Whenever it is ready, its tip is high and its pool is valid there.
@@ -118,7 +118,7 @@ fn child_of(parent: &Tx) -> TxBuilder {
 
 fn play(depth: u32) -> Outcome {
     let mut settings = network(2, 0, 1_000_000, false);
-    settings.iter_mut().for_each(|it| it.saved.keep_blocks = 1_000);
+    settings.iter_mut().for_each(|node| node.saved.keep_blocks = 1_000);
     let mut scene = Scene { rig: Rig::new(settings, 1), names: Vec::new() };
     scene.run_ms(15_000);
     scene.call(LOSER, Call::SetNetworkActive(false));

@@ -88,7 +88,7 @@ fn a_payment_leaves_an_island_once_its_cheap_parent_has_confirmed() {
     let mut rig = settled(rig);
     let parent = TxBuilder::new([Utxo::genesis(0)]).fee_sat(5_000).pad(3_000).build();
     let child = TxBuilder::new([Utxo::of(&parent, 0)]).fee_sat(11_000).build();
-    [&parent, &child].into_iter().for_each(|it| send_raw(&mut rig, RELAY, it));
+    [&parent, &child].into_iter().for_each(|tx| send_raw(&mut rig, RELAY, tx));
     run_ms(&mut rig, 30_000);
     assert_eq!(rig.node(RELAY).delivery().stats().own.payments_by_courier, 0, "the control");
     make_block(&mut rig, &[&parent]);
@@ -132,7 +132,7 @@ fn a_payment_that_a_package_displaces_at_some_builders_returns() {
         let spend =
             |vout, fee_sat| TxBuilder::new([Utxo::of(&parent, vout)]).fee_sat(fee_sat).build();
         let (tx, rival, payer) = (spend(0, 10_000), spend(0, 500), spend(1, 11_000));
-        [&parent, &tx].into_iter().for_each(|it| send_raw(&mut rig, RELAY, it));
+        [&parent, &tx].into_iter().for_each(|tx| send_raw(&mut rig, RELAY, tx));
         run_ms(&mut rig, 30_000);
         // The slow sync of gossip would find it in a pool this small.
         rig.carries_gossip = false;
@@ -400,7 +400,7 @@ fn payment_that_reaches(builders: usize, reached: &[usize]) -> (Rig, Tx) {
     run_ms(&mut rig, 20_000);
     rig.carries_gossip = false;
     send_raw(&mut rig, builders, &tx);
-    reached.iter().for_each(|it| hand(&mut rig, *it..it + 1, &[&tx]));
+    reached.iter().for_each(|builder| hand(&mut rig, *builder..builder + 1, &[&tx]));
     (rig, tx)
 }
 
@@ -413,7 +413,7 @@ fn a_payment_that_gossip_brings_to_two_builders_of_three_reaches_the_third() {
 #[test]
 fn a_payment_that_gossip_brings_to_three_builders_of_four_reaches_the_fourth() {
     let has_arrived = |cut_off: &usize| {
-        let reached = Vec::from_iter((0..4).filter(|it| it != cut_off));
+        let reached = Vec::from_iter((0..4).filter(|builder| builder != cut_off));
         let (mut rig, tx) = payment_that_reaches(4, &reached);
         run_ms(&mut rig, 10_000);
         rig.node(*cut_off).pool().contains(&tx.txid())
@@ -453,7 +453,7 @@ fn gossip_between_builders_brings_every_payment_back_to_one_that_restarts_unhear
 /// One of them cannot reach the others, and the relay's gossip carries only blocks.
 fn builder_apart(apart: usize) -> Rig {
     let mut rig = crowded_builders(apart);
-    (0..5).filter(|it| *it != apart).for_each(|other| rig.cut(apart, other));
+    (0..5).filter(|builder| *builder != apart).for_each(|other| rig.cut(apart, other));
     rig.carries_gossip = false;
     settled(rig)
 }
@@ -464,8 +464,9 @@ fn every_payment_reaches_a_builder_that_has_no_link_to_the_others_even_if_it_res
         let mut rig = builder_apart(apart);
         let txs: Vec<Tx> = (0..320).map(|coin| payment(coin, 5_000)).collect();
         txs.iter().for_each(|tx| send_raw(&mut rig, 5, tx));
-        for builder in (0..5).filter(|it| restarts || *it != apart) {
-            txs.chunks(64).for_each(|it| hand(&mut rig, builder..builder + 1, &Vec::from_iter(it)));
+        for builder in (0..5).filter(|builder| restarts || *builder != apart) {
+            txs.chunks(64)
+                .for_each(|chunk| hand(&mut rig, builder..builder + 1, &Vec::from_iter(chunk)));
         }
         if restarts {
             run_ms(&mut rig, 2_000);

@@ -260,9 +260,9 @@ fn climbing_on_a_slow_disk(delay_ms: u64) -> World {
 fn told_rung(world: &mut World) -> (usize, u64) {
     let id = world.rig.call(world.wallet, Call::PackageStatus(world.parent.txid()));
     for waited_ms in (0..10_000).step_by(10) {
-        if let Some((_, reply)) = world.rig.replies.iter().find(|it| it.0 == id) {
+        if let Some((_, reply)) = world.rig.replies.iter().find(|reply| reply.0 == id) {
             let Reply::PackageStatus(Some(status)) = reply else { panic!("{reply:?}") };
-            let rung = world.rungs.iter().position(|it| status.txids.contains(&it.txid()));
+            let rung = world.rungs.iter().position(|rung| status.txids.contains(&rung.txid()));
             return (rung.expect("it names a rung"), waited_ms);
         }
         world.run_ms(10);
@@ -309,7 +309,7 @@ fn a_status_that_waits_for_the_disk_is_not_refused_for_a_short_pause() {
         world.rig.hosts[0].is_paused = is_cut_off;
         world.rig.hosts[world.wallet].is_paused = false;
         world.run_s(4);
-        match world.rig.replies.iter().find(|it| it.0 == id) {
+        match world.rig.replies.iter().find(|reply| reply.0 == id) {
             Some((_, Reply::PackageStatus(Some(_)))) if !is_cut_off => {}
             Some((_, Reply::NotReady(_))) if is_cut_off => {}
             other => panic!("cut off: {is_cut_off}, and the reply is {other:?}"),

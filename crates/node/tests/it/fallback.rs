@@ -40,7 +40,7 @@ pub fn assert_arrives(
     mut attack: impl FnMut(&mut Rig),
 ) {
     let holds = |pool: &Pool| pool.key_of(&tx.txid()).and_then(|key| pool.tx(key)) == Some(tx);
-    let has_arrived = |rig: &Rig| (0..builders).all(|it| holds(rig.node(it).pool()));
+    let has_arrived = |rig: &Rig| (0..builders).all(|builder| holds(rig.node(builder).pool()));
     let millis = (10..=30_000).step_by(10).find(|_| {
         attack(rig);
         run_ms(rig, 10);
@@ -144,7 +144,9 @@ fn a_payment_leaves_by_courier_although_one_summary_overflows() {
     send_raw(&mut rig, RELAY, &tx);
     run_ms(&mut rig, 10);
     let junk: Vec<Tx> = (1..=16_400).map(|coin| payment(coin, 200)).collect();
-    for (builder, txs) in (0..BUILDERS).flat_map(|it| junk.chunks(64).map(move |txs| (it, txs))) {
+    for (builder, txs) in
+        (0..BUILDERS).flat_map(|builder| junk.chunks(64).map(move |txs| (builder, txs)))
+    {
         rig.say_as_stranger(builder, Purpose::Courier, [offer(txs)]);
     }
     assert_arrives(&mut rig, (BUILDERS, &tx), |_| {});
@@ -206,7 +208,7 @@ fn a_package_keeps_its_place_among_forgers() {
 /// A builder, a relay that gossips with it, and a second relay that gossips only with the first.
 fn line(dials_builder: bool) -> Rig {
     let mut settings: Vec<Settings> = network(1, 2, 1_000_000, true);
-    settings.iter_mut().for_each(|it| it.peers.rotate_outbound = false);
+    settings.iter_mut().for_each(|node| node.peers.rotate_outbound = false);
     settings[0].chain.signature_extra_hashes = 128;
     (settings[0].peers.outbound, settings[1].peers.outbound) = (0, 1);
     if !dials_builder {
@@ -217,7 +219,7 @@ fn line(dials_builder: bool) -> Rig {
     settings[2].membership.listen_port = 0;
     let mut rig = Rig::new(settings, 1);
     run_ms(&mut rig, 20_000);
-    let is_builder = |it: &PeerInfo| it.peer.is_builder && it.peer.purpose == Purpose::Gossip;
+    let is_builder = |info: &PeerInfo| info.peer.is_builder && info.peer.purpose == Purpose::Gossip;
     assert_eq!([1, 2].map(|host| rig.node(host).peers().iter().any(is_builder)), [true, false]);
     rig
 }

@@ -31,7 +31,7 @@ fn started(hosts: &[usize], error_ms: i64) -> Rig {
 /// Fills the relay, and returns how much it holds before and after these builders have each made an empty block.
 fn junk_around(rig: &mut Rig, builders: &[usize]) -> (usize, usize) {
     let junk = |coin| TxBuilder::new([Utxo::genesis(coin)]).fee_sat(6_000 + u64::from(coin));
-    rig.push_as_stranger(RELAY, &Vec::from_iter((0..150).map(|it| vec![junk(it).build()])));
+    rig.push_as_stranger(RELAY, &Vec::from_iter((0..150).map(|coin| vec![junk(coin).build()])));
     let full = settle(rig);
     for builder in builders {
         let (payout, txs) = (Script::faucet(), Some(Vec::new()));

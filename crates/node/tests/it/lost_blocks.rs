@@ -47,7 +47,7 @@ fn with_a_lost_block() -> (Rig, [Tx; 4]) {
 }
 
 fn shown(rig: &Rig, rungs: &[Tx]) -> Option<usize> {
-    rungs.iter().position(|it| rig.node(0).pool().contains(&it.txid()))
+    rungs.iter().position(|rung| rig.node(0).pool().contains(&rung.txid()))
 }
 
 #[test]

@@ -140,7 +140,10 @@ fn an_ancestor_from_an_undone_block_outlasts_a_kill() {
         assert!(rig.node(BUILDER).pool().contains(&child.txid()), "keeping {keep_blocks:?}");
 
         make_block(&mut rig, Vec::new());
-        assert_eq!(rig.node(RELAY).chain().pruned_height(), keep_blocks.map_or(0, |it| 31 - it));
+        assert_eq!(
+            rig.node(RELAY).chain().pruned_height(),
+            keep_blocks.map_or(0, |kept| 31 - kept)
+        );
     }
 }
 
@@ -242,7 +245,7 @@ fn pay_on_a_new_block(commit_time: Duration) -> (Rig, Tx) {
     while !rig
         .replies
         .iter()
-        .any(|it| it.0 == id && matches!(it.1, Reply::Saved(SavedReply::Judged(Ok(_)))))
+        .any(|reply| reply.0 == id && matches!(reply.1, Reply::Saved(SavedReply::Judged(Ok(_)))))
     {
         rig.turn(end).expect("it is acknowledged, whatever the chain's disk does");
     }

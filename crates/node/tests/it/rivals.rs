@@ -99,8 +99,9 @@ fn a_ladder_climbs_over_two_pins_together() {
 #[test]
 fn a_ladder_climbs_over_a_pin_of_64_transactions() {
     let spend = |coin| TxBuilder::new([coin]).fee_sat(500).build();
-    let chain =
-        std::iter::successors(Some(spend(Utxo::genesis(0))), |it| Some(spend(Utxo::of(it, 0))));
+    let chain = std::iter::successors(Some(spend(Utxo::genesis(0))), |parent| {
+        Some(spend(Utxo::of(parent, 0)))
+    });
     let [at_builder, _] = contest(chain.take(64).collect(), true);
     assert_eq!(at_builder, Some(2));
 }

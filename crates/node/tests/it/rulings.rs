@@ -26,8 +26,8 @@ fn lacking_across(blocks: usize, does_ruler_build: bool) -> usize {
     rig.call(1, Call::Block(BlockCall::Invalidate(first)));
     run_ms(&mut rig, 30_000);
     rig.call(0, Call::SetNetworkActive(false));
-    let sent =
-        [0, PAYMENTS].map(|at| Vec::from_iter((at..at + PAYMENTS).map(|it| payment(it, 5_000))));
+    let sent = [0, PAYMENTS]
+        .map(|at| Vec::from_iter((at..at + PAYMENTS).map(|coin| payment(coin, 5_000))));
     for (builder, txs) in sent.iter().enumerate() {
         txs.iter().for_each(|tx| send_raw(&mut rig, builder, tx));
         run_ms(&mut rig, 10_000);
@@ -51,7 +51,7 @@ fn payments_cross_both_ways_between_builders_that_a_ruling_keeps_apart() {
 
 #[test]
 fn payments_cross_between_builders_that_have_been_apart_for_thirty_blocks() {
-    assert_eq!([true, false].map(|it| lacking_across(30, it)), [0, 0]);
+    assert_eq!([true, false].map(|variant| lacking_across(30, variant)), [0, 0]);
 }
 
 /// The first builder has made 40 blocks. The second has ruled them out, and so has a relay that has dialled both.
@@ -65,7 +65,9 @@ fn bridged(rulers: &[usize], keep_blocks: Option<u32>) -> Rig {
     settings[RELAY].chain.keep_blocks = keep_blocks;
     // With a snapshot it would prune these blocks only if they were large.
     settings[RELAY].chain.keep_snapshot = Some(false);
-    settings.iter_mut().for_each(|it| (it.peers.outbound, it.peers.bootstrap) = (0, Vec::new()));
+    settings
+        .iter_mut()
+        .for_each(|node| (node.peers.outbound, node.peers.bootstrap) = (0, Vec::new()));
     settings[RELAY].peers.addnode = vec![contact(0), contact(1)];
     let mut rig = Rig::new(settings, 1);
     run_ms(&mut rig, 20_000);
@@ -82,7 +84,7 @@ fn bridged(rulers: &[usize], keep_blocks: Option<u32>) -> Rig {
 /// how many `to` lacks ten seconds afterwards.
 fn lacking_after_a_cut(rig: &mut Rig, (from, to): (usize, usize), blocks: usize) -> usize {
     rig.call(RELAY, Call::SetNetworkActive(false));
-    let sent = Vec::from_iter((0..PAYMENTS).map(|it| payment(it, 5_000)));
+    let sent = Vec::from_iter((0..PAYMENTS).map(|coin| payment(coin, 5_000)));
     sent.iter().for_each(|tx| send_raw(rig, from, tx));
     run_ms(rig, 10_000);
     sent.chunks(1).take(blocks).for_each(|txs| make_block(rig, from, txs));

@@ -54,7 +54,7 @@ fn calls_wait_for_their_checks_and_keep_their_order() {
     run(&mut rig);
     let reason = |call| match rig.replies.iter().find(|(id, _)| *id == call) {
         Some((_, Reply::Saved(SavedReply::Judged(verdict)))) => {
-            verdict.as_ref().err().map(|it| it.reason)
+            verdict.as_ref().err().map(|refusal| refusal.reason)
         }
         other => panic!("{other:?}"),
     };

@@ -69,7 +69,10 @@ impl Accepted {
     /// By how much the pool's fees rose, before any eviction.
     pub fn fee_gain_sat(&self) -> u64 {
         let added = self.members.iter().filter(|member| member.standing == Standing::Added);
-        self.replacement.map_or_else(|| added.map(|it| it.fee_sat).sum(), |it| it.fee_gain_sat)
+        self.replacement.map_or_else(
+            || added.map(|member| member.fee_sat).sum(),
+            |replacement| replacement.fee_gain_sat,
+        )
     }
 
     /// Describes a solved proposal that is not yet committed. There is none if nothing is new.

@@ -89,7 +89,8 @@ impl FeeJudge<'_> {
         budget_ops: u64,
     ) -> Option<u64> {
         // A probe cannot be stopped halfway, so none starts unless the budget holds several.
-        let staged_txs = proposals.iter().map(|it| it.stage.nodes().len() as u64).max()?;
+        let staged_txs =
+            proposals.iter().map(|proposal| proposal.stage.nodes().len() as u64).max()?;
         if LEAST_PROBES * DIAGRAM_TX_OPS * staged_txs > budget_ops {
             return None;
         }
@@ -118,7 +119,7 @@ impl FeeJudge<'_> {
         let most_sat = most_sat.unwrap_or(MAX_SHORTFALL_SAT);
         let offered = proposal.stage.nodes()[payer].feerate;
         let guess_sat =
-            self.under_floor_sat(proposal).filter(|&it| too_little < it && it < most_sat);
+            self.under_floor_sat(proposal).filter(|&guess| too_little < guess && guess < most_sat);
         let mut is_enough = |extra_sat: u64| {
             if self.solver.spent_ops >= end_ops {
                 return Err(OutOfBudget);

@@ -155,7 +155,10 @@ impl BidAccepted {
     fn new(mut accepted: Accepted, bid: Bid<'_>, kept_out: Option<Refusal>) -> Self {
         accepted.members.truncate(bid.txs.len());
         let own = TxSet::below(bid.txs.len());
-        accepted.members.iter_mut().for_each(|it| it.chunk_mates = it.chunk_mates & own);
+        accepted
+            .members
+            .iter_mut()
+            .for_each(|member| member.chunk_mates = member.chunk_mates & own);
         Self { accepted, kept_out }
     }
 }

@@ -54,9 +54,9 @@ impl Pool {
         for tx in txs.iter().filter(|tx| !self.contains(&tx.txid())) {
             ops += COIN_OPS * tx.input_count() as u64 + OUTPUT_OPS * tx.output_count() as u64;
             let touched =
-                tx.outpoints().flat_map(|it| [self.spender_of(&it), self.slot_of(&it.txid)]);
+                tx.outpoints().flat_map(|coin| [self.spender_of(&coin), self.slot_of(&coin.txid)]);
             let touched = touched.flatten().map(|slot| self.graph.cluster(slot));
-            clusters.extend(touched.map(|it| (it.arrival, it.members.len() as u64)));
+            clusters.extend(touched.map(|cluster| (cluster.arrival, cluster.members.len() as u64)));
         }
         clusters.sort_unstable();
         clusters.dedup();

@@ -50,7 +50,9 @@ impl OrderedTable {
         let (low, high) = range.into_inner();
         let shard = &self.shards[shard_of(low)];
         let cells = shard.cells[shard.home(low)..].iter().copied();
-        cells.skip_while(move |&word| word < low).take_while(move |&it| it <= high && it != GAP)
+        cells
+            .skip_while(move |&word| word < low)
+            .take_while(move |&word| word <= high && word != GAP)
     }
 
     /// Asks for the place of `word`, and does not wait for it.

@@ -74,7 +74,7 @@ impl Pool {
     /// lose only one piece at each block.
     fn drop_with_ties(&mut self, cursor: ChunkKey, is_saved: impl Fn(&Tx) -> bool) -> usize {
         let mut cluster: Vec<TxSlot> =
-            self.graph.relatives(cursor.slot, |it, _| it.all()).collect();
+            self.graph.relatives(cursor.slot, |graph, _| graph.all()).collect();
         let (mut chunks, mut steps) = (BTreeSet::from([cursor]), 0);
         while let Some(chunk) = chunks.pop_last().filter(|_| self.is_crowded(0)) {
             let doomed = self.passed_over_members(chunk);
@@ -88,7 +88,8 @@ impl Pool {
             self.remove_with_descendants(doomed, RemoveCause::Evicted, &mut { u64::MAX });
             let is_missed =
                 |key: &ChunkKey| *key >= cursor && key.feerate().cmp_rate(cursor.feerate()).is_eq();
-            chunks = cluster.iter().map(|&it| self.graph.chunk_key(it)).filter(is_missed).collect();
+            chunks =
+                cluster.iter().map(|&slot| self.graph.chunk_key(slot)).filter(is_missed).collect();
         }
         steps
     }
@@ -152,7 +153,8 @@ impl Pool {
         if old.is_empty() || !outbid(first) || !outbid(last) {
             return Vec::new();
         }
-        let descendants = |&slot: &TxSlot| self.graph.relatives(slot, |it, at| it.descendants(at));
+        let descendants =
+            |&slot: &TxSlot| self.graph.relatives(slot, |graph, at| graph.descendants(at));
         let mut doomed: Vec<TxSlot> = old.iter().flat_map(descendants).collect();
         doomed.sort_unstable();
         doomed.dedup();
@@ -162,7 +164,8 @@ impl Pool {
     /// Bars the coins that `doomed` spends from outside itself, and returns how many inputs it has.
     fn bar_coins(&mut self, doomed: &[TxSlot]) -> usize {
         let fee_sat = doomed.iter().map(|&slot| self.fee_at(slot)).sum();
-        let mut coins: Vec<_> = doomed.iter().flat_map(|&it| self.tx_at(it).outpoints()).collect();
+        let mut coins: Vec<_> =
+            doomed.iter().flat_map(|&slot| self.tx_at(slot).outpoints()).collect();
         let inputs = coins.len();
         coins.retain(|coin| self.slot_of(&coin.txid).is_none_or(|slot| !doomed.contains(&slot)));
         let (state, hasher) = (&mut self.passed_over, self.lookup.scratch_hasher());

@@ -123,7 +123,8 @@ impl Pool {
         // Anything that displaces the bump would have displaced the old version too. The bump is
         // then the one to bring back. So the old version need not be stored, unless a reorganization
         // could lock out the bump alone.
-        let bumped = self.plainly_bumped(stage, newcomers.clone()).map(|it| self.graph.payload(it));
+        let bumped =
+            self.plainly_bumped(stage, newcomers.clone()).map(|slot| self.graph.payload(slot));
         let inherited_sat = bumped.map_or(0, |old| old.credit_sat.into());
         if bumped.is_some_and(|old| newcomers.into_iter().all(|bump| adds_no_lock(bump, &old.tx))) {
             return (packages, inherited_sat);
@@ -260,7 +261,7 @@ impl Pool {
             (ObstacleKind::ClusterVbytes, own_vbytes, limit.vbytes),
         ] {
             let clusters = parents.chunk_by(|a, b| a.0 == b.0);
-            if own + clusters.map(|it| self.level_at(it[0].1, kind)).sum::<u64>() > most {
+            if own + clusters.map(|cluster| self.level_at(cluster[0].1, kind)).sum::<u64>() > most {
                 let txids = parents.iter().map(|&(_, slot)| self.tx_at(slot).txid());
                 obstacles.extend(txids.map(|txid| Obstacle::At(txid, kind)));
             }
@@ -327,7 +328,8 @@ fn spends_no_more_than(bump: &Tx, old: &Tx) -> bool {
 /// Whether `bump` is final on every tip on which `old` is. It errs toward no.
 fn adds_no_lock(bump: &Tx, old: &Tx) -> bool {
     let sequences = |tx| Tx::inputs(tx).map(|input| (input.outpoint, input.sequence));
-    let is_unlocked = bump.lock_time() == 0 && sequences(bump).all(|(_, it)| it >> 31 == 1);
+    let is_unlocked =
+        bump.lock_time() == 0 && sequences(bump).all(|(_, sequence)| sequence >> 31 == 1);
     is_unlocked
         || (bump.lock_time(), bump.version()) == (old.lock_time(), old.version())
             && sequences(bump).eq(sequences(old))

@@ -56,7 +56,7 @@ impl Plan {
     ) -> Self {
         Self {
             is_reorganization: returning.is_some(),
-            lacks_blocks: returning.as_ref().is_some_and(|it| it.lacks_blocks),
+            lacks_blocks: returning.as_ref().is_some_and(|returning| returning.lacks_blocks),
             unix_s,
             connected: connected.into(),
             position: 0,

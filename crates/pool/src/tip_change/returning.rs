@@ -264,7 +264,8 @@ mod tests {
             let payment = |at: u32| {
                 let number = 3_000 * height + at;
                 let parent = blocks.last().filter(|_| !at.is_multiple_of(3));
-                let coin = parent.map_or(Utxo::genesis(number), |it| Utxo::of(&it[at as usize], 0));
+                let coin = parent
+                    .map_or(Utxo::genesis(number), |parents| Utxo::of(&parents[at as usize], 0));
                 let draw = u64::from(number.wrapping_mul(2_654_435_761) >> 22);
                 TxBuilder::new([coin]).fee_sat(200 + draw * draw / 50).build()
             };

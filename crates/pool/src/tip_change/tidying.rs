@@ -148,8 +148,10 @@ impl Pool {
     fn evict_surplus(&mut self) -> usize {
         let worst = self.graph.index().worst_first().next();
         let unfinished = match self.leftovers.unfinished.pop() {
-            Some(key) => self.graph.slot(key).or(worst.map(|it| it.slot)),
-            None => worst.map(|it| it.slot).filter(|&slot| !self.graph.cluster(slot).is_optimal),
+            Some(key) => self.graph.slot(key).or(worst.map(|worst| worst.slot)),
+            None => {
+                worst.map(|worst| worst.slot).filter(|&slot| !self.graph.cluster(slot).is_optimal)
+            }
         };
         if let Some(slot) = unfinished {
             let start_ops = self.solver.spent_ops;
@@ -158,7 +160,10 @@ impl Pool {
         }
         let (index, leftovers) = (self.graph.index(), &mut self.leftovers);
         let highest_floor = *leftovers.highest_floor.get_or_insert_with(|| {
-            index.first_left_out().filter(|_| leftovers.is_reorganization).map(|it| it.feerate())
+            index
+                .first_left_out()
+                .filter(|_| leftovers.is_reorganization)
+                .map(|chunk| chunk.feerate())
         });
         if let Some(worst) = worst.filter(|_| index.vbytes() > self.limits.max_vbytes) {
             // What replacements add meanwhile is in the headroom, and does not make this last longer.

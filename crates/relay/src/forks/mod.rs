@@ -112,7 +112,7 @@ impl Forks {
         let leads = |rival: HeaderId| {
             tree[rival].height() > tree[chain.tip_id()].height() && !tree[rival].is_invalid()
         };
-        let awaited = rivals.iter().filter(|(_, it)| leads(*it) || !tree[*it].is_complete());
+        let awaited = rivals.iter().filter(|(_, tip)| leads(*tip) || !tree[*tip].is_complete());
         (progress.awaited, progress.awaited_tips) =
             awaited.map(|(link, rival)| (*link, tree[*rival].hash())).unzip();
         progress.links =
@@ -147,7 +147,7 @@ impl Forks {
     ) -> bool {
         let (progress, tree, tip) = (&mut self.progress, chain.tree(), chain.tip_id());
         progress.links.extend(peers.iter().map(|peer| (peer.link, tree[peer.tip].height())));
-        for peer in peers.iter().filter(|it| it.is_heeded) {
+        for peer in peers.iter().filter(|peer| peer.is_heeded) {
             progress.awaited.extend(peer.has_unread.then_some(peer.link));
             // A peer could otherwise have the whole chain listed.
             let newest = tree.ancestor(tip, tree[tip].height().saturating_sub(MAX_FORK_DEPTH));
@@ -291,13 +291,13 @@ impl Forks {
     pub fn awaits_branch_of(&self, link: LinkId) -> bool {
         let progress = &self.progress;
         progress.awaited.contains(&link)
-            || !progress.is_idle() && progress.links.iter().any(|it| it.0 == link)
+            || !progress.is_idle() && progress.links.iter().any(|source| source.0 == link)
     }
 
     /// The height of a peer on another side, once we can tell which of its offers our side has confirmed.
     pub fn height_of(&self, link: LinkId) -> Option<u32> {
         let mut links = self.progress.links.iter().filter(|_| self.progress.is_listed);
-        links.find(|it| it.0 == link).map(|it| it.1)
+        links.find(|source| source.0 == link).map(|source| source.1)
     }
 
     /// The transactions that the pool has taken from other sides since the start.
@@ -325,7 +325,10 @@ impl Progress {
     fn list_ours(&mut self, fork: HeaderId, chain: &Chain) {
         let ours = chain.tree().path(fork, chain.tip_id());
         if self.lowest_listed.is_none_or(|lowest| ours.first().is_some_and(|id| *id < lowest)) {
-            let new = ours.iter().rev().filter(|id| self.lowest_listed.is_none_or(|it| **id < it));
+            let new = ours
+                .iter()
+                .rev()
+                .filter(|id| self.lowest_listed.is_none_or(|lowest| **id < lowest));
             self.unlisted.extend(new.filter_map(|id| chain.reader(*id)));
             (self.lowest_listed, self.is_listed) = (ours.first().copied(), ours.is_empty());
         }

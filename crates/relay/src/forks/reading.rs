@@ -89,7 +89,7 @@ pub(super) struct ConfirmedSet(Vec<Fingerprint>);
 
 impl ConfirmedSet {
     fn new(above: Option<&Self>, txs: impl Iterator<Item = Tx>) -> Self {
-        let above = above.map_or(&[][..], |it| &it.0);
+        let above = above.map_or(&[][..], |above| &above.0);
         let all = above.iter().copied().chain(txs.map(|tx| Fingerprint::of(&tx)));
         let mut fingerprints: Vec<_> = all.take(MAX_CONFIRMED_TXS).collect();
         // This sort merges with the part that is in order.

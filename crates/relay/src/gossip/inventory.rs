@@ -125,7 +125,9 @@ impl Inventory {
     /// Whether the tip took this from our pool, less than [`TIP_SETTLES`] ago.
     pub(super) fn has_just_confirmed(&self, (id, salt): (ShortId, Salt)) -> bool {
         let heap = self.confirmed.get(id.prefix as usize % CONFIRMED_HEAPS);
-        let is_it = |it: &Fingerprint| it.prefix == id.prefix && salt.shorten(*it) == id;
+        let is_it = |fingerprint: &Fingerprint| {
+            fingerprint.prefix == id.prefix && salt.shorten(*fingerprint) == id
+        };
         heap.is_some_and(|heap| heap.iter().any(is_it))
     }
 }

@@ -61,10 +61,10 @@ impl Listing {
 pub(super) fn companions(key: TxKey, pool: &Pool) -> SmallVec<[TxKey; 4]> {
     let mut joint = SmallVec::new();
     if pool.is_joint(key) {
-        joint.extend(pool.cluster_of(key).filter(|it| pool.is_joint(*it)));
+        joint.extend(pool.cluster_of(key).filter(|member| pool.is_joint(*member)));
     }
-    let is_first = joint.iter().find(|it| !has_child_in_chunk(**it, pool)) == Some(&key);
-    joint.retain(|it| is_first && lineage(key, pool).all(|other| other != *it));
+    let is_first = joint.iter().find(|member| !has_child_in_chunk(**member, pool)) == Some(&key);
+    joint.retain(|member| is_first && lineage(key, pool).all(|other| other != *member));
     if bytes_at(joint.iter().copied(), pool) > LIGHT_BYTES { SmallVec::new() } else { joint }
 }
 

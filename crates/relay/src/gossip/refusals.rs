@@ -65,7 +65,7 @@ impl Refusals {
     ) {
         // Otherwise a member that the target does not need may have been the trouble.
         let is_needed = |tx: &Tx| {
-            tx == target || txs.iter().flat_map(Tx::outpoints).any(|it| it.txid == tx.txid())
+            tx == target || txs.iter().flat_map(Tx::outpoints).any(|coin| coin.txid == tx.txid())
         };
         let is_too_large =
             matches!(refusal.reason, Reason::PackageTooLarge | Reason::PackageTooManyTransactions);

@@ -234,7 +234,7 @@ impl PoolSync {
 
     /// Syncs with a peer that has pooled the branch of `tip`, unless we have it or soon will.
     fn check_branch(&mut self, link: LinkId, (tip, until): (u64, Moment), cx: &Context<'_>) {
-        let is_among = |tips: &[BlockHash]| tips.iter().any(|it| digest(*it) == tip);
+        let is_among = |tips: &[BlockHash]| tips.iter().any(|hash| digest(*hash) == tip);
         if self.tips.contains(&tip) || is_among(cx.forks.whole_tips()) {
             return;
         }

@@ -168,8 +168,8 @@ impl Listener {
     /// The last question that every builder within reach has answered, or that some have and the rest are slow to.
     pub fn answered_round(&self, now: Moment) -> Round {
         let reached = self.builders.iter().filter(|builder| builder.is_within_reach());
-        let rounds =
-            reached.map(|it| it.words.last_ready().map_or(Round::default(), |word| word.round));
+        let rounds = reached
+            .map(|builder| builder.words.last_ready().map_or(Round::default(), |word| word.round));
         let overdue = self.rounds.last_asked_by(now.earlier_by(SLOW_ANSWER));
         rounds.clone().min().max(rounds.max().min(overdue)).unwrap_or_default()
     }
@@ -264,7 +264,8 @@ impl Listener {
         let is_news = builder.words.last().is_none_or(|last| {
             round > last.round || is_direct && round == last.round && heartbeat.stamp >= last.stamp
         });
-        let is_wanted = question.as_ref().is_some_and(|(it, _)| it.is_wanted(heartbeat.builder));
+        let is_wanted =
+            question.as_ref().is_some_and(|(question, _)| question.is_wanted(heartbeat.builder));
         if let Some((question, proof)) = question.filter(|_| is_wanted || is_news && !is_direct) {
             if proof.root() != heartbeat.root || !heartbeat.is_genuine(cx.params) {
                 cx.outbox.close(link, CloseReason::Misbehaved("a forged heartbeat"));
@@ -309,7 +310,8 @@ impl Listener {
         } else {
             let waits =
                 [(self.wanted != 0, &self.own_budget), (passed_on != 0, &self.peers_budget)];
-            let due = waits.iter().filter(|(waits, _)| *waits).map(|(_, it)| it.solvent_at());
+            let due =
+                waits.iter().filter(|(waits, _)| *waits).map(|(_, budget)| budget.solvent_at());
             self.look_at = due.min().unwrap_or(Moment::NEVER);
         }
     }
@@ -340,7 +342,8 @@ impl Listener {
     fn within_reach_for_peers(&self, now: Moment) -> BuilderSet {
         let waiting = self.peers.iter().filter(|(_, asker)| asker.unsent != 0);
         waiting.fold(0, |all, (asking, asker)| {
-            all | asker.unsent & self.those(|it| it.routes(now).any(|link| link != *asking))
+            all | asker.unsent
+                & self.those(|builder| builder.routes(now).any(|link| link != *asking))
         })
     }
 

@@ -105,7 +105,7 @@ impl Candidate {
     pub fn keep_only_ancestors(&mut self) -> bool {
         let target = self.txs.iter().position(|tx| *tx == self.target);
         let mut kept =
-            relatives(target.into_iter().collect(), &spends(&self.txs), |it| (it.1, it.0));
+            relatives(target.into_iter().collect(), &spends(&self.txs), |spend| (spend.1, spend.0));
         if kept.len() == self.txs.len() {
             return false;
         }

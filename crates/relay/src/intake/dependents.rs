@@ -52,7 +52,7 @@ impl Dependents {
     pub fn release(&mut self, check: u64, leader: &Candidate) -> Vec<Candidate> {
         let dependents = self.by_check.remove(&check).unwrap_or_default();
         self.bytes -= dependents.iter().map(Candidate::allocated_bytes).sum::<usize>();
-        for tx in dependents.iter().chain([leader]).flat_map(|it| &it.txs) {
+        for tx in dependents.iter().chain([leader]).flat_map(|candidate| &candidate.txs) {
             if let Entry::Occupied(entry) = self.checks.entry(tx.txid())
                 && *entry.get() == check
             {

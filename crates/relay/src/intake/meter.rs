@@ -106,7 +106,7 @@ impl Meter {
         let mut credit_ops = self.left_credit_ops.remove(&id).unwrap_or(0);
         let former = self.newest_links.insert(id, origin);
         if let Some((former, account)) =
-            former.and_then(|it| Some(it).zip(self.accounts.get_mut(&it)))
+            former.and_then(|origin| Some(origin).zip(self.accounts.get_mut(&origin)))
         {
             credit_ops += std::mem::take(&mut account.credit_ops);
             account.rebook(former, &mut self.ledgers, |debt_ops| debt_ops);
@@ -212,7 +212,9 @@ impl Meter {
         }
         assert!(self.newest_links.values().all(|origin| self.accounts.contains_key(origin)));
         assert!(
-            self.ledgers.iter().all(|it| it.debtors.len() <= MAX_DEBTORS + self.accounts.len())
+            self.ledgers
+                .iter()
+                .all(|ledger| ledger.debtors.len() <= MAX_DEBTORS + self.accounts.len())
         );
     }
 }

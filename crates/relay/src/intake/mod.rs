@@ -447,7 +447,7 @@ impl Intake {
         candidate.spent_ops += ops;
         let missing = answer.as_ref().err().and_then(|refusal| refusal.missing.first());
         let awaited =
-            missing.and_then(|it| self.verifier.dependents.check_for(&candidate, &it.txid));
+            missing.and_then(|coin| self.verifier.dependents.check_for(&candidate, &coin.txid));
         let mut most_ops = 0;
         if let Some(check) = check.filter(|_| may_verify) {
             // It stays in the lane that had room for it, even if less turned out to need verifying.
@@ -510,13 +510,17 @@ impl Intake {
             self.resumptions.remove(&(until, origin));
         }
         for lane in 0..self.queues.len() {
-            self.queues[lane].remove(origin, standing.class).for_each(|it| self.drop_candidate(it));
+            self.queues[lane]
+                .remove(origin, standing.class)
+                .for_each(|candidate| self.drop_candidate(candidate));
         }
     }
 
     fn resume_due(&mut self, now: Moment) {
         for _ in 0..SLICE_OPS / TURN_OPS {
-            let Some(&(due, origin)) = self.resumptions.first().filter(|it| it.0 <= now) else {
+            let Some(&(due, origin)) =
+                self.resumptions.first().filter(|resumption| resumption.0 <= now)
+            else {
                 return;
             };
             self.resumptions.remove(&(due, origin));

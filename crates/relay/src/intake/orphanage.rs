@@ -143,11 +143,14 @@ impl Orphanage {
             assert!(is_open(*origin) && *bytes <= QUOTA_BYTES && serials.len() <= QUOTA_PACKAGES);
             assert_eq!(*serials, by_target.values().copied().collect());
             assert!(serials.iter().all(|serial| self.orphans[serial].candidate.origin == *origin));
-            assert_eq!(*bytes, serials.iter().map(|it| self.orphans[it].bytes()).sum::<usize>());
+            assert_eq!(
+                *bytes,
+                serials.iter().map(|serial| self.orphans[serial].bytes()).sum::<usize>()
+            );
         }
         assert_eq!(
             self.orphans.len(),
-            self.quotas.values().map(|it| it.serials.len()).sum::<usize>()
+            self.quotas.values().map(|quota| quota.serials.len()).sum::<usize>()
         );
         let distinct_keys = |orphan: &Orphan| orphan.keys.iter().collect::<BTreeSet<_>>().len();
         assert_eq!(self.waiters.len(), self.orphans.values().map(distinct_keys).sum::<usize>());

@@ -124,7 +124,7 @@ impl Intake {
 /// Otherwise an attacker could stop a payment from spreading, by attaching a child that the next node refuses.
 fn remainders(refused: &Candidate, refusal: &Refusal, pool: &Pool) -> Vec<Vec<Tx>> {
     let txs = &refused.txs[..refused.sent];
-    let beats_floor = refusal.feerate.is_some_and(|it| it.cmp_rate(pool.floor()).is_ge());
+    let beats_floor = refusal.feerate.is_some_and(|feerate| feerate.cmp_rate(pool.floor()).is_ge());
     match refusal.reason.is_fee() && refusal.conflicts.is_empty() {
         _ if txs.len() < 2 => Vec::new(),
         false => connected_parts(&untroubled(refused, refusal, pool)),
@@ -143,7 +143,8 @@ fn lineages(txs: &[Tx]) -> Vec<Vec<Tx>> {
         Vec::from_iter(members.into_iter().rev().map(|at| txs[at].clone()))
     };
     let size = |part: &Vec<Tx>| part.iter().map(Tx::size).sum::<u32>();
-    let mut parts = Vec::from_iter((0..txs.len()).map(lineage).filter(|it| it.len() < txs.len()));
+    let mut parts =
+        Vec::from_iter((0..txs.len()).map(lineage).filter(|family| family.len() < txs.len()));
     parts.sort_by_key(size);
     let mut bytes = 0;
     parts.retain(|part| {

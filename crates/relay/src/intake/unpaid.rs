@@ -48,7 +48,7 @@ impl Unpaid {
     pub fn add_relatives(&self, package: &mut Package) -> bool {
         self.grow(package, |tx| {
             let spends = self.spends.range((tx.txid(), Txid::all_zeros())..);
-            let children = spends.take_while(|it| it.0 == tx.txid()).map(|it| it.1);
+            let children = spends.take_while(|spend| spend.0 == tx.txid()).map(|spend| spend.1);
             children.take(MAX_PACKAGE_TXS).chain(tx.outpoints().map(|spent| spent.txid)).collect()
         })
     }

@@ -143,7 +143,8 @@ impl AddressBook {
     /// about equally often. Passing on those that we dialled would make well-known nodes better
     /// known still.
     pub(super) fn sample(&self, rng: &mut impl Rng) -> Vec<Contact> {
-        let is_sound = |it: &&Entry| it.evidence != Evidence::Gossiped && it.retry.failures == 0;
+        let is_sound =
+            |entry: &&Entry| entry.evidence != Evidence::Gossiped && entry.retry.failures == 0;
         let mut sound: Vec<&Entry> = self.entries.iter().filter(is_sound).collect();
         sound.shuffle(rng);
         sound.sort_by_key(|entry| entry.evidence == Evidence::Reached);
@@ -223,7 +224,7 @@ mod tests {
             book.add(lie, Evidence::Gossiped, contact(66, 0).address, &mut rng);
         }
         let is_lie = |contact: Contact| contact.id.0[31] >= 100;
-        assert_eq!(book.entries.iter().filter(|it| !is_lie(it.retry.contact)).count(), 60);
+        assert_eq!(book.entries.iter().filter(|entry| !is_lie(entry.retry.contact)).count(), 60);
         let picks = (0..1000).filter_map(|_| book.pick(Moment::START, |_| false, &[], &mut rng));
         assert!(picks.filter(|pick| is_lie(*pick)).count() < 320, "about a quarter");
         assert_eq!(book.sample(&mut rng), [], "and none is passed on");
@@ -233,12 +234,14 @@ mod tests {
     fn callers_from_one_group_do_not_crowd_the_reached_out_of_a_sample() {
         let (mut book, mut rng) = (AddressBook::default(), SmallRng::seed_from_u64(3));
         let reached = [1, 2, 3].map(|group| contact(group, 0));
-        reached.iter().for_each(|it| book.add(*it, Evidence::Reached, it.address, &mut rng));
+        reached
+            .iter()
+            .for_each(|contact| book.add(*contact, Evidence::Reached, contact.address, &mut rng));
         for caller in (0..100).map(|host| contact(66, host)) {
             book.add(caller, Evidence::Called, caller.address, &mut rng);
         }
         let sample = book.sample(&mut rng);
-        assert!(reached.iter().all(|it| sample.contains(it)));
+        assert!(reached.iter().all(|contact| sample.contains(contact)));
     }
 
     #[test]

@@ -80,12 +80,12 @@ impl Peers {
 
     /// The nodes that the operator has added for good, in that order.
     pub fn added(&self) -> impl Iterator<Item = Contact> {
-        self.dialer.added.iter().filter(|it| !it.is_once).map(|it| it.retry.contact)
+        self.dialer.added.iter().filter(|added| !added.is_once).map(|added| added.retry.contact)
     }
 
     /// Whether the operator asked for a link to this node.
     pub fn is_added(&self, id: NodeId) -> bool {
-        self.dialer.added.iter().any(|it| it.retry.contact.id == id)
+        self.dialer.added.iter().any(|added| added.retry.contact.id == id)
     }
 
     /// Whether a link to this node is always kept, and so takes no outbound or inbound slot.
@@ -100,7 +100,7 @@ impl Peers {
         if self.added().any(|added| added.id == contact.id) {
             return Err(PeerCommandError::AlreadyAdded);
         }
-        self.dialer.added.retain(|it| it.retry.contact.id != contact.id);
+        self.dialer.added.retain(|added| added.retry.contact.id != contact.id);
         if self.dialer.added.len() == MAX_ADDED {
             return Err(PeerCommandError::TooMany);
         }
@@ -114,7 +114,7 @@ impl Peers {
         if !self.is_added(id) {
             return Err(PeerCommandError::NotAdded);
         }
-        self.dialer.added.retain(|it| it.retry.contact.id != id);
+        self.dialer.added.retain(|added| added.retry.contact.id != id);
         let link = self.links.with_role(Role::Persistent).find(|link| link.info.peer.id == id);
         if let Some(link) = link.filter(|_| !self.is_persistent(id)) {
             self.dismiss(out, link.info.peer.link, GoodbyeReason::Busy);

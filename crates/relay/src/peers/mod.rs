@@ -278,7 +278,7 @@ impl Peers {
         let chosen = self.links.with_role(Role::Outbound).filter(|link| link.stage == Stage::Up);
         let mut contacts: Vec<Contact> = chosen.map(|link| link.info.peer.contact()).collect();
         let others: Vec<Contact> =
-            self.book.reached().filter(|it| !contacts.contains(it)).collect();
+            self.book.reached().filter(|contact| !contacts.contains(contact)).collect();
         contacts.extend(others);
         Some(contacts)
     }

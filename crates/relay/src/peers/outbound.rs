@@ -72,7 +72,7 @@ impl Dialer {
     /// The first of the `remembered` were our outbound peers, and get their slots back.
     pub(super) fn new(settings: &Settings, me: &Membership, remembered: &[Contact]) -> Self {
         let retries = |contacts: &[Contact], keep: &dyn Fn(NodeId) -> bool| -> Vec<Retry> {
-            let others = contacts.iter().filter(|it| it.id != me.id && keep(it.id));
+            let others = contacts.iter().filter(|contact| contact.id != me.id && keep(contact.id));
             others.copied().map(Retry::new).collect()
         };
         let anchors = &remembered[..remembered.len().min(settings.outbound)];
@@ -105,7 +105,7 @@ impl Dialer {
 
     /// Whether the next greeting should insist on a slot.
     pub(super) fn insists(&self, peer: NodeId) -> bool {
-        let is_added = self.added.iter().any(|it| it.retry.contact.id == peer);
+        let is_added = self.added.iter().any(|added| added.retry.contact.id == peer);
         self.detours >= DETOURS || self.has_lost(peer) || is_added || self.is_calling(peer)
     }
 
@@ -152,7 +152,7 @@ impl Dialer {
     }
 
     fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
-        let added = self.added.iter_mut().map(|it| &mut it.retry);
+        let added = self.added.iter_mut().map(|added| &mut added.retry);
         self.bootstrap
             .iter_mut()
             .chain(&mut self.fellow_builders)
@@ -172,10 +172,11 @@ impl Peers {
 
     /// Dials whoever is missing and due, and decides when to look again.
     pub(super) fn dial_missing(&mut self, out: &mut Outbox, now: Moment) {
-        let added = self.dialer.added.iter().map(|it| &it.retry).chain(&self.dialer.roll_call);
+        let added =
+            self.dialer.added.iter().map(|added| &added.retry).chain(&self.dialer.roll_call);
         let standing = self.dialer.fellow_builders.iter().chain(self.dialer.lost()).chain(added);
         let missing: Vec<Retry> = standing
-            .filter(|it| self.links.gossip_with(it.contact.id).is_none())
+            .filter(|retry| self.links.gossip_with(retry.contact.id).is_none())
             .copied()
             .collect();
         for retry in missing.iter().filter(|retry| retry.due <= now) {
@@ -241,7 +242,7 @@ impl Peers {
         let had_settled = link.stage == Stage::Up && now - link.info.since >= SETTLED;
         self.dialer.next_look = now;
         if self.links.gossip_with(peer.id).is_none() {
-            self.dialer.added.retain(|it| !it.is_once || it.retry.contact.id != peer.id);
+            self.dialer.added.retain(|added| !added.is_once || added.retry.contact.id != peer.id);
         }
         if link.is_dismissed {
             self.dialer.give_up(peer.id);
@@ -282,7 +283,8 @@ impl Peers {
         const PLENTY: u64 = 100;
         let gain = |link: &Link| link.usefulness.saturating_sub(link.reviewed_usefulness);
         let is_busy = self.links.with_role(Role::Outbound).map(gain).sum::<u64>() >= PLENTY;
-        let is_idle = |it: &&Link| it.stage == Stage::Up && it.info.since <= since && gain(it) == 0;
+        let is_idle =
+            |link: &&Link| link.stage == Stage::Up && link.info.since <= since && gain(link) == 0;
         let idle = self.links.with_role(Role::Outbound).filter(is_idle).choose(&mut self.rng);
         let idle = idle.filter(|_| is_busy).map(|link| link.info.peer.link);
         for link in self.links.iter_mut_from(LinkId(0)) {
@@ -293,14 +295,14 @@ impl Peers {
 
     /// A slot that nobody holds or is about to, with as few claims on it as may be.
     fn open_slot(&self, now: Moment) -> Option<usize> {
-        let is_redial = |id| self.dialer.claim_of(id).is_some_and(|it| it.retry.failures > 0);
+        let is_redial = |id| self.dialer.claim_of(id).is_some_and(|claim| claim.retry.failures > 0);
         let holders = self.links.with_role(Role::Outbound).filter(|link| match link.stage {
             Stage::Up => !link.is_useless,
             _ => now - link.info.since < SLOW_DIAL && !is_redial(link.info.peer.id),
         });
         let held: Vec<usize> = holders.filter_map(|link| link.slot).collect();
         let open = (0..self.settings.outbound).filter(|slot| !held.contains(slot));
-        open.min_by_key(|slot| self.dialer.lost.iter().filter(|it| it.slot == *slot).count())
+        open.min_by_key(|slot| self.dialer.lost.iter().filter(|claim| claim.slot == *slot).count())
     }
 
     fn pick(&mut self, now: Moment) -> Option<Contact> {
@@ -308,17 +310,17 @@ impl Peers {
         let (dialer, bans, me) = (&self.dialer, &self.bans, &self.me);
         let is_taken = |contact: Contact| {
             linked.contains(&contact.id)
-                || dialer.added.iter().any(|it| it.retry.contact.id == contact.id)
+                || dialer.added.iter().any(|added| added.retry.contact.id == contact.id)
                 || dialer.is_calling(contact.id)
                 || dialer.lost().any(|lost| lost.contact == contact)
         };
         // The lost count too, or a host would gain a slot by being away when another is drawn.
-        let holders = self.links.with_role(Role::Outbound).map(|it| it.info.peer.address);
-        let claimants = dialer.lost().map(|it| it.contact.address);
+        let holders = self.links.with_role(Role::Outbound).map(|link| link.info.peer.address);
+        let claimants = dialer.lost().map(|retry| retry.contact.address);
         let groups: Vec<Group> = holders.chain(claimants).map(Group::of).collect();
         let from_book = self.book.pick(
             now,
-            |it| is_taken(it) || me.is_fellow_builder(it.id),
+            |contact| is_taken(contact) || me.is_fellow_builder(contact.id),
             &groups,
             &mut self.rng,
         );
@@ -334,7 +336,8 @@ impl Peers {
         if is_asking || (from_book.is_some() && (!is_alone || dialer.detours > 0)) {
             return from_book;
         }
-        let due = dialer.bootstrap.iter().filter(|retry| retry.due <= now).map(|it| it.contact);
+        let due =
+            dialer.bootstrap.iter().filter(|retry| retry.due <= now).map(|retry| retry.contact);
         let free = due.filter(|seed| !is_taken(*seed) && !bans.contains(seed.id, now));
         free.choose(&mut self.rng).or(from_book)
     }

@@ -76,7 +76,7 @@ impl Table {
     pub(super) fn gossip(&self) -> impl Iterator<Item = &Link> {
         [Role::Outbound, Role::Persistent, Role::Inbound]
             .into_iter()
-            .flat_map(|it| self.with_role(it))
+            .flat_map(|role| self.with_role(role))
     }
 
     /// The gossip link to this node, at whatever stage.

@@ -23,8 +23,8 @@ pub enum Trust {
 impl Peers {
     /// How far this peer's word about the chain goes.
     pub fn trust(&self, peer: &Peer) -> Trust {
-        let is_anchor = || self.dialer.anchors.iter().any(|it| it.id == peer.id);
-        if peer.is_builder || self.named().any(|it| it.id == peer.id) {
+        let is_anchor = || self.dialer.anchors.iter().any(|anchor| anchor.id == peer.id);
+        if peer.is_builder || self.named().any(|contact| contact.id == peer.id) {
             Trust::Named
         } else if peer.direction == Direction::Outbound || is_anchor() {
             Trust::Chosen
@@ -41,12 +41,12 @@ impl Peers {
     /// Their heartbeats come through relays. Only if it can dial nobody do the fellows not count.
     pub fn roll(&self) -> Vec<NodeId> {
         let (me, network) = (&self.me, &self.me.network);
-        let mut roll: Vec<_> = self.named().map(|it| it.id).collect();
+        let mut roll: Vec<_> = self.named().map(|contact| contact.id).collect();
         if !roll.is_empty() || !network.published.is_empty() {
             roll.extend(network.builders.iter().filter(|id| me.is_fellow_builder(**id)));
         }
         if roll.is_empty() {
-            roll.extend(self.dialer.anchors.iter().map(|it| it.id));
+            roll.extend(self.dialer.anchors.iter().map(|anchor| anchor.id));
         }
         roll.sort_unstable();
         roll.dedup();
@@ -56,7 +56,7 @@ impl Peers {
     /// Whether a dial of ours for this purpose has yet to be answered.
     pub fn is_dialling(&self, purpose: Purpose) -> bool {
         match purpose {
-            Purpose::Gossip => self.links.gossip().any(|it| it.stage != Stage::Up),
+            Purpose::Gossip => self.links.gossip().any(|link| link.stage != Stage::Up),
             _ => self
                 .links
                 .with_role(Role::Courier)
@@ -68,11 +68,11 @@ impl Peers {
     /// each time. Builders keep every block, and either kind leads out of an island.
     pub fn seek_a_source(&mut self) {
         self.stop_seeking();
-        let is_free = |it: &&Contact| {
-            it.id != self.me.id
-                && !self.is_persistent(it.id)
-                && !self.dialer.has_lost(it.id)
-                && self.links.gossip_with(it.id).is_none()
+        let is_free = |contact: &&Contact| {
+            contact.id != self.me.id
+                && !self.is_persistent(contact.id)
+                && !self.dialer.has_lost(contact.id)
+                && self.links.gossip_with(contact.id).is_none()
         };
         let known = self.me.network.published.iter().chain(&self.settings.bootstrap);
         let free: Vec<Contact> = known.filter(is_free).copied().collect();
@@ -108,7 +108,8 @@ impl Peers {
     /// Closes those links.
     pub fn end_roll_call(&mut self, out: &mut Outbox) {
         for Retry { contact, .. } in std::mem::take(&mut self.dialer.roll_call) {
-            let link = self.links.gossip_with(contact.id).filter(|it| it.role == Role::Persistent);
+            let link =
+                self.links.gossip_with(contact.id).filter(|link| link.role == Role::Persistent);
             if let Some(link) = link.filter(|_| !self.is_persistent(contact.id)) {
                 self.dismiss(out, link.info.peer.link, GoodbyeReason::Busy);
             }
@@ -116,6 +117,8 @@ impl Peers {
     }
 
     fn named(&self) -> impl Iterator<Item = Contact> {
-        self.added().chain(self.settings.bootstrap.iter().copied()).filter(|it| it.id != self.me.id)
+        self.added()
+            .chain(self.settings.bootstrap.iter().copied())
+            .filter(|contact| contact.id != self.me.id)
     }
 }

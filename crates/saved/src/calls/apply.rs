@@ -59,8 +59,12 @@ pub(super) fn admit(
     let Draft { body, note, then, .. } = draft;
     match then {
         Then::Admit(client_package) => {
-            let verdict = cx.submit_package(client_package).map(|it| it.accepted);
-            if verdict.as_ref().ok().is_none_or(|it| client_package.fails_as_confirmed(it)) {
+            let verdict = cx.submit_package(client_package).map(|bid| bid.accepted);
+            if verdict
+                .as_ref()
+                .ok()
+                .is_none_or(|accepted| client_package.fails_as_confirmed(accepted))
+            {
                 return Err(Reply::Judged(verdict).into());
             }
             Ok(Reply::Judged(verdict))

@@ -153,7 +153,8 @@ impl Calls {
     }
 
     pub(crate) fn release_replies(&mut self, saved_steps: u64) {
-        while let Some((_, id, reply)) = self.direct.held.pop_front_if(|it| it.0 <= saved_steps) {
+        while let Some((_, id, reply)) = self.direct.held.pop_front_if(|held| held.0 <= saved_steps)
+        {
             self.replies.push_back((id, reply));
         }
     }

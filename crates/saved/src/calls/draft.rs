@@ -123,8 +123,10 @@ impl Draft {
         let ancestors = ancestors_kept_out(&txs, reconciler, cx)?;
         let mut client_package =
             ClientPackage { is_lone, ..ClientPackage::new(txs, ancestors, max_feerate) };
-        let accepted =
-            cx.test_package(&client_package).map_err(|it| Reply::Judged(Err(it)))?.accepted;
+        let accepted = cx
+            .test_package(&client_package)
+            .map_err(|refusal| Reply::Judged(Err(refusal)))?
+            .accepted;
         if client_package.fails_as_confirmed(&accepted) {
             return Err(Reply::Judged(Ok(accepted)).into());
         }
@@ -135,7 +137,7 @@ impl Draft {
         let members = members.collect();
         let terms = if by_courier { Terms::Package } else { Terms::Payment };
         let mut record = new_record(origin, terms, members, &client_package.ancestors, cx);
-        limits::check(&record).map_err(|it| Reply::Judged(Err(it.into())))?;
+        limits::check(&record).map_err(|excess| Reply::Judged(Err(excess.into())))?;
         record.is_verified = is_verified;
         client_package.is_verified = has_verified(&record, &client_package.txs);
 
@@ -160,11 +162,12 @@ impl Draft {
         reconciler: &Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
-        let refused = |rung, it| Reply::Ladder(Ok(LadderVerdict { rung, verdict: Err(it) }));
+        let refused =
+            |rung, refusal| Reply::Ladder(Ok(LadderVerdict { rung, verdict: Err(refusal) }));
         let all: Vec<Tx> = ladder.parents.iter().chain(&ladder.children).cloned().collect();
         let ancestors = [ancestors_kept_out(&all, reconciler, cx)?, remembered].concat();
         let mut record = ladder_record(&ladder, origin, &ancestors, cx);
-        limits::check(&record).map_err(|it| refused(0, it.into()))?;
+        limits::check(&record).map_err(|excess| refused(0, excess.into()))?;
         let old = reconciler.records.repeat_of(&record)?;
         let old = old.filter(|(slot, _)| reconciler.records.catalog[*slot].is_wanted());
         match &old {

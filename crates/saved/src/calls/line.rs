@@ -191,7 +191,10 @@ impl<T> CallQueue<T> {
     }
 
     fn first_of(&self, batch: BatchId) -> Option<Ticket> {
-        self.batches.range((batch, Ticket(0))..=(batch, Ticket(u64::MAX))).next().map(|it| it.1)
+        self.batches
+            .range((batch, Ticket(0))..=(batch, Ticket(u64::MAX)))
+            .next()
+            .map(|entry| entry.1)
     }
 }
 

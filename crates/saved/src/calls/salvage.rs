@@ -33,7 +33,7 @@ pub(crate) fn end_again(
     }
     let catalog = &reconciler.records.catalog;
     let all = catalog.range(0..catalog.slot_count());
-    let mut all = Vec::from_iter(all.map(|(slot, it)| (it.id, Reverse(it.serial), slot)));
+    let mut all = Vec::from_iter(all.map(|(slot, entry)| (entry.id, Reverse(entry.serial), slot)));
     all.sort_unstable();
     // Of two copies, the later was saved in the place of the earlier.
     for (at, (id, _, slot)) in all.iter().enumerate().skip(1).rev() {
@@ -85,7 +85,7 @@ fn supersede_again(
     let mut spenders = Spenders::default();
     for slot in all {
         let records = &reconciler.records;
-        if records.catalog.get(slot).is_none_or(|it| it.kind == RecordKind::Abandonment) {
+        if records.catalog.get(slot).is_none_or(|entry| entry.kind == RecordKind::Abandonment) {
             continue;
         }
         let record = records.get(slot)?;
@@ -112,8 +112,8 @@ impl Spenders {
         let mut rivals = BTreeSet::new();
         for coin in telling_coins(record, |coin| filed(coin).take(CROWD).count()) {
             if !self.0.contains_key(&coin) {
-                let live = || filed(coin).filter(|it| it.1.is_wanted()).map(|it| it.0);
-                if live().all(|it| it == slot) {
+                let live = || filed(coin).filter(|found| found.1.is_wanted()).map(|found| found.0);
+                if live().all(|other| other == slot) {
                     continue;
                 }
                 let by_txid = self.0.entry(coin).or_default();
@@ -125,8 +125,8 @@ impl Spenders {
             }
             let own = spender(coin, record);
             let others = self.0[&coin].iter().filter(|(txid, _)| Some(**txid) != own);
-            rivals.extend(others.flat_map(|(_, slots)| slots).filter(|it| {
-                let entry = &records.catalog[**it];
+            rivals.extend(others.flat_map(|(_, slots)| slots).filter(|other| {
+                let entry = &records.catalog[**other];
                 entry.is_wanted() && entry.recency() < records.catalog[slot].recency()
             }));
         }
@@ -136,6 +136,6 @@ impl Spenders {
 
 /// The dearest of a record's transactions that spends `coin`.
 fn spender(coin: OutPoint, record: &Record) -> Option<Txid> {
-    let spending = record.submitted_txs().filter(|tx| tx.outpoints().any(|it| it == coin));
+    let spending = record.submitted_txs().filter(|tx| tx.outpoints().any(|spent| spent == coin));
     spending.last().map(|tx| tx.txid())
 }

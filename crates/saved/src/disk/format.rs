@@ -303,7 +303,9 @@ fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), W
 }
 
 fn read_terms(reader: &mut Reader<'_>) -> Result<Terms, WireError> {
-    let rung = |it: &mut Reader<'_>| Ok(Rung { priority: Priority(it.u32()?), child: it.tx()? });
+    let rung = |reader: &mut Reader<'_>| {
+        Ok(Rung { priority: Priority(reader.u32()?), child: reader.tx()? })
+    };
     Ok(match reader.u8()? {
         0 => Terms::Payment,
         1 => Terms::Package,

@@ -88,13 +88,13 @@ impl OldRecord {
 pub(crate) fn convert(old: &[OldRecord]) -> (Body, Note) {
     let (first, old) = (&old[0], &old[..old.len().min(MAX_RUNGS)]);
     let mut members = first.members.clone();
-    let shown = old.iter().rposition(|it| it.rung.is_some_and(|rung| rung.chosen_at.is_some()));
+    let shown = old.iter().rposition(|old| old.rung.is_some_and(|rung| rung.chosen_at.is_some()));
     let shown = shown.unwrap_or(0);
     let terms = match first.rung {
         Some(OldRung { deadline_height, .. }) => {
             members.pop();
-            let rung = |it: &OldRecord| {
-                Some(Rung { child: it.members.last()?.clone(), priority: it.priority })
+            let rung = |old: &OldRecord| {
+                Some(Rung { child: old.members.last()?.clone(), priority: old.priority })
             };
             Terms::Ladder { rungs: old.iter().filter_map(rung).collect(), deadline_height }
         }
@@ -106,9 +106,9 @@ pub(crate) fn convert(old: &[OldRecord]) -> (Body, Note) {
         txs.dedup_by_key(|tx| tx.txid());
         txs
     };
-    let confirmed = distinct(old.iter().flat_map(|it| it.confirmed_ancestors.decode()).collect());
+    let confirmed = distinct(old.iter().flat_map(|old| old.confirmed_ancestors.decode()).collect());
     let record = Record {
-        ancestors: distinct(old.iter().flat_map(|it| it.ancestors.clone()).collect()).into(),
+        ancestors: distinct(old.iter().flat_map(|old| old.ancestors.clone()).collect()).into(),
         priority: old[old.len() - 1].priority,
         // Earlier than any real stamp, and in the order in which they were saved.
         ..Record::new(Stamp(first.serial.0), terms, members.into())

@@ -46,19 +46,19 @@ impl Progress {
             rung.ok_or(WireError::Invalid("rung"))
         };
         let (shown, least) = (rung(reader)?, rung(reader)?);
-        let counted_height = read_some(reader, |it| it.u32())?;
+        let counted_height = read_some(reader, |reader| reader.u32())?;
         let mut progress = Self { shown, least, counted_height, ..Self::default() };
         let builders = |reader: &mut Reader<'_>| reader.array().map(BuilderSet::from_le_bytes);
         if reader.rest().first() == Some(&HAS_BASE) {
             reader.u8()?;
             progress.base = builders(reader)?;
-            progress.left = read_some(reader, |it| Ok((rung(it)?, builders(it)?)))?;
+            progress.left = read_some(reader, |reader| Ok((rung(reader)?, builders(reader)?)))?;
             progress.lone_reach = read_some(reader, rung)?;
         } else if !reader.rest().is_empty() {
             // It dates its rungs, which is of no more use. The builders are asked anew.
-            read_some(reader, |it| it.u32())?;
+            read_some(reader, |reader| reader.u32())?;
             read_some(reader, skip_date)?;
-            read_some(reader, |it| rung(it).and_then(|_| skip_date(it)))?;
+            read_some(reader, |reader| rung(reader).and_then(|_| skip_date(reader)))?;
             progress.lone_reach = read_some(reader, rung)?;
             let _has_lost_blocks = !reader.rest().is_empty() && reader.flag()?;
         }

@@ -160,7 +160,7 @@ impl Store {
 
     /// Until when a client is not to be told of the climb under `key`, if a kill could still undo it.
     pub fn climb_wait(&self, key: u64, now: Moment) -> Option<Moment> {
-        let until = self.writing.as_ref().map_or(now, |it| it.begun_at) + CLIMB_WAIT;
+        let until = self.writing.as_ref().map_or(now, |write| write.begun_at) + CLIMB_WAIT;
         (self.unsafe_climbs.contains(&key) && now < until).then_some(until)
     }
 
@@ -182,7 +182,7 @@ impl Store {
         let (mut puts, mut write_bytes) = (Vec::<(u64, Arc<[u8]>)>::new(), 0);
         for (key, bytes) in due {
             // A note has the odd key after its record's, and the two are never parted.
-            let is_note_of_last = key % 2 == 1 && puts.last().is_some_and(|it| it.0 == key - 1);
+            let is_note_of_last = key % 2 == 1 && puts.last().is_some_and(|put| put.0 == key - 1);
             if (puts.len() >= CHANGES_PER_WRITE || write_bytes >= BYTES_PER_WRITE)
                 && !is_note_of_last
             {

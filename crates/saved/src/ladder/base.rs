@@ -38,7 +38,8 @@ impl Heights for HeardHeights<'_> {
     }
 
     fn at_most(&self, height: u32, since: Round, among: BuilderSet) -> BuilderSet {
-        let asked = self.listener.words().zip(0..).filter(|(_, it)| among & bit_of(*it) != 0);
+        let asked =
+            self.listener.words().zip(0..).filter(|(_, builder)| among & bit_of(*builder) != 0);
         let low = asked.filter(|(words, builder)| match self.own {
             Some((own, own_height)) if own == *builder => own_height <= height,
             _ => words.last_at_most(height).is_some_and(|(round, _)| round >= since),

@@ -60,7 +60,7 @@ pub(crate) fn choose(
     };
     let acceptable = acceptable.or_else(|| below.iter().rev().find_map(&mut try_rung));
     let first_tried = above.first().or(below.last()).copied();
-    let rung = acceptable.map(|it| it.0).or(first_tried).expect("some rung is open");
+    let rung = acceptable.map(|choice| choice.0).or(first_tried).expect("some rung is open");
     // After a reorganization a relay saves below the going price for a while, and blocks end that.
     blockers.next_block |= acceptable.is_some() && cx.rung_price() != cx.going_price;
     // A rung that a relay's floor refuses is acceptable for just as long as the builders ask no more.

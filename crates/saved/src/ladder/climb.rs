@@ -104,7 +104,7 @@ impl Climb {
     /// The chain has settled the ladder, so blocks no longer pass it over.
     pub fn settle(&mut self, confirmed_rung: Option<usize>) {
         let Progress { shown, least, .. } = self.progress;
-        let (shown, least) = confirmed_rung.map_or((shown, least), |it| (it as u8, it as u8));
+        let (shown, least) = confirmed_rung.map_or((shown, least), |rung| (rung as u8, rung as u8));
         self.progress = Progress { shown, least, ..Progress::default() };
     }
 
@@ -139,7 +139,7 @@ impl Climb {
         // A price that no rung meets is ignored. Climbing would only cost more once the pin is gone.
         let rung_to_pay = |refusal: &Refusal| {
             let needed_sat = fees_sat[shown]?.saturating_add(refusal.shortfall_sat.unwrap_or(1));
-            fees_sat.iter().position(|fee_sat| fee_sat.is_some_and(|it| it >= needed_sat))
+            fees_sat.iter().position(|fee_sat| fee_sat.is_some_and(|fee_sat| fee_sat >= needed_sat))
         };
         // A builder that names a higher rung asks for that one. It proves nothing: a txid covers no
         // signature, and can be guessed.
@@ -150,7 +150,7 @@ impl Climb {
             Some(own) if own > shown => Some((own as u8, true)),
             _ => Some((rung_to_pay(refusal)? as u8, false)),
         };
-        let refusals = receipts.refusing.iter().filter(|(_, it)| it.reason.is_fee());
+        let refusals = receipts.refusing.iter().filter(|(_, refusal)| refusal.reason.is_fee());
         let mut asked: Vec<_> = refusals.filter_map(|(_, refusal)| request(refusal)).collect();
         asked.sort_unstable_by(|a, b| b.cmp(a));
         let is_rash = (2..20).contains(&builder_count)
@@ -246,5 +246,5 @@ impl Climb {
 
 /// The rung of a ladder that is in the pool, if any.
 pub(crate) fn pooled_rung(record: &Record, cx: &Context<'_>) -> Option<usize> {
-    record.rungs().iter().position(|it| cx.pool.contains(&it.child.txid()))
+    record.rungs().iter().position(|rung| cx.pool.contains(&rung.child.txid()))
 }

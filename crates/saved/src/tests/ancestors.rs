@@ -116,7 +116,7 @@ fn a_record_that_lacks_a_large_ancestor_is_unknown_until_that_confirms() {
 
 #[test]
 fn large_confirmed_ancestors_leave_a_record_small_enough_to_be_imported() {
-    let inputs = |at: u32| Vec::from_iter((0..454).map(|it| coin(1_000 * at + it)));
+    let inputs = |at: u32| Vec::from_iter((0..454).map(|number| coin(1_000 * at + number)));
     let mut parents = Vec::from_iter((1..4).map(|at| spend(&inputs(at), 90_000).build()));
     parents.push(spend(&[coin(0)], 500).build());
     let mut rig = Rig::new(Limits::default());
@@ -301,7 +301,8 @@ fn a_tall_ladder_is_not_said_to_wait_for_a_distant_ancestor_that_has_lost() {
     let (mut rig, mut chain) = (Rig::new(Limits::default()), Vec::<Tx>::new());
     for at in 0..600 {
         let change = chain.last().map_or(coin(1), |tx| Utxo::of(tx, 0));
-        let coins = Vec::from_iter((0..9).map(|it| coin(100 + 9 * at + it)).chain([change]));
+        let coins =
+            Vec::from_iter((0..9).map(|number| coin(100 + 9 * at + number)).chain([change]));
         chain.push(spend(&coins, 2_000).build());
     }
     rig.mine(&Vec::from_iter(&chain));
@@ -384,7 +385,7 @@ fn turns_until_pooled(rig: &mut Rig, block: Vec<Tx>, tx: &Tx) -> usize {
 }
 
 fn heads(chains: &[Vec<Tx>]) -> Vec<Tx> {
-    chains.iter().flat_map(|it| it[..64].to_vec()).collect()
+    chains.iter().flat_map(|chain| chain[..64].to_vec()).collect()
 }
 
 #[test]
@@ -427,7 +428,7 @@ fn a_ladder_near_its_deadline_climbs_before_dearer_ones_that_are_far_from_theirs
     rig.events.clear();
     rig.mine(&[]);
     let mut climbs =
-        rig.events.iter().filter(|it| matches!(it.kind, crate::EventKind::Climbed { .. }));
+        rig.events.iter().filter(|event| matches!(event.kind, crate::EventKind::Climbed { .. }));
     assert!(climbs.next().unwrap().txids.contains(&top.txid()));
     assert_eq!(climbs.count(), 4);
 }

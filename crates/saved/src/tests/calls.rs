@@ -158,7 +158,7 @@ fn a_repeat_of_a_confirmed_package_keeps_its_priority() {
     let (parent, child) = rescue(5_000, 1);
     let priorities = |rig: &Rig| {
         let catalog = &rig.saved.reconciler.records.catalog;
-        Vec::from_iter(catalog.range(0..catalog.slot_count()).map(|(_, it)| it.priority))
+        Vec::from_iter(catalog.range(0..catalog.slot_count()).map(|(_, entry)| entry.priority))
     };
     rig.submit(&[&parent, &child]).unwrap();
     let before = priorities(&rig);

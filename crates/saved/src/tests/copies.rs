@@ -57,7 +57,7 @@ pub(super) fn package(fee_sat: u64) -> Request {
 #[test]
 fn nodes_that_import_the_same_records_in_any_order_end_up_alike() {
     let [first, bump, other] =
-        [(10_000, 1), (20_000, 1), (5_000, 2)].map(|(fee, it)| rescue(fee, it).1);
+        [(10_000, 1), (20_000, 1), (5_000, 2)].map(|(fee, number)| rescue(fee, number).1);
     let ladder = LadderSubmission {
         parents: vec![rescue(0, 1).0],
         children: vec![other.clone(), rescue(9_000, 2).1],
@@ -145,8 +145,8 @@ fn a_ladder_stays_ended_in_a_copy_that_lacks_its_conflicted_bump() {
         target.mine(&block);
         (0..150).for_each(|_| target.mine(&[]));
         let mut exports = source.exports();
-        exports.sort_by_key(|it| Import::decode(it).unwrap().body.record.rung_count());
-        exports.iter().for_each(|it| _ = target.import(it));
+        exports.sort_by_key(|export| Import::decode(export).unwrap().body.record.rung_count());
+        exports.iter().for_each(|export| _ = target.import(export));
         assert!(target.pool.is_empty() && target.state(&children[1]).is_none());
     }
 }
@@ -167,9 +167,9 @@ fn a_bumped_payment_stays_ended_in_a_copy_that_lacks_its_confirmed_bump() {
         (0..30).for_each(|_| target.mine(&[]));
         let exports = source.exports();
         // The bump comes first, as in any transfer.
-        let stamp = |it: &&Vec<u8>| Import::decode(it).unwrap().body.record.stamp;
+        let stamp = |export: &&Vec<u8>| Import::decode(export).unwrap().body.record.stamp;
         let ends = [exports.iter().max_by_key(stamp), exports.iter().min_by_key(stamp)];
-        ends.into_iter().flatten().for_each(|it| _ = target.import(it));
+        ends.into_iter().flatten().for_each(|export| _ = target.import(export));
         assert_eq!(target.state(&old), None);
     }
 }
@@ -187,15 +187,16 @@ fn a_record_that_a_full_pool_has_evicted_counts_as_refused() {
 #[test]
 fn pages_have_abandonments_first_and_then_the_best() {
     let mut rig = rig();
-    let txs =
-        Vec::from_iter((0..9).map(|it| spend(&[coin(it)], 500 + 100 * u64::from(it)).build()));
+    let txs = Vec::from_iter(
+        (0..9).map(|number| spend(&[coin(number)], 500 + 100 * u64::from(number)).build()),
+    );
     txs.iter().for_each(|tx| _ = rig.submit(&[tx]).unwrap());
     rig.call(Request::Abandon(txs[8].txid()));
     rig.settle();
     let mut all: Vec<Listed> = Vec::new();
     for _ in 0..4 {
         all.extend(
-            rig.list(Query { after: all.last().map(|it| it.cursor), ..Query::default() }, 3),
+            rig.list(Query { after: all.last().map(|last| last.cursor), ..Query::default() }, 3),
         );
     }
     let txids = all.iter().map(|listed| listed.export().unwrap().unwrap().txids[0]);

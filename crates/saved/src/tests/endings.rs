@@ -210,7 +210,7 @@ fn comes_back_after(ladders: u64, top_sat: fn(u64) -> u64) -> bool {
     let (mut rig, backup) = (rig(), saved(1, package(50_000)));
     rig.import_all(&backup);
     rig.import_all(&saved(2, ladder(90_000)));
-    (3..ladders + 3).for_each(|it| rig.import_all(&saved(it, ladder(top_sat(it)))));
+    (3..ladders + 3).for_each(|time| rig.import_all(&saved(time, ladder(top_sat(time)))));
     rig.import_all(&backup);
     rig.state(&rescue(50_000, 1).1).is_some()
 }

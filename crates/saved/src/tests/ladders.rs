@@ -329,7 +329,7 @@ fn a_rung_that_the_floor_refuses_is_shown_when_the_going_price_falls_to_it() {
     assert!(
         rig.events
             .iter()
-            .any(|it| it.kind == crate::EventKind::Climbed { rung: 2, ahead_of: None })
+            .any(|event| event.kind == crate::EventKind::Climbed { rung: 2, ahead_of: None })
     );
 }
 
@@ -342,7 +342,7 @@ fn a_rung_that_the_floor_refuses_is_shown_when_only_a_held_price_falls_to_it() {
     rig.events.clear();
     rig.unproven_price = Some(FeeRate::new(50, 1));
     rig.settle();
-    assert!(rig.events.iter().any(|it| matches!(it.kind, crate::EventKind::Climbed { .. })));
+    assert!(rig.events.iter().any(|event| matches!(event.kind, crate::EventKind::Climbed { .. })));
 }
 
 #[test]
@@ -368,7 +368,7 @@ fn only_the_block_that_was_on_its_way_counts_from_the_rung_before() {
         assert!(rig.relay(&[&rescue(10_000, 2).1]));
         assert_eq!(rig.rung(), (2, Pooled));
         let climbed = crate::EventKind::Climbed { rung: 2, ahead_of: Some(hash) };
-        assert!(rig.events.iter().any(|it| it.kind == climbed));
+        assert!(rig.events.iter().any(|event| event.kind == climbed));
 
         rig.coming = None;
         rig.mine(&[]);

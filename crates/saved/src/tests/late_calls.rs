@@ -94,10 +94,12 @@ impl Act {
             Request::Ladder(it) => it.parents.iter().chain(&it.children).map(Tx::txid).collect(),
             _ => return false,
         };
-        node.list(Query::default(), 100).iter().filter(|it| it.state.is_some()).any(|it| {
-            let export = it.export().unwrap().unwrap();
-            BTreeSet::from_iter(export.txids.into_iter().chain(export.rungs)) == names
-        })
+        node.list(Query::default(), 100).iter().filter(|listed| listed.state.is_some()).any(
+            |listed| {
+                let export = listed.export().unwrap().unwrap();
+                BTreeSet::from_iter(export.txids.into_iter().chain(export.rungs)) == names
+            },
+        )
     }
 }
 

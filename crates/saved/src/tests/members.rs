@@ -185,7 +185,9 @@ fn records_from_before_the_group_end_each_other_in_whatever_order_they_are_adopt
     let exports = [500, 5_000].map(|fee_sat| {
         home.submit(&[&payment(fee_sat)]).unwrap();
         let has_it = |bytes: &Vec<u8>| {
-            bytes.windows(payment(fee_sat).bytes().len()).any(|it| it == payment(fee_sat).bytes())
+            bytes
+                .windows(payment(fee_sat).bytes().len())
+                .any(|window| window == payment(fee_sat).bytes())
         };
         home.exports().into_iter().find(has_it).unwrap()
     });

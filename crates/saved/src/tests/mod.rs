@@ -78,7 +78,8 @@ impl Heights for Named {
     }
 
     fn at_most(&self, height: u32, since: Round, among: BuilderSet) -> BuilderSet {
-        among & BuilderSet::from(self.0[since.0 as usize - 1..].iter().any(|it| *it <= height))
+        among
+            & BuilderSet::from(self.0[since.0 as usize - 1..].iter().any(|named| *named <= height))
     }
 }
 
@@ -222,9 +223,9 @@ impl Rig {
         let mut undone: Vec<Vec<Tx>> = (0..depth).filter_map(|_| self.chain.disconnect()).collect();
         undone.reverse();
         blocks.iter().for_each(|block| self.chain.connect(block));
-        let joined = blocks.iter().map(|it| Joined::InMemory(Arc::new(it.clone()))).collect();
+        let joined = blocks.iter().map(|block| Joined::InMemory(Arc::new(block.clone()))).collect();
         let [old, new] =
-            [&undone[..], blocks].map(|it| Vec::from_iter(it.iter().map(Vec::as_slice)));
+            [&undone[..], blocks].map(|branch| Vec::from_iter(branch.iter().map(Vec::as_slice)));
         self.with(|saved, cx| {
             cx.pool.note_block_price(cx.pool.limits().min_relay_feerate());
             cx.pool.apply_tip_change(&old, &new, cx.chain, 0);
@@ -277,7 +278,7 @@ impl Rig {
     }
 
     fn status(&mut self, txid: Txid) -> Option<PackageStatus> {
-        self.with(|saved, cx| saved.status(txid, cx)).unwrap().map(|it| it.status)
+        self.with(|saved, cx| saved.status(txid, cx)).unwrap().map(|local| local.status)
     }
 
     fn state(&mut self, tx: &Tx) -> Option<PackageState> {

@@ -142,7 +142,8 @@ fn imports_leave_the_same_records_in_either_order() {
     home.submit(&[&parent, &old, &claim]).unwrap();
     let earlier = home.exports().remove(0);
     home.submit(&[&parent, &bump]).unwrap();
-    let has_bump = |bytes: &Vec<u8>| bytes.windows(bump.bytes().len()).any(|it| it == bump.bytes());
+    let has_bump =
+        |bytes: &Vec<u8>| bytes.windows(bump.bytes().len()).any(|window| window == bump.bytes());
     let later = home.exports().into_iter().find(has_bump).unwrap();
     for order in [[&earlier, &later], [&later, &earlier]] {
         let mut copy = Rig::new(Limits::default());

@@ -29,12 +29,13 @@ fn check_salvage(calls: impl IntoIterator<Item = Request>, what: &str) {
     }
     let view = |rig: &mut Rig| {
         let live = [1_000, 3_000, 5_000, 7_000].map(|fee_sat| rig.state(&rescue(fee_sat, 1).1));
-        (live.map(|it| it.is_some()), rig.summary())
+        (live.map(|state| state.is_some()), rig.summary())
     };
     let before = view(&mut rig);
     // A copy that was repeated twice is named by no record that is left.
     let is_lost = |key: &u64, bytes: &[u8]| {
-        let repeats = |it: Body| !it.replaces.is_empty() && !rig.disk.records().contains_key(key);
+        let repeats =
+            |body: Body| !body.replaces.is_empty() && !rig.disk.records().contains_key(key);
         key % 2 == 1 || Body::decode(bytes).is_ok_and(repeats)
     };
     ever.retain(|key, bytes| !is_lost(key, bytes));

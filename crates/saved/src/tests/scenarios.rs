@@ -422,7 +422,7 @@ fn the_last_quarter_of_the_quota_is_for_packages_and_a_bump_always_fits() {
         let txs = vec![tx];
         let call = rig.call(Request::Submit(Submission { txs, max_feerate: None, by_courier }));
         let refusal = rig.verdict(call).err();
-        refusal.inspect(|it| assert_eq!(it.reason, Reason::StorageFailed)).is_none()
+        refusal.inspect(|refusal| assert_eq!(refusal.reason, Reason::StorageFailed)).is_none()
     };
     assert_eq!([1, 2, 3].map(|index| is_saved(payment(index, 500), false)), [true, true, false]);
     assert_eq!([4, 5].map(|index| is_saved(payment(index, 500), true)), [true, false]);
@@ -499,7 +499,7 @@ fn a_ladder_on_a_kept_out_fan_pays_only_for_itself() {
         let ladder = crate::LadderSubmission { parents: Vec::new(), children, deadline_height: 99 };
         match rig.answer(Request::Ladder(ladder)) {
             Reply::Ladder(Ok(answer)) => {
-                answer.verdict.map(|_| answer.rung).map_err(|it| it.shortfall_sat)
+                answer.verdict.map(|_| answer.rung).map_err(|refusal| refusal.shortfall_sat)
             }
             other => panic!("{other:?}"),
         }

@@ -276,7 +276,11 @@ impl<'a> Page<'a> {
 impl Found {
     fn new(place: TxLocation, flags: Flags, output: Option<Output>) -> Self {
         let output = output.filter(|output| !output.is_unspendable());
-        Self { place, flags, coin: output.map(|it| Coin::new(it, place.height, place.index == 0)) }
+        Self {
+            place,
+            flags,
+            coin: output.map(|output| Coin::new(output, place.height, place.index == 0)),
+        }
     }
 }
 

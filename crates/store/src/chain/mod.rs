@@ -104,7 +104,8 @@ impl DiskChainStore {
         let mut writer = open_writer(path, may_prune);
         // A disk that cannot be written can still be read. The first commit tries again.
         _ = writer.as_mut().map(Writer::clear_unfinished);
-        let writer = writer.map_err(|it| StoreError::Io(format!("{}: {it}", path.display())))?;
+        let writer =
+            writer.map_err(|error| StoreError::Io(format!("{}: {error}", path.display())))?;
         Ok(Self {
             path: path.to_owned(),
             may_prune,

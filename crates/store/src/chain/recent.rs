@@ -43,7 +43,9 @@ impl Recent {
     /// Pages that `key` very likely points to. It may point to others as well.
     pub fn pages(&self, key: u64) -> impl Iterator<Item = Extent> {
         self.0.iter().for_each(|commit| commit.table.prefetch(key));
-        let page = move |it: &Arc<Pointers>| Some(it.pages[it.table.find(key, |_| true)? as usize]);
+        let page = move |pointers: &Arc<Pointers>| {
+            Some(pointers.pages[pointers.table.find(key, |_| true)? as usize])
+        };
         self.0.iter().filter_map(page)
     }
 }

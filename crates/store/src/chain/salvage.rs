@@ -28,16 +28,18 @@ pub struct Holdings {
 impl Holdings {
     /// A store that has pruned cannot make its coins again, and has no room for a second ledger.
     pub fn has_pruned(&self) -> bool {
-        self.headers.values().any(|it| it.is_pruned)
+        self.headers.values().any(|record| record.is_pruned)
     }
 
     pub fn has_first_block(&self) -> bool {
-        self.headers.iter().any(|(hash, it)| it.height == 1 && self.bodies.contains_key(hash))
+        self.headers
+            .iter()
+            .any(|(hash, record)| record.height == 1 && self.bodies.contains_key(hash))
     }
 
     pub fn drop_blocks(&mut self) {
         self.bodies.clear();
-        self.headers.values_mut().for_each(|it| (it.tx_count, it.size_bytes) = (0, 0));
+        self.headers.values_mut().for_each(|record| (record.tx_count, record.size_bytes) = (0, 0));
     }
 
     /// From what the log says to what is there. `files` are the blocks in `dir`. Unless the log is cut off by a
@@ -58,11 +60,11 @@ impl Holdings {
                 len >= *logged_len && !matches!(probed, Err(Fault::Damaged(_)))
             } else {
                 let record = read_record(dir, ledger, &hash)?;
-                let is_whole = record.as_ref().is_some_and(|it| it.size_bytes > 0);
+                let is_whole = record.as_ref().is_some_and(|record| record.size_bytes > 0);
                 if !is_whole && !is_cut_off {
                     continue;
                 }
-                self.headers.extend(record.map(|it| (hash, it)));
+                self.headers.extend(record.map(|record| (hash, record)));
                 is_whole
             };
             usable.insert(hash, is_usable);
@@ -70,9 +72,9 @@ impl Holdings {
         }
 
         let mut headers = join(self.headers, &rulings::list(dir)?);
-        let had = headers.values().filter(|it| it.tx_count > 0 && !it.is_invalid);
+        let had = headers.values().filter(|record| record.tx_count > 0 && !record.is_invalid);
         let unplaced = usable.keys().filter(|hash| !headers.contains_key(*hash)).count();
-        let height = had.map(|it| it.height).max().unwrap_or(0) + unplaced as u32;
+        let height = had.map(|record| record.height).max().unwrap_or(0) + unplaced as u32;
         for (hash, record) in &mut headers {
             (record.prices, record.is_pruned, record.is_skipped) = (None, false, false);
             if usable.get(hash) != Some(&true) {
@@ -90,12 +92,13 @@ pub fn strays(
     logged: Vec<HeaderRecord>,
     mut unnamed: Vec<BlockHash>,
 ) -> Result<Vec<HeaderRecord>, Fault> {
-    let mut headers: BTreeMap<_, _> = logged.into_iter().map(|it| (it.header.hash(), it)).collect();
+    let mut headers: BTreeMap<_, _> =
+        logged.into_iter().map(|record| (record.header.hash(), record)).collect();
     unnamed.retain(|hash| !headers.contains_key(hash));
     for hash in &unnamed {
-        if unless_damaged(open(dir, hash).and_then(|it| it.stands_alone()))? == Some(true) {
-            let record = read_record(dir, ledger, hash)?.filter(|it| it.size_bytes > 0);
-            headers.extend(record.map(|it| (*hash, it)));
+        if unless_damaged(open(dir, hash).and_then(|body| body.stands_alone()))? == Some(true) {
+            let record = read_record(dir, ledger, hash)?.filter(|record| record.size_bytes > 0);
+            headers.extend(record.map(|record| (*hash, record)));
         }
     }
     let mut joined = join(headers, &[]);
@@ -108,7 +111,9 @@ fn join(
     ruled_out: &[BlockHash],
 ) -> BTreeMap<BlockHash, HeaderRecord> {
     let mut children = BTreeMap::<_, Vec<_>>::new();
-    headers.into_values().for_each(|it| children.entry(it.header.parent()).or_default().push(it));
+    headers
+        .into_values()
+        .for_each(|record| children.entry(record.header.parent()).or_default().push(record));
     let (mut joined, mut parents) = (BTreeMap::new(), vec![(Block::genesis().hash(), 0, false)]);
     while let Some((parent, height, is_invalid)) = parents.pop() {
         for mut record in children.remove(&parent).unwrap_or_default() {

@@ -65,14 +65,16 @@ impl Writer {
         let log_end =
             LogRecord::replay(&log, log.metadata()?.len().min(log_bytes), |record, _| {
                 update_bodies(&mut bodies, &record);
-                salts
-                    .extend(last.as_ref().map_or(0, |it: &LogRecord| it.ledger_bytes), record.salt);
+                salts.extend(
+                    last.as_ref().map_or(0, |last: &LogRecord| last.ledger_bytes),
+                    record.salt,
+                );
                 if record.is_salvage {
                     salts = Salts::default();
                 }
                 last = Some(record);
             })?;
-        let former_height = last.as_ref().map_or(0, |it| it.former_height);
+        let former_height = last.as_ref().map_or(0, |last| last.former_height);
         let (secret, ledger_bytes, next_flags, shapes) = match last {
             Some(last) => (last.secret, last.ledger_bytes, last.next_flags, last.runs),
             None => (Secret::random(), 0, Flags(ledger::FIRST_FLAG), Vec::new()),
@@ -80,10 +82,12 @@ impl Writer {
 
         let file = Arc::new(file::open_to_read(&dir.join(ledger::FILE))?);
         let mut found = survey(dir)?;
-        let mut is_whole = |name: &str, len| found.remove(name).is_some_and(|it| it >= len);
+        let mut is_whole =
+            |name: &str, len| found.remove(name).is_some_and(|found_len| found_len >= len);
         let lost = bodies.iter().filter(|(hash, len)| !is_whole(&Body::name(hash), **len));
         let lost = lost.map(|(hash, _)| *hash).collect();
-        let has_runs = shapes.iter().all(|it| is_whole(&Run::name(it.id), it.size_bytes()));
+        let has_runs =
+            shapes.iter().all(|shape| is_whole(&Run::name(shape.id), shape.size_bytes()));
         if !has_runs || file.metadata()?.len() < ledger_bytes {
             return Err(Fault::Damaged("a file is missing or cut short"));
         }
@@ -140,11 +144,11 @@ impl Writer {
     pub fn load(&self) -> Result<StoredChain, Fault> {
         let (mut headers, mut tip) = (BTreeMap::new(), None);
         let mut visit = |record: LogRecord, _| {
-            tip = Some(record.tip).filter(|it| *it != Block::genesis().hash());
+            tip = Some(record.tip).filter(|tip| *tip != Block::genesis().hash());
             update_headers(&mut headers, record);
         };
         // A salvage has read what it can of the log.
-        if !self.pending.as_ref().is_some_and(|it| it.is_salvage)
+        if !self.pending.as_ref().is_some_and(|pending| pending.is_salvage)
             && LogRecord::replay(&self.log, self.log_end.offset, &mut visit)? != self.log_end
         {
             return Err(Fault::Damaged("the log fails its checksum"));
@@ -179,8 +183,9 @@ impl Writer {
 
     /// A builder's own blocks are new, and come one to a commit.
     fn is_from_a_peer(&self, commit: &Commit) -> bool {
-        let is_old = |name| self.unfinished.iter().flatten().any(|it| *it == name);
-        commit.blocks.len() > 1 || commit.blocks.iter().any(|it| is_old(Body::name(&it.hash())))
+        let is_old = |name| self.unfinished.iter().flatten().any(|other| *other == name);
+        commit.blocks.len() > 1
+            || commit.blocks.iter().any(|block| is_old(Body::name(&block.hash())))
     }
 
     /// Writes everything that the log record will name, and then the record.
@@ -195,7 +200,7 @@ impl Writer {
         let (entries, next_flags) = changes.finish()?;
         let ledger_bytes = ledger.finish()?;
         let words: Vec<_> =
-            entries.iter().filter(|it| it.value & WORD_MARK != 0).copied().collect();
+            entries.iter().filter(|entry| entry.value & WORD_MARK != 0).copied().collect();
         let mut runs = self.runs.clone();
         if !entries.is_empty() {
             let (id, count) = (self.next_run_id, entries.len() as u64);
@@ -206,7 +211,7 @@ impl Writer {
         sync_dir(&self.dir)?;
 
         let is_back =
-            |it: &Step| matches!(it, Step::Connect(height, _) if *height >= self.former_height);
+            |step: &Step| matches!(step, Step::Connect(height, _) if *height >= self.former_height);
         let record = LogRecord {
             secret: self.index.secret,
             salt: self.salt,
@@ -297,7 +302,8 @@ fn write_blocks<'a>(
     changes: &mut Changes<'a>,
     ledger: &mut Appender,
 ) -> Result<Vec<(BlockHash, u64)>, Fault> {
-    let mut unwritten: BTreeMap<_, _> = commit.blocks.iter().map(|it| (it.hash(), it)).collect();
+    let mut unwritten: BTreeMap<_, _> =
+        commit.blocks.iter().map(|block| (block.hash(), block)).collect();
     commit.pruned.iter().for_each(|hash| _ = unwritten.remove(hash));
     let mut bodies = Vec::new();
     let mut connect = |changes: &mut Changes<'a>, block: &'a Block, height| {
@@ -332,7 +338,7 @@ fn update_headers(headers: &mut BTreeMap<BlockHash, HeaderRecord>, record: LogRe
     if record.is_salvage {
         headers.clear();
     }
-    headers.extend(record.headers.into_iter().map(|it| (it.header.hash(), it)));
+    headers.extend(record.headers.into_iter().map(|record| (record.header.hash(), record)));
 }
 
 fn update_bodies(bodies: &mut BTreeMap<BlockHash, u64>, record: &LogRecord) {

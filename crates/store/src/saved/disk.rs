@@ -163,7 +163,9 @@ impl Directory for OsDirectory {
 
     fn has_lost(&self, name: &str, file: &dyn DiskFile) -> bool {
         match fs::metadata(self.path.join(name)) {
-            Ok(named) => file.identity().is_some_and(|it| it != (named.dev(), named.ino())),
+            Ok(named) => {
+                file.identity().is_some_and(|identity| identity != (named.dev(), named.ino()))
+            }
             Err(error) => error.kind() == io::ErrorKind::NotFound,
         }
     }
@@ -192,7 +194,8 @@ impl DiskFile for OpenedReadOnly {
         }
         let file = File::options().write(true).open(&self.path)?;
         // Another disk may have been mounted in its place.
-        let [old, new] = [self.file.metadata()?, file.metadata()?].map(|it| (it.dev(), it.ino()));
+        let [old, new] = [self.file.metadata()?, file.metadata()?]
+            .map(|metadata| (metadata.dev(), metadata.ino()));
         if old != new {
             return Err(io::Error::other("the disk has been replaced. Restart the node"));
         }
@@ -228,7 +231,7 @@ impl DiskFile for File {
     }
 
     fn identity(&self) -> Option<(u64, u64)> {
-        self.metadata().ok().map(|it| (it.dev(), it.ino()))
+        self.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()))
     }
 }
 

@@ -185,7 +185,8 @@ impl Log {
         let entry = draft.finish(self.newest.address(self.end), self.cleaned_to);
         let written = self.newest.write(self.end, &entry);
         // A write that fails may have lacked only padding, or nothing.
-        let lacks_some = || self.newest.read(self.end, entry.len()).is_ok_and(|it| it != entry);
+        let lacks_some =
+            || self.newest.read(self.end, entry.len()).is_ok_and(|written| written != entry);
         let is_whole = written.is_ok() || !lacks_some();
         let synced = written.and_then(|()| self.newest.sync());
         if let Err(error) = synced.and_then(|()| self.newest.check_named(&*self.dir)) {
@@ -207,7 +208,7 @@ impl Log {
 
     fn copy_records_before(&mut self, position: u64) -> Result<(), Failure> {
         let (reader, mut copies) = (self.reader.clone(), Draft::new());
-        for located in reader.locate_from(0).filter(|it| it.position() < position) {
+        for located in reader.locate_from(0).filter(|located| located.position() < position) {
             copies.push(located.key, Some(&reader.read(&located)?));
             if copies.size() >= COPIED_PER_ENTRY {
                 self.append(std::mem::replace(&mut copies, Draft::new()))?;

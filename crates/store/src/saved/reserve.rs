@@ -91,7 +91,8 @@ impl Reserve {
         let wanted_bytes = bytes_for(log) + self.bytes_for_names(log);
         if self.held_bytes > 2 * wanted_bytes {
             // With room to spare it starts anew, since a file that is cut is no longer empty.
-            let has_room = log.directory().free_bytes().is_ok_and(|it| it > self.held_bytes);
+            let has_room =
+                log.directory().free_bytes().is_ok_and(|free_bytes| free_bytes > self.held_bytes);
             self.shrink_to(if has_room { 0 } else { wanted_bytes }, log);
         }
         while self.held_bytes < wanted_bytes {
@@ -124,7 +125,7 @@ impl Reserve {
 
 /// A log that is too small to be cleaned has nothing to give back, and needs room only for climbs.
 fn bytes_for(log: &Log) -> u64 {
-    let size_bytes = Some(log.size_bytes()).filter(|it| *it > SLACK_BYTES);
+    let size_bytes = Some(log.size_bytes()).filter(|bytes| *bytes > SLACK_BYTES);
     let wanted = |size: u64| (SLACK_BYTES + size / BYTES_PER_RESERVED).next_multiple_of(STEP_BYTES);
     size_bytes.map_or(STEP_BYTES, wanted)
 }

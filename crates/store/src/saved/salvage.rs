@@ -136,7 +136,8 @@ impl Remains {
                 |at: &usize| Head::read(&bytes[*at..], segment.address(position(*at))).is_some();
             let next_head = || (at..bytes.len()).step_by(HEAD_BYTES).skip(1).find(is_head);
             let entry = entry::with_right_lengths(rest, segment.address(position(at)));
-            let next = entry.map(|it| at + it.len()).or_else(next_head).unwrap_or(bytes.len());
+            let next =
+                entry.map(|entry| at + entry.len()).or_else(next_head).unwrap_or(bytes.len());
             let (damaged, seal) = (&bytes[at..next], segment.seal());
             let (kept, lost) =
                 pick_records(damaged, entry.is_some(), seal, position(at), &mut self.index);
@@ -177,22 +178,24 @@ fn find_secrets(
     opened: Vec<(Segment, io::Result<bool>)>,
     note: &[u8],
 ) -> Result<(Vec<Segment>, Option<u64>), Failure> {
-    let is_sound = |it: &io::Result<bool>| matches!(it, Ok(true));
-    let mut known =
-        Vec::from_iter(opened.iter().filter(|it| is_sound(&it.1)).map(|it| it.0.secret));
+    let is_sound = |check: &io::Result<bool>| matches!(check, Ok(true));
+    let mut known = Vec::from_iter(
+        opened.iter().filter(|segment| is_sound(&segment.1)).map(|segment| segment.0.secret),
+    );
     let (mut segments, mut unstated) = (Vec::<Segment>::new(), None);
     for (mut segment, header) in opened {
         if !is_sound(&header) {
             let (bytes, _) = segment.read_sectors(segment.limit()?);
             let is_secret = |seal| known.contains(&seal) || noted_end(note, seal).is_some();
-            let before = segments.last().filter(|it| it.is_sealed).map(|it| it.secret);
+            let before =
+                segments.last().filter(|segment| segment.is_sealed).map(|segment| segment.secret);
             let secret =
-                known.iter().copied().find(|it| has_head(&segment, &bytes, *it)).or(before);
+                known.iter().copied().find(|secret| has_head(&segment, &bytes, *secret)).or(before);
             let guess = || last_seal(&segment, &bytes).filter(|_| secret.is_none());
             let seal = find_seal(&bytes, is_secret).or_else(guess);
             segment.secret = seal.or(secret).unwrap_or(segment.secret);
             segment.is_sealed = seal.or(before).is_some();
-            unstated = unstated.or(seal.filter(|it| !known.contains(it)));
+            unstated = unstated.or(seal.filter(|seal| !known.contains(seal)));
             known.extend(seal);
         }
         segments.push(segment);
@@ -212,7 +215,7 @@ fn has_head(segment: &Segment, bytes: &[u8], secret: u64) -> bool {
 fn find_seal(bytes: &[u8], is_secret: impl Fn(u64) -> bool) -> Option<u64> {
     let mut at = 0;
     while at < bytes.len() {
-        match entry::change_at(bytes, at).and_then(|it| Some((it.seal()?, it.end()))) {
+        match entry::change_at(bytes, at).and_then(|change| Some((change.seal()?, change.end()))) {
             Some((0, end)) => at = end,
             Some((seal, _)) if is_secret(seal) => return Some(seal),
             _ => at += 1,
@@ -254,7 +257,7 @@ fn pick_records(
                 (kept, expected, at) = (kept + 1, change.end(), change.end());
             }
             Some(change)
-                if at == expected && change.checksummed.is_none_or(|it| !it.is_empty()) =>
+                if at == expected && change.checksummed.is_none_or(|record| !record.is_empty()) =>
             {
                 lost.extend(change.checksummed.map(|_| change.key));
                 // A stranger can imitate unsealed records, so one is searched only if it must be.

@@ -31,7 +31,7 @@ impl Spares {
         };
         let names = dir.names()?;
         // A bad sector in the reserve must not keep the records from being offered.
-        let slots = names.iter().any(|it| it == RESERVE_FILE).then(|| Slots::read(dir));
+        let slots = names.iter().any(|name| name == RESERVE_FILE).then(|| Slots::read(dir));
         let slots = slots.and_then(Result::ok).unwrap_or_default();
         Ok(Self { named: names.iter().filter_map(parse).collect(), slots })
     }

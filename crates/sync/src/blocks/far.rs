@@ -91,9 +91,9 @@ impl Blocks {
         let unread = self.neighbours.values().filter_map(|peer| {
             let tip = peer.far_block(chain, now)?;
             let id = self.far.first_unread(tip, peer, chain)?;
-            let mut chosen = self.neighbours.values().filter(|it| !it.is_stranger());
+            let mut chosen = self.neighbours.values().filter(|neighbour| !neighbour.is_stranger());
             let left = chain.tree()[tip].height() - chain.tree()[id].height();
-            let is_spare = peer.is_stranger() && chosen.any(|it| it.has(id, chain));
+            let is_spare = peer.is_stranger() && chosen.any(|neighbour| neighbour.has(id, chain));
             (!is_spare).then_some((peer.is_stranger(), peer.strikes, left, id))
         });
         self.far.next = unread.min().map(|(.., id)| id);

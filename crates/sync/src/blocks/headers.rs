@@ -25,7 +25,10 @@ impl Blocks {
         // Pruning follows every block, and matters only to a peer that still lacks what has gone.
         let is_cut_short = std::mem::replace(&mut self.pruned_height, pruned_height)
             != pruned_height
-            && self.neighbours.values().any(|it| it.is_below(pruned_height, context.chain));
+            && self
+                .neighbours
+                .values()
+                .any(|neighbour| neighbour.is_below(pruned_height, context.chain));
         if std::mem::replace(&mut self.announced, block) != block || is_cut_short {
             self.tell_all(context);
         }

@@ -231,7 +231,9 @@ impl Blocks {
         }
         let patience = neighbour::patience(self.neighbours.values(), now);
         self.expire_requests(patience, context);
-        self.neighbours.values_mut().for_each(|it| it.note_distance(context.chain, now));
+        self.neighbours
+            .values_mut()
+            .for_each(|neighbour| neighbour.note_distance(context.chain, now));
         self.choose_far_block(context.chain, now);
         self.choose_downloads(context.chain, now);
         self.end_far_blocks(context.chain);

@@ -168,8 +168,9 @@ impl Neighbour {
 
     /// Times how long it has been apart.
     pub(super) fn note_distance(&mut self, chain: &Chain, now: Moment) {
-        let has_ruling = |it: HeaderId| {
-            chain.tree()[it].is_invalid() || chain.tree()[it].height() < self.highest_claim
+        let has_ruling = |neighbour: HeaderId| {
+            chain.tree()[neighbour].is_invalid()
+                || chain.tree()[neighbour].height() < self.highest_claim
         };
         let may_be_slow = !self.is_new(now) && !self.claim.is_some_and(has_ruling);
         let from = self.stays_apart_from.min(now + if may_be_slow { TRAILING } else { APART });

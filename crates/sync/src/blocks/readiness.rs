@@ -63,9 +63,10 @@ impl Blocks {
     /// node has all that its peers have shown. Only a builder's signature can start such a wait.
     pub fn awaits_blocks_until(&self, chain: &Chain, now: Moment) -> Option<Moment> {
         let mut neighbours = self.neighbours.values();
-        let is_shown = neighbours
-            .any(|it| it.better_block(chain).is_some() || it.search.is_some() && !it.is_stranger())
-            || self.previews.coming(chain).next().is_some();
+        let is_shown = neighbours.any(|neighbour| {
+            neighbour.better_block(chain).is_some()
+                || neighbour.search.is_some() && !neighbour.is_stranger()
+        }) || self.previews.coming(chain).next().is_some();
         // If it is our own disk or job that holds things up, the peers are not to be doubted.
         let is_our_delay = self.is_matching_first_try() || !chain.has_room();
         let until = if is_our_delay { Moment::NEVER } else { self.wait.progress_at() + SILENCE };
@@ -91,15 +92,19 @@ impl Blocks {
     /// Whether a peer that is no stranger has gone beyond our tip, on a link too old to have ended a partition.
     pub fn is_led_on_old_link(&self, chain: &Chain, now: Moment) -> bool {
         let next = chain.tree()[chain.tip_id()].height() + 1;
-        let mut old = self.neighbours.values().filter(|it| !it.is_stranger() && !it.is_new(now));
-        old.any(|it| !it.is_below(next, chain))
+        let mut old = self
+            .neighbours
+            .values()
+            .filter(|neighbour| !neighbour.is_stranger() && !neighbour.is_new(now));
+        old.any(|neighbour| !neighbour.is_below(next, chain))
     }
 
     pub(super) fn note_whole_block(&mut self, id: HeaderId, chain: &Chain, now: Moment) {
         let run = self.far_run(now);
         self.wait.start_over(now);
         let (tree, best) = (chain.tree(), chain.tree()[chain.best_block()].height());
-        let mut tips = self.neighbours.values().filter_map(|it| it.better_block(chain));
+        let mut tips =
+            self.neighbours.values().filter_map(|neighbour| neighbour.better_block(chain));
         if tips.any(|tip| tree[tip].height() >= best + FAR_BEHIND && tree.leads_to(id, tip)) {
             self.far_blocks = Some((run.map_or(now, |(first, _)| first), now));
         }
@@ -108,7 +113,8 @@ impl Blocks {
     /// Ends such a run once nothing is lacking, so that two rushes of blocks do not count as one.
     pub(super) fn end_far_blocks(&mut self, chain: &Chain) {
         let mut neighbours = self.neighbours.values();
-        self.far_blocks.take_if(|_| neighbours.all(|it| it.better_block(chain).is_none()));
+        self.far_blocks
+            .take_if(|_| neighbours.all(|neighbour| neighbour.better_block(chain).is_none()));
     }
 
     /// Starts every wait over if this node has been paused or starved. The answers may be lying

@@ -113,7 +113,8 @@ impl Blocks {
     ) {
         let is_rival = |peer: &Neighbour| peer.rival_block(context.chain, context.now).is_some();
         let mut builders = self.neighbours.values().filter(|peer| peer.is_builder);
-        let is_urgent = builders.any(|it| it.client.fetches_until > context.now && is_rival(it));
+        let is_urgent = builders
+            .any(|neighbour| neighbour.client.fetches_until > context.now && is_rival(neighbour));
         let Some(neighbour) = self.neighbours.get_mut(&link) else { return };
         let was_cut_off = || neighbour.is_new(context.now) || is_rival(neighbour);
         let yields = is_urgent && !neighbour.is_builder && was_cut_off();

@@ -51,7 +51,7 @@ impl Readiness {
         if grace.is_some() {
             self.evidence_since = self.evidence_since.min(now);
         }
-        let is_proven = grace.is_some_and(|it| now >= self.evidence_since + it);
+        let is_proven = grace.is_some_and(|grace| now >= self.evidence_since + grace);
         let limit = if is_asking || is_coming { WAKING_LIMIT } else { SHORT_GRACE };
         let is_being_led = is_coming && cx.words().iter().any(|word| word.says(Standing::Ahead));
         let is_cut_off = matches!(state, State::Woken(at, _) if now >= at + limit) && !is_being_led;

@@ -19,7 +19,8 @@ impl Readiness {
     pub(super) fn review_lagging_builders(&mut self, cx: &Context<'_>) -> Moment {
         let (tree, tip, now) = (cx.chain.tree(), cx.chain.tip_id(), cx.clock.now);
         let tips = cx.fresh_words().map(|word| word.status.tip);
-        let lower: Vec<_> = tips.clone().filter(|it| it.height < cx.chain.tip().height).collect();
+        let lower: Vec<_> =
+            tips.clone().filter(|theirs| theirs.height < cx.chain.tip().height).collect();
         if 2 * lower.len() <= tips.count() {
             self.resend_at = None;
             return Moment::NEVER;
@@ -29,8 +30,8 @@ impl Readiness {
             *resend_at = Moment::NEVER;
             let forks = lower
                 .iter()
-                .map(|it| tree.fork(tip, tree.find(&it.hash).unwrap_or(HeaderId::GENESIS)));
-            let fork = forks.map(|it| tree[it].height()).min().unwrap_or(0);
+                .map(|theirs| tree.fork(tip, tree.find(&theirs.hash).unwrap_or(HeaderId::GENESIS)));
+            let fork = forks.map(|fork| tree[fork].height()).min().unwrap_or(0);
             self.actions.push_back(Action::ResendAbove(fork));
         }
         *resend_at
@@ -41,11 +42,12 @@ impl Readiness {
     pub(super) fn review_rival_builders(&mut self, cx: &Context<'_>) {
         let (tree, tip) = (cx.chain.tree(), cx.chain.tip_id());
         let tips = cx.fresh_words().map(|word| word.status.tip);
-        let others =
-            tips.filter(|it| cx.chain.hash_at(it.height).is_some_and(|ours| ours != it.hash));
-        let forks =
-            others.filter_map(|it| Some(tree[tree.fork(tip, tree.find(&it.hash)?)].height()));
-        if let Some(fork) = forks.min().filter(|it| *it < self.unoffered_height) {
+        let others = tips.filter(|theirs| {
+            cx.chain.hash_at(theirs.height).is_some_and(|ours| ours != theirs.hash)
+        });
+        let forks = others
+            .filter_map(|theirs| Some(tree[tree.fork(tip, tree.find(&theirs.hash)?)].height()));
+        if let Some(fork) = forks.min().filter(|fork| *fork < self.unoffered_height) {
             self.unoffered_height = 0;
             self.actions.push_back(Action::ResendAbove(fork));
         }

@@ -29,7 +29,7 @@ impl Readiness {
     pub(super) fn review_marooning(&mut self, cx: &Context<'_>) -> Moment {
         let (now, lost) = (cx.clock.now, cx.chain.lost_bodies(MOST_LOST));
         let patience =
-            lost.into_iter().filter_map(|it| Some((self.patience_for(cx, it)?, it))).min();
+            lost.into_iter().filter_map(|block| Some((self.patience_for(cx, block)?, block))).min();
         let since = &mut self.marooned_since;
         let Some((patience, block)) = patience else {
             *since = Moment::NEVER;
@@ -60,7 +60,7 @@ impl Readiness {
 
     /// Whether a named node can give us as much as the tip is heading for.
     fn has_a_way_round(&self, cx: &Context<'_>, block: HeaderId, words: &[Word]) -> bool {
-        words.iter().any(|it| self.keeps_chain_without(cx, it, block, cx.best_height()))
+        words.iter().any(|word| self.keeps_chain_without(cx, word, block, cx.best_height()))
     }
 
     /// Whether no peer whose word counts may have this block, and builders go on without it, having had all that
@@ -68,12 +68,12 @@ impl Readiness {
     /// to yield to.
     fn is_only_ours(&self, cx: &Context<'_>, block: HeaderId, words: &[Word]) -> bool {
         let tree = cx.chain.tree();
-        let may_have = |it: &Word| it.tip.is_none_or(|tip| tree.leads_to(block, tip));
-        let goes_on = |it: &&Word| {
-            it.is_builder && self.keeps_chain_without(cx, it, block, tree[block].height() - 1)
+        let may_have = |word: &Word| word.tip.is_none_or(|tip| tree.leads_to(block, tip));
+        let goes_on = |word: &&Word| {
+            word.is_builder && self.keeps_chain_without(cx, word, block, tree[block].height() - 1)
         };
         words.iter().filter(goes_on).count() >= cx.other_builders().clamp(1, 2)
-            && !words.iter().any(|it| it.counts() && may_have(it))
+            && !words.iter().any(|word| word.counts() && may_have(word))
     }
 
     fn keeps_chain_without(

@@ -76,7 +76,7 @@ impl Readiness {
     /// When the present peers will have had their chance, if nothing changes.
     fn source_needed_at(&mut self, cx: &Context<'_>) -> Moment {
         let (now, height) = (cx.clock.now, cx.best_height());
-        let saying = |standing| cx.builders_words().filter(|it| it.says(standing)).count();
+        let saying = |standing| cx.builders_words().filter(|word| word.says(standing)).count();
         let is_outrun = saying(Standing::Ahead) > saying(Standing::Had);
         let (is_lacking, is_starting) = (self.lacks_blocks(cx), !self.has_started());
         let silent_from = self.silent_from(cx);
@@ -106,8 +106,8 @@ impl Readiness {
     fn lacks_blocks(&self, cx: &Context<'_>) -> bool {
         let words = || cx.peers_words();
         cx.chain.tree()[cx.chain.best_header()].height() > cx.best_height()
-            && words().any(|it| it.is_ahead())
-            && (words().any(|it| it.is_ahead() && it.counts())
-                || !words().any(|it| it.says(Standing::Had)))
+            && words().any(|word| word.is_ahead())
+            && (words().any(|word| word.is_ahead() && word.counts())
+                || !words().any(|word| word.says(Standing::Had)))
     }
 }

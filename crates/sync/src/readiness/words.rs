@@ -42,7 +42,7 @@ impl<'a> Context<'a> {
         let now = self.clock.now;
         self.listener
             .words()
-            .filter_map(move |words| words.last_ready().filter(|it| it.is_fresh(now)))
+            .filter_map(move |words| words.last_ready().filter(|word| word.is_fresh(now)))
     }
 
     /// The last moment at which a block's builder was heard to have nothing as high. The block is newer than that.
@@ -64,7 +64,7 @@ impl<'a> Context<'a> {
     pub(super) fn words(&self) -> Vec<Word> {
         let mut words: Vec<_> = self.peers_words().collect();
         for word in self.builders_words() {
-            match words.iter_mut().find(|it| it.id == word.id) {
+            match words.iter_mut().find(|known| known.id == word.id) {
                 Some(same) if same.standing == Standing::Unknown => *same = word,
                 Some(_) => {}
                 None => words.push(word),
@@ -94,7 +94,7 @@ impl<'a> Context<'a> {
         let builders = self.listener.words().zip(self.chain.params().builders.iter());
         builders.filter_map(move |(words, key)| {
             let last =
-                words.last().filter(|it| it.round >= round && it.is_fresh(self.clock.now))?;
+                words.last().filter(|word| word.round >= round && word.is_fresh(self.clock.now))?;
             let tip = &last.status.tip;
             let is_had = tip.height <= self.best_height() || self.is_ruled_out(tip);
             Some(Word {

@@ -60,7 +60,8 @@ async fn a_pass_goes_before_the_handshakes_that_wait() {
         caller.write_all(&[&[0, 32], &[9; 32][..]].concat()).await.unwrap();
     }
     assert!(matches!(courier.next_beside(&mut builder).await, Event::Up { .. }));
-    let answered = builder.transport.link_traffic().filter(|(_, it)| it.sent_bytes > 0).count();
+    let answered =
+        builder.transport.link_traffic().filter(|(_, traffic)| traffic.sent_bytes > 0).count();
     assert!(answered < 200, "{answered} went first");
 }
 

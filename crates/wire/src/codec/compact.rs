@@ -51,7 +51,8 @@ impl<W: Writer> Writer for Compactor<'_, W> {
 
     fn tx(&mut self, tx: &Tx) -> &mut Self {
         let numbers = [tx.version(), tx.input_count() as u32, tx.output_count() as u32];
-        let [version, inputs, outputs] = numbers.map(|it| if it < 4 { it as u8 } else { 0 });
+        let [version, inputs, outputs] =
+            numbers.map(|number| if number < 4 { number as u8 } else { 0 });
         let flags = flag(tx.has_witness(), HAS_WITNESS) | flag(tx.lock_time() > 0, HAS_LOCK_TIME);
         self.u8(version | inputs << 2 | outputs << 4 | flags);
         for number in numbers.into_iter().filter(|number| !(1..4).contains(number)) {
@@ -105,7 +106,8 @@ impl<'a, W: Writer> Compactor<'a, W> {
         let rest = |(start, len): &(&[u8], usize)| {
             script.strip_prefix(*start).filter(|rest| rest.len() == *len)
         };
-        let known = TEMPLATES.iter().enumerate().find_map(|(kind, it)| Some((kind, rest(it)?)));
+        let known =
+            TEMPLATES.iter().enumerate().find_map(|(kind, template)| Some((kind, rest(template)?)));
         let (kind, rest) = known.unwrap_or((TEMPLATES.len() + script.len(), script));
         self.varint(value_sat).varint(kind as u64).bytes(rest);
     }

@@ -58,7 +58,10 @@ impl Question {
     /// The pool's own copies of the transactions, if it has all that have not confirmed.
     pub fn find_in(&self, pool: &Pool, has_confirmed: impl Fn(u64) -> bool) -> Option<Vec<Tx>> {
         let found = self.names.iter().map(|name| (name.start, name.find_in(pool).cloned()));
-        found.filter(|(start, tx)| tx.is_some() || !has_confirmed(*start)).map(|it| it.1).collect()
+        found
+            .filter(|(start, tx)| tx.is_some() || !has_confirmed(*start))
+            .map(|member| member.1)
+            .collect()
     }
 
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
@@ -75,7 +78,8 @@ impl Question {
     }
 
     pub(crate) fn write<'w, W: Writer>(writer: &'w mut W, question: &Self) -> &'w mut W {
-        let write = |writer: &'w mut W, it: &Name| writer.u64(it.start).varint(it.vsize.into());
+        let write =
+            |writer: &'w mut W, name: &Name| writer.u64(name.start).varint(name.vsize.into());
         question
             .names
             .iter()

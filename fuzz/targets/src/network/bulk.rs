@@ -58,7 +58,7 @@ pub(super) fn package(pooled: &[Vec<Tx>], most: usize, choices: &mut Choices) ->
             let mut coin = || {
                 next_coin += 1;
                 let cluster = pooled.get(next_coin as usize - 1);
-                match (source, cluster.map(|it| &it[depth % it.len()])) {
+                match (source, cluster.map(|cluster| &cluster[depth % cluster.len()])) {
                     (0, Some(_)) => Utxo::genesis(CLUSTER_COINS + next_coin - 1),
                     (1, Some(tx)) => Utxo::of(tx, 0),
                     (2, Some(tx)) => Utxo::of(tx, tx.output_count() as u32 - 1),
@@ -72,7 +72,8 @@ pub(super) fn package(pooled: &[Vec<Tx>], most: usize, choices: &mut Choices) ->
             if bytes + recipe.vsize() > MAX_BYTES {
                 break;
             }
-            let twin = pooled.first().and_then(|it| it.get(txs.len())).filter(|_| source == 3);
+            let twin =
+                pooled.first().and_then(|cluster| cluster.get(txs.len())).filter(|_| source == 3);
             let tx = twin.cloned().unwrap_or_else(|| sign(recipe, witness));
             bytes += tx.size();
             if bytes > MAX_BYTES {

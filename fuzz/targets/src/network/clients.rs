@@ -96,7 +96,8 @@ impl World {
     fn check_status(&mut self, index: usize, status: &PackageStatus) {
         let node = &self.hosts[index].node;
         let txids = status.txids.iter();
-        let open: Vec<_> = txids.filter(|it| node.chain().confirmed_height(it).is_none()).collect();
+        let open: Vec<_> =
+            txids.filter(|txid| node.chain().confirmed_height(txid).is_none()).collect();
         let is_pooled = !open.is_empty() && open.iter().all(|txid| node.pool().contains(txid));
         assert_eq!(status.state == PackageState::Confirmed, open.is_empty(), "{status:?}");
         assert_eq!(status.state == PackageState::Pooled, is_pooled, "{status:?}");

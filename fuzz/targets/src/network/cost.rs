@@ -85,7 +85,10 @@ pub fn cost_of(input: &[u8], heap_rise: &mut dyn FnMut() -> usize) -> Option<Cos
     let messages = trial.messages(kind, &pooled, choices);
     let kind = name_of(messages.last()?);
     let encoded: Vec<Vec<u8>> = messages.iter().map(encode).collect();
-    if encoded.iter().any(|it| it.len() > MAX_MESSAGE_BYTES || Message::decode(it).is_err()) {
+    if encoded
+        .iter()
+        .any(|bytes| bytes.len() > MAX_MESSAGE_BYTES || Message::decode(bytes).is_err())
+    {
         return None;
     }
     let changes = |trial: &Trial| trial.world.hosts[0].node.pool().totals().stats.changes;
@@ -124,7 +127,9 @@ impl Trial {
     /// The message, after any that it needs to be listened to.
     fn messages(&mut self, kind: usize, pooled: &[Vec<Tx>], choices: &mut Choices) -> Vec<Message> {
         let (count, salt) = (bulk::count(12, choices), self.salt);
-        let held = || (0..64).rev().flat_map(|at| pooled.iter().filter_map(move |it| it.get(at)));
+        let held = || {
+            (0..64).rev().flat_map(|at| pooled.iter().filter_map(move |cluster| cluster.get(at)))
+        };
         let offer = |id| Offer { feerate: Magnitude(200), size: Magnitude(40), id };
         let unknown =
             || (0..count as u32).map(|prefix| offer(ShortId { prefix, tag: 0 })).collect();
@@ -250,5 +255,5 @@ fn encode(message: &Message) -> Vec<u8> {
 
 fn name_of(message: &Message) -> String {
     let text = format!("{message:?}");
-    text.split(|it: char| !it.is_alphabetic()).take(2).collect::<Vec<_>>().join("::")
+    text.split(|letter: char| !letter.is_alphabetic()).take(2).collect::<Vec<_>>().join("::")
 }

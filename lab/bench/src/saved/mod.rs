@@ -245,7 +245,9 @@ impl Tower {
         let mut seconds = Vec::new();
         for _ in 0..BLOCK_REPEATS {
             let mut txids = Vec::new();
-            for package in self.saved.iter_mut().rev().filter(|it| !it.is_confirmed).take(size) {
+            for package in
+                self.saved.iter_mut().rev().filter(|package| !package.is_confirmed).take(size)
+            {
                 package.is_confirmed = true;
                 txids.extend(package.txids);
             }
@@ -258,13 +260,14 @@ impl Tower {
     }
 
     async fn await_best(&self) -> Result<(), WatchtowerError> {
-        let mut open: Vec<&Package> = self.saved.iter().filter(|it| !it.is_confirmed).collect();
+        let mut open: Vec<&Package> =
+            self.saved.iter().filter(|package| !package.is_confirmed).collect();
         open.select_nth_unstable_by(BEST, |a, b| b.sat_per_vbyte.total_cmp(&a.sat_per_vbyte));
         while self
             .states(open[..BEST].iter().copied())
             .await?
             .iter()
-            .any(|it| it.as_deref() != Some("pooled"))
+            .any(|state| state.as_deref() != Some("pooled"))
         {
             sleep(Duration::from_millis(10)).await;
         }

@@ -139,7 +139,9 @@ async fn start_peers(
     let nodes = network.directory().contacts()?;
     let start = Instant::now() + Duration::from_secs(1);
     let mut peers = JoinSet::new();
-    for (&node, number) in nodes.iter().flat_map(|it| (0..options.feeders).map(move |n| (it, n))) {
+    for (&node, number) in
+        nodes.iter().flat_map(|node| (0..options.feeders).map(move |n| (node, n)))
+    {
         let feeder = Feeder::new(Link::open(node, hello, number).await?, traffic.clone());
         peers.spawn(feeder.run(start, TURN * u32::from(number) / u32::from(options.feeders)));
     }

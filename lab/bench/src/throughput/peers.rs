@@ -115,9 +115,12 @@ impl Feeder {
             GossipMessage::Floor { sat_per_kvb } => self.floor_sat_per_kvb = sat_per_kvb,
             GossipMessage::Fetch { ids, .. } => self.deliver(&ids),
             GossipMessage::Complete { id, have, .. } => {
-                let cluster =
-                    self.find(id).into_iter().flat_map(|it| it.earlier.iter().chain(&it.txs));
-                let is_held = |tx: &&Tx| have.iter().any(|it| tx.wtxid()[..8] == it.to_le_bytes());
+                let cluster = self
+                    .find(id)
+                    .into_iter()
+                    .flat_map(|offer| offer.earlier.iter().chain(&offer.txs));
+                let is_held =
+                    |tx: &&Tx| have.iter().any(|prefix| tx.wtxid()[..8] == prefix.to_le_bytes());
                 let package = cluster.filter(|tx| !is_held(tx)).cloned().collect();
                 self.link.send(GossipMessage::Deliver(vec![package]));
             }

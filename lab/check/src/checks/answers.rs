@@ -161,7 +161,9 @@ fn judge_refused(history: &History, report: &mut Report) {
     let mut pooled = HashMap::new();
     for (event, line) in &history.observations {
         if let Event::Pool { txids, .. } = event {
-            pooled.extend(txids.iter().filter(|it| refused.contains_key(*it)).map(|it| (it, line)));
+            pooled.extend(
+                txids.iter().filter(|txid| refused.contains_key(*txid)).map(|txid| (txid, line)),
+            );
         }
     }
     for (txid, refusal) in &refused {

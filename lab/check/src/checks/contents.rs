@@ -68,7 +68,7 @@ fn judge_pool(
             checks
                 .into_iter()
                 .zip(problems)
-                .for_each(|(check, it)| report.judge(check, it, [line]));
+                .for_each(|(check, problem)| report.judge(check, problem, [line]));
         }
         None => checks.into_iter().for_each(|check| report.skip(check)),
     }
@@ -107,8 +107,8 @@ fn orphan(
     is_present: impl Fn(&Txid) -> bool,
 ) -> Option<String> {
     let mut parents = ledger.inputs(txid).map(|coin| coin.txid);
-    let missing =
-        parents.find(|it| ledger.tx(it).is_some() && !is_present(it) && branch.depth(it) == 0);
+    let missing = parents
+        .find(|txid| ledger.tx(txid).is_some() && !is_present(txid) && branch.depth(txid) == 0);
     missing.map(|parent| format!("{txid} comes without its parent {parent}"))
 }
 

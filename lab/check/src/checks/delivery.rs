@@ -25,7 +25,9 @@ const MAX_IDLE_POLLS: u32 = 4;
 pub(super) fn judge(history: &History, outages: &Outages<'_>, report: &mut Report) {
     let mut timing = Timing::default();
     let (ending, origins) = (history.last_branch(), origins(history));
-    for package in history.packages.iter().filter(|it| it.eligible || it.deadline.is_some()) {
+    for package in
+        history.packages.iter().filter(|package| package.eligible || package.deadline.is_some())
+    {
         let trip = Trip { package, holders: holders(history, outages, package), outages };
         if package.eligible {
             trip.judge_arrival(&mut timing, report);
@@ -90,7 +92,8 @@ impl Trip<'_> {
         } else {
             let running_ms = clock.running_us / 1_000;
             timing.slowest_ms = timing.slowest_ms.max(running_ms);
-            let besides = clock.stopped_by.map(|it| format!(", besides what a {} cost", it.kind));
+            let besides =
+                clock.stopped_by.map(|fault| format!(", besides what a {} cost", fault.kind));
             ("late", format!("it took {running_ms} ms{}", besides.unwrap_or_default()))
         };
         report.fail(Check::Delivery, cause, problem, package.lines());
@@ -200,12 +203,12 @@ fn judge_retention(
         let since_us = sent_us.max(outages.last_down_us(**builder, at_us));
         outages.clock(&holders, since_us..asked_us).running_us > PROMISED_US
     };
-    let mut lacking = look.lacking.iter().filter(|it| **it < history.builders).peekable();
+    let mut lacking = look.lacking.iter().filter(|builder| **builder < history.builders).peekable();
     let is_held = lacking.peek().is_none();
     match lacking.find(is_overdue) {
         None if !is_held => report.skip(Check::Retention),
         builder => {
-            let problem = builder.map(|it| format!("builder {it} is without {txid}"));
+            let problem = builder.map(|builder| format!("builder {builder} is without {txid}"));
             report.judge(Check::Retention, problem, [line]);
         }
     }

@@ -64,8 +64,8 @@ impl<'a> Endings<'a> {
         let rivals = package.txids.iter().flat_map(|txid| self.history.ledger.rivals(*txid));
         let is_superseded = rivals.flat_map(|rival| self.holding(&rival)).any(|later| {
             // The node's stamps are not recorded, so of two calls that overlap either may be later.
-            let may_be_saved = |it: &Answer| {
-                it.node == answer.node && it.at_us > package.sent_us && !it.is_refusal()
+            let may_be_saved = |saved: &Answer| {
+                saved.node == answer.node && saved.at_us > package.sent_us && !saved.is_refusal()
             };
             later.sent_us < at_us
                 && later.answers.iter().any(may_be_saved)
@@ -118,16 +118,16 @@ impl<'a> Endings<'a> {
         let mut rivals = ledger.rivals(*txid).flat_map(|rival| self.holding(&rival));
         let is_spent = |vout| !ledger.spenders(&OutPoint::new(*txid, vout)).is_empty();
         let ends = |later: &Package, earlier: &Package| {
-            let mut calls = earlier.answers.iter().filter(|it| it.node == node);
+            let mut calls = earlier.answers.iter().filter(|call| call.node == node);
             // A call that got no answer may be stamped at any time after it was sent.
-            calls.all(|it| it.is_acknowledgement() && it.at_us < later.sent_us)
+            calls.all(|call| call.is_acknowledgement() && call.at_us < later.sent_us)
                 && self.supersedes(later, earlier) == Some(true)
         };
         rivals.find(|later| {
-            let is_saved = later.acknowledgements().any(|it| {
-                it.node == node
-                    && it.at_us < at_us
-                    && !self.history.lost_disk(node, later.sent_us, it.at_us)
+            let is_saved = later.acknowledgements().any(|call| {
+                call.node == node
+                    && call.at_us < at_us
+                    && !self.history.lost_disk(node, later.sent_us, call.at_us)
             });
             is_saved
                 && self.holding(txid).all(|earlier| ends(later, earlier))
@@ -146,8 +146,8 @@ impl<'a> Endings<'a> {
         until_us: u64,
     ) -> bool {
         let buries = |branch: &Branch<'_>| self.buries(branch, &package.txids, answer, blocks);
-        let mut earlier = self.tips.get(&answer.node).into_iter().flatten().filter(|(it, _)| {
-            it.at_us.saturating_sub(it.took_us) >= answer.at_us && it.at_us < until_us
+        let mut earlier = self.tips.get(&answer.node).into_iter().flatten().filter(|(tip, _)| {
+            tip.at_us.saturating_sub(tip.took_us) >= answer.at_us && tip.at_us < until_us
         });
         buries(now) || earlier.any(|(_, branch)| buries(branch))
     }
@@ -155,7 +155,7 @@ impl<'a> Endings<'a> {
     /// For how many blocks after it was decided a record with this status may still be there.
     pub fn longest_life(&self, status: &Status) -> u32 {
         let is_raw = |package: &Package| {
-            package.txids.len() == 1 && package.answers.iter().any(|it| it.is_bare_txid)
+            package.txids.len() == 1 && package.answers.iter().any(|answer| answer.is_bare_txid)
         };
         let mut submissions = status.txids.iter().flat_map(|txid| self.holding(txid));
         match status.state == State::Confirmed && submissions.all(is_raw) {
@@ -194,7 +194,7 @@ impl<'a> Endings<'a> {
     /// The transactions of a package, or of each rung of its ladder, cheapest first.
     fn versions(&self, package: &Package) -> Vec<Vec<Txid>> {
         let Some((child, parents)) = package.txids.split_last() else { return Vec::new() };
-        let rungs = self.ladders.get(child).map_or(slice::from_ref(child), |it| &it.rungs);
+        let rungs = self.ladders.get(child).map_or(slice::from_ref(child), |ladder| &ladder.rungs);
         rungs.iter().map(|rung| [parents, slice::from_ref(rung)].concat()).collect()
     }
 }

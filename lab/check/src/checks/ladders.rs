@@ -117,17 +117,20 @@ impl<'a> Ladders<'a> {
             // It had to go to the top then, and `rungs` holds it there.
             return report.skip(Check::Thrift);
         }
-        let restarts =
-            self.restarts.iter().filter(|it| it.0 == ladder.node && it.1 > lookup.sent_us);
+        let restarts = self
+            .restarts
+            .iter()
+            .filter(|restart| restart.0 == ladder.node && restart.1 > lookup.sent_us);
         let restart_us = restarts.map(|(_, at_us)| *at_us).min().unwrap_or(u64::MAX);
         let branch = chain.branch(lookup.tip);
         let is_in_lost_place = |block: &Block| {
             block.height <= *height
-                && branch.as_ref().is_some_and(|it| it.contains(&block.hash))
-                && self.origins.get(&block.hash).is_some_and(|it| it.at_us > restart_us)
+                && branch.as_ref().is_some_and(|branch| branch.contains(&block.hash))
+                && self.origins.get(&block.hash).is_some_and(|origin| origin.at_us > restart_us)
         };
-        let counts = |it: &Block| (height + 1..=peak).contains(&it.height) || is_in_lost_place(it);
-        let blocks = chain.blocks().iter().filter(|(it, _)| counts(it)).count();
+        let counts =
+            |block: &Block| (height + 1..=peak).contains(&block.height) || is_in_lost_place(block);
+        let blocks = chain.blocks().iter().filter(|(block, _)| counts(block)).count();
         let problem = || format!("the ladder of {parent} is on rung {rung} after {blocks} blocks");
         report.judge(Check::Thrift, (*rung > blocks).then(problem), [line, lookup.line]);
     }
@@ -161,12 +164,17 @@ impl<'a> Ladders<'a> {
                 [line, witness.unwrap_or(now).lookup.line, now.lookup.line],
             );
         };
-        judge(Check::Rungs, earlier.clone().find(|it| is_short_of(it.rung)), "came down to rung");
+        judge(
+            Check::Rungs,
+            earlier.clone().find(|past| is_short_of(past.rung)),
+            "came down to rung",
+        );
 
-        let is_passed = |it: &&Look<'_>| it.height < now.height && branch.contains(it.lookup.tip);
+        let is_passed =
+            |past: &&Look<'_>| past.height < now.height && branch.contains(past.lookup.tip);
         let mut passed = earlier.filter(is_passed).peekable();
         if passed.peek().is_some() {
-            let behind = passed.find(|it| is_short_of(self.rung_due(ladder, it, branch)));
+            let behind = passed.find(|past| is_short_of(self.rung_due(ladder, past, branch)));
             judge(Check::Climbs, behind, "has got only to rung");
         }
     }

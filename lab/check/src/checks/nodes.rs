@@ -92,7 +92,7 @@ impl Life {
             (Some(None), None) => {
                 let mut meanwhile = self.heights.range(from_us..=until_us.max(from_us));
                 meanwhile
-                    .any(|(_, it)| it.is_some())
+                    .any(|(_, answer)| answer.is_some())
                     .then(|| self.last_height(from_us).unwrap_or(0))
             }
             (None, None) => Some(0),

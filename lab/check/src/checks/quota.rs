@@ -44,7 +44,7 @@ impl<'a> Quota<'a> {
                 tips.entry(it.node).or_default().push(it);
             }
         }
-        tips.values_mut().for_each(|tips| tips.sort_by_key(|it| it.at_us));
+        tips.values_mut().for_each(|tips| tips.sort_by_key(|tip| tip.at_us));
         let endings = Endings::new(history, record_blocks);
         Self { history, endings, bytes, tips, open: RefCell::default() }
     }
@@ -71,8 +71,8 @@ impl<'a> Quota<'a> {
     /// The tips that the node may have gone by: from its last before the call to its first after.
     fn span(&self, package: &Package, answer: &Answer) -> Range<usize> {
         let tips = self.tips.get(&answer.node).map_or(&[][..], Vec::as_slice);
-        let before = tips.partition_point(|it| it.at_us + LAG_US <= package.sent_us);
-        let after = tips.partition_point(|it| it.at_us <= answer.at_us);
+        let before = tips.partition_point(|tip| tip.at_us + LAG_US <= package.sent_us);
+        let after = tips.partition_point(|tip| tip.at_us <= answer.at_us);
         before..(after + 1).min(tips.len())
     }
 
@@ -84,12 +84,14 @@ impl<'a> Quota<'a> {
 
     fn open_records(&self, node: usize, branches: &[Option<Branch<'_>>]) -> Records {
         let record = |package: &Package| {
-            let saves = package.answers.iter().filter(|it| it.node == node && !it.is_refusal());
+            let saves =
+                package.answers.iter().filter(|answer| answer.node == node && !answer.is_refusal());
             // It keeps the ancestors that it was saved with, however deep they are by now.
-            let then = saves.map(|it| self.branches(node, self.span(package, it)));
-            Some((package.sent_us, then.map(|it| self.most_bytes(package, &it)).max()?))
+            let then = saves.map(|answer| self.branches(node, self.span(package, answer)));
+            Some((package.sent_us, then.map(|branches| self.most_bytes(package, &branches)).max()?))
         };
-        let is_open = |it: &&Package| branches.iter().any(|branch| self.depth(it, branch) == 0);
+        let is_open =
+            |other: &&Package| branches.iter().any(|branch| self.depth(other, branch) == 0);
         self.history.packages.iter().filter(is_open).filter_map(record).collect()
     }
 
@@ -109,21 +111,26 @@ impl<'a> Quota<'a> {
                     && endings.is_owed(old, saved, answer.at_us)
             };
             old.acknowledgements().any(is_kept)
-                && branches.iter().all(|it| self.depth(old, it) < endings.record_blocks.min(24))
+                && branches
+                    .iter()
+                    .all(|branch| self.depth(old, branch) < endings.record_blocks.min(24))
                 && endings.supersedes(package, old) == Some(true)
         })
     }
 
     fn depth(&self, package: &Package, branch: &Option<Branch<'_>>) -> u32 {
-        branch.as_ref().map_or(0, |it| it.settled_depth(&self.history.ledger, &package.txids))
+        branch
+            .as_ref()
+            .map_or(0, |branch| branch.settled_depth(&self.history.ledger, &package.txids))
     }
 
     /// Its members, with each ancestor that one of these chains leaves unconfirmed or shallow.
     fn most_bytes(&self, package: &Package, branches: &[Option<Branch<'_>>]) -> u64 {
         let ledger = &self.history.ledger;
         let is_kept = |txid: &Txid| {
-            let depth = |it: &Option<Branch<'_>>| it.as_ref().map_or(0, |it| it.depth(txid));
-            branches.iter().any(|it| depth(it) <= ANCESTOR_BLOCKS)
+            let depth =
+                |known: &Option<Branch<'_>>| known.as_ref().map_or(0, |branch| branch.depth(txid));
+            branches.iter().any(|branch| depth(branch) <= ANCESTOR_BLOCKS)
         };
         let (mut family, mut unvisited) = (HashSet::new(), package.txids.clone());
         while let Some(txid) = unvisited.pop() {

@@ -211,7 +211,7 @@ fn judge_fates(
         // An ancestor that was confirmed at the time was not saved with it.
         let lost_its_footing = family()
             .any(|txid| !package.txids.contains(&txid) && chain.holding(&txid).next().is_some());
-        match package.acknowledgements().find(|it| endings.is_owed(package, it, u64::MAX)) {
+        match package.acknowledgements().find(|answer| endings.is_owed(package, answer, u64::MAX)) {
             Some(answer) if !lost_its_footing => {
                 let txid = package.txids[package.txids.len() - 1];
                 let problem = format!("{txid}, saved by node {}, never got through", answer.node);

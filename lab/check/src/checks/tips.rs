@@ -104,7 +104,8 @@ impl Record<'_> {
     /// A poll is wrong if each process that could have answered it also gave one that belies it.
     fn judge(&self, poll: &Poll<'_>, report: &mut Report) {
         let Some(height) = poll.height else { return report.skip(Check::Tips) };
-        let others: Option<Vec<_>> = self.processes(poll).map(|it| self.belie(poll, it)).collect();
+        let others: Option<Vec<_>> =
+            self.processes(poll).map(|process| self.belie(poll, process)).collect();
         let problem = others.as_ref().map(|_| format!("a tip at height {height} is out of order"));
         let evidence = others.into_iter().flatten().chain([poll]).map(|poll| poll.line);
         report.judge(Check::Tips, problem, evidence);

@@ -26,7 +26,8 @@ pub(super) fn judge(history: &History, outages: &Outages<'_>, report: &mut Repor
             }
             &Event::Abandoned(Abandonment { sent_us, at_us, node, txid, ended: Some(true) }) => {
                 let was_undone = history.lost_disk(node, sent_us, at_us);
-                let is_after = |it: &&Lookup<'_>| it.sent_us < sent_us && it.asked_us > at_us;
+                let is_after =
+                    |lookup: &&Lookup<'_>| lookup.sent_us < sent_us && lookup.asked_us > at_us;
                 for lookup in of(node, txid).iter().filter(is_after) {
                     match lookup.status {
                         Some(_) if was_undone => report.skip(Check::Abandonments),
@@ -55,11 +56,13 @@ pub(super) fn judge(history: &History, outages: &Outages<'_>, report: &mut Repor
 
 /// The lookups of packages that were sent and asked about in the same file, in its order.
 fn lookups(history: &History) -> ByPackage<Lookup<'_>> {
-    let audits = history.observations.iter().filter(|(it, _)| matches!(it, Event::Statuses { .. }));
+    let audits =
+        history.observations.iter().filter(|(event, _)| matches!(event, Event::Statuses { .. }));
     let files: HashSet<_> = audits.map(|(_, line)| line.file()).collect();
-    let packages = history.packages.iter().filter(|it| files.contains(it.line.file()));
-    let sent: HashMap<_, _> =
-        packages.flat_map(|it| it.txids.iter().map(|txid| (txid, it.sent_us))).collect();
+    let packages = history.packages.iter().filter(|package| files.contains(package.line.file()));
+    let sent: HashMap<_, _> = packages
+        .flat_map(|package| package.txids.iter().map(|txid| (txid, package.sent_us)))
+        .collect();
     let mut lookups = ByPackage::new();
     for (event, line) in &history.observations {
         let Event::Statuses { asked_us, took_us, node, tip, statuses } = event else { continue };
@@ -129,7 +132,7 @@ fn judge_events(history: &History, lookups: &ByPackage<Lookup<'_>>, report: &mut
                 continue;
             }
             let problem = || format!("node {node} never told that {txid} was {state:?}");
-            let evidence = last.map(|it| it.2).into_iter().chain([lookup.line]);
+            let evidence = last.map(|last| last.2).into_iter().chain([lookup.line]);
             report.judge(Check::Events, (!is_told).then(problem), evidence);
         }
     }

@@ -22,8 +22,8 @@ pub(super) fn judge(history: &[Entry], report: &mut Report) {
         let tell = || format!("{entry:?}");
         match entry {
             Entry::Read { gateway, sent_us, answered_us, height, block } => {
-                let last_height = block.as_ref().and_then(|it| undone.get(it));
-                report.note(Promise::Branches, last_height.is_none_or(|it| height <= it), tell);
+                let last_height = block.as_ref().and_then(|hash| undone.get(hash));
+                report.note(Promise::Branches, last_height.is_none_or(|last| height <= last), tell);
                 let during = sent_us.saturating_sub(NOTICE_US)..=*answered_us;
                 if let Some(known) = witnesses.height(*gateway, &during) {
                     report.note(Promise::Fresh, *height >= known, || {
@@ -65,19 +65,21 @@ impl Witnesses {
 
     /// The greatest height that some node had, within the reach of `gateway`, all through that time.
     fn height(&self, gateway: usize, during: &RangeInclusive<u64>) -> Option<u32> {
-        if self.restarts.iter().any(|it| it.0 == gateway && during.contains(&it.1)) {
+        if self.restarts.iter().any(|restart| restart.0 == gateway && during.contains(&restart.1)) {
             return None;
         }
-        let overlaps =
-            |it: &RangeInclusive<u64>| it.start() <= during.end() && it.end() >= during.start();
+        let overlaps = |span: &RangeInclusive<u64>| {
+            span.start() <= during.end() && span.end() >= during.start()
+        };
         let steady = self.heights.iter().filter_map(|(node, heights)| {
-            let first = heights.partition_point(|it| it.0 <= *during.start()).checked_sub(1)?;
-            let heights =
-                heights.get(first..=heights.partition_point(|it| it.0 < *during.end()))?;
+            let first =
+                heights.partition_point(|reading| reading.0 <= *during.start()).checked_sub(1)?;
+            let heights = heights
+                .get(first..=heights.partition_point(|reading| reading.0 < *during.end()))?;
             let is_steady =
-                heights.windows(2).all(|it| it[1].0.saturating_sub(it[0].0) < SILENCE_US)
-                    && !self.faults.iter().any(|it| it.0 == *node && overlaps(&it.1));
-            heights.iter().map(|it| it.1).min()?.filter(|_| is_steady)
+                heights.windows(2).all(|pair| pair[1].0.saturating_sub(pair[0].0) < SILENCE_US)
+                    && !self.faults.iter().any(|fault| fault.0 == *node && overlaps(&fault.1));
+            heights.iter().map(|reading| reading.1).min()?.filter(|_| is_steady)
         });
         steady.max()
     }

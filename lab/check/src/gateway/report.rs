@@ -64,7 +64,11 @@ impl Report {
 
     /// The promises that were broken.
     pub fn broken(&self) -> Vec<Promise> {
-        self.0.iter().filter(|(_, it)| it.broken > 0).map(|(promise, _)| *promise).collect()
+        self.0
+            .iter()
+            .filter(|(_, finding)| finding.broken > 0)
+            .map(|(promise, _)| *promise)
+            .collect()
     }
 
     pub(super) fn note(&mut self, promise: Promise, is_kept: bool, tell: impl FnOnce() -> String) {

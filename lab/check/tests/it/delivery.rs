@@ -71,7 +71,11 @@ impl Run {
 
     fn judge(&self) -> Report {
         let setup = json!({"unix_us": 7, "builders": 2, "height": 0});
-        judge_files(&[[&setup].into_iter().chain(&self.0).map(|it| format!("{it}\n")).collect()])
+        judge_files(&[[&setup]
+            .into_iter()
+            .chain(&self.0)
+            .map(|line| format!("{line}\n"))
+            .collect()])
     }
 
     #[track_caller]
@@ -154,13 +158,13 @@ fn a_split_stops_the_clock_and_does_not_restart_it() {
 #[test]
 fn a_fault_that_does_not_cut_the_package_off_excuses_nothing() {
     let faults: [fn(&mut Run) -> &mut Run; 7] = [
-        |it| it.kill(0, [0, 11]),
-        |it| it.kill(3, [0, 11]),
-        |it| it.split(&[3], [0, 11]),
-        |it| it.split(&[0], [0, 11]).kill(0, [0, 11]),
-        |it| it.fault("packet-loss", &[], &[], [0, 11]),
-        |it| it.fault("full-disk", &[HOME], &[], [0, 11]),
-        |it| it.kill(HOME, [0, 11]),
+        |run| run.kill(0, [0, 11]),
+        |run| run.kill(3, [0, 11]),
+        |run| run.split(&[3], [0, 11]),
+        |run| run.split(&[0], [0, 11]).kill(0, [0, 11]),
+        |run| run.fault("packet-loss", &[], &[], [0, 11]),
+        |run| run.fault("full-disk", &[HOME], &[], [0, 11]),
+        |run| run.kill(HOME, [0, 11]),
     ];
     for fault in faults {
         assert_eq!(fault(&mut arriving_at(11)).fails(LATE).timing.unwrap().never_cut_off, 1);

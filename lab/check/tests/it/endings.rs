@@ -32,19 +32,19 @@ fn deep_hash(height: u8) -> bitcoin::BlockHash {
 #[test]
 fn a_package_may_end_at_144_confirmations_and_a_raw_transaction_at_24() {
     for (depth, broken) in [(24, LOST), (143, LOST), (144, &[])] {
-        expect(broken, |it| look_at_depth(it, depth, it.child, Value::Null));
+        expect(broken, |story| look_at_depth(story, depth, story.child, Value::Null));
     }
     for (depth, broken) in [(23, LOST), (24, &[])] {
-        expect(broken, |it| look_at_depth(it, depth, it.victim, Value::Null));
+        expect(broken, |story| look_at_depth(story, depth, story.victim, Value::Null));
     }
 }
 
 #[test]
 fn a_conflicted_raw_transaction_is_kept_as_long_as_a_package() {
     for (depth, broken) in [(143, LOST), (144, &[])] {
-        expect(broken, |it| {
-            it.set("second", "/block/txids", json!([it.child, it.stranger]));
-            look_at_depth(it, depth, it.victim, Value::Null);
+        expect(broken, |story| {
+            story.set("second", "/block/txids", json!([story.child, story.stranger]));
+            look_at_depth(story, depth, story.victim, Value::Null);
         });
     }
 }
@@ -55,10 +55,10 @@ fn a_record_must_end_with_the_next_block() {
     for (is_raw, depth, broken) in
         [(false, 144, &[][..]), (false, 145, overdue), (true, 24, &[]), (true, 25, overdue)]
     {
-        expect(broken, |it| {
-            let txid = if is_raw { it.victim } else { it.child };
+        expect(broken, |story| {
+            let txid = if is_raw { story.victim } else { story.child };
             let status = json!({"state": "confirmed", "txids": [txid], "confirmations": depth});
-            look_at_depth(it, depth, txid, status);
+            look_at_depth(story, depth, txid, status);
         });
     }
 }
@@ -82,12 +82,12 @@ fn a_record_that_its_own_node_saw_buried_stays_ended_after_a_deeper_reorganizati
     for (depth, node, at_s, broken) in
         [(144, 1, 10, &[][..]), (143, 1, 10, LOST), (144, 2, 10, LOST), (144, 1, 25, LOST)]
     {
-        expect(broken, |it| {
-            (3..=145).for_each(|height| it.add("", deep_block(height)));
-            it.add("", tip(at_s * SECOND, node, number(depth + 1)));
-            it.remove("reorganization");
-            it.remove("return");
-            forget_package(it);
+        expect(broken, |story| {
+            (3..=145).for_each(|height| story.add("", deep_block(height)));
+            story.add("", tip(at_s * SECOND, node, number(depth + 1)));
+            story.remove("reorganization");
+            story.remove("return");
+            forget_package(story);
         });
     }
 }
@@ -95,14 +95,14 @@ fn a_record_that_its_own_node_saw_buried_stays_ended_after_a_deeper_reorganizati
 #[test]
 fn a_package_must_confirm_when_its_conflict_is_undone_however_deep_that_was() {
     for depth in [23, 24, 37, 150] {
-        expect(&[Check::Comebacks], |it| {
+        expect(&[Check::Comebacks], |story| {
             // The victim is conflicted from block 101 on, and is not in the chain that wins.
-            it.set("second", "/block/txids", json!([it.child, it.retreat]));
+            story.set("second", "/block/txids", json!([story.child, story.retreat]));
             (2..=depth)
-                .for_each(|height| it.add("", block(100 + height, 99 + height, height, &[])));
-            it.add("", tip(10 * SECOND, 1, 100 + depth));
-            it.remove("reorganization");
-            it.remove("return");
+                .for_each(|height| story.add("", block(100 + height, 99 + height, height, &[])));
+            story.add("", tip(10 * SECOND, 1, 100 + depth));
+            story.remove("reorganization");
+            story.remove("return");
         });
     }
 }
@@ -130,23 +130,23 @@ fn only_a_dearer_double_spend_from_the_same_coins_supersedes_a_record() {
     for (later, broken) in
         [(paying(1_002, &[1]), &[][..]), (paying(999, &[1]), LOST), (paying(9_000, &[1, 7]), LOST)]
     {
-        expect(broken, |it| replace(it, &[&later], it.victim));
+        expect(broken, |story| replace(story, &[&later], story.victim));
     }
     // One that was sent after the record was found missing cannot be why.
-    expect(LOST, |it| {
-        replace(it, &[&paying(1_002, &[1])], it.victim);
-        it.set("later sent", "/sent/at_us", json!(25 * SECOND));
-        it.set("later", "/answered/at_us", json!(25 * SECOND));
+    expect(LOST, |story| {
+        replace(story, &[&paying(1_002, &[1])], story.victim);
+        story.set("later sent", "/sent/at_us", json!(25 * SECOND));
+        story.set("later", "/answered/at_us", json!(25 * SECOND));
     });
 }
 
 #[test]
 fn a_later_ladder_counts_at_its_dearest_rung() {
     for (top_sat, broken) in [(1_002, &[][..]), (999, LOST)] {
-        expect(broken, |it| {
+        expect(broken, |story| {
             let rungs = [&paying(500, &[1]), &paying(top_sat, &[1])];
-            replace(it, &rungs, it.victim);
-            it.add("", ladder(rungs));
+            replace(story, &rungs, story.victim);
+            story.add("", ladder(rungs));
         });
     }
 }
@@ -157,13 +157,13 @@ fn an_earlier_ladder_counts_at_its_cheapest_rung_and_ends_only_if_every_rung_is_
     for (later, broken) in
         [(paying(2_000, &[7]), &[][..]), (paying(900, &[7]), LOST), (paying(20_000, &[8]), LOST)]
     {
-        expect(broken, |it| {
-            it.call("low", 1, &rungs[..1], accepted(&rungs[..1]));
-            it.call("top", 1, &rungs[1..], Value::Null);
-            it.add("", ladder(rungs));
-            replace(it, &[&later], rungs[0].compute_txid());
-            let txids = [it.child, it.victim, it.retreat, later.compute_txid()];
-            it.set("second", "/block/txids", json!(txids));
+        expect(broken, |story| {
+            story.call("low", 1, &rungs[..1], accepted(&rungs[..1]));
+            story.call("top", 1, &rungs[1..], Value::Null);
+            story.add("", ladder(rungs));
+            replace(story, &[&later], rungs[0].compute_txid());
+            let txids = [story.child, story.victim, story.retreat, later.compute_txid()];
+            story.set("second", "/block/txids", json!(txids));
         });
     }
 }

@@ -43,37 +43,39 @@ fn the_honest_story_passes_and_gives_every_check_something_to_judge() {
 
 #[test]
 fn a_pool_with_an_orphan_a_conflict_or_a_forgery() {
-    expect(&[Check::Pools], |it| it.set("pool", "/pool/txids", json!([it.child])));
-    expect(&[Check::Pools], |it| {
-        it.set("pool", "/pool/tip", json!(hash(0)));
-        it.set("pool", "/pool/txids", json!([it.victim, it.stranger]));
+    expect(&[Check::Pools], |story| story.set("pool", "/pool/txids", json!([story.child])));
+    expect(&[Check::Pools], |story| {
+        story.set("pool", "/pool/tip", json!(hash(0)));
+        story.set("pool", "/pool/txids", json!([story.victim, story.stranger]));
     });
-    expect(&[Check::Pools, Check::Refusals], |it| {
-        it.set("pool", "/pool/txids", json!([it.forged]))
+    expect(&[Check::Pools, Check::Refusals], |story| {
+        story.set("pool", "/pool/txids", json!([story.forged]))
     });
 }
 
 #[test]
 fn a_pool_that_lags_its_chain() {
-    expect(&[Check::Reorganizations], |it| it.set("pool", "/pool/txids", json!([it.victim])));
-    expect(&[Check::Reorganizations], |it| it.set("pool", "/pool/tip", json!(hash(1))));
+    expect(&[Check::Reorganizations], |story| {
+        story.set("pool", "/pool/txids", json!([story.victim]))
+    });
+    expect(&[Check::Reorganizations], |story| story.set("pool", "/pool/tip", json!(hash(1))));
 }
 
 #[test]
 fn an_invalid_template() {
     let expect_invalid = |txs: fn(&Story) -> Value| {
-        expect(&[Check::Templates], |it| it.set("template", "/template/txs", txs(it)));
+        expect(&[Check::Templates], |story| story.set("template", "/template/txs", txs(story)));
     };
-    expect_invalid(|it| json!([[it.child, 1_000], [it.parent, 0]]));
-    expect_invalid(|it| json!([[it.parent, 0], [it.parent, 0]]));
-    expect_invalid(|it| json!([[it.victim, 1_000]]));
-    expect_invalid(|it| json!([[it.parent, 1]]));
+    expect_invalid(|story| json!([[story.child, 1_000], [story.parent, 0]]));
+    expect_invalid(|story| json!([[story.parent, 0], [story.parent, 0]]));
+    expect_invalid(|story| json!([[story.victim, 1_000]]));
+    expect_invalid(|story| json!([[story.parent, 1]]));
 }
 
 #[test]
 fn an_invalid_block() {
-    expect(&[Check::Blocks], |it| it.add("", block(3, 2, 3, &[it.stranger])));
-    expect(&[Check::Blocks], |it| it.set("setup", "/terrain/block_vbytes", json!(250)));
+    expect(&[Check::Blocks], |story| story.add("", block(3, 2, 3, &[story.stranger])));
+    expect(&[Check::Blocks], |story| story.set("setup", "/terrain/block_vbytes", json!(250)));
 }
 
 #[test]
@@ -82,19 +84,21 @@ fn a_replacement_that_underpays_or_misstates_its_figures() {
     for (member, value) in
         [("/fee_gain_sat", json!(4_001)), ("/bytes", json!(1)), ("", Value::Null)]
     {
-        expect(&[Check::Replacements], |it| it.set("stranger", &[figures, member].concat(), value));
+        expect(&[Check::Replacements], |story| {
+            story.set("stranger", &[figures, member].concat(), value)
+        });
     }
-    expect(&[Check::Replacements], |it| it.set("totals", "/replacements/bytes", json!(10)));
+    expect(&[Check::Replacements], |story| story.set("totals", "/replacements/bytes", json!(10)));
 }
 
 #[test]
 fn a_call_may_be_in_doubt_only_while_its_own_node_s_disk_fails() {
     for (node, broken) in [(1, &[][..]), (0, &[Check::Replies])] {
-        expect(broken, |it| {
-            it.set("cheap", "/answered/reply", json!({"code": -20, "message": "who knows"}));
+        expect(broken, |story| {
+            story.set("cheap", "/answered/reply", json!({"code": -20, "message": "who knows"}));
             let fault =
                 json!({"kind": "full-disk", "nodes": [node], "from_us": 0, "until_us": SECOND});
-            it.add("", json!({"fault": fault}));
+            story.add("", json!({"fault": fault}));
         });
     }
 }
@@ -105,27 +109,27 @@ fn a_refusal_without_a_true_reason() {
         |_| json!({"code": -26, "message": "no"}),
         |_| refused("because", &[], None),
         |_| refused("mempool-script-verify-flag-failed", &[], None),
-        |it| refused("insufficient fee", &[it.victim], Some(1)),
-        |it| json!(it.victim),
+        |story| refused("insufficient fee", &[story.victim], Some(1)),
+        |story| json!(story.victim),
     ];
     for reply in replies {
-        expect(&[Check::Replies], |it| it.set("cheap", "/answered/reply", reply(it)));
+        expect(&[Check::Replies], |story| story.set("cheap", "/answered/reply", reply(story)));
     }
 }
 
 #[test]
 fn an_acknowledged_forgery() {
-    expect(&[Check::Fates, Check::Admissions], |it| {
-        it.set("forged", "/answered/reply", json!(it.forged));
+    expect(&[Check::Fates, Check::Admissions], |story| {
+        story.set("forged", "/answered/reply", json!(story.forged));
     });
 }
 
 #[test]
 fn a_refused_transaction_that_confirms() {
-    expect(&[Check::Refusals], |it| {
-        it.set("victim", "/answered/reply", refused("dust", &[], None));
+    expect(&[Check::Refusals], |story| {
+        story.set("victim", "/answered/reply", refused("dust", &[], None));
     });
-    expect(&[], |it| it.set("victim", "/answered/reply", Value::Null));
+    expect(&[], |story| story.set("victim", "/answered/reply", Value::Null));
 }
 
 #[test]
@@ -134,22 +138,22 @@ fn a_lost_record_is_excused_only_by_the_loss_of_the_disk_that_held_it() {
     for (loss, broken) in
         [((1, 0), &[][..]), ((0, 0), &[Check::Records]), ((1, SECOND), &[Check::Records])]
     {
-        expect(broken, |it| {
-            forget_package(it);
-            it.add("", disk_lost(loss.0, loss.1));
+        expect(broken, |story| {
+            forget_package(story);
+            story.add("", disk_lost(loss.0, loss.1));
         });
     }
 }
 
 #[test]
 fn a_record_ends_when_its_own_wallet_replaces_it_but_not_when_a_stranger_does() {
-    expect(&[], |it| {
-        it.set("audit", "/statuses/node", json!(0));
-        it.set("audit", "/statuses/statuses", json!([[it.stranger, null]]));
+    expect(&[], |story| {
+        story.set("audit", "/statuses/node", json!(0));
+        story.set("audit", "/statuses/statuses", json!([[story.stranger, null]]));
     });
-    expect(&[Check::Records], |it| {
-        it.set("stranger", "/answered/node", json!(1));
-        it.set("audit", "/statuses/statuses", json!([[it.victim, null]]));
+    expect(&[Check::Records], |story| {
+        story.set("stranger", "/answered/node", json!(1));
+        story.set("audit", "/statuses/statuses", json!([[story.victim, null]]));
     });
 }
 
@@ -157,33 +161,35 @@ fn a_record_ends_when_its_own_wallet_replaces_it_but_not_when_a_stranger_does() 
 fn a_status_that_the_chain_belies() {
     for (entry, state) in [(0, "confirmed"), (0, "conflicted"), (1, "pooled"), (1, "waiting")] {
         let pointer = format!("/statuses/statuses/{entry}/1/state");
-        expect(&[Check::Statuses], |it| it.set("audit", &pointer, json!(state)));
+        expect(&[Check::Statuses], |story| story.set("audit", &pointer, json!(state)));
     }
 }
 
 #[test]
 fn a_package_that_never_confirms() {
-    expect(&[Check::Fates], |it| it.set("second", "/block/txids", json!([it.victim, it.retreat])));
-    expect(&[Check::Comebacks], |it| {
-        it.set("second", "/block/txids", json!([it.child, it.retreat]))
+    expect(&[Check::Fates], |story| {
+        story.set("second", "/block/txids", json!([story.victim, story.retreat]))
+    });
+    expect(&[Check::Comebacks], |story| {
+        story.set("second", "/block/txids", json!([story.child, story.retreat]))
     });
 }
 
 #[test]
 fn without_a_drain_a_calm_network_must_still_hold_what_is_unconfirmed() {
-    let end_with_pool = |it: &mut Story, txids: Value| {
-        ["end", "down", "kill"].into_iter().for_each(|name| it.remove(name));
-        it.set("second", "/block/txids", json!([it.victim, it.retreat]));
-        it.add("", tip(24 * SECOND, 0, 2));
-        it.add("", json!({"pool": {"node": 0, "txids": txids}}));
+    let end_with_pool = |story: &mut Story, txids: Value| {
+        ["end", "down", "kill"].into_iter().for_each(|name| story.remove(name));
+        story.set("second", "/block/txids", json!([story.victim, story.retreat]));
+        story.add("", tip(24 * SECOND, 0, 2));
+        story.add("", json!({"pool": {"node": 0, "txids": txids}}));
     };
-    expect(&[], |it| end_with_pool(it, json!([it.child])));
-    expect(&[Check::Fates], |it| end_with_pool(it, json!([])));
+    expect(&[], |story| end_with_pool(story, json!([story.child])));
+    expect(&[Check::Fates], |story| end_with_pool(story, json!([])));
 }
 
 #[test]
 fn a_node_that_answers_before_it_has_caught_up() {
-    expect(&[Check::Readiness], |it| it.set("return", "/returned/hash", json!(hash(0))));
+    expect(&[Check::Readiness], |story| story.set("return", "/returned/hash", json!(hash(0))));
 }
 
 #[test]
@@ -200,8 +206,8 @@ fn a_peer_that_is_starting_too_excuses_no_low_answer() {
 #[test]
 fn a_node_may_stop_only_over_damage() {
     let exit = |damaged| json!({"exited": {"at_us": 0, "node": 1, "damaged": damaged, "log": ""}});
-    expect(&[Check::Survival], |it| it.add("", exit(false)));
-    expect(&[], |it| it.add("", exit(true)));
+    expect(&[Check::Survival], |story| story.add("", exit(false)));
+    expect(&[], |story| story.add("", exit(true)));
 }
 
 #[test]

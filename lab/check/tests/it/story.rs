@@ -116,12 +116,12 @@ impl Story {
     }
 
     pub fn remove(&mut self, name: &str) {
-        self.lines.retain(|(it, _)| it != name);
+        self.lines.retain(|(label, _)| label != name);
     }
 
     /// Changes what a JSON pointer names in one line.
     pub fn set(&mut self, name: &str, pointer: &str, value: Value) {
-        let (_, line) = self.lines.iter_mut().find(|(it, _)| it == name).unwrap();
+        let (_, line) = self.lines.iter_mut().find(|(label, _)| label == name).unwrap();
         *line.pointer_mut(pointer).unwrap() = value;
     }
 

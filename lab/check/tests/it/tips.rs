@@ -8,9 +8,9 @@ use crate::story::{SECOND, Story, block, hash, judge_files, tip};
 
 #[test]
 fn a_tip_that_does_not_advance_or_agree() {
-    expect(&[Check::Tips], |it| it.add("", tip(2 * SECOND, 0, 101)));
-    expect(&[Check::Tips], |it| it.set("end", "/drained/tips/1/1", json!(hash(1))));
-    expect(&[Check::Tips], |it| it.set("end", "/drained/tips/1/1", Value::Null));
+    expect(&[Check::Tips], |story| story.add("", tip(2 * SECOND, 0, 101)));
+    expect(&[Check::Tips], |story| story.set("end", "/drained/tips/1/1", json!(hash(1))));
+    expect(&[Check::Tips], |story| story.set("end", "/drained/tips/1/1", Value::Null));
 }
 
 #[test]
@@ -147,7 +147,8 @@ fn one_restart_that_two_files_saw_is_not_two() {
 
 #[test]
 fn unrecorded_blocks_and_missing_durations_hide_nothing() {
-    let [a, b, c] = [(24_000, 3), (25_000, 77), (26_000, 2)].map(|(at, it)| tip(at * 1_000, 1, it));
+    let [a, b, c] =
+        [(24_000, 3), (25_000, 77), (26_000, 2)].map(|(at, block)| tip(at * 1_000, 1, block));
     assert_eq!(broken_by(&[&[a.clone(), c.clone()], &[b]]), [Check::Tips]);
     assert_eq!(broken_by(&[&[a, poll(26_000, 1_900, 2)]]), [Check::Tips]);
 }
@@ -166,7 +167,7 @@ fn an_outage_seen_after_a_poll_was_asked_excuses_nothing() {
             up(24_010),
             poll(24_010, 20, last),
         ];
-        let load = [json!({"unix_us": 0})].into_iter().chain(load).map(|it| format!("{it}\n"));
+        let load = [json!({"unix_us": 0})].into_iter().chain(load).map(|line| format!("{line}\n"));
         let mut story = Story::new();
         story.add("", block(3, 2, 3, &[]));
         story.add("", down(24_005));
@@ -189,7 +190,7 @@ fn a_new_process_warming_up_is_not_another_restart() {
         story.set("down", "/liveness/at_us", json!(20_030_000));
         let load =
             [json!({"unix_us": 0}), poll(19_000, 1, 3), poll(20_010, 20, last), down(20_210)];
-        judge_files(&[load.map(|it| format!("{it}\n")).concat(), story.text()]).broken()
+        judge_files(&[load.map(|line| format!("{line}\n")).concat(), story.text()]).broken()
     };
     assert_eq!(broken(101), []);
     assert_eq!(broken(2), [Check::Tips]);
@@ -204,7 +205,7 @@ fn an_outage_that_ended_without_a_restart_excuses_nothing() {
         story.add("", poll(25_020, 1, last));
         let load =
             [json!({"unix_us": 0}), poll(20_990, 1, 101), down(23_200), poll(25_000, 1, last)];
-        judge_files(&[load.map(|it| format!("{it}\n")).concat(), story.text()]).broken()
+        judge_files(&[load.map(|line| format!("{line}\n")).concat(), story.text()]).broken()
     };
     assert_eq!(broken(3), []);
     assert_eq!(broken(1), [Check::Tips]);

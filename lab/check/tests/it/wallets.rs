@@ -60,36 +60,36 @@ fn expect(broken: &[Check], doctor: impl FnOnce(&mut Story)) {
 
 #[test]
 fn a_ladder_that_is_not_on_top_in_time() {
-    let stay_low = |it: &mut Story| {
-        it.remove("early");
-        it.set("due", STATUS, on_rung(0));
+    let stay_low = |story: &mut Story| {
+        story.remove("early");
+        story.set("due", STATUS, on_rung(0));
     };
     expect(&[Check::Deadlines], stay_low);
-    expect(&[], |it| {
-        stay_low(it);
-        it.set("ladder", "/ladder/deadline", json!(4));
+    expect(&[], |story| {
+        stay_low(story);
+        story.set("ladder", "/ladder/deadline", json!(4));
     });
 }
 
 #[test]
 fn a_ladder_that_comes_down_on_the_disk_that_it_climbed_on() {
     let [parent, low, _] = ladder_txids();
-    let come_down = |it: &mut Story| {
-        it.set("ladder", "/ladder/deadline", json!(9));
-        it.set("early", "/statuses/tip", json!(hash(101)));
-        it.set("early", STATUS, on_rung(1));
-        it.set("due", STATUS, on_rung(0));
+    let come_down = |story: &mut Story| {
+        story.set("ladder", "/ladder/deadline", json!(9));
+        story.set("early", "/statuses/tip", json!(hash(101)));
+        story.set("early", STATUS, on_rung(1));
+        story.set("due", STATUS, on_rung(0));
     };
     expect(&[Check::Rungs], come_down);
-    expect(&[], |it| {
-        come_down(it);
-        it.add("", disk_lost(1, SECOND));
+    expect(&[], |story| {
+        come_down(story);
+        story.add("", disk_lost(1, SECOND));
     });
     // A block that takes the lower rung is an excuse, but not one that is yet to be made.
     for (previous, height, broken) in [(0, 1, &[][..]), (1, 2, &[Check::Rungs])] {
-        expect(broken, |it| {
-            come_down(it);
-            it.add("", block(102, previous, height, &[parent, low]));
+        expect(broken, |story| {
+            come_down(story);
+            story.add("", block(102, previous, height, &[parent, low]));
         });
     }
 }
@@ -110,7 +110,9 @@ fn a_full_disk_is_no_excuse_for_a_lost_rung() {
             ["down", "return"].into_iter().for_each(|line| story.remove(line));
         }
         let report = story.judge();
-        Vec::from_iter(report.failures().filter(|it| it.starts_with("rungs")).map(str::to_owned))
+        Vec::from_iter(
+            report.failures().filter(|name| name.starts_with("rungs")).map(str::to_owned),
+        )
     };
     // The higher rung is seen at 2 s, and the node is killed at 20 s.
     for (node, full_s) in [(1, [1, 19]), (0, [1, 19]), (1, [3, 19]), (1, [1, 17])] {
@@ -121,14 +123,14 @@ fn a_full_disk_is_no_excuse_for_a_lost_rung() {
 
 #[test]
 fn a_ladder_that_stays_put_when_a_block_passes_it_over() {
-    let stay_put = |it: &mut Story| {
-        it.set("ladder", "/ladder/deadline", json!(9));
-        it.set("due", STATUS, on_rung(0));
+    let stay_put = |story: &mut Story| {
+        story.set("ladder", "/ladder/deadline", json!(9));
+        story.set("due", STATUS, on_rung(0));
     };
     expect(&[Check::Climbs], stay_put);
-    expect(&[], |it| {
-        stay_put(it);
-        it.add("", disk_lost(1, SECOND));
+    expect(&[], |story| {
+        stay_put(story);
+        story.add("", disk_lost(1, SECOND));
     });
 }
 
@@ -137,49 +139,49 @@ fn a_block_costs_a_rung_from_the_one_that_was_shown_before_it_was_made() {
     // The ladder is on rung 0 from 1 s, and on rung 1 from 5 s. Its node gets a block after 6 s.
     let [parent, low, middle] = ladder_txids();
     let highest = spend(&[OutPoint::new(parent, 0)], COIN_SAT - 3_000);
-    let climb = |it: &mut Story, block_seen_s: Option<u64>| {
-        it.call("highest", 1, &[&ladder()[0], &highest], Value::Null);
-        it.set("ladder", "/ladder/rungs", json!([low, middle, highest.compute_txid()]));
-        it.set("ladder", "/ladder/deadline", json!(9));
-        it.set("setup", "/terrain/block_vbytes", json!(500));
-        it.set("early", "/statuses/asked_us", json!(6 * SECOND));
-        it.set("early", STATUS, on_rung(1));
-        it.add("first rung", heard(1, "saved", &[low]));
-        it.add("second rung", heard(5, "climbed", &[middle]));
-        block_seen_s.into_iter().for_each(|at_s| it.add("", tip(at_s * SECOND, 2, 101)));
+    let climb = |story: &mut Story, block_seen_s: Option<u64>| {
+        story.call("highest", 1, &[&ladder()[0], &highest], Value::Null);
+        story.set("ladder", "/ladder/rungs", json!([low, middle, highest.compute_txid()]));
+        story.set("ladder", "/ladder/deadline", json!(9));
+        story.set("setup", "/terrain/block_vbytes", json!(500));
+        story.set("early", "/statuses/asked_us", json!(6 * SECOND));
+        story.set("early", STATUS, on_rung(1));
+        story.add("first rung", heard(1, "saved", &[low]));
+        story.add("second rung", heard(5, "climbed", &[middle]));
+        block_seen_s.into_iter().for_each(|at_s| story.add("", tip(at_s * SECOND, 2, 101)));
     };
     // The builders have two seconds to give a rung its base.
-    expect(&[], |it| climb(it, Some(6)));
-    expect(&[Check::Climbs], |it| climb(it, Some(7)));
-    expect(&[Check::Climbs], |it| climb(it, None));
+    expect(&[], |story| climb(story, Some(6)));
+    expect(&[Check::Climbs], |story| climb(story, Some(7)));
+    expect(&[Check::Climbs], |story| climb(story, None));
     // Without its event, a rung counts as shown from the look that found it.
     for (block_seen_s, broken) in [(7, &[][..]), (8, &[Check::Climbs])] {
-        expect(broken, |it| {
-            climb(it, Some(block_seen_s));
-            it.remove("second rung");
+        expect(broken, |story| {
+            climb(story, Some(block_seen_s));
+            story.remove("second rung");
         });
     }
     // Two older blocks still cost two rungs.
-    expect(&[Check::Climbs], |it| {
-        climb(it, Some(3));
-        it.add("", block(102, 101, 2, &[]));
-        it.add("", tip(4 * SECOND, 2, 102));
-        it.set("due", "/statuses/tip", json!(hash(102)));
+    expect(&[Check::Climbs], |story| {
+        climb(story, Some(3));
+        story.add("", block(102, 101, 2, &[]));
+        story.add("", tip(4 * SECOND, 2, 102));
+        story.set("due", "/statuses/tip", json!(hash(102)));
     });
     // A block that is older than the ladder's first base costs nothing, and a newer one its first rung.
     for (block_seen_s, broken) in [(2, &[][..]), (3, &[Check::Climbs])] {
-        expect(broken, |it| {
-            climb(it, Some(block_seen_s));
-            it.remove("second rung");
-            ["early", "due"].into_iter().for_each(|look| it.set(look, STATUS, on_rung(0)));
+        expect(broken, |story| {
+            climb(story, Some(block_seen_s));
+            story.remove("second rung");
+            ["early", "due"].into_iter().for_each(|look| story.set(look, STATUS, on_rung(0)));
         });
     }
     // A repeat's `saved` does not excuse a block that came after the ladder was seen.
-    expect(&[Check::Climbs], |it| {
-        climb(it, Some(8));
-        it.remove("second rung");
-        it.set("first rung", "", heard(9, "saved", &[low]));
-        ["early", "due"].into_iter().for_each(|look| it.set(look, STATUS, on_rung(0)));
+    expect(&[Check::Climbs], |story| {
+        climb(story, Some(8));
+        story.remove("second rung");
+        story.set("first rung", "", heard(9, "saved", &[low]));
+        ["early", "due"].into_iter().for_each(|look| story.set(look, STATUS, on_rung(0)));
     });
 }
 
@@ -216,7 +218,9 @@ fn a_timestamp_dates_a_block_on_the_clock_of_its_own_file() {
         dated["block"]["dated_us"] = json!(dated_ms * 1_000);
         let notes = format!("{}\n{dated}\n", json!({"unix_us": origin_s * SECOND}));
         let report = judge_files(&[story.text(), notes]);
-        Vec::from_iter(report.failures().filter(|it| it.starts_with("climbs")).map(str::to_owned))
+        Vec::from_iter(
+            report.failures().filter(|name| name.starts_with("climbs")).map(str::to_owned),
+        )
     };
     assert!(failures(100, 6_500, 0).is_empty());
     assert_eq!(failures(100, 7_500, 0), ["climbs"]);
@@ -247,59 +251,59 @@ fn a_block_in_the_place_of_a_lost_one_explains_a_rung_only_if_it_was_made_after_
 
 #[test]
 fn a_ladder_that_climbs_with_no_block_or_rival_to_make_it() {
-    let overpay = |it: &mut Story| it.set("early", STATUS, on_rung(1));
+    let overpay = |story: &mut Story| story.set("early", STATUS, on_rung(1));
     expect(&[Check::Thrift], overpay);
     let excuses: [fn(&mut Story); 3] = [
-        |it| it.add("", json!({"pool_full": {"at_us": 0, "node": 0}})),
-        |it| it.set("setup", "/terrain/block_vbytes", json!(500)),
-        |it| it.call("rival", 0, &[&spend(&[genesis(4)], 1_000)], Value::Null),
+        |story| story.add("", json!({"pool_full": {"at_us": 0, "node": 0}})),
+        |story| story.set("setup", "/terrain/block_vbytes", json!(500)),
+        |story| story.call("rival", 0, &[&spend(&[genesis(4)], 1_000)], Value::Null),
     ];
     for excuse in excuses {
-        expect(&[], |it| {
-            overpay(it);
-            excuse(it);
+        expect(&[], |story| {
+            overpay(story);
+            excuse(story);
         });
     }
 }
 
 #[test]
 fn a_ladder_is_owed_although_its_rungs_conflict() {
-    expect(&[Check::Fates], |it| it.set("last", "/block/txids", json!([])));
-    expect(&[Check::Records, Check::Events], |it| it.set("due", STATUS, Value::Null));
+    expect(&[Check::Fates], |story| story.set("last", "/block/txids", json!([])));
+    expect(&[Check::Records, Check::Events], |story| story.set("due", STATUS, Value::Null));
 }
 
 #[test]
 fn an_abandoned_package_that_comes_back() {
-    let come_back = |it: &mut Story| {
+    let come_back = |story: &mut Story| {
         let txids = [payment().compute_txid()];
-        it.set("gone", STATUS, json!({"state": "pooled", "txids": txids, "confirmations": 0}));
-        it.remove("ended");
+        story.set("gone", STATUS, json!({"state": "pooled", "txids": txids, "confirmations": 0}));
+        story.remove("ended");
     };
     expect(&[Check::Abandonments], come_back);
-    expect(&[], |it| {
-        come_back(it);
-        it.set("abandon", "/abandoned/ended", Value::Null);
+    expect(&[], |story| {
+        come_back(story);
+        story.set("abandon", "/abandoned/ended", Value::Null);
     });
-    expect(&[], |it| {
-        come_back(it);
-        it.add("", disk_lost(1, 0));
+    expect(&[], |story| {
+        come_back(story);
+        story.add("", disk_lost(1, 0));
     });
 }
 
 #[test]
 fn abandonment_excuses_only_what_it_may_have_ended() {
     let lost = [Check::Records, Check::Fates];
-    expect(&lost, |it| it.remove("abandon"));
-    expect(&lost, |it| it.set("abandon", "/abandoned/ended", json!(false)));
+    expect(&lost, |story| story.remove("abandon"));
+    expect(&lost, |story| story.set("abandon", "/abandoned/ended", json!(false)));
     // The record is found missing at 22 s.
-    expect(&[Check::Records], |it| {
-        it.set("abandon", "/abandoned/sent_us", json!(25 * SECOND));
-        it.set("abandon", "/abandoned/at_us", json!(25 * SECOND));
+    expect(&[Check::Records], |story| {
+        story.set("abandon", "/abandoned/sent_us", json!(25 * SECOND));
+        story.set("abandon", "/abandoned/at_us", json!(25 * SECOND));
     });
-    expect(&lost, |it| {
-        it.call("again", 1, &[&payment()], json!(payment().compute_txid()));
-        it.set("again sent", "/sent/at_us", json!(5 * SECOND));
-        it.set("again", "/answered/at_us", json!(5 * SECOND + 1));
+    expect(&lost, |story| {
+        story.call("again", 1, &[&payment()], json!(payment().compute_txid()));
+        story.set("again sent", "/sent/at_us", json!(5 * SECOND));
+        story.set("again", "/answered/at_us", json!(5 * SECOND + 1));
     });
 }
 
@@ -311,15 +315,15 @@ fn receipts_that_their_holders_belie() {
         ("holding", json!(2)),
         ("total", json!(2)),
     ] {
-        expect(&[Check::Receipts], |it| {
-            it.set("receipts", "/receipts/asked_us", json!(SECOND));
-            it.set("receipts", &format!("/receipts/{member}"), value);
+        expect(&[Check::Receipts], |story| {
+            story.set("receipts", "/receipts/asked_us", json!(SECOND));
+            story.set("receipts", &format!("/receipts/{member}"), value);
         });
     }
     // Node 1 is restarted at 20 s, and its pool is not kept.
-    expect(&[], |it| {
-        it.set("receipts", "/receipts/lacking", json!([1]));
-        it.set("receipts", "/receipts/at_us", json!(21 * SECOND));
+    expect(&[], |story| {
+        story.set("receipts", "/receipts/lacking", json!([1]));
+        story.set("receipts", "/receipts/at_us", json!(21 * SECOND));
     });
 }
 
@@ -328,11 +332,14 @@ fn a_builder_has_ten_seconds_from_its_restart_to_get_a_package_again() {
     for (node, until_s, broken) in
         [(0, 0, &[Check::Retention][..]), (0, 1, &[]), (2, 1, &[Check::Retention])]
     {
-        expect(broken, |it| {
-            it.set("receipts", "/receipts/holding", json!(0));
-            it.set("receipts", "/receipts/lacking", json!([0]));
+        expect(broken, |story| {
+            story.set("receipts", "/receipts/holding", json!(0));
+            story.set("receipts", "/receipts/lacking", json!([0]));
             for (at_us, running) in [(0, false), (until_s * SECOND, true)] {
-                it.add("", json!({"liveness": {"at_us": at_us, "node": node, "running": running}}));
+                story.add(
+                    "",
+                    json!({"liveness": {"at_us": at_us, "node": node, "running": running}}),
+                );
             }
         });
     }
@@ -340,33 +347,34 @@ fn a_builder_has_ten_seconds_from_its_restart_to_get_a_package_again() {
 
 #[test]
 fn the_time_that_its_only_node_was_killed_for_is_not_held_against_a_package() {
-    expect(&[], |it| {
-        it.set("receipts", "/receipts/holding", json!(0));
-        it.set("receipts", "/receipts/lacking", json!([0]));
-        it.set("receipts", "/receipts/sent_us", json!(11 * SECOND));
-        it.set("receipts", "/receipts/asked_us", json!(22 * SECOND));
-        it.set("receipts", "/receipts/at_us", json!(22 * SECOND));
+    expect(&[], |story| {
+        story.set("receipts", "/receipts/holding", json!(0));
+        story.set("receipts", "/receipts/lacking", json!([0]));
+        story.set("receipts", "/receipts/sent_us", json!(11 * SECOND));
+        story.set("receipts", "/receipts/asked_us", json!(22 * SECOND));
+        story.set("receipts", "/receipts/at_us", json!(22 * SECOND));
     });
 }
 
 #[test]
 fn a_package_that_is_saved_as_waiting_is_told_to_be_even_by_a_full_pool() {
-    let wait = |it: &mut Story| it.set("audit", "/statuses/statuses/0/1/state", json!("waiting"));
-    expect(&[Check::Events], |it| {
-        wait(it);
-        it.add("", json!({"pool_full": {"at_us": 0, "node": 1}}));
+    let wait =
+        |story: &mut Story| story.set("audit", "/statuses/statuses/0/1/state", json!("waiting"));
+    expect(&[Check::Events], |story| {
+        wait(story);
+        story.add("", json!({"pool_full": {"at_us": 0, "node": 1}}));
     });
-    expect(&[], |it| {
-        wait(it);
-        it.add("", heard(1, "waiting", &[it.child]));
+    expect(&[], |story| {
+        wait(story);
+        story.add("", heard(1, "waiting", &[story.child]));
     });
 }
 
 #[test]
 fn a_superseded_record_that_goes_on() {
     let txid = spend(&[genesis(77)], COIN_SAT - 1_000).compute_txid();
-    let go_on = |it: &mut Story| {
-        it.set(
+    let go_on = |story: &mut Story| {
+        story.set(
             "superseded",
             STATUS,
             json!({"state": "waiting", "txids": [txid], "confirmations": 0}),
@@ -377,46 +385,46 @@ fn a_superseded_record_that_goes_on() {
     go_on(&mut doctored);
     let failures = &doctored.judge().findings[&Check::Supersessions].failures;
     assert_eq!(Vec::from_iter(failures.keys()), ["supersessions/open"]);
-    expect(&[], |it| {
-        go_on(it);
-        it.add("", disk_lost(2, 0));
+    expect(&[], |story| {
+        go_on(story);
+        story.add("", disk_lost(2, 0));
     });
 }
 
 #[test]
 fn a_refused_parent_that_is_forgotten_with_no_restart() {
-    let forget = |it: &mut Story| it.set("paired", "/paired/error", json!(-25));
+    let forget = |story: &mut Story| story.set("paired", "/paired/error", json!(-25));
     expect(&[Check::Pairings], forget);
-    expect(&[], |it| {
-        forget(it);
-        it.set("paired", "/paired/at_us", json!(22 * SECOND));
+    expect(&[], |story| {
+        forget(story);
+        story.set("paired", "/paired/at_us", json!(22 * SECOND));
     });
 }
 
 #[test]
 fn a_victim_that_is_kept_waiting_for_nothing() {
-    expect(&[Check::Promptness], |it| it.set("cycle", "/cycled/idle_polls", json!(5)));
+    expect(&[Check::Promptness], |story| story.set("cycle", "/cycled/idle_polls", json!(5)));
 }
 
 #[test]
 fn a_stream_that_keeps_something_back_without_saying_so() {
-    expect(&[Check::Events], |it| it.remove("conflict"));
-    expect(&[Check::Events], |it| it.remove("saved"));
-    expect(&[Check::Events], |it| it.add("", heard(3, "displaced", &[it.child])));
-    expect(&[], |it| it.set("conflict", "/heard/event", json!("missed")));
+    expect(&[Check::Events], |story| story.remove("conflict"));
+    expect(&[Check::Events], |story| story.remove("saved"));
+    expect(&[Check::Events], |story| story.add("", heard(3, "displaced", &[story.child])));
+    expect(&[], |story| story.set("conflict", "/heard/event", json!("missed")));
 }
 
 #[test]
 fn a_quote_that_is_too_high_or_too_low() {
     for allowed in [[true, true], [false, false]] {
-        expect(&[Check::Quotes], |it| it.set("quote", "/quote/allowed", json!(allowed)));
+        expect(&[Check::Quotes], |story| story.set("quote", "/quote/allowed", json!(allowed)));
     }
 }
 
 #[test]
 fn health_that_the_answers_belie() {
-    expect(&[Check::Health], |it| it.set("health", "/health/answering", json!(false)));
-    expect(&[Check::Health], |it| it.set("health", "/health/status", json!("starting")));
+    expect(&[Check::Health], |story| story.set("health", "/health/answering", json!(false)));
+    expect(&[Check::Health], |story| story.set("health", "/health/status", json!("starting")));
 }
 
 const STATUS: &str = "/statuses/statuses/0/1";

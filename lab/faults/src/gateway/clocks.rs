@@ -20,11 +20,11 @@ pub(super) struct Clocks {
 
 /// Writes a script that runs `program` with the offset in a file beside its settings.
 pub(super) fn wrap(program: &Path, dir: &Path) -> Result<PathBuf, Error> {
-    let folders = fs::read_dir("/usr/lib")?.flatten().map(|it| it.path());
+    let folders = fs::read_dir("/usr/lib")?.flatten().map(|entry| entry.path());
     let mut libraries =
-        folders.chain(["/usr/lib".into()]).map(|it| it.join("faketime/libfaketimeMT.so.1"));
+        folders.chain(["/usr/lib".into()]).map(|folder| folder.join("faketime/libfaketimeMT.so.1"));
     let library =
-        libraries.find(|it| it.exists()).ok_or(Error::Plan("wrong clocks need libfaketime"))?;
+        libraries.find(|path| path.exists()).ok_or(Error::Plan("wrong clocks need libfaketime"))?;
     let (library, program) = (library.display(), program.display());
     let script = format!(
         r#"#!/bin/sh
@@ -44,7 +44,7 @@ LD_PRELOAD='{library}' exec '{program}' "$@"
 impl Clocks {
     /// For processes that were started through [`wrap`].
     pub fn new<'a>(processes: impl Iterator<Item = &'a NodeEntry>) -> Self {
-        let files = processes.map(|it| format!("{}.clock", it.command[3]).into());
+        let files = processes.map(|entry| format!("{}.clock", entry.command[3]).into());
         Self { files: files.collect() }
     }
 

@@ -329,7 +329,7 @@ async fn send_traffic(
         blocks::make(stage, traffic.seed).await?;
         return Ok(None);
     }
-    let listing: Vec<_> = entries.iter().filter(|it| it.builder).chain([gateway]).collect();
+    let listing: Vec<_> = entries.iter().filter(|entry| entry.builder).chain([gateway]).collect();
     let listing = serde_json::to_vec(&listing).map_err(io::Error::from)?;
     fs::write(gateway.datadir.join("nodes.json"), listing)?;
     fs::copy(dir.join("network.toml"), gateway.datadir.join("network.toml"))?;

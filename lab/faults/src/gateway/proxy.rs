@@ -74,7 +74,7 @@ impl Proxy {
         let node = TcpStream::connect(&self.node).await?;
         [&gateway, &node].iter().try_for_each(|stream| stream.set_nodelay(true))?;
         let [mut gateway, mut node] = [gateway, node].map(BufReader::new);
-        let distance = Some(self.distance).filter(|it| !it.is_zero());
+        let distance = Some(self.distance).filter(|distance| !distance.is_zero());
         loop {
             let call = read_message(&mut gateway).await?;
             if call.starts_with(b"GET /events") {

@@ -90,7 +90,8 @@ impl<'a> Attackers<'a> {
             let has_lasted = matches!(child.try_wait(), Ok(None));
             let output = timeout(REPORT_PATIENCE, child.wait_with_output()).await;
             let output = output.ok().and_then(Result::ok);
-            let line = output.as_ref().and_then(|it| serde_json::from_slice(&it.stdout).ok());
+            let line =
+                output.as_ref().and_then(|output| serde_json::from_slice(&output.stdout).ok());
             let has_run = has_lasted && output.is_some_and(|output| output.status.success());
             AttackReport { kind, has_run, line: line.unwrap_or_default() }
         };

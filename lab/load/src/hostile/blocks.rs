@@ -66,15 +66,16 @@ impl Miner {
     /// Makes blocks while they could still save a rescue, and returns how many rescues were not
     /// confirmed by their deadlines, or were undone and have not confirmed again.
     pub(super) async fn see_out_deadlines(&mut self, outcomes: &[Outcome]) -> usize {
-        let children: HashSet<Txid> = outcomes.iter().flat_map(|it| it.children.clone()).collect();
+        let children: HashSet<Txid> =
+            outcomes.iter().flat_map(|outcome| outcome.children.clone()).collect();
         let mut blocks_left = DEADLINE_BLOCKS;
         loop {
             let (found, height) = (self.confirmations(children.clone()).await, self.height().await);
             let (mut missed, mut open) = (0, 0);
             for Outcome { children, deadline_height, .. } in outcomes {
                 let mut rungs = children.iter().filter_map(|child| found.get(child));
-                let was_in_time = rungs.clone().any(|it| it.first_height <= *deadline_height);
-                match (was_in_time, rungs.any(|it| it.stands)) {
+                let was_in_time = rungs.clone().any(|rung| rung.first_height <= *deadline_height);
+                match (was_in_time, rungs.any(|rung| rung.stands)) {
                     (true, true) => {}
                     (false, _) if height >= *deadline_height => missed += 1,
                     _ => open += 1,

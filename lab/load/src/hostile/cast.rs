@@ -209,7 +209,7 @@ pub(super) fn hashes_per_signature() -> u32 {
         black_box(context.verify_ecdsa(&digest, &signature, &key)).expect("it was just signed");
     });
     let rounds = 1_000;
-    let hash = least_time(|| _ = black_box((0..rounds).fold([0; 32], |it, _| sha256(&[&it]))));
+    let hash = least_time(|| _ = black_box((0..rounds).fold([0; 32], |hash, _| sha256(&[&hash]))));
     (verify.div_duration_f64(hash) * f64::from(rounds)) as u32
 }
 

@@ -150,27 +150,27 @@ pub fn report(
         shares.for_each(|share| whole.absorb(share));
         whole
     };
-    rescues.map(|it| Report {
+    rescues.map(|report| Report {
         has_own_cores: false,
         node_stages: crate::stages::NodeStages::default(),
         hosts,
-        is_full_size: scale_percent == 100 && it.reorganization.is_some(),
+        is_full_size: scale_percent == 100 && report.reorganization.is_some(),
         attacker_cores: 0,
-        signature_extra_hashes: it.signature_extra_hashes,
-        pools_filled_percent: it.pools_filled_percent,
+        signature_extra_hashes: report.signature_extra_hashes,
+        pools_filled_percent: report.pools_filled_percent,
         lone_links,
-        rows: it.rows,
-        rows_before_block: it.rows_before_block,
-        herd: it.herd,
+        rows: report.rows,
+        rows_before_block: report.rows_before_block,
+        herd: report.herd,
         leaders,
-        gates: Gates { dead_nodes, ..it.gates },
+        gates: Gates { dead_nodes, ..report.gates },
         attacks: ATTACKS.map(whole).into(),
-        contests_staked_sat: it.contests_staked_sat,
-        reorganization: it.reorganization,
-        splits: it.splits,
+        contests_staked_sat: report.contests_staked_sat,
+        reorganization: report.reorganization,
+        splits: report.splits,
         victims: Vec::new(),
         ordinary,
-        phases: it.phases,
+        phases: report.phases,
     })
 }
 
@@ -233,7 +233,8 @@ impl Role<'_> {
             addr: SocketAddr,
         }
         let peers: Vec<Peer> = node.client()?.call("getpeerinfo", ()).await?;
-        let is_peer = |it: &Member| peers.iter().any(|peer| peer.addr == it.placement.listen);
+        let is_peer =
+            |member: &Member| peers.iter().any(|peer| peer.addr == member.placement.listen);
         Ok(self.plan.members().into_iter().filter(is_peer).collect())
     }
 
@@ -270,7 +271,7 @@ impl Role<'_> {
             let outcomes = bench.wallets.await_all().await.to_vec();
             let deadlines_missed = bench.miner.see_out_deadlines(&outcomes).await;
             let first_block = timetable.blocks.first().unwrap_or(&timetable.end);
-            let early = outcomes.iter().filter(|it| it.due + BEFORE_BLOCK < *first_block);
+            let early = outcomes.iter().filter(|outcome| outcome.due + BEFORE_BLOCK < *first_block);
             (self.tell)(Finding::Rescues(Box::new(Rescues {
                 pools_filled_percent,
                 signature_extra_hashes: victim.node.chain.signature_extra_hashes,
@@ -286,8 +287,10 @@ impl Role<'_> {
             outcomes
         };
         bench.phases.end("settling");
-        for it in
-            tell(&mut bench, Splits::default()).await.iter().filter(|it| it.time_s > PROMISED_S)
+        for it in tell(&mut bench, Splits::default())
+            .await
+            .iter()
+            .filter(|outcome| outcome.time_s > PROMISED_S)
         {
             let due_s = (it.due - timetable.start).as_secs_f64();
             eprintln!(

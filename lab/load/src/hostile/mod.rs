@@ -215,7 +215,9 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
         pools_filled_percent,
         lone_links,
         rows: Row::all(outcomes.iter()),
-        rows_before_block: Row::all(outcomes.iter().filter(|it| it.due + BEFORE_BLOCK < block_at)),
+        rows_before_block: Row::all(
+            outcomes.iter().filter(|outcome| outcome.due + BEFORE_BLOCK < block_at),
+        ),
         herd: Vec::new(),
         leaders: Vec::new(),
         gates: Gates::new(&outcomes, deadlines_missed, dead_nodes),

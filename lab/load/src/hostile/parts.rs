@@ -136,7 +136,7 @@ impl Parts {
                 _ if kind.aim() == Aim::Relays => host == helper(flooded.len()),
                 _ => {
                     let flooder =
-                        |node: &usize| flooded.iter().position(|it| it == node).map(helper);
+                        |node: &usize| flooded.iter().position(|other| other == node).map(helper);
                     targets.retain(|node| flooder(node) == Some(host));
                     !targets.is_empty()
                 }
@@ -168,16 +168,17 @@ mod tests {
         let plan = Plan::new(&hosts, &options, &layout).unwrap();
         let parts = Parts::of(&plan).unwrap().unwrap();
 
-        let hosts_of = |nodes: &[Member]| nodes.iter().map(|it| it.host).collect::<Vec<_>>();
+        let hosts_of = |nodes: &[Member]| nodes.iter().map(|node| node.host).collect::<Vec<_>>();
         assert_eq!(hosts_of(&parts.listed[parts.cast.flooded_builders.clone()]), [4, 5, 6]);
         assert_eq!(parts.listed[parts.cast.reorganizer()].index, 0);
         assert_eq!(hosts_of(&parts.gateway_nodes), [3, 11, 12]);
         assert!(!hosts_of(&parts.listed[parts.cast.relays.clone()]).contains(&3));
 
-        let made: Vec<_> = (0..plan.hosts().len()).flat_map(|it| parts.attacks_of(it)).collect();
+        let made: Vec<_> =
+            (0..plan.hosts().len()).flat_map(|host| parts.attacks_of(host)).collect();
         for kind in ATTACKS.into_iter().filter(|kind| kind.aim() != Aim::Route) {
-            let shares: Vec<_> = made.iter().filter(|(it, _)| *it == kind).collect();
-            let mut struck: Vec<_> = shares.iter().flat_map(|(_, it)| it.clone()).collect();
+            let shares: Vec<_> = made.iter().filter(|(other, _)| *other == kind).collect();
+            let mut struck: Vec<_> = shares.iter().flat_map(|(_, nodes)| nodes.clone()).collect();
             let mut wanted = parts.cast.targets(kind);
             struck.sort_unstable();
             wanted.sort_unstable();

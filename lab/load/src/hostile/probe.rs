@@ -104,7 +104,8 @@ impl Probe {
         let (calls, end) = (self.calls.lock().expect("no probe panics"), Instant::now());
         let cpu_now = self.process.main_thread_cpu();
         let early = || calls.iter().filter(|call| call.asked < block_at);
-        let waits = early().filter_map(|it| it.cpu_after.or(cpu_now)?.checked_sub(it.cpu_before));
+        let waits =
+            early().filter_map(|poll| poll.cpu_after.or(cpu_now)?.checked_sub(poll.cpu_before));
         let mut totals = calls.iter().filter_map(|call| Some((call.asked, call.received_bytes?)));
         let read = totals.next().zip(totals.next_back()).map(|((from, first), (to, last))| {
             last.saturating_sub(first) as f64 / 1e6 / (to - from).as_secs_f64()
@@ -135,7 +136,8 @@ async fn keep_calling(client: Client, process: Process, calls: Arc<Mutex<Vec<Cal
         if Instant::now() >= next_scrape {
             next_scrape = Instant::now() + SCRAPE_GAP;
             let metrics = client.metrics().await;
-            longest_turn_s = metrics.ok().map(|it| it.sum(LONGEST_TURN)).filter(|s| *s > 0.0);
+            longest_turn_s =
+                metrics.ok().map(|metrics| metrics.sum(LONGEST_TURN)).filter(|s| *s > 0.0);
         }
         let (asked, cpu_after, received_bytes) = (Instant::now(), None, None);
         let call = Call { asked, cpu_before, cpu_after, received_bytes, longest_turn_s };

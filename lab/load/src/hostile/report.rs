@@ -105,8 +105,10 @@ impl Report {
 
     /// The parts of the benchmark that were tried and did not happen.
     pub(super) fn not_run(&self) -> Vec<String> {
-        let attacks = self.attacks.iter().filter(|it| !it.has_run).map(|it| it.kind.name());
-        let reorganization = self.reorganization.filter(|it| !it.has_run).map(|_| "reorg");
+        let attacks =
+            self.attacks.iter().filter(|attack| !attack.has_run).map(|attack| attack.kind.name());
+        let reorganization =
+            self.reorganization.filter(|reorganization| !reorganization.has_run).map(|_| "reorg");
         let is_filled = self.pools_filled_percent.iter().all(|percent| *percent >= FILLED_PERCENT);
         let others = reorganization.into_iter().chain((!is_filled).then_some("filling"));
         attacks.chain(others.map(str::to_owned)).collect()
@@ -121,15 +123,18 @@ impl Row {
     }
 
     pub(super) fn all<'a>(outcomes: impl Iterator<Item = &'a Outcome> + Clone) -> Vec<Self> {
-        let cells: BTreeSet<_> = outcomes.clone().map(|it| (it.class, it.path)).collect();
+        let cells: BTreeSet<_> =
+            outcomes.clone().map(|outcome| (outcome.class, outcome.path)).collect();
         let row = |(class, path)| {
-            let own = outcomes.clone().filter(|it| (it.class, it.path) == (class, path));
-            let absence: Percentiles = own.clone().filter_map(|it| it.absence_s).collect();
+            let own =
+                outcomes.clone().filter(|outcome| (outcome.class, outcome.path) == (class, path));
+            let absence: Percentiles =
+                own.clone().filter_map(|outcome| outcome.absence_s).collect();
             Self {
                 class,
                 path,
-                time: own.clone().map(|it| it.time_s).collect(),
-                late: own.clone().filter(|it| it.time_s > PROMISED_S).count(),
+                time: own.clone().map(|outcome| outcome.time_s).collect(),
+                late: own.clone().filter(|outcome| outcome.time_s > PROMISED_S).count(),
                 stages: (class != Class::Cycled)
                     .then(|| Stages::of(own.clone().filter_map(|outcome| outcome.timeline))),
                 absence: (absence.count > 0).then_some(absence),
@@ -142,10 +147,10 @@ impl Row {
 impl Gates {
     pub(super) fn new(outcomes: &[Outcome], deadlines_missed: usize, dead_nodes: usize) -> Self {
         let mut refusals = BTreeMap::new();
-        for reason in outcomes.iter().filter_map(|it| it.refusal.clone()) {
+        for reason in outcomes.iter().filter_map(|outcome| outcome.refusal.clone()) {
             *refusals.entry(reason).or_default() += 1;
         }
-        let late = outcomes.iter().filter(|it| it.time_s > PROMISED_S).count();
+        let late = outcomes.iter().filter(|outcome| outcome.time_s > PROMISED_S).count();
         Self { rescues: outcomes.len(), late, refusals, deadlines_missed, dead_nodes }
     }
 }

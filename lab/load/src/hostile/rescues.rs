@@ -230,8 +230,9 @@ impl Rescue {
             watch.comeback(self.due).await
         };
         let (mut outcome, comeback) = self.outcome(&txs[1..], self.submit(&txs), comeback).await;
-        outcome.time_s = comeback.as_ref().map_or(f64::INFINITY, |it| it.after_conflict_s);
-        outcome.absence_s = Some(comeback.map_or(f64::INFINITY, |it| it.absence_s));
+        outcome.time_s =
+            comeback.as_ref().map_or(f64::INFINITY, |comeback| comeback.after_conflict_s);
+        outcome.absence_s = Some(comeback.map_or(f64::INFINITY, |comeback| comeback.absence_s));
         outcome
     }
 
@@ -303,7 +304,9 @@ impl Rescue {
         loop {
             match node.call::<Value>(method, &arguments).await {
                 Ok(reply) => {
-                    return reply["refusal"]["reason"].as_str().map_or(Ok(()), |it| Err(it.into()));
+                    return reply["refusal"]["reason"]
+                        .as_str()
+                        .map_or(Ok(()), |reason| Err(reason.into()));
                 }
                 Err(CallError::Rpc(RpcError { code: ALREADY_IN_CHAIN, .. })) => return Ok(()),
                 Err(CallError::Rpc(error)) if !self.is_worth_repeating(&error) => {

@@ -85,7 +85,7 @@ async fn flush(bench: &mut Bench<'_>, splits: &mut Splits) {
             by_courier.into_iter().for_each(|rescue| bench.wallets.play(rescue));
             for path in [Path::Gossip, Path::Raw] {
                 let rescues = bench.wallets.draw(Class::SplitFlush, path, span.clone());
-                waiting.extend(rescues.into_iter().map(|it| (it.uncontested(), it)));
+                waiting.extend(rescues.into_iter().map(|rescue| (rescue.uncontested(), rescue)));
             }
         }
         let tries = waiting.iter().map(|(txs, rescue)| timeout(CALL_PATIENCE, rescue.submit(txs)));

@@ -132,9 +132,9 @@ impl Report {
 
     fn write_costs(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let sum = |count: fn(&AttackReport) -> u64| self.attacks.iter().map(count).sum::<u64>();
-        let staked_sat = sum(|it| it.count("staked_sat")) + self.contests_staked_sat;
+        let staked_sat = sum(|report| report.count("staked_sat")) + self.contests_staked_sat;
         let (gb, identities) =
-            (sum(AttackReport::bytes) as f64 / 1e9, sum(|it| it.count("identities")));
+            (sum(AttackReport::bytes) as f64 / 1e9, sum(|report| report.count("identities")));
         let coins = staked_sat as f64 / 1e8;
         write!(f, "attacker: {gb:.1} GB, {identities} identities, {coins:.2} coins staked")?;
         for attack in &self.attacks {

@@ -77,7 +77,10 @@ impl Accounts {
     }
 
     pub(super) fn add(&mut self, other: Self) {
-        other.fates.into_iter().for_each(|(it, count)| *self.fates.entry(it).or_default() += count);
+        other
+            .fates
+            .into_iter()
+            .for_each(|(fate, count)| *self.fates.entry(fate).or_default() += count);
         self.first_lost = self.first_lost.or(other.first_lost);
     }
 
@@ -112,8 +115,10 @@ impl fmt::Display for Accounts {
 
 /// What the chain settles, what is left at each node, and the originals of the bumps.
 fn by_the_chain(ledger: &Ledger) -> (Accounts, HashMap<usize, Vec<Txid>>, HashSet<Txid>) {
-    let confirmations = ledger.confirmations(&ledger.acknowledged().map(|it| it.1).collect());
-    let is_confirmed = |txid: &Txid| confirmations.get(txid).is_some_and(|it| it.stands);
+    let confirmations =
+        ledger.confirmations(&ledger.acknowledged().map(|package| package.1).collect());
+    let is_confirmed =
+        |txid: &Txid| confirmations.get(txid).is_some_and(|confirmation| confirmation.stands);
     let (mut accounts, mut open) = (Accounts::default(), HashMap::<_, Vec<_>>::new());
     for (node, txid) in ledger.acknowledged() {
         match is_confirmed(&txid) {

@@ -18,7 +18,7 @@ impl Cutoff {
     /// A block counts if some node showed it by `last_us`.
     pub(super) fn new<'a>(last_us: u64, blocks: impl Iterator<Item = &'a Block>) -> Self {
         let (parents, heights) =
-            blocks.map(|it| ((it.hash, it.previous), (it.hash, it.height))).unzip();
+            blocks.map(|block| ((block.hash, block.previous), (block.hash, block.height))).unzip();
         Self { last_us, parents, heights, first_seen_us: HashMap::new(), counted: HashMap::new() }
     }
 

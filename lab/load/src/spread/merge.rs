@@ -28,7 +28,7 @@ pub fn merge(plan: &Plan, records: &[PathBuf], history: &Path) -> Result<Merged,
     for path in records {
         let entries = record::read(path)?;
         let Some(Entry::Began { script, .. }) =
-            entries.iter().find(|it| !matches!(it, Entry::Alive { .. }))
+            entries.iter().find(|entry| !matches!(entry, Entry::Alive { .. }))
         else {
             return Err(bad_record(path, "it is not the record of a run"));
         };
@@ -116,13 +116,13 @@ impl<'a> Merger<'a> {
             match (entry, &mut stay) {
                 (Entry::Began { host, script, at_us, tip }, _) => {
                     let is_own =
-                        stay.as_ref().map_or(self.hosts.insert(host), |it| it.host == host);
+                        stay.as_ref().map_or(self.hosts.insert(host), |stay| stay.host == host);
                     (is_own && host < self.plan.hosts().len() && script == self.script)
                         .then_some(())?;
                     if at_us > 0 {
                         self.note_absence(host, stay.map_or(0, |earlier| earlier.alive_us));
                     }
-                    if let Some((tip, height)) = tip.filter(|it| it.1 < self.setup.height) {
+                    if let Some((tip, height)) = tip.filter(|tip| tip.1 < self.setup.height) {
                         (self.setup.tip, self.setup.height) = (tip, height);
                     }
                     stay = Some(Stay { host, alive_us: at_us, offset: None, has_ended: false });
@@ -191,12 +191,12 @@ impl<'a> Merger<'a> {
                 self.builders
                     .get_mut(node)
                     .into_iter()
-                    .for_each(|it| it.set_running(running, at_us));
+                    .for_each(|builder| builder.set_running(running, at_us));
                 at_us
             }
             Event::Tip { at_us, .. } | Event::PoolFull { at_us, .. } => at_us,
             Event::Usage(usage)
-                if let Some(it) = self.roles.iter().find(|it| it.1 == usage.node) =>
+                if let Some(it) = self.roles.iter().find(|role| role.1 == usage.node) =>
             {
                 return self.victims.push(self.victim(it.0, usage));
             }
@@ -241,7 +241,7 @@ impl<'a> Merger<'a> {
         file.end()?;
 
         // What no block had room for may be among the backlog, or have been evicted somewhere.
-        let missing: usize = self.subtotals.iter().map(|it| it.delivery.missing).sum();
+        let missing: usize = self.subtotals.iter().map(|subtotal| subtotal.delivery.missing).sum();
         let filled = self.subtotals.iter().any(|subtotal| subtotal.pools_filled);
         let gaps = self.subtotals.iter().filter_map(|subtotal| subtotal.polling_gap);
         let polling_gap = gaps.max_by(|a, b| a.p99_s.total_cmp(&b.p99_s));
@@ -258,8 +258,8 @@ impl<'a> Merger<'a> {
         };
         let report = rules(&ledger, polling_gap.unwrap_or_else(|| [].into_iter().collect()));
         let hosts = self.plan.hosts().len();
-        let hostile = self.script.hostility.and_then(|it| {
-            let facts = (hosts, it.scale_percent, self.nodes_died.len());
+        let hostile = self.script.hostility.and_then(|hostility| {
+            let facts = (hosts, hostility.scale_percent, self.nodes_died.len());
             hosts::report(self.findings, facts, report.clone())
         });
         Ok(Merged {

@@ -179,7 +179,7 @@ impl Visit<'_> {
 }
 
 fn is_witness(plan: &Plan, host: usize) -> bool {
-    let with_builders = plan.hosts().iter().enumerate().filter(|(_, it)| it.builders > 0);
+    let with_builders = plan.hosts().iter().enumerate().filter(|(_, host)| host.builders > 0);
     with_builders.take(WITNESSES).any(|(number, _)| number == host)
 }
 

@@ -40,7 +40,7 @@ pub(super) async fn observe(
         }
         awaited.retain(|package| package.scheduled_us + GIVE_UP_US > now_us);
         let (mut due, later): (Vec<_>, _) =
-            awaited.drain(..).partition(|it| it.is_due(now_us, round));
+            awaited.drain(..).partition(|package| package.is_due(now_us, round));
         awaited = later;
         let first_looks = due.len();
         let second_looks = seen.partition_point(|(at_us, _)| at_us + SECOND_LOOK_US <= now_us);

@@ -67,7 +67,8 @@ impl Merged {
     /// Whether every host reported, both gates held, every answer was right, no node died, all the
     /// traffic is accounted for, and every attack ran.
     pub fn passed(&self) -> bool {
-        let has_withstood = self.hostile.as_ref().map_or(!self.was_hostile, |it| it.passed());
+        let has_withstood =
+            self.hostile.as_ref().map_or(!self.was_hostile, |report| report.passed());
         let is_whole = self.hosts_missing == 0 && self.nodes_died.is_empty();
         is_whole && has_withstood && self.accounts.balance() && self.report.passed()
     }

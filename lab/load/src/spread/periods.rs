@@ -124,7 +124,7 @@ impl Minutes {
     }
 
     pub(super) fn add_reading(&mut self, minute: usize, reading: Reading) {
-        self.0.get_mut(minute).into_iter().for_each(|it| it.reading.add(reading));
+        self.0.get_mut(minute).into_iter().for_each(|period| period.reading.add(reading));
     }
 
     pub(super) fn add_accepted(&mut self, package: &ferro_workload::Submission) {
@@ -135,7 +135,9 @@ impl Minutes {
 
     pub(super) fn add_time(&mut self, package: &ferro_workload::Submission, time_s: f64) {
         let column = if package.class.is_rescue() { usize::from(package.by_gossip) } else { 2 };
-        self.at(package.scheduled_us).into_iter().for_each(|it| it.times_s[column].push(time_s));
+        self.at(package.scheduled_us)
+            .into_iter()
+            .for_each(|period| period.times_s[column].push(time_s));
     }
 
     pub(super) fn into_periods(self) -> Periods {
@@ -156,8 +158,9 @@ impl Period {
         let (Reading { spent: [relays, builders], ticks, .. }, count) = (sum, minutes.len() as f64);
         let each = |total: u64, kind: Spent| total as f64 / kind.nodes as f64;
         let [txs, bytes] = [sum.accepted_txs, sum.accepted_bytes].map(|all| all as f64 / count);
-        let times =
-            |column: usize| minutes.iter().flat_map(|it| &it.times_s[column]).copied().collect();
+        let times = |column: usize| {
+            minutes.iter().flat_map(|period| &period.times_s[column]).copied().collect()
+        };
         Self {
             until_minute: first_minute + minutes.len(),
             accepted_tx_per_s: txs / MINUTE.as_secs_f64(),
@@ -219,7 +222,7 @@ impl fmt::Display for Periods {
             writeln!(
                 f,
                 "{:>9}",
-                Seconds(times.iter().map(|it| it.max_s).fold(f64::NAN, f64::max))
+                Seconds(times.iter().map(|column| column.max_s).fold(f64::NAN, f64::max))
             )?;
         }
         writeln!(f)
@@ -242,7 +245,7 @@ mod tests {
                 Reading { accepted_txs: 100, spent, ..Reading::default() },
             );
         }
-        let costs = minutes.into_periods().0.into_iter().map(|it| it.relay_cpu_us_per_tx);
+        let costs = minutes.into_periods().0.into_iter().map(|period| period.relay_cpu_us_per_tx);
         assert_eq!(costs.collect::<Vec<_>>(), [30.0, 30.0, 30.0, 30.0, 30.0, 60.0]);
     }
 }

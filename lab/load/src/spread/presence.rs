@@ -55,7 +55,8 @@ pub(super) fn arrival_us(builders: &[Presence], package: usize) -> Option<u64> {
     moments.sort_unstable();
     moments.into_iter().find(|&at_us| {
         let running = builders.iter().filter(|builder| builder.is_running(at_us));
-        running.clone().filter(|it| it.holds(package, at_us)).count() >= quorum(running.count())
+        running.clone().filter(|builder| builder.holds(package, at_us)).count()
+            >= quorum(running.count())
     })
 }
 

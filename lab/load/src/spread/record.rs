@@ -100,9 +100,10 @@ impl Record {
                 let at_us = start.elapsed().as_micros() as u64;
                 let (entries, done) = gather(&inbox);
                 let mut lines = entries.into_iter().chain([Entry::Alive { at_us }]);
-                written = (written.and_then(|()| lines.try_for_each(|it| append(&mut file, &it))))
-                    .and_then(|()| file.flush())
-                    .and_then(|()| file.get_ref().sync_data());
+                written = (written
+                    .and_then(|()| lines.try_for_each(|line| append(&mut file, &line))))
+                .and_then(|()| file.flush())
+                .and_then(|()| file.get_ref().sync_data());
                 match done {
                     Some(done) => break done,
                     None => std::thread::sleep(SYNC_EVERY),

@@ -75,7 +75,9 @@ impl Script {
         let Hostility { fill, herd, scale_percent } = self.hostility?;
         let is_due = |after_s: &u64| {
             let interval = plan.block_interval();
-            interval.is_some_and(|it| (self.start_unix_s + after_s).is_multiple_of(it.as_secs()))
+            interval.is_some_and(|interval| {
+                (self.start_unix_s + after_s).is_multiple_of(interval.as_secs())
+            })
         };
         let blocks = (0..self.length().as_secs()).filter(is_due);
         Some(Timetable {
@@ -135,11 +137,13 @@ impl Script {
         timed: &[Submission],
         joined: Duration,
     ) -> Result<Option<Workload>, LoadError> {
-        let cold: HashSet<_> = timed.iter().filter(|it| it.cold).map(|it| it.entry_node).collect();
+        let cold: HashSet<_> =
+            timed.iter().filter(|package| package.cold).map(|package| package.entry_node).collect();
         let entries = entry_nodes(plan);
         let is_used = |node| entries.binary_search(&node).is_ok() && !cold.contains(&node);
         let places = plan.share(host).into_iter().enumerate();
-        let own: Vec<_> = places.filter(|(_, node)| is_used(node.index)).map(|it| it.0).collect();
+        let own: Vec<_> =
+            places.filter(|(_, node)| is_used(node.index)).map(|place| place.0).collect();
         if own.is_empty() {
             return Ok(None);
         }
@@ -219,7 +223,11 @@ mod tests {
     fn only_one_step_back_is_the_scripts_own() {
         let kept = |heights: &[u32], is_due| {
             let mut rewind = Rewind::default();
-            heights.iter().copied().filter(|it| !rewind.explains(*it, is_due)).collect::<Vec<_>>()
+            heights
+                .iter()
+                .copied()
+                .filter(|height| !rewind.explains(*height, is_due))
+                .collect::<Vec<_>>()
         };
         assert_eq!(kept(&[9, 3, 5, 9, 10], true), [9, 10]);
         assert_eq!(kept(&[9, 3, 5, 4, 10, 8], true), [9, 4, 10, 8]);

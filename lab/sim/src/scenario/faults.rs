@@ -67,12 +67,13 @@ impl Script for Faults {
     fn finish(&mut self, stage: &mut Stage) {
         stage.figures.insert("faults", self.injected.into());
         let submissions = stage.submissions.take().unwrap_or_default();
-        let sent = submissions.values().flat_map(|it| &it.txs);
+        let sent = submissions.values().flat_map(|submitted| &submitted.txs);
         let sent: BTreeMap<_, _> = sent.map(|tx| (tx.txid(), tx.clone())).collect();
         let acknowledged: Vec<_> =
-            submissions.into_values().filter(|it| it.is_acknowledged).collect();
+            submissions.into_values().filter(|submitted| submitted.is_acknowledged).collect();
         stage.figures.insert("acknowledged", acknowledged.len() as f64);
-        for saved in acknowledged.iter().filter(|it| !self.robbed.contains(&it.host)) {
+        for saved in acknowledged.iter().filter(|submitted| !self.robbed.contains(&submitted.host))
+        {
             check_saved(stage, saved, &sent, &acknowledged);
         }
         let heights = stage.network.world.survey(|_, host| {
@@ -173,7 +174,8 @@ fn check_records_survive(stage: &mut Stage, acknowledged: &[Submitted]) {
             Some(Reply::PackageStatus(Some(_)))
         )
     };
-    let kept: Vec<_> = acknowledged.iter().filter(|it| has_record(stage, it)).collect();
+    let kept: Vec<_> =
+        acknowledged.iter().filter(|submitted| has_record(stage, submitted)).collect();
     (0..stage.network.nodes).for_each(|index| stage.network.start(index));
     stage.wait_until(HEALING, |Stage { network, .. }| {
         (0..network.nodes).all(|index| network.world.host(index).node().is_some_and(Node::is_ready))
@@ -247,7 +249,7 @@ fn compare(stage: &mut Stage, index: usize, other: usize, links: &BTreeSet<(usiz
     let has_path = |(package, feerate): &(Vec<Tx>, FeeRate)| {
         let shuts_out = |node: &Node| {
             let minimum = node.pool().limits().min_relay_feerate();
-            [minimum, *feerate].iter().all(|it| node.pool().floor().cmp_rate(*it).is_gt())
+            [minimum, *feerate].iter().all(|rate| node.pool().floor().cmp_rate(*rate).is_gt())
                 && !package.iter().all(|tx| holds(node, &tx.txid()))
         };
         reached_from(index, links, |between| !node_at(between).is_some_and(shuts_out))

@@ -98,17 +98,20 @@ fn check_delivery(stage: &mut Stage) {
     let is_owed = |Submitted { host, txs, is_acknowledged, .. }: &&Submitted| {
         let pool = network.world.host(*host).node().map(Node::pool);
         let feerate = |txid| pool.and_then(|pool| pool.chunk_feerate(pool.key_of(&txid)?));
-        let pays = |txid| feerate(txid).is_some_and(|it| it.cmp_rate(OVER_EVERY_FLOOR).is_ge());
+        let pays =
+            |txid| feerate(txid).is_some_and(|feerate| feerate.cmp_rate(OVER_EVERY_FLOOR).is_ge());
         *is_acknowledged && txs.iter().all(|tx| pays(tx.txid()))
     };
     let owed: Vec<_> =
         stage.submissions.iter().flat_map(|all| all.values()).filter(is_owed).collect();
-    let is_missing = |it: &&&Submitted| {
-        !have_arrived(network, |node| it.txs.iter().all(|tx| holds(node, &tx.txid())))
+    let is_missing = |submitted: &&&Submitted| {
+        !have_arrived(network, |node| submitted.txs.iter().all(|tx| holds(node, &tx.txid())))
     };
     let missing = owed.iter().filter(is_missing);
     let faults: Vec<String> = missing
-        .map(|it| format!("Undelivered: {} from node {}", it.txs[0].txid(), it.host))
+        .map(|submitted| {
+            format!("Undelivered: {} from node {}", submitted.txs[0].txid(), submitted.host)
+        })
         .collect();
     stage.figures.insert("deliveries_checked", owed.len() as f64);
     stage.violations.extend(faults);

@@ -42,7 +42,7 @@ impl Script for Healing {
         }
         let is_first_look = std::mem::replace(&mut self.next_look, now + LOOK_EVERY).is_zero();
         let submissions = stage.submissions.iter().flatten();
-        for (id, submitted) in submissions.filter(|(_, it)| it.is_acknowledged) {
+        for (id, submitted) in submissions.filter(|(_, submitted)| submitted.is_acknowledged) {
             let has_it = |node: &Node| submitted.txs.iter().all(|tx| holds(node, &tx.txid()));
             let has_arrived = have_arrived(&stage.network, has_it);
             let is_owed = !has_arrived && is_owed(&stage.network, submitted);

@@ -26,8 +26,10 @@ impl Script for OneHonestPeer {
         let mut order: Vec<usize> = (0..stage.network.nodes).collect();
         order.shuffle(&mut stage.rng);
         let mut is_joined = joined_to(0, &honest);
-        while let Some((index, peer)) = (order.iter().filter(|index| !is_joined[**index]))
-            .find_map(|&index| Some((index, *dialled[index].iter().find(|it| is_joined[**it])?)))
+        while let Some((index, peer)) =
+            (order.iter().filter(|index| !is_joined[**index])).find_map(|&index| {
+                Some((index, *dialled[index].iter().find(|peer| is_joined[**peer])?))
+            })
         {
             honest[index] = peer;
             is_joined = joined_to(0, &honest);
@@ -52,7 +54,7 @@ impl Script for OneHonestRelay {
         let builders = stage.network.builders;
         besiege(stage, &honest, builders, |index| index.is_multiple_of(self.selective_every));
         let joined: Vec<_> = (0..builders).map(|builder| joined_to(builder, &honest)).collect();
-        let islanders = (0..honest.len()).filter(|index| joined.iter().all(|it| !it[*index]));
+        let islanders = (0..honest.len()).filter(|index| joined.iter().all(|group| !group[*index]));
         stage.figures.insert("islanders", islanders.count() as f64);
     }
 }
@@ -146,8 +148,10 @@ impl Script for SharedIsland {
         // A path of outbound links, from the last node.
         self.members.push(stage.network.nodes - 1);
         while let Some(last) = self.members.last().filter(|_| self.members.len() < ISLANDERS)
-            && let Some(next) =
-                world.host(*last).dialled().find(|it| *it >= builders && !self.members.contains(it))
+            && let Some(next) = world
+                .host(*last)
+                .dialled()
+                .find(|peer| *peer >= builders && !self.members.contains(peer))
         {
             self.members.push(next);
         }

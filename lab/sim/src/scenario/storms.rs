@@ -91,7 +91,9 @@ fn measure_loop(stage: &mut Stage) -> Option<Tx> {
 fn is_settled(stage: &mut Stage, best: &Tx) -> bool {
     let is_spent = |node: &Node| best.outpoints().any(|coin| node.chain().coin(&coin).is_none());
     let has_arrived = have_arrived(&stage.network, |node| holds(node, &best.txid()));
-    if !has_arrived && have_arrived(&stage.network, |it| holds(it, &best.txid()) || is_spent(it)) {
+    if !has_arrived
+        && have_arrived(&stage.network, |node| holds(node, &best.txid()) || is_spent(node))
+    {
         stage.figures.insert("best_version_overtaken_by_a_block", 1.0);
         return true;
     }

@@ -42,7 +42,8 @@ fn every_scenario_keeps_the_promises_with_and_without_the_courier() {
     let scenarios = Scenario::value_variants().iter().filter(|scenario| !scenario.has_faults());
     // These take minutes, and are left to `tools/storms`.
     let scenarios = scenarios.filter(|scenario| !matches!(scenario, Junk | HostileJunk));
-    let runs: Vec<_> = scenarios.flat_map(|it| [(*it, "on"), (*it, "off")]).collect();
+    let runs: Vec<_> =
+        scenarios.flat_map(|scenario| [(*scenario, "on"), (*scenario, "off")]).collect();
     // Nothing leaves an island without a courier. `planted` checks that those runs fail.
     let runs = runs.into_par_iter().filter(|run| !matches!(run, (Islands | SharedIsland, "off")));
     runs.for_each(|(scenario, courier)| {
@@ -61,7 +62,7 @@ fn the_attacks_that_need_no_socket_all_strike() {
     let counts: Vec<_> =
         runs.par_iter().map(|run| sim(&format!("{run} {size}")).attackers).collect();
     let kinds = Kind::value_variants().iter().filter(|kind| !JUNK.contains(kind));
-    for kind in kinds.filter(|it| it.is_crowd() && !it.needs_sockets()) {
+    for kind in kinds.filter(|kind| kind.is_crowd() && !kind.needs_sockets()) {
         let scenario = usize::from(kind.aim() == Aim::Everyone);
         assert!(counts[scenario].of(kind.evidence()) > 0, "{kind:?}: {:?}", counts[scenario]);
     }

@@ -14,7 +14,7 @@ const SEEDS: u64 = 3;
 
 #[test]
 fn every_plant_fails_every_scenario_that_claims_to_cover_it() {
-    let seeds = std::env::var("FERRO_SEEDS").map_or(SEEDS, |it| it.parse().expect("a number"));
+    let seeds = std::env::var("FERRO_SEEDS").map_or(SEEDS, |text| text.parse().expect("a number"));
     let runs: Vec<(Scenario, u64)> = (Scenario::value_variants().iter())
         .flat_map(|scenario| (1..=seeds).map(|seed| (*scenario, seed)))
         .collect();
@@ -65,7 +65,10 @@ fn patience_loses_every_payment_that_a_silent_relay_offers_first() {
 fn a_call_that_hangs_fails_even_a_run_with_faults() {
     let costs = Costs { sync: Duration::from_secs(20), ..Costs::default() };
     let summary = ferro_sim::run(&Plan { costs, ..plan("faults --nodes 6") }, |_| ());
-    assert!(summary.examples.iter().any(|it| it.contains("has had no reply")), "{summary}");
+    assert!(
+        summary.examples.iter().any(|example| example.contains("has had no reply")),
+        "{summary}"
+    );
 }
 
 /// Whether the run failed in the way that this fault should make it.

@@ -73,7 +73,8 @@ impl Diagram {
     fn add(&mut self, chunk: Chunk<'_>, front_vbytes: u64) {
         let feerate = chunk.feerate();
         if self.bands.last().is_none_or(|band| band.vbytes >= band.full_vbytes) {
-            let (vbytes, fee_sat) = self.bands.last().map_or((0, 0), |it| (it.vbytes, it.fee_sat));
+            let (vbytes, fee_sat) =
+                self.bands.last().map_or((0, 0), |band| (band.vbytes, band.fee_sat));
             let full_vbytes = vbytes + vbytes.max(front_vbytes) / BANDS_PER_BLOCK;
             self.bands.push(Band { vbytes, fee_sat, feerate, txid: None, txs: 0, full_vbytes });
         }

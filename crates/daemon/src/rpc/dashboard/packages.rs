@@ -42,7 +42,7 @@ pub(super) async fn show(
     let mut packages = Vec::new();
     for package in listed {
         let export = package.export().map_err(|error| storage_failed(&error))?;
-        let Some(&txid) = export.as_ref().and_then(|it| it.txids.last()) else { continue };
+        let Some(&txid) = export.as_ref().and_then(|export| export.txids.last()) else { continue };
         // One at a time, so that a submission waits for at most one quote.
         let _turn = backend.long_reads.lock().await;
         if let Reply::PackageStatus(Some(status)) =

@@ -59,7 +59,8 @@ fn copy(node: &Node, gauges: Gauges) -> Links {
         }
     };
     let gossiping = node.peers().iter().filter(|info| info.peer.purpose == Purpose::Gossip);
-    let mut peers: BTreeMap<_, _> = gossiping.map(|it| (it.peer.link, describe(it))).collect();
+    let mut peers: BTreeMap<_, _> =
+        gossiping.map(|info| (info.peer.link, describe(info))).collect();
     for (link, traffic) in gauges.links.link_traffic() {
         if let Some(peer) = peers.get_mut(&link) {
             (peer.received_bytes, peer.sent_bytes) = (traffic.received_bytes, traffic.sent_bytes);

@@ -149,7 +149,8 @@ impl ScriptPubKey {
             _ if script.is_multisig() => "multisig",
             _ => "nonstandard",
         };
-        let address = Address::from_script(script, Network::Regtest).ok().map(|it| it.to_string());
+        let address =
+            Address::from_script(script, Network::Regtest).ok().map(|address| address.to_string());
         Self { asm: assembly(bytes), hex: Hex(bytes.to_vec()), address, kind }
     }
 }

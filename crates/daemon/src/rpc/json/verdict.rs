@@ -65,7 +65,7 @@ impl Package {
         let distinct =
             txs.iter().enumerate().filter(|(_, tx)| verdict.is_ok() || seen.insert(tx.wtxid()));
         let results = distinct.map(|(position, tx)| {
-            let admitted = accepted.map(|it| Admitted::new(txs, &it.members[position]));
+            let admitted = accepted.map(|accepted| Admitted::new(txs, &accepted.members[position]));
             let error = refusal.as_ref().map(Refusal::message);
             (tx.wtxid().into(), TxResult { txid: tx.txid().into(), admitted, error })
         });
@@ -74,11 +74,12 @@ impl Package {
             results: results.collect(),
             replaced: accepted
                 .iter()
-                .flat_map(|it| &it.replaced)
+                .flat_map(|accepted| &accepted.replaced)
                 .map(|tx| tx.txid().into())
                 .collect(),
-            replacement: (accepted.and_then(|it| it.replacement))
-                .map(|it| Replacement { fee_gain_sat: it.fee_gain_sat, bytes: it.bytes }),
+            replacement: (accepted.and_then(|accepted| accepted.replacement)).map(|replacement| {
+                Replacement { fee_gain_sat: replacement.fee_gain_sat, bytes: replacement.bytes }
+            }),
             refusal,
         }
     }
@@ -110,7 +111,10 @@ impl DryRun {
             txid: tx.txid().into(),
             wtxid: tx.wtxid().into(),
             allowed: verdict.is_ok(),
-            admitted: verdict.as_ref().ok().map(|it| Admitted::new(txs, &it.members[position])),
+            admitted: verdict
+                .as_ref()
+                .ok()
+                .map(|accepted| Admitted::new(txs, &accepted.members[position])),
             reject_reason: refusal.as_ref().map(Refusal::dry_run_reason),
             reject_details: refusal.as_ref().map(Refusal::message),
             refusal: refusal.clone(),

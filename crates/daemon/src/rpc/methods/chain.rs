@@ -173,8 +173,8 @@ fn getblockchaininfo(node: &Node) -> Outcome {
         size_on_disk: chain.size_on_disk(),
         pruned,
         pruneheight: pruned.then_some(first_kept),
-        unjudged: Some(node.saved_stats().unjudged).filter(|it| *it > 0),
-        refused: Some(node.saved_stats().refused).filter(|it| *it > 0),
+        unjudged: Some(node.saved_stats().unjudged).filter(|count| *count > 0),
+        refused: Some(node.saved_stats().refused).filter(|count| *count > 0),
         freshness: node.freshness().into(),
         warnings: warnings(node),
     })

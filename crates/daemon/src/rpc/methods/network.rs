@@ -92,10 +92,13 @@ fn getnetworkinfo(node: &Node, _: Gauges) -> Outcome {
             "proxy": "", "proxy_randomize_credentials": false,
         })
     };
-    let published =
-        us.network.published.iter().filter(|it| it.id == us.id && it.address.port() != 0);
+    let published = us
+        .network
+        .published
+        .iter()
+        .filter(|contact| contact.id == us.id && contact.address.port() != 0);
     let addresses = published
-        .map(|it| json!({"address": it.address.ip(), "port": it.address.port(), "score": 1}));
+        .map(|contact| json!({"address": contact.address.ip(), "port": contact.address.port(), "score": 1}));
     let (services, service_names) =
         match node.chain().is_pruning() || node.chain().pruned_height() > 0 {
             true => ("0000000000000408", ["WITNESS", "NETWORK_LIMITED"]),

@@ -150,7 +150,7 @@ fn getaddednodeinfo(args: &Args) -> Result<Plan, RpcError> {
 
 fn added_nodes(node: &Node) -> Vec<(Contact, Option<Peer>)> {
     let gossip =
-        node.peers().iter().map(|info| info.peer).filter(|it| it.purpose == Purpose::Gossip);
+        node.peers().iter().map(|info| info.peer).filter(|peer| peer.purpose == Purpose::Gossip);
     let gossip: Vec<Peer> = gossip.collect();
     let link_to = |contact: Contact| gossip.iter().find(|peer| peer.id == contact.id).copied();
     node.peers().added().map(|contact| (contact, link_to(contact))).collect()

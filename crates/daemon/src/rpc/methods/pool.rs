@@ -260,7 +260,8 @@ fn getmempoolfeeratediagram(_: &Args) -> Result<Plan, RpcError> {
                 let mut chunks: Vec<_> = chunks.into_items().flatten().collect();
                 chunks.sort_unstable_by_key(|(place, _)| *place);
                 chunks.dedup();
-                let steps = iter::once(FeeRate::ZERO).chain(chunks.into_iter().map(|(_, it)| it));
+                let steps =
+                    iter::once(FeeRate::ZERO).chain(chunks.into_iter().map(|(_, chunk)| chunk));
                 Ok(Lazy::new(steps.scan(Point { weight: 0, fee: Coins(0) }, add)))
             })
         },

@@ -112,7 +112,7 @@ impl BlockSearch {
             false => chain.locate(&outpoint.txid).map(|place| place.height),
         };
         let gone = outputs.iter().filter(|outpoint| chain.coin(outpoint).is_none());
-        let gone: HashMap<_, _> = gone.filter_map(|it| Some((*it, made_at(it)?))).collect();
+        let gone: HashMap<_, _> = gone.filter_map(|coin| Some((*coin, made_at(coin)?))).collect();
         let tip = chain.tip().height;
         let heights = (gone.values().copied().min().unwrap_or(tip + 1)..=tip).rev();
         let readers = heights.map_while(|height| chain.reader(chain.active_at(height)?));

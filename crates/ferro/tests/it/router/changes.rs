@@ -53,7 +53,8 @@ fn a_batch_keeps_its_order_behind_calls_that_its_gateway_has_not_heard_of() {
     let group = Group::start();
     // This gateway's index stays old, so each bump of a direct call is void at first.
     let gate = Gate::default();
-    let entries = Vec::from_iter(group.members().iter().map(|it| gate.before(it, "getgroupinfo")));
+    let entries =
+        Vec::from_iter(group.members().iter().map(|member| gate.before(member, "getgroupinfo")));
     let gateway = group.network.gateway_with_patience(&entries, 2, 10_000);
     until("its leader", || health(&gateway).1["status"] == "ok");
     gate.shut();
@@ -62,7 +63,8 @@ fn a_batch_keeps_its_order_behind_calls_that_its_gateway_has_not_heard_of() {
     [0, 1].into_iter().for_each(|coin| group.save([&payment(coin, 1_000)]));
 
     let [early_parent, late_parent] = [2, 3].map(|coin| payment(coin, 1_000));
-    let [early_child, late_child] = [&early_parent, &late_parent].map(|it| child_of(it, 0, 1_000));
+    let [early_child, late_child] =
+        [&early_parent, &late_parent].map(|parent| child_of(parent, 0, 1_000));
     let missing = "bad-txns-inputs-missingorspent";
     let calls = [
         (&early_child, missing),
@@ -78,7 +80,10 @@ fn a_batch_keeps_its_order_behind_calls_that_its_gateway_has_not_heard_of() {
         (&payment(5, 1_000), "insufficient fee"),
         (&payment(6, 20_000), "success"),
     ];
-    assert_eq!(verdicts_of_batch(&gateway, &calls.map(|(tx, _)| tx)), calls.map(|(_, it)| it));
+    assert_eq!(
+        verdicts_of_batch(&gateway, &calls.map(|(tx, _)| tx)),
+        calls.map(|(_, expected)| expected)
+    );
     gate.open();
     assert!([0, 1, 4].iter().all(|coin| !group.has(&payment(*coin, 1_000))));
 }
@@ -111,7 +116,7 @@ fn a_bump_ends_a_package_whose_gateway_and_leader_have_died() {
     group.until_healthy();
     assert!(!group.has(&first));
     until("every member", || {
-        group.members().iter().all(|it| knows(it, &bump) && !knows(it, &first))
+        group.members().iter().all(|member| knows(member, &bump) && !knows(member, &first))
     });
 }
 
@@ -145,7 +150,8 @@ fn a_submission_that_arrives_after_its_abandonment_stays_ended() {
     let (group, tx) = (Group::start(), payment(0, 2_000));
     // Its requests are held back, and reach the members when the wallet has long had its answer.
     let gate = Gate::default();
-    let entries = Vec::from_iter(group.members().iter().map(|it| gate.before(it, "submitpackage")));
+    let entries =
+        Vec::from_iter(group.members().iter().map(|member| gate.before(member, "submitpackage")));
     let gateway = group.network.gateway_to(&entries, 2);
     until("its leader", || health(&gateway).1["status"] == "ok");
     gate.shut();
@@ -155,7 +161,7 @@ fn a_submission_that_arrives_after_its_abandonment_stays_ended() {
         gateway.kill();
     });
     assert_eq!(
-        group.insist("abandonpackage", json!([id(&tx)])).err().filter(|it| it.code != -20),
+        group.insist("abandonpackage", json!([id(&tx)])).err().filter(|error| error.code != -20),
         None
     );
     gate.open();

@@ -41,7 +41,9 @@ fn upgrade(archive: &str) {
     }
     let group = Group::of(network, 2);
     let parked = |member: &Node| member.call("getgroupinfo", json!([]))["group"]["parked"].take();
-    until("the old records to be logged", || group.members().iter().all(|it| parked(it) == 0));
+    until("the old records to be logged", || {
+        group.members().iter().all(|member| parked(member) == 0)
+    });
 
     // From now on they outlive any disk.
     for member in group.members() {
@@ -50,8 +52,9 @@ fn upgrade(archive: &str) {
         member.start();
         group.until_healthy();
     }
-    let state =
-        |txid| group.insist("getpackagestatus", json!([txid])).map(|mut it| it["state"].take());
+    let state = |txid| {
+        group.insist("getpackagestatus", json!([txid])).map(|mut status| status["state"].take())
+    };
     for (txids, wanted) in [(&open, "pooled"), (&confirmed, "confirmed")] {
         txids.iter().for_each(|txid| until(txid, || state(txid) == Ok(json!(wanted))));
     }

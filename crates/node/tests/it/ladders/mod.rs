@@ -85,7 +85,7 @@ pub fn exports(count: u32) -> Vec<Vec<u8>> {
     other.run_s(5);
     let mut listing = Listing::new(Query::default(), usize::MAX);
     while !other.rig.node(0).list_saved(&mut listing).unwrap() {}
-    listing.into_page().iter().map(|it| it.export().unwrap().unwrap().bytes).collect()
+    listing.into_page().iter().map(|listed| listed.export().unwrap().unwrap().bytes).collect()
 }
 
 #[test]

@@ -143,7 +143,9 @@ impl History {
                 }
             }
             Action::Repeat => self.repeat(),
-            Action::Bump => self.rival_package().into_iter().for_each(|it| self.submit(it, false)),
+            Action::Bump => {
+                self.rival_package().into_iter().for_each(|txs| self.submit(txs, false))
+            }
             Action::Abandon => {
                 let members = self.saved_rung().unwrap_or_default();
                 members.choose(&mut self.rng).into_iter().for_each(|tx| self.abandon(tx));
@@ -170,8 +172,8 @@ impl History {
             }
             Action::FloodMiner if self.setup.hears_reports => {
                 let packages = self.flood();
-                self.tell(|it| {
-                    format!("  the miner gets {}", it.catalog.names(&packages.concat()))
+                self.tell(|history| {
+                    format!("  the miner gets {}", history.catalog.names(&packages.concat()))
                 });
                 self.rig.push_as_stranger(MINER, &packages);
             }
@@ -200,7 +202,8 @@ impl History {
     pub fn saved_rung(&mut self) -> Option<Vec<Tx>> {
         let is_any = self.rng.random_bool(0.1);
         let records = self.records.all.iter();
-        let records = records.filter(|it| is_any || !it.is_gone() && it.fate() == Fate::Open);
+        let records =
+            records.filter(|record| is_any || !record.is_gone() && record.fate() == Fate::Open);
         Some(records.choose(&mut self.rng)?.rungs.choose(&mut self.rng)?.members.clone())
     }
 
@@ -217,7 +220,8 @@ impl History {
 
     /// Submits a saved ladder again, or a saved package, or one rung of a ladder.
     fn repeat(&mut self) {
-        let ladder = self.records.all.iter().filter(|it| it.climb.is_some()).choose(&mut self.rng);
+        let ladder =
+            self.records.all.iter().filter(|record| record.climb.is_some()).choose(&mut self.rng);
         match ladder.filter(|_| self.rng.random_bool(0.3)) {
             Some(ladder) => {
                 let (_, parents) = ladder.rungs[0].members.split_last().expect("there is a child");
@@ -253,7 +257,7 @@ impl History {
         let fee_sat: u64 = victims.iter().map(|tx| self.catalog.fee_sat(tx)).sum();
         if !victims.is_empty() {
             let txs = vec![self.catalog.add(builder, fee_sat + 10_000)];
-            self.tell(|it| format!("  the miner gets {}", it.catalog.names(&txs)));
+            self.tell(|history| format!("  the miner gets {}", history.catalog.names(&txs)));
             self.rig.push_as_stranger(MINER, &[txs]);
         }
     }
@@ -277,8 +281,8 @@ impl History {
         for request in self.unanswered.values_mut() {
             request.record.note_foreign(packages.iter().flatten());
         }
-        self.tell(|it| {
-            let names: Vec<_> = packages.iter().map(|txs| it.catalog.names(txs)).collect();
+        self.tell(|history| {
+            let names: Vec<_> = packages.iter().map(|txs| history.catalog.names(txs)).collect();
             format!("  a stranger sends {}", names.concat())
         });
         self.rig.push_as_stranger(self.setup.subject(), &packages);

@@ -81,7 +81,7 @@ impl History {
             for (parent, at) in
                 tx.outpoints().flat_map(|coin| self.refused_payments.get(&coin.txid))
             {
-                let is_new = family.iter().all(|it| it.txid() != parent.txid());
+                let is_new = family.iter().all(|tx| tx.txid() != parent.txid());
                 if is_new && self.rig.now - *at <= PAIRING && !self.ledger.is_confirmed(parent) {
                     family.push(parent.clone());
                 }
@@ -110,16 +110,20 @@ impl History {
         if !record.is_abandonment {
             // A ladder's own rungs are not foreign to it, but are to any other that has them too.
             let txs = record.rungs.iter().flat_map(|rung| &rung.unconfirmed);
-            let pending = self.unanswered.values_mut().map(|it| &mut it.record);
-            let others =
-                self.records.all.iter_mut().chain(pending).filter(|it| it.name != record.name);
+            let pending = self.unanswered.values_mut().map(|call| &mut call.record);
+            let others = self
+                .records
+                .all
+                .iter_mut()
+                .chain(pending)
+                .filter(|other| other.name != record.name);
             others.for_each(|other| other.note_foreign(txs.clone()));
         }
         self.span.calls += 1;
         let id = self.rig.call(self.setup.subject(), call);
-        self.tell(|it| {
+        self.tell(|history| {
             let how = if record.is_import { "import " } else { "" };
-            format!("  call {}: {how}{}", id.0 % 1000, record.describe(&it.catalog))
+            format!("  call {}: {how}{}", id.0 % 1000, record.describe(&history.catalog))
         });
         self.unanswered.insert(id, request);
         self.observe();
@@ -131,9 +135,11 @@ impl History {
         let Request { mut record, payment } = request;
         let verdict = reply.as_ref().and_then(verdict);
         // This is error -27.
-        let is_confirmed = |it: &Accepted| it.members[0].standing == Standing::Confirmed;
-        let is_saved = verdict
-            .is_some_and(|it| it.as_ref().is_ok_and(|it| payment.is_none() || !is_confirmed(it)));
+        let is_confirmed =
+            |accepted: &Accepted| accepted.members[0].standing == Standing::Confirmed;
+        let is_saved = verdict.is_some_and(|verdict| {
+            verdict.as_ref().is_ok_and(|accepted| payment.is_none() || !is_confirmed(accepted))
+        });
         if let (Some(tx), Some(Err(refusal))) = (payment, verdict)
             && refusal.reason.is_fee()
         {

@@ -128,5 +128,6 @@ impl Catalog {
 
 /// Whether two different transactions spend one coin.
 pub fn conflict(one: &Tx, other: &Tx) -> bool {
-    one.txid() != other.txid() && one.outpoints().any(|coin| other.outpoints().any(|it| it == coin))
+    one.txid() != other.txid()
+        && one.outpoints().any(|coin| other.outpoints().any(|spent| spent == coin))
 }

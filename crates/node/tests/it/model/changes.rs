@@ -31,7 +31,7 @@ impl Record {
     /// Takes another submission or import of the same package. Returns whether that may have had
     /// any effect.
     pub fn take_repeat(&mut self, mut new: Self) -> bool {
-        let version = |it: &Self| (it.stamp, it.presence == Presence::Abandoned);
+        let version = |record: &Self| (record.stamp, record.presence == Presence::Abandoned);
         // An import without a reply may be of an abandoned record with the same stamp.
         let is_later =
             version(&new) > version(self) || !new.is_certain() && new.stamp == self.stamp;
@@ -107,7 +107,7 @@ impl Record {
             let has_ended = matches!(outcome, Presence::Gone { .. } | Presence::Abandoned);
             self.owed_event = self.last_state.filter(|_| has_ended).map(|_| "ended");
         }
-        let is_unsure = |it| matches!(it, Presence::InDoubt | Presence::Unknown);
+        let is_unsure = |presence| matches!(presence, Presence::InDoubt | Presence::Unknown);
         if !self.is_gone() && (self.presence != Presence::InDoubt || !is_unsure(outcome)) {
             self.presence = outcome;
         }

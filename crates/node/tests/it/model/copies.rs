@@ -179,14 +179,15 @@ impl Copies {
     }
 
     fn check(&mut self) -> Result<(), Violation> {
-        let pooled: Vec<_> = (0..self.rig.hosts.len()).map(|it| self.pooled_rung(it)).collect();
+        let pooled: Vec<_> = (0..self.rig.hosts.len()).map(|host| self.pooled_rung(host)).collect();
         self.story.push(format!("Pooled rungs: {pooled:?}"));
         let is_held = self.is_held();
         self.owed =
             (self.owed + usize::from(std::mem::take(&mut self.is_climb_due))).min(RUNGS - 1);
         self.is_at_rest = true;
         // Only a holder that is down may have a rung that the builders lack.
-        let shown = (0..pooled.len()).filter(|it| self.is_up(*it)).filter_map(|it| pooled[it]);
+        let shown =
+            (0..pooled.len()).filter(|host| self.is_up(*host)).filter_map(|host| pooled[host]);
         self.owed = shown.fold(self.owed, usize::max);
         let lowest = pooled[..self.builders].iter().min().copied().flatten();
         let kind = if self.highest > self.allowed {

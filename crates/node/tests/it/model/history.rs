@@ -158,13 +158,13 @@ impl History {
     }
 
     pub fn tell_pool(&mut self) {
-        self.tell(|it| {
-            let (pool, height) = (it.node().pool(), it.ledger.height());
+        self.tell(|history| {
+            let (pool, height) = (history.node().pool(), history.ledger.height());
             let mut txs = pool.all_txs();
-            it.catalog.sort_parents_first(&mut txs);
-            let rate = |it: FeeRate| it.fee as f64 / f64::from(it.size);
-            let (floor, price) = (rate(pool.floor()), rate(it.node().going_price()));
-            let names = it.catalog.names(&txs);
+            history.catalog.sort_parents_first(&mut txs);
+            let rate = |feerate: FeeRate| feerate.fee as f64 / f64::from(feerate.size);
+            let (floor, price) = (rate(pool.floor()), rate(history.node().going_price()));
+            let names = history.catalog.names(&txs);
             format!("    tip {height}, floor {floor:.1}, going price {price:.1}, pool {names}")
         });
     }
@@ -188,8 +188,9 @@ impl History {
     }
 
     pub fn wait_until_ready(&mut self) {
-        let wait =
-            |it: &mut Self| it.run_until(Duration::from_secs(600), |it| it.node().is_ready());
+        let wait = |waiting: &mut Self| {
+            waiting.run_until(Duration::from_secs(600), |history| history.node().is_ready())
+        };
         wait(self);
         // A pruned node can find at its start that it must start over, which a daemon would do.
         if !self.node().is_ready() && self.rig.hosts[self.setup.subject()].wants_restart {
@@ -208,9 +209,9 @@ impl History {
             let pending = self.unanswered.values_mut().map(|request| &mut request.record);
             self.records.all.iter_mut().chain(pending).for_each(|record| record.hear(&event));
             let txs: Vec<Tx> =
-                event.txids.iter().flat_map(|it| self.catalog.get(it).cloned()).collect();
-            self.tell(|it| {
-                format!("    event: {} {}", event.kind.as_str(), it.catalog.names(&txs))
+                event.txids.iter().flat_map(|txid| self.catalog.get(txid).cloned()).collect();
+            self.tell(|history| {
+                format!("    event: {} {}", event.kind.as_str(), history.catalog.names(&txs))
             });
             match event.kind {
                 EventKind::Saved { .. } | EventKind::Restored | EventKind::Climbed { .. } => {
@@ -295,7 +296,7 @@ impl History {
         self.span.has_restored |=
             std::mem::replace(&mut self.restorations, restorations) < restorations;
         let price = self.rig.node(self.setup.subject()).going_price();
-        let is_same_price = self.span.pools.last().is_some_and(|it| it.going_price == price);
+        let is_same_price = self.span.pools.last().is_some_and(|pool| pool.going_price == price);
         if std::mem::replace(&mut self.pool_changes, changes) == changes && is_same_price {
             return;
         }

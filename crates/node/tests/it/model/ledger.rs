@@ -63,7 +63,7 @@ impl Ledger {
     pub fn may_confirm(&self, tx: &Tx, earlier: &[Tx]) -> bool {
         let is_spendable = |(coin, sequence): (OutPoint, u32)| {
             let is_confirmed = coin.txid == *GENESIS_TXID || self.heights.contains_key(&coin.txid);
-            let is_in_block = sequence != 1 && earlier.iter().any(|it| it.txid() == coin.txid);
+            let is_in_block = sequence != 1 && earlier.iter().any(|tx| tx.txid() == coin.txid);
             let is_taken = earlier.iter().flat_map(Tx::outpoints).any(|other| other == coin);
             (is_confirmed || is_in_block) && !is_taken && !self.is_spent(&coin)
         };

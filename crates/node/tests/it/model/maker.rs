@@ -51,7 +51,7 @@ impl Maker<'_> {
 
     /// A transaction that double-spends `victim`, with or without a coin of its own.
     pub fn rival(&mut self, victim: &Tx) -> Tx {
-        let mut coins: Vec<Utxo> = victim.outpoints().map(|it| self.catalog.utxo(it)).collect();
+        let mut coins: Vec<Utxo> = victim.outpoints().map(|coin| self.catalog.utxo(coin)).collect();
         coins.shuffle(self.rng);
         coins.truncate(self.rng.random_range(1..=coins.len()));
         if self.rng.random_bool(0.4) || coins.iter().all(|coin| coin.value_sat == 0) {
@@ -169,7 +169,7 @@ impl Maker<'_> {
         let rivals = coins.iter().filter_map(|coin| self.pool.spender(&coin.outpoint));
         let victims = rivals.flat_map(|key| self.pool.descendants(key).chain([key]));
         let victims_sat: u64 =
-            victims.flat_map(|key| self.pool.entry(key)).map(|it| it.fee_sat).sum();
+            victims.flat_map(|key| self.pool.entry(key)).map(|entry| entry.fee_sat).sum();
         if coins.iter().map(|coin| coin.value_sat).sum::<u64>() < 1_000_000 + 2 * victims_sat {
             coins.push(self.fresh_coin());
         }

@@ -88,7 +88,7 @@ impl History {
             }
         }
         let height = parent.height + 1;
-        self.tell(|it| format!("  block {height} holds {}", it.catalog.names(&txs)));
+        self.tell(|history| format!("  block {height} holds {}", history.catalog.names(&txs)));
         let draft = Draft {
             parent,
             unix_ms: self.rig.clock().unix_ms,

@@ -66,7 +66,7 @@ impl Trial for History {
 
     fn new(seed: u64, is_told: bool) -> Self {
         let mut history = History::new(seed, is_told);
-        history.tell(|it| it.setup.to_string());
+        history.tell(|history| history.setup.to_string());
         history
     }
 

@@ -164,7 +164,8 @@ impl Record {
 
     /// What a listing of it carries to the node that imports it.
     pub fn as_imported(&self) -> Self {
-        let climb = self.climb.map(|it| Climb { owed: 0, owed_on_disk: 0, last_shown: None, ..it });
+        let climb =
+            self.climb.map(|climb| Climb { owed: 0, owed_on_disk: 0, last_shown: None, ..climb });
         Self {
             name: self.name.clone(),
             rungs: self.rungs.clone(),
@@ -269,7 +270,8 @@ impl Record {
     }
 
     pub fn describe(&self, catalog: &Catalog) -> String {
-        let rungs: Vec<String> = self.rungs.iter().map(|it| catalog.names(&it.members)).collect();
+        let rungs: Vec<String> =
+            self.rungs.iter().map(|rung| catalog.names(&rung.members)).collect();
         match self.climb {
             Some(climb) => format!("ladder {}, deadline {}", rungs.concat(), climb.deadline_height),
             None if self.is_abandonment => format!("abandon {}", rungs[0]),
@@ -305,7 +307,8 @@ impl Rung {
 
     /// What a wallet would submit to bring it back. Confirmed members keep it connected.
     pub fn package(&self) -> Vec<Tx> {
-        let is_confirmed = |tx: &&Tx| self.unconfirmed.iter().all(|it| it.txid() != tx.txid());
+        let is_confirmed =
+            |tx: &&Tx| self.unconfirmed.iter().all(|other| other.txid() != tx.txid());
         self.members.iter().filter(is_confirmed).chain(&self.unconfirmed).cloned().collect()
     }
 }

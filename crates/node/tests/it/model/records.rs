@@ -94,18 +94,20 @@ impl Records {
     pub fn abandon(&mut self, abandonment: Record) {
         if !abandonment.is_gone() {
             let txid = abandonment.name.txids[0];
-            let holders = Vec::from_iter(self.live().filter(|it| it.holds(&txid)).cloned());
+            let holders = Vec::from_iter(self.live().filter(|record| record.holds(&txid)).cloned());
             for holder in holders.iter().chain([&abandonment]) {
                 self.duties.release(holder);
                 // What is left of a conflicted package goes with it.
-                let is_its_own = |it: &&mut Record| {
-                    it.is_remainder
-                        && !it.holds(&txid)
-                        && it.name.txids.iter().any(|txid| holder.holds(txid))
+                let is_its_own = |record: &&mut Record| {
+                    record.is_remainder
+                        && !record.holds(&txid)
+                        && record.name.txids.iter().any(|txid| holder.holds(txid))
                 };
-                let left =
-                    self.live_mut().filter(is_its_own).filter(|it| it.presence == Presence::Saved);
-                left.for_each(|it| it.end(Presence::Unknown));
+                let left = self
+                    .live_mut()
+                    .filter(is_its_own)
+                    .filter(|record| record.presence == Presence::Saved);
+                left.for_each(|record| record.end(Presence::Unknown));
             }
             self.live_mut().for_each(|record| record.meet_abandonment(&abandonment, true));
             self.abandonments.push(abandonment);
@@ -116,7 +118,8 @@ impl Records {
     pub fn follow(&mut self, moved: &Move, catalog: &Catalog, ledger: &Ledger, keep_blocks: u32) {
         self.duties.follow(catalog, ledger, keep_blocks);
         let all = self.all.iter_mut().chain(&mut self.abandonments);
-        for record in all.filter(|it| !matches!(it.presence, Presence::Gone { is_final: true, .. }))
+        for record in
+            all.filter(|record| !matches!(record.presence, Presence::Gone { is_final: true, .. }))
         {
             record.follow(moved, catalog, ledger);
             record.was_buried |= record.is_buried(ledger.height(), keep_blocks);

@@ -64,7 +64,9 @@ pub fn search<T: Trial>(default_steps: u64) {
     let (findings, lengths) = (findings.into_inner().unwrap(), lengths.into_inner().unwrap());
     let (steps, seconds) = (lengths.values().sum::<usize>(), start.elapsed().as_secs());
     let failed: usize = findings.values().map(|finding| finding.seeds.len()).sum();
-    findings.iter().for_each(|(kind, it)| println!("{}\n", explain::<T>(it.shortest.1, kind)));
+    findings
+        .iter()
+        .for_each(|(kind, finding)| println!("{}\n", explain::<T>(finding.shortest.1, kind)));
     println!("{steps} steps, seeds {first_seed}..{end_seed}, {seconds} s on {threads} threads");
     println!("{failed} histories broke a promise");
     for (kind, Finding { seeds, .. }) in &findings {

@@ -28,7 +28,9 @@ pub fn ends(later: &Record, earlier: &Record, catalog: &Catalog, is_pruned: bool
     }
     let mut old: Vec<&Tx> = earlier.members().collect();
     let is_shared = |tx: &Tx, old: &[&Tx]| {
-        old.iter().any(|it| it.txid() == tx.txid() || it.outpoints().any(|it| it.txid == tx.txid()))
+        old.iter().any(|other| {
+            other.txid() == tx.txid() || other.outpoints().any(|coin| coin.txid == tx.txid())
+        })
     };
     while let Some(at) = new.iter().position(|tx| is_shared(tx, &old)) {
         old.push(new.remove(at));
@@ -50,8 +52,8 @@ pub fn ends(later: &Record, earlier: &Record, catalog: &Catalog, is_pruned: bool
             || [later, earlier].iter().any(|record| record.holds(&coin.txid))
     };
     let is_unspent = cheapest.fate == Fate::Open
-        && victims().all(|tx| cheapest.unconfirmed.iter().any(|it| it.txid() == tx.txid()));
+        && victims().all(|tx| cheapest.unconfirmed.iter().any(|other| other.txid() == tx.txid()));
     let has_parents = (!is_pruned || is_unspent)
-        && [later, earlier].iter().all(|it| !it.met_new_tip && !it.has_lost_ancestor());
+        && [later, earlier].iter().all(|record| !record.met_new_tip && !record.has_lost_ancestor());
     (!holds || has_parents || victims().flat_map(Tx::outpoints).all(is_plain)).then_some(holds)
 }

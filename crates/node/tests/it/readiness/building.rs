@@ -47,7 +47,7 @@ fn headers_of_withheld_blocks_do_not_stop_a_builder() {
 fn lost_headers_do_not_speed_up_the_chain() {
     let mut rig = chain_of(scheduled(layout(4, 0, &[]), 6), 0);
     let lost = rig.branch(0, rig.node(0).chain().tip(), 60, &[]);
-    (0..4).for_each(|host| _ = rig.show(host, lost.iter().map(|it| it.header().clone())));
+    (0..4).for_each(|host| _ = rig.show(host, lost.iter().map(|block| block.header().clone())));
     rig.run_s(1);
     rig.dismiss_strangers();
     let before = rig.height(0);
@@ -71,7 +71,7 @@ fn a_call_that_is_refused_as_a_turn_comes_does_not_end_the_turns() {
 /// The tip of a lone builder, after six blocks of another's whose clock says `unix_s`.
 fn after_blocks_dated(unix_s: u32) -> crate::rig::Rig {
     let mut settings = layout(2, 0, &[]);
-    settings.iter_mut().for_each(|it| super::publish(it, &[]));
+    settings.iter_mut().for_each(|node| super::publish(node, &[]));
     let mut rig = chain_of(settings, 0);
     let key = builder_key(1, &rig.hosts[1].settings.params);
     for _ in 0..8 {
@@ -106,7 +106,7 @@ fn another_builders_wrong_clock_stops_no_blocks() {
 fn a_builder_reads_its_peers_pools_down_to_what_its_block_holds() {
     for is_restarted in [true, false] {
         let mut settings = layout(1, 1, &[(0, 1)]);
-        settings.iter_mut().for_each(|it| it.params.block_vbytes = 3_000_000);
+        settings.iter_mut().for_each(|node| node.params.block_vbytes = 3_000_000);
         settings[1].courier.enabled = false;
         let mut rig = chain_of(settings, 1);
         rig.hosts[0].is_paused = true;

@@ -14,7 +14,7 @@ use crate::rig::Rig;
 /// A builder, and a row of relays that know no builder's address. The first relay names the builder.
 fn row(relays: usize) -> Vec<Settings> {
     let mut settings = layout(1, relays, &Vec::from_iter((0..relays).map(|at| (at + 1, at))));
-    settings.iter_mut().for_each(|it| publish(it, &[]));
+    settings.iter_mut().for_each(|node| publish(node, &[]));
     settings
 }
 
@@ -106,7 +106,7 @@ fn a_long_row_of_relays_stays_fresh_whatever_the_clocks_say() {
 fn a_node_hears_a_builder_by_another_peer_when_its_first_falls_silent() {
     for silent in [1, 2] {
         let mut settings = layout(1, 3, &[(1, 0), (2, 0), (3, 1), (3, 2)]);
-        settings.iter_mut().for_each(|it| publish(it, &[]));
+        settings.iter_mut().for_each(|node| publish(node, &[]));
         let mut rig = chain_of(settings, 1);
         // Its link stays up, and it has nothing more to pass on.
         rig.cut(0, silent);

@@ -26,7 +26,9 @@ use crate::rig::{Rig, builder_key, contact, network};
 /// Builders link to each other, and relays only as `links` say: each pair is a node and its `addnode`.
 fn layout(builders: usize, relays: usize, links: &[(usize, usize)]) -> Vec<Settings> {
     let mut settings = network(builders, relays, 1_000_000, true);
-    settings.iter_mut().for_each(|it| (it.peers.outbound, it.peers.bootstrap) = (0, Vec::new()));
+    settings
+        .iter_mut()
+        .for_each(|node| (node.peers.outbound, node.peers.bootstrap) = (0, Vec::new()));
     links.iter().for_each(|(from, to)| settings[*from].peers.addnode.push(contact(*to)));
     settings
 }
@@ -34,11 +36,11 @@ fn layout(builders: usize, relays: usize, links: &[(usize, usize)]) -> Vec<Setti
 /// Leaves this node knowing the addresses of only these builders.
 fn publish(settings: &mut Settings, builders: &[usize]) {
     Arc::make_mut(&mut settings.membership.network).published =
-        builders.iter().map(|it| contact(*it)).collect();
+        builders.iter().map(|builder| contact(*builder)).collect();
 }
 
 fn scheduled(mut settings: Vec<Settings>, interval_s: u32) -> Vec<Settings> {
-    settings.iter_mut().for_each(|it| it.params.block_interval_s = interval_s);
+    settings.iter_mut().for_each(|node| node.params.block_interval_s = interval_s);
     settings
 }
 
@@ -92,8 +94,8 @@ impl Rig {
     }
 
     fn block_for(&mut self, order: CallId, seconds: u64) -> Option<Arc<Block>> {
-        self.happens(seconds, |rig| rig.replies.iter().any(|it| it.0 == order));
-        let at = self.replies.iter().position(|it| it.0 == order)?;
+        self.happens(seconds, |rig| rig.replies.iter().any(|reply| reply.0 == order));
+        let at = self.replies.iter().position(|reply| reply.0 == order)?;
         match self.replies.remove(at) {
             Some((_, Reply::Block(Ok(block)))) => Some(block),
             other => panic!("{other:?}"),
@@ -136,13 +138,14 @@ impl Rig {
 
     /// A stranger announces these tips, one after another.
     fn show(&mut self, host: usize, headers: impl IntoIterator<Item = SignedHeader>) -> LinkId {
-        self.say_as_stranger(host, Purpose::Gossip, headers.into_iter().map(|it| tip(&it)))
+        self.say_as_stranger(host, Purpose::Gossip, headers.into_iter().map(|header| tip(&header)))
     }
 
     /// Strangers serve these blocks, which hold nothing but their coinbases.
     fn serve_outlines(&mut self, blocks: &[Block]) {
         self.serve(|request| {
-            let block = blocks.iter().find(|it| request == BlockRequest::Outline(it.hash()))?;
+            let block =
+                blocks.iter().find(|block| request == BlockRequest::Outline(block.hash()))?;
             Some(BlockResponse::Outline(block.outline().clone()))
         });
     }
@@ -152,12 +155,12 @@ impl Rig {
         for ((host, link), message) in self.to_strangers.replace(Vec::new()).unwrap_or_default() {
             let reply: Option<Message> = match message {
                 Message::Block(BlockMessage::Request(request)) => {
-                    answer(request).map(|it| BlockMessage::Response(it).into())
+                    answer(request).map(|response| BlockMessage::Response(response).into())
                 }
                 Message::Peer(PeerMessage::Ping(nonce)) => Some(PeerMessage::Pong(nonce).into()),
                 _ => None,
             };
-            reply.map(|it| self.say_on(host, link, it));
+            reply.map(|reply| self.say_on(host, link, reply));
         }
     }
 }

@@ -24,8 +24,9 @@ fn behind_a_pruned_relay() -> Vec<Settings> {
 fn a_stranger_that_claims_every_block_keeps_no_node_from_the_builders() {
     let mut rig = chain_of(behind_a_pruned_relay(), 40);
     let chain = rig.node(0).chain();
-    let headers: Vec<_> =
-        (1..=40).map(|it| chain.tree()[chain.active_at(it).unwrap()].header().clone()).collect();
+    let headers: Vec<_> = (1..=40)
+        .map(|height| chain.tree()[chain.active_at(height).unwrap()].header().clone())
+        .collect();
     rig.restart_emptied(2);
     rig.show(2, headers);
     assert!(rig.happens(30, |rig| {
@@ -85,7 +86,7 @@ fn an_island_rejoins_when_the_builders_move_on_or_its_tip_is_overdue() {
 #[test]
 fn silent_strangers_do_not_keep_a_builder_from_a_fellow_builders_block() {
     let mut settings = layout(2, 0, &[]);
-    settings.iter_mut().for_each(|it| publish(it, &[1]));
+    settings.iter_mut().for_each(|node| publish(node, &[1]));
     let mut rig = chain_of(settings, 0);
     rig.kill(0, 0);
     let strangers: Vec<_> = (0..10).map(|_| rig.show(1, [])).collect();
@@ -114,7 +115,7 @@ fn a_lost_branch_does_not_make_a_pruned_relay_start_over_again() {
     rig.restart_emptied(1);
     for _ in 0..2 {
         rig.restart(1);
-        rig.show(1, lost.iter().map(|it| it.header().clone()));
+        rig.show(1, lost.iter().map(|block| block.header().clone()));
         let starts_over = rig.happens(20, |rig| {
             rig.serve_outlines(&lost);
             rig.hosts[1].wants_restart
@@ -146,8 +147,8 @@ fn crosses(relays: usize, own: u32) -> bool {
     let row: Vec<usize> = [0].into_iter().chain(2..2 + relays).chain([1]).collect();
     let links: Vec<_> = row.windows(2).map(|pair| (pair[1], pair[0])).collect();
     let mut settings = layout(2, relays, &links);
-    settings.iter_mut().for_each(|it| publish(it, &[]));
-    settings[2..].iter_mut().for_each(|it| it.chain.keep_bytes = Some(1));
+    settings.iter_mut().for_each(|node| publish(node, &[]));
+    settings[2..].iter_mut().for_each(|node| node.chain.keep_bytes = Some(1));
     let mut rig = Rig::new(settings, 1);
     // Builders without addresses start by themselves only if they share a relay.
     (relays > 1).then(|| rig.assume_ready(0));
@@ -173,8 +174,8 @@ fn a_pruned_relay_carries_blocks_between_builders() {
 fn a_pruned_relay_turns_to_a_builder_for_one_that_is_stuck() {
     // The builders cannot reach each other, and the second one's relay knows only the first one's.
     let mut settings = layout(2, 2, &[(2, 0), (1, 3)]);
-    settings[..2].iter_mut().for_each(|it| publish(it, &[]));
-    settings[2..].iter_mut().for_each(|it| it.chain.keep_bytes = Some(1));
+    settings[..2].iter_mut().for_each(|node| publish(node, &[]));
+    settings[2..].iter_mut().for_each(|node| node.chain.keep_bytes = Some(1));
     (settings[3].peers.outbound, settings[3].peers.bootstrap) = (1, vec![contact(2)]);
     let mut rig = Rig::new(settings, 1);
     rig.assume_ready(0);
@@ -204,7 +205,7 @@ fn starts_over_for_one_builder(has_courier: bool) -> bool {
     let branch = rig.branch(2, rig.node(0).chain().tip(), 12, &[]);
     rig.mine(0, 10);
     rig.run_s(5);
-    rig.show(3, branch.iter().map(|it| it.header().clone()));
+    rig.show(3, branch.iter().map(|block| block.header().clone()));
     rig.mine(0, 1);
     rig.happens(20, |rig| {
         rig.serve_outlines(&branch);
@@ -232,7 +233,12 @@ fn an_invalid_branch_does_not_make_a_relay_that_hears_only_two_builders_start_ov
     let branch = rig.branch(1, Tip { height: 50, ..rig.node(0).chain().tip() }, 12, &[]);
     rig.mine(0, 10);
     rig.run_s(5);
-    rig.say_as(contact(1), 2, Purpose::Gossip, branch.iter().map(|it| super::tip(it.header())));
+    rig.say_as(
+        contact(1),
+        2,
+        Purpose::Gossip,
+        branch.iter().map(|block| super::tip(block.header())),
+    );
     let starts_over = rig.happens(20, |rig| {
         rig.serve_outlines(&branch);
         rig.hosts[2].wants_restart

@@ -43,7 +43,7 @@ fn two_builders_of_three_do_not_start_a_chain() {
 #[test]
 fn the_only_published_builder_waits_to_be_dialled() {
     let mut settings = layout(2, 0, &[]);
-    settings.iter_mut().for_each(|it| publish(it, &[1]));
+    settings.iter_mut().for_each(|node| publish(node, &[1]));
     let mut rig = chain_of(settings, 5);
     rig.restart_emptied(1);
     waits_for_host_0(&mut rig, 1);
@@ -52,7 +52,7 @@ fn the_only_published_builder_waits_to_be_dialled() {
 #[test]
 fn a_builder_without_an_address_does_not_start_a_chain_with_an_emptied_fellow() {
     let mut settings = layout(3, 0, &[]);
-    settings.iter_mut().for_each(|it| publish(it, &[1]));
+    settings.iter_mut().for_each(|node| publish(node, &[1]));
     let mut rig = chain_of(settings, 5);
     [1, 2].into_iter().for_each(|host| rig.restart_emptied(host));
     waits_for_host_0(&mut rig, 2);
@@ -63,7 +63,7 @@ fn a_builder_does_not_start_a_chain_with_the_emptied_relay_that_leads_to_its_fel
     // The relay names nobody, or else the builder.
     for links in [&[(0, 2), (1, 2)][..], &[(0, 2), (1, 2), (2, 1)]] {
         let mut settings = layout(2, 1, links);
-        settings.iter_mut().for_each(|it| publish(it, &[]));
+        settings.iter_mut().for_each(|node| publish(node, &[]));
         let mut rig = chain_of(settings, 5);
         [1, 2].into_iter().for_each(|host| rig.restart_emptied(host));
         waits_for_host_0(&mut rig, 1);
@@ -73,7 +73,7 @@ fn a_builder_does_not_start_a_chain_with_the_emptied_relay_that_leads_to_its_fel
 #[test]
 fn builders_that_meet_only_at_a_relay_come_back_unaided() {
     let mut settings = layout(3, 1, &[(0, 3), (1, 3), (2, 3)]);
-    settings.iter_mut().for_each(|it| publish(it, &[]));
+    settings.iter_mut().for_each(|node| publish(node, &[]));
     let mut rig = chain_of(settings, 5);
     (0..4).for_each(|host| rig.kill(host, 0));
     (1..4).for_each(|host| rig.restart_emptied(host));
@@ -85,7 +85,7 @@ fn builders_that_meet_only_at_a_relay_come_back_unaided() {
 #[test]
 fn a_relay_that_had_nobody_to_ask_vouches_for_nothing() {
     let mut settings = layout(1, 2, &[(0, 1), (2, 1)]);
-    settings.iter_mut().for_each(|it| publish(it, &[]));
+    settings.iter_mut().for_each(|node| publish(node, &[]));
     let mut rig = chain_of(settings, 5);
     [1, 2].into_iter().for_each(|host| rig.restart_emptied(host));
     waits_for_host_0(&mut rig, 2);
@@ -112,7 +112,7 @@ fn a_node_that_loses_its_source_half_way_is_not_ready() {
 #[test]
 fn a_whole_network_comes_back_unaided_although_its_builders_are_emptied() {
     let mut settings = layout(2, 2, &[(2, 1), (3, 2)]);
-    settings[..2].iter_mut().for_each(|it| it.peers.bootstrap = vec![contact(3)]);
+    settings[..2].iter_mut().for_each(|node| node.peers.bootstrap = vec![contact(3)]);
     let mut rig = chain_of(settings, 5);
     (0..4).for_each(|host| rig.kill(host, 0));
     [0, 1].into_iter().for_each(|host| rig.restart_emptied(host));
@@ -127,13 +127,15 @@ fn a_builder_calls_its_roll_and_hangs_up_afterwards() {
     let mut rig = Rig::new(settings, 1);
     assert_eq!(rig.first_answer(0, 5), Some(0));
     rig.run_s(10);
-    assert!(rig.node(0).peers().iter().all(|it| it.peer.purpose != ferro_wire::Purpose::Gossip));
+    assert!(
+        rig.node(0).peers().iter().all(|info| info.peer.purpose != ferro_wire::Purpose::Gossip)
+    );
 }
 
 #[test]
 fn builders_that_lose_the_only_whole_chains_come_back_unaided() {
     let mut settings = layout(2, 1, &[(2, 0)]);
-    settings[..2].iter_mut().for_each(|it| it.peers.bootstrap = vec![contact(2)]);
+    settings[..2].iter_mut().for_each(|node| node.peers.bootstrap = vec![contact(2)]);
     settings[2].chain.keep_bytes = Some(1);
     let mut rig = chain_of(settings, 10);
     [0, 1].into_iter().for_each(|host| rig.restart_emptied(host));
@@ -186,7 +188,8 @@ fn a_starting_node_hands_its_packages_to_the_builders() {
 fn a_stale_header_does_not_keep_a_node_starting() {
     let mut rig = chain_of(super::scheduled(layout(1, 1, &[(1, 0)]), 5), 100);
     let chain = rig.node(0).chain();
-    let known = (1..100).map(|it| chain.tree()[chain.active_at(it).unwrap()].header().clone());
+    let known =
+        (1..100).map(|height| chain.tree()[chain.active_at(height).unwrap()].header().clone());
     let mut known = known.collect::<Vec<_>>().into_iter();
     let lost = rig.branch(0, chain.tip(), 2, &[]);
     rig.restart(1);
@@ -241,7 +244,7 @@ fn one_builder_of_a_new_network_needs_to_be_told_so() {
 #[test]
 fn a_builder_with_an_old_disk_that_names_nobody_says_that_it_hears_no_other() {
     let mut settings = layout(2, 0, &[]);
-    settings.iter_mut().for_each(|it| publish(it, &[]));
+    settings.iter_mut().for_each(|node| publish(node, &[]));
     let mut rig = chain_of(settings, 5);
     rig.restart(0);
     assert_eq!(rig.first_answer(0, 5), Some(5));

@@ -34,15 +34,15 @@ fn a_relay_that_wakes_with_a_builder_tells_it_nothing_from_before_the_pause() {
     for links in [&[(0, 2), (1, 2)][..], &[(0, 2), (1, 2), (2, 1)]] {
         for host in [1, 2] {
             let mut settings = layout(2, 1, links);
-            settings.iter_mut().for_each(|it| publish(it, &[]));
+            settings.iter_mut().for_each(|node| publish(node, &[]));
             let mut rig = chain_of(settings, 1);
-            rig.hosts[1..].iter_mut().for_each(|it| it.is_paused = true);
+            rig.hosts[1..].iter_mut().for_each(|host| host.is_paused = true);
             rig.run_s(3);
             rig.delay = Duration::from_millis(500);
             rig.mine(0, 2);
             rig.delay = Duration::from_millis(50);
             // The first builder is slow to answer, and its news comes before its answer.
-            rig.hosts.iter_mut().for_each(|it| it.is_paused = !it.is_paused);
+            rig.hosts.iter_mut().for_each(|host| host.is_paused = !host.is_paused);
             rig.call(host, active());
             let end = rig.now + Duration::from_millis(600);
             while rig.turn(end).is_some() {
@@ -164,7 +164,7 @@ fn a_long_chain_from_a_named_peer_counts_whichever_end_dialled() {
     rig.run_s(0);
     (rig.hosts[2].is_paused, rig.delay) = (false, Duration::from_millis(150));
     assert!(rig.happens(30, |rig| rig.height(2) > 200));
-    let links = rig.node(2).peers().iter().map(|it| (it.peer.purpose, it.peer.direction));
+    let links = rig.node(2).peers().iter().map(|info| (info.peer.purpose, info.peer.direction));
     assert!(!links.collect::<Vec<_>>().contains(&(Purpose::Gossip, Direction::Outbound)));
     assert_eq!(rig.first_answer(2, 30), Some(601));
 }

@@ -44,7 +44,8 @@ impl Rig {
     pub fn repeat_lie(&mut self) {
         let Some(liar) = &mut self.liar else { return };
         if let Some(refusal) = liar.refusal.as_mut().filter(|_| liar.nags)
-            && let Some((end, id)) = liar.answered.filter(|it| self.links.contains_key(&it.0))
+            && let Some((end, id)) =
+                liar.answered.filter(|answered| self.links.contains_key(&answered.0))
         {
             refusal.shortfall_sat = Some(1 + refusal.shortfall_sat.unwrap_or(0) % 100);
             self.inbox.push_back((end.0, Input::Message(end.1, CourierMessage::Notice(id).into())));
@@ -59,7 +60,9 @@ impl Rig {
     }
 
     pub(super) fn forge(&mut self, from: usize, to: End, mut message: Message) -> Message {
-        let Some(liar) = self.liar.as_mut().filter(|it| it.host == from) else { return message };
+        let Some(liar) = self.liar.as_mut().filter(|liar| liar.host == from) else {
+            return message;
+        };
         if let Message::Courier(CourierMessage::Receipt(id, _)) = message {
             liar.answered = Some((to, id));
         }

@@ -28,10 +28,10 @@ pub fn network(builders: usize, relays: usize, block_vbytes: u64, courier: bool)
     let contacts: Vec<Contact> = (0..builders).map(contact).collect();
     let network = Arc::new(Network {
         id: 1,
-        builders: contacts.iter().map(|it| it.id).collect(),
+        builders: contacts.iter().map(|contact| contact.id).collect(),
         published: if courier { contacts.clone() } else { Vec::new() },
     });
-    let keys = contacts.iter().map(|it| it.id.0).collect();
+    let keys = contacts.iter().map(|contact| contact.id.0).collect();
     let params = ChainParams { builders: keys, block_vbytes, block_interval_s: 0 };
     let settings = |host: usize| Settings {
         membership: Membership {

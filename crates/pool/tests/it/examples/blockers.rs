@@ -38,7 +38,7 @@ fn a_waiter_is_named_by_its_rival_and_its_parent_but_not_by_a_stranger() {
 
 #[test]
 fn a_round_names_what_fits_however_many_larger_and_better_packages_wait() {
-    let (mut rig, mut list) = (Rig::with(|it| it.max_vbytes = 2_000), WaitList::new(1));
+    let (mut rig, mut list) = (Rig::with(|limits| limits.max_vbytes = 2_000), WaitList::new(1));
     let sized = |index, fee_sat, pad| spend([coin(index)]).fee_sat(fee_sat).pad(pad).build();
     let filler = sized(100, 200_000, 300);
     rig.accept(&[&filler]);

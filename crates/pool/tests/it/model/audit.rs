@@ -15,7 +15,8 @@ impl Run {
         assert!(self.pool.is_optimal());
         self.pool.assert_invariants(&self.chain);
 
-        let txids = |chunk: &ferro_pool::Chunk| chunk.entries().map(|it| it.tx.txid()).collect();
+        let txids =
+            |chunk: &ferro_pool::Chunk| chunk.entries().map(|pooled| pooled.tx.txid()).collect();
         let chunk = |chunk| Chunk { txids: txids(&chunk), rate: rate(chunk.feerate()) };
         let chunks: Vec<Chunk> = self.pool.chunks().map(chunk).collect();
         assert!(chunks.is_sorted_by(|a, b| a.rate >= b.rate), "chunks come best first");
@@ -40,8 +41,10 @@ impl Run {
 
     /// The part of that which needs no model, and holds between any two calls. Returns the contents.
     pub fn audit_validity(&self) -> Ledger {
-        let entry = |it: ferro_pool::Entry| Entry { tx: it.tx.clone(), fee_sat: it.fee_sat };
-        let pooled = Ledger(self.pool.entries().map(|it| (it.tx.txid(), entry(it))).collect());
+        let entry =
+            |pooled: ferro_pool::Entry| Entry { tx: pooled.tx.clone(), fee_sat: pooled.fee_sat };
+        let pooled =
+            Ledger(self.pool.entries().map(|pooled| (pooled.tx.txid(), entry(pooled))).collect());
         self.assert_valid_block(&self.pool_order());
         self.assert_valid_block(&self.pool.template(self.model.limits.block_vbytes).txs);
 
@@ -113,12 +116,18 @@ impl Run {
                 }
             }
         }
-        assert!(txs.len() == self.pool.len() && self.pool.entries().all(|it| txs.contains(it.tx)));
+        assert!(
+            txs.len() == self.pool.len()
+                && self.pool.entries().all(|pooled| txs.contains(pooled.tx))
+        );
         changes
     }
 
     fn pool_order(&self) -> Vec<Tx> {
-        self.pool.chunks().flat_map(|chunk| chunk.entries().map(|it| it.tx.clone())).collect()
+        self.pool
+            .chunks()
+            .flat_map(|chunk| chunk.entries().map(|pooled| pooled.tx.clone()))
+            .collect()
     }
 
     fn assert_valid_block(&self, txs: &[Tx]) {
@@ -151,7 +160,8 @@ pub fn rate(feerate: FeeRate) -> Rate {
 }
 
 fn sorted(chunks: &[Chunk]) -> Vec<(&Txids, i128, i128)> {
-    let mut rows: Vec<_> = chunks.iter().map(|it| (&it.txids, it.rate.fee, it.rate.size)).collect();
+    let mut rows: Vec<_> =
+        chunks.iter().map(|chunk| (&chunk.txids, chunk.rate.fee, chunk.rate.size)).collect();
     rows.sort();
     rows
 }

@@ -91,7 +91,8 @@ impl Web {
         pool.tidy(usize::MAX);
         pool.assert_invariants(&next);
         model.apply_tip_change(&[&self.undone], &[], &next, 0);
-        let contents = |it: &Pool| BTreeSet::from_iter(it.entries().map(|entry| entry.tx.txid()));
+        let contents =
+            |pool: &Pool| BTreeSet::from_iter(pool.entries().map(|entry| entry.tx.txid()));
         assert!(contents(pool) == contents(model), "{flood:?} changed the outcome");
         (slices, ops)
     }

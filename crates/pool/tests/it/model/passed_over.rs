@@ -109,7 +109,8 @@ impl Model {
     fn is_crowded(&self, more_vbytes: i128) -> bool {
         let Some(price) = self.evidence_price() else { return false };
         let rates = self.ledger.all_chunks().into_iter().map(|chunk| chunk.rate);
-        let vbytes: i128 = rates.filter(|it| band(*it) >= band(price)).map(|it| it.size).sum();
+        let vbytes: i128 =
+            rates.filter(|rate| band(*rate) >= band(price)).map(|rate| rate.size).sum();
         let cap = self.limits.max_vbytes;
         let room = (2 * self.limits.block_vbytes).clamp(cap / 10, cap / 2);
         vbytes + more_vbytes + i128::from(room) > cap.into()
@@ -128,7 +129,8 @@ impl Model {
         // It would have fitted in place of what it outbid, counting in twentieths of a block.
         let fits = |percent: &i128| 100 * rate.size <= (100 - percent) * i128::from(block_vbytes);
         let percent = (1..=19).map(|step| 5 * step).rfind(fits).unwrap_or(5);
-        let outbid = |it: &Block| band(rate) > band(paid_at(&it.chunks, percent, block_vbytes));
+        let outbid =
+            |block: &Block| band(rate) > band(paid_at(&block.chunks, percent, block_vbytes));
         if old.is_empty() || !blocks_seen.into_iter().all(outbid) {
             return Txids::new();
         }
@@ -141,7 +143,8 @@ impl Model {
             return Vec::new();
         }
         let chunks = self.ledger.all_chunks().into_iter().rev();
-        let mut found: Vec<_> = chunks.map(|it| (it.clone(), self.passed_over(&it))).collect();
+        let mut found: Vec<_> =
+            chunks.map(|chunk| (chunk.clone(), self.passed_over(&chunk))).collect();
         found.retain(|(chunk, doomed)| {
             Some(chunk.rate) > self.evidence_price()
                 && !doomed.is_empty()
@@ -188,7 +191,8 @@ impl Run {
     /// from cheap to dear and miss nothing. A drop can make new chunks in its cluster, and only
     /// these may wait for the next block.
     pub fn drop_passed_over(&mut self) {
-        let owed: Vec<_> = self.model.droppable().into_iter().map(|it| it.0).collect();
+        let owed: Vec<_> =
+            self.model.droppable().into_iter().map(|droppable| droppable.0).collect();
         while self.pool.wants_to_drop() {
             self.pool.drop_passed_over(|tx| is_saved(&tx.txid()));
         }
@@ -198,13 +202,17 @@ impl Run {
         let mut reached = Rate { fee: 0, size: 1 };
         loop {
             let droppable = self.model.droppable();
-            let due =
-                droppable.iter().find(|(chunk, _)| owed.iter().any(|it| it.txids == chunk.txids));
+            let due = droppable
+                .iter()
+                .find(|(chunk, _)| owed.iter().any(|other| other.txids == chunk.txids));
             let goes_next = |(chunk, doomed): &&(Chunk, Txids)| {
                 chunk.rate >= reached
                     && *doomed == dropped.iter().take(doomed.len()).copied().collect()
             };
-            let next = droppable.iter().filter(goes_next).min_by_key(|it| (it.0.rate, it.1.len()));
+            let next = droppable
+                .iter()
+                .filter(goes_next)
+                .min_by_key(|candidate| (candidate.0.rate, candidate.1.len()));
             let Some((chunk, doomed)) = next else {
                 assert_eq!(dropped, [], "dropped against the rule");
                 assert!(due.is_none(), "not dropped: {due:?}");

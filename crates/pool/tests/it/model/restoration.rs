@@ -35,8 +35,10 @@ impl DisplacedPackages {
         }
         let chunks = ledger.all_chunks();
         let fits = |rate: Rate, with_ties: bool| {
-            let ahead = chunks.iter().filter(|it| it.rate > rate || (with_ties && it.rate == rate));
-            let vbytes: i128 = ahead.map(|it| it.rate.size).sum();
+            let ahead = chunks
+                .iter()
+                .filter(|chunk| chunk.rate > rate || (with_ties && chunk.rate == rate));
+            let vbytes: i128 = ahead.map(|chunk| chunk.rate.size).sum();
             vbytes <= model.limits.block_vbytes.into() && rate >= model.min_relay()
         };
         for chunk in &chunks {

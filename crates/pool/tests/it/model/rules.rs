@@ -323,7 +323,8 @@ impl Model {
 
     /// The feerate of the best chunk that the next block has no room for.
     pub fn first_left_out(&self) -> Option<Rate> {
-        let mut rates: Vec<Rate> = self.ledger.all_chunks().iter().map(|it| it.rate).collect();
+        let mut rates: Vec<Rate> =
+            self.ledger.all_chunks().iter().map(|chunk| chunk.rate).collect();
         rates.sort_by(|a, b| b.cmp(a));
         let mut vbytes = 0;
         rates.into_iter().find(|rate| {
@@ -413,7 +414,8 @@ pub fn block_chunks(block: &[Entry]) -> Vec<Rate> {
 /// The highest feerate such that the chunks paying at least that fill `percent` of a block, or zero.
 pub fn paid_at(chunks: &[Rate], percent: i128, block_vbytes: u64) -> Rate {
     let fills = |rate: &&Rate| {
-        let vbytes: i128 = chunks.iter().filter(|it| it >= rate).map(|it| it.size).sum();
+        let vbytes: i128 =
+            chunks.iter().filter(|other| other >= rate).map(|other| other.size).sum();
         100 * vbytes >= percent * i128::from(block_vbytes)
     };
     chunks.iter().filter(fills).copied().fold(Rate { fee: 0, size: 1 }, Rate::max)

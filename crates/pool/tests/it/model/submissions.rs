@@ -66,7 +66,7 @@ impl Run {
             let beats_price = uncapped.judge(txs, &self.chain).iter().any(Verdict::is_accepted);
             let expected = (is_pooled || beats_price).then_some(is_pooled);
             assert_eq!(
-                answer.as_ref().ok().map(|it| it.kept_out.is_none()),
+                answer.as_ref().ok().map(|bid| bid.kept_out.is_none()),
                 expected,
                 "{answer:?}"
             );
@@ -193,7 +193,10 @@ pub fn matching<'a>(
         Ok(accepted) => {
             let with_standing = |standing| -> Txids {
                 let members = package.iter().zip(&accepted.members);
-                members.filter(|(_, it)| it.standing == standing).map(|(tx, _)| tx.txid()).collect()
+                members
+                    .filter(|(_, member)| member.standing == standing)
+                    .map(|(tx, _)| tx.txid())
+                    .collect()
             };
             verdict.is_accepted()
                 && with_standing(Standing::Added) == txids_of(&verdict.added)

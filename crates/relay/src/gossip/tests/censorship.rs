@@ -145,7 +145,8 @@ fn a_request_for_megabytes_is_answered_in_slices_and_does_not_hold_up_another_pe
     mesh.submit(1, &[&rescue]);
     mesh.run_ms(200);
     assert!(mesh.holds(0, &[&rescue]));
-    let served = mesh.to_puppets.iter().filter(|(_, it)| matches!(it, GossipMessage::Deliver(_)));
+    let served =
+        mesh.to_puppets.iter().filter(|(_, message)| matches!(message, GossipMessage::Deliver(_)));
     let served = served.count();
     assert!((20..70).contains(&served), "{served}, and they have 24 MiB a second between them");
 }

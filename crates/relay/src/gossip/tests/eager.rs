@@ -49,7 +49,7 @@ fn children_that_only_pay_together_cross_it_as_quickly() {
 #[test]
 fn a_node_whose_chosen_peers_withhold_invites_a_link_that_has_carried_nothing() {
     let mut mesh = Mesh::line(4);
-    for (member, puppet) in (1..4).flat_map(|member| (10..17).map(move |it| (member, it))) {
+    for (member, puppet) in (1..4).flat_map(|member| (10..17).map(move |puppet| (member, puppet))) {
         mesh.link(member, puppet);
         mesh.say(puppet, member, GossipMessage::Open(SALT));
         mesh.say(puppet, member, announce(ShortId { prefix: puppet as u32, tag: 0 }));

@@ -139,7 +139,7 @@ fn a_full_pool_takes_as_much_of_a_chunk_as_fits() {
 fn a_child_follows_the_parent_that_its_sibling_has_paid_for() {
     let pauses_and_fees = [(500, 900_000), (500, 9_000_000), (20_000, 9_000_000)];
     for (rise_sat, (pause_ms, fee_sat)) in
-        [0, 1].into_iter().flat_map(|rise| pauses_and_fees.map(|it| (rise, it)))
+        [0, 1].into_iter().flat_map(|rise| pauses_and_fees.map(|case| (rise, case)))
     {
         let mut mesh = ending_in_a_small_pool(3, 10_000);
         for coin in 1..10 {

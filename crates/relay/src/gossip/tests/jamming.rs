@@ -177,7 +177,7 @@ fn a_withholder_with_a_good_record_costs_each_hop_no_more_than_the_bound() {
     assert_arrives(&mut mesh, (4, &[&rescue]), 4 * 800, |mesh| {
         if mesh.holds(reached, &[&rescue]) {
             reached += 1;
-            (10..20).for_each(|it| mesh.say(it, reached, announce(SALT.short_id(&rescue))));
+            (10..20).for_each(|puppet| mesh.say(puppet, reached, announce(SALT.short_id(&rescue))));
         }
     });
 }

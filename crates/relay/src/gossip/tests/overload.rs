@@ -81,7 +81,7 @@ fn a_node_that_cannot_keep_up_with_a_flood_takes_the_dearest() {
     let shares =
         [0, 1, 2, 3, 4, 5, 6, 7].map(|n| share_held(&mesh, &payments, 1_000 << n..2_000 << n));
     assert!(
-        shares[7] > 0.9 && shares[6] > 0.5 && shares[..4].iter().all(|it| *it < 0.05),
+        shares[7] > 0.9 && shares[6] > 0.5 && shares[..4].iter().all(|share| *share < 0.05),
         "{shares:?}"
     );
 }

@@ -53,7 +53,7 @@ fn cross_while_checks_are_busy(
     let mut attack = |mesh: &mut Mesh| {
         keep_busy(mesh);
         steps += 1;
-        coins.by_ref().take(per_step * (steps % 2)).for_each(|it| feed(mesh, junk(it).build()));
+        coins.by_ref().take(per_step * (steps % 2)).for_each(|coin| feed(mesh, junk(coin).build()));
     };
     run(&mut mesh, 5_000, &mut attack);
     let rescue = payment(0, 2_000);
@@ -80,7 +80,7 @@ fn cross_among_second_copies(wallets_node: usize) -> u64 {
     add_strangers(&mut mesh, 0, 10..60);
     add_strangers(&mut mesh, 1, FEEDER..FEEDER + 1);
     // A stranger that has brought nothing is not waited for.
-    (10..60).for_each(|it| bring(&mut mesh, (it, 0), payment(!(it as u32), 500)));
+    (10..60).for_each(|coin| bring(&mut mesh, (coin, 0), payment(!(coin as u32), 500)));
     mesh.run_ms(1_000);
     mesh.to_puppets.clear();
     let (mut thirds, mut unoffered, mut owed) = (BTreeMap::new(), VecDeque::new(), VecDeque::new());
@@ -100,7 +100,7 @@ fn cross_among_second_copies(wallets_node: usize) -> u64 {
             unoffered.push_back((steps + 14, 10 + coin as usize % 50, SALT.short_id(&third)));
             thirds.insert(SALT.short_id(&third), third);
         }
-        while let Some((_, stranger, id)) = unoffered.pop_front_if(|it| it.0 <= steps) {
+        while let Some((_, stranger, id)) = unoffered.pop_front_if(|offer| offer.0 <= steps) {
             let offers = vec![Offer { id, feerate: Magnitude(120), size: Magnitude::of(200) }];
             mesh.say(stranger, 0, GossipMessage::Announce { again: false, offers });
         }
@@ -109,7 +109,7 @@ fn cross_among_second_copies(wallets_node: usize) -> u64 {
                 owed.extend(ids.into_iter().map(|id| (steps + 13, stranger, id)));
             }
         }
-        while let Some((_, stranger, id)) = owed.pop_front_if(|it| it.0 <= steps) {
+        while let Some((_, stranger, id)) = owed.pop_front_if(|debt| debt.0 <= steps) {
             mesh.say(stranger, 0, GossipMessage::Deliver(vec![smallvec![thirds[&id].clone()]]));
         }
     };

@@ -231,7 +231,7 @@ fn a_package_that_touches_thousands_of_clusters_is_refused_before_they_are_copie
     let staged_ops = rig.pool.spent_ops();
     rig.submit(peer, &[spend(0..1_000).fee_sat(9_000_000).build()], 0);
     rig.submit(peer, &[TxBuilder::new(pooled.iter().map(|tx| Utxo::of(tx, 0))).build()], 0);
-    assert!(rig.settle().iter().all(|it| matches!(it.outcome, Outcome::Refused { .. })));
+    assert!(rig.settle().iter().all(|verdict| matches!(verdict.outcome, Outcome::Refused { .. })));
     assert_eq!(rig.pool.spent_ops(), staged_ops);
 }
 
@@ -268,7 +268,7 @@ fn children_wait_for_their_parents_signatures_and_are_never_orphans() {
         rig.submit(peer, std::slice::from_ref(&tx), 0);
         tx = child(&tx, 1_000);
     }
-    assert!(rig.settle().iter().all(|it| matches!(it.outcome, Outcome::Accepted(_))));
+    assert!(rig.settle().iter().all(|verdict| matches!(verdict.outcome, Outcome::Accepted(_))));
     assert_eq!(rig.pool.len(), 20);
 }
 
@@ -298,10 +298,13 @@ fn a_couriers_credit_follows_its_identity_and_is_never_in_two_places() {
     rig.settle();
     rig.submit(first, &rescue(2), 0);
     let (second, stranger) = (rig.open_as(99, Purpose::Courier), rig.open(Purpose::Courier));
-    assert_eq!([first, second, stranger].map(|it| is_paying(&rig, it)), [false, true, false]);
+    assert_eq!(
+        [first, second, stranger].map(|origin| is_paying(&rig, origin)),
+        [false, true, false]
+    );
     rig.intake.assert_invariants();
 
-    [first, second].iter().for_each(|it| rig.intake.handle_peer_down(it.link().unwrap()));
+    [first, second].iter().for_each(|origin| rig.intake.handle_peer_down(origin.link().unwrap()));
     let third = rig.open_as(99, Purpose::Courier);
     assert!(is_paying(&rig, third));
     rig.intake.charge(third, 1_000_000, rig.now, &mut rig.outbox);

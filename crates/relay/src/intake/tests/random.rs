@@ -19,9 +19,11 @@ fn every_arrival_gets_one_verdict_and_nothing_forged_gets_in() {
                 0 | 1 => origins.push(rig.open(Purpose::Gossip)),
                 2 => origins.push(rig.open(Purpose::Courier)),
                 3 => {
-                    origins.choose(&mut rng).and_then(|it| it.link()).into_iter().for_each(|link| {
-                        rig.intake.handle_peer_down(link);
-                    })
+                    origins.choose(&mut rng).and_then(|origin| origin.link()).into_iter().for_each(
+                        |link| {
+                            rig.intake.handle_peer_down(link);
+                        },
+                    )
                 }
                 4 => rig.intake.handle_tip_change(),
                 5..12 if !jobs.is_empty() => {
@@ -48,7 +50,7 @@ fn every_arrival_gets_one_verdict_and_nothing_forged_gets_in() {
         tokens.sort_unstable();
         assert_eq!(tokens, Vec::from_iter(1..=rig.tokens), "seed {seed}");
         assert!(rig.pool.len() > 10 && rig.intake.queued_bytes() == 0, "seed {seed}");
-        assert!(rig.pool.entries().all(|it| !forged.contains(&it.tx.wtxid())), "seed {seed}");
+        assert!(rig.pool.entries().all(|entry| !forged.contains(&entry.tx.wtxid())), "seed {seed}");
     }
 }
 
@@ -63,7 +65,7 @@ fn package(
     for _ in 0..rng.random_range(1..=3) {
         let first = rng.random_range(0..1_000);
         let coins = (first..first + if rng.random_bool(0.05) { 40 } else { 1 }).map(Utxo::genesis);
-        let builder = TxBuilder::new(coins.chain(parent.iter().map(|it| Utxo::of(it, 0))));
+        let builder = TxBuilder::new(coins.chain(parent.iter().map(|parent| Utxo::of(parent, 0))));
         let builder = builder.fee_sat(rng.random_range(0..4) * 10_000);
         let is_forged = rng.random_bool(0.02);
         let tx = if is_forged { builder.bad_signature() } else { builder }.build();

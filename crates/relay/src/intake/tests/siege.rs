@@ -184,7 +184,9 @@ impl Siege {
             siege.read_attackers(siege.rig.now - start);
             siege.end_turn();
         }
-        for (sent, kind) in siege.waiting.into_values().chain(siege.repeats.iter().map(|it| it.2)) {
+        for (sent, kind) in
+            siege.waiting.into_values().chain(siege.repeats.iter().map(|repeat| repeat.2))
+        {
             siege.times[kind].push(siege.rig.now - sent);
         }
         siege.rig.intake.assert_invariants();
@@ -203,7 +205,8 @@ impl Siege {
             self.ready.push_front(origin);
             self.dials += 1;
         }
-        while let Some(&(due, origin)) = self.paused.first().filter(|it| it.0 <= self.rig.now) {
+        while let Some(&(due, origin)) = self.paused.first().filter(|pause| pause.0 <= self.rig.now)
+        {
             self.paused.remove(&(due, origin));
             self.ready.push_back(origin);
         }
@@ -258,11 +261,12 @@ impl Siege {
     }
 
     fn end_turn(&mut self) {
-        while let Some((_, verdict, rescue)) = self.repeats.pop_front_if(|it| it.0 <= self.rig.now)
+        while let Some((_, verdict, rescue)) =
+            self.repeats.pop_front_if(|repeat| repeat.0 <= self.rig.now)
         {
             self.waiting.insert(self.rig.submit(verdict.origin, &verdict.txs, 50_000), rescue);
         }
-        while let Some(done) = self.jobs.first_entry().filter(|it| it.key().0 <= self.rig.now) {
+        while let Some(done) = self.jobs.first_entry().filter(|job| job.key().0 <= self.rig.now) {
             self.rig.intake.handle_verified(done.remove(), &mut self.rig.pool);
         }
         let before_ops = self.rig.pool.metered_ops();

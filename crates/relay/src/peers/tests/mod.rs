@@ -225,10 +225,10 @@ fn shape_at_full_size() {
         let plan = Plan { nodes: 12_000, builders: 40, per_host: 47, joining, seed, outbound: 8 };
         let mut net = Net::new(plan);
         net.run(joining + 10 * SECOND);
-        let mut degrees: Vec<usize> = (40..12_000).map(|it| net.neighbours(it).len()).collect();
+        let mut degrees: Vec<usize> = (40..12_000).map(|node| net.neighbours(node).len()).collect();
         degrees.sort_unstable();
         let hops: Vec<u32> =
-            (0..12_000).step_by(600).flat_map(|it| net.hops_from(it + 599)).collect();
+            (0..12_000).step_by(600).flat_map(|node| net.hops_from(node + 599)).collect();
         println!(
             "joining in {join_s} s: links of a relay min {} median {} p99 {} max {}; \
              hops mean {:.2} max {}; {:.1} dials a node",

@@ -202,7 +202,7 @@ impl Net {
                 self.nodes[node].alarm = None;
                 let peers = self.nodes[node].peers.iter().flat_map(Peers::iter);
                 let useful =
-                    peers.filter(|it| self.withholder.is_some_and(|w| id(w) != it.peer.id));
+                    peers.filter(|info| self.withholder.is_some_and(|w| id(w) != info.peer.id));
                 let useful: Vec<LinkId> = useful.map(|info| info.peer.link).collect();
                 let usefulness = |link| u64::from(useful.contains(&link)) * now.as_micros();
                 self.act(node, |peers, out| peers.handle_timeout(out, now, usefulness));

@@ -94,18 +94,22 @@ impl Victim {
 
 #[test]
 fn peers_that_hang_up_and_come_back_never_take_another_s_slot() {
-    for (groups, seed) in [1, 24].into_iter().flat_map(|it| (0..8).map(move |seed| (it, seed))) {
+    for (groups, seed) in
+        [1, 24].into_iter().flat_map(|groups| (0..8).map(move |seed| (groups, seed)))
+    {
         let attackers = Vec::from_iter((0..24).map(|at| contact(100 + at, 100 + at % groups)));
         let is_attacker = |contact| attackers.contains(&contact);
         let mut victim = Victim::new(&attackers, seed);
-        let honest = victim.links_to(|it| !is_attacker(it));
+        let honest = victim.links_to(|peer| !is_attacker(peer));
         assert_eq!(honest.len(), 7);
         let mut rng = SmallRng::seed_from_u64(seed.into());
         for _ in 0..100 {
             victim.hang_up(&victim.links_to(is_attacker));
             let mood = [Some(true), Some(false), None][rng.random_range(0..3)];
-            victim
-                .run(rng.random_range(1..40), |it| if is_attacker(it) { mood } else { Some(true) });
+            victim.run(
+                rng.random_range(1..40),
+                |peer| if is_attacker(peer) { mood } else { Some(true) },
+            );
             let is_kept = |link: &LinkId| victim.peers.info(*link).is_some();
             assert!(honest.iter().all(is_kept), "{groups} groups, seed {seed}");
         }
@@ -119,9 +123,9 @@ fn a_host_does_not_get_a_second_slot_by_being_away_when_it_is_drawn() {
     for seed in 0..8 {
         let mut victim = Victim::new(&attackers, seed);
         for _ in 0..40 {
-            let leaver = victim.links_to(|it| !is_attacker(it))[0];
+            let leaver = victim.links_to(|peer| !is_attacker(peer))[0];
             victim.hang_up(&victim.links_to(is_attacker));
-            victim.run(2, |it| Some(!is_attacker(it)));
+            victim.run(2, |peer| Some(!is_attacker(peer)));
             let goodbye = PeerMessage::Goodbye(ferro_wire::peers::GoodbyeReason::Busy);
             victim.peers.handle_message(&mut victim.out, victim.now, leaver, goodbye);
             victim.act();

@@ -145,7 +145,7 @@ pub(super) fn climb(serial: Serial, rung: u8, reconciler: &mut Reconciler, cx: &
         return;
     };
     let Some(mut climb) =
-        reconciler.ladders.get(slot).filter(|it| usize::from(rung) < it.rung_count())
+        reconciler.ladders.get(slot).filter(|climb| usize::from(rung) < climb.rung_count())
     else {
         return;
     };

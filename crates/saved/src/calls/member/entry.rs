@@ -43,7 +43,9 @@ impl LogEntry {
                 records: reader.list(Serial::MAX_PER_ENTRY, read_record)?,
                 ends: reader.list(usize::MAX, read_serial)?,
             },
-            2 => Self::Climb(reader.list(usize::MAX, |it| Ok((read_serial(it)?, it.u8()?)))?),
+            2 => Self::Climb(
+                reader.list(usize::MAX, |reader| Ok((read_serial(reader)?, reader.u8()?)))?,
+            ),
             3 => Self::Expire(reader.list(usize::MAX, read_serial)?),
             4 => Self::Share(reader.list(usize::MAX, Reader::tx)?),
             _ => return Err(WireError::Invalid("kind of entry")),
@@ -78,5 +80,7 @@ pub(super) fn write_serial<'a>(bytes: &'a mut Vec<u8>, serial: &Serial) -> &'a m
 }
 
 pub(super) fn read_serial(reader: &mut Reader<'_>) -> Result<Serial, WireError> {
-    Some(Serial(reader.u64()?)).filter(|it| it.is_logged()).ok_or(WireError::Invalid("serial"))
+    Some(Serial(reader.u64()?))
+        .filter(|serial| serial.is_logged())
+        .ok_or(WireError::Invalid("serial"))
 }

@@ -67,7 +67,7 @@ impl Member {
 
     /// The entry at this index, decoded, if it is this leader's own.
     pub(super) fn take_own_entry(&mut self, index: u64, bytes: &[u8]) -> Option<LogEntry> {
-        let proposal = self.proposals.get_mut(&index).filter(|it| it.bytes == bytes)?;
+        let proposal = self.proposals.get_mut(&index).filter(|proposal| proposal.bytes == bytes)?;
         Some(std::mem::replace(&mut proposal.entry, LogEntry::Share(Vec::new())))
     }
 }
@@ -112,7 +112,7 @@ impl Calls {
                     self.member
                         .proposals
                         .entry(index)
-                        .and_modify(|it| it.reply = Some((call.id, reply)));
+                        .and_modify(|proposal| proposal.reply = Some((call.id, reply)));
                 }
                 ready.extend(self.line.pass(ticket));
             }
@@ -167,7 +167,7 @@ impl Calls {
         let touched = draft.relations.ends.iter().chain(&draft.relations.repeats);
         let changing = Vec::from_iter(touched.map(|old| old.serial));
         if !call.position.is_parked()
-            && changing.iter().any(|it| reconciler.wishes.changing.contains(it))
+            && changing.iter().any(|serial| reconciler.wishes.changing.contains(serial))
         {
             return Ok(Outcome::Blocked);
         }
@@ -195,7 +195,7 @@ impl Calls {
         self.member
             .proposals
             .entry(index)
-            .and_modify(|it| (it.size, it.changing) = (Some(size), changing));
+            .and_modify(|proposal| (proposal.size, proposal.changing) = (Some(size), changing));
         Ok(Outcome::Proposed(index, reply))
     }
 
@@ -336,13 +336,15 @@ impl Calls {
             let (mut reply, mut ticket) = (proposal.reply.take(), proposal.ticket.take());
             self.release_call(&mut reply, &mut ticket, reconciler, cx);
         }
-        while let Some((_, _, id, _)) = self.member.unconfirmed.pop_front_if(|it| it.1 <= now) {
+        while let Some((_, _, id, _)) = self.member.unconfirmed.pop_front_if(|held| held.1 <= now) {
             self.replies.push_back((id, Reply::NotLeader));
         }
     }
 
     pub(crate) fn handle_confirmed(&mut self, token: u64) {
-        while let Some((.., id, reply)) = self.member.unconfirmed.pop_front_if(|it| it.0 <= token) {
+        while let Some((.., id, reply)) =
+            self.member.unconfirmed.pop_front_if(|held| held.0 <= token)
+        {
             self.replies.push_back((id, reply));
         }
     }

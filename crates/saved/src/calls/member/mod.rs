@@ -137,7 +137,11 @@ impl Calls {
         }
         let has_parked = member.has_leader && reconciler.records.catalog.stats().parked > 0;
         let moments = [
-            member.proposals.range(member.first_timely..).next().map(|(_, it)| it.until),
+            member
+                .proposals
+                .range(member.first_timely..)
+                .next()
+                .map(|(_, proposal)| proposal.until),
             member.unconfirmed.front().map(|(_, until, ..)| *until),
             member.abandoning.front().map(|(_, until, _)| *until),
             has_parked.then_some(member.adoption.next_at),

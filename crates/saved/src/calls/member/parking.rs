@@ -90,8 +90,11 @@ impl Calls {
         for (index, bytes) in log(cx).unapplied().into_iter().rev() {
             let Ok(LogEntry::Save { records, ends }) = LogEntry::decode(&bytes) else { continue };
             // A remainder is needed only if its record is left out.
-            let count =
-                if ends.iter().any(|it| it.index() > Some(applied)) { usize::MAX } else { 1 };
+            let count = if ends.iter().any(|serial| serial.index() > Some(applied)) {
+                usize::MAX
+            } else {
+                1
+            };
             for (nth, (mut body, note)) in records.into_iter().enumerate().take(count) {
                 body.record.is_verified &= !cx.is_builder;
                 if body.record.kind() != RecordKind::Abandonment
@@ -140,7 +143,8 @@ impl Calls {
             return;
         }
         let coins = logged.submitted_txs().flat_map(Tx::outpoints).map(Subject::Coin);
-        let kin = logged.names().map(Subject::Tx).chain(coins).flat_map(|it| catalog.find(it));
+        let kin =
+            logged.names().map(Subject::Tx).chain(coins).flat_map(|subject| catalog.find(subject));
         let parked = kin.filter(|(_, entry)| entry.is_parked());
         for serial in BTreeSet::from_iter(parked.map(|(_, entry)| entry.serial)) {
             self.review(serial, reconciler, cx);

@@ -118,7 +118,8 @@ impl Piece {
     fn decode(bytes: &[u8]) -> Result<Self, WireError> {
         let mut reader = Reader::new(bytes);
         let serials = Serial(reader.u64()?)..Serial(reader.u64()?);
-        let records = reader.list(usize::MAX, |it| Ok((read_serial(it)?, read_record(it)?)))?;
+        let records =
+            reader.list(usize::MAX, |reader| Ok((read_serial(reader)?, read_record(reader)?)))?;
         let ancestors = reader.list(usize::MAX, Reader::tx)?;
         reader.finish().map(|()| Self { serials, records, ancestors })
     }

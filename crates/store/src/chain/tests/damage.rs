@@ -45,7 +45,7 @@ fn no_commit_succeeds_once_the_coins_are_known_to_be_damaged() {
 #[test]
 fn the_ledger_of_another_store_does_not_pass() {
     let [ours, theirs] = twins();
-    let [to, from] = [&ours, &theirs].map(|it| it.dir.path().join(ledger::FILE));
+    let [to, from] = [&ours, &theirs].map(|twin| twin.dir.path().join(ledger::FILE));
     fs::copy(from, to).unwrap();
     assert!(matches!(compare_coins(&ours.reopen()), Err(StoreError::Damaged(_))));
 }
@@ -115,7 +115,7 @@ fn a_damaged_index_costs_no_block() {
     let fixture = Fixture::new(30, 1);
     let hash = tip(&fixture);
     let paths = fs::read_dir(fixture.dir.path()).unwrap().map(|entry| entry.unwrap().path());
-    let runs = paths.filter(|path| path.extension().is_some_and(|it| it == "run"));
+    let runs = paths.filter(|path| path.extension().is_some_and(|extension| extension == "run"));
     runs.for_each(|path| fs::write(path, []).unwrap());
     let read = fixture.reopen().store.open_body(&hash).and_then(|body| body.transactions(0..1));
     assert!(read.is_ok());

@@ -108,15 +108,16 @@ impl History {
         let (headers, (mut blocks, steps, pruned)) =
             (stored.headers.clone(), <(Vec<_>, _, _)>::default());
         for kept in &headers {
-            let mut committed = self.commits.iter().flat_map(|it| &it.headers);
-            let record = committed.find(|it| it.header == kept.header).expect("a past header");
+            let mut committed = self.commits.iter().flat_map(|commit| &commit.headers);
+            let record =
+                committed.find(|record| record.header == kept.header).expect("a past header");
             let (tx_count, size_bytes) =
                 if kept.tx_count > 0 { (record.tx_count, record.size_bytes) } else { (0, 0) };
             assert_eq!(
                 *kept,
                 HeaderRecord { tx_count, size_bytes, prices: None, ..record.clone() }
             );
-            let block = self.blocks.iter().find(|it| *it.header() == kept.header);
+            let block = self.blocks.iter().find(|block| *block.header() == kept.header);
             blocks.extend(block.filter(|_| tx_count > 0).cloned());
         }
         Commit { backfilled: vec![], headers, blocks, steps, pruned, tip: Block::genesis().hash() }
@@ -129,13 +130,13 @@ impl History {
     /// Asks both stores everything. Panics at a wrong answer, and returns the first error.
     pub fn compare(&self, store: &impl ChainStore, model: &MemoryStore) -> Result<(), StoreError> {
         let (loaded, expected) = (store.load()?, model.load()?);
-        let tip = expected.tip.filter(|it| *it != Block::genesis().hash());
+        let tip = expected.tip.filter(|tip| *tip != Block::genesis().hash());
         assert_eq!((loaded.tip, loaded.headers), (tip, expected.headers));
         for block in &self.blocks {
             let (hash, count) = (block.hash(), block.txs().len() as u32);
             let Ok(expected) = model.open_body(&hash) else {
                 // A salvage leaves the files of damaged blocks too.
-                let read = store.open_body(&hash).and_then(|it| it.transactions(0..count));
+                let read = store.open_body(&hash).and_then(|body| body.transactions(0..count));
                 match read {
                     Err(error) if error == StoreError::MissingBlock(hash) => {}
                     Err(StoreError::BadBlock(..)) if loaded.former_height > 0 => {}
@@ -171,7 +172,7 @@ impl History {
             };
             assert!(!mended.contains(&hash), "{hash} is still lost");
             mended.push(hash);
-            let blocks = self.blocks.iter().filter(|it| it.hash() == hash).cloned().collect();
+            let blocks = self.blocks.iter().filter(|block| block.hash() == hash).cloned().collect();
             let (tip, (headers, steps, pruned)) = (model.load()?.tip.unwrap(), Default::default());
             store.commit(&Commit { backfilled: vec![], headers, blocks, steps, pruned, tip })?;
         }

@@ -195,7 +195,10 @@ fn the_pages_of_a_forgotten_run_do_not_pass_for_those_of_a_later_one() {
     let [earlier, later] = [(); 2].map(|()| Fixture::new(14, 1));
     let run_of = |fixture: &Fixture| {
         let paths = fs::read_dir(fixture.dir.path()).unwrap().map(|entry| entry.unwrap().path());
-        paths.filter(|path| path.extension().is_some_and(|it| it == "run")).last().unwrap()
+        paths
+            .filter(|path| path.extension().is_some_and(|extension| extension == "run"))
+            .last()
+            .unwrap()
     };
     fs::copy(run_of(&earlier), run_of(&later)).unwrap();
     assert_ne!(later.commits_in(later.dir.path()), Some(1));

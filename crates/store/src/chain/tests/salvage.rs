@@ -40,9 +40,11 @@ impl Fixture {
             let (store, block) = (DiskChainStore::open(dir).unwrap(), &commit.blocks[0]);
             let stored = store.load().unwrap();
             assert_eq!(stored.former_height, BLOCKS);
-            let is_claimed =
-                stored.headers.iter().any(|it| it.header == *block.header() && it.tx_count > 0);
-            let read = store.open_body(&block.hash()).and_then(|it| it.transactions(0..41));
+            let is_claimed = stored
+                .headers
+                .iter()
+                .any(|record| record.header == *block.header() && record.tx_count > 0);
+            let read = store.open_body(&block.hash()).and_then(|body| body.transactions(0..41));
             let blocks = if is_claimed && read.is_ok() { Vec::new() } else { vec![block.clone()] };
             fetched += blocks.len();
             store.commit(&Commit { blocks, ..commit.clone() }).unwrap();
@@ -57,7 +59,8 @@ impl Fixture {
 #[test]
 fn damage_to_any_file_costs_only_the_blocks_that_it_touches() {
     type Spoiling = fn(&mut Vec<u8>);
-    let flip: Spoiling = |bytes| bytes.iter_mut().take(2_500).skip(2_499).for_each(|it| *it ^= 1);
+    let flip: Spoiling =
+        |bytes| bytes.iter_mut().take(2_500).skip(2_499).for_each(|byte| *byte ^= 1);
     let (zero, empty): (Spoiling, Spoiling) = (|bytes| bytes.fill(0), Vec::clear);
     let fixture = whole_chain();
     for (suffix, how, lost) in [
@@ -86,7 +89,7 @@ fn damage_to_any_file_costs_only_the_blocks_that_it_touches() {
 fn a_salvage_that_is_cut_short_anywhere_loses_nothing() {
     let fixture = whole_chain();
     for (suffix, successes) in
-        [".run", log::FILE].into_iter().flat_map(|it| (0..12).map(move |at| (it, at)))
+        [".run", log::FILE].into_iter().flat_map(|file| (0..12).map(move |at| (file, at)))
     {
         let copy = fixture.copy();
         spoil(copy.path(), suffix, |bytes| bytes.truncate(20));
@@ -106,7 +109,7 @@ fn a_builders_last_block_outlasts_the_end_of_the_log() {
     );
     let own = fixture.history.commit_of(Vec::new());
     let headers =
-        own.headers.iter().map(|it| HeaderRecord { prices: None, ..it.clone() }).collect();
+        own.headers.iter().map(|record| HeaderRecord { prices: None, ..record.clone() }).collect();
     fixture.commit(&Commit { headers, steps: Vec::new(), tip, ..own.clone() }).unwrap();
     for successes in 0..6 {
         let copy = fixture.copy();
@@ -161,7 +164,7 @@ fn a_pruned_store_keeps_no_ledger_although_its_log_does_not_say_that_it_pruned()
     let ledger_bytes = |dir: &Path| dir.join(ledger::FILE).metadata().unwrap().len();
     for (pruned, log_bytes) in [(0, 0), (6, 0), (6, 600)] {
         let copy = fixture.copy();
-        let names = commits[..pruned].iter().map(|it| Body::name(&it.tip));
+        let names = commits[..pruned].iter().map(|commit| Body::name(&commit.tip));
         writer::remove_files(copy.path(), names);
         spoil(copy.path(), log::FILE, |bytes| bytes[log_bytes..].fill(0));
         assert!(

@@ -34,14 +34,14 @@ impl Writer {
         let StoredChain { headers, tip, .. } = self.load()?;
         let headers = salvage::strays((&self.dir, &self.index.ledger.file), headers, unnamed)?;
         let mut bodies = Vec::new();
-        for hash in headers.iter().map(|it| it.header.hash()) {
+        for hash in headers.iter().map(|record| record.header.hash()) {
             bodies.push((hash, self.dir.join(Body::name(&hash)).metadata()?.len()));
             self.unfinished.get_or_insert_default().retain(|name| *name != Body::name(&hash));
         }
         self.bodies.extend(bodies.iter().copied());
         let tip = tip.unwrap_or(Block::genesis().hash());
         let record = LogRecord { tip, headers, bodies, ..self.bare_record() };
-        self.pending = Some(record).filter(|it| !it.headers.is_empty());
+        self.pending = Some(record).filter(|record| !record.headers.is_empty());
         Ok(())
     }
 

@@ -50,7 +50,8 @@ impl Log {
         let index = self.reader.index();
         let end = index.segments.get(1).map_or(self.end, |next| next.start);
         let needed_bytes = 2 * (end - self.cleaned_to + GROWTH_BYTES);
-        !index.segments[0].is_sealed && self.dir.free_bytes().is_ok_and(|it| it >= needed_bytes)
+        !index.segments[0].is_sealed
+            && self.dir.free_bytes().is_ok_and(|free_bytes| free_bytes >= needed_bytes)
     }
 
     /// Goes through about `max_bytes` of the oldest segment and commits its live records again.

@@ -57,7 +57,7 @@ impl State {
     }
 
     fn free_bytes(&self) -> usize {
-        self.capacity.map_or(usize::MAX, |it| it.saturating_sub(self.taken_bytes()))
+        self.capacity.map_or(usize::MAX, |capacity| capacity.saturating_sub(self.taken_bytes()))
     }
 
     fn release(&mut self, kept_bytes: usize) {
@@ -67,7 +67,7 @@ impl State {
             self.contents[*at].synced.truncate(kept_bytes);
         }
         self.releases += 1;
-        if self.filler_wins_one_in.is_some_and(|it| self.releases.is_multiple_of(it)) {
+        if self.filler_wins_one_in.is_some_and(|period| self.releases.is_multiple_of(period)) {
             self.capacity = Some(self.taken_bytes());
         }
     }
@@ -94,7 +94,8 @@ struct OpenFile(Disk, usize);
 impl Disk {
     pub fn holding(files: Files) -> Self {
         let names: BTreeMap<_, _> = files.keys().cloned().zip(0..).collect();
-        let contents = files.into_values().map(|it| Versions { cached: it.clone(), synced: it });
+        let contents =
+            files.into_values().map(|bytes| Versions { cached: bytes.clone(), synced: bytes });
         let names = Versions { cached: names.clone(), synced: names };
         Self(Arc::new(Mutex::new(State {
             contents: contents.collect(),
@@ -285,7 +286,7 @@ impl DiskFile for OpenFile {
     fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         let state = self.0.0.lock().unwrap();
         let is_spoilt = state.names.cached.get(RESERVE_FILE) == Some(&self.1)
-            && state.bad_in_reserve.is_some_and(|it| (offset..offset + len as u64).contains(&it));
+            && state.bad_in_reserve.is_some_and(|bad| (offset..offset + len as u64).contains(&bad));
         if state.is_unreadable || state.unreadable_file == Some(self.1) || is_spoilt {
             return Err(io::Error::other("a bad sector"));
         }

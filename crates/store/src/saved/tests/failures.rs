@@ -205,7 +205,7 @@ fn on_a_full_disk(
     let writer = thread::spawn(move || run_writer(log, Spares::default(), &writes, drop));
     let write = |changes, spares| {
         let (done, result) = mpsc::channel();
-        let done = Box::new(move |it| done.send(it).unwrap());
+        let done = Box::new(move |result| done.send(result).unwrap());
         queue.send(Write { changes, spares, most_spares: ladders, done }).unwrap();
         result.recv().unwrap().is_ok()
     };
@@ -237,7 +237,7 @@ fn a_full_disk_takes_a_climb_into_its_reserve_or_else_as_a_spare() {
         assert!(climb(1) && spares().is_empty());
 
         disk.set_capacity(0);
-        let first = (2..).map(|it: u32| it as u8).find(|rung| !climb(*rung)).unwrap();
+        let first = (2..).map(|number: u32| number as u8).find(|rung| !climb(*rung)).unwrap();
         assert_eq!(spares(), [(1, vec![first; 50])]);
         assert!(!climb(!first));
         assert_eq!(spares(), [(1, vec![!first; 50])]);
@@ -261,7 +261,7 @@ fn last_climbs_kept(ladders: u64, prepare: fn(&Disk)) -> u64 {
             write(notes.iter().cloned().map(|(key, note)| (key, Some(note))).collect(), notes)
         };
         // The cleaning races with this thread, and can make room for hundreds of climbs.
-        let rung = (1..).map(|it: u32| it as u8).find(|rung| !climb(*rung)).unwrap();
+        let rung = (1..).map(|number: u32| number as u8).find(|rung| !climb(*rung)).unwrap();
         let spares = Spares::read(&Disk::holding(disk.after_power_cut(0))).unwrap().records();
         kept = spares.iter().filter(|(_, note)| note[0] == rung).count() as u64;
     });

@@ -16,8 +16,17 @@ fn lost_by(fixture: &Fixture, files: Files) -> Vec<u64> {
     let salvaged = salvage(&disk).unwrap();
     let records = restart(disk.after_power_cut(0)).unwrap();
     assert_eq!(salvaged.kept, records.len());
-    assert!(records.iter().all(|(key, bytes)| fixture.saved.get(key).is_none_or(|it| it == bytes)));
-    fixture.saved.keys().copied().filter(|key| records.iter().all(|it| it.0 != *key)).collect()
+    assert!(
+        records
+            .iter()
+            .all(|(key, bytes)| fixture.saved.get(key).is_none_or(|saved| saved == bytes))
+    );
+    fixture
+        .saved
+        .keys()
+        .copied()
+        .filter(|key| records.iter().all(|record| record.0 != *key))
+        .collect()
 }
 
 fn one_large_entry() -> Fixture {
@@ -200,7 +209,9 @@ fn a_salvage_that_is_cut_short_can_be_done_again() {
         disk.fail(step, u32::MAX);
         let is_done = salvage(&disk).is_ok();
         let left = disk.after_power_cut(step.into());
-        assert!(restart(left.clone()).ok().is_none_or(|it| it == without_record_1(&fixture)));
+        assert!(
+            restart(left.clone()).ok().is_none_or(|records| records == without_record_1(&fixture))
+        );
         assert_eq!(lost_by(&fixture, left), [1], "step {step}");
         if is_done {
             break;
@@ -252,7 +263,7 @@ fn no_salvaged_store_opens_without_its_mark() {
         let is_done =
             salvage_log(dir, Path::new("test"), std::slice::from_ref(&mark), || {}).is_ok();
         let left = restart(disk.after_power_cut(step.into()));
-        assert!(left.map_or(!is_done, |it| it.contains(&mark)), "step {step}");
+        assert!(left.map_or(!is_done, |marks| marks.contains(&mark)), "step {step}");
         is_done
     };
     assert!((0..1_000).any(is_done));
@@ -270,7 +281,7 @@ fn with_a_forgery(mut fixture: Fixture) -> Fixture {
 fn spoiled_before_the_forgery(fixture: &Fixture, bytes_before: usize) -> Files {
     let mut files = fixture.disk.after_kill();
     let file = files.values_mut().next().unwrap();
-    let start = file.windows(5).position(|it| it == b"start").unwrap();
+    let start = file.windows(5).position(|window| window == b"start").unwrap();
     file[start - bytes_before] ^= 1;
     files
 }
@@ -339,5 +350,5 @@ fn sealing_leaves_a_nearly_full_disk_its_room() {
     assert_eq!(fixture.disk.free_bytes().unwrap(), 600_000);
     fixture.disk.set_capacity(4 << 20);
     fixture.clean().unwrap();
-    assert!(fixture.log.reader().index().segments.iter().all(|it| it.is_sealed));
+    assert!(fixture.log.reader().index().segments.iter().all(|segment| segment.is_sealed));
 }

@@ -278,7 +278,8 @@ fn strangers_that_fill_a_rival_block_with_junk_cost_one_fresh_start() {
 fn a_builder_that_signs_one_far_branch_after_another_leaves_a_bounded_list() {
     let mut net = Net::new(3);
     (0..30).for_each(|_| _ = net.mine(&[VICTIM], Vec::new()));
-    net.nodes[ATTACKER].tamper = Box::new(|it| (!matches!(it, Request(_))).then_some(it));
+    net.nodes[ATTACKER].tamper =
+        Box::new(|message| (!matches!(message, Request(_))).then_some(message));
     net.link(VICTIM, ATTACKER);
     net.run_for(seconds(1));
     for _ in 0..100 {
@@ -335,7 +336,7 @@ fn a_stranger_s_stale_header_has_nothing_listed_and_an_old_one_is_not_asked_for(
         let stale = stale.assemble(&net.key).unwrap();
         (0..later_blocks).for_each(|_| _ = net.mine(&[VICTIM], Vec::new()));
         net.nodes[ATTACKER].tamper =
-            Box::new(|it| (!matches!(it, Request(_) | Response(_))).then_some(it));
+            Box::new(|message| (!matches!(message, Request(_) | Response(_))).then_some(message));
         net.link(ATTACKER, VICTIM);
         net.run_for(seconds(1));
         net.send(ATTACKER, 0, tip(stale.header()));

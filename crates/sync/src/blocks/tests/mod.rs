@@ -17,8 +17,12 @@ fn a_block_crosses_hops_at_six_bytes_a_transaction_from_one_peer() {
         net.link(from, to);
     }
     net.nodes.iter_mut().for_each(|node| node.pool = txs.clone());
-    net.nodes[4].pool =
-        txs.iter().enumerate().filter(|(at, _)| at % 200 > 0).map(|it| it.1.clone()).collect();
+    net.nodes[4].pool = txs
+        .iter()
+        .enumerate()
+        .filter(|(at, _)| at % 200 > 0)
+        .map(|numbered| numbered.1.clone())
+        .collect();
     net.mine(&[0], txs);
     net.run_for(seconds(1));
     assert!((0..5).all(|node| net.height(node) == 1));

@@ -173,7 +173,7 @@ impl Host {
     /// Whether its node would save a package for the builders, although its pool has no room.
     pub fn keeps_out(&mut self, txs: &[Tx]) -> bool {
         let Some(Process::Honest(node)) = &mut self.process else { return false };
-        node.dry_run(txs).is_ok_and(|it| it.kept_out.is_some())
+        node.dry_run(txs).is_ok_and(|bid| bid.kept_out.is_some())
     }
 
     /// Whether a package lacks fee by itself. A wallet's call may still pass, on what its saved siblings pay.

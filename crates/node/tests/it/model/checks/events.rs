@@ -13,7 +13,8 @@ impl History {
         for record in &self.records.all {
             let owed = record.owed_event.as_slice();
             for choices in self.events_due(record).into_iter().chain([owed]) {
-                if !choices.is_empty() && !choices.iter().any(|it| record.events.contains(it)) {
+                if !choices.is_empty() && !choices.iter().any(|event| record.events.contains(event))
+                {
                     let kind = format!("the event `{}` is not sent", choices[0]);
                     let detail = format!("was {:?}, sent {:?}", record.last_state, record.events);
                     return Err(self.violation(kind, record, &detail));
@@ -27,7 +28,7 @@ impl History {
     /// the record showed. A rival of another rung has displaced nothing of it.
     fn has_met_rival(&self, record: &Record) -> bool {
         let [before, after] = &self.span.pools[..] else { return false };
-        let was_pooled = |tx: &&Tx| before.txs.iter().any(|it| it.txid() == tx.txid());
+        let was_pooled = |tx: &&Tx| before.txs.iter().any(|pooled| pooled.txid() == tx.txid());
         let shown =
             record.rungs.iter().filter(|rung| was_pooled(&rung.child()) || record.climb.is_none());
         let mut pooled = shown.flat_map(|rung| &rung.unconfirmed).filter(was_pooled);

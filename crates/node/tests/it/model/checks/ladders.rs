@@ -29,7 +29,8 @@ impl History {
 
     /// Checks that no ladder is too low.
     pub(super) fn check_ladders(&mut self) -> Result<(), Violation> {
-        let is_ladder = |it: &&Record| it.climb.is_some() && it.presence == Presence::Saved;
+        let is_ladder =
+            |record: &&Record| record.climb.is_some() && record.presence == Presence::Saved;
         let ladders: Vec<Record> = self.records.live().filter(is_ladder).cloned().collect();
         let template =
             if ladders.is_empty() { Vec::new() } else { self.template(self.setup.subject()) };
@@ -80,7 +81,9 @@ impl History {
             return template.iter().any(|tx| tx.txid() == rung.child().txid());
         }
         let price = self.node().going_price();
-        self.verdicts(&rung.package()).flatten().any(|it| pays_at_least(&it.accepted, price))
+        self.verdicts(&rung.package())
+            .flatten()
+            .any(|verdict| pays_at_least(&verdict.accepted, price))
     }
 
     /// Checks that no ladder has passed a rung that would have done.

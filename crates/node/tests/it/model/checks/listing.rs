@@ -15,7 +15,7 @@ impl History {
     /// Also settles whatever the model could not know, such as the outcome of an unanswered call.
     pub(super) fn check_listing(&mut self) -> Result<(), Violation> {
         let (abandonments, records): (Vec<_>, _) =
-            self.listing().into_iter().partition(|it| it.kind == RecordKind::Abandonment);
+            self.listing().into_iter().partition(|listed| listed.kind == RecordKind::Abandonment);
         self.check_abandonments(&abandonments)?;
         records.iter().try_for_each(|entry| self.adopt_remainder(entry))?;
         let mut listed: Vec<Option<Listed>> = vec![None; self.records.all.len()];
@@ -57,7 +57,7 @@ impl History {
             return Ok(());
         }
         let txs = |txids: &[Txid]| {
-            Vec::from_iter(txids.iter().flat_map(|it| self.catalog.get(it)).cloned())
+            Vec::from_iter(txids.iter().flat_map(|txid| self.catalog.get(txid)).cloned())
         };
         let mut record = match entry.ladder {
             Some(ladder) => {
@@ -73,7 +73,10 @@ impl History {
             return Err(self.violation("a remainder is part of no record", &record, ""));
         };
         record.on_disk.extend(
-            first.on_disk.iter().filter(|txid| sources.iter().all(|it| it.on_disk.contains(*txid))),
+            first
+                .on_disk
+                .iter()
+                .filter(|txid| sources.iter().all(|source| source.on_disk.contains(*txid))),
         );
         record.judge(&self.catalog, &self.ledger);
         if let Some(climb) = &mut record.climb {
@@ -91,7 +94,7 @@ impl History {
     /// The node keeps the latest abandonment of each txid, until blocks would have ended a record of it.
     fn check_abandonments(&mut self, listed: &[Listed]) -> Result<(), Violation> {
         let stamps: BTreeMap<Txid, u64> =
-            listed.iter().map(|it| (export(it).txids[0], it.stamp.0)).collect();
+            listed.iter().map(|entry| (export(entry).txids[0], entry.stamp.0)).collect();
         let mut kept: Vec<Record> = Vec::new();
         for mut abandonment in std::mem::take(&mut self.records.abandonments) {
             let stamp = stamps.get(&abandonment.name.txids[0]).copied();
@@ -102,8 +105,8 @@ impl History {
                 }
                 (_, Some(stamp)) => {
                     (abandonment.presence, abandonment.stamp) = (Presence::Saved, stamp);
-                    kept.retain(|it| {
-                        it.name != abandonment.name || it.presence == Presence::InDoubt
+                    kept.retain(|record| {
+                        record.name != abandonment.name || record.presence == Presence::InDoubt
                     });
                     kept.push(abandonment);
                 }
@@ -123,9 +126,9 @@ impl History {
                 RecordKind::Abandonment => {
                     self.catalog.get(&export.txids[0]).map(Record::abandonment)
                 }
-                _ => self.records.live().find(|it| it.name == name(&export)).cloned(),
+                _ => self.records.live().find(|record| record.name == name(&export)).cloned(),
             };
-            let record = record.filter(|it| it.is_certain() && !it.is_vague);
+            let record = record.filter(|record| record.is_certain() && !record.is_vague);
             if let Some(mut record) = record.filter(|_| self.rng.random_bool(0.7)) {
                 record.stamp = entry.stamp.0;
                 let blocks = self.blocks_connected;
@@ -149,7 +152,7 @@ impl History {
         let at =
             self.records.all.iter().position(|record| record.name == name).ok_or_else(|| {
                 let txs: Vec<_> =
-                    name.txids.iter().flat_map(|it| self.catalog.get(it).cloned()).collect();
+                    name.txids.iter().flat_map(|txid| self.catalog.get(txid).cloned()).collect();
                 Violation {
                     kind: "a record was never submitted".into(),
                     detail: self.catalog.names(&txs),
@@ -165,8 +168,8 @@ impl History {
         record: &Record,
         entry: Option<&Listed>,
     ) -> Result<Presence, Violation> {
-        let found =
-            entry.map(|it| if it.state.is_some() { Presence::Saved } else { Presence::Abandoned });
+        let found = entry
+            .map(|entry| if entry.state.is_some() { Presence::Saved } else { Presence::Abandoned });
         let kind = match (record.presence, found) {
             (Presence::InDoubt, _) | (Presence::Gone { .. }, None) => return Ok(record.presence),
             (Presence::Unknown, None) => {
@@ -191,7 +194,7 @@ impl History {
         let deadline_height = entry.ladder.map(|ladder| ladder.deadline_height);
         let is_right = (entry.kind == RecordKind::Payment) == record.is_payment
             && (entry.state.is_none()
-                || deadline_height == record.climb.map(|it| it.deadline_height));
+                || deadline_height == record.climb.map(|climb| climb.deadline_height));
         if is_right || record.is_vague {
             return Ok(());
         }

@@ -79,13 +79,13 @@ impl History {
         if !self.unanswered.is_empty() && self.disk_sound_since.is_none() {
             self.change_disk_health();
         }
-        let is_busy = |it: &Self| {
+        let is_busy = |history: &Self| {
             let is_writing =
-                it.disk_sound_since.is_some() && !it.rig.hosts[subject].saved.is_idle();
-            is_writing || !it.unanswered.is_empty()
+                history.disk_sound_since.is_some() && !history.rig.hosts[subject].saved.is_idle();
+            is_writing || !history.unanswered.is_empty()
         };
         if is_busy(self) || self.span.has_crashed || self.span.actions > 1 {
-            self.run_until(EVENTUALLY, |it| !is_busy(it));
+            self.run_until(EVENTUALLY, |history| !is_busy(history));
             self.run_for(PROMPTLY);
         }
         // Each change can make another due, and that has its own two seconds.

@@ -17,7 +17,7 @@ impl History {
     pub fn check_reply(&self, record: &Record, reply: &Reply) -> Result<(), Violation> {
         // The model knows the node's records exactly only while one call runs by itself.
         let is_alone = self.span.calls == 1 && self.span.actions == 1 && !self.span.has_crashed;
-        if !is_alone || self.records.live().any(|it| !it.is_certain() || it.is_vague) {
+        if !is_alone || self.records.live().any(|other| !other.is_certain() || other.is_vague) {
             return Ok(());
         }
         match (reply, verdict(reply)) {
@@ -33,9 +33,9 @@ impl History {
     }
 
     fn check_within_quota(&self, record: &Record) -> Result<(), Violation> {
-        let others = self.open_records().filter(|it| it.name != record.name);
-        let least_bytes: u64 = others.chain([record]).map(|it| self.least_bytes(it)).sum();
-        let is_repeat = self.open_records().any(|it| it.name == record.name);
+        let others = self.open_records().filter(|other| other.name != record.name);
+        let least_bytes: u64 = others.chain([record]).map(|open| self.least_bytes(open)).sum();
+        let is_repeat = self.open_records().any(|other| other.name == record.name);
         let may_end = |old| self.ends(record, old) != Some(false);
         let is_exempt =
             is_repeat || record.fate() != Fate::Open || self.saved_records().any(may_end);
@@ -54,7 +54,7 @@ impl History {
             return Err(self.violation("a bump is refused for the quota", record, ""));
         }
         let most_bytes: u64 =
-            self.open_records().chain([record]).map(|it| self.most_bytes(it)).sum();
+            self.open_records().chain([record]).map(|open| self.most_bytes(open)).sum();
         if most_bytes <= self.quota_bytes(record) {
             return Err(self.violation("storage fails within the quota", record, ""));
         }
@@ -66,11 +66,11 @@ impl History {
     }
 
     fn saved_records(&self) -> impl Iterator<Item = &Record> {
-        self.records.live().filter(|it| it.presence == Presence::Saved)
+        self.records.live().filter(|record| record.presence == Presence::Saved)
     }
 
     fn open_records(&self) -> impl Iterator<Item = &Record> {
-        let is_open = |it: &&Record| it.fate() == Fate::Open || it.has_lost_ancestor();
+        let is_open = |record: &&Record| record.fate() == Fate::Open || record.has_lost_ancestor();
         self.saved_records().filter(is_open)
     }
 

@@ -50,7 +50,7 @@ impl History {
             Ok(_) => return Ok(()),
         };
         let listed = &record.rungs[record.climb.map_or(0, |climb| climb.listed)].package();
-        let verdicts = self.verdicts(listed).map(|it| it.map(|it| it.kept_out));
+        let verdicts = self.verdicts(listed).map(|verdict| verdict.map(|bid| bid.kept_out));
         let verdicts = format!("{:?}", verdicts.collect::<Vec<_>>());
         let detail = format!(
             "{}. To what it shows, the pool says {verdicts}",
@@ -63,7 +63,7 @@ impl History {
     pub(super) fn goes_to_builders(&mut self, record: &Record, index: usize) -> bool {
         let rung = &record.rungs[index];
         rung.fate == Fate::Open
-            && self.verdicts(&rung.package()).flatten().any(|it| it.kept_out.is_some())
+            && self.verdicts(&rung.package()).flatten().any(|bid| bid.kept_out.is_some())
     }
 
     /// The same, together with the packages among `waiting` that share an ancestor with it.
@@ -137,7 +137,7 @@ impl History {
 
     /// Whether the pool lacks some of a package, and would take it.
     fn would_be_pooled(&mut self, txs: &[Tx]) -> bool {
-        self.test(txs).is_ok_and(|it| it.kept_out.is_none() && it.accepted.has_added())
+        self.test(txs).is_ok_and(|bid| bid.kept_out.is_none() && bid.accepted.has_added())
     }
 
     /// Whether even an empty pool would refuse it for its shape.

@@ -33,12 +33,12 @@ impl History {
             return Ok(());
         }
         let latest = holders()
-            .filter(|it| it.presence == Presence::Saved)
-            .max_by_key(|it| (it.stamp, !it.is_remainder));
+            .filter(|holder| holder.presence == Presence::Saved)
+            .max_by_key(|holder| (holder.stamp, !holder.is_remainder));
         match (latest, status) {
             (None, None) => Ok(()),
             (Some(record), Some(status))
-                if record.rungs.iter().any(|it| it.is_named(&status.txids)) =>
+                if record.rungs.iter().any(|rung| rung.is_named(&status.txids)) =>
             {
                 self.check_state(record, Some(status.state))?;
                 self.check_details(record, &status)
@@ -55,14 +55,16 @@ impl History {
 
     /// What beats the going price needs no more fee, although this pool has no room for it.
     fn check_quote(&mut self, status: &PackageStatus) -> Result<(), Violation> {
-        if status.refusal.as_ref().is_none_or(|it| it.shortfall_sat.is_none()) {
+        if status.refusal.as_ref().is_none_or(|refusal| refusal.shortfall_sat.is_none()) {
             return Ok(());
         }
-        let certain = self.records.live().filter(|it| it.is_certain() && !it.is_vague);
-        let shown = certain.flat_map(|it| &it.rungs).filter(|it| it.is_named(&status.txids));
+        let certain = self.records.live().filter(|record| record.is_certain() && !record.is_vague);
+        let shown =
+            certain.flat_map(|record| &record.rungs).filter(|rung| rung.is_named(&status.txids));
         let packages: Vec<_> = shown.map(|rung| rung.package()).collect();
-        let is_paid =
-            |txs: &Vec<_>| self.verdicts(txs).all(|it| it.is_ok_and(|it| it.kept_out.is_some()));
+        let is_paid = |txs: &Vec<_>| {
+            self.verdicts(txs).all(|verdict| verdict.is_ok_and(|bid| bid.kept_out.is_some()))
+        };
         if packages.is_empty() || !packages.iter().all(is_paid) {
             return Ok(());
         }

@@ -16,7 +16,7 @@ impl History {
     pub(super) fn always_sufficed(&self, record: &Record, index: usize) -> bool {
         let (pools, rung) = (&self.span.pools, &record.rungs[index]);
         let higher = &record.rungs[index + 1..];
-        let is_higher = |tx: &Tx| higher.iter().any(|it| it.child().txid() == tx.txid());
+        let is_higher = |tx: &Tx| higher.iter().any(|rung| rung.child().txid() == tx.txid());
         let arrivals = self.span.arrivals.iter().filter(|txs| !txs.iter().any(is_higher));
         let arrivals: Vec<&[Tx]> = arrivals.map(Vec::as_slice).collect();
         // A peer's package that is refused whole may still get in as one member with its ancestors.
@@ -33,7 +33,8 @@ impl History {
             // One input can change the pool many times. The ladder may have seen it with all that
             // was there before and after, or with some arrivals in it.
             let is_displaced = |tx: &&Tx| {
-                !is_higher(tx) && txs.iter().all(|it| it.txid() != tx.txid() && !conflict(it, tx))
+                !is_higher(tx)
+                    && txs.iter().all(|other| other.txid() != tx.txid() && !conflict(other, tx))
             };
             let displaced = pools[at.saturating_sub(1)].txs.iter().filter(is_displaced);
             let crowded: Vec<Tx> = txs.iter().chain(displaced).cloned().collect();
@@ -52,11 +53,14 @@ impl History {
 
     /// What the other open records show, if it conflicts with this rung.
     fn saved_rivals_of(&self, record: &Record, rung: &Rung) -> Vec<Vec<Tx>> {
-        let others =
-            self.records.live().filter(|it| it.name != record.name && it.fate() == Fate::Open);
-        let shown = others.map(|it| it.rungs[it.climb.map_or(0, |climb| climb.listed)].package());
+        let others = self
+            .records
+            .live()
+            .filter(|other| other.name != record.name && other.fate() == Fate::Open);
+        let shown =
+            others.map(|other| other.rungs[other.climb.map_or(0, |climb| climb.listed)].package());
         let own = rung.package();
-        shown.filter(|txs| txs.iter().any(|tx| own.iter().any(|it| conflict(it, tx)))).collect()
+        shown.filter(|txs| txs.iter().any(|tx| own.iter().any(|own| conflict(own, tx)))).collect()
     }
 
     fn would_make_block(
@@ -99,12 +103,17 @@ impl History {
 /// Each member alone, and with its parents as they were sent. Their witnesses can decide a replacement.
 fn pieces_of(txs: &[Tx]) -> impl Iterator<Item = Vec<Tx>> {
     txs.iter().flat_map(|tx| {
-        let parents = txs.iter().filter(|it| tx.outpoints().any(|coin| coin.txid == it.txid()));
+        let parents =
+            txs.iter().filter(|parent| tx.outpoints().any(|coin| coin.txid == parent.txid()));
         [vec![tx.clone()], parents.chain([tx]).cloned().collect()]
     })
 }
 
 /// Whether every chunk that holds a member of the package has at least this feerate.
 pub(super) fn pays_at_least(accepted: &Accepted, price: FeeRate) -> bool {
-    accepted.members.iter().flat_map(|it| it.chunk_feerate).all(|it| it.cmp_rate(price).is_ge())
+    accepted
+        .members
+        .iter()
+        .flat_map(|member| member.chunk_feerate)
+        .all(|feerate| feerate.cmp_rate(price).is_ge())
 }

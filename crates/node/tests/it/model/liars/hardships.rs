@@ -94,7 +94,7 @@ impl Hardships {
         self.0.world.rig.hosts[wallet].saved.health = Health::ReadOnly;
         self.show_copy(rng);
         let world = &mut self.0.world;
-        let rung = |world: &World| world.listed().ladder.map(|it| it.rung);
+        let rung = |world: &World| world.listed().ladder.map(|ladder| ladder.rung);
         let before = rung(world);
         world.rig.hosts[wallet].saved.health = Health::Sound;
         world.rig.stop(wallet);
@@ -144,7 +144,7 @@ impl Hardships {
         self.0.story.push("  a second ladder, whose top rung needs a refused payment".into());
         let World { rig, wallet, .. } = &mut self.0.world;
         let [parent, free] =
-            [90, 91].map(|it| TxBuilder::new([Utxo::genesis(it)]).anchor().build());
+            [90, 91].map(|coin| TxBuilder::new([Utxo::genesis(coin)]).anchor().build());
         let payment = Submission { txs: vec![free.clone()], max_feerate: None, by_courier: false };
         rig.call(*wallet, Call::Submit(payment));
         let coins = [Utxo::anchor_of(&parent), Utxo::genesis(92), Utxo::anchor_of(&free)];
@@ -157,7 +157,7 @@ impl Hardships {
             Call::Ladder(LadderSubmission { parents, children, deadline_height: 1_000 }),
         );
         self.0.world.run_s(1);
-        match self.0.world.rig.replies.iter().find(|it| it.0 == id) {
+        match self.0.world.rig.replies.iter().find(|reply| reply.0 == id) {
             Some((_, Reply::Saved(SavedReply::Ladder(Ok(it))))) if it.verdict.is_ok() => Ok(()),
             other => Err(Violation {
                 kind: "a sound ladder is refused".into(),
@@ -189,17 +189,18 @@ impl Hardships {
     /// Each event names every rung, and the relay has every builder's price.
     fn check_news(&mut self) -> Result<(), Violation> {
         let World { rig, wallet, parent, rungs, .. } = &mut self.0.world;
-        let names = Vec::from_iter(rungs.iter().map(|it| it.txid()));
+        let names = Vec::from_iter(rungs.iter().map(|rung| rung.txid()));
         let mut events = std::mem::take(&mut rig.hosts[*wallet].events);
-        events.retain(|it| it.txids.contains(&parent.txid()));
+        events.retain(|event| event.txids.contains(&parent.txid()));
         let reports = rig.node(*wallet).report_count();
-        let (kind, detail) = match events.iter().find(|it| it.children.as_deref() != Some(&names)) {
-            Some(event) => ("an event does not name every rung", format!("{event:?}")),
-            None if reports < *wallet => {
-                ("a builder's report is lost", format!("{reports} are left"))
-            }
-            None => return Ok(()),
-        };
+        let (kind, detail) =
+            match events.iter().find(|event| event.children.as_deref() != Some(&names)) {
+                Some(event) => ("an event does not name every rung", format!("{event:?}")),
+                None if reports < *wallet => {
+                    ("a builder's report is lost", format!("{reports} are left"))
+                }
+                None => return Ok(()),
+            };
         Err(Violation { kind: kind.into(), detail })
     }
 }
