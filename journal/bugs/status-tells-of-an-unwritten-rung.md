@@ -19,7 +19,7 @@ There was a second way. If a ladder climbed while a repeat of it was being writt
 
 ## Fix
 
-The network is still shown a rung at once. But `getpackagestatus` [waits](../../crates/saved/src/questions.rs) until the climb is written or has become a spare, and is then answered afresh.
+The network is still shown a rung at once. But `getpackagestatus` [waits](../../crates/saved/src/held_queries.rs) until the climb is written or has become a spare, and is then answered afresh.
 It does not wait near the deadline, where any start goes to the top, nor for a write that began over 5 s ago. A start gives a repeat the rung of the record that it replaces.
 
 Holding the climb itself [was tried](rung-is-lost-on-a-disk-that-takes-nothing.md#tried). It makes every rescue wait for a sync, and up to the bound on a sick disk. Nor could it keep a copy's higher rung out of the pool.

@@ -5,7 +5,7 @@
 //! them now, and a [`Verifier`] whether its witnesses are good. The pool and block validation share
 //! all of these. [`wallet`] makes transactions for tests and workloads.
 //!
-//! A builder turns a [`Draft`] into a [`Block`] and signs its header. A block travels as an
+//! A builder turns a [`BlockDraft`] into a [`Block`] and signs its header. A block travels as an
 //! [`Outline`] and pages of transactions, each of which is checked against the header as it
 //! arrives. [`Chain`] keeps the tree of headers and follows its best branch. It does no long work
 //! itself: validating blocks and saving them to the [`ChainStore`] are [`ChainJob`]s, which the
@@ -34,8 +34,9 @@ pub mod wallet;
 pub use bitcoin::{BlockHash, OutPoint, Txid, Wtxid};
 
 pub use block::{
-    BITS, Block, BlockError, BlockPrices, BuilderKey, ChainParams, Draft, FeeTally, MAX_BLOCK_TXS,
-    Outline, PAGE_TXS, SignedHeader, coinbase_value_sat, subsidy_sat, witness_commitment_script,
+    BITS, Block, BlockDraft, BlockError, BlockPrices, BuilderKey, ChainParams, FeeTally,
+    MAX_BLOCK_TXS, Outline, PAGE_TXS, SignedHeader, coinbase_value_sat, subsidy_sat,
+    witness_commitment_script,
 };
 pub use coin::{COIN_SAT, Coin, GENESIS_TXID, genesis_outpoint};
 pub use fields::{DecodeError, Fields};

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 use crate::Config;
 use crate::call::{Call, Outcome, acting_for, outcome_of};
 use crate::ungrouped;
-use crate::view::{Health, Standing, View};
+use crate::view::{Health, MemberHealth, View};
 
 /// The requests of each [`Lane`] that may be under way at one member, each on a connection of its own.
 /// Stops a flood of calls from using up the member's connections.
@@ -144,7 +144,7 @@ impl Group {
     }
 
     /// Changes what is known of one member.
-    pub fn update(&self, member: usize, change: impl FnOnce(&mut Standing)) {
+    pub fn update(&self, member: usize, change: impl FnOnce(&mut MemberHealth)) {
         self.view.send_if_modified(|view| view.update(member, change));
     }
 

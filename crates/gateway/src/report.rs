@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use crate::members::Group;
 use crate::shared::Gateway;
-use crate::view::{Health, Standing, View};
+use crate::view::{Health, MemberHealth, View};
 
 /// 503 if submissions cannot be acknowledged, or are judged without word of the builders. Otherwise 200,
 /// with warnings if something needs mending.
@@ -64,7 +64,7 @@ pub async fn status(gateway: &Gateway) -> Status {
 }
 
 /// The members are asked at different moments, so only the leader can compare those that are in step.
-fn lag(view: &View, member: &Standing) -> u64 {
+fn lag(view: &View, member: &MemberHealth) -> u64 {
     let by_leader = view.leaders_group().and_then(|group| {
         let known =
             group.members.iter().find(|known| Some(&known.id) == member.node_id.as_ref())?;
@@ -96,7 +96,7 @@ fn diagnose(gateway: &Gateway, view: &View) -> (&'static str, Vec<String>) {
     }
 }
 
-fn troubles(url: &str, member: &Standing) -> Vec<String> {
+fn troubles(url: &str, member: &MemberHealth) -> Vec<String> {
     let Some(info) = &member.info else {
         return vec![format!(
             "{url} is down: {}",
@@ -161,12 +161,12 @@ fn failure(group: &Group, view: &View) -> Option<String> {
     is_stale.then(|| "no node hears a builder, so answers may be stale".into())
 }
 
-fn is_refilled(member: &Standing) -> bool {
+fn is_refilled(member: &MemberHealth) -> bool {
     member.health > Health::Recovering
 }
 
 /// One that is in step lacks only what is on its way.
-fn missing(view: &View, member: &Standing) -> u64 {
+fn missing(view: &View, member: &MemberHealth) -> u64 {
     let lagging = member.group().filter(|_| member.is_up() && member.health != Health::InStep);
     lagging.map_or(0, |group| view.committed.saturating_sub(group.applied))
 }

@@ -32,7 +32,7 @@ pub enum Health {
 
 /// What is known of one member.
 #[derive(Clone, Debug, Default)]
-pub struct Standing {
+pub struct MemberHealth {
     pub health: Health,
     /// Its last answer, while it answers.
     pub info: Option<NodeInfo>,
@@ -69,7 +69,7 @@ pub struct Leader {
 
 #[derive(Clone, Debug)]
 pub struct View {
-    pub all: Vec<Standing>,
+    pub all: Vec<MemberHealth>,
     pub leader: Option<Leader>,
     pub leaderless_since: Option<Instant>,
     /// The leader's, or else the best. It never has less work than one that has been shown.
@@ -86,7 +86,7 @@ pub struct View {
     lag: Duration,
 }
 
-impl Standing {
+impl MemberHealth {
     pub fn group(&self) -> Option<&GroupInfo> {
         self.info.as_ref()?.group.as_ref()
     }
@@ -126,7 +126,7 @@ impl Standing {
 impl View {
     pub fn new(members: usize, lag: Duration) -> Self {
         Self {
-            all: vec![Standing::default(); members],
+            all: vec![MemberHealth::default(); members],
             leader: None,
             leaderless_since: Some(Instant::now()),
             tip: None,
@@ -182,7 +182,7 @@ impl View {
     /// How many members the group has, whether or not the gateway's file lists them. It is 0 while none is up.
     pub fn size(&self) -> usize {
         let mut up = self.all.iter().filter(|member| member.is_up());
-        up.find_map(Standing::group).map_or(0, |group| group.members.len())
+        up.find_map(MemberHealth::group).map_or(0, |group| group.members.len())
     }
 
     /// What the leader knows of the group.
@@ -215,7 +215,7 @@ impl View {
     }
 
     /// Makes a change to one standing. Returns whether anything follows that a call may be waiting for.
-    pub fn update(&mut self, member: usize, change: impl FnOnce(&mut Standing)) -> bool {
+    pub fn update(&mut self, member: usize, change: impl FnOnce(&mut MemberHealth)) -> bool {
         let (before, was_heard) = (self.outline(), self.heard());
         change(&mut self.all[member]);
         let now = Instant::now();
@@ -227,7 +227,7 @@ impl View {
     }
 
     fn outline(&self) -> impl PartialEq + use<> {
-        let outline = |member: &Standing| {
+        let outline = |member: &MemberHealth| {
             let tip = member.info.as_ref().map(|info| info.tip);
             (member.health, tip, member.is_streaming, member.error.is_some())
         };

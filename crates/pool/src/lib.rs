@@ -76,8 +76,8 @@ mod template;
 mod tip_change;
 
 pub use admission::{
-    Accepted, Bid, BidAccepted, Member, Options, Replacement, Sender, SignatureCheck, Standing,
-    Verified,
+    Accepted, Bid, BidAccepted, Member, MemberOutcome, Options, Replacement, Sender,
+    SignatureCheck, Verified,
 };
 pub use change::{AddCause, Change, RemoveCause};
 pub use ferro_linearize::{FeeRate, TxSet};

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use ferro_chain::{BlockHash, ChainView, Tx};
 use ferro_linearize::FeeRate;
-use ferro_pool::{Accepted, Bid, BidAccepted, Options, Pool, Reason, Refusal, Standing};
+use ferro_pool::{Accepted, Bid, BidAccepted, MemberOutcome, Options, Pool, Reason, Refusal};
 use ferro_wire::Clock;
 
 use super::ladder::base::Heights;
@@ -63,7 +63,10 @@ impl ClientPackage {
     /// Whether the client is to be told that the call failed, although the pool has no objection.
     pub(super) fn fails_as_confirmed(&self, accepted: &Accepted) -> bool {
         self.is_lone
-            && accepted.members.last().is_some_and(|member| member.standing == Standing::Confirmed)
+            && accepted
+                .members
+                .last()
+                .is_some_and(|member| member.standing == MemberOutcome::Confirmed)
     }
 }
 

@@ -21,7 +21,7 @@
 //! | `checks` | Who waits for signatures to be verified. |
 //! | `reconciler`, `retirement`, `survivors`, `trimmer` | One look at one record, and how records end. |
 //! | `wakeups`, `loader`, `status`, `listing`, `snapshot` | News from the rest of the node, a start, and reads. |
-//! | `questions` | The statuses that wait for a climb to be written. |
+//! | `held_queries` | The statuses that wait for a climb to be written. |
 //! | `schedule` | The background work, a slice at a time. |
 //! | `calls` | Submitting, abandoning and importing. |
 //! | `watch` | Watched outpoints and armed packages. Only the loader and the snapshot use it before this. |
@@ -42,6 +42,7 @@ mod disk;
 mod divergence;
 mod event;
 mod fate;
+mod held_queries;
 mod index;
 mod ladder;
 mod limits;
@@ -52,7 +53,6 @@ mod loss;
 mod membership;
 mod offer;
 mod output;
-mod questions;
 mod rechecker;
 mod reconciler;
 mod record;
@@ -107,14 +107,14 @@ pub use context::Context;
 use disk::format::APPLIED_KEY;
 pub use disk::{MemorySaved, SavedReader};
 pub use event::{Ending, Event, EventKind};
+use held_queries::HeldQuestions;
+pub use held_queries::StatusQuery;
 pub use ladder::base::HeardHeights;
 pub use ladder::vetting::BadLadder;
 pub use listing::{LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
 pub use log::Log;
 pub use output::{CallId, Output, Reply};
-use questions::HeldQuestions;
-pub use questions::Question;
 use reconciler::{Checked, Reconciler};
 pub use record::Submitter;
 pub use record::{PackageId, RecordKind, Stamp};
@@ -141,7 +141,7 @@ pub struct Saved {
     reconciler: Reconciler,
     calls: Calls,
     schedule: Schedule,
-    questions: HeldQuestions,
+    held_queries: HeldQuestions,
     watcher: Watcher,
     disarming: Disarming,
 }
@@ -179,12 +179,12 @@ impl Saved {
             loader::leave_group(&mut reconciler, chain)?;
             calls::salvage::end_again(&mut reconciler, chain)?;
         }
-        let (questions, disarming) = Default::default();
+        let (held_queries, disarming) = Default::default();
         Ok(Self {
             reconciler,
             calls,
             schedule: Schedule::new(settings),
-            questions,
+            held_queries,
             watcher,
             disarming,
         })
@@ -308,7 +308,7 @@ impl Saved {
     /// When the next slice of work is due.
     pub fn poll_timeout(&self, is_ready: bool, agreed_height: u32) -> Moment {
         let writes_at =
-            self.reconciler.records.store.poll_timeout().min(self.questions.poll_timeout());
+            self.reconciler.records.store.poll_timeout().min(self.held_queries.poll_timeout());
         let writes_at =
             writes_at.min(self.watcher.poll_timeout(is_ready)).min(self.disarming.poll_timeout());
         writes_at.min(self.calls.poll_timeout(&self.reconciler)).min(self.schedule.poll_timeout(
@@ -378,13 +378,13 @@ impl Saved {
     }
 
     /// Keeps a question while the climb in its `answer` is being written, and returns whether it has.
-    pub fn hold_question(&mut self, question: Question, answer: &LocalStatus, now: Moment) -> bool {
-        self.questions.hold(question, answer, &self.reconciler.records.store, now)
+    pub fn hold_query(&mut self, query: StatusQuery, answer: &LocalStatus, now: Moment) -> bool {
+        self.held_queries.hold(query, answer, &self.reconciler.records.store, now)
     }
 
     /// The held questions that need wait no longer.
-    pub fn release_questions(&mut self, is_ready: bool, now: Moment) -> Vec<Question> {
-        self.questions.release(&self.reconciler.records.store, is_ready, now)
+    pub fn release_queries(&mut self, is_ready: bool, now: Moment) -> Vec<StatusQuery> {
+        self.held_queries.release(&self.reconciler.records.store, is_ready, now)
     }
 
     /// Whether an open record may have this transaction, as a member or an ancestor.

@@ -26,7 +26,7 @@ pub(super) struct Excess(pub(super) &'static str);
 pub(super) struct Size {
     txs: usize,
     bytes: usize,
-    questions: usize,
+    held_queries: usize,
 }
 
 impl Size {
@@ -41,14 +41,14 @@ impl Size {
         Self {
             txs: self.txs + 1,
             bytes: self.bytes + tx.bytes().len(),
-            questions: self.questions + rungs * tx.outpoints().count(),
+            held_queries: self.held_queries + rungs * tx.outpoints().count(),
         }
     }
 
     /// Checks what a look costs, wherever the transactions are kept.
     pub(super) fn check_work(self) -> Result<(), Excess> {
         within(self.txs, MAX_TXS, "number of transactions for one record")?;
-        within(self.questions, MAX_QUESTIONS, "number of inputs for one record")
+        within(self.held_queries, MAX_QUESTIONS, "number of inputs for one record")
     }
 
     pub(super) fn check(self) -> Result<(), Excess> {

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use bitcoin::Transaction;
 use bitcoin::consensus::{deserialize, serialize};
 use ferro_chain::{
-    Block, BuilderKey, ChainParams, ChainView, Draft, MemoryView, Outline, Script, Tx, rules,
+    Block, BlockDraft, BuilderKey, ChainParams, ChainView, MemoryView, Outline, Script, Tx, rules,
 };
 use ferro_pool::{Limits, Options, Pool};
 use ferro_wire::Message;
@@ -87,6 +87,6 @@ pub(crate) fn block(input: &[u8]) {
 pub(crate) fn drawn_block(wallet: &mut Wallet, choices: &mut Choices) -> Option<Block> {
     let txs = choices.list(8, |choices| wallet.package(choices)).concat();
     let (parent, payout) = (MemoryView::new().tip(), Script::faucet());
-    let draft = Draft { parent, unix_ms: 0, txs, fee_sat: 0, payout, extra_nonce: 0 };
+    let draft = BlockDraft { parent, unix_ms: 0, txs, fee_sat: 0, payout, extra_nonce: 0 };
     draft.assemble(&KEY).ok()
 }

@@ -11,8 +11,8 @@ use std::time::Duration;
 use clap::Parser;
 use cpu_time::ThreadTime;
 use ferro_chain::{
-    Block, BuilderKey, Chain, ChainEvent, ChainParams, ChainStore, ChainView, Draft, MemoryStore,
-    Script, StandInVerifier, TipChange,
+    Block, BlockDraft, BuilderKey, Chain, ChainEvent, ChainParams, ChainStore, ChainView,
+    MemoryStore, Script, StandInVerifier, TipChange,
 };
 use ferro_pool::{Limits, Listing, Options, Pool, TemplateDraft};
 use ferro_relay::{Direction, LinkAction, Outbox, Peer};
@@ -92,7 +92,7 @@ fn main() {
             std::iter::repeat_with(slice).find_map(|template| template).expect("it ends");
         let (parent, payout) = (relay.chain.tip(), Script::faucet());
         let (txs, fee_sat) = (template.txs, template.fee_sat);
-        let draft = Draft { parent, unix_ms: 0, txs, fee_sat, payout, extra_nonce: 0 };
+        let draft = BlockDraft { parent, unix_ms: 0, txs, fee_sat, payout, extra_nonce: 0 };
         let block =
             stages.time("builder, job: assemble", || draft.assemble(&key).expect("it fits"));
         let (tx_count, size) = (block.txs().len(), block.size());

@@ -34,7 +34,7 @@ pub use self::profile::{Profile, Terrain};
 use self::schedule::{Due, Schedule};
 use self::scripts::Funds;
 pub use self::scripts::regular_script;
-use self::shapes::{Built, Draft, Mint, Shape};
+use self::shapes::{Built, Mint, PackageDraft, Shape};
 pub use self::submission::{Class, Footing, Submission};
 use self::wallets::{Change, Wallets};
 
@@ -60,7 +60,7 @@ pub struct Workload {
     next_id: u64,
     next_sample: Duration,
     /// What a wallet will gain when its submission is acknowledged.
-    unanswered: HashMap<u64, (Change, Option<Draft>)>,
+    unanswered: HashMap<u64, (Change, Option<PackageDraft>)>,
     /// For each node, the first and last moments of its present run of packages.
     courier_use: HashMap<usize, Range<Duration>>,
 }
@@ -89,7 +89,7 @@ struct Order {
     footing: Footing,
     built: Built,
     /// What its wallet could later spend or bump.
-    legacy: Option<(Change, Option<Draft>)>,
+    legacy: Option<(Change, Option<PackageDraft>)>,
 }
 
 impl Workload {
@@ -186,7 +186,8 @@ impl Workload {
         let (footing, tx) = match shape {
             Shape::NoFee => (Footing::NoFee, self.mint.payment(None, 0.0).build()),
             Shape::BadSignature => {
-                let Draft { unpriced, fee_sat } = self.mint.payment(None, self.safe_feerate());
+                let PackageDraft { unpriced, fee_sat } =
+                    self.mint.payment(None, self.safe_feerate());
                 (Footing::BadSignature, unpriced.fee_sat(fee_sat).bad_signature().build())
             }
             Shape::Bump => {

@@ -56,12 +56,12 @@ fn heavy_tailed(rng: &mut impl Rng, alpha: f64, max: usize) -> usize {
 
 /// A single transaction before it is signed, so that it can be signed again at a higher fee.
 #[derive(Clone, Debug)]
-pub(super) struct Draft {
+pub(super) struct PackageDraft {
     pub(super) unpriced: TxBuilder,
     pub(super) fee_sat: u64,
 }
 
-impl Draft {
+impl PackageDraft {
     pub(super) fn build(&self) -> Tx {
         self.unpriced.clone().fee_sat(self.fee_sat).build()
     }
@@ -101,7 +101,7 @@ impl Mint {
     }
 
     /// Usually one input and two outputs; now and then a sweep, a batch or a large witness.
-    pub(super) fn payment(&mut self, funds: Option<Funds>, feerate: f64) -> Draft {
+    pub(super) fn payment(&mut self, funds: Option<Funds>, feerate: f64) -> PackageDraft {
         let mut inputs = vec![funds.unwrap_or_else(|| self.fresh())];
         let extra_inputs = heavy_tailed(&mut self.rng, 2.5, 50) - 1;
         inputs.extend((0..extra_inputs).map(|_| self.fresh()));
@@ -190,7 +190,7 @@ impl Mint {
         feerate: f64,
         unpaid_vbytes: u32,
         finish: impl Fn(TxBuilder) -> TxBuilder,
-    ) -> Draft {
+    ) -> PackageDraft {
         loop {
             let unpriced = finish(self.spending(&inputs));
             let vsize = unpriced.vsize();
@@ -198,7 +198,7 @@ impl Mint {
             // No output is under 31 vbytes, which bounds what the payees take.
             let needed_sat = 2 * fee_sat + u64::from(vsize / 31) * PAYMENT_SAT + MIN_CHANGE_SAT;
             if inputs.iter().map(|funds| funds.utxo.value_sat).sum::<u64>() >= needed_sat {
-                return Draft { unpriced, fee_sat };
+                return PackageDraft { unpriced, fee_sat };
             }
             inputs.push(self.fresh());
         }

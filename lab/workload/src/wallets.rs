@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 use rand_distr::Zipf;
 
 use super::scripts::Funds;
-use super::shapes::Draft;
+use super::shapes::PackageDraft;
 
 const WALLETS: usize = 10_000;
 /// A quarter of the entry nodes, and at most this many, are kept quiet.
@@ -30,7 +30,7 @@ pub(super) struct Change {
 #[derive(Clone, Debug)]
 struct Latest {
     txid: Txid,
-    draft: Option<Box<Draft>>,
+    draft: Option<Box<PackageDraft>>,
 }
 
 /// Wallets of Zipf popularity, each at home on a node of Zipf popularity.
@@ -105,13 +105,13 @@ impl Wallets {
 
     /// Takes the wallet's latest payment to bump it. Either version may confirm, so the outputs
     /// of neither are spent afterwards.
-    pub(super) fn take_bumpable(&mut self, wallet: usize) -> Option<(Txid, Draft)> {
+    pub(super) fn take_bumpable(&mut self, wallet: usize) -> Option<(Txid, PackageDraft)> {
         let Latest { txid, draft } = self.latest[wallet].take()?;
         let draft = draft?;
         self.unconfirmed.remove(&txid).map(|_| (txid, *draft))
     }
 
-    pub(super) fn handle_acknowledged(&mut self, change: Change, draft: Option<Draft>) {
+    pub(super) fn handle_acknowledged(&mut self, change: Change, draft: Option<PackageDraft>) {
         let txid = change.funds.utxo.outpoint.txid;
         self.latest[change.wallet] = Some(Latest { txid, draft: draft.map(Box::new) });
         self.unconfirmed.insert(txid, change);

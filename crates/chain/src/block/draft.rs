@@ -18,7 +18,7 @@ const WITNESS_NONCE: Node = [0; 32];
 
 /// All that a builder chooses about a block.
 #[derive(Clone, Debug)]
-pub struct Draft {
+pub struct BlockDraft {
     /// The block to build on.
     pub parent: Tip,
     /// The builder's clock. The timestamp is later if the median time demands it, as it does when
@@ -35,7 +35,7 @@ pub struct Draft {
     pub extra_nonce: u64,
 }
 
-impl Draft {
+impl BlockDraft {
     /// Adds the coinbase, finds the proof of work and signs. The transactions are not judged.
     pub fn assemble(self, key: &BuilderKey) -> Result<Block, BlockError> {
         let wtxids = WtxidTree::new([0; 32], &self.txs)?;

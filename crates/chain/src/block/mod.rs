@@ -18,7 +18,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Txid, VarInt};
 
 pub(crate) use draft::height_script;
-pub use draft::{Draft, witness_commitment_script};
+pub use draft::{BlockDraft, witness_commitment_script};
 pub use error::BlockError;
 pub(crate) use header::LAST_CLOCK_TIME;
 pub use header::{BITS, BuilderKey, SignedHeader};

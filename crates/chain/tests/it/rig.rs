@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{
-    Block, BlockError, BlockHash, BuilderKey, Chain, ChainEvent, ChainParams, ChainView, Draft,
-    MemoryStore, Retention, Script, StandInVerifier, Tip, Tx,
+    Block, BlockDraft, BlockError, BlockHash, BuilderKey, Chain, ChainEvent, ChainParams,
+    ChainView, MemoryStore, Retention, Script, StandInVerifier, Tip, Tx,
 };
 
 const SECRET: [u8; 32] = [7; 32];
@@ -36,12 +36,12 @@ impl Rig {
         self.chain = open(&self.store, self.retention);
     }
 
-    pub fn draft(&mut self, parent: BlockHash, txs: Vec<Tx>) -> Draft {
+    pub fn draft(&mut self, parent: BlockHash, txs: Vec<Tx>) -> BlockDraft {
         let entry = &self.chain.tree()[self.chain.tree().find(&parent).unwrap()];
         let parent = Tip { hash: parent, height: entry.height(), median_time: entry.median_time() };
         self.drafts += 1;
         let (unix_ms, extra_nonce) = (1_000 * u64::from(self.unix_s), self.drafts);
-        Draft { parent, unix_ms, txs, fee_sat: 0, payout: Script::faucet(), extra_nonce }
+        BlockDraft { parent, unix_ms, txs, fee_sat: 0, payout: Script::faucet(), extra_nonce }
     }
 
     pub fn build(&mut self, parent: BlockHash, txs: Vec<Tx>) -> Arc<Block> {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use ferro_chain::rules::{MAX_MONEY_SAT, output_total_sat};
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{
-    Block, BlockError, BlockHash, BuilderKey, ChainParams, ChainView, Checked, CheckedTxs, Draft,
-    Script, Tx,
+    Block, BlockDraft, BlockError, BlockHash, BuilderKey, ChainParams, ChainView, Checked,
+    CheckedTxs, Script, Tx,
 };
 
 use crate::rig::{Rig, child_of, spend};
@@ -19,7 +19,7 @@ fn refusal(rig: &mut Rig, txs: Vec<Tx>) -> &'static str {
     reason
 }
 
-fn offer_draft(rig: &mut Rig, change: impl FnOnce(&mut Draft)) -> Result<(), BlockError> {
+fn offer_draft(rig: &mut Rig, change: impl FnOnce(&mut BlockDraft)) -> Result<(), BlockError> {
     let mut draft = rig.draft(rig.tip(), Vec::new());
     change(&mut draft);
     rig.offer(&Arc::new(draft.assemble(&rig.key)?))
@@ -115,7 +115,7 @@ fn locks_and_maturity_are_exact() {
 fn the_coinbase_names_its_height_and_claims_no_more_than_it_may() {
     let mut rig = Rig::new();
     let claim = |fee_sat| {
-        move |draft: &mut Draft| (draft.txs, draft.fee_sat) = (vec![spend(0).build()], fee_sat)
+        move |draft: &mut BlockDraft| (draft.txs, draft.fee_sat) = (vec![spend(0).build()], fee_sat)
     };
     assert_eq!(offer_draft(&mut rig, claim(1_001)), Err(BlockError::CoinbaseAmount));
     assert_eq!(offer_draft(&mut rig, claim(1_000)), Ok(()));
@@ -151,7 +151,7 @@ fn a_block_is_valid_whatever_its_fees_add_up_to() {
     let rig = Rig::new();
     let (parent, payout) = (rig.chain.tip(), Script::faucet());
     let fee_sat = 2 * MAX_MONEY_SAT;
-    let draft = Draft { parent, unix_ms: 0, txs: Vec::new(), fee_sat, payout, extra_nonce: 0 };
+    let draft = BlockDraft { parent, unix_ms: 0, txs: Vec::new(), fee_sat, payout, extra_nonce: 0 };
     let block = draft.assemble(&rig.key).unwrap();
     assert_eq!(output_total_sat(block.outline().coinbase()), Ok(MAX_MONEY_SAT));
 }

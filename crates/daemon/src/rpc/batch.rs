@@ -26,7 +26,7 @@ use super::error::{Code, RpcError};
 use super::member::{MemberRequest, error_of};
 use super::methods::table;
 use super::plan::{Cost, Finish, Outcome, Plan, Read};
-use super::reply::{Draft, Reply, on_worker};
+use super::reply::{PartialReply, Reply, on_worker};
 use crate::handle::Haste;
 use crate::stages::{self, Stage};
 
@@ -103,7 +103,7 @@ pub(super) async fn run(
     replies.finish()
 }
 
-async fn write(disk_reads: &Semaphore, replies: Draft, outcome: Outcome) -> Draft {
+async fn write(disk_reads: &Semaphore, replies: PartialReply, outcome: Outcome) -> PartialReply {
     let _turn = match outcome.as_ref().map_or(Cost::Little, |answer| answer.cost) {
         Cost::Little => return replies.with(outcome),
         Cost::Long => None,
@@ -116,7 +116,7 @@ fn is_to_be_sent_again(outcome: &Outcome) -> bool {
     outcome.as_ref().err().and_then(RpcError::setback).is_some_and(|setback| setback.halts_batch())
 }
 
-fn decode(body: &[u8], head: &Head, budget: &Budget) -> (Draft, Vec<Plan>) {
+fn decode(body: &[u8], head: &Head, budget: &Budget) -> (PartialReply, Vec<Plan>) {
     let Body { is_batch, calls } = Body::parse(body);
     let (envelopes, plans): (Vec<_>, _) = calls
         .into_iter()
@@ -125,7 +125,7 @@ fn decode(body: &[u8], head: &Head, budget: &Budget) -> (Draft, Vec<Plan>) {
             (envelope, plan.unwrap_or_else(|error| Plan::settled(Err(error))))
         })
         .unzip();
-    (Draft::new(Replies::new(is_batch, envelopes, budget)), plans)
+    (PartialReply::new(Replies::new(is_batch, envelopes, budget)), plans)
 }
 
 fn plan(request: Request, head: &Head) -> Result<Plan, RpcError> {

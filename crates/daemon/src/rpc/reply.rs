@@ -25,7 +25,7 @@ const LARGE_REPLY_BYTES: usize = 1 << 20;
 const PIECES_AHEAD: usize = 3;
 
 /// The answers so far.
-pub(super) struct Draft {
+pub(super) struct PartialReply {
     replies: Replies,
     inserts: Vec<Insert>,
 }
@@ -36,7 +36,7 @@ pub(super) struct Reply {
     inserts: Vec<Insert>,
 }
 
-impl Draft {
+impl PartialReply {
     pub fn new(replies: Replies) -> Self {
         Self { replies, inserts: Vec::new() }
     }

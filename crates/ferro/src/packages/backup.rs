@@ -34,7 +34,7 @@ struct Page {
 }
 
 /// The file, until it is whole.
-struct Draft {
+struct PartialFile {
     out: BufWriter<File>,
     entries: usize,
     /// Until it is written, in the first line.
@@ -57,10 +57,10 @@ pub async fn run(client: &Client, path: &Path) -> anyhow::Result<String> {
     let caveat = if store.complete { "" } else { ". The node may lack some, and the file says so" };
 
     let draft_path = path.with_added_extension("new");
-    let mut draft = Draft::create(&draft_path, store)?;
+    let mut draft = PartialFile::create(&draft_path, store)?;
     draft.add_pages(first, client).await?;
     draft.write_line(&json!({"entries": draft.entries}).to_string())?;
-    let Draft { out, entries, failures, .. } = draft;
+    let PartialFile { out, entries, failures, .. } = draft;
     out.into_inner()?.sync_all()?;
     ensure!(failures.count == 0, "{failures}. The other {entries} are in {}", draft_path.display());
     fs::rename(draft_path, path)?;
@@ -100,7 +100,7 @@ async fn read_page(client: Client, after: Option<String>) -> Result<Page, CallEr
     list(&client, json!({"snapshot": true, "store": after.is_none(), "after": after, "limit": RECORDS_PER_PAGE})).await
 }
 
-impl Draft {
+impl PartialFile {
     fn create(path: &Path, store: Origin) -> anyhow::Result<Self> {
         // A draft that was left may be open to others.
         _ = fs::remove_file(path);

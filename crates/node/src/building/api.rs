@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ferro_chain::{Block, BlockError, BlockHash, BuilderKey, Draft, Script, Trial, Tx};
+use ferro_chain::{Block, BlockDraft, BlockError, BlockHash, BuilderKey, Script, Trial, Tx};
 use ferro_linearize::FeeRate;
 use ferro_wire::blocks::{Preview, ShortId};
 
@@ -68,7 +68,7 @@ pub struct Assembled {
 
 #[derive(Debug)]
 pub(super) enum Source {
-    Draft(Draft),
+    Draft(BlockDraft),
     Bytes(Vec<u8>),
 }
 

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::{
-    Block, BlockError, BlockHash, BuilderKey, Chain, ChainParams, ChainView, Checked, CheckedTxs,
-    Draft, HeaderId, InvalidateError, Script,
+    Block, BlockDraft, BlockError, BlockHash, BuilderKey, Chain, ChainParams, ChainView, Checked,
+    CheckedTxs, HeaderId, InvalidateError, Script,
 };
 use ferro_linearize::FeeRate;
 use ferro_pool::{Pool, Template, TemplateDraft};
@@ -294,10 +294,10 @@ impl Orders {
         Template { txs, fee_sat, .. }: Template,
         payout: Script,
         cx: &Context<'_>,
-    ) -> Draft {
+    ) -> BlockDraft {
         self.extra_nonce = self.extra_nonce.wrapping_add(1);
         let (unix_ms, extra_nonce) = (cx.clock.unix_ms, self.extra_nonce);
-        Draft { parent: cx.chain.tip(), unix_ms, txs, fee_sat, payout, extra_nonce }
+        BlockDraft { parent: cx.chain.tip(), unix_ms, txs, fee_sat, payout, extra_nonce }
     }
 
     /// Returns the block if that is all that the order wanted.

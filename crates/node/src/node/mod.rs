@@ -34,7 +34,7 @@ use ferro_relay::heartbeats::{Beacon, Listener};
 use ferro_relay::intake::Intake;
 use ferro_relay::peers::Peers;
 use ferro_relay::{CloseReason, Outbox};
-use ferro_saved::{Question, Request, Saved, Sequence, Submitter, Test};
+use ferro_saved::{Request, Saved, Sequence, StatusQuery, Submitter, Test};
 use ferro_sync::blocks::Blocks;
 use ferro_sync::readiness::Readiness;
 use ferro_sync::snapshots::Snapshots;
@@ -257,10 +257,10 @@ impl Node {
             }
         }
         self.settle();
-        for question in self.saved.release_questions(self.is_ready(), self.clock.now) {
+        for query in self.saved.release_queries(self.is_ready(), self.clock.now) {
             match self.why_not_ready() {
-                Some(why) => self.reply(question.id, Reply::NotReady(why)),
-                None => self.handle_status(question),
+                Some(why) => self.reply(query.id, Reply::NotReady(why)),
+                None => self.handle_status(query),
             }
             self.settle();
         }
@@ -362,7 +362,7 @@ impl Node {
                 self.handle_test(id, Test { txs, max_feerate, submitter: sequence.submitter })
             }
             Call::PackageStatus(txid) => {
-                self.handle_status(Question { id, txid, until: Moment::NEVER })
+                self.handle_status(StatusQuery { id, txid, until: Moment::NEVER })
             }
         }
     }

@@ -1,7 +1,9 @@
 //! What local wallets ask of the node: to judge, save and look after their packages.
 
 use ferro_chain::{BlockHash, Tx, Txid};
-use ferro_saved::{Context, HeardHeights, LocalStatus, Question, Request, Saved, Sequence, Test};
+use ferro_saved::{
+    Context, HeardHeights, LocalStatus, Request, Saved, Sequence, StatusQuery, Test,
+};
 
 use crate::builders::holders;
 use crate::{
@@ -115,12 +117,12 @@ impl Node {
         self.drive_saved(|saved, cx| saved.handle_test(id, test, cx));
     }
 
-    pub(super) fn handle_status(&mut self, question: Question) {
-        let Question { id, txid, .. } = question;
+    pub(super) fn handle_status(&mut self, query: StatusQuery) {
+        let StatusQuery { id, txid, .. } = query;
         self.delivery.courier_mut().keep_warm(self.clock.now);
         let status = self.drive_saved(|saved, cx| saved.status(txid, cx));
         if let Ok(Some(answer)) = &status
-            && self.saved.hold_question(question, answer, self.clock.now)
+            && self.saved.hold_query(query, answer, self.clock.now)
         {
             return;
         }

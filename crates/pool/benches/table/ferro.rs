@@ -7,7 +7,7 @@ use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{
     AcceptAllVerifier, ChainView, GENESIS_TXID, MemoryView, OutPoint, Script, Tx, Txid,
 };
-use ferro_pool::{Limits, Options, Pool, Standing, Template};
+use ferro_pool::{Limits, MemberOutcome, Options, Pool, Template};
 
 use crate::contest::Contender;
 use crate::traffic::{Payment, Source};
@@ -67,7 +67,7 @@ impl Contender for Ferro {
     fn admit(&mut self, (tx, fee_sat): (Tx, u64)) {
         let accepted = self.pool.submit(&[tx], &self.chain, Options::default()).expect("it pays");
         let member = accepted.members[0];
-        assert_eq!((member.standing, member.fee_sat), (Standing::Added, fee_sat));
+        assert_eq!((member.standing, member.fee_sat), (MemberOutcome::Added, fee_sat));
         self.settle();
     }
 

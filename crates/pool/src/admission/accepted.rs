@@ -24,7 +24,7 @@ pub struct Accepted {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Member {
     /// Whether it was new.
-    pub standing: Standing,
+    pub standing: MemberOutcome,
     /// Its fee, or 0 if it is confirmed.
     pub fee_sat: u64,
     /// Its size, with the witness that the pool holds.
@@ -38,7 +38,7 @@ pub struct Member {
 
 /// How a member of a package stood to the pool and the chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum MemberOutcome {
     /// It is new to the pool.
     Added,
     /// It took the place of a twin with a heavier witness.
@@ -63,12 +63,12 @@ pub struct Replacement {
 impl Accepted {
     /// Whether the pool gained a transaction.
     pub fn has_added(&self) -> bool {
-        self.members.iter().any(|member| member.standing == Standing::Added)
+        self.members.iter().any(|member| member.standing == MemberOutcome::Added)
     }
 
     /// By how much the pool's fees rose, before any eviction.
     pub fn fee_gain_sat(&self) -> u64 {
-        let added = self.members.iter().filter(|member| member.standing == Standing::Added);
+        let added = self.members.iter().filter(|member| member.standing == MemberOutcome::Added);
         self.replacement.map_or_else(
             || added.map(|member| member.fee_sat).sum(),
             |replacement| replacement.fee_gain_sat,
@@ -83,7 +83,7 @@ impl Accepted {
         proposal: Option<&Proposal>,
     ) -> Self {
         let skipped = |tx: &Tx| Member {
-            standing: Standing::Confirmed,
+            standing: MemberOutcome::Confirmed,
             fee_sat: 0,
             vsize: tx.vsize(),
             chunk_feerate: None,
@@ -96,9 +96,9 @@ impl Accepted {
             let is_same = pooled == twin.tx;
             accepted.members[twin.position] = Member {
                 standing: if is_same {
-                    Standing::Pooled
+                    MemberOutcome::Pooled
                 } else {
-                    Standing::OtherWtxid(pooled.wtxid())
+                    MemberOutcome::OtherWtxid(pooled.wtxid())
                 },
                 fee_sat: pool.fee_at(twin.slot),
                 chunk_feerate: Some(pool.graph.chunk_key(twin.slot).feerate()),
@@ -118,13 +118,13 @@ impl Accepted {
         let mut entering = TxSet::EMPTY;
         for (node, new) in (proposal.first_new..).zip(&resolved.newcomers) {
             let member = &mut self.members[new.position];
-            (member.standing, member.fee_sat) = (Standing::Added, new.fee_sat);
+            (member.standing, member.fee_sat) = (MemberOutcome::Added, new.fee_sat);
             entering.insert(new.position);
             staged.push((node, new.position));
         }
         for twin in &resolved.lighter[..proposal.swaps] {
             let member = &mut self.members[twin.position];
-            (member.standing, member.vsize) = (Standing::Swapped, twin.tx.vsize());
+            (member.standing, member.vsize) = (MemberOutcome::Swapped, twin.tx.vsize());
             entering.insert(twin.position);
         }
         for twin in &resolved.pooled {

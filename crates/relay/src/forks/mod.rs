@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
 use ferro_chain::{Block, BlockHash, BlockReader, Chain, HeaderId, Tx};
-use ferro_pool::{Pool, Standing};
+use ferro_pool::{MemberOutcome, Pool};
 use ferro_wire::LinkId;
 
 use self::backlog::Backlog;
@@ -215,7 +215,7 @@ impl Forks {
         if let Outcome::Accepted(accepted) = &verdict.outcome {
             let is_bulk = self.progress.adopted >= ANNOUNCED_TXS;
             let members = verdict.txs.iter().zip(&accepted.members);
-            for (tx, _) in members.filter(|(_, member)| member.standing == Standing::Added) {
+            for (tx, _) in members.filter(|(_, member)| member.standing == MemberOutcome::Added) {
                 self.adopted += 1;
                 self.progress.adopted += 1;
                 if is_bulk {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{Tx, prefetch};
-use ferro_pool::{Accepted, Reason, Refusal, Standing};
+use ferro_pool::{Accepted, MemberOutcome, Reason, Refusal};
 use ferro_wire::gossip::{
     GossipMessage, MAX_ITEMS, Magnitude, Offer, Package, Scope, ShortId, bytes_of,
 };
@@ -373,14 +373,15 @@ impl Fetcher<'_, '_> {
             self.cx.outbox.credit(self.neighbour.peer.link, accepted.fee_gain_sat());
         }
         for (tx, member) in verdict.txs.iter().zip(&accepted.members) {
-            if matches!(member.standing, Standing::Added | Standing::Swapped) {
+            if matches!(member.standing, MemberOutcome::Added | MemberOutcome::Swapped) {
                 self.stats.accepted += 1;
                 self.neighbour.stats.accepted += 1;
             } else {
                 self.stats.duplicate_bodies += 1;
                 self.neighbour.stats.wasted_bytes += u64::from(tx.size());
             }
-            if member.chunk_feerate.is_some() && !matches!(member.standing, Standing::OtherWtxid(_))
+            if member.chunk_feerate.is_some()
+                && !matches!(member.standing, MemberOutcome::OtherWtxid(_))
             {
                 let recent = self.inventory.recent.touch(Fingerprint::of(tx), 0);
                 recent.known |= self.neighbour.bit;

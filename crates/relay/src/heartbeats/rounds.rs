@@ -32,7 +32,7 @@ pub(super) struct Asker {
 
 /// One question of ours.
 #[derive(Debug)]
-pub(super) struct Question {
+pub(super) struct Challenge {
     pub(super) round: Round,
     pub(super) asked_at: Moment,
     askers: Vec<(LinkId, Asker)>,
@@ -40,7 +40,7 @@ pub(super) struct Question {
     tree: Tree,
 }
 
-impl Question {
+impl Challenge {
     pub(super) fn nonce(&self) -> Nonce {
         self.tree.root()
     }
@@ -78,7 +78,7 @@ impl Question {
 /// The questions whose answers would still be fresh. The listener's budgets bound them.
 #[derive(Debug, Default)]
 pub(super) struct Rounds {
-    open: VecDeque<Question>,
+    open: VecDeque<Challenge>,
     last: Round,
 }
 
@@ -93,13 +93,13 @@ impl Rounds {
         own: Nonce,
         askers: Vec<(LinkId, Asker)>,
         now: Moment,
-    ) -> &Question {
+    ) -> &Challenge {
         while self.open.front().is_some_and(|oldest| now - oldest.asked_at >= FRESH_FOR) {
             self.open.pop_front();
         }
         let tree = Tree::new(askers.iter().map(|(_, asker)| asker.nonce).chain([own]).collect());
         self.last = self.next();
-        self.open.push_back(Question { round: self.last, asked_at: now, askers, tree });
+        self.open.push_back(Challenge { round: self.last, asked_at: now, askers, tree });
         &self.open[self.open.len() - 1]
     }
 
@@ -110,7 +110,7 @@ impl Rounds {
             .map(|question| question.round)
     }
 
-    pub(super) fn find(&mut self, nonce: Nonce) -> Option<&mut Question> {
+    pub(super) fn find(&mut self, nonce: Nonce) -> Option<&mut Challenge> {
         self.open.iter_mut().rfind(|question| question.nonce() == nonce)
     }
 }

@@ -46,7 +46,7 @@ const MICRO: u128 = 1_000_000;
 
 /// What an origin is ranked by.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Standing {
+pub(super) struct OriginRank {
     pub class: Class,
     /// Its debt, with the checks under way that may yet turn out to be in vain.
     pub owed_ops: u64,
@@ -142,7 +142,7 @@ impl Meter {
     }
 
     /// It has none once its account is closed.
-    pub fn standing(&self, origin: Origin) -> Option<Standing> {
+    pub fn standing(&self, origin: Origin) -> Option<OriginRank> {
         let account @ &Account { class, verifying_ops, served_at, .. } =
             self.accounts.get(&origin)?;
         let ledger = &self.ledgers[class.index()];
@@ -150,7 +150,7 @@ impl Meter {
         let is_courier = origin.own_link().is_some();
         let most_ops = if is_courier { ledger.tolerated_ops() } else { u64::MAX };
         let owed_ops = ledger.debt_ops(account).min(most_ops) + verifying_ops;
-        Some(Standing { class, owed_ops, served_at })
+        Some(OriginRank { class, owed_ops, served_at })
     }
 
     /// How long its debt will take to be forgiven, if that is over a quarter of what it may owe.

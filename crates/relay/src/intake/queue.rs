@@ -17,7 +17,7 @@ use super::Origin;
 use super::candidate::Candidate;
 use super::class::{Class, Trust};
 use super::line::Line;
-use super::meter::Standing;
+use super::meter::OriginRank;
 use crate::Shares;
 use crate::scheduler::Work;
 
@@ -64,7 +64,7 @@ struct Rank {
 #[derive(Clone, Copy)]
 pub(super) struct Claim {
     pub origin: Origin,
-    pub standing: Standing,
+    pub standing: OriginRank,
     pub is_suspended: bool,
 }
 

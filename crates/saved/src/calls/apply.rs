@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use super::draft::{Draft, Then, first_rung, imported_progress};
+use super::draft::{PendingRecord, Then, first_rung, imported_progress};
 use super::effects::Save;
 use super::relations::Handle;
 use super::request::{ImportOutcome, LadderVerdict};
@@ -23,7 +23,7 @@ pub(super) type Added = SmallVec<[(RecordSlot, Arc<Record>); 1]>;
 /// Brings a ladder's note up to date, and returns whether that changed it. The pool and the tip may
 /// have moved during its write, and a restart must not count from a rung or a height that it never had.
 pub(super) fn revise_note(
-    draft: &mut Draft,
+    draft: &mut PendingRecord,
     reconciler: &Reconciler,
     cx: &mut Context<'_>,
 ) -> bool {
@@ -51,12 +51,12 @@ fn progress_before(repeated: Option<RecordSlot>, reconciler: &Reconciler) -> Pro
 /// Gives the pool a draft's package, brings its note up to date, and returns the reply. It fails, also
 /// with the reply, if the pool now refuses what it accepted in the dry run.
 pub(super) fn admit(
-    draft: &mut Draft,
+    draft: &mut PendingRecord,
     reconciler: &Reconciler,
     cx: &mut Context<'_>,
 ) -> Result<Reply, Box<Reply>> {
     let repeated = draft.repeated(reconciler);
-    let Draft { body, note, then, .. } = draft;
+    let PendingRecord { body, note, then, .. } = draft;
     match then {
         Then::Admit(client_package) => {
             let verdict = cx.submit_package(client_package).map(|bid| bid.accepted);

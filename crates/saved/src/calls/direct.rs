@@ -11,7 +11,7 @@ use ferro_wire::Moment;
 use smallvec::SmallVec;
 
 use super::apply::{admit, apply, offer_added, revise_note};
-use super::draft::{Draft, Then};
+use super::draft::{PendingRecord, Then};
 use super::effects::{Save, remainders};
 use super::horizon::Horizon;
 use super::line::Ticket;
@@ -55,7 +55,7 @@ type Entries = SmallVec<[Entry; 1]>;
 /// A call whose records are being written.
 pub(super) struct Saving {
     call: Waiting,
-    draft: Draft,
+    draft: PendingRecord,
     remainders: Vec<Save>,
     entries: Entries,
     /// How often its note has been written again. From the first time on, its record is on disk.
@@ -78,7 +78,7 @@ impl Saving {
         if !std::mem::take(&mut self.is_early) && seen == self.made_before {
             return true;
         }
-        let Draft { body, note, relations, .. } = &self.draft;
+        let PendingRecord { body, note, relations, .. } = &self.draft;
         let is_related_alike = match &self.call.request {
             Request::Import(import) => draft_import(Import::clone(import), reconciler, cx)
                 .is_ok_and(|now| {
@@ -181,7 +181,7 @@ impl Calls {
             }
             (None, paired) => {
                 let horizon = self.sequencer.horizon(call.position, reconciler);
-                Draft::of(paired, &horizon, reconciler, cx)
+                PendingRecord::of(paired, &horizon, reconciler, cx)
             }
         };
         let reply = match draft.and_then(|draft| self.write(draft, call.is_free, reconciler, cx)) {
@@ -278,7 +278,7 @@ impl Calls {
         cx: &mut Context<'_>,
     ) {
         let Saving { call: Waiting { id, .. }, draft, remainders, entries, .. } = saving;
-        let Draft { body, note, relations, then, needs_blocks, .. } = draft;
+        let PendingRecord { body, note, relations, then, needs_blocks, .. } = draft;
         let own = Save { body, note, repeats: relations.repeats };
         let saves = entries.iter().copied().zip([own].into_iter().chain(remainders));
         let added = apply(saves, &relations.ends, reconciler, cx);
@@ -325,11 +325,11 @@ impl Calls {
     /// Writes a call's record and its remainders together, so that a kill leaves all or none.
     fn write(
         &mut self,
-        mut draft: Draft,
+        mut draft: PendingRecord,
         is_free: bool,
         reconciler: &mut Reconciler,
         cx: &Context<'_>,
-    ) -> Result<(WriteId, Draft, Vec<Save>, Entries), Stop> {
+    ) -> Result<(WriteId, PendingRecord, Vec<Save>, Entries), Stop> {
         let mut remainders = remainders(&mut draft, usize::MAX, reconciler, cx)?;
         let (records, relations) = (&mut reconciler.records, &draft.relations);
         draft.body.replaces = relations.repeats.iter().map(|old| old.serial).collect();
@@ -382,7 +382,11 @@ impl Calls {
     }
 }
 
-fn draft_import(import: Import, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Draft, Stop> {
+fn draft_import(
+    import: Import,
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<PendingRecord, Stop> {
     let survey = import::survey((&import.body.record, import.note), reconciler, cx)?;
     import::draft(import, &survey, reconciler, cx)
 }

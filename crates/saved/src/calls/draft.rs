@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ferro_chain::{Tx, Txid};
-use ferro_pool::Standing;
+use ferro_pool::MemberOutcome;
 use ferro_wire::courier::Priority;
 
 use super::horizon::Horizon;
@@ -37,7 +37,7 @@ struct Origin<'a> {
 
 /// A record to write, and what to do when it is on disk.
 #[derive(Debug)]
-pub(super) struct Draft {
+pub(super) struct PendingRecord {
     pub body: Body,
     pub note: Note,
     pub relations: Relations,
@@ -60,7 +60,7 @@ pub(super) enum Then {
     },
 }
 
-impl Draft {
+impl PendingRecord {
     /// The wanted record that this one repeats, if it has not ended.
     pub fn repeated(&self, reconciler: &Reconciler) -> Option<RecordSlot> {
         repeated(&self.relations, reconciler)
@@ -132,7 +132,7 @@ impl Draft {
         }
         let mut is_verified = true;
         let members = client_package.txs.iter().zip(&accepted.members).map(|(tx, member)| {
-            good_witness(tx, member.standing == Standing::Confirmed, &mut is_verified, cx)
+            good_witness(tx, member.standing == MemberOutcome::Confirmed, &mut is_verified, cx)
         });
         let members = members.collect();
         let terms = if by_courier { Terms::Package } else { Terms::Payment };

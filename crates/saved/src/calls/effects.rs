@@ -1,6 +1,6 @@
 //! What a call comes to once it is judged: records to save, and records to end.
 
-use super::draft::{Draft, Then};
+use super::draft::{PendingRecord, Then};
 use super::relations::Handle;
 use super::survey::Survey;
 use crate::StorageError;
@@ -29,7 +29,7 @@ impl Save {
 /// The [remainders](crate::remainder) that a draft leaves. Nearly always there are none. A record
 /// stays whole, and is not ended, if they would otherwise be more than `most`.
 pub(super) fn remainders(
-    Draft { body, relations, then, .. }: &mut Draft,
+    PendingRecord { body, relations, then, .. }: &mut PendingRecord,
     most: usize,
     reconciler: &Reconciler,
     cx: &Context<'_>,

@@ -4,7 +4,7 @@
 //! came after it, since each is above those of the related records before it. One that has ended is saved too,
 //! idle, and ends what its call did. So the order of imports does not matter.
 
-use super::draft::{Draft, Then, imported_progress, keep_ancestors, settled_state};
+use super::draft::{PendingRecord, Then, imported_progress, keep_ancestors, settled_state};
 use super::request::ImportOutcome;
 use super::stop::Stop;
 use super::survey::Survey;
@@ -71,7 +71,7 @@ pub(super) fn draft(
     survey: &Survey,
     reconciler: &Reconciler,
     cx: &Context<'_>,
-) -> Result<Draft, Stop> {
+) -> Result<PendingRecord, Stop> {
     let (records, catalog) = (&reconciler.records, &reconciler.records.catalog);
     let stop = |outcome| Err(Reply::Imported(outcome).into());
     if let Some(outcome) = needless(&body.record, survey, catalog) {
@@ -100,7 +100,7 @@ pub(super) fn draft(
         }
     }
     let then = Then::Import { is_settled: state.settled_height().is_some(), parts };
-    let mut draft = Draft { body, note, relations, then, needs_blocks: false };
+    let mut draft = PendingRecord { body, note, relations, then, needs_blocks: false };
     draft.note.progress = imported_progress(note, draft.repeated(reconciler), reconciler);
     Ok(draft)
 }

@@ -1,6 +1,6 @@
 //! How much of the disk new records may take.
 
-use super::draft::{Draft, Then};
+use super::draft::{PendingRecord, Then};
 use super::relations::Handle;
 use crate::StorageError;
 use crate::catalog::Entry;
@@ -42,7 +42,7 @@ impl Quota {
     /// Refuses a draft that does not fit.
     pub fn check(
         &self,
-        (entry, draft): (&Entry, &Draft),
+        (entry, draft): (&Entry, &PendingRecord),
         writing: &Writing,
         records: &Records,
     ) -> Result<(), StorageError> {

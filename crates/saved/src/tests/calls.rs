@@ -1,6 +1,6 @@
 //! What is checked of a call before it is saved, and the order of a batch.
 
-use ferro_pool::{Reason, Standing};
+use ferro_pool::{MemberOutcome, Reason};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -68,7 +68,7 @@ fn a_payment_that_fails_as_confirmed_saves_nothing() {
         let early = confirms_in_mid_write.then(|| rig.call(lone(&parent)));
         rig.reorganize(0, &[vec![parent.clone()]]);
         let call = early.unwrap_or_else(|| rig.call(lone(&parent)));
-        assert_eq!(rig.verdict(call).unwrap().members[0].standing, Standing::Confirmed);
+        assert_eq!(rig.verdict(call).unwrap().members[0].standing, MemberOutcome::Confirmed);
         assert_eq!(rig.state(&parent), Some(PackageState::Pooled));
         assert_eq!(rig.disk.records(), before);
     }

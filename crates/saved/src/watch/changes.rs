@@ -10,7 +10,7 @@ use ferro_chain::Txid;
 use ferro_wire::Moment;
 
 use super::codec::Codec;
-use super::draft::{Draft, Quota};
+use super::draft::{PendingEntry, Quota};
 use super::entry::{Entry, Removals};
 use super::request::WatchChange;
 use super::row::Row;
@@ -210,7 +210,7 @@ impl Changes {
         judged_at: u64,
         cx: &Context<'_>,
     ) -> (Entry, Vec<Waiting>) {
-        let mut draft = Draft::new((table, removals, store), (judged_at, self.fresh_id), cx);
+        let mut draft = PendingEntry::new((table, removals, store), (judged_at, self.fresh_id), cx);
         let mut calls = Vec::<Waiting>::new();
         while let Some(mut call) =
             self.waiting.pop_front_if(|call| draft.has_room_for(&call.change))

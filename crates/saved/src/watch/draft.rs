@@ -30,7 +30,7 @@ pub(super) struct Quota {
 }
 
 /// An entry that calls are being added to. They all add, or all remove, so none bears on another.
-pub(super) struct Draft<'a> {
+pub(super) struct PendingEntry<'a> {
     pub entry: Entry,
     table: &'a Table,
     removals: &'a Removals,
@@ -55,7 +55,7 @@ impl Quota {
     }
 }
 
-impl<'a> Draft<'a> {
+impl<'a> PendingEntry<'a> {
     /// The table gets `fresh_id` if it has none yet.
     pub fn new(
         (table, removals, store): (&'a Table, &'a Removals, &'a Store),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{
-    Block, BuilderKey, ChainParams, ChainView, Draft, MemoryView, OutPoint, Script, Tip,
+    Block, BlockDraft, BuilderKey, ChainParams, ChainView, MemoryView, OutPoint, Script, Tip,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -63,7 +63,8 @@ impl Traffic {
         }
         self.confirmed.extend(made);
         let payout = Script::faucet();
-        let draft = Draft { parent: self.tip, unix_ms: 0, txs, fee_sat: 0, payout, extra_nonce: 0 };
+        let draft =
+            BlockDraft { parent: self.tip, unix_ms: 0, txs, fee_sat: 0, payout, extra_nonce: 0 };
         let block = draft.assemble(&self.key).expect("the block is not too large");
         self.tip = Tip { hash: block.hash(), height: self.tip.height + 1, ..self.tip };
         (Arc::new(block), outside)

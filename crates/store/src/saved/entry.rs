@@ -63,9 +63,9 @@ pub enum Found<'a> {
 
 /// The changes of an entry that has yet to be given an address.
 #[derive(Clone, Debug)]
-pub struct Draft(Vec<u8>);
+pub struct EntryBuilder(Vec<u8>);
 
-impl Draft {
+impl EntryBuilder {
     pub fn new() -> Self {
         Self(vec![0; HEAD_BYTES])
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use self::cleaning::Mending;
 use super::disk::{DAMAGED, Directory, DiskFile};
-use super::entry::{Draft, HEAD_BYTES};
+use super::entry::{EntryBuilder, HEAD_BYTES};
 use super::error::Failure;
 use super::index::Index;
 use super::reader::SavedReader;
@@ -140,7 +140,7 @@ impl Log {
     }
 
     /// Makes and syncs the changes, or leaves no trace of them, or says that it is in doubt.
-    pub fn commit(&mut self, draft: Draft) -> Result<(), Failure> {
+    pub fn commit(&mut self, draft: EntryBuilder) -> Result<(), Failure> {
         self.reader.check_writable()?;
         if matches!(self.mending, Mending::Copying) {
             // If that fails, a start would salvage this commit.
@@ -179,7 +179,7 @@ impl Log {
         Err(Failure::Damaged(detail))
     }
 
-    fn append(&mut self, draft: Draft) -> Result<(), Failure> {
+    fn append(&mut self, draft: EntryBuilder) -> Result<(), Failure> {
         self.check_not_overwritten()?;
         self.make_room(draft.size() as u64).map_err(Failure::Io)?;
         let entry = draft.finish(self.newest.address(self.end), self.cleaned_to);
@@ -207,11 +207,11 @@ impl Log {
     }
 
     fn copy_records_before(&mut self, position: u64) -> Result<(), Failure> {
-        let (reader, mut copies) = (self.reader.clone(), Draft::new());
+        let (reader, mut copies) = (self.reader.clone(), EntryBuilder::new());
         for located in reader.locate_from(0).filter(|located| located.position() < position) {
             copies.push(located.key, Some(&reader.read(&located)?));
             if copies.size() >= COPIED_PER_ENTRY {
-                self.append(std::mem::replace(&mut copies, Draft::new()))?;
+                self.append(std::mem::replace(&mut copies, EntryBuilder::new()))?;
             }
         }
         if !copies.is_empty() {

@@ -30,7 +30,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use disk::Directory;
-use entry::Draft;
+use entry::EntryBuilder;
 use error::Failure;
 pub use error::SavedError;
 use log::Log;
@@ -268,7 +268,7 @@ fn commit_group(
     first: Write,
     writes: &Receiver<Write>,
 ) -> u64 {
-    let (mut draft, mut group) = (Draft::new(), Vec::new());
+    let (mut draft, mut group) = (EntryBuilder::new(), Vec::new());
     let deletes = first.changes.iter().any(|(_, record)| record.is_none());
     let may_borrow = reserve.is_short() && (deletes || !first.spares.is_empty());
     if !first.spares.is_empty() {

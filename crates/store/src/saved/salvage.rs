@@ -8,7 +8,7 @@ use std::path::Path;
 
 use super::Record;
 use super::disk::{DAMAGED, Directory, DiskFile, UNREAD};
-use super::entry::{self, Draft, Found, HEAD_BYTES, Head, SECTOR_BYTES, Stored};
+use super::entry::{self, EntryBuilder, Found, HEAD_BYTES, Head, SECTOR_BYTES, Stored};
 use super::error::Failure;
 use super::index::Index;
 use super::log::{Log, NOTE_FILE, noted_end, read_note};
@@ -106,7 +106,7 @@ impl Remains {
         let old_names = Vec::from_iter(index.segments.iter().map(Segment::name));
         let start = index.end.next_multiple_of(HEAD_BYTES as u64);
         let mut log = Log::rewrite(dir, path, index, start, unstated_secret)?;
-        let (kept, mut draft) = (log.reader().locate_from(0).count(), Draft::new());
+        let (kept, mut draft) = (log.reader().locate_from(0).count(), EntryBuilder::new());
         marks.iter().for_each(|(key, bytes)| draft.push(*key, Some(bytes)));
         log.commit(draft)?;
         unread.iter().try_for_each(|name| log.directory().set_aside(name, UNREAD))?;

@@ -141,7 +141,7 @@ impl Matching {
 #[cfg(test)]
 mod tests {
     use ferro_chain::wallet::{TxBuilder, Utxo};
-    use ferro_chain::{BuilderKey, ChainParams, ChainView, Draft, MemoryView, Script};
+    use ferro_chain::{BlockDraft, BuilderKey, ChainParams, ChainView, MemoryView, Script};
 
     use super::*;
 
@@ -155,8 +155,14 @@ mod tests {
         let pooled: Vec<Tx> =
             (0..1_001).map(|coin| TxBuilder::new([Utxo::genesis(coin)]).build()).collect();
         let (parent, txs) = (MemoryView::new().tip(), pooled[..1_000].to_vec());
-        let draft =
-            Draft { parent, unix_ms: 0, txs, fee_sat: 0, payout: Script::faucet(), extra_nonce: 0 };
+        let draft = BlockDraft {
+            parent,
+            unix_ms: 0,
+            txs,
+            fee_sat: 0,
+            payout: Script::faucet(),
+            extra_nonce: 0,
+        };
         let block = draft.assemble(&BuilderKey::new(&[1; 32], &params).unwrap()).unwrap();
         let mut ids: Vec<_> =
             block.txs().iter().map(|tx| ShortId::new(&block.hash(), tx)).collect();

@@ -52,7 +52,7 @@ use far::FarReading;
 use matching::{Matches, Matching};
 use neighbour::Neighbour;
 use previews::Previews;
-pub use readiness::{FAR_BEHIND, Shown, Standing};
+pub use readiness::{FAR_BEHIND, Shown, TipRelation};
 use serving::{Answer, Task};
 use sources::Fetch;
 use wait::Wait;

@@ -21,7 +21,7 @@ pub struct Shown {
     /// Its tip, once that has been placed in the tree.
     pub tip: Option<HeaderId>,
     /// How its tip compares with our best block.
-    pub standing: Standing,
+    pub relation: TipRelation,
     /// Whether it says that it is ready, and so vouches for that tip.
     pub is_ready: bool,
     /// It says that it has the blocks above this height.
@@ -30,7 +30,7 @@ pub struct Shown {
 
 /// How another node's tip compares with our best block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum TipRelation {
     /// It has shown none, or one that has not been placed in the tree.
     Unknown,
     /// It is higher, and not known to be invalid.
@@ -43,14 +43,14 @@ impl Blocks {
     /// What each peer has shown.
     pub fn shown<'a>(&'a self, chain: &'a Chain) -> impl Iterator<Item = Shown> + 'a {
         self.neighbours.iter().map(|(link, peer)| {
-            let standing = match peer.better_block(chain) {
-                Some(_) => Standing::Ahead,
-                None if peer.claim.is_none() || peer.search.is_some() => Standing::Unknown,
-                None => Standing::Had,
+            let relation = match peer.better_block(chain) {
+                Some(_) => TipRelation::Ahead,
+                None if peer.claim.is_none() || peer.search.is_some() => TipRelation::Unknown,
+                None => TipRelation::Had,
             };
             let tip = peer.claim.filter(|_| peer.search.is_none());
             let (is_ready, pruned_height) = (peer.is_caught_up, peer.pruned_height);
-            Shown { link: *link, tip, standing, is_ready, pruned_height }
+            Shown { link: *link, tip, relation, is_ready, pruned_height }
         })
     }
 

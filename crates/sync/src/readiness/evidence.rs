@@ -15,7 +15,7 @@ use ferro_wire::Purpose;
 
 use super::words::Word;
 use super::{Context, Readiness, State};
-use crate::blocks::{FAR_BEHIND, Standing};
+use crate::blocks::{FAR_BEHIND, TipRelation};
 
 /// With good evidence in hand, those that have yet to answer get this long to show something better.
 const SHORT_GRACE: Duration = Duration::from_secs(2);
@@ -39,21 +39,22 @@ impl Readiness {
             State::Woken(..) => roll = cx.peers.membership().network.builders.clone(),
             _ => words.extend(cx.peers_words().filter(|word| !word.is_builder)),
         }
-        let is_seen = |id| words.iter().any(|word| word.id == id && word.standing == Standing::Had);
+        let is_seen =
+            |id| words.iter().any(|word| word.id == id && word.relation == TipRelation::Had);
         let missing = roll.into_iter().find(|id| !is_seen(*id) && *id != cx.peers.membership().id);
         self.missing = missing.filter(|_| cx.is_builder);
 
         let is_coming = cx.blocks.awaits_blocks_until(cx.chain, now).is_some();
         let is_asking = cx.peers.is_dialling(Purpose::Gossip)
             || cx.listener.awaits(since)
-            || cx.peers_words().any(|word| word.counts() && word.standing == Standing::Unknown);
+            || cx.peers_words().any(|word| word.counts() && word.relation == TipRelation::Unknown);
         let grace = self.grace(cx, &words, is_coming, is_asking);
         if grace.is_some() {
             self.evidence_since = self.evidence_since.min(now);
         }
         let is_proven = grace.is_some_and(|grace| now >= self.evidence_since + grace);
         let limit = if is_asking || is_coming { WAKING_LIMIT } else { SHORT_GRACE };
-        let is_being_led = is_coming && cx.words().iter().any(|word| word.says(Standing::Ahead));
+        let is_being_led = is_coming && cx.words().iter().any(|word| word.says(TipRelation::Ahead));
         let is_cut_off = matches!(state, State::Woken(at, _) if now >= at + limit) && !is_being_led;
         let is_still = cx.chain.is_settled() || self.has_started() && cx.chain.is_stuck();
         (is_proven || is_cut_off) && is_still
@@ -67,10 +68,10 @@ impl Readiness {
         is_coming: bool,
         is_asking: bool,
     ) -> Option<Duration> {
-        let saying = |standing| words.iter().filter(move |word| word.says(standing));
-        let named = |standing| saying(standing).filter(|word| word.trust == Trust::Named).count();
-        let (named_for, named_against) = (named(Standing::Had), named(Standing::Ahead));
-        let vouchers = saying(Standing::Had).count();
+        let saying = |relation| words.iter().filter(move |word| word.says(relation));
+        let named = |relation| saying(relation).filter(|word| word.trust == Trust::Named).count();
+        let (named_for, named_against) = (named(TipRelation::Had), named(TipRelation::Ahead));
+        let vouchers = saying(TipRelation::Had).count();
         let unserved = cx.chain.tree()[cx.chain.best_header()].height() - cx.best_height();
         // A builder that dies can take a block or two with it, of which the headers remain.
         let has_all = unserved == 0 || unserved < FAR_BEHIND && !is_coming;
@@ -88,13 +89,13 @@ impl Readiness {
         let is_chosen = vouchers > 0 && named_against == 0 && has_all && self.is_tip_recent(cx);
         let lacks_builder = !has_seen_all
             && cx.other_builders() > 0
-            && !saying(Standing::Had).any(|word| word.is_builder);
+            && !saying(TipRelation::Had).any(|word| word.is_builder);
         let is_firm = is_named && (vouchers > 1 || has_seen_all) || self.has_started();
         let is_asking = is_asking || lacks_builder && cx.peers.is_dialling(Purpose::Courier);
         // Most builders' tip is as good as any running relay's. A builder must not sign below even one other's.
-        let agreeing = saying(Standing::Had).filter(|word| word.is_builder).count();
+        let agreeing = saying(TipRelation::Had).filter(|word| word.is_builder).count();
         let is_asking = is_asking && (cx.is_builder || 2 * agreeing <= cx.other_builders());
-        let is_outdone = is_coming || saying(Standing::Ahead).next().is_some();
+        let is_outdone = is_coming || saying(TipRelation::Ahead).next().is_some();
         (is_named || is_chosen).then_some(match () {
             () if is_outdone || is_asking && !is_firm => LONG_GRACE,
             () if is_asking || lacks_builder => SHORT_GRACE,

@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Action, Context, Readiness};
-use crate::blocks::Standing;
+use crate::blocks::TipRelation;
 
 /// How long a start takes before others are dialled, and the pause between one and the next. That doubles
 /// up to a limit, since a whole network may be waiting for the same builders.
@@ -76,8 +76,8 @@ impl Readiness {
     /// When the present peers will have had their chance, if nothing changes.
     fn source_needed_at(&mut self, cx: &Context<'_>) -> Moment {
         let (now, height) = (cx.clock.now, cx.best_height());
-        let saying = |standing| cx.builders_words().filter(|word| word.says(standing)).count();
-        let is_outrun = saying(Standing::Ahead) > saying(Standing::Had);
+        let saying = |relation| cx.builders_words().filter(|word| word.says(relation)).count();
+        let is_outrun = saying(TipRelation::Ahead) > saying(TipRelation::Had);
         let (is_lacking, is_starting) = (self.lacks_blocks(cx), !self.has_started());
         let silent_from = self.silent_from(cx);
         // The peers may have pruned a block that our disk has lost, or that a snapshot has skipped.
@@ -108,6 +108,6 @@ impl Readiness {
         cx.chain.tree()[cx.chain.best_header()].height() > cx.best_height()
             && words().any(|word| word.is_ahead())
             && (words().any(|word| word.is_ahead() && word.counts())
-                || !words().any(|word| word.says(Standing::Had)))
+                || !words().any(|word| word.says(TipRelation::Had)))
     }
 }

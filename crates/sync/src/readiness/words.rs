@@ -7,7 +7,7 @@ use ferro_wire::courier::BuildersTip;
 use ferro_wire::{Moment, NodeId};
 
 use super::Context;
-use crate::blocks::{Shown, Standing};
+use crate::blocks::{Shown, TipRelation};
 
 /// What one of them has said.
 pub(super) struct Word {
@@ -16,7 +16,7 @@ pub(super) struct Word {
     pub(super) is_builder: bool,
     /// Its tip, if that is in our tree.
     pub(super) tip: Option<HeaderId>,
-    pub(super) standing: Standing,
+    pub(super) relation: TipRelation,
     pub(super) is_ready: bool,
     /// Whether it has pruned nothing.
     pub(super) is_whole: bool,
@@ -28,11 +28,11 @@ impl Word {
     }
 
     pub(super) fn is_ahead(&self) -> bool {
-        self.standing == Standing::Ahead
+        self.relation == TipRelation::Ahead
     }
 
-    pub(super) fn says(&self, standing: Standing) -> bool {
-        self.is_ready && self.standing == standing && self.counts()
+    pub(super) fn says(&self, relation: TipRelation) -> bool {
+        self.is_ready && self.relation == relation && self.counts()
     }
 }
 
@@ -65,7 +65,7 @@ impl<'a> Context<'a> {
         let mut words: Vec<_> = self.peers_words().collect();
         for word in self.builders_words() {
             match words.iter_mut().find(|known| known.id == word.id) {
-                Some(same) if same.standing == Standing::Unknown => *same = word,
+                Some(same) if same.relation == TipRelation::Unknown => *same = word,
                 Some(_) => {}
                 None => words.push(word),
             }
@@ -76,11 +76,11 @@ impl<'a> Context<'a> {
     /// What each gossip peer has said.
     pub(super) fn peers_words(&self) -> impl Iterator<Item = Word> {
         self.blocks.shown(self.chain).filter_map(|shown| {
-            let Shown { link, tip, standing, is_ready, pruned_height } = shown;
+            let Shown { link, tip, relation, is_ready, pruned_height } = shown;
             let is_whole = pruned_height == 0;
             let peer = &self.peers.info(link)?.peer;
             let (id, trust, is_builder) = (peer.id, self.peers.trust(peer), peer.is_builder);
-            Some(Word { id, trust, is_builder, tip, standing, is_ready, is_whole })
+            Some(Word { id, trust, is_builder, tip, relation, is_ready, is_whole })
         })
     }
 
@@ -102,7 +102,7 @@ impl<'a> Context<'a> {
                 trust: Trust::Named,
                 is_builder: true,
                 tip: self.chain.tree().find(&tip.hash),
-                standing: if is_had { Standing::Had } else { Standing::Ahead },
+                relation: if is_had { TipRelation::Had } else { TipRelation::Ahead },
                 is_ready: last.status.is_ready,
                 is_whole: true,
             })

@@ -7,7 +7,7 @@ use ferro_wire::Moment;
 use ferro_wire::snapshot::Snapshot;
 
 use super::Context;
-use crate::blocks::{FAR_BEHIND, Standing};
+use crate::blocks::{FAR_BEHIND, TipRelation};
 
 /// Validating this much of the chain takes about as long as adopting the least snapshot, with its restart.
 pub(super) const WORTHWHILE_BYTES: u64 = 64 << 20;
@@ -40,7 +40,7 @@ impl Need {
         // Every node keeps its last two blocks.
         let had = chain.tree().last_ancestor(highest, |id| chain.tree()[id].is_complete());
         let had = chain.tree()[had].height();
-        let ahead = || cx.blocks.shown(chain).filter(|peer| peer.standing == Standing::Ahead);
+        let ahead = || cx.blocks.shown(chain).filter(|peer| peer.relation == TipRelation::Ahead);
         // Any stranger can say that it has the blocks.
         let is_starved = height >= had + FAR_BEHIND
             && ahead().any(|peer| peer.pruned_height > had)

@@ -2,8 +2,8 @@
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{
-    AcceptAllVerifier, Block, BuilderKey, ChainParams, ChainStore, Draft, MemoryStore, OutPoint,
-    REMEMBERED_BLOCKS, Retention, Script, Tx,
+    AcceptAllVerifier, Block, BlockDraft, BuilderKey, ChainParams, ChainStore, MemoryStore,
+    OutPoint, REMEMBERED_BLOCKS, Retention, Script, Tx,
 };
 use ferro_store::DiskChainStore;
 use rand::{Rng, SeedableRng};
@@ -50,7 +50,7 @@ impl Whole {
 
     fn mine(&mut self, txs: Vec<Tx>) -> Arc<Block> {
         let (parent, payout) = (self.chain.tip(), Script::faucet());
-        let draft = Draft { parent, unix_ms: 0, txs, fee_sat: 0, payout, extra_nonce: 0 };
+        let draft = BlockDraft { parent, unix_ms: 0, txs, fee_sat: 0, payout, extra_nonce: 0 };
         let key = BuilderKey::new(&SECRET, self.chain.params()).unwrap();
         let block = Arc::new(draft.assemble(&key).unwrap());
         add(&mut self.chain, &block);

@@ -6,7 +6,7 @@ use ferro_node::{
     BlockCall, Call, CallId, Input, LadderSubmission, PackageState, PackageStatus, Reply,
     SavedReply, Submission,
 };
-use ferro_pool::Standing;
+use ferro_pool::MemberOutcome;
 
 use super::World;
 use crate::choices::Choices;
@@ -81,7 +81,7 @@ impl World {
         match reply {
             // The wallet gets error -27 for this.
             Reply::Saved(SavedReply::Judged(Ok(it)))
-                if is_payment && it.members[0].standing == Standing::Confirmed => {}
+                if is_payment && it.members[0].standing == MemberOutcome::Confirmed => {}
             Reply::Saved(SavedReply::Judged(Ok(_))) => host.promised.extend(txids),
             Reply::Block(Ok(block)) => self.blocks.push(block),
             Reply::PackageStatus(Some(status)) => self.check_status(index, &status),

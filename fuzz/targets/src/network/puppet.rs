@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{Block, BlockHash, BuilderKey, ChainView, Draft, Script, Tip, Tx};
+use ferro_chain::{Block, BlockDraft, BlockHash, BuilderKey, ChainView, Script, Tip, Tx};
 use ferro_pool::{MAX_VACANCIES, Reason, Refusal};
 use ferro_wire::blocks::{BlockMessage, BlockRequest, BlockResponse};
 use ferro_wire::courier::{Answer, CourierMessage, MAX_BATCH_TXS, ParcelId, Priority, Question};
@@ -70,7 +70,7 @@ impl World {
         let entry = &chain.tree()[chain.active_at(height).expect("it is under the tip")];
         let mut parent = Tip { hash: entry.hash(), height, median_time: entry.median_time() };
         for _ in 0..=choices.below(5) {
-            let draft = Draft {
+            let draft = BlockDraft {
                 parent,
                 unix_ms: self.clock.unix_ms + u64::from(choices.number() as u32 % 10_000) * 1_000,
                 txs: choices.list(3, |choices| self.wallet.package(choices)).concat(),

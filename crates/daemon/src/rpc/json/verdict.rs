@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use ferro_chain::Tx;
-use ferro_pool::{Accepted, Member, Standing};
+use ferro_pool::{Accepted, Member, MemberOutcome};
 use serde::{Serialize, Serializer};
 use serde_with::skip_serializing_none;
 
@@ -149,11 +149,11 @@ impl Admitted {
         let mates = member.chunk_mates.iter().map(|position| txs[position].wtxid().into());
         Self {
             other_wtxid: match member.standing {
-                Standing::OtherWtxid(wtxid) => Some(wtxid.into()),
+                MemberOutcome::OtherWtxid(wtxid) => Some(wtxid.into()),
                 _ => None,
             },
             vsize: member.vsize,
-            fees: (member.standing != Standing::Confirmed).then(|| Fees {
+            fees: (member.standing != MemberOutcome::Confirmed).then(|| Fees {
                 base: Coins(member.fee_sat),
                 effective_feerate: chunk.map(Coins::per_kvb),
                 effective_includes: chunk.map(|_| mates.collect()),

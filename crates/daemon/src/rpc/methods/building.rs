@@ -104,7 +104,7 @@ fn getblocktemplate(args: &Args) -> Result<Plan, RpcError> {
         if let Some(id) = request.longpollid.and_then(|id| id.parse().ok()) {
             long_poll(LONG_POLL_LIMIT, until_tip_leaves(&backend, id)).await.transpose()?;
         }
-        let mut draft = Draft::default();
+        let mut draft = PendingTemplate::default();
         loop {
             let outcome;
             (draft, outcome) = long_read(&backend, |node| Ok(draft.advance(node))).await?;
@@ -117,14 +117,14 @@ fn getblocktemplate(args: &Args) -> Result<Plan, RpcError> {
 
 /// A template on its way. It is dropped away from the main loop, since it may share many transactions.
 #[derive(Default)]
-struct Draft {
+struct PendingTemplate {
     shares: TemplateDraft,
     tip: Option<Tip>,
     /// What was collected before the tip moved. Collecting starts again only once.
     outdated: Option<TemplateDraft>,
 }
 
-impl Draft {
+impl PendingTemplate {
     fn advance(mut self, node: &Node) -> (Self, Option<Outcome>) {
         let (tip, params) = (node.chain().tip(), node.chain().params());
         if self.tip.replace(tip).is_some_and(|last| last != tip) && self.outdated.is_none() {

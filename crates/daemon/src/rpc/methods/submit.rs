@@ -2,7 +2,7 @@
 
 use ferro_chain::{Output, ScriptKind, Tx};
 use ferro_node::{Call, LadderSubmission, LadderVerdict, Reply, SavedReply, Submission};
-use ferro_pool::{Accepted, FeeRate, Reason, Refusal, Standing};
+use ferro_pool::{Accepted, FeeRate, MemberOutcome, Reason, Refusal};
 use serde_json::value::RawValue;
 
 use crate::rpc::amount::Coins;
@@ -142,7 +142,7 @@ fn sendrawtransaction(args: &Args) -> Result<Plan, RpcError> {
     let tx: Tx = args.required("hexstring")?;
     let txid = Id::from(tx.txid());
     Ok(Plan::submit(submission(args, vec![tx], false)?, move |reply| match judged(reply)? {
-        Ok(accepted) if accepted.members[0].standing == Standing::Confirmed => {
+        Ok(accepted) if accepted.members[0].standing == MemberOutcome::Confirmed => {
             Err(Code::AlreadyConfirmed.because("Transaction outputs already in utxo set"))
         }
         Ok(_) => Answer::of(txid),

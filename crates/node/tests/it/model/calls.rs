@@ -6,7 +6,7 @@ use ferro_chain::Tx;
 use ferro_node::{
     Call, CallId, Import, LadderSubmission, LadderVerdict, Reply, Routing, SavedReply, Submission,
 };
-use ferro_pool::{Accepted, Refusal, Standing};
+use ferro_pool::{Accepted, MemberOutcome, Refusal};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -136,7 +136,7 @@ impl History {
         let verdict = reply.as_ref().and_then(verdict);
         // This is error -27.
         let is_confirmed =
-            |accepted: &Accepted| accepted.members[0].standing == Standing::Confirmed;
+            |accepted: &Accepted| accepted.members[0].standing == MemberOutcome::Confirmed;
         let is_saved = verdict.is_some_and(|verdict| {
             verdict.as_ref().is_ok_and(|accepted| payment.is_none() || !is_confirmed(accepted))
         });

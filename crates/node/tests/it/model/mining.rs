@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferro_chain::{ChainView, Draft, Script, Tip, Tx};
+use ferro_chain::{BlockDraft, ChainView, Script, Tip, Tx};
 use ferro_node::{BlockCall, Call};
 use rand::Rng;
 
@@ -89,7 +89,7 @@ impl History {
         }
         let height = parent.height + 1;
         self.tell(|history| format!("  block {height} holds {}", history.catalog.names(&txs)));
-        let draft = Draft {
+        let draft = BlockDraft {
             parent,
             unix_ms: self.rig.clock().unix_ms,
             txs: txs.clone(),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{BlockHash, ChainView, Draft, Script};
+use ferro_chain::{BlockDraft, BlockHash, ChainView, Script};
 use ferro_node::{BlockCall, Call, Reply, Submission};
 use ferro_wire::blocks::{BlockRequest, BlockResponse};
 
@@ -77,7 +77,8 @@ fn after_blocks_dated(unix_s: u32) -> crate::rig::Rig {
     for _ in 0..8 {
         let (parent, payout) = (rig.node(0).chain().tip(), Script::faucet());
         let unix_ms = 1_000 * u64::from(unix_s);
-        let draft = Draft { parent, unix_ms, txs: Vec::new(), fee_sat: 0, payout, extra_nonce: 0 };
+        let draft =
+            BlockDraft { parent, unix_ms, txs: Vec::new(), fee_sat: 0, payout, extra_nonce: 0 };
         let block = draft.assemble(&key).unwrap();
         rig.show(0, [block.header().clone()]);
         rig.happens(1, |rig| {

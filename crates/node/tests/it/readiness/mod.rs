@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{Block, ChainView, Draft, Script, SignedHeader, Tip, Tx};
+use ferro_chain::{Block, BlockDraft, ChainView, Script, SignedHeader, Tip, Tx};
 use ferro_node::{BlockCall, Call, CallId, Reply, Settings};
 use ferro_wire::blocks::{BlockMessage, BlockRequest, BlockResponse};
 use ferro_wire::peers::PeerMessage;
@@ -128,7 +128,7 @@ impl Rig {
             let (unix_ms, payout) =
                 (self.clock().unix_ms + 1_000 * u64::from(at), Script::faucet());
             let txs = if at == count { txs.to_vec() } else { Vec::new() };
-            let draft = Draft { parent, unix_ms, txs, fee_sat: 0, payout, extra_nonce: 7 };
+            let draft = BlockDraft { parent, unix_ms, txs, fee_sat: 0, payout, extra_nonce: 7 };
             let block = draft.assemble(&key).unwrap();
             parent = Tip { hash: block.hash(), height: parent.height + 1, ..parent };
             blocks.push(block);

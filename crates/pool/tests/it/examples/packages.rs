@@ -1,7 +1,7 @@
 //! Packages, single transactions, the minimum feerate and version 3 (rules 1 to 3).
 
 use ferro_chain::Script;
-use ferro_pool::{FeeRate, Standing};
+use ferro_pool::{FeeRate, MemberOutcome};
 
 use super::*;
 
@@ -33,7 +33,12 @@ fn pooled_and_confirmed_members_are_skipped() {
     let standings: Vec<_> = accepted.members.iter().map(|member| member.standing).collect();
     assert_eq!(
         standings,
-        [Standing::Added, Standing::Confirmed, Standing::Added, Standing::Pooled]
+        [
+            MemberOutcome::Added,
+            MemberOutcome::Confirmed,
+            MemberOutcome::Added,
+            MemberOutcome::Pooled
+        ]
     );
     assert!(!rig.accept(&[&left, &leaf]).has_added());
 }

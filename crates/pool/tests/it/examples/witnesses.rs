@@ -1,6 +1,6 @@
 //! Witness swap (rule 9).
 
-use ferro_pool::{Replacement, Sender, Standing};
+use ferro_pool::{MemberOutcome, Replacement, Sender};
 
 use super::*;
 
@@ -16,16 +16,16 @@ fn a_lighter_witness_takes_the_place_and_keeps_the_descendants() {
     let (light, heavy) = twins(3_000, 8_000);
     let other = pay([Utxo::of(&heavy, 0)], 500);
     rig.accept(&[&heavy, &other]);
-    assert_eq!(rig.accept(&[&light]).members[0].standing, Standing::OtherWtxid(heavy.wtxid()));
+    assert_eq!(rig.accept(&[&light]).members[0].standing, MemberOutcome::OtherWtxid(heavy.wtxid()));
 
     let child = |fee_sat| pay([Utxo::of(&light, 1)], fee_sat);
     let bytes = u64::from(light.size() + child(0).size());
     let short = rig.pool.test(&[light.clone(), child(bytes - 1)], &rig.chain, QUOTED).unwrap();
-    assert_eq!(short.members[0].standing, Standing::OtherWtxid(heavy.wtxid()));
+    assert_eq!(short.members[0].standing, MemberOutcome::OtherWtxid(heavy.wtxid()));
     assert_eq!(short.replacement, None);
 
     let accepted = rig.accept(&[&light, &child(bytes)]);
-    assert_eq!(accepted.members[0].standing, Standing::Swapped);
+    assert_eq!(accepted.members[0].standing, MemberOutcome::Swapped);
     assert_eq!(accepted.replacement, Some(Replacement { fee_gain_sat: bytes, bytes }));
     rig.assert_holds_only(&[&light, &other, &child(bytes)]);
 }

@@ -1,7 +1,7 @@
 //! Submitting packages: verdicts, dry runs, quotes and promise 2.
 
 use ferro_chain::Tx;
-use ferro_pool::{Accepted, Bid, Change, FeeRate, Options, Refusal, RemoveCause, Standing};
+use ferro_pool::{Accepted, Bid, Change, FeeRate, MemberOutcome, Options, Refusal, RemoveCause};
 
 use rand::Rng;
 
@@ -199,8 +199,8 @@ pub fn matching<'a>(
                     .collect()
             };
             verdict.is_accepted()
-                && with_standing(Standing::Added) == txids_of(&verdict.added)
-                && with_standing(Standing::Swapped) == txids_of(&verdict.swapped)
+                && with_standing(MemberOutcome::Added) == txids_of(&verdict.added)
+                && with_standing(MemberOutcome::Swapped) == txids_of(&verdict.swapped)
                 && verdict.conflicts == accepted.replaced.iter().map(Tx::txid).collect()
         }
         Err(Refusal { reason, conflicts, .. }) => {

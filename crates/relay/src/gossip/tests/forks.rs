@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ferro_chain::{
-    BuilderKey, Chain, ChainParams, ChainView, Draft, HeaderId, MemoryStore, Script,
+    BlockDraft, BuilderKey, Chain, ChainParams, ChainView, HeaderId, MemoryStore, Script,
     StandInVerifier,
 };
 use ferro_wire::LinkId;
@@ -35,7 +35,8 @@ fn forked_chain(ours: &[Tx], theirs: &[Tx], is_whole: bool) -> (Chain, HeaderId)
     let mut chain = Chain::open(params, store, verifier, Default::default()).unwrap();
     let [ours, theirs] = [ours, theirs].map(|txs| {
         let (parent, txs, payout) = (chain.tip(), txs.to_vec(), Script::faucet());
-        let draft = Draft { parent, unix_ms: 1_000 << 31, txs, fee_sat: 0, payout, extra_nonce: 0 };
+        let draft =
+            BlockDraft { parent, unix_ms: 1_000 << 31, txs, fee_sat: 0, payout, extra_nonce: 0 };
         Arc::new(draft.assemble(&key).unwrap())
     });
     chain.add_block(ours, Default::default()).unwrap();

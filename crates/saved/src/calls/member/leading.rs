@@ -11,7 +11,7 @@ use ferro_wire::{Moment, NodeId};
 use super::entry::LogEntry;
 use super::{Member, log};
 use crate::calls::apply::admit;
-use crate::calls::draft::{Draft, Then};
+use crate::calls::draft::{PendingRecord, Then};
 use crate::calls::effects::remainders;
 use crate::calls::line::{Halt, Ticket};
 use crate::calls::pairing::Paired;
@@ -161,7 +161,7 @@ impl Calls {
             }
             paired => {
                 let horizon = self.sequencer.horizon(call.position, reconciler);
-                Draft::of(paired, &horizon, reconciler, cx)?
+                PendingRecord::of(paired, &horizon, reconciler, cx)?
             }
         };
         let touched = draft.relations.ends.iter().chain(&draft.relations.repeats);
@@ -183,7 +183,7 @@ impl Calls {
         let remainders = remainders.into_iter().map(|part| (part.body, part.note));
         let ends = draft.relations.ends.iter().map(|old| old.serial).collect();
         let reply = admit(&mut draft, reconciler, cx).map_err(Stop::Reply)?;
-        let Draft { body, mut note, then, .. } = draft;
+        let PendingRecord { body, mut note, then, .. } = draft;
         note.logged_rung = note.logged_rung.max(note.progress.shown);
         let records = [(body, note)].into_iter().chain(remainders).collect();
         let Some(index) = self.propose(LogEntry::Save { records, ends }, cx) else {

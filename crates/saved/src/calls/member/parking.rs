@@ -14,7 +14,7 @@ use ferro_wire::Moment;
 use super::entry::LogEntry;
 use super::log;
 use crate::calls::apply::{Added, add, admit, offer_added};
-use crate::calls::draft::{Draft, keep_ancestors};
+use crate::calls::draft::{PendingRecord, keep_ancestors};
 use crate::calls::effects::Save;
 use crate::calls::horizon::{Position, rise_above_kin};
 use crate::calls::relations::Handle;
@@ -72,7 +72,7 @@ impl Calls {
     /// Keeps and offers a call that this member has judged alone.
     pub(super) fn park_call(
         &mut self,
-        mut draft: Draft,
+        mut draft: PendingRecord,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<(), Stop> {
@@ -213,7 +213,7 @@ impl Calls {
         is_parked: bool,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
-    ) -> Result<Draft, Stop> {
+    ) -> Result<PendingRecord, Stop> {
         let stop = |outcome| Err(Reply::Imported(outcome).into());
         if body.record.after.is_none() {
             let survey = if is_parked { import::survey_own } else { import::survey };

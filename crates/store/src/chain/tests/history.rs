@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{
-    Block, BlockPrices, BlockReader, BuilderKey, ChainParams, ChainStore, ChainView, Commit, Draft,
-    HeaderRecord, MemoryStore, MemoryView, OutPoint, Script, Step, StoreError, StoredChain, Tx,
-    UndoneBlock, genesis_outpoint,
+    Block, BlockDraft, BlockPrices, BlockReader, BuilderKey, ChainParams, ChainStore, ChainView,
+    Commit, HeaderRecord, MemoryStore, MemoryView, OutPoint, Script, Step, StoreError, StoredChain,
+    Tx, UndoneBlock, genesis_outpoint,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -220,8 +220,14 @@ impl History {
         if let Some(last) = self.active.last().filter(|_| self.is_linked) {
             parent.hash = last.hash();
         }
-        let draft =
-            Draft { parent, unix_ms: 0, txs, fee_sat: 0, payout: Script::faucet(), extra_nonce };
+        let draft = BlockDraft {
+            parent,
+            unix_ms: 0,
+            txs,
+            fee_sat: 0,
+            payout: Script::faucet(),
+            extra_nonce,
+        };
         let block = Arc::new(draft.assemble(&self.key).unwrap());
         let (height, tx_count) = (parent.height + 1, block.txs().len() as u32);
         let header = block.header().clone();

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use super::{Log, SLACK_BYTES, read_tail};
 use crate::checksum::CHECKSUM_BYTES;
 use crate::saved::disk::DAMAGED;
-use crate::saved::entry::{self, Draft};
+use crate::saved::entry::{self, EntryBuilder};
 use crate::saved::error::Failure;
 use crate::saved::index::Located;
 use crate::saved::segment::GROWTH_BYTES;
@@ -68,7 +68,7 @@ impl Log {
         let [oldest, next] = [0, 1].map(|at| self.reader.index().segments[at].clone());
         let mut position = self.cleaned_to.max(oldest.first_entry());
         let until = next.start.min(position + max_bytes);
-        let mut copies = Draft::new();
+        let mut copies = EntryBuilder::new();
         while position < until {
             let entry = match oldest.read_entry(position) {
                 Ok(entry) => entry,
@@ -131,7 +131,7 @@ impl Log {
     }
 
     fn probe_disk(&mut self) -> Result<(), Failure> {
-        self.append(Draft::new())?;
+        self.append(EntryBuilder::new())?;
         read_tail(&self.newest, self.end).map(drop).map_err(Failure::Io)
     }
 
@@ -144,7 +144,7 @@ impl Log {
     fn remove_oldest(&mut self) -> Result<(), Failure> {
         // The log says that the file is not needed before it goes, or it would be missed. And
         // one removal is synced before the next, or a power cut could leave a gap.
-        self.append(Draft::new())?;
+        self.append(EntryBuilder::new())?;
         let name = self.reader.index().segments[0].name();
         // An earlier try may have failed after the rename.
         let removed = match self.mending {
@@ -157,7 +157,7 @@ impl Log {
         Ok(())
     }
 
-    fn copy_live(&self, position: u64, entry: &[u8], copies: &mut Draft) {
+    fn copy_live(&self, position: u64, entry: &[u8], copies: &mut EntryBuilder) {
         let index = self.reader.index();
         for change in entry::changes(entry) {
             if let Some(checksummed) = change.checksummed

@@ -341,9 +341,9 @@ fn a_disk_that_was_read_only_gets_its_reserve_with_the_first_write_that_it_takes
     disk.set_capacity(30 << 20);
     let free_bytes = disk.free_bytes().unwrap();
     disk.set_read_only(true);
-    assert!(reserve.keep(&mut log, |log| log.commit(Draft::new())).is_err());
+    assert!(reserve.keep(&mut log, |log| log.commit(EntryBuilder::new())).is_err());
     disk.set_read_only(false);
-    reserve.keep(&mut log, |log| log.commit(Draft::new())).unwrap();
+    reserve.keep(&mut log, |log| log.commit(EntryBuilder::new())).unwrap();
     assert!(disk.free_bytes().unwrap() < free_bytes - (1 << 20));
 }
 
@@ -352,7 +352,7 @@ fn whatever_fills_the_disk_does_not_get_the_reserve_that_was_lent() {
     let Fixture { disk, mut log, .. } = Fixture::new();
     let mut reserve = Reserve::default();
     let draft_of = |(key, record): Change| {
-        let mut draft = Draft::new();
+        let mut draft = EntryBuilder::new();
         draft.push(key, record.as_deref());
         draft
     };
@@ -379,7 +379,7 @@ fn a_reserve_that_was_never_whole_is_all_there_for_deletions() {
     disk.set_capacity(30 << 20);
     disk.leave_free(256 << 10);
     assert!(reserve.keep(&mut log, |_| Ok(())).is_err());
-    let mut draft = Draft::new();
+    let mut draft = EntryBuilder::new();
     (0..2_000).for_each(|key| draft.push(key, None));
     reserve.lend(&mut log, |log| log.commit(draft.clone())).unwrap();
 }

@@ -31,7 +31,7 @@ impl Fixture {
     }
 
     fn commit(&mut self, changes: &[Change]) -> Result<(), Failure> {
-        let mut draft = Draft::new();
+        let mut draft = EntryBuilder::new();
         changes.iter().for_each(|(key, record)| draft.push(*key, record.as_deref()));
         self.log.commit(draft)?;
         self.saved = self.with(changes).into_iter().collect();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{
-    Block, BuilderKey, Chain, ChainParams, ChainView, Checked, Draft, MemoryStore, Script,
+    Block, BlockDraft, BuilderKey, Chain, ChainParams, ChainView, Checked, MemoryStore, Script,
     StandInVerifier, Tx,
 };
 use ferro_linearize::FeeRate;
@@ -82,10 +82,10 @@ impl Net {
         }
     }
 
-    pub fn draft(&mut self, node: usize, txs: Vec<Tx>) -> Draft {
+    pub fn draft(&mut self, node: usize, txs: Vec<Tx>) -> BlockDraft {
         self.sent += 1;
         let (parent, payout) = (self.nodes[node].chain.tip(), Script::faucet());
-        Draft {
+        BlockDraft {
             parent,
             unix_ms: 1_800_000_000_000,
             txs,
