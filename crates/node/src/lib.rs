@@ -33,8 +33,8 @@ pub use ferro_saved::{
     LadderPosition, LadderSubmission, LadderVerdict, Listed, Listing, LoadError, Loss, MemorySaved,
     PackageId, PackageState, PackageStatus, Query, RecordKind, Reply as SavedReply, Routing,
     SALVAGE_MARK, SavedReader, SavedSettings, SavedStats, SearchJob, SearchOutcome, Snapshot,
-    Spend, SpendCursor, SpendPage, SpendState, Spender, Stamp, StorageError, StoreId, Submission,
-    WatchChange, WatchExport, WatchLimit, WatchStats, Write, WriteId,
+    Spend, SpendCursor, SpendPage, SpendState, Spender, StorageError, StoreId, Submission,
+    Timestamp, WatchChange, WatchExport, WatchLimit, WatchStats, Write, WriteId,
 };
 pub use ferro_sync::readiness::{Progress, Stage, Unready};
 pub use group::GroupSettings;

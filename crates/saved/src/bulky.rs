@@ -1,7 +1,7 @@
 //! The line for records that are more than a pool takes in one package.
 //!
 //! A reorganization that undoes chains of change leaves thousands of these. Every block wakes them all,
-//! each look takes milliseconds, and nearly all are in vain. So they take turns with the other records.
+//! each reconciliation takes milliseconds, and nearly all are in vain. So they take turns with the other records.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +13,7 @@ use ferro_wire::Moment;
 use super::catalog::{Rank, RecordSlot};
 use super::disk::format::Serial;
 
-/// This many looks at other records take about as long as one at a bulky record.
+/// This many reconciliations of other records take about as long as one of a bulky record.
 const OTHERS_PER_TURN: usize = if cfg!(test) { 4 } else { 256 };
 
 /// More than fit in a package.
@@ -25,7 +25,7 @@ pub(super) fn is_bulky(txs: &[Tx], pool: &Pool) -> bool {
         || txs.iter().flat_map(Tx::outpoints).nth(MAX_INPUTS).is_some()
 }
 
-/// The bulky records, and which of them want a look.
+/// The bulky records, and which of them want to be reconciled.
 #[derive(Debug, Default)]
 pub(super) struct BulkyLine {
     places: BTreeMap<RecordSlot, (Rank, Serial, usize)>,
@@ -59,7 +59,7 @@ impl BulkyLine {
     /// Takes that many off a record's depth. One that a pool would now take then comes before all that it would not.
     pub(super) fn note_confirmed(&mut self, slot: RecordSlot, txs: usize) {
         if let Some(&(rank, serial, depth @ 1..)) = self.places.get(&slot) {
-            // One with nothing left has confirmed, and its look can wait.
+            // One with nothing left has confirmed, and its reconciliation can wait.
             let left = depth.checked_sub(txs).filter(|left| *left > 0);
             self.mark(rank, serial, left.unwrap_or(MAX_TXS));
         }
@@ -91,14 +91,14 @@ impl BulkyLine {
         !self.best.is_empty()
     }
 
-    /// Counts a look at another record, and returns whether those may have it.
+    /// Counts a reconciliation of another record, and returns whether those may have it.
     pub(super) fn gives_way(&mut self) -> bool {
         let gives_way = self.others_left > 0;
         self.others_left = self.others_left.saturating_sub(1);
         gives_way
     }
 
-    /// The best, the shallowest, the oldest and the deferred in turn. A look at the best is the most work.
+    /// The best, the shallowest, the oldest and the deferred in turn. A reconciliation of the best is the most work.
     pub(super) fn next(&mut self, now: Moment) -> Option<RecordSlot> {
         let (best, head) = (self.best.first(), self.shallowest.first());
         let (best, head) = (best.map(|entry| entry.1), head.map(|entry| entry.1));

@@ -16,7 +16,7 @@ use ferro_wire::courier::{ParcelId, Priority};
 use super::catalog::{Catalog, Rank, RecordSlot, State};
 use super::context::Context;
 use super::record::Record;
-use super::visits::Visits;
+use super::rotation::Rotation;
 
 /// The memory for waiting records: about 15,000 commitments with their children. In tests it is so
 /// little that nearly all are read from the disk.
@@ -68,7 +68,7 @@ pub(super) struct Cache {
     waiting: BTreeSet<Rank>,
     waiting_bytes: usize,
     /// While one of these waits, it is in neither order.
-    visits: Visits,
+    rotation: Rotation,
     departed: Vec<RecordSlot>,
     parcels_made: u64,
     effects: VecDeque<Effect>,
@@ -78,7 +78,7 @@ pub(super) struct Cache {
 struct Held {
     shown: Shown,
     parcel: Option<ParcelId>,
-    /// Its share of `waiting_bytes`, which is 0 while it is pooled or visiting.
+    /// Its share of `waiting_bytes`, which is 0 while it is pooled or rotated in.
     bytes: u32,
 }
 
@@ -131,7 +131,7 @@ impl Cache {
             next_in_turn: None,
             waiting: BTreeSet::new(),
             waiting_bytes: 0,
-            visits: Visits::default(),
+            rotation: Rotation::default(),
             departed: Vec::new(),
             parcels_made: 0,
             effects: VecDeque::new(),
@@ -156,11 +156,11 @@ impl Cache {
         self.held.get(&slot).filter(|held| !held.shown.is_partial)?.parcel
     }
 
-    /// Keeps an open record if it is pooled, visiting or among the best, and brings the courier up to date.
+    /// Keeps an open record if it is pooled, rotated in or among the best, and brings the courier up to date.
     /// If it `is_news`, the builders are sent it without being asked first.
     pub(super) fn hold(&mut self, rank: Rank, shown: Shown, is_pooled: bool, is_news: bool) {
         let old = self.take(rank);
-        let is_unranked = is_pooled || self.visits.contains(rank.1);
+        let is_unranked = is_pooled || self.rotation.contains(rank.1);
         let bytes = if is_unranked { 0 } else { size_bytes(&shown.record) };
         let is_outranked = self.waiting_bytes + bytes > WAITING_BYTES
             && self.waiting.last().is_some_and(|worst| *worst < rank);
@@ -186,18 +186,18 @@ impl Cache {
         }
     }
 
-    /// When another record may [`visit`](Self::visit).
-    pub(super) fn visit_at(&self) -> Moment {
-        self.visits.room_at()
+    /// When another record may [`rotate_in`](Self::rotate_in).
+    pub(super) fn rotate_at(&self) -> Moment {
+        self.rotation.room_at()
     }
 
-    /// Has the next look keep a record for a while, unless it is here already.
-    pub(super) fn visit(&mut self, slot: RecordSlot, catalog: &Catalog, now: Moment) {
-        while let Some(over) = self.visits.end_one(now) {
+    /// Has the next reconciliation keep a record for a while, unless it is here already.
+    pub(super) fn rotate_in(&mut self, slot: RecordSlot, catalog: &Catalog, now: Moment) {
+        while let Some(over) = self.rotation.end_one(now) {
             self.departed.push(over);
         }
         if self.get(slot).is_none() {
-            self.visits.begin(slot, catalog[slot].disk_bytes, now);
+            self.rotation.begin(slot, catalog[slot].disk_bytes, now);
         }
     }
 
@@ -206,8 +206,8 @@ impl Cache {
         self.departed.push(slot);
     }
 
-    /// Moves records that have left the pool, or whose visits are over, into the memory limit for waiting ones, without
-    /// waiting for their next look. Calls can evict records faster than looks are done, and each
+    /// Moves records that have left the pool, or whose turns in the rotation are over, into the memory limit for waiting ones, without
+    /// waiting for their next reconciliation. Calls can evict records faster than reconciliations are done, and each
     /// would keep its transactions in memory meanwhile.
     pub(super) fn demote_departed(&mut self, catalog: &Catalog) {
         while let Some(slot) = self.departed.pop() {
@@ -238,7 +238,7 @@ impl Cache {
         self.effects.extend([keep, Effect::Confirmed(id)]);
     }
 
-    /// Takes the new contents of a record, if it is here. Its next look counts their size.
+    /// Takes the new contents of a record, if it is here. Its next reconciliation counts their size.
     pub(super) fn replace(&mut self, slot: RecordSlot, record: &Arc<Record>) {
         if let Some(held) = self.held.get_mut(&slot) {
             // A payment that has become a package must be handed over as one.

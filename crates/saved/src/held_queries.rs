@@ -19,7 +19,7 @@ pub struct StatusQuery {
     pub until: Moment,
 }
 
-/// The questions about ladders whose climbs are being written, with the keys of their notes. The network is
+/// The questions about ladders whose climbs are being written, with the keys of their record states. The network is
 /// shown a rung at once, but a client is not told of one that a kill could take back. Each has a client waiting.
 #[derive(Default)]
 pub(super) struct HeldQuestions {
@@ -37,7 +37,7 @@ impl HeldQuestions {
         store: &Store,
         now: Moment,
     ) -> bool {
-        let Some(key) = answer.note_key else { return false };
+        let Some(key) = answer.state_key else { return false };
         let until = store.climb_wait(key, now).map_or(now, |until| until.min(query.until));
         self.held.extend((now < until).then_some((key, StatusQuery { until, ..query })));
         now < until

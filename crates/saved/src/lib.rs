@@ -2,24 +2,24 @@
 //!
 //! The rule is one sentence: **every open record that the pool would accept is in it, and every
 //! ladder is on the rung that the specification names.** The `reconciler` makes that true of one
-//! record, from scratch, each time it looks at it. All the rest is about looking soon enough and
+//! record, from scratch, each time it reconciles it. All the rest is about reconciling soon enough and
 //! seldom enough.
 //!
 //! Each part uses only those listed before it.
 //!
 //! | Part | What it owns or does |
 //! |---|---|
-//! | `seen`, `record`, `limits`, `fate`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
+//! | `seen`, `record`, `limits`, `chain_status`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
 //! | `disk` | The format, and the writes that nobody waits for. |
-//! | `index`, `catalog`, `visits`, `cache` | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
+//! | `index`, `catalog`, `rotation`, `cache` | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | `shared` | The large undone ancestors, once for all records. |
 //! | `records`, `siblings` | Those, in step; and who pays for a parent that is kept out. |
-//! | `bulky`, `work_queue`, `scanner`, `rechecker` | Who is due for a look: by blockers, by blocks, and in turn. |
+//! | `bulky`, `work_queue`, `scanner`, `rechecker` | Who is due to be reconciled: by blockers, by blocks, and in turn. |
 //! | `ladder` | Where each ladder stands, and which rung it should show. |
-//! | `census` | Who can wait, after a start. |
-//! | `log`, `wishes` | A group's log, and what a member's looks want from it. |
+//! | `startup_index` | Who can wait, after a start. |
+//! | `log`, `log_requests` | A group's log, and what a member's reconciliations want from it. |
 //! | `checks` | Who waits for signatures to be verified. |
-//! | `reconciler`, `retirement`, `survivors`, `trimmer` | One look at one record, and how records end. |
+//! | `reconciler`, `retirement`, `survivors`, `trimmer` | One reconciliation of one record, and how records end. |
 //! | `wakeups`, `loader`, `status`, `listing`, `snapshot` | News from the rest of the node, a start, and reads. |
 //! | `held_queries` | The statuses that wait for a climb to be written. |
 //! | `schedule` | The background work, a slice at a time. |
@@ -34,14 +34,13 @@ mod bulky;
 mod cache;
 mod calls;
 mod catalog;
-mod census;
+mod chain_status;
 mod checks;
 mod completeness;
 mod context;
 mod disk;
 mod divergence;
 mod event;
-mod fate;
 mod held_queries;
 mod index;
 mod ladder;
@@ -49,6 +48,7 @@ mod limits;
 mod listing;
 mod loader;
 mod log;
+mod log_requests;
 mod loss;
 mod membership;
 mod offer;
@@ -60,6 +60,7 @@ mod records;
 mod remainder;
 mod resending;
 mod retirement;
+mod rotation;
 mod scanner;
 mod schedule;
 mod seen;
@@ -67,6 +68,7 @@ mod settings;
 mod shared;
 mod siblings;
 mod snapshot;
+mod startup_index;
 mod status;
 mod storage;
 mod supersede;
@@ -75,11 +77,9 @@ mod survivors;
 mod tests;
 mod transfer;
 mod trimmer;
-mod visits;
 mod wakeups;
 mod watch;
 mod watching;
-mod wishes;
 mod work_queue;
 
 use std::collections::VecDeque;
@@ -99,8 +99,6 @@ pub use calls::request::{
 };
 pub use calls::request::{Request, Sequence, Test};
 pub use catalog::SavedStats;
-use census::Census;
-pub use census::SALVAGE_MARK;
 use checks::{Checks, Owner};
 pub use completeness::{Incomplete, Loss, StoreId};
 pub use context::Context;
@@ -117,17 +115,19 @@ pub use log::Log;
 pub use output::{CallId, Output, Reply};
 use reconciler::{Checked, Reconciler};
 pub use record::Submitter;
-pub use record::{PackageId, RecordKind, Stamp};
+pub use record::{PackageId, RecordKind, Timestamp};
 use records::Records;
 pub use scanner::Joined;
 use schedule::Schedule;
 pub use settings::SavedSettings;
 pub use snapshot::Snapshot;
+pub use startup_index::SALVAGE_MARK;
+use startup_index::StartupIndex;
 pub use status::LocalStatus;
 pub use status::{Builders, PackageState, PackageStatus};
 pub use storage::{StorageError, Write, WriteId};
 pub use transfer::{Ancestor, Export, Import};
-pub use watch::Sight;
+pub use watch::ScanContext;
 use watch::Watcher;
 pub use watch::{
     Armed, ArmedPage, ArmedQuery, Arming, BlockId, SearchJob, SearchOutcome, Spend, SpendCursor,
@@ -162,7 +162,7 @@ impl Saved {
             scanner: Default::default(),
             events: Default::default(),
             checks: Checks::new(Owner::Reconciler),
-            wishes: Default::default(),
+            log_requests: Default::default(),
             restores: settings.restore,
         };
         reconciler.ladders.set_height(chain.tip().height);
@@ -171,7 +171,7 @@ impl Saved {
         let calls = Calls::new(settings, seed);
         if settings.is_member {
             let store = &mut reconciler.records.store;
-            let is_salvaged = Census::is_salvage_mark(store)?;
+            let is_salvaged = StartupIndex::is_salvage_mark(store)?;
             watcher.join_group(store.get(APPLIED_KEY)?.is_none(), store)?;
             store.join_group(!is_salvaged && reconciler.incomplete.is_none())?;
             is_salvaged.then(|| store.delete_later(SALVAGE_MARK.0));
@@ -354,7 +354,7 @@ impl Saved {
         self.calls.handle_verified(token, &mut self.reconciler, cx);
         match self.reconciler.checks.finish(token) {
             Some(Checked::Record(slot)) if self.reconciler.records.catalog.get(slot).is_some() => {
-                self.schedule.look(slot, &mut self.reconciler, cx);
+                self.schedule.reconcile(slot, &mut self.reconciler, cx);
             }
             _ => {}
         }

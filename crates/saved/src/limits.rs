@@ -1,4 +1,4 @@
-//! How large a record may be. Every record must fit in one call of `importpackage`, and a look at it
+//! How large a record may be. Every record must fit in one call of `importpackage`, and a reconciliation of it
 //! must not hold up the node.
 
 use ferro_chain::Tx;
@@ -13,7 +13,7 @@ pub(super) const MAX_TXS: usize = 512;
 pub(super) const MAX_CONFIRMED_BYTES: usize = 32 << 10;
 /// Its other transactions. With those and the rest of its encoding, a record stays under 8 MiB.
 const MAX_TX_BYTES: usize = (8 << 20) - (256 << 10);
-/// A look asks the chain about each input of each rung. A ladder can have 64 rungs over a cluster
+/// A reconciliation asks the chain about each input of each rung. A ladder can have 64 rungs over a cluster
 /// that is all inputs, which makes 160,000 questions.
 const MAX_QUESTIONS: usize = 160_000;
 
@@ -45,7 +45,7 @@ impl Size {
         }
     }
 
-    /// Checks what a look costs, wherever the transactions are kept.
+    /// Checks what a reconciliation costs, wherever the transactions are kept.
     pub(super) fn check_work(self) -> Result<(), Excess> {
         within(self.txs, MAX_TXS, "number of transactions for one record")?;
         within(self.held_queries, MAX_QUESTIONS, "number of inputs for one record")

@@ -12,10 +12,10 @@ use ferro_wire::courier::Priority;
 
 use super::catalog::{Entry, RecordSlot};
 use super::disk::SavedReader;
-use super::disk::format::{Body, Note};
+use super::disk::format::{Body, RecordState};
 use super::event::Ending;
 use super::reconciler::Reconciler;
-use super::record::{PackageId, RecordKind, Stamp, Terms};
+use super::record::{PackageId, RecordKind, Terms, Timestamp};
 use super::shared::SharedView;
 use super::status::PackageState;
 use super::transfer::Export;
@@ -67,20 +67,20 @@ pub struct Listed {
     /// Its name on every node.
     pub id: PackageId,
     /// When it was last submitted.
-    pub stamp: Stamp,
+    pub timestamp: Timestamp,
     /// Why it is idle, if it is.
     pub ending: Option<Ending>,
     /// Which call made it.
     pub kind: RecordKind,
-    /// Its state at its last look, or `None` if it is idle or is an abandonment. One that has
-    /// not had a look since a restart counts as waiting.
+    /// Its state at its last reconciliation, or `None` if it is idle or is an abandonment. One that has
+    /// not been reconciled since a restart counts as waiting.
     pub state: Option<PackageState>,
     /// The feerate of its worst chunk when it was saved. For a ladder, that of its dearest rung.
     pub priority: Priority,
     /// Present if it is a ladder.
     pub ladder: Option<LadderPosition>,
     key: u64,
-    note: Note,
+    record_state: RecordState,
     source: Source,
     /// Absent if it has no more use for its ancestors.
     shared: Option<SharedView>,
@@ -221,24 +221,35 @@ impl Listed {
             rungs: climb.rung_count(),
             deadline_height: climb.deadline_height,
         });
-        let (note, shared) = (reconciler.note(slot, chain), reconciler.records.shared.view());
-        Self { cursor, ladder, ..Self::of_entry(entry, note, source, &shared) }
+        let (record_state, shared) =
+            (reconciler.record_state(slot, chain), reconciler.records.shared.view());
+        Self { cursor, ladder, ..Self::of_entry(entry, record_state, source, &shared) }
     }
 
     /// Describes a record that has been read already.
-    pub(super) fn of_body(entry: &Entry, body: Body, note: Note, shared: &SharedView) -> Self {
+    pub(super) fn of_body(
+        entry: &Entry,
+        body: Body,
+        record_state: RecordState,
+        shared: &SharedView,
+    ) -> Self {
         let ladder = match body.record.terms {
             Terms::Ladder { ref rungs, deadline_height } => {
-                let rung = note.progress.shown.into();
+                let rung = record_state.progress.shown.into();
                 Some(LadderPosition { rung, rungs: rungs.len(), deadline_height })
             }
             _ => None,
         };
-        Self { ladder, ..Self::of_entry(entry, note, Source::Read(Box::new(body)), shared) }
+        Self { ladder, ..Self::of_entry(entry, record_state, Source::Read(Box::new(body)), shared) }
     }
 
-    fn of_entry(entry: &Entry, note: Note, source: Source, shared: &SharedView) -> Self {
-        let Entry { id, stamp, kind, priority, .. } = *entry;
+    fn of_entry(
+        entry: &Entry,
+        record_state: RecordState,
+        source: Source,
+        shared: &SharedView,
+    ) -> Self {
+        let Entry { id, timestamp, kind, priority, .. } = *entry;
         let ending = match (entry.is_abandoned, entry.is_superseded) {
             (true, _) => Some(Ending::Abandoned),
             (_, is_superseded) => is_superseded.then_some(Ending::Superseded),
@@ -248,14 +259,14 @@ impl Listed {
         Self {
             cursor: rank_of(entry),
             id,
-            stamp,
+            timestamp,
             ending,
             kind,
             state,
             priority,
             ladder: None,
             key: entry.serial.body_key(),
-            note,
+            record_state,
             source,
             shared: may_borrow.then(|| shared.clone()),
         }
@@ -274,7 +285,7 @@ impl Listed {
         };
         let Some(mut body) = body else { return Ok(None) };
         let ancestors = self.shared.as_ref().map(|shared| shared.complete(&mut body.record));
-        Ok(Some(Export::new(body, self.note, ancestors.unwrap_or_default())))
+        Ok(Some(Export::new(body, self.record_state, ancestors.unwrap_or_default())))
     }
 }
 

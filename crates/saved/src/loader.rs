@@ -8,13 +8,15 @@ use ferro_chain::{ChainView, Tx, Txid};
 use ferro_wire::WireError;
 
 use super::catalog::{Entry, RecordSlot};
-use super::census::Census;
-use super::disk::format::{APPLIED_KEY, Body, CENSUS_KEY, FIRST_SHARED_KEY, Note, Serial};
+use super::disk::format::{
+    APPLIED_KEY, Body, FIRST_SHARED_KEY, RecordState, STARTUP_INDEX_KEY, Serial,
+};
 use super::disk::legacy::{self, OldRecord};
 use super::event::Ending;
 use super::limits::{MAX_TXS, shed_excess};
 use super::reconciler::Reconciler;
 use super::records::Records;
+use super::startup_index::StartupIndex;
 use super::watch::{self, Watcher};
 use crate::StorageError;
 
@@ -38,7 +40,7 @@ pub enum LoadError {
 
 struct Loader<'a> {
     reconciler: &'a mut Reconciler,
-    /// The last record, until it is known whether a note follows it.
+    /// The last record, until it is known whether a record state follows it.
     last: Option<Unfinished>,
     /// Every record so far, in order.
     slots: Vec<(Serial, RecordSlot)>,
@@ -47,11 +49,11 @@ struct Loader<'a> {
     ended: Vec<(RecordSlot, Ending)>,
     /// The ancestors that were taken out of records which an older program let grow too large.
     shed: BTreeMap<Txid, Tx>,
-    census: Census,
+    startup_index: StartupIndex,
 }
 
 enum Unfinished {
-    Current(Entry, Box<Body>, Box<Note>),
+    Current(Entry, Box<Body>, Box<RecordState>),
     /// A package, or the rungs of a ladder so far.
     Old(Vec<OldRecord>),
 }
@@ -64,7 +66,7 @@ pub(super) fn load(
 ) -> Result<Serial, LoadError> {
     let reader = reconciler.records.store.reader().clone();
     let mut loader = Loader {
-        census: Census::read(&reconciler.records.store),
+        startup_index: StartupIndex::read(&reconciler.records.store),
         reconciler,
         last: None,
         slots: Vec::new(),
@@ -89,7 +91,7 @@ pub(super) fn load(
     watcher.finish_loading();
     reader.spares().iter().for_each(|(key, bytes)| loader.take_spare(*key, bytes, chain));
     loader.finish_background_writes(chain);
-    // A deleted record's serial is not used again: a salvage can bring back its note, or what it ended.
+    // A deleted record's serial is not used again: a salvage can bring back its record state, or what it ended.
     result.map(|()| next_serial.max(Serial(reader.position())))
 }
 
@@ -118,21 +120,22 @@ pub(super) fn make_own(
     reconciler: &mut Reconciler,
     chain: &dyn ChainView,
 ) -> Result<(), StorageError> {
-    let (note, mut body) = (reconciler.note(slot, chain), reconciler.records.read(slot)?);
+    let (record_state, mut body) =
+        (reconciler.record_state(slot, chain), reconciler.records.read(slot)?);
     (body.record.after, body.record.lost_after) = (None, lost_after);
     // A member writes all or nothing, and its group may use the old serial again.
     let catalog = &reconciler.records.catalog;
     let old = (!catalog.is_of_member()).then_some(catalog[slot].serial);
     (body.replaces, body.ends) = (Vec::from_iter(old), Vec::new());
     let serial = reconciler.records.take_serial();
-    let entry = reconciler.records.put_later(serial, &body, note);
-    reconciler.add(entry, &Arc::new(body.record), note, Some(slot));
+    let entry = reconciler.records.put_later(serial, &body, record_state);
+    reconciler.add(entry, &Arc::new(body.record), record_state, Some(slot));
     Ok(())
 }
 
 impl Loader<'_> {
     fn take(&mut self, key: u64, bytes: &[u8]) -> Result<(), WireError> {
-        if key == CENSUS_KEY || key == APPLIED_KEY {
+        if key == STARTUP_INDEX_KEY || key == APPLIED_KEY {
             return Ok(());
         }
         if key >= FIRST_SHARED_KEY {
@@ -160,13 +163,16 @@ impl Loader<'_> {
             return Ok(());
         }
         match &mut self.last {
-            Some(Unfinished::Current(entry, body, note)) if entry.serial == serial && !is_old => {
-                (**note, entry.has_note) = (Note::decode(bytes, body.record.rung_count())?, true);
+            Some(Unfinished::Current(entry, body, record_state))
+                if entry.serial == serial && !is_old =>
+            {
+                (**record_state, entry.has_record_state) =
+                    (RecordState::decode(bytes, body.record.rung_count())?, true);
                 return Ok(());
             }
             Some(Unfinished::Old(rungs)) if is_old => {
                 if let Some(rung) = rungs.last_mut().filter(|rung| rung.serial == serial) {
-                    rung.apply_note(bytes)?;
+                    rung.apply_record_state(bytes)?;
                 }
             }
             _ => {}
@@ -191,19 +197,20 @@ impl Loader<'_> {
     }
 
     fn finish_last(&mut self) {
-        let (entry, body, note) = match self.last.take() {
+        let (entry, body, record_state) = match self.last.take() {
             None => return,
-            Some(Unfinished::Current(entry, body, note)) => (entry, *body, *note),
+            Some(Unfinished::Current(entry, body, record_state)) => (entry, *body, *record_state),
             Some(Unfinished::Old(rungs)) => {
-                let (serial, (body, note)) = (rungs[0].serial, legacy::convert(&rungs));
+                let (serial, (body, record_state)) = (rungs[0].serial, legacy::convert(&rungs));
                 let (store, bytes) = (&mut self.reconciler.records.store, body.encode());
-                let has_note = note != Note::default();
-                let entry = Entry { has_note, ..Entry::new(serial, &body.record, bytes.len()) };
+                let has_record_state = record_state != RecordState::default();
+                let entry =
+                    Entry { has_record_state, ..Entry::new(serial, &body.record, bytes.len()) };
                 store.put_later(serial.body_key(), bytes);
-                if has_note {
-                    store.put_later(serial.note_key(), note.encode());
+                if has_record_state {
+                    store.put_later(serial.state_key(), record_state.encode());
                 }
-                (entry, body, note)
+                (entry, body, record_state)
             }
         };
         let slot_of = |serial: &Serial| {
@@ -211,9 +218,9 @@ impl Loader<'_> {
         };
         let ended = body.ends.iter().filter_map(slot_of);
         self.ended.extend(ended.map(|slot| (slot, Ending::by(entry.kind))));
-        let slot = self.reconciler.add(entry, &Arc::new(body.record), note, None);
+        let slot = self.reconciler.add(entry, &Arc::new(body.record), record_state, None);
         self.replaced.extend(body.replaces.into_iter().map(|old| (old, slot)));
-        if self.census.was_settled(entry.serial) {
+        if self.startup_index.was_settled(entry.serial) {
             self.reconciler.work_queue.postpone(self.reconciler.records.catalog.rank(slot));
         }
         self.slots.push((entry.serial, slot));
@@ -223,16 +230,16 @@ impl Loader<'_> {
     fn take_spare(&mut self, key: u64, bytes: &[u8], chain: &dyn ChainView) {
         let at = self.slots.binary_search_by_key(&Serial::of_key(key), |(serial, _)| *serial);
         let Ok(slot) = at.map(|at| self.slots[at].1) else {
-            return self.reconciler.records.store.delete_later(Serial::of_key(key).note_key());
+            return self.reconciler.records.store.delete_later(Serial::of_key(key).state_key());
         };
         if let Some(mut climb) = self.reconciler.ladders.get(slot)
-            && let Ok(note) = Note::decode(bytes, climb.rung_count())
-            && note.progress.is_above(&climb.progress)
+            && let Ok(record_state) = RecordState::decode(bytes, climb.rung_count())
+            && record_state.progress.is_above(&climb.progress)
         {
-            climb.progress = note.progress;
+            climb.progress = record_state.progress;
             self.reconciler.set_climb(slot, climb, None, chain);
         }
-        self.reconciler.records.write_note(slot, self.reconciler.note(slot, chain));
+        self.reconciler.records.write_record_state(slot, self.reconciler.record_state(slot, chain));
     }
 
     /// Does what a later record says was done to an earlier, if the last run did not get to it.

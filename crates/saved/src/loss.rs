@@ -27,7 +27,8 @@ impl Saved {
         let harmed = all.filter(|(_, entry)| entry.keys().any(|key| keys.contains(&key)));
         let mut lost = Vec::new();
         for slot in Vec::from_iter(harmed.map(|(slot, _)| slot)) {
-            let (note, records) = (self.reconciler.note(slot, chain), &mut self.reconciler.records);
+            let (record_state, records) =
+                (self.reconciler.record_state(slot, chain), &mut self.reconciler.records);
             let from_memory = || {
                 let mut record = Record::clone(&records.cache.get(slot)?.record);
                 let own =
@@ -40,8 +41,8 @@ impl Saved {
                 continue;
             };
             records.rewrite(slot, &body);
-            if records.catalog[slot].has_note {
-                records.write_note(slot, note);
+            if records.catalog[slot].has_record_state {
+                records.write_record_state(slot, record_state);
             }
         }
         LostRecords(lost)

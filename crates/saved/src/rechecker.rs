@@ -11,7 +11,7 @@ use super::record::RecordKind;
 const PERIOD: Duration = Duration::from_secs(1);
 /// The most slots that are passed in each period: about a fifth of a millisecond.
 const SLOTS_PER_PERIOD: usize = 32_768;
-/// A payment that paid less than the floor is looked at in one lap of this many. When blocks are scarce
+/// A payment that paid less than the floor is reconciled in one lap of this many. When blocks are scarce
 /// nearly all that wait are such, and only a new relative could have helped them.
 const LAPS_PER_LONG_SHOT: u32 = 8;
 
@@ -21,7 +21,7 @@ pub(super) struct Rechecker {
     records_per_period: usize,
     position: usize,
     laps: u32,
-    /// The records of this period that have yet to be looked at.
+    /// The records of this period that have yet to be reconciled.
     picked: Vec<RecordSlot>,
     next_period_at: Moment,
 }
@@ -37,7 +37,7 @@ impl Rechecker {
         }
     }
 
-    /// The next record to look at, if it is time. It may have ended since it was picked.
+    /// The next record to reconcile, if it is time. It may have ended since it was picked.
     pub(super) fn next(
         &mut self,
         catalog: &Catalog,

@@ -17,10 +17,10 @@ pub(super) const MAX_RUNGS: usize = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PackageId(pub u64);
 
-/// When a call was made, in microseconds since 1970, or just after the stamps of the related records if
+/// When a call was made, in microseconds since 1970, or just after the timestamps of the related records if
 /// those are higher.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Stamp(pub u64);
+pub struct Timestamp(pub u64);
 
 /// Which call made a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +51,7 @@ pub enum Submitter {
 /// Most code treats every record as a ladder. One that is not has a single rung, numbered 0.
 #[derive(Clone, Debug)]
 pub(super) struct Record {
-    pub(super) stamp: Stamp,
+    pub(super) timestamp: Timestamp,
     /// Only one from an earlier release has this.
     pub(super) seen: Option<Seen>,
     /// In a group, the last entry of the log that its call knew of.
@@ -131,7 +131,7 @@ impl Terms {
     }
 }
 
-impl Stamp {
+impl Timestamp {
     pub(super) fn at(clock: Clock) -> Self {
         Self(clock.unix_ms * 1_000)
     }
@@ -160,9 +160,9 @@ impl RecordKind {
 
 impl Record {
     /// A wallet's record, with no ancestors and no priority, whose witnesses have yet to be checked.
-    pub(super) fn new(stamp: Stamp, terms: Terms, members: Box<[Tx]>) -> Self {
+    pub(super) fn new(timestamp: Timestamp, terms: Terms, members: Box<[Tx]>) -> Self {
         Self {
-            stamp,
+            timestamp,
             seen: None,
             after: None,
             lost_after: 0,
@@ -202,7 +202,7 @@ impl Record {
         !self.is_remainder && self.fuse.is_none()
     }
 
-    /// Whether its call may have known of a record with a lower stamp.
+    /// Whether its call may have known of a record with a lower timestamp.
     pub(super) fn may_follow(&self, earlier: &Self) -> bool {
         self.seen.as_ref().zip(earlier.seen.as_ref()).is_none_or(|(own, other)| own.covers(other))
     }

@@ -12,7 +12,7 @@ use ferro_wire::Moment;
 use super::ancestors::pooled_tx;
 use super::cache::Cache;
 use super::catalog::{Catalog, Entry, RecordSlot, SavedStats};
-use super::disk::format::{Body, Note, Serial};
+use super::disk::format::{Body, RecordState, Serial};
 use super::disk::{SavedReader, Store};
 use super::limits::Size;
 use super::record::{Record, RecordKind};
@@ -81,8 +81,13 @@ impl Records {
     }
 
     /// Writes a new record in the background, and returns its entry.
-    pub(super) fn put_later(&mut self, serial: Serial, body: &Body, note: Note) -> Entry {
-        let (entry, puts) = body.puts(note, serial);
+    pub(super) fn put_later(
+        &mut self,
+        serial: Serial,
+        body: &Body,
+        record_state: RecordState,
+    ) -> Entry {
+        let (entry, puts) = body.puts(record_state, serial);
         puts.into_iter().for_each(|(key, bytes)| self.store.put_later(key, bytes));
         entry
     }
@@ -125,10 +130,15 @@ impl Records {
         Body::decode(&bytes).map_err(|why| unreadable(format!("damaged: {why}")))
     }
 
-    /// The note that the disk has for a record, if it has one that can be read.
-    pub(super) fn read_note(&self, slot: RecordSlot, record: &Record) -> Option<Note> {
-        let entry = Some(&self.catalog[slot]).filter(|entry| entry.has_note)?;
-        Note::decode(&self.store.get(entry.serial.note_key()).ok()??, record.rung_count()).ok()
+    /// The record state that the disk has for a record, if it has one that can be read.
+    pub(super) fn read_record_state(
+        &self,
+        slot: RecordSlot,
+        record: &Record,
+    ) -> Option<RecordState> {
+        let entry = Some(&self.catalog[slot]).filter(|entry| entry.has_record_state)?;
+        RecordState::decode(&self.store.get(entry.serial.state_key()).ok()??, record.rung_count())
+            .ok()
     }
 
     /// The records that `txid` names and `is_wanted` picks, latest first, and wallets' before strangers'.
@@ -139,9 +149,9 @@ impl Records {
         is_wanted: impl Fn(&Entry) -> bool,
     ) -> impl Iterator<Item = Result<(RecordSlot, Arc<Record>), StorageError>> {
         let found = self.catalog.find(Subject::Tx(txid)).filter(|(_, entry)| is_wanted(entry));
-        // A remainder has the stamp of its record, and comes after that.
+        // A remainder has the timestamp of its record, and comes after that.
         let rank =
-            |entry: &Entry| (entry.submitter, entry.stamp, !entry.is_remainder, entry.serial);
+            |entry: &Entry| (entry.submitter, entry.timestamp, !entry.is_remainder, entry.serial);
         let mut found: Vec<_> = found.map(|(slot, entry)| (rank(entry), slot)).collect();
         found.sort_unstable();
         found.dedup();
@@ -250,7 +260,7 @@ impl Records {
         self.taken_from_height.filter(|_| self.store.has_unwritten_bodies())
     }
 
-    /// Deletes the shared ancestors that nobody needs. No record may be due for a look.
+    /// Deletes the shared ancestors that nobody needs. No record may be due to be reconciled.
     pub(super) fn sweep_shared(&mut self, now: Moment) {
         if self.catalog.stats().unjudged == 0 {
             self.shared.sweep(&mut self.store, now);
@@ -270,9 +280,9 @@ impl Records {
         });
     }
 
-    pub(super) fn write_note(&mut self, slot: RecordSlot, note: Note) {
-        self.catalog.update(slot, |entry| entry.has_note = true);
-        self.store.put_later(self.catalog[slot].serial.note_key(), note.encode());
+    pub(super) fn write_record_state(&mut self, slot: RecordSlot, record_state: RecordState) {
+        self.catalog.update(slot, |entry| entry.has_record_state = true);
+        self.store.put_later(self.catalog[slot].serial.state_key(), record_state.encode());
     }
 
     /// Forgets a record, and deletes it in the background. `record` is its contents, if readable.

@@ -1,6 +1,6 @@
 //! What is left of a record that has lost only some of its members, to a bump or to the chain.
 //!
-//! The members that are left become records of their own, with the stamp of the call that saved them.
+//! The members that are left become records of their own, with the timestamp of the call that saved them.
 //! So nothing else needs to know that a record can end in part.
 
 use std::collections::BTreeSet;
@@ -10,7 +10,7 @@ use ferro_linearize::FeeRate;
 use ferro_relay::connected_parts;
 
 use super::ancestors::{missing_from, parents};
-use super::fate::Outlook;
+use super::chain_status::Outlook;
 use super::record::{Record, Rung, Terms};
 use super::supersede::Spends;
 

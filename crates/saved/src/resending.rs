@@ -19,7 +19,7 @@ const RECORDS_PER_SLICE: usize = 64;
 pub(super) struct Resending {
     /// The builders have our blocks up to here.
     height: u32,
-    /// Whether `slots` is yet to be filled. After a start, no record is known to be settled before its look.
+    /// Whether `slots` is yet to be filled. After a start, no record is known to be settled before its reconciliation.
     is_wanted: bool,
     slots: Vec<RecordSlot>,
 }

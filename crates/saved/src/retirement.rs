@@ -24,7 +24,7 @@ impl Reconciler {
             entry.is_superseded |= !is_abandonment;
         });
         self.withdraw(slot);
-        self.records.write_note(slot, self.note(slot, chain));
+        self.records.write_record_state(slot, self.record_state(slot, chain));
         self.make_due(slot);
     }
 
@@ -33,7 +33,7 @@ impl Reconciler {
     pub(super) fn bury(&mut self, slot: RecordSlot, record: Option<&Record>) -> bool {
         let entry = &self.records.catalog[slot];
         if entry.serial.is_logged() && entry.is_wanted() {
-            self.wishes.buried.insert(entry.serial);
+            self.log_requests.buried.insert(entry.serial);
             return false;
         }
         self.end(slot, record, Ending::Buried);
@@ -49,7 +49,7 @@ impl Reconciler {
     }
 
     pub(super) fn forget(&mut self, slot: RecordSlot, record: Option<&Record>) {
-        self.wishes.buried.remove(&self.records.catalog[slot].serial);
+        self.log_requests.buried.remove(&self.records.catalog[slot].serial);
         self.work_queue.remove(self.records.catalog.rank(slot));
         self.work_queue.unmark_bulky(slot, &self.records.catalog);
         self.ladders.remove(slot);

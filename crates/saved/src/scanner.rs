@@ -1,8 +1,8 @@
-//! Finds the records that blocks concern, and keeps those blocks until the records have had a look.
+//! Finds the records that blocks concern, and keeps those blocks until the records have been reconciled.
 //!
 //! Each transaction of a block is looked up in the catalog, so the work follows the size of the block
 //! and not the number of records. If few records are open, each is looked up in the block instead.
-//! Either is done in slices, and nothing waits for it: a look asks the chain, so it is right at any time.
+//! Either is done in slices, and nothing waits for it: a reconciliation asks the chain, so it is right at any time.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
@@ -170,7 +170,7 @@ impl BlockScanner {
         !self.unread.is_empty()
     }
 
-    /// Whether a look now could not say what has conflicted a record, because that is still on the disk.
+    /// Whether a reconciliation now could not say what has conflicted a record, because that is still on the disk.
     pub(super) fn lacks_rivals(&self) -> bool {
         self.unread.iter().any(|unread| matches!(unread.block, Unread::Stored(..)))
     }
@@ -185,7 +185,7 @@ impl BlockScanner {
         recalled.chain(self.fork_height.map(|height| height + 1)).min()
     }
 
-    /// Takes the blocks that earlier runs undid. They wake nobody: a start looks at every record.
+    /// Takes the blocks that earlier runs undid. They wake nobody: a start reconciles every record.
     pub(super) fn recall(&mut self, blocks: Vec<(u32, BlockReader)>) {
         let recalled = |(height, reader)| Recalled { height, reader, block: OnceCell::new() };
         self.recalled = blocks.into_iter().map(recalled).collect();
@@ -210,7 +210,7 @@ impl BlockScanner {
         self.undone.iter().find_map(|block| block.find(txid))
     }
 
-    /// The height of the last block that it holds, if that has this transaction. Most looks are at
+    /// The height of the last block that it holds, if that has this transaction. Most reconciliations are of
     /// records which that block has just confirmed, and the chain would read the disk to say so.
     pub(super) fn height_in_tip(&self, txid: &Txid) -> Option<u32> {
         let (height, block) = self.connected.back()?;
@@ -226,7 +226,7 @@ impl BlockScanner {
 }
 
 /// Whether going through the catalog is less work than through `block`. Waiting records must all be in
-/// memory: needless looks would offer them out of order, and the worst could take the pool's room.
+/// memory: needless reconciliations would offer them out of order, and the worst could take the pool's room.
 fn has_few_open(records: &Records, block: &dyn BlockContents) -> bool {
     let SavedStats { unjudged, pooled, waiting, abandoned, .. } = records.catalog.stats();
     let work = (unjudged + pooled + waiting + abandoned) * TXS_PER_RECORD;
@@ -260,7 +260,7 @@ fn rivals_among<'a>(txs: &'a [Tx], catalog: &Catalog) -> impl Iterator<Item = (O
     })
 }
 
-/// Wakes a record if `block` concerns it. One that is not in memory is left to its look.
+/// Wakes a record if `block` concerns it. One that is not in memory is left to its reconciliation.
 fn find_record(
     block: &dyn BlockContents,
     slot: RecordSlot,

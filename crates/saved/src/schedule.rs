@@ -1,4 +1,4 @@
-//! The background work, a slice at a time: read new blocks, look at the records that are due, end
+//! The background work, a slice at a time: read new blocks, reconcile the records that are due, end
 //! those that are buried, and when there is nothing else to do, recheck the waiting ones.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,19 +8,19 @@ use ferro_wire::Moment;
 
 use super::cache::Shown;
 use super::catalog::{RecordSlot, State};
-use super::census::{Census, CensusTaker};
+use super::chain_status::RungOutlook;
 use super::context::Context;
-use super::fate::RungOutlook;
 use super::rechecker::Rechecker;
 use super::reconciler::Reconciler;
 use super::records::Records;
 use super::resending::Resending;
 use super::settings::SavedSettings;
+use super::startup_index::{IndexWalk, StartupIndex};
 use super::trimmer::Trimmer;
 use super::wakeups;
 
 /// The work of one turn, after which other inputs get theirs: under a millisecond, and at most 64
-/// reads of the disk. The unit is a look that only asks the chain.
+/// reads of the disk. The unit is a reconciliation that only asks the chain.
 const WORK_PER_SLICE: usize = 256;
 const READ_WORK: usize = 3;
 const OFFER_WORK: usize = 3;
@@ -29,7 +29,7 @@ const OFFER_WORK: usize = 3;
 pub(super) struct Schedule {
     rechecker: Rechecker,
     trimmer: Trimmer,
-    census: Option<CensusTaker>,
+    startup_index: Option<IndexWalk>,
     missed_wakeups: u64,
     /// Whether the last read of a record failed.
     is_read_failing: bool,
@@ -43,7 +43,7 @@ impl Schedule {
         Self {
             rechecker: Rechecker::new(if settings.restore { settings.rechecks_per_s } else { 0 }),
             trimmer: Trimmer::new(settings.ended_quota_bytes()),
-            census: None,
+            startup_index: None,
             missed_wakeups: 0,
             is_read_failing: false,
             carried: 0,
@@ -68,17 +68,18 @@ impl Schedule {
             && disk.is_left(cx.chain)
             && let Some(slot) = reconciler.work_queue.next(cx.pool, reconciler.can_check(), now)
         {
-            work += self.look(slot, reconciler, cx);
+            work += self.reconcile(slot, reconciler, cx);
         }
         reconciler.records.cache.demote_departed(&reconciler.records.catalog);
         if !reconciler.scanner.is_reading() && !reconciler.work_queue.has_due() {
-            // Every record that the blocks concern has had its look, so they are no longer needed.
+            // Every record that the blocks concern has been reconciled, so they are no longer needed.
             if !std::mem::take(&mut reconciler.scanner).is_idle() {
                 wakeups::tip_followed(reconciler, cx);
-                self.census =
-                    self.census.take().or_else(|| CensusTaker::begin(&reconciler.records));
+                self.startup_index =
+                    self.startup_index.take().or_else(|| IndexWalk::begin(&reconciler.records));
             }
-            self.census = self.census.take().and_then(|walk| walk.advance(&mut reconciler.records));
+            self.startup_index =
+                self.startup_index.take().and_then(|walk| walk.advance(&mut reconciler.records));
             work += bury(WORK_PER_SLICE.saturating_sub(work), reconciler, cx);
             reconciler.records.sweep_shared(now);
         }
@@ -89,7 +90,7 @@ impl Schedule {
         }
     }
 
-    /// Gives the courier the next few open records, without a look at them.
+    /// Gives the courier the next few open records, without reconciling them.
     pub(super) fn carry_slice(&mut self, reconciler: &mut Reconciler, cx: &Context<'_>) {
         let Reconciler { records, ladders, .. } = reconciler;
         let end = records.catalog.slot_count().min(self.carried + WORK_PER_SLICE);
@@ -128,15 +129,15 @@ impl Schedule {
         } else if !scanner.is_idle()
             || !self.resending.is_over()
             || catalog.has_buried(agreed_height)
-            || self.census.is_some()
+            || self.startup_index.is_some()
         {
             Moment::START
         } else {
             let may_miss = catalog.stats().waiting > 0 || ladders.nearest_deadline().is_some();
-            let looks_at =
+            let reconciles_at =
                 work_queue.poll_timeout(reconciler.can_check()).min(ladders.poll_timeout());
-            let rechecks_at = self.rechecker.poll_timeout(may_miss).max(cache.visit_at());
-            looks_at.min(rechecks_at).min(self.trimmer.poll_timeout(catalog))
+            let rechecks_at = self.rechecker.poll_timeout(may_miss).max(cache.rotate_at());
+            reconciles_at.min(rechecks_at).min(self.trimmer.poll_timeout(catalog))
         }
     }
 
@@ -145,8 +146,8 @@ impl Schedule {
         self.missed_wakeups
     }
 
-    /// Gives a record a look, and returns the work that took.
-    pub(super) fn look(
+    /// Reconciles a record, and returns the work that took.
+    pub(super) fn reconcile(
         &mut self,
         slot: RecordSlot,
         reconciler: &mut Reconciler,
@@ -156,7 +157,7 @@ impl Schedule {
         let record = reconciler.records.get_sharing(slot, cx.pool);
         let was_failing = std::mem::replace(&mut self.is_read_failing, record.is_err());
         match record {
-            Ok(record) => reconciler.look(slot, record, false, cx),
+            Ok(record) => reconciler.reconcile(slot, record, false, cx),
             Err(error) => {
                 if !was_failing {
                     tracing::error!(%error, "a saved package cannot be read; will try again");
@@ -173,13 +174,13 @@ impl Schedule {
         read_work + rungs * (1 + if was_offered { OFFER_WORK } else { 0 })
     }
 
-    /// Looks at records that nothing has woken, until one of them changes the pool. One that is not in
+    /// Reconciles records that nothing has woken, until one of them changes the pool. One that is not in
     /// memory stays for a while, so that the builders are asked about it.
     fn recheck(&mut self, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
         let (mut work, disk) = (0, DiskAllowance::new(cx.chain));
         while work < WORK_PER_SLICE
             && disk.is_left(cx.chain)
-            && reconciler.records.cache.visit_at() <= cx.clock.now
+            && reconciler.records.cache.rotate_at() <= cx.clock.now
             && let Some(slot) = self.rechecker.next(
                 &reconciler.records.catalog,
                 cx.pool.floor().into(),
@@ -189,9 +190,9 @@ impl Schedule {
             let Some(entry) = reconciler.records.catalog.get(slot) else { continue };
             let is_forgotten =
                 entry.state == State::Waiting && !reconciler.work_queue.may_come_to(slot);
-            reconciler.records.cache.visit(slot, &reconciler.records.catalog, cx.clock.now);
+            reconciler.records.cache.rotate_in(slot, &reconciler.records.catalog, cx.clock.now);
             let changes = cx.pool.totals().stats.changes;
-            work += self.look(slot, reconciler, cx);
+            work += self.reconcile(slot, reconciler, cx);
             if reconciler.records.catalog.get(slot).is_some() {
                 reconciler.records.catalog.update(slot, |entry| entry.vain_wakings = 0);
             }
@@ -217,7 +218,7 @@ pub(super) fn read_blocks(reconciler: &mut Reconciler, cx: &Context<'_>) {
     let mut judged = BTreeSet::new();
     for slot in woken {
         reconciler.make_due(slot);
-        // Its look is far off, and by then the height of a conflict would be forgotten.
+        // Its reconciliation is far off, and by then the height of a conflict would be forgotten.
         if !cx.is_ready && !reconciler.scanner.lacks_rivals() && judged.insert(slot) {
             _ = reconciler.records.get(slot).and_then(|record| reconciler.judge(slot, record, cx));
         }
@@ -225,7 +226,7 @@ pub(super) fn read_blocks(reconciler: &mut Reconciler, cx: &Context<'_>) {
 }
 
 /// Ends records that have been settled for long enough, and returns the work that took. Every
-/// record must have had its look since the last block, so the chain need not be asked again.
+/// record must have been reconciled since the last block, so the chain need not be asked again.
 fn bury(max_work: usize, reconciler: &mut Reconciler, cx: &Context<'_>) -> usize {
     let mut work = 0;
     while work < max_work
@@ -238,7 +239,7 @@ fn bury(max_work: usize, reconciler: &mut Reconciler, cx: &Context<'_>) -> usize
         }
     }
     if work > 0 {
-        Census::delete_if_void(&mut reconciler.records);
+        StartupIndex::delete_if_void(&mut reconciler.records);
     }
     work
 }

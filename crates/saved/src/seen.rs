@@ -1,7 +1,7 @@
 //! What a record of version 6 says of the calls that it has seen.
 //!
 //! A *writer* was one run of a gateway or a node, and numbered its calls with rising *ticks*. Of two calls that
-//! had not seen each other neither ended the other, whatever their stamps. No new record has this.
+//! had not seen each other neither ended the other, whatever their timestamps. No new record has this.
 
 use std::sync::Arc;
 
@@ -34,13 +34,13 @@ impl Seen {
         bytes.list(&self.0, |bytes, call| bytes.u64(call.writer).u64(call.tick).flag(call.is_own));
     }
 
-    /// An empty list is followed by the writer of a lone call, whose tick is the record's stamp.
-    pub fn read(stamp: u64, reader: &mut Reader<'_>) -> Result<Self, WireError> {
+    /// An empty list is followed by the writer of a lone call, whose tick is the record's timestamp.
+    pub fn read(timestamp: u64, reader: &mut Reader<'_>) -> Result<Self, WireError> {
         let mut calls = reader.list(MAX_WRITERS, |reader| {
             Ok(SeenCall { writer: reader.u64()?, tick: reader.u64()?, is_own: reader.flag()? })
         })?;
         if calls.is_empty() {
-            calls.push(SeenCall { writer: reader.u64()?, tick: stamp, is_own: true });
+            calls.push(SeenCall { writer: reader.u64()?, tick: timestamp, is_own: true });
         }
         Ok(Self(calls.into()))
     }

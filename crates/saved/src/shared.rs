@@ -3,7 +3,7 @@
 //! A stranger can pay thousands of our wallets out of one large family of transactions. If a
 //! reorganization undoes it, a copy in each record would take gigabytes. So a record takes in only
 //! what is small, and *borrows* the rest from here. It does not list its loans on the disk: after a
-//! start its first look finds them again, by the parents that it lacks.
+//! start its first reconciliation finds them again, by the parents that it lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -145,7 +145,7 @@ impl SharedAncestors {
         Some(kept.tx.clone())
     }
 
-    /// Deletes what nobody borrows. Every record must have had a look since it was loaded or repeated.
+    /// Deletes what nobody borrows. Every record must have been reconciled since it was loaded or repeated.
     pub(super) fn sweep(&mut self, store: &mut Store, now: Moment) {
         if now < self.no_sweep_before {
             return;

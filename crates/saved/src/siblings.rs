@@ -8,7 +8,7 @@ use ferro_pool::blockers::Subject;
 use ferro_relay::connected_parts;
 
 use super::catalog::{Entry, State, Told};
-use super::fate::RungOutlook;
+use super::chain_status::RungOutlook;
 use super::record::{Record, RecordKind};
 use super::records::Records;
 use crate::StorageError;
@@ -16,7 +16,7 @@ use crate::StorageError;
 /// Each may take a read of the disk. The oldest comes first, since that brought the parent.
 const MAX_PAYING_PACKAGES: usize = 4;
 
-/// One that has had no look since the start, or since it left the pool, may be kept out by the floor or the cap too.
+/// One that has not been reconciled since the start, or since it left the pool, may be kept out by the floor or the cap too.
 pub(super) fn may_be_kept_out(entry: &Entry) -> bool {
     let has_just_left = entry.state == State::Waiting && entry.told == Told::Displaced;
     entry.is_open() && (entry.is_under_floor || entry.state == State::Unjudged || has_just_left)

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use super::catalog::Entry;
 use super::disk::SavedReader;
-use super::disk::format::{Body, Note};
+use super::disk::format::{Body, RecordState};
 use super::listing::{Listed, rank_of};
 use super::records::Records;
 use super::shared::SharedView;
@@ -60,12 +60,14 @@ impl Snapshot {
         let entry = &self.entries[place];
         let damaged = |why| StorageError::Failed(format!("a record is damaged: {why}"));
         let body = Body::decode(&self.get(entry.serial.body_key())?).map_err(damaged)?;
-        let note = match entry.has_note {
-            true => Note::decode(&self.get(entry.serial.note_key())?, body.record.rung_count())
-                .map_err(damaged)?,
-            false => Note::default(),
+        let record_state = match entry.has_record_state {
+            true => {
+                RecordState::decode(&self.get(entry.serial.state_key())?, body.record.rung_count())
+                    .map_err(damaged)?
+            }
+            false => RecordState::default(),
         };
-        Ok(Listed::of_body(entry, body, note, &self.shared))
+        Ok(Listed::of_body(entry, body, record_state, &self.shared))
     }
 
     fn get(&self, key: u64) -> Result<Vec<u8>, StorageError> {

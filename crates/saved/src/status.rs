@@ -11,10 +11,10 @@ use ferro_relay::heartbeats::Freshness;
 use ferro_wire::courier::ParcelId;
 
 use super::catalog::{Entry, State, Told};
+use super::chain_status::RungOutlook;
 use super::context::Context;
-use super::fate::RungOutlook;
 use super::reconciler::{Judged, Reconciler};
-use super::record::{RecordKind, Stamp};
+use super::record::{RecordKind, Timestamp};
 use super::siblings::{may_be_kept_out, paying_siblings};
 use super::work_queue::Urgency;
 use crate::StorageError;
@@ -27,7 +27,7 @@ pub struct PackageStatus {
     /// The package, as it was submitted.
     pub txids: Arc<[Txid]>,
     /// When it was last submitted.
-    pub stamp: Stamp,
+    pub timestamp: Timestamp,
     /// Those of its last member to confirm, or 0 unless all have.
     pub confirmations: u32,
     /// While it is waiting or unknown: what this node's pool says to it now, with the quote.
@@ -88,7 +88,7 @@ impl PackageState {
         }
     }
 
-    /// What the last look made of a record.
+    /// What the last reconciliation made of a record.
     pub(super) fn of(entry: &Entry) -> Self {
         Self::from_parts(entry.state, entry.told == Told::Unknown)
     }
@@ -112,8 +112,8 @@ pub struct LocalStatus {
     pub parcel: Option<ParcelId>,
     /// Why this node, if it is a builder, does not hold it. It may be pooled with a heavier witness.
     pub own_refusal: Option<Refusal>,
-    /// The key of its note, unless any start would find its rung again: by its deadline, or in the chain.
-    pub(super) note_key: Option<u64>,
+    /// The key of its record state, unless any start would find its rung again: by its deadline, or in the chain.
+    pub(super) state_key: Option<u64>,
 }
 
 /// The status of the latest package that holds `txid`. It does not depend on how far the background work
@@ -158,7 +158,7 @@ pub(super) fn status(
     let status = PackageStatus {
         state: PackageState::from_parts(state, missing.is_some()),
         txids: record.txids(reconciler.ladders.shown(slot)).collect(),
-        stamp: record.stamp,
+        timestamp: record.timestamp,
         confirmations: match state {
             State::Confirmed { height } => cx.tip_height() - height + 1,
             _ => 0,
@@ -170,8 +170,8 @@ pub(super) fn status(
     let parcel = reconciler.records.cache.whole_parcel(slot).filter(|_| !is_dormant);
     let may_wait = status.state != PackageState::Confirmed
         && reconciler.ladders.urgency(slot) != Urgency::Pressing;
-    let note_key = may_wait.then(|| reconciler.records.catalog[slot].serial.note_key());
-    Ok(Some(LocalStatus { status, parcel, own_refusal, note_key }))
+    let state_key = may_wait.then(|| reconciler.records.catalog[slot].serial.state_key());
+    Ok(Some(LocalStatus { status, parcel, own_refusal, state_key }))
 }
 
 /// The latest record that has `txid` as a member, and has neither ended nor been abandoned.

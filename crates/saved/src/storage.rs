@@ -11,7 +11,7 @@ pub struct Write {
     pub id: WriteId,
     /// Each record's key, with its new bytes, or `None` to delete it.
     pub changes: Vec<(u64, Option<Vec<u8>>)>,
-    /// The notes of ladders that have climbed. If the write fails, these are to be kept in any way that is
+    /// The record states of ladders that have climbed. If the write fails, these are to be kept in any way that is
     /// left, as [spares](crate::SavedReader::spares), until their keys are next changed.
     pub spares: Vec<(u64, Vec<u8>)>,
     /// How many ladders are saved or being saved. The disk is to hold room for a spare of each.

@@ -1,7 +1,7 @@
 //! Goes on with the members of a conflicted record that can still confirm.
 //!
 //! Whoever spends a package's anchor, or its child's other coin, must not stop its other transactions.
-//! The record itself stays conflicted. Each look at it would find the same members again, so their new
+//! The record itself stays conflicted. Each reconciliation of it would find the same members again, so their new
 //! records need no write that anybody waits for.
 
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use ferro_chain::Tx;
 
 use super::catalog::Entry;
 use super::context::Context;
-use super::disk::format::Note;
+use super::disk::format::RecordState;
 use super::reconciler::{Judged, Reconciler};
 use super::record::{Record, RecordKind};
 use super::remainder::Survivors;
@@ -42,9 +42,9 @@ impl Reconciler {
             let older = older.filter(|older| !catalog[*older].serial.is_logged());
             body.replaces.extend(older.map(|older| catalog[older].serial));
             let serial = self.records.take_serial();
-            let entry = self.records.put_later(serial, &body, Note::default());
+            let entry = self.records.put_later(serial, &body, RecordState::default());
             let remainder = Arc::new(body.record);
-            let new = self.add(entry, &remainder, Note::default(), older);
+            let new = self.add(entry, &remainder, RecordState::default(), older);
             self.tell_of_saving(new, &remainder, cx);
             self.records.made_without_calls += 1;
         }
@@ -54,14 +54,15 @@ impl Reconciler {
     /// Whether a later record than `whole`, or a part of it, has this member. That one then answers for it.
     fn has_moved_on(&self, tx: &Tx, whole: &Record) -> bool {
         let may_have = |entry: &Entry| {
-            entry.stamp >= whole.stamp
+            entry.timestamp >= whole.timestamp
                 && entry.submitter == whole.submitter
                 && entry.kind != RecordKind::Abandonment
         };
         let size = |record: &Record| record.submitted_txs().count();
         self.records.named(tx.txid(), may_have).flatten().any(|(_, other)| {
             other.members.iter().any(|member| member.txid() == tx.txid())
-                && (other.stamp > whole.stamp || other.is_remainder && size(&other) < size(whole))
+                && (other.timestamp > whole.timestamp
+                    || other.is_remainder && size(&other) < size(whole))
         })
     }
 }

@@ -4,7 +4,7 @@ use ferro_chain::hashing::sha256;
 use ferro_chain::{Tx, Txid};
 use ferro_wire::{Reader, WireError, Writer};
 
-use super::disk::format::{Body, Note, ORDERED_VERSION};
+use super::disk::format::{Body, ORDERED_VERSION, RecordState};
 use super::limits::{self, Excess};
 
 const CHECKSUM_BYTES: usize = 8;
@@ -30,7 +30,7 @@ pub struct Export {
 #[derive(Clone, Debug)]
 pub struct Import {
     pub(super) body: Body,
-    pub(super) note: Note,
+    pub(super) record_state: RecordState,
 }
 
 /// An undone ancestor that moves by itself, ahead of the records whose families fit in none.
@@ -40,14 +40,14 @@ pub struct Ancestor(pub Tx);
 impl Export {
     pub(super) fn new(
         Body { record, confirmed_ancestors, .. }: Body,
-        note: Note,
+        record_state: RecordState,
         ancestors: Vec<Txid>,
     ) -> Self {
-        let txids = record.txids(note.progress.shown.into()).collect();
+        let txids = record.txids(record_state.progress.shown.into()).collect();
         let rungs = record.rungs().iter().map(|rung| &rung.child).map(Tx::txid).collect();
         let (is_remainder, beaten) = (record.is_remainder, record.beaten.to_vec());
         let (body, mut bytes) = (Body::new(record, confirmed_ancestors).encode(), Vec::new());
-        bytes.varint(body.len() as u64).bytes(&body).bytes(&note.encode());
+        bytes.varint(body.len() as u64).bytes(&body).bytes(&record_state.encode());
         bytes.extend(checksum(&bytes));
         Self { txids, rungs, ancestors, is_remainder, beaten, bytes }
     }
@@ -61,16 +61,18 @@ impl Import {
         let len = reader.varint()?;
         let Body { mut record, confirmed_ancestors, .. } =
             Body::decode(reader.bytes(len as usize)?)?;
-        let note_start = Vec::new().varint(len).len() + len as usize;
-        let note =
-            Note { logged_rung: 0, ..Note::decode(&bytes[note_start..], record.rung_count())? };
+        let state_start = Vec::new().varint(len).len() + len as usize;
+        let record_state = RecordState {
+            logged_rung: 0,
+            ..RecordState::decode(&bytes[state_start..], record.rung_count())?
+        };
         limits::fit_import(&mut record, confirmed_ancestors.0.len())
             .map_err(|Excess(what)| WireError::Invalid(what))?;
         // A block template must never rest on another node's word.
         record.is_verified = false;
         // That was an index in another log, or in none.
         (record.after, record.lost_after) = (None, 0);
-        Ok(Self { body: Body::new(record, confirmed_ancestors), note })
+        Ok(Self { body: Body::new(record, confirmed_ancestors), record_state })
     }
 }
 

@@ -8,7 +8,7 @@ use ferro_wire::{Clock, Moment};
 
 use super::catalog::Catalog;
 use super::reconciler::Reconciler;
-use super::record::{Stamp, Submitter};
+use super::record::{Submitter, Timestamp};
 
 /// No router's call is on its way for longer than this minute.
 const KEPT_US: u64 = 60_000_000;
@@ -44,7 +44,7 @@ impl Trimmer {
                 !entry.is_wanted()
                     && entry.submitter == Submitter::Wallet
                     && catalog.is_committed(entry)
-                    && entry.stamp.0.abs_diff(Stamp::at(clock).0) > KEPT_US
+                    && entry.timestamp.0.abs_diff(Timestamp::at(clock).0) > KEPT_US
             });
             self.next_slot += 1;
             if self.next_slot >= catalog.slot_count() {

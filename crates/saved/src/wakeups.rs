@@ -1,4 +1,4 @@
-//! What makes a record due for a look: changes in the pool, blocks, and the builders' answers.
+//! What makes a record due to be reconciled: changes in the pool, blocks, and the builders' answers.
 
 use std::sync::Arc;
 
@@ -18,13 +18,13 @@ use super::reconciler::Reconciler;
 use super::scanner::Joined;
 use super::work_queue::Urgency;
 
-/// After this many looks in a row that changed nothing, a record no longer answers each change at once.
+/// After this many reconciliations in a row that changed nothing, a record no longer answers each change at once.
 const PROMPT_WAKINGS: u8 = 4;
 /// This many of the best records are announced again after a block, and as many others in turn. Announcing
 /// them all every minute would be a flood.
 const REOFFERS_PER_BLOCK: usize = 64;
 
-/// This many climbing ladders have their looks first after a block. A watchtower's million must not.
+/// This many climbing ladders are reconciled first after a block. A watchtower's million must not.
 const FIRST_LADDERS: usize = if cfg!(test) { 2 } else { 256 };
 
 type Slots = SmallVec<[RecordSlot; 4]>;
@@ -134,7 +134,7 @@ pub(super) fn builders_answered(
         let least = climb.least();
         climb.heed_builders(&record, receipts, builder_count, cx);
         reconciler.set_climb(slot, climb, None, cx.chain);
-        // The look also puts it back among those that a higher price wakes.
+        // The reconciliation also puts it back among those that a higher price wakes.
         if climb.least() > least {
             reconciler.make_due(slot);
         } else {
@@ -143,7 +143,7 @@ pub(super) fn builders_answered(
     }
 }
 
-/// Gives a record a look, if a change in the pool can matter to it.
+/// Has a record reconciled, if a change in the pool can matter to it.
 fn wake(reconciler: &mut Reconciler, slot: RecordSlot, now: Moment) {
     let entry = &reconciler.records.catalog[slot];
     let can_climb = || reconciler.ladders.get(slot).is_some_and(|climb| !climb.is_on_top());

@@ -7,8 +7,8 @@ use ferro_pool::Pool;
 use ferro_wire::Moment;
 
 use super::watch::{
-    Armed, ArmedPage, ArmedQuery, KEYS, SearchOutcome, Sight, SpendCursor, SpendPage, WatchChange,
-    WatchStats, after_some_effect,
+    Armed, ArmedPage, ArmedQuery, KEYS, ScanContext, SearchOutcome, SpendCursor, SpendPage,
+    WatchChange, WatchStats, after_some_effect,
 };
 use super::{
     Builders, Context, LocalStatus, PackageState, PackageStatus, Request, Saved, Sequence,
@@ -65,8 +65,8 @@ impl Saved {
     }
 
     /// Looks for spends in what is new, and returns a search of older blocks if one is needed.
-    pub fn advance_scan(&mut self, sight: &Sight<'_>) -> Option<SearchJob> {
-        self.watcher.advance_scan(&mut self.reconciler.records.store, sight)
+    pub fn advance_scan(&mut self, cx: &ScanContext<'_>) -> Option<SearchJob> {
+        self.watcher.advance_scan(&mut self.reconciler.records.store, cx)
     }
 
     /// The blocks above this have yet to be searched for spends.
@@ -117,18 +117,20 @@ impl Saved {
     }
 
     pub(super) fn armed_status(&self, txid: Txid) -> Result<Option<LocalStatus>, StorageError> {
-        Ok(self.watcher.armed_with(txid, &self.reconciler.records.store)?.map(|(armed, stamp)| {
-            let status = PackageStatus {
-                state: PackageState::Armed,
-                txids: armed.shown_txids().into(),
-                stamp,
-                confirmations: 0,
-                refusal: None,
-                missing: None,
-                builders: Builders::default(),
-            };
-            LocalStatus { status, parcel: None, own_refusal: None, note_key: None }
-        }))
+        Ok(self.watcher.armed_with(txid, &self.reconciler.records.store)?.map(
+            |(armed, timestamp)| {
+                let status = PackageStatus {
+                    state: PackageState::Armed,
+                    txids: armed.shown_txids().into(),
+                    timestamp,
+                    confirmations: 0,
+                    refusal: None,
+                    missing: None,
+                    builders: Builders::default(),
+                };
+                LocalStatus { status, parcel: None, own_refusal: None, state_key: None }
+            },
+        ))
     }
 
     /// A page of the spends that the cursor does not cover. `None` while the scan has yet to look.

@@ -1,6 +1,6 @@
-//! Which record to look at next, and what each of the others waits for.
+//! Which record to reconcile next, and what each of the others waits for.
 //!
-//! Nothing here decides anything about a record. A needless look only costs time.
+//! Nothing here decides anything about a record. A needless reconciliation only costs time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -34,7 +34,7 @@ pub(super) enum Urgency {
     Settled,
 }
 
-/// The records that need a look, now or when something changes.
+/// The records that need a reconciliation, now or when something changes.
 #[derive(Debug)]
 pub(super) struct WorkQueue {
     due: BTreeSet<(Urgency, Rank)>,
@@ -105,7 +105,7 @@ impl WorkQueue {
         }
     }
 
-    /// Gives a record a look when there is room to verify it.
+    /// Has a record reconciled when there is room to verify it.
     pub(super) fn await_check(&mut self, rank: Rank, urgency: Urgency) {
         self.unchecked.insert((urgency, rank));
     }
@@ -115,7 +115,7 @@ impl WorkQueue {
         self.backlog.extend(slots);
     }
 
-    /// Gives a record a look a little later, and stops watching for it until then. The line can be
+    /// Has a record reconciled a little later, and stops watching for it until then. The line can be
     /// minutes long, so a pressing one does not join it.
     pub(super) fn defer(&mut self, slot: RecordSlot, urgency: Urgency, now: Moment) {
         if !self.deferred_until.contains_key(&slot) {
@@ -131,12 +131,12 @@ impl WorkQueue {
         }
     }
 
-    /// Watches what `blockers` lists, for a record that has just had its look.
+    /// Watches what `blockers` lists, for a record that has just been reconciled.
     pub(super) fn wait(&mut self, slot: RecordSlot, blockers: &Blockers) {
         self.waits.insert(slot, blockers);
     }
 
-    /// Takes a record off every list, because it is having its look or has ended.
+    /// Takes a record off every list, because it is being reconciled or has ended.
     pub(super) fn remove(&mut self, rank: Rank) {
         let slot = rank.1;
         for urgency in [Urgency::Pressing, Urgency::Early, Urgency::Usual, Urgency::Settled] {
@@ -182,7 +182,7 @@ impl WorkQueue {
         }
     }
 
-    /// The record to look at now. The caller must [`remove`](Self::remove) it.
+    /// The record to reconcile now. The caller must [`remove`](Self::remove) it.
     pub(super) fn next(&mut self, pool: &Pool, can_check: bool, now: Moment) -> Option<RecordSlot> {
         let pressing = self.due.first().filter(|(urgency, _)| *urgency == Urgency::Pressing);
         if let Some((_, (_, slot))) = pressing.or(self.unchecked.first().filter(|_| can_check)) {
@@ -208,12 +208,12 @@ impl WorkQueue {
         }
     }
 
-    /// Whether any record is to be looked at as soon as possible.
+    /// Whether any record is to be reconciled as soon as possible.
     pub(super) fn has_due(&self) -> bool {
         !self.due.is_empty() || !self.backlog.is_empty() || self.bulky.has_due()
     }
 
-    /// Whether this record might have a look soon even if nothing more changed.
+    /// Whether this record might be reconciled soon even if nothing more changed.
     pub(super) fn may_come_to(&self, slot: RecordSlot) -> bool {
         self.has_due()
             || !self.unchecked.is_empty()

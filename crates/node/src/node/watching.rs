@@ -1,6 +1,6 @@
 //! What local wallets ask the node to watch, and to keep armed.
 
-use ferro_saved::Sight;
+use ferro_saved::ScanContext;
 
 use crate::{
     ArmedPage, ArmedQuery, Arming, CallId, Job, Node, Output, Reply, Routing, SavedReply,
@@ -41,7 +41,7 @@ impl Node {
             self.delivery.courier_mut().warm_up(self.clock.now);
         }
         let (is_ready, now) = (self.tends_records(), self.clock.now);
-        let sight = Sight { chain: &self.chain, pool: &self.pool, is_ready, now };
-        self.outputs.extend(self.saved.advance_scan(&sight).map(Job::Search).map(Output::Job));
+        let cx = ScanContext { chain: &self.chain, pool: &self.pool, is_ready, now };
+        self.outputs.extend(self.saved.advance_scan(&cx).map(Job::Search).map(Output::Job));
     }
 }

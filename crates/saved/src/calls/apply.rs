@@ -11,7 +11,7 @@ use super::request::{ImportOutcome, LadderVerdict};
 use crate::Reply;
 use crate::catalog::{Entry, RecordSlot};
 use crate::context::Context;
-use crate::disk::format::Note;
+use crate::disk::format::RecordState;
 use crate::disk::progress::Progress;
 use crate::event::Ending;
 use crate::reconciler::Reconciler;
@@ -20,22 +20,25 @@ use crate::record::Record;
 /// The records that one call has added.
 pub(super) type Added = SmallVec<[(RecordSlot, Arc<Record>); 1]>;
 
-/// Brings a ladder's note up to date, and returns whether that changed it. The pool and the tip may
+/// Brings a ladder's record state up to date, and returns whether that changed it. The pool and the tip may
 /// have moved during its write, and a restart must not count from a rung or a height that it never had.
-pub(super) fn revise_note(
+pub(super) fn revise_record_state(
     draft: &mut PendingRecord,
     reconciler: &Reconciler,
     cx: &mut Context<'_>,
 ) -> bool {
     let Then::Climb(ladder, ancestors) = &draft.then else { return false };
-    let mut note =
-        Note { progress: progress_before(draft.repeated(reconciler), reconciler), ..draft.note };
-    first_rung(&draft.body.record, &mut note, ladder, ancestors, cx);
+    let mut record_state = RecordState {
+        progress: progress_before(draft.repeated(reconciler), reconciler),
+        ..draft.record_state
+    };
+    first_rung(&draft.body.record, &mut record_state, ladder, ancestors, cx);
     // The rest comes with the builders' answers, and can follow in the background.
-    let place = |Note { progress: it, .. }: Note| (it.shown, it.least, it.counted_height);
-    let has_moved = place(note) != place(draft.note);
+    let place =
+        |RecordState { progress: it, .. }: RecordState| (it.shown, it.least, it.counted_height);
+    let has_moved = place(record_state) != place(draft.record_state);
     if has_moved {
-        draft.note = note;
+        draft.record_state = record_state;
     }
     has_moved
 }
@@ -48,7 +51,7 @@ fn progress_before(repeated: Option<RecordSlot>, reconciler: &Reconciler) -> Pro
         .unwrap_or_default()
 }
 
-/// Gives the pool a draft's package, brings its note up to date, and returns the reply. It fails, also
+/// Gives the pool a draft's package, brings its record state up to date, and returns the reply. It fails, also
 /// with the reply, if the pool now refuses what it accepted in the dry run.
 pub(super) fn admit(
     draft: &mut PendingRecord,
@@ -56,7 +59,7 @@ pub(super) fn admit(
     cx: &mut Context<'_>,
 ) -> Result<Reply, Box<Reply>> {
     let repeated = draft.repeated(reconciler);
-    let PendingRecord { body, note, then, .. } = draft;
+    let PendingRecord { body, record_state, then, .. } = draft;
     match then {
         Then::Admit(client_package) => {
             let verdict = cx.submit_package(client_package).map(|bid| bid.accepted);
@@ -70,8 +73,9 @@ pub(super) fn admit(
             Ok(Reply::Judged(verdict))
         }
         Then::Climb(ladder, ancestors) => {
-            note.progress = progress_before(repeated, reconciler);
-            let (rung, client_package) = first_rung(&body.record, note, ladder, ancestors, cx);
+            record_state.progress = progress_before(repeated, reconciler);
+            let (rung, client_package) =
+                first_rung(&body.record, record_state, ladder, ancestors, cx);
             let reply = |verdict| Reply::Ladder(Ok(LadderVerdict { rung, verdict }));
             let verdict = cx.submit_package(&client_package).map_err(|refusal| reply(Err(refusal)));
             Ok(reply(Ok(verdict?.accepted)))
@@ -79,9 +83,12 @@ pub(super) fn admit(
         Then::Abandon => Ok(Reply::Abandoned(Ok(()))),
         Then::Import { .. } => {
             // The ladder that it repeats may have climbed during the write.
-            note.progress = imported_progress(*note, repeated, reconciler);
-            let outcome =
-                if note.is_superseded { ImportOutcome::Superseded } else { ImportOutcome::Saved };
+            record_state.progress = imported_progress(*record_state, repeated, reconciler);
+            let outcome = if record_state.is_superseded {
+                ImportOutcome::Superseded
+            } else {
+                ImportOutcome::Saved
+            };
             Ok(Reply::Imported(outcome))
         }
     }
@@ -113,25 +120,25 @@ pub(super) fn apply(
 pub(super) fn offer_added(added: Added, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
     for (slot, record) in added {
         let is_new = !record.is_remainder;
-        reconciler.look(slot, record, is_new, cx);
+        reconciler.reconcile(slot, record, is_new, cx);
     }
 }
 
 /// Adds one record, which is on disk or on its way there, and tells clients.
 pub(super) fn add(
     entry: Entry,
-    Save { body, note, repeats }: Save,
+    Save { body, record_state, repeats }: Save,
     reconciler: &mut Reconciler,
     cx: &Context<'_>,
 ) -> (RecordSlot, Arc<Record>) {
     let catalog = &reconciler.records.catalog;
     let repeats = repeats.and_then(|old| old.slot(catalog));
-    if let Some(old) = repeats.filter(|old| note.is_idle() && catalog[*old].is_wanted()) {
-        let ending = if note.is_abandoned { Ending::Abandoned } else { Ending::Superseded };
+    if let Some(old) = repeats.filter(|old| record_state.is_idle() && catalog[*old].is_wanted()) {
+        let ending = if record_state.is_abandoned { Ending::Abandoned } else { Ending::Superseded };
         reconciler.retire(old, ending, cx.chain);
     }
     let record = Arc::new(body.record);
-    let slot = reconciler.add(entry, &record, note, repeats);
+    let slot = reconciler.add(entry, &record, record_state, repeats);
     reconciler.tell_of_saving(slot, &record, cx);
     (slot, record)
 }

@@ -10,7 +10,7 @@ use ferro_chain::Tx;
 use ferro_wire::Moment;
 use smallvec::SmallVec;
 
-use super::apply::{admit, apply, offer_added, revise_note};
+use super::apply::{admit, apply, offer_added, revise_record_state};
 use super::draft::{PendingRecord, Then};
 use super::effects::{Save, remainders};
 use super::horizon::Horizon;
@@ -21,13 +21,13 @@ use super::stop::Stop;
 use super::{Calls, Checking, Halt, Step, Waiting, failure_of, import};
 use crate::catalog::Entry;
 use crate::context::Context;
-use crate::disk::format::Note;
+use crate::disk::format::RecordState;
 use crate::reconciler::Reconciler;
 use crate::records::Records;
 use crate::{CallId, Import, Reply, StorageError, WriteId};
 
-/// The most times that a ladder's note is rewritten before the reply, in case the price keeps
-/// moving. After that the reply goes first, and the note follows.
+/// The most times that a ladder's record state is rewritten before the reply, in case the price keeps
+/// moving. After that the reply goes first, and the record state follows.
 const MAX_REVISIONS: u8 = 8;
 
 /// The calls that wait for this node's disks.
@@ -58,7 +58,7 @@ pub(super) struct Saving {
     draft: PendingRecord,
     remainders: Vec<Save>,
     entries: Entries,
-    /// How often its note has been written again. From the first time on, its record is on disk.
+    /// How often its record state has been written again. From the first time on, its record is on disk.
     revisions: u8,
     /// Whether it was drafted while others that bear on it may have been under way.
     is_early: bool,
@@ -78,11 +78,12 @@ impl Saving {
         if !std::mem::take(&mut self.is_early) && seen == self.made_before {
             return true;
         }
-        let PendingRecord { body, note, relations, .. } = &self.draft;
+        let PendingRecord { body, record_state, relations, .. } = &self.draft;
         let is_related_alike = match &self.call.request {
             Request::Import(import) => draft_import(Import::clone(import), reconciler, cx)
                 .is_ok_and(|now| {
-                    (&now.relations, now.note.is_idle()) == (relations, note.is_idle())
+                    (&now.relations, now.record_state.is_idle())
+                        == (relations, record_state.is_idle())
                 }),
             _ => horizon.relations(&body.record, reconciler, cx).is_ok_and(|now| now == *relations),
         };
@@ -239,14 +240,17 @@ impl Calls {
             self.checks.push(check, Checking::Call(ticket, Step::Finish(saving)));
             return false;
         }
-        if saving.revisions < MAX_REVISIONS && revise_note(&mut saving.draft, reconciler, cx) {
-            (saving.entries[0].has_note, saving.revisions) = (true, saving.revisions + 1);
-            let note = (saving.entries[0].serial.note_key(), Some(saving.draft.note.encode()));
-            let write = reconciler.records.store.write(vec![note]);
+        if saving.revisions < MAX_REVISIONS
+            && revise_record_state(&mut saving.draft, reconciler, cx)
+        {
+            (saving.entries[0].has_record_state, saving.revisions) = (true, saving.revisions + 1);
+            let record_state =
+                (saving.entries[0].serial.state_key(), Some(saving.draft.record_state.encode()));
+            let write = reconciler.records.store.write(vec![record_state]);
             self.direct.pending.push_back((write, Pending::Save(ticket, saving)));
             return false;
         }
-        let written = saving.draft.note;
+        let written = saving.draft.record_state;
         let verdict = admit(&mut saving.draft, reconciler, cx);
         // An ancestor has left the pool during the write. It may still count, as one that is saved here.
         let refusal = verdict.as_ref().err().and_then(|reply| reply.refusal());
@@ -269,25 +273,25 @@ impl Calls {
         self.direct.pending.push_back((write, Pending::Retract(ticket, saving)));
     }
 
-    /// `written` is the note that the disk has.
+    /// `written` is the record state that the disk has.
     fn take_effect(
         &mut self,
-        (saving, written): (Saving, Note),
+        (saving, written): (Saving, RecordState),
         mut reply: Reply,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
         let Saving { call: Waiting { id, .. }, draft, remainders, entries, .. } = saving;
-        let PendingRecord { body, note, relations, then, needs_blocks, .. } = draft;
-        let own = Save { body, note, repeats: relations.repeats };
+        let PendingRecord { body, record_state, relations, then, needs_blocks, .. } = draft;
+        let own = Save { body, record_state, repeats: relations.repeats };
         let saves = entries.iter().copied().zip([own].into_iter().chain(remainders));
         let added = apply(saves, &relations.ends, reconciler, cx);
         let slot = added[0].0;
-        if note != written {
-            reconciler.records.write_note(slot, note);
+        if record_state != written {
+            reconciler.records.write_record_state(slot, record_state);
         }
-        if note.progress.is_above(&written.progress) {
-            reconciler.records.store.note_climb(entries[0].serial.note_key());
+        if record_state.progress.is_above(&written.progress) {
+            reconciler.records.store.note_climb(entries[0].serial.state_key());
         }
         // An import waits for its turn, so that the best of many go first.
         match then {
@@ -334,15 +338,15 @@ impl Calls {
         let (records, relations) = (&mut reconciler.records, &draft.relations);
         draft.body.replaces = relations.repeats.iter().map(|old| old.serial).collect();
         draft.body.ends = relations.ends.iter().map(|old| old.serial).collect();
-        let (entry, mut puts) = draft.body.puts(draft.note, records.next_serial);
+        let (entry, mut puts) = draft.body.puts(draft.record_state, records.next_serial);
         if !is_free {
             self.quota.check((&entry, &draft), &self.writing, records)?;
         }
         records.take_serial();
         let mut entries = Entries::from_buf([entry]);
-        for Save { body, note, repeats } in &mut remainders {
+        for Save { body, record_state, repeats } in &mut remainders {
             body.replaces = repeats.iter().map(|old| old.serial).collect();
-            let (entry, more) = body.puts(*note, records.take_serial());
+            let (entry, more) = body.puts(*record_state, records.take_serial());
             entries.push(entry);
             puts.extend(more);
         }
@@ -387,7 +391,7 @@ fn draft_import(
     reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<PendingRecord, Stop> {
-    let survey = import::survey((&import.body.record, import.note), reconciler, cx)?;
+    let survey = import::survey((&import.body.record, import.record_state), reconciler, cx)?;
     import::draft(import, &survey, reconciler, cx)
 }
 

@@ -14,10 +14,10 @@ use super::stop::Stop;
 use super::unpooled::offer_rivals;
 use crate::ancestors::{find_tx, missing_from, parents, pooled_tx, recently_confirmed};
 use crate::catalog::{RecordSlot, State};
+use crate::chain_status::{ChainStatus, Outlook, RungOutlook};
 use crate::context::{ClientPackage, Context, worst_chunk};
-use crate::disk::format::{Body, EncodedTxs, Note};
+use crate::disk::format::{Body, EncodedTxs, RecordState};
 use crate::disk::progress::Progress;
-use crate::fate::{Fate, Outlook, RungOutlook};
 use crate::ladder::choice::choose;
 use crate::ladder::climb::Climb;
 use crate::ladder::vetting::{BadLadder, vet, vet_confirmed};
@@ -39,7 +39,7 @@ struct Origin<'a> {
 #[derive(Debug)]
 pub(super) struct PendingRecord {
     pub body: Body,
-    pub note: Note,
+    pub record_state: RecordState,
     pub relations: Relations,
     pub then: Then,
     /// Whether only the latest blocks can tell what some of its ancestors spend.
@@ -98,7 +98,7 @@ impl PendingRecord {
         }?;
         if let Some(refusal) = outbid.filter(|_| draft.repeated(reconciler).is_none()) {
             let (record, verdict) = (&draft.body.record, Err(refusal));
-            if Outlook::of(record, cx.pool, cx.chain).fate() == Fate::Open {
+            if Outlook::of(record, cx.pool, cx.chain).chain_status() == ChainStatus::Open {
                 return Err(Stop::from(match record.rungs().len().checked_sub(1) {
                     Some(rung) => Reply::Ladder(Ok(LadderVerdict { rung, verdict })),
                     None => Reply::Judged(verdict),
@@ -150,9 +150,10 @@ impl PendingRecord {
         if old.is_some_and(|old| reconciler.records.catalog[old].kind == RecordKind::Package) {
             record.terms = Terms::Package;
         }
-        let note = old.map(|old| reconciler.note(old, cx.chain)).unwrap_or_default();
+        let record_state =
+            old.map(|old| reconciler.record_state(old, cx.chain)).unwrap_or_default();
         let (body, needs_blocks) = body_of(record, cx);
-        Ok(Self { body, note, relations, then: Then::Admit(client_package), needs_blocks })
+        Ok(Self { body, record_state, relations, then: Then::Admit(client_package), needs_blocks })
     }
 
     fn ladder(
@@ -176,11 +177,12 @@ impl PendingRecord {
             Some((slot, _)) => {
                 let held = reconciler.records.read(*slot)?.record;
                 let held = mended(held, &record, cx);
-                let Record { stamp, seen, after, .. } = record;
+                let Record { timestamp, seen, after, .. } = record;
                 let ancestors = missing_from(&held, |txid| find_tx(&record.ancestors, txid));
                 let ancestors = [&*held.ancestors, &ancestors].concat().into();
                 let (lost_after, is_remainder) = (0, false);
-                record = Record { stamp, seen, after, lost_after, ancestors, is_remainder, ..held };
+                record =
+                    Record { timestamp, seen, after, lost_after, ancestors, is_remainder, ..held };
                 record.fuse = None;
                 limits::shed_excess(&mut record);
                 if let Terms::Ladder { deadline_height, .. } = &mut record.terms {
@@ -189,13 +191,21 @@ impl PendingRecord {
             }
             None => vet_rungs(&mut record, &ladder, &ancestors, cx)?,
         }
-        let mut note = old.map(|(old, _)| reconciler.note(old, cx.chain)).unwrap_or_default();
-        let (rung, client_package) = first_rung(&record, &mut note, &ladder, &ancestors, cx);
+        let mut record_state =
+            old.map(|(old, _)| reconciler.record_state(old, cx.chain)).unwrap_or_default();
+        let (rung, client_package) =
+            first_rung(&record, &mut record_state, &ladder, &ancestors, cx);
         cx.test_package(&client_package).map_err(|refusal| refused(rung, refusal))?;
         // Last, so that a gateway does not try again a call that is refused in any case.
         let relations = origin.horizon.relate(&mut record, reconciler, cx)?;
         let (body, needs_blocks) = body_of(record, cx);
-        Ok(Self { body, note, relations, then: Then::Climb(ladder, ancestors), needs_blocks })
+        Ok(Self {
+            body,
+            record_state,
+            relations,
+            then: Then::Climb(ladder, ancestors),
+            needs_blocks,
+        })
     }
 
     fn abandonment(
@@ -223,7 +233,7 @@ impl PendingRecord {
         let body = Body::new(record, EncodedTxs::default());
         Ok(Self {
             body,
-            note: Note::default(),
+            record_state: RecordState::default(),
             relations,
             then: Then::Abandon,
             needs_blocks: false,
@@ -251,28 +261,28 @@ pub(super) fn ancestors_kept_out(
     Ok(found)
 }
 
-/// The rung that a ladder starts on, or its dearest if none is acceptable. Moves `note` there.
+/// The rung that a ladder starts on, or its dearest if none is acceptable. Moves `record_state` there.
 pub(super) fn first_rung(
     record: &Record,
-    note: &mut Note,
+    record_state: &mut RecordState,
     ladder: &LadderSubmission,
     ancestors: &[Tx],
     cx: &mut Context<'_>,
 ) -> (usize, ClientPackage) {
-    let mut climb = Climb::new(record, note.progress).expect("it is a ladder");
+    let mut climb = Climb::new(record, record_state.progress).expect("it is a ladder");
     let outlook = Outlook::of(record, cx.pool, cx.chain);
     let mut rung = record.rung_count() - 1;
-    match outlook.fate() {
-        Fate::Confirmed { rung: confirmed, .. } => rung = confirmed,
-        Fate::Conflicted => {}
-        Fate::Open => {
+    match outlook.chain_status() {
+        ChainStatus::Confirmed { rung: confirmed, .. } => rung = confirmed,
+        ChainStatus::Conflicted => {}
+        ChainStatus::Open => {
             climb.catch_up(record, cx);
             let siblings = ancestors.iter().filter(|tx| record.find(&tx.txid()).is_none());
             let choice = choose(record, &outlook, &climb, &Vec::from_iter(siblings.cloned()), cx);
             if choice.is_acceptable {
                 rung = choice.rung;
                 climb.show(rung, cx);
-                note.progress = climb.progress;
+                record_state.progress = climb.progress;
             }
         }
     }
@@ -319,14 +329,14 @@ pub(super) fn keep_ancestors(Body { record, confirmed_ancestors, .. }: &mut Body
 
 /// Where an imported ladder stands, if it repeats one that is here.
 pub(super) fn imported_progress(
-    note: Note,
+    record_state: RecordState,
     repeats: Option<RecordSlot>,
     reconciler: &Reconciler,
 ) -> Progress {
     let Some(mut climb) = repeats.and_then(|old| reconciler.ladders.get(old)) else {
-        return note.progress;
+        return record_state.progress;
     };
-    climb.import(note.progress);
+    climb.import(record_state.progress);
     climb.progress
 }
 
@@ -386,7 +396,7 @@ fn vet_rungs(
     cx: &mut Context<'_>,
 ) -> Result<(), Stop> {
     let outlook = Outlook::of(record, cx.pool, cx.chain);
-    if matches!(outlook.fate(), Fate::Confirmed { .. }) {
+    if matches!(outlook.chain_status(), ChainStatus::Confirmed { .. }) {
         // The other rungs have lost their coins, so their signatures must wait for a reorganization.
         record.is_verified = false;
         return vet_confirmed(record).map_err(|bad| Reply::Ladder(Err(bad)).into());
@@ -434,14 +444,18 @@ pub(super) fn body_of(record: Record, cx: &Context<'_>) -> (Body, bool) {
 }
 
 /// What the chain has made of the record, if anything.
-pub(super) fn settled_state(record: &Record, note: &Note, cx: &Context<'_>) -> State {
-    match Outlook::of(record, cx.pool, cx.chain).fate() {
-        Fate::Open => State::Unjudged,
-        Fate::Confirmed { height, .. } => {
+pub(super) fn settled_state(
+    record: &Record,
+    record_state: &RecordState,
+    cx: &Context<'_>,
+) -> State {
+    match Outlook::of(record, cx.pool, cx.chain).chain_status() {
+        ChainStatus::Open => State::Unjudged,
+        ChainStatus::Confirmed { height, .. } => {
             State::Confirmed { height: at_least_made(height, record) }
         }
-        Fate::Conflicted => {
-            let height = note.conflict_height(cx.chain).unwrap_or(cx.tip_height());
+        ChainStatus::Conflicted => {
+            let height = record_state.conflict_height(cx.chain).unwrap_or(cx.tip_height());
             State::Conflicted { height: at_least_made(height, record) }
         }
     }

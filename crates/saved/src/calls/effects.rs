@@ -6,7 +6,7 @@ use super::survey::Survey;
 use crate::StorageError;
 use crate::catalog::Entry;
 use crate::context::Context;
-use crate::disk::format::{Body, Note, Serial};
+use crate::disk::format::{Body, RecordState, Serial};
 use crate::reconciler::Reconciler;
 use crate::record::RecordKind;
 use crate::remainder::Survivors;
@@ -15,14 +15,14 @@ use crate::remainder::Survivors;
 #[derive(Clone, Debug)]
 pub(super) struct Save {
     pub body: Body,
-    pub note: Note,
+    pub record_state: RecordState,
     /// The record whose place it takes.
     pub repeats: Option<Handle>,
 }
 
 impl Save {
     pub fn new(body: Body, repeats: Option<Handle>) -> Self {
-        Self { body, note: Note::default(), repeats }
+        Self { body, record_state: RecordState::default(), repeats }
     }
 }
 

@@ -17,12 +17,12 @@ use super::survey::Survey;
 use crate::StorageError;
 use crate::ancestors::{missing_from, pooled_tx};
 use crate::catalog::Entry;
+use crate::chain_status::{Outlook, RungOutlook};
 use crate::context::Context;
-use crate::disk::format::{Body, Note};
-use crate::fate::{Outlook, RungOutlook};
+use crate::disk::format::{Body, RecordState};
 use crate::limits::shed_excess;
 use crate::reconciler::Reconciler;
-use crate::record::{Fuse, Record, RecordKind, Stamp, Terms};
+use crate::record::{Fuse, Record, RecordKind, Terms, Timestamp};
 
 /// An armed package or ladder whose parents exist, and whose locks have ended.
 pub(crate) struct Fired {
@@ -38,8 +38,8 @@ pub(crate) struct Fired {
 impl Calls {
     /// Does nothing if it has been done before, or if a later call has ended the record.
     pub(crate) fn fire(&mut self, fired: Fired, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
-        let stamp = self.sequencer.stamp(cx.clock);
-        let saved = fired.bodies(stamp, reconciler, cx).and_then(|bodies| {
+        let timestamp = self.sequencer.timestamp(cx.clock);
+        let saved = fired.bodies(timestamp, reconciler, cx).and_then(|bodies| {
             bodies.into_iter().try_for_each(|body| save_and_offer(body, reconciler, cx))
         });
         if let Err(error) = saved {
@@ -54,7 +54,7 @@ impl Calls {
         reconciler: &Reconciler,
         cx: &Context<'_>,
     ) -> bool {
-        let (record, records) = (fired.record(Stamp::default(), cx), &reconciler.records);
+        let (record, records) = (fired.record(Timestamp::default(), cx), &reconciler.records);
         let is_written = |slot| {
             let entry = &records.catalog[slot];
             entry.is_wanted() && records.store.unwritten(entry.serial.body_key()).is_none()
@@ -70,11 +70,11 @@ impl Fired {
     /// Its own, or else those of what a later bump has left of it.
     fn bodies(
         &self,
-        stamp: Stamp,
+        timestamp: Timestamp,
         reconciler: &Reconciler,
         cx: &Context<'_>,
     ) -> Result<Vec<Body>, StorageError> {
-        let mut record = self.record(stamp, cx);
+        let mut record = self.record(timestamp, cx);
         if is_buried(&record, reconciler, cx) {
             return Ok(Vec::new());
         }
@@ -95,18 +95,21 @@ impl Fired {
         Ok(survey.ending(&body, reconciler, cx)?.map_or(vec![body], |(_, parts)| parts))
     }
 
-    fn record(&self, stamp: Stamp, cx: &Context<'_>) -> Record {
+    fn record(&self, timestamp: Timestamp, cx: &Context<'_>) -> Record {
         let (parents, blocks) = self.deadline.clone().unwrap_or_default();
         let fuse = Fuse { parents: parents.into(), blocks };
         let deadline_height =
             fuse.deadline_height(cx.chain).unwrap_or(cx.tip_height().saturating_add(blocks));
         let terms = Terms::of_children(&self.children, deadline_height);
-        Record { fuse: Some(Box::new(fuse)), ..Record::new(stamp, terms, self.txs.clone().into()) }
+        Record {
+            fuse: Some(Box::new(fuse)),
+            ..Record::new(timestamp, terms, self.txs.clone().into())
+        }
     }
 }
 
 fn is_buried(record: &Record, reconciler: &Reconciler, cx: &Context<'_>) -> bool {
-    let state = settled_state(record, &Note::default(), cx);
+    let state = settled_state(record, &RecordState::default(), cx);
     reconciler.records.catalog.would_be_buried(record.kind(), state, cx.agreed_height)
 }
 
@@ -133,10 +136,10 @@ fn save_and_offer(
     let repeats = copy.map(|slot| Handle::of(slot, &records.catalog));
     let repeats = repeats.filter(|old| !old.serial.is_logged());
     body.replaces.extend(repeats.map(|old| old.serial));
-    let (serial, note) = (records.take_serial(), Note::default());
-    let entry = records.put_later(serial, &body, note);
+    let (serial, record_state) = (records.take_serial(), RecordState::default());
+    let entry = records.put_later(serial, &body, record_state);
     records.made_without_calls += 1;
-    let (slot, record) = add(entry, Save { body, note, repeats }, reconciler, cx);
-    reconciler.look(slot, record, true, cx);
+    let (slot, record) = add(entry, Save { body, record_state, repeats }, reconciler, cx);
+    reconciler.reconcile(slot, record, true, cx);
     Ok(())
 }

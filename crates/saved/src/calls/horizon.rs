@@ -17,7 +17,7 @@ use crate::catalog::{Catalog, Entry};
 use crate::context::Context;
 use crate::reconciler::Reconciler;
 use crate::record::{Record, Terms};
-use crate::{BatchId, Reply, Routing, Stamp};
+use crate::{BatchId, Reply, Routing, Timestamp};
 
 /// More records than can be saved while one batch is under way.
 const MAX_BATCHED: usize = 1 << 17;
@@ -29,13 +29,13 @@ pub(super) struct Position {
     pub routing: Option<Routing>,
     /// It also knows of the records of the earlier calls of its batch.
     pub batch: Option<BatchId>,
-    stamp: Stamp,
+    timestamp: Timestamp,
 }
 
 /// Gives calls their positions.
 #[derive(Debug, Default)]
 pub(super) struct Sequencer {
-    last_stamp: Stamp,
+    last_timestamp: Timestamp,
     /// The indices of the latest routed calls that came in batches, and the same in order.
     batched: BTreeSet<(BatchId, u64)>,
     batched_in_order: VecDeque<(BatchId, u64)>,
@@ -63,12 +63,12 @@ impl Sequencer {
         batch: Option<BatchId>,
         clock: Clock,
     ) -> Position {
-        Position { routing, batch, stamp: self.stamp(clock) }
+        Position { routing, batch, timestamp: self.timestamp(clock) }
     }
 
-    pub fn stamp(&mut self, clock: Clock) -> Stamp {
-        self.last_stamp = self.last_stamp.next().max(Stamp::at(clock));
-        self.last_stamp
+    pub fn timestamp(&mut self, clock: Clock) -> Timestamp {
+        self.last_timestamp = self.last_timestamp.next().max(Timestamp::at(clock));
+        self.last_timestamp
     }
 
     /// The call at `position` is saving a record with this index.
@@ -91,9 +91,9 @@ impl Sequencer {
 impl Horizon<'_> {
     /// A record of the call, with nothing but its members.
     pub fn record(&self, terms: Terms, members: Box<[Tx]>) -> Record {
-        let Position { routing, stamp, .. } = self.position;
+        let Position { routing, timestamp, .. } = self.position;
         let after = self.is_member.then(|| routing.map_or(self.highest, |routing| routing.after));
-        Record { after, ..Record::new(stamp, terms, members) }
+        Record { after, ..Record::new(timestamp, terms, members) }
     }
 
     /// Whether a call that was made earlier may still be on its way here.
@@ -145,15 +145,15 @@ impl Horizon<'_> {
     }
 }
 
-/// Gives a record a higher stamp than those that share a txid or a coin with it. A status and a
-/// restore go by stamps, and a clock may have been ahead.
+/// Gives a record a higher timestamp than those that share a txid or a coin with it. A status and a
+/// restore go by timestamps, and a clock may have been ahead.
 pub(super) fn rise_above_kin(record: &mut Record, catalog: &Catalog) {
-    if catalog.highest_stamp() < record.stamp {
+    if catalog.highest_timestamp() < record.timestamp {
         return;
     }
     let coins = record.submitted_txs().flat_map(Tx::outpoints).map(Subject::Coin);
     let subjects = record.names().map(Subject::Tx).chain(coins);
     let kin = subjects.flat_map(|subject| catalog.find(subject));
-    let stamps = kin.map(|(_, entry)| entry.stamp.next());
-    record.stamp = stamps.fold(record.stamp, Stamp::max);
+    let timestamps = kin.map(|(_, entry)| entry.timestamp.next());
+    record.timestamp = timestamps.fold(record.timestamp, Timestamp::max);
 }

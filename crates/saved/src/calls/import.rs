@@ -1,6 +1,6 @@
 //! The first step of an import: what the record comes to beside those that are here.
 //!
-//! It is from a backup, or from before its node joined a group, and so has no index. Stamps say which records
+//! It is from a backup, or from before its node joined a group, and so has no index. Timestamps say which records
 //! came after it, since each is above those of the related records before it. One that has ended is saved too,
 //! idle, and ends what its call did. So the order of imports does not matter.
 
@@ -10,43 +10,48 @@ use super::stop::Stop;
 use super::survey::Survey;
 use crate::catalog::{Catalog, Entry};
 use crate::context::Context;
-use crate::disk::format::{Note, Serial};
+use crate::disk::format::{RecordState, Serial};
 use crate::event::Ending;
 use crate::limits::shed_excess;
 use crate::reconciler::Reconciler;
-use crate::record::{Record, RecordKind, Stamp, Terms};
+use crate::record::{Record, RecordKind, Terms, Timestamp};
 use crate::transfer::Import;
 use crate::{Reply, StorageError};
 
-/// A stamp that is this far ahead of our clock, ten minutes, comes from a clock that disagrees with ours.
+/// A timestamp that is this far ahead of our clock, ten minutes, comes from a clock that disagrees with ours.
 const MAX_SKEW_US: u64 = 600_000_000;
 
 /// Which records came before and after one from a backup.
 pub(super) fn survey(
-    (record, note): (&Record, Note),
+    (record, record_state): (&Record, RecordState),
     reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<Survey, StorageError> {
-    survey_trusting((record, note), Stamp(Stamp::at(cx.clock).0 + MAX_SKEW_US), reconciler, cx)
+    survey_trusting(
+        (record, record_state),
+        Timestamp(Timestamp::at(cx.clock).0 + MAX_SKEW_US),
+        reconciler,
+        cx,
+    )
 }
 
 /// The same for a member's own. It and its leader must rule alike, so their clocks have no say.
 pub(super) fn survey_own(
-    import: (&Record, Note),
+    import: (&Record, RecordState),
     reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<Survey, StorageError> {
-    survey_trusting(import, Stamp(u64::MAX), reconciler, cx)
+    survey_trusting(import, Timestamp(u64::MAX), reconciler, cx)
 }
 
 fn survey_trusting(
-    (record, note): (&Record, Note),
-    highest: Stamp,
+    (record, record_state): (&Record, RecordState),
+    highest: Timestamp,
     reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<Survey, StorageError> {
-    let own = Entry { is_superseded: note.is_idle(), ..Entry::new(Serial(0), record, 0) };
-    let is_ahead = |entry: &Entry| entry.stamp > highest;
+    let own = Entry { is_superseded: record_state.is_idle(), ..Entry::new(Serial(0), record, 0) };
+    let is_ahead = |entry: &Entry| entry.timestamp > highest;
     // A bump leaves something dearer in the place of what it ends. Any other ending would lose that.
     let is_suspect = !own.is_wanted() && is_ahead(&own);
     // A live copy outlasts an ended one that had not seen its call.
@@ -67,7 +72,7 @@ fn survey_trusting(
 
 /// The pool has no say: a client may have been told that the record is saved.
 pub(super) fn draft(
-    Import { mut body, mut note }: Import,
+    Import { mut body, mut record_state }: Import,
     survey: &Survey,
     reconciler: &Reconciler,
     cx: &Context<'_>,
@@ -79,12 +84,13 @@ pub(super) fn draft(
     }
     let (ending, parts) = survey.ending(&body, reconciler, cx)?.unzip();
     // If it had ended when it was listed, its remainders were listed too.
-    let parts = parts.filter(|_| !note.is_idle()).unwrap_or_default();
-    if !note.is_idle() {
-        note.is_abandoned = ending == Some(Ending::Abandoned);
-        note.is_superseded = ending == Some(Ending::Superseded);
+    let parts = parts.filter(|_| !record_state.is_idle()).unwrap_or_default();
+    if !record_state.is_idle() {
+        record_state.is_abandoned = ending == Some(Ending::Abandoned);
+        record_state.is_superseded = ending == Some(Ending::Superseded);
     }
-    let (relations, state) = (survey.relations(catalog), settled_state(&body.record, &note, cx));
+    let (relations, state) =
+        (survey.relations(catalog), settled_state(&body.record, &record_state, cx));
     let changes_others = relations.repeats.is_some() || !relations.ends.is_empty();
     if !changes_others && catalog.would_be_buried(body.record.kind(), state, cx.agreed_height) {
         return stop(ImportOutcome::Buried);
@@ -100,8 +106,9 @@ pub(super) fn draft(
         }
     }
     let then = Then::Import { is_settled: state.settled_height().is_some(), parts };
-    let mut draft = PendingRecord { body, note, relations, then, needs_blocks: false };
-    draft.note.progress = imported_progress(note, draft.repeated(reconciler), reconciler);
+    let mut draft = PendingRecord { body, record_state, relations, then, needs_blocks: false };
+    draft.record_state.progress =
+        imported_progress(record_state, draft.repeated(reconciler), reconciler);
     Ok(draft)
 }
 
@@ -116,7 +123,7 @@ pub(super) fn needless(
         return Some(if is_hidden { ImportOutcome::Superseded } else { ImportOutcome::Known });
     }
     // It would end that record in the next restore.
-    let is_below = |slot: &_| catalog[*slot].stamp <= record.stamp;
+    let is_below = |slot: &_| catalog[*slot].timestamp <= record.timestamp;
     (record.kind() == RecordKind::Abandonment && survey.spares.iter().any(is_below))
         .then_some(ImportOutcome::Superseded)
 }

@@ -79,7 +79,7 @@ impl Quota {
             RecordKind::Package | RecordKind::Ladder => (4, "saved.quota_bytes allows"),
         };
         let is_settled = matches!(draft.then, Then::Import { is_settled: true, .. });
-        let is_wanted = entry.is_wanted() && !draft.note.is_idle();
+        let is_wanted = entry.is_wanted() && !draft.record_state.is_idle();
         if is_wanted && !is_settled {
             fits("open", stats.open_bytes, self.wallet_bytes, share)?;
         }

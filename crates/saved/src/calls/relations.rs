@@ -72,8 +72,9 @@ pub(super) fn remainders_of(
     records: &Records,
 ) -> Result<BTreeSet<RecordSlot>, StorageError> {
     let mut found = BTreeSet::new();
-    let is_of_its_call =
-        |entry: &Entry| entry.is_remainder && entry.stamp == whole.stamp && entry.is_wanted();
+    let is_of_its_call = |entry: &Entry| {
+        entry.is_remainder && entry.timestamp == whole.timestamp && entry.is_wanted()
+    };
     for member in whole.members.iter().filter(|_| records.catalog[slot].is_wanted()) {
         for holder in records.named(member.txid(), is_of_its_call) {
             found.insert(holder?.0);

@@ -1,6 +1,6 @@
 //! Working out again which records have ended, at the first start after a salvage.
 //!
-//! A note or a deletion may be lost, and then the record looks live. What ended it is still there, and so
+//! A record state or a deletion may be lost, and then the record looks live. What ended it is still there, and so
 //! is known to every restore, which would therefore change nothing.
 
 use std::cmp::Reverse;
@@ -12,11 +12,11 @@ use ferro_pool::blockers::Subject;
 use super::relations::{CROWD, remainders_of, value_at_start};
 use crate::StorageError;
 use crate::catalog::{Entry, RecordSlot};
-use crate::census::{Census, SALVAGE_MARK};
 use crate::event::Ending;
 use crate::reconciler::Reconciler;
 use crate::record::{Record, RecordKind};
 use crate::records::Records;
+use crate::startup_index::{SALVAGE_MARK, StartupIndex};
 use crate::supersede::{supersedes, telling_coins};
 
 /// The live records that spend each coin, by the transaction with which they do.
@@ -28,7 +28,7 @@ pub(crate) fn end_again(
     reconciler: &mut Reconciler,
     chain: &dyn ChainView,
 ) -> Result<(), StorageError> {
-    if !Census::is_salvage_mark(&reconciler.records.store)? {
+    if !StartupIndex::is_salvage_mark(&reconciler.records.store)? {
         return Ok(());
     }
     let catalog = &reconciler.records.catalog;

@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::reconciler::Reconciler;
 use crate::record::{Record, Submitter, Terms};
 use crate::supersede::margin_sat;
-use crate::{Stamp, StorageError};
+use crate::{StorageError, Timestamp};
 
 /// Each costs a read of the disk, and a loop of bumps with fresh coins leaves thousands.
 const MAX_RIVALS: usize = 16;
@@ -40,13 +40,13 @@ pub(super) fn offer_rivals(
         return Ok(None);
     }
     let terms = Terms::of_children(children, 0);
-    let bump = Record { submitter, ..Record::new(Stamp::default(), terms, members.into()) };
+    let bump = Record { submitter, ..Record::new(Timestamp::default(), terms, members.into()) };
     let rivals = live_rivals(&bump, catalog);
     let late = rivals.iter().filter(|slot| is_late(&catalog[**slot], cx));
     let conflicted = rivals.iter().filter(|slot| may_have_revived(&catalog[**slot]));
     let mut refusal = None;
     for slot in Vec::from_iter(late.chain(conflicted).copied().take(MAX_RIVALS)) {
-        // The look at one record can end another.
+        // The reconciliation of one record can end another.
         if reconciler.records.catalog.get(slot).is_none() {
             continue;
         }
@@ -66,7 +66,7 @@ fn offer_rival(
     else {
         return Ok(None);
     };
-    reconciler.look(slot, rival.clone(), false, cx);
+    reconciler.reconcile(slot, rival.clone(), false, cx);
     let is_only_late = reconciler.records.catalog.get(slot).is_some_and(|entry| is_late(entry, cx));
     Ok((margin_sat <= 0 && is_only_late).then(|| {
         let txid = rival.txids(rung).last().expect("a package has a member");
@@ -81,7 +81,7 @@ fn is_late(entry: &Entry, cx: &Context<'_>) -> bool {
     entry.is_open() && (entry.state == State::Unjudged || entry.is_under_floor && cx.log.is_some())
 }
 
-/// Only a look tells whether the block that conflicted a record has just been undone.
+/// Only a reconciliation tells whether the block that conflicted a record has just been undone.
 fn may_have_revived(entry: &Entry) -> bool {
     entry.is_wanted() && matches!(entry.state, State::Conflicted { .. })
 }

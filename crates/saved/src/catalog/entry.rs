@@ -2,8 +2,8 @@
 
 use ferro_wire::courier::Priority;
 
-use crate::disk::format::{Body, Note, Serial};
-use crate::record::{PackageId, Record, RecordKind, Stamp, Submitter};
+use crate::disk::format::{Body, RecordState, Serial};
+use crate::record::{PackageId, Record, RecordKind, Submitter, Timestamp};
 use crate::supersede::{Bid, hash_of, outside_coins, successors_kept};
 
 /// One record, in 72 bytes.
@@ -11,7 +11,7 @@ use crate::supersede::{Bid, hash_of, outside_coins, successors_kept};
 pub(crate) struct Entry {
     pub(crate) serial: Serial,
     pub(crate) id: PackageId,
-    pub(crate) stamp: Stamp,
+    pub(crate) timestamp: Timestamp,
     /// A hash of the coins that it spends and does not create.
     pub(crate) coins: u32,
     pub(crate) bid: Bid,
@@ -27,14 +27,14 @@ pub(crate) struct Entry {
     pub(crate) is_of_group: bool,
     /// Whether a group's member has it from a call that may never be committed.
     pub(crate) is_in_doubt: bool,
-    /// See [`Note::logged_rung`].
+    /// See [`RecordState::logged_rung`].
     pub(crate) logged_rung: u8,
     pub(crate) state: State,
     /// It follows the chain until blocks end it, and is never offered or shown.
     pub(crate) is_abandoned: bool,
     /// The same, because this node has a later package that supersedes it.
     pub(crate) is_superseded: bool,
-    pub(crate) has_note: bool,
+    pub(crate) has_record_state: bool,
     pub(crate) told: Told,
     /// Whether only the pool's floor or cap refused it the last time.
     pub(crate) is_under_floor: bool,
@@ -42,7 +42,7 @@ pub(crate) struct Entry {
     pub(crate) vain_wakings: u8,
 }
 
-/// Where a record stood when it was last looked at.
+/// Where a record stood when it was last reconciled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum State {
     /// It has not been offered since it was loaded, imported or revived.
@@ -72,7 +72,7 @@ impl Entry {
         Self {
             serial,
             id: record.id(),
-            stamp: record.stamp,
+            timestamp: record.timestamp,
             coins: hash_of(outside_coins(record)),
             bid: Bid::of(record),
             successors_kept: successors_kept(record),
@@ -88,7 +88,7 @@ impl Entry {
             state: State::Unjudged,
             is_abandoned: false,
             is_superseded: false,
-            has_note: false,
+            has_record_state: false,
             told: Told::Nothing,
             is_under_floor: false,
             vain_wakings: 0,
@@ -130,11 +130,11 @@ impl Entry {
         self.serial.index().unwrap_or(self.serial.0 + 1)
     }
 
-    /// Orders records by their stamps, the earliest first. A remainder comes after its record, and an ended
+    /// Orders records by their timestamps, the earliest first. A remainder comes after its record, and an ended
     /// copy after a live one.
     pub(crate) fn recency(&self) -> impl Ord + use<> {
         let is_abandonment = self.kind == RecordKind::Abandonment;
-        (self.stamp, is_abandonment, self.is_remainder, self.id, self.is_idle())
+        (self.timestamp, is_abandonment, self.is_remainder, self.id, self.is_idle())
     }
 
     /// Whether it belongs in the pool, as far as is known.
@@ -144,22 +144,28 @@ impl Entry {
 
     /// The keys that the disk may hold it under.
     pub(crate) fn keys(&self) -> impl Iterator<Item = u64> + use<> {
-        [self.serial.body_key()].into_iter().chain(self.has_note.then_some(self.serial.note_key()))
+        [self.serial.body_key()]
+            .into_iter()
+            .chain(self.has_record_state.then_some(self.serial.state_key()))
     }
 }
 
 impl Body {
-    /// Its entry, and the keys and values that hold it with this note.
-    pub(crate) fn puts(&self, note: Note, serial: Serial) -> (Entry, Vec<(u64, Vec<u8>)>) {
-        let (bytes, has_note) = (self.encode(), note != Note::default());
-        let entry = Entry { has_note, ..Entry::new(serial, &self.record, bytes.len()) };
-        let note = has_note.then(|| (serial.note_key(), note.encode()));
-        (entry, [(serial.body_key(), bytes)].into_iter().chain(note).collect())
+    /// Its entry, and the keys and values that hold it with this record state.
+    pub(crate) fn puts(
+        &self,
+        record_state: RecordState,
+        serial: Serial,
+    ) -> (Entry, Vec<(u64, Vec<u8>)>) {
+        let (bytes, has_record_state) = (self.encode(), record_state != RecordState::default());
+        let entry = Entry { has_record_state, ..Entry::new(serial, &self.record, bytes.len()) };
+        let record_state = has_record_state.then(|| (serial.state_key(), record_state.encode()));
+        (entry, [(serial.body_key(), bytes)].into_iter().chain(record_state).collect())
     }
 }
 
 impl State {
-    /// The height of the block that decided the record's fate.
+    /// The height of the block that confirmed or conflicted the record.
     pub(crate) fn settled_height(self) -> Option<u32> {
         match self {
             Self::Confirmed { height } | Self::Conflicted { height } => Some(height),

@@ -15,7 +15,7 @@ pub(super) use self::entry::{Entry, State, Told};
 pub use self::stats::SavedStats;
 use super::disk::format::Serial;
 use super::index::SubjectIndex;
-use super::record::{Record, RecordKind, Stamp, Submitter};
+use super::record::{Record, RecordKind, Submitter, Timestamp};
 use super::supersede::{Bid, UNBEATEN_FACTOR, outside_coins};
 
 /// A confirmed payment is kept for no more blocks than this: nobody's deadline hangs on it.
@@ -43,7 +43,7 @@ pub(super) struct Catalog {
     /// The fired records that have yet to be offered.
     unoffered_fired: u64,
     /// No record has had a higher one since the start.
-    highest_stamp: Stamp,
+    highest_timestamp: Timestamp,
     /// Only a group's member has this.
     serials: Option<Serials>,
 }
@@ -78,7 +78,7 @@ impl Catalog {
             is_refused: Vec::new(),
             stats: SavedStats::default(),
             unoffered_fired: 0,
-            highest_stamp: Stamp::default(),
+            highest_timestamp: Timestamp::default(),
             serials: is_member.then(Serials::default),
         }
     }
@@ -153,8 +153,8 @@ impl Catalog {
         self.unoffered_fired > 0
     }
 
-    pub(super) fn highest_stamp(&self) -> Stamp {
-        self.highest_stamp
+    pub(super) fn highest_timestamp(&self) -> Timestamp {
+        self.highest_timestamp
     }
 
     /// Where a member has the record with this serial.
@@ -238,7 +238,7 @@ impl Catalog {
         let coin = outside_coins(record).next().filter(|_| self[slot].is_superseded);
         let filed = coin.into_iter().flat_map(|coin| self.find(Subject::Coin(coin)));
         let like = filed.filter(|(_, entry)| entry.is_like(&self[slot]));
-        let like: BTreeSet<_> = like.map(|(slot, it)| (it.stamp, it.id, slot)).collect();
+        let like: BTreeSet<_> = like.map(|(slot, it)| (it.timestamp, it.id, slot)).collect();
         let (mut later, mut surplus) = (Vec::<Bid>::new(), Vec::new());
         for (.., slot) in like.into_iter().rev() {
             let (bid, kept) = (self[slot].bid, usize::from(self[slot].successors_kept));
@@ -264,7 +264,7 @@ impl Catalog {
         like.first().copied().filter(|_| like.iter().any(is_crowded))
     }
 
-    /// Whether [`next_buried`](Self::next_buried) has anything to look at.
+    /// Whether [`next_buried`](Self::next_buried) has anything to reconcile.
     pub(super) fn has_buried(&self, tip_height: u32) -> bool {
         self.first_end_height.is_some_and(|height| height <= tip_height)
     }
@@ -374,7 +374,7 @@ impl Catalog {
     }
 
     fn count(&mut self, entry: &Entry, sign: i64) {
-        self.highest_stamp = self.highest_stamp.max(entry.stamp);
+        self.highest_timestamp = self.highest_timestamp.max(entry.timestamp);
         if entry.was_armed && entry.is_wanted() && entry.state == State::Unjudged {
             self.unoffered_fired = self.unoffered_fired.strict_add_signed(sign);
         }

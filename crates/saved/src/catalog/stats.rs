@@ -3,7 +3,7 @@
 /// How many records are in each state. A ladder counts once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SavedStats {
-    /// Not looked at since a restart, an import or a reorganization.
+    /// Not reconciled since a restart, an import or a reorganization.
     pub unjudged: u64,
     /// In the pool.
     pub pooled: u64,

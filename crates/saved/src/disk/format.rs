@@ -2,7 +2,7 @@
 //!
 //! Every call that saves something takes the next [`Serial`], and its [`Body`] goes under the key
 //! `2 × serial`. That is rewritten only to add ancestors. What changes more often, and cannot be
-//! learned again from the chain, is in a small [`Note`] under the next key.
+//! learned again from the chain, is in a small [`RecordState`] under the next key.
 //!
 //! A body ends in a list of tagged *extensions*, so a new kind of record or a new fact about one needs no
 //! new version. A reader refuses a kind or a tag that it does not know.
@@ -13,7 +13,7 @@ use ferro_wire::{Reader, WireError, Writer};
 
 use super::progress::{Progress, read_block, write_block};
 use crate::limits::MAX_TXS;
-use crate::record::{Fuse, MAX_RUNGS, Record, Rung, Stamp, Submitter, Terms};
+use crate::record::{Fuse, MAX_RUNGS, Record, Rung, Submitter, Terms, Timestamp};
 use crate::remainder::Survivors;
 use crate::seen::Seen;
 
@@ -21,12 +21,12 @@ use crate::seen::Seen;
 pub(crate) const VERSION: u8 = 7;
 /// The version before, which is read as it is. It has no extensions, and each body has a [`Seen`].
 pub(crate) const ORDERED_VERSION: u8 = 6;
-/// The one before that. Its records have only stamps, and none is superseded.
+/// The one before that. Its records have only timestamps, and none is superseded.
 const BARE_VERSION: u8 = 5;
 /// Each key from here on holds one ancestor that records share. They are even, like those of bodies.
 pub(crate) const FIRST_SHARED_KEY: u64 = 1 << 63;
-/// Holds the census of settled records. It is odd, like the key of a note.
-pub(crate) const CENSUS_KEY: u64 = u64::MAX;
+/// Holds the startup index. It is odd, like the key of a record state.
+pub(crate) const STARTUP_INDEX_KEY: u64 = u64::MAX;
 /// On a group's member, holds the index of the last entry whose effects the disk has.
 pub(crate) const APPLIED_KEY: u64 = u64::MAX - 2;
 /// More members than a package may have, and few enough to count in a byte.
@@ -69,7 +69,7 @@ pub(crate) struct EncodedTxs(pub Vec<u8>);
 
 /// What has happened to a record since it was saved. A record with the default needs none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Note {
+pub(crate) struct RecordState {
     pub is_abandoned: bool,
     /// This node's own finding. An export has it only on request.
     pub is_superseded: bool,
@@ -108,7 +108,7 @@ impl Serial {
         self.0 * 2
     }
 
-    pub fn note_key(self) -> u64 {
+    pub fn state_key(self) -> u64 {
         self.0 * 2 + 1
     }
 }
@@ -123,7 +123,7 @@ impl Body {
         let Self { record, confirmed_ancestors: EncodedTxs(confirmed), replaces, ends } = self;
         let tx_bytes: usize = record.all_txs().map(|tx| tx.bytes().len() + 4).sum();
         let mut bytes = Vec::with_capacity(64 + tx_bytes + confirmed.len());
-        bytes.u8(VERSION).u64(record.stamp.0).u32(record.priority.0).flag(record.is_verified);
+        bytes.u8(VERSION).u64(record.timestamp.0).u32(record.priority.0).flag(record.is_verified);
         match &record.terms {
             Terms::Payment => bytes.u8(0),
             Terms::Package => bytes.u8(1),
@@ -148,9 +148,9 @@ impl Body {
 
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
         let (mut reader, version) = versioned(bytes)?;
-        let (stamp, priority) = (Stamp(reader.u64()?), Priority(reader.u32()?));
+        let (timestamp, priority) = (Timestamp(reader.u64()?), Priority(reader.u32()?));
         let is_verified = reader.flag()?;
-        let seen = (version == ORDERED_VERSION).then(|| Seen::read(stamp.0, &mut reader));
+        let seen = (version == ORDERED_VERSION).then(|| Seen::read(timestamp.0, &mut reader));
         let seen = seen.transpose()?;
         let terms = read_terms(&mut reader)?;
         let members: Box<[Tx]> = reader.list(MAX_MEMBERS, Reader::tx)?.into();
@@ -166,8 +166,13 @@ impl Body {
         let confirmed_ancestors = EncodedTxs::read(&mut reader)?;
         let mut serials = || reader.list(usize::MAX, |reader| reader.varint().map(Serial));
         let (replaces, ends) = (serials()?, serials()?);
-        let mut record =
-            Record { seen, ancestors, priority, is_verified, ..Record::new(stamp, terms, members) };
+        let mut record = Record {
+            seen,
+            ancestors,
+            priority,
+            is_verified,
+            ..Record::new(timestamp, terms, members)
+        };
         if version == VERSION {
             read_extensions(&mut record, &mut reader)?;
         }
@@ -207,7 +212,7 @@ impl EncodedTxs {
     }
 }
 
-impl Note {
+impl RecordState {
     /// Whether a later call has ended the record.
     pub fn is_idle(&self) -> bool {
         self.is_abandoned || self.is_superseded
@@ -226,7 +231,7 @@ impl Note {
         bytes
     }
 
-    /// Decodes the note of a record that has this many rungs.
+    /// Decodes the state of a record that has this many rungs.
     pub fn decode(bytes: &[u8], rung_count: usize) -> Result<Self, WireError> {
         let (mut reader, version) = versioned(bytes)?;
         let is_abandoned = reader.flag()?;
@@ -285,7 +290,7 @@ fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), W
         let len = reader.varint()? as usize;
         let mut value = Reader::new(reader.bytes(len)?);
         match tag {
-            tag::SEEN => record.seen = Some(Seen::read(record.stamp.0, &mut value)?),
+            tag::SEEN => record.seen = Some(Seen::read(record.timestamp.0, &mut value)?),
             tag::AFTER => record.after = Some(value.varint()?),
             tag::LOST_AFTER => record.lost_after = value.varint()?,
             tag::STRANGER => record.submitter = Submitter::Stranger,

@@ -1,17 +1,17 @@
-//! Reads version 4 of the format, which had no stamps and kept each rung as a record of its own.
+//! Reads version 4 of the format, which had no timestamps and kept each rung as a record of its own.
 //! A start converts what it finds, and writes it back in the background.
 
 use ferro_chain::{BlockHash, Tx};
 use ferro_wire::courier::Priority;
 use ferro_wire::{Reader, WireError};
 
-use super::format::{Body, EncodedTxs, Note, Serial};
+use super::format::{Body, EncodedTxs, RecordState, Serial};
 use super::progress::{Progress, read_block};
-use crate::record::{MAX_RUNGS, Record, Rung, Stamp, Terms};
+use crate::record::{MAX_RUNGS, Record, Rung, Terms, Timestamp};
 
 const VERSION: u8 = 4;
 
-/// One record of version 4, with its note applied.
+/// One record of version 4, with its record state applied.
 #[derive(Debug)]
 pub(crate) struct OldRecord {
     pub serial: Serial,
@@ -69,7 +69,7 @@ impl OldRecord {
         })
     }
 
-    pub fn apply_note(&mut self, bytes: &[u8]) -> Result<(), WireError> {
+    pub fn apply_record_state(&mut self, bytes: &[u8]) -> Result<(), WireError> {
         let mut reader = Reader::new(&bytes[1..]);
         self.conflict = read_block(&mut reader)?;
         self.ancestors.extend(reader.list(usize::MAX, Reader::tx)?);
@@ -85,7 +85,7 @@ impl OldRecord {
 }
 
 /// Makes one record of a package, or of all the rungs of a ladder. There must be at least one.
-pub(crate) fn convert(old: &[OldRecord]) -> (Body, Note) {
+pub(crate) fn convert(old: &[OldRecord]) -> (Body, RecordState) {
     let (first, old) = (&old[0], &old[..old.len().min(MAX_RUNGS)]);
     let mut members = first.members.clone();
     let shown = old.iter().rposition(|old| old.rung.is_some_and(|rung| rung.chosen_at.is_some()));
@@ -110,12 +110,12 @@ pub(crate) fn convert(old: &[OldRecord]) -> (Body, Note) {
     let record = Record {
         ancestors: distinct(old.iter().flat_map(|old| old.ancestors.clone()).collect()).into(),
         priority: old[old.len() - 1].priority,
-        // Earlier than any real stamp, and in the order in which they were saved.
-        ..Record::new(Stamp(first.serial.0), terms, members.into())
+        // Earlier than any real timestamp, and in the order in which they were saved.
+        ..Record::new(Timestamp(first.serial.0), terms, members.into())
     };
     let counted_height = old[shown].rung.and_then(|rung| rung.chosen_at);
     let (rung, conflict) = (shown as u8, old[shown].conflict);
     let progress = Progress { shown: rung, least: rung, counted_height, ..Progress::default() };
-    let note = Note { conflict, progress, ..Note::default() };
-    (Body::new(record, EncodedTxs::new(&confirmed)), note)
+    let record_state = RecordState { conflict, progress, ..RecordState::default() };
+    (Body::new(record, EncodedTxs::new(&confirmed)), record_state)
 }

@@ -1,11 +1,11 @@
-//! How far a ladder has climbed. All of it is in the ladder's note, so that no start, repeat or
+//! How far a ladder has climbed. All of it is in the ladder's record state, so that no start, repeat or
 //! import makes a block count twice or gives a builder a second say.
 
 use ferro_chain::BlockHash;
 use ferro_wire::courier::BuilderSet;
 use ferro_wire::{Reader, WireError, Writer};
 
-/// Follows the counted height, where a note from before heartbeats has a flag or nothing.
+/// Follows the counted height, where a record state from before heartbeats has a flag or nothing.
 const HAS_BASE: u8 = 2;
 
 /// How far a ladder has climbed.
@@ -39,7 +39,7 @@ impl Progress {
         write_some(bytes, lone_reach, Writer::u8);
     }
 
-    /// Reads the end of a note, for a record that has this many rungs.
+    /// Reads the end of a record state, for a record that has this many rungs.
     pub fn read(reader: &mut Reader<'_>, rung_count: usize) -> Result<Self, WireError> {
         let rung = |reader: &mut Reader<'_>| {
             let rung = Some(reader.u8()?).filter(|rung| usize::from(*rung) < rung_count);

@@ -1,6 +1,6 @@
 //! Keys and bytes on their way to the disk.
 //!
-//! A write that a client waits for goes out at once. The others are background writes: notes, added
+//! A write that a client waits for goes out at once. The others are background writes: record states, added
 //! ancestors, and deleting what has ended. They go out in the background, and are tried again until
 //! they succeed.
 //!
@@ -128,7 +128,7 @@ impl Store {
         self.put_bytes
     }
 
-    /// Whether anything but notes and deletions has yet to be written.
+    /// Whether anything but record states and deletions has yet to be written.
     pub fn has_unwritten_bodies(&self) -> bool {
         self.puts.keys().any(|key| key % 2 == 0)
     }
@@ -181,10 +181,10 @@ impl Store {
         let due = self.puts.range(FIRST_SHARED_KEY..).chain(self.puts.range(..FIRST_SHARED_KEY));
         let (mut puts, mut write_bytes) = (Vec::<(u64, Arc<[u8]>)>::new(), 0);
         for (key, bytes) in due {
-            // A note has the odd key after its record's, and the two are never parted.
-            let is_note_of_last = key % 2 == 1 && puts.last().is_some_and(|put| put.0 == key - 1);
+            // A record state has the odd key after its record's, and the two are never parted.
+            let is_state_of_last = key % 2 == 1 && puts.last().is_some_and(|put| put.0 == key - 1);
             if (puts.len() >= CHANGES_PER_WRITE || write_bytes >= BYTES_PER_WRITE)
-                && !is_note_of_last
+                && !is_state_of_last
             {
                 break;
             }

@@ -7,8 +7,8 @@ use ferro_relay::connected_parts;
 
 use super::Alarm;
 use super::climb::Climb;
+use crate::chain_status::Outlook;
 use crate::context::{Context, worst_chunk};
-use crate::fate::Outlook;
 use crate::record::Record;
 use crate::siblings::joined_to;
 

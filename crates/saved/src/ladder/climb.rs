@@ -30,7 +30,7 @@ pub(crate) struct Climb {
     top: u8,
     /// Until when a builder's template is no reason to leave the rung that it shows.
     steady_until: Moment,
-    /// [`Base::since`] of its rung and of the one that it has left, from its first look on.
+    /// [`Base::since`] of its rung and of the one that it has left, from its first reconciliation on.
     since: Option<[Round; 2]>,
 }
 
@@ -79,7 +79,7 @@ impl Climb {
         rung == self.shown() && now < self.steady_until
     }
 
-    /// Takes account of the blocks since the last look, the deadline, and its own rungs in the pool.
+    /// Takes account of the blocks since the last reconciliation, the deadline, and its own rungs in the pool.
     pub fn catch_up(&mut self, record: &Record, cx: &Context<'_>) {
         self.count(cx);
         if cx.reached_height().saturating_add(BLOCKS_ON_TOP) >= self.deadline_height {
@@ -95,7 +95,7 @@ impl Climb {
         self.progress.shown = rung as u8;
         self.outbid(rung as u8, cx);
         // On the top rung there is no need to count the blocks that pass it over, which saves
-        // writing a note for each.
+        // writing a record state for each.
         if self.is_on_top() {
             self.settle(None);
         }

@@ -36,7 +36,7 @@ pub(super) struct Ladders {
     pressing_height: u32,
     alarms: BTreeSet<(Alarm, RecordSlot)>,
     next_check_at: Moment,
-    /// Those that want a look once the builders have answered a question, so that their bases reach the disk.
+    /// Those that want to be reconciled once the builders have answered a question, so that their bases reach the disk.
     awaiting: BTreeSet<(Round, RecordSlot)>,
     /// The last question that they have answered.
     answered: Round,
@@ -51,7 +51,7 @@ struct Ladder {
     awaited: Option<Round>,
 }
 
-/// The move in the price of the next block that a ladder wants a look for.
+/// The move in the price of the next block that a ladder wants to be reconciled for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Alarm {
     /// Its rung, which pays this much, was chosen because it makes the block.

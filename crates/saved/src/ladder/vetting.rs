@@ -7,7 +7,7 @@ use ferro_linearize::{FeeRate, compare_diagrams};
 use ferro_pool::{Limits, Refusal};
 use ferro_wire::courier::Priority;
 
-use crate::fate::Outlook;
+use crate::chain_status::Outlook;
 use crate::record::{MAX_RUNGS, Record};
 
 const TOO_LITTLE_FEE: &str = "it does not add enough fee to pay for its own bytes";

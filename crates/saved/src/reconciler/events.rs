@@ -7,9 +7,9 @@ use ferro_pool::Refusal;
 
 use super::Reconciler;
 use crate::catalog::{Entry, RecordSlot, State, Told};
+use crate::chain_status::ChainStatus;
 use crate::context::Context;
 use crate::event::{Event, EventKind};
-use crate::fate::Fate;
 use crate::record::{Record, Submitter};
 
 impl Reconciler {
@@ -47,12 +47,12 @@ impl Reconciler {
         if state.settled_height().is_some()
             && let Ok(judged) = self.with_ancestors(slot, record.clone(), cx)
         {
-            match judged.outlook.fate() {
-                Fate::Open => {}
-                Fate::Confirmed { height, .. } => {
+            match judged.outlook.chain_status() {
+                ChainStatus::Open => {}
+                ChainStatus::Confirmed { height, .. } => {
                     self.emit(slot, record, EventKind::Confirmed { height })
                 }
-                Fate::Conflicted => {
+                ChainStatus::Conflicted => {
                     let (height, by) = self.conflict(&judged, cx.chain);
                     self.emit(slot, record, EventKind::Conflicted { height, by });
                 }

@@ -1,8 +1,8 @@
-//! Brings one record up to date with the chain and the pool. We call that a *look* at it.
+//! Brings one record up to date with the chain and the pool.
 //!
-//! A look does not depend on what caused it. It asks the chain whether the record has confirmed or
+//! A reconciliation does not depend on what caused it. It asks the chain whether the record has confirmed or
 //! conflicted, picks the rung if it is a ladder, and offers it to the pool. So it comes out right
-//! whatever has happened since the last look. The other modules only decide when a record gets one.
+//! whatever has happened since the last reconciliation. The other modules only decide when a record is reconciled.
 
 mod events;
 
@@ -18,22 +18,22 @@ use super::ancestors::{find_tx, missing_from, pooled_tx};
 use super::bulky::is_bulky;
 use super::cache::{Effect, Shown};
 use super::catalog::{Entry, RecordSlot, State, Told};
+use super::chain_status::{ChainStatus, Outlook, RungOutlook};
 use super::checks::Checks;
 use super::completeness::Incomplete;
 use super::context::Context;
-use super::disk::format::Note;
+use super::disk::format::RecordState;
 use super::disk::progress::Progress;
 use super::event::{EventKind, Events};
-use super::fate::{Fate, Outlook, RungOutlook};
 use super::ladder::choice::choose;
 use super::ladder::climb::{self, Climb};
 use super::ladder::{Alarm, Ladders};
+use super::log_requests::LogRequests;
 use super::offer::offer;
 use super::record::{Record, Terms};
 use super::records::Records;
 use super::scanner::BlockScanner;
 use super::siblings;
-use super::wishes::Wishes;
 use super::work_queue::{Urgency, WorkQueue};
 use crate::StorageError;
 
@@ -51,7 +51,7 @@ pub(super) struct Reconciler {
     pub(super) scanner: BlockScanner,
     pub(super) events: Events,
     pub(super) checks: Checks<Checked>,
-    pub(super) wishes: Wishes,
+    pub(super) log_requests: LogRequests,
     pub(super) incomplete: Option<Incomplete>,
     /// See [`SavedSettings::restore`](crate::SavedSettings::restore).
     pub(super) restores: bool,
@@ -69,7 +69,7 @@ pub(super) struct Judged {
     pub(super) outlook: Outlook,
 }
 
-/// What a look has made of an open record.
+/// What a reconciliation has made of an open record.
 struct Placement {
     shown: Shown,
     is_pooled: bool,
@@ -78,36 +78,36 @@ struct Placement {
     missing: Option<Txid>,
     /// Whether the builders have yet to be sent this rung.
     is_news: bool,
-    /// Whether this look put it back in the pool, where it had been before.
+    /// Whether this reconciliation put it back in the pool, where it had been before.
     was_readmitted: bool,
 }
 
 impl Reconciler {
-    /// Takes a record that is on disk with `note`, in the place of the one that it repeats, if any.
+    /// Takes a record that is on disk with `record_state`, in the place of the one that it repeats, if any.
     pub(super) fn add(
         &mut self,
         entry: Entry,
         record: &Arc<Record>,
-        note: Note,
+        record_state: RecordState,
         repeats: Option<RecordSlot>,
     ) -> RecordSlot {
-        let Note { is_abandoned, is_superseded, logged_rung, .. } = note;
+        let RecordState { is_abandoned, is_superseded, logged_rung, .. } = record_state;
         let entry = Entry { is_abandoned, is_superseded, logged_rung, ..entry };
         let slot = repeats.unwrap_or_else(|| self.records.catalog.insert(entry, record));
         if repeats.is_some() {
             self.records.renew(slot, entry, record);
         }
-        if let Some(climb) = Climb::new(record, note.progress) {
+        if let Some(climb) = Climb::new(record, record_state.progress) {
             self.ladders.set(slot, climb, self.records.catalog[slot].is_open(), None);
         }
-        if note.is_idle() {
+        if record_state.is_idle() {
             self.withdraw(slot);
         }
         self.make_due(slot);
         slot
     }
 
-    /// Gives a record a look as soon as its turn comes.
+    /// Has a record reconciled as soon as its turn comes.
     pub(super) fn make_due(&mut self, slot: RecordSlot) {
         self.work_queue.make_due(self.records.catalog.rank(slot), self.ladders.urgency(slot));
     }
@@ -123,14 +123,14 @@ impl Reconciler {
         self.checks.len() < most
     }
 
-    /// Has every ladder looked at whose deadline calls for its top rung.
+    /// Has every ladder reconciled whose deadline calls for its top rung.
     pub(super) fn make_pressing_due(&mut self) {
         let pressing: Vec<_> = self.ladders.pressing().collect();
         pressing.into_iter().for_each(|slot| self.make_due(slot));
     }
 
-    /// Gives a record a whole look. If it `is_new`, a client has just submitted it.
-    pub(super) fn look(
+    /// Reconciles a record. If it `is_new`, a client has just submitted it.
+    pub(super) fn reconcile(
         &mut self,
         slot: RecordSlot,
         record: Arc<Record>,
@@ -155,7 +155,7 @@ impl Reconciler {
         }
     }
 
-    /// The first half of a look: what the chain says. Returns `None` if that has ended the record.
+    /// The first half of a reconciliation: what the chain says. Returns `None` if that has ended the record.
     pub(super) fn judge(
         &mut self,
         slot: RecordSlot,
@@ -163,13 +163,13 @@ impl Reconciler {
         cx: &Context<'_>,
     ) -> Result<Option<Judged>, StorageError> {
         let judged = self.with_ancestors(slot, record, cx)?;
-        match judged.outlook.fate() {
-            Fate::Open => self.revive(&judged),
-            Fate::Confirmed { rung, height } => {
+        match judged.outlook.chain_status() {
+            ChainStatus::Open => self.revive(&judged),
+            ChainStatus::Confirmed { rung, height } => {
                 let state = State::Confirmed { height: at_least_made(height, &judged.record) };
                 self.settle(&judged, state, Some(rung), EventKind::Confirmed { height }, cx.chain);
             }
-            Fate::Conflicted => {
+            ChainStatus::Conflicted => {
                 let (height, by) = self.conflict(&judged, cx.chain);
                 let state = State::Conflicted { height: at_least_made(height, &judged.record) };
                 self.settle(&judged, state, None, EventKind::Conflicted { height, by }, cx.chain);
@@ -193,7 +193,7 @@ impl Reconciler {
         if !record.is_verified && self.awaits_check(slot, &outlook, cx) {
             return;
         }
-        // A look earlier in this turn may have displaced it, before the pool's log has been read.
+        // A reconciliation earlier in this turn may have displaced it, before the pool's log has been read.
         let shown = self.records.cache.get(slot).map(|shown| &shown.txs[..]).unwrap_or_default();
         let unconfirmed = &outlook.rungs[self.ladders.shown(slot)].unconfirmed;
         let is_gone = |tx: &&Tx| !cx.pool.contains(&tx.txid()) && unconfirmed.contains(tx);
@@ -246,21 +246,21 @@ impl Reconciler {
         );
     }
 
-    /// What the note of a record should say now.
-    pub(super) fn note(&self, slot: RecordSlot, chain: &dyn ChainView) -> Note {
+    /// What the state of a record should say now.
+    pub(super) fn record_state(&self, slot: RecordSlot, chain: &dyn ChainView) -> RecordState {
         let entry = &self.records.catalog[slot];
         let conflict = match entry.state {
             State::Conflicted { height } => chain.hash_at(height).map(|hash| (height, hash)),
-            // The record has not been judged since the node started, so the note on disk is still
+            // The record has not been judged since the node started, so the record state on disk is still
             // the best information about it.
-            State::Unjudged if entry.has_note => {
+            State::Unjudged if entry.has_record_state => {
                 let record = self.records.get(slot).ok();
-                record.and_then(|record| self.records.read_note(slot, &record)?.conflict)
+                record.and_then(|record| self.records.read_record_state(slot, &record)?.conflict)
             }
             _ => None,
         };
         let progress = self.ladders.get(slot).map(|climb| climb.progress).unwrap_or_default();
-        Note {
+        RecordState {
             is_abandoned: entry.is_abandoned,
             is_superseded: entry.is_superseded,
             conflict,
@@ -280,21 +280,21 @@ impl Reconciler {
         let old = self.ladders.get(slot).map(|old| old.progress);
         self.ladders.set(slot, climb, self.records.catalog[slot].is_open(), alarm);
         if old != Some(climb.progress) {
-            self.records.write_note(slot, self.note(slot, chain));
+            self.records.write_record_state(slot, self.record_state(slot, chain));
         }
         // Without its base, a climb would leave the blocks free that are made while the node is down.
         let has_base = |old: &Progress| old.least > 0 && climb.progress.base & !old.base != 0;
         if old.is_some_and(|old| climb.progress.is_above(&old) || has_base(&old)) {
-            self.records.store.note_climb(self.records.catalog[slot].serial.note_key());
+            self.records.store.note_climb(self.records.catalog[slot].serial.state_key());
         }
     }
 
     /// Whether its own bump has entered this leader's pool, and has yet to be committed.
     fn is_changing(&self, slot: RecordSlot) -> bool {
-        self.wishes.changing.contains(&self.records.catalog[slot].serial)
+        self.log_requests.changing.contains(&self.records.catalog[slot].serial)
     }
 
-    /// Notes whether a record is bulky. If it has become so, its kin are taken to be so until their looks.
+    /// Notes whether a record is bulky. If it has become so, its kin are taken to be so until their reconciliations.
     fn weigh(&mut self, Judged { slot, record, outlook }: &Judged, cx: &Context<'_>) {
         let Self { records: Records { catalog, .. }, work_queue, ladders, .. } = self;
         let holders = |tx: &Tx| catalog.find(Subject::Tx(tx.txid())).map(|it| (it.1.serial, it.0));
@@ -303,7 +303,7 @@ impl Reconciler {
         if outlook.rungs.iter().all(fits) {
             if was_bulky {
                 work_queue.unmark_bulky(*slot, catalog);
-                // Its chain can move again. One look at the far end offers all that the pool has room for.
+                // Its chain can move again. One reconciliation of the far end offers all that the pool has room for.
                 let can_move = outlook.rungs.iter().any(|it| !cx.is_pooled(&it.unconfirmed));
                 let end = record.members.last().filter(|_| can_move);
                 let kin = end.into_iter().flat_map(holders);
@@ -331,7 +331,7 @@ impl Reconciler {
         }
     }
 
-    /// Has any signatures verified that the pool would ask for. The record then gets another look.
+    /// Has any signatures verified that the pool would ask for. The record then is reconciled again.
     fn awaits_check(&mut self, slot: RecordSlot, outlook: &Outlook, cx: &Context<'_>) -> bool {
         let txs: Vec<Tx> = outlook.rungs.iter().flat_map(|rung| rung.unconfirmed.clone()).collect();
         match cx.pool.signature_check(&txs, cx.chain) {
@@ -360,7 +360,7 @@ impl Reconciler {
         let found = missing_from(&record, |txid| self.unconfirmed_tx(txid, &once_confirmed, cx));
         if !found.is_empty() {
             if self.records.catalog[slot].serial.is_logged() && undone_height.is_some() {
-                self.wishes.share(&found);
+                self.log_requests.share(&found);
             }
             record = self.records.add_ancestors(slot, found, undone_height)?;
             outlook = Outlook::of(&record, cx.pool, cx.chain);
@@ -386,8 +386,8 @@ impl Reconciler {
             State::Conflicted { height } => {
                 Some(height).filter(|it| !self.scanner.is_in_doubt(*it))
             }
-            _ => (self.records.read_note(judged.slot, &judged.record))
-                .and_then(|note| note.conflict_height(chain)),
+            _ => (self.records.read_record_state(judged.slot, &judged.record))
+                .and_then(|record_state| record_state.conflict_height(chain)),
         };
         let mut by = Vec::new();
         let mut first_conflict = |rung: &RungOutlook| {
@@ -429,11 +429,11 @@ impl Reconciler {
             }
             self.emit(slot, &judged.record, event);
         }
-        // The note names the conflict's block, which a reorganization can change at the same height.
+        // The record state names the conflict's block, which a reorganization can change at the same height.
         if confirmed_rung.is_none() {
-            let note = self.note(slot, chain);
-            if self.records.read_note(slot, &judged.record) != Some(note) {
-                self.records.write_note(slot, note);
+            let record_state = self.record_state(slot, chain);
+            if self.records.read_record_state(slot, &judged.record) != Some(record_state) {
+                self.records.write_record_state(slot, record_state);
             }
         }
     }
@@ -481,8 +481,8 @@ impl Reconciler {
         if cx.log.is_some() && self.ladders.urgency(slot) != Urgency::Pressing {
             let known = climb::pooled_rung(record, cx).unwrap_or(0).max(climb.shown());
             let permitted =
-                self.wishes.permit(&self.records.catalog[slot], (choice.rung, known), cx);
-            // The request may be lost, so it gets another look in any case.
+                self.log_requests.permit(&self.records.catalog[slot], (choice.rung, known), cx);
+            // The request may be lost, so it is reconciled again in any case.
             choice.blockers.is_incomplete |=
                 std::mem::replace(&mut choice.rung, permitted) > permitted;
         }
@@ -491,7 +491,7 @@ impl Reconciler {
         choice.blockers
     }
 
-    /// Tells the catalog, the courier, gossip and clients where a look has left a record.
+    /// Tells the catalog, the courier, gossip and clients where a reconciliation has left a record.
     fn publish(&mut self, slot: RecordSlot, placement: Placement) {
         let Placement { shown, is_pooled, refusal, missing, is_news, was_readmitted } = placement;
         let Records { catalog, cache, .. } = &mut self.records;

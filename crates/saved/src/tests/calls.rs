@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 use crate::BatchId;
-use crate::disk::format::{Body, Note};
+use crate::disk::format::{Body, RecordState};
 use crate::{Export, Import, LadderSubmission, LadderVerdict};
 use crate::{Submitter, Test};
 
@@ -135,7 +135,7 @@ fn with_ancestors(count: usize, pad_bytes: usize) -> (Rig, Body) {
 fn an_import_is_no_larger_than_a_node_makes_a_record() {
     let import = |count, pad_bytes| {
         let (_, body) = with_ancestors(count, pad_bytes);
-        Import::decode(&Export::new(body, Note::default(), Vec::new()).bytes)
+        Import::decode(&Export::new(body, RecordState::default(), Vec::new()).bytes)
     };
     assert!(import(511, 0).is_ok() && import(512, 0).is_err());
     let trimmed = import(100, 90_000).unwrap().body.encode().len();

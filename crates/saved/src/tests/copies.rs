@@ -35,11 +35,11 @@ impl Rig {
         exports.iter().for_each(|bytes| _ = self.import(bytes));
     }
 
-    /// Each record's name and stamp, and whether it is wanted.
-    pub(super) fn summary(&self) -> Vec<(PackageId, Stamp, bool)> {
+    /// Each record's name and timestamp, and whether it is wanted.
+    pub(super) fn summary(&self) -> Vec<(PackageId, Timestamp, bool)> {
         let all = self.list(Query { with_superseded: true, ..Query::default() }, usize::MAX);
         let mut all =
-            Vec::from_iter(all.iter().map(|one| (one.id, one.stamp, one.state.is_some())));
+            Vec::from_iter(all.iter().map(|one| (one.id, one.timestamp, one.state.is_some())));
         all.sort();
         all
     }
@@ -167,8 +167,8 @@ fn a_bumped_payment_stays_ended_in_a_copy_that_lacks_its_confirmed_bump() {
         (0..30).for_each(|_| target.mine(&[]));
         let exports = source.exports();
         // The bump comes first, as in any transfer.
-        let stamp = |export: &&Vec<u8>| Import::decode(export).unwrap().body.record.stamp;
-        let ends = [exports.iter().max_by_key(stamp), exports.iter().min_by_key(stamp)];
+        let timestamp = |export: &&Vec<u8>| Import::decode(export).unwrap().body.record.timestamp;
+        let ends = [exports.iter().max_by_key(timestamp), exports.iter().min_by_key(timestamp)];
         ends.into_iter().flatten().for_each(|export| _ = target.import(export));
         assert_eq!(target.state(&old), None);
     }

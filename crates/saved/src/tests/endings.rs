@@ -74,11 +74,11 @@ fn a_routed_batch_knows_its_own_records_and_stops_at_a_void_call() {
 }
 
 #[test]
-fn a_record_with_the_highest_stamp_can_be_abandoned_and_stays_so() {
+fn a_record_with_the_highest_timestamp_can_be_abandoned_and_stays_so() {
     let (mut home, mut rig, parent) = (rig(), rig(), rescue(0, 1).0);
     home.answer(package(10_000));
     let mut import = Box::new(Import::decode(&home.exports()[0]).unwrap());
-    import.body.record.stamp = Stamp(u64::MAX);
+    import.body.record.timestamp = Timestamp(u64::MAX);
     rig.answer(Request::Import(import.clone()));
     assert!(matches!(rig.answer(abandon_the_parent()), Reply::Abandoned(Ok(()))));
     rig.answer(Request::Import(import));
@@ -263,7 +263,7 @@ fn a_newer_import_does_not_put_a_forged_witness_in_the_place_of_a_valid_one() {
     let mut import = Import::decode(&rig.exports()[0]).unwrap();
     import.body.record.take_witnesses(&[forged.build()]);
     for tick in [2, 3] {
-        import.body.record.stamp = Stamp(tick);
+        import.body.record.timestamp = Timestamp(tick);
         rig.answer(Request::Import(Box::new(import.clone())));
         rig.restart();
         rig.settle();
@@ -300,12 +300,12 @@ fn a_payment_that_was_saved_and_ended_on_two_disks_stays_ended_in_any_order_and_
 }
 
 #[test]
-fn a_repeat_does_not_lower_its_record_s_stamp() {
+fn a_repeat_does_not_lower_its_record_s_timestamp() {
     let (mut rig, parent) = (ahead(YEAR), rescue(0, 1).0.txid());
     rig.answer(package(10_000));
-    let first = rig.status(parent).unwrap().stamp;
+    let first = rig.status(parent).unwrap().timestamp;
     rig.skew = Duration::ZERO;
     rig.restart();
     rig.answer(package(10_000));
-    assert!(rig.status(parent).unwrap().stamp > first);
+    assert!(rig.status(parent).unwrap().timestamp > first);
 }

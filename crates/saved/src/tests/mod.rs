@@ -32,7 +32,7 @@ use super::ladder::base::Heights;
 use super::scanner::BlockContents;
 use super::{
     Context, Event, Joined, MemorySaved, PackageState, PackageStatus, Request, Routing, Saved,
-    SavedSettings, Sequence, Stamp, Submission,
+    SavedSettings, Sequence, Submission, Timestamp,
 };
 use crate::{CallId, Output, Reply, StorageError, Write};
 

@@ -54,8 +54,8 @@ fn version_5_is_read_from_a_backup_and_from_a_disk() {
         let mut reader = Reader::new(&export);
         let len = reader.varint().unwrap() as usize;
         let body = reader.bytes(len).unwrap().to_vec();
-        let note = std::iter::from_fn(|| reader.u8().ok()).collect();
-        upgraded.disk.apply([(2 * serial, Some(body)), (2 * serial + 1, Some(note))]);
+        let record_state = std::iter::from_fn(|| reader.u8().ok()).collect();
+        upgraded.disk.apply([(2 * serial, Some(body)), (2 * serial + 1, Some(record_state))]);
     }
     upgraded.restart();
     upgraded.settle();

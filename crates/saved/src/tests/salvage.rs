@@ -1,4 +1,4 @@
-//! The first start after a salvage, which may have lost any note and any deletion.
+//! The first start after a salvage, which may have lost any record state and any deletion.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -19,7 +19,7 @@ fn ladder() -> Request {
     })
 }
 
-/// Makes the calls. Then every record that was deleted is back, and every note is lost.
+/// Makes the calls. Then every record that was deleted is back, and every record state is lost.
 fn check_salvage(calls: impl IntoIterator<Item = Request>, what: &str) {
     let (mut rig, mut ever) = (rig(), BTreeMap::new());
     for call in calls {

@@ -4,12 +4,12 @@ use ferro_chain::{OutPoint, Txid};
 use ferro_pool::blockers::Subject;
 
 use super::armed::Armed;
-use super::draft::stamp_of;
+use super::draft::timestamp_of;
 use super::row::{Key, Row};
 use super::slots::Slot;
 use super::table::{Table, read};
 use crate::disk::Store;
-use crate::{Stamp, StorageError};
+use crate::{StorageError, Timestamp};
 
 /// Each is one read of the disk, on the main loop.
 const MAX_RECORDS: usize = 1_000;
@@ -33,7 +33,7 @@ pub struct ArmedQuery {
 #[derive(Debug, Default)]
 pub struct ArmedPage {
     /// Each with when it was armed.
-    pub records: Vec<(Armed, Stamp)>,
+    pub records: Vec<(Armed, Timestamp)>,
     /// Where the rest start, if there may be any.
     pub next: Option<u32>,
     /// How many there are from the start of this page on. It is not counted for a channel.
@@ -71,7 +71,7 @@ impl ArmedPage {
                 page.total = page.total.saturating_sub(1);
                 continue;
             };
-            page.records.push((armed.clone(), stamp_of(row.serial)));
+            page.records.push((armed.clone(), timestamp_of(row.serial)));
             bytes += armed.disk_bytes();
             if bytes > MAX_BYTES {
                 break;

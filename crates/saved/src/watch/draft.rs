@@ -13,7 +13,7 @@ use super::slots::Slot;
 use super::table::{Table, read};
 use crate::context::Context;
 use crate::disk::Store;
-use crate::{Reply, SavedSettings, Stamp, StorageError};
+use crate::{Reply, SavedSettings, StorageError, Timestamp};
 
 /// About 2 ms of the main loop at each member. An armed record counts as its size in such rows.
 const ROWS_PER_ENTRY: u64 = 2_048;
@@ -240,6 +240,6 @@ impl<'a> PendingEntry<'a> {
 }
 
 /// About when a row was added.
-pub(super) fn stamp_of(serial: u64) -> Stamp {
-    Stamp(serial / SERIALS_PER_MS * 1_000)
+pub(super) fn timestamp_of(serial: u64) -> Timestamp {
+    Timestamp(serial / SERIALS_PER_MS * 1_000)
 }

@@ -40,7 +40,7 @@ use super::calls::Calls;
 use super::context::Context;
 use super::disk::Store;
 use super::reconciler::Reconciler;
-use crate::{CallId, Event, Reply, Routing, SavedSettings, Stamp, StorageError, WriteId};
+use crate::{CallId, Event, Reply, Routing, SavedSettings, StorageError, Timestamp, WriteId};
 use adoption::{Adoption, Note};
 pub use armed::{Armed, Arming};
 pub use armed_page::{ArmedPage, ArmedQuery};
@@ -56,7 +56,7 @@ pub(super) use row::KEYS;
 use row::Key;
 pub use row::{BlockId, Spender};
 use scan::Scan;
-pub use scan::Sight;
+pub use scan::ScanContext;
 pub use search::{SearchJob, SearchOutcome};
 use slots::Slot;
 pub use spend::{Spend, SpendState};
@@ -135,11 +135,11 @@ impl Watcher {
         &self,
         txid: Txid,
         store: &Store,
-    ) -> Result<Option<(Armed, Stamp)>, StorageError> {
+    ) -> Result<Option<(Armed, Timestamp)>, StorageError> {
         let rows = self.table.holding(txid, store)?.into_iter().map(|(_, row)| row);
         Ok(rows
             .max_by_key(|row| row.serial)
-            .and_then(|row| Some((row.item.armed()?.clone(), draft::stamp_of(row.serial)))))
+            .and_then(|row| Some((row.item.armed()?.clone(), draft::timestamp_of(row.serial)))))
     }
 
     pub fn armed_page(&self, query: ArmedQuery, store: &Store) -> Result<ArmedPage, StorageError> {
@@ -319,10 +319,10 @@ impl Watcher {
     }
 
     /// Does one slice of the scan. It may have a job to give.
-    pub fn advance_scan(&mut self, store: &mut Store, sight: &Sight<'_>) -> Option<SearchJob> {
-        self.scan.run_slice(&mut self.table, store, sight);
-        self.scan.save_mark(&mut self.table, store, sight.chain);
-        self.scan.search.poll_job(sight.chain)
+    pub fn advance_scan(&mut self, store: &mut Store, cx: &ScanContext<'_>) -> Option<SearchJob> {
+        self.scan.run_slice(&mut self.table, store, cx);
+        self.scan.save_mark(&mut self.table, store, cx.chain);
+        self.scan.search.poll_job(cx.chain)
     }
 
     pub fn drain_events(&mut self, store: &Store) -> impl Iterator<Item = Event> {

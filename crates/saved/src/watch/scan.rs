@@ -28,7 +28,7 @@ const ROWS_PER_SLICE: usize = 256;
 const RETRY: Duration = Duration::from_secs(1);
 
 /// What the scan sees of the node. The chain is not between tips.
-pub struct Sight<'a> {
+pub struct ScanContext<'a> {
     /// The chain, with its stored blocks.
     pub chain: &'a Chain,
     /// The pool that is in step with it.
@@ -159,28 +159,27 @@ impl Scan {
         }
     }
 
-    pub fn run_slice(&mut self, table: &mut Table, store: &mut Store, sight: &Sight<'_>) {
-        if self.retry_at <= sight.now {
-            self.retry_at = sight.now + RETRY;
+    pub fn run_slice(&mut self, table: &mut Table, store: &mut Store, cx: &ScanContext<'_>) {
+        if self.retry_at <= cx.now {
+            self.retry_at = cx.now + RETRY;
             self.unreadable.drain(..).for_each(|slot| table.doubt(slot));
-            if !sight.chain.is_backfilling() {
+            if !cx.chain.is_backfilling() {
                 for (serial, slot) in std::mem::take(&mut self.postponed) {
                     self.forget(serial);
                     table.unchecked.insert(slot);
                 }
             }
         }
-        let allowance = DiskAllowance::new(sight.chain);
-        for _ in (0..ROWS_PER_SLICE).take_while(|_| allowance.is_left(sight.chain)) {
+        let allowance = DiskAllowance::new(cx.chain);
+        for _ in (0..ROWS_PER_SLICE).take_while(|_| allowance.is_left(cx.chain)) {
             if let Some(slot) = self.undone.pop_front() {
                 self.tell_undone(slot, table, store);
             } else if table.scanned_height < self.tip_height {
-                return self.read_block(table, store, sight);
+                return self.read_block(table, store, cx);
             } else if let Some((sought, finding)) = self.searched.pop() {
-                self.end_search(sought, finding, table, store, sight.chain);
-            } else if let Some(slot) = sight.is_ready.then(|| table.unchecked.pop_first()).flatten()
-            {
-                self.check(slot, table, store, sight);
+                self.end_search(sought, finding, table, store, cx.chain);
+            } else if let Some(slot) = cx.is_ready.then(|| table.unchecked.pop_first()).flatten() {
+                self.check(slot, table, store, cx);
             } else {
                 return;
             }
@@ -204,8 +203,8 @@ impl Scan {
         Mark { block: BlockId::at(self.tip_height, chain), serial }
     }
 
-    fn read_block(&mut self, table: &mut Table, store: &mut Store, sight: &Sight<'_>) {
-        let (chain, height) = (sight.chain, table.scanned_height + 1);
+    fn read_block(&mut self, table: &mut Table, store: &mut Store, cx: &ScanContext<'_>) {
+        let (chain, height) = (cx.chain, table.scanned_height + 1);
         let reader = chain.active_at(height).and_then(|id| chain.reader(id));
         let count = reader.as_ref().map_or(0, |reader| reader.tx_count());
         let body = reader.as_ref().and_then(|reader| reader.in_memory());
@@ -228,7 +227,7 @@ impl Scan {
         }
         if txs.is_none() || end == count {
             (table.scanned_height, self.position) = (height, 0);
-            self.pooled.retain(|_, outpoint| sight.pool.spender(outpoint).is_some());
+            self.pooled.retain(|_, outpoint| cx.pool.spender(outpoint).is_some());
             let is_known =
                 |_: &u64, coin: &mut OutPoint| chain.confirmed_height(&coin.txid).is_some();
             for (serial, _) in self.forgotten.extract_if(.., is_known) {
@@ -265,8 +264,8 @@ impl Scan {
     }
 
     /// Asks the coins and the pool about a row, with the scan at the tip.
-    fn check(&mut self, slot: Slot, table: &mut Table, store: &mut Store, sight: &Sight<'_>) {
-        let Sight { chain, pool, .. } = *sight;
+    fn check(&mut self, slot: Slot, table: &mut Table, store: &mut Store, cx: &ScanContext<'_>) {
+        let ScanContext { chain, pool, .. } = *cx;
         let Some((serial, outpoint)) = self.watch(slot, store) else { return };
         if let Some(found) =
             table.findings.get_mut(&serial).filter(|found| found.block.is_in(chain))

@@ -379,7 +379,7 @@ impl Entry {
         };
         Self {
             id: format!("{:016x}", listed.id.0),
-            stamp: listed.stamp.0,
+            stamp: listed.timestamp.0,
             kind: listed.kind.as_str(),
             state: listed.state.map_or(idle, PackageState::as_str),
             feerate: f64::from(listed.priority.0) / 1_000.,

@@ -144,7 +144,7 @@ impl From<&PackageStatus> for Status {
         Self {
             state: status.state.as_str(),
             txids: status.txids.iter().map(|&txid| txid.into()).collect(),
-            stamp: status.stamp.0,
+            stamp: status.timestamp.0,
             confirmations: status.confirmations,
             refusal: status.refusal.as_ref().map(Refusal::from),
             missing: status.missing.map(Id::from),

@@ -11,7 +11,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::history::{Crash, History};
 use super::maker::Maker;
-use super::record::Fate;
+use super::record::ChainStatus;
 use super::setup::MINER;
 use crate::rig::Health;
 
@@ -202,8 +202,9 @@ impl History {
     pub fn saved_rung(&mut self) -> Option<Vec<Tx>> {
         let is_any = self.rng.random_bool(0.1);
         let records = self.records.all.iter();
-        let records =
-            records.filter(|record| is_any || !record.is_gone() && record.fate() == Fate::Open);
+        let records = records.filter(|record| {
+            is_any || !record.is_gone() && record.chain_status() == ChainStatus::Open
+        });
         Some(records.choose(&mut self.rng)?.rungs.choose(&mut self.rng)?.members.clone())
     }
 

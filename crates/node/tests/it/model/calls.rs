@@ -146,7 +146,8 @@ impl History {
             self.refused_payments.insert(tx.txid(), (tx, self.rig.now));
         }
         if !record.is_import {
-            record.stamp = (self.records.latest_stamp() + 1).max(self.rig.clock().unix_ms * 1_000);
+            record.timestamp =
+                (self.records.latest_timestamp() + 1).max(self.rig.clock().unix_ms * 1_000);
         }
         if let Some(reply) = &reply {
             self.span.violation =

@@ -5,7 +5,7 @@ use ferro_node::{Event, EventKind};
 
 use super::catalog::Catalog;
 use super::ledger::{Ledger, Move};
-use super::record::{Fate, Presence, Record, Rung};
+use super::record::{ChainStatus, Presence, Record, Rung};
 
 impl Record {
     /// Judges it against a new tip. The node has seen what was in the blocks that it undid.
@@ -17,7 +17,7 @@ impl Record {
             (self.conflict.is_known, self.conflict.is_on_disk) = (false, false);
         }
         self.note_foreign(moved.undone.iter().flat_map(|txid| catalog.get(txid)));
-        let is_confirmed = |rung: &Rung| matches!(rung.fate, Fate::Confirmed { .. });
+        let is_confirmed = |rung: &Rung| matches!(rung.chain_status, ChainStatus::Confirmed { .. });
         let Some(climb) = &mut self.climb else { return };
         climb.note_tip(ledger.height());
         // A rung that has made a block is high enough, should that block be undone.
@@ -31,10 +31,10 @@ impl Record {
     /// Takes another submission or import of the same package. Returns whether that may have had
     /// any effect.
     pub fn take_repeat(&mut self, mut new: Self) -> bool {
-        let version = |record: &Self| (record.stamp, record.presence == Presence::Abandoned);
-        // An import without a reply may be of an abandoned record with the same stamp.
+        let version = |record: &Self| (record.timestamp, record.presence == Presence::Abandoned);
+        // An import without a reply may be of an abandoned record with the same timestamp.
         let is_later =
-            version(&new) > version(self) || !new.is_certain() && new.stamp == self.stamp;
+            version(&new) > version(self) || !new.is_certain() && new.timestamp == self.timestamp;
         let is_known = self.is_certain() && !self.is_vague && !self.was_buried;
         if new.is_import {
             // A package stays one when a later payment of it comes.
@@ -88,7 +88,7 @@ impl Record {
 
     /// An abandonment stops every earlier record that has its transaction as a member.
     pub fn meet_abandonment(&mut self, abandonment: &Self, is_sure: bool) {
-        let is_earlier = self.stamp <= abandonment.stamp || self.is_vague;
+        let is_earlier = self.timestamp <= abandonment.timestamp || self.is_vague;
         if !self.holds(&abandonment.rungs[0].child().txid()) || !is_earlier {
             return;
         }

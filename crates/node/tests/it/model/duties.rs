@@ -6,7 +6,7 @@ use ferro_chain::{Tx, Txid};
 
 use super::catalog::{Catalog, conflict};
 use super::ledger::Ledger;
-use super::record::{Fate, Presence, Record, Rung};
+use super::record::{ChainStatus, Presence, Record, Rung};
 
 /// Those that were neither abandoned nor double-spent by a later saved one, and that blocks have not ended.
 #[derive(Default)]
@@ -51,7 +51,7 @@ impl Duties {
     /// Those that can still confirm.
     pub fn valid(&mut self, catalog: &Catalog, ledger: &Ledger) -> Vec<Tx> {
         self.0.values_mut().for_each(|duty| duty.judge(catalog, ledger));
-        let open = self.0.values().filter(|duty| duty.fate() == Fate::Open);
+        let open = self.0.values().filter(|duty| duty.chain_status() == ChainStatus::Open);
         open.map(|duty| duty.rungs[0].child().clone()).collect()
     }
 }

@@ -21,7 +21,7 @@ use crate::rig::{self, Rig};
 /// A node that takes this many inputs while no time passes is going round in circles.
 const MAX_TURNS: u32 = 200_000;
 
-/// A start takes a moment, so the stamps of two lives of the node differ.
+/// A start takes a moment, so the timestamps of two lives of the node differ.
 const START_TIME: Duration = Duration::from_millis(10);
 
 pub struct History {

@@ -15,8 +15,8 @@ const PAYMENT_BLOCKS: u32 = 24;
 #[derive(Clone, Default)]
 pub struct Record {
     pub name: Name,
-    /// Later submissions have higher stamps.
-    pub stamp: u64,
+    /// Later submissions have higher timestamps.
+    pub timestamp: u64,
     pub presence: Presence,
     /// A plain package has one.
     pub rungs: Vec<Rung>,
@@ -33,7 +33,7 @@ pub struct Record {
     /// The ancestors that the node is not to offer.
     pub beaten: Vec<Txid>,
     pub climb: Option<Climb>,
-    /// Whether a repeat may or may not have changed its stamp, its kind or its deadline.
+    /// Whether a repeat may or may not have changed its timestamp, its kind or its deadline.
     pub is_vague: bool,
     /// Whether that stays so until the next restart.
     pub has_repeat_in_doubt: bool,
@@ -107,12 +107,12 @@ pub struct Rung {
     pub members: Vec<Tx>,
     /// The members and ancestors that are not in the chain, parents first.
     pub unconfirmed: Vec<Tx>,
-    pub fate: Fate,
+    pub chain_status: ChainStatus,
 }
 
 /// What the chain says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fate {
+pub enum ChainStatus {
     Open,
     Confirmed { height: u32 },
     Conflicted { height: u32 },
@@ -158,7 +158,8 @@ impl Record {
 
     fn new(rungs: Vec<Vec<Tx>>, ladder_rungs: usize) -> Self {
         let name = Name::new(rungs.iter().flatten().map(Tx::txid), ladder_rungs);
-        let rung = |members| Rung { members, unconfirmed: Vec::new(), fate: Fate::Open };
+        let rung =
+            |members| Rung { members, unconfirmed: Vec::new(), chain_status: ChainStatus::Open };
         Self { name, rungs: rungs.into_iter().map(rung).collect(), ..Self::default() }
     }
 
@@ -170,7 +171,7 @@ impl Record {
             name: self.name.clone(),
             rungs: self.rungs.clone(),
             on_disk: self.on_disk.clone(),
-            stamp: self.stamp,
+            timestamp: self.timestamp,
             presence: self.presence,
             is_payment: self.is_payment,
             is_abandonment: self.is_abandonment,
@@ -206,48 +207,55 @@ impl Record {
             let conflict =
                 rung.unconfirmed.iter().filter_map(|tx| ledger.conflict_height(tx)).min();
             let heights = rung.members.iter().map(|tx| ledger.confirmed_height(&tx.txid()));
-            rung.fate = match (conflict, heights.max().flatten()) {
-                (Some(height), _) => Fate::Conflicted { height },
-                (None, Some(height)) if rung.unconfirmed.is_empty() => Fate::Confirmed { height },
-                _ => Fate::Open,
+            rung.chain_status = match (conflict, heights.max().flatten()) {
+                (Some(height), _) => ChainStatus::Conflicted { height },
+                (None, Some(height)) if rung.unconfirmed.is_empty() => {
+                    ChainStatus::Confirmed { height }
+                }
+                _ => ChainStatus::Open,
             };
         }
     }
 
     /// A ladder is confirmed with any rung, and conflicted with its last.
-    pub fn fate(&self) -> Fate {
-        let rank = |fate: &Fate| match *fate {
-            Fate::Conflicted { height } => (0, height),
-            Fate::Open => (1, 0),
-            Fate::Confirmed { height } => (2, height),
+    pub fn chain_status(&self) -> ChainStatus {
+        let rank = |chain_status: &ChainStatus| match *chain_status {
+            ChainStatus::Conflicted { height } => (0, height),
+            ChainStatus::Open => (1, 0),
+            ChainStatus::Confirmed { height } => (2, height),
         };
-        self.rungs.iter().map(|rung| rung.fate).max_by_key(rank).expect("there is a rung")
+        self.rungs.iter().map(|rung| rung.chain_status).max_by_key(rank).expect("there is a rung")
     }
 
     pub fn state(&self, pool: &Pool) -> PackageState {
-        match self.fate() {
-            Fate::Confirmed { .. } => PackageState::Confirmed,
-            Fate::Conflicted { .. } => PackageState::Conflicted,
+        match self.chain_status() {
+            ChainStatus::Confirmed { .. } => PackageState::Confirmed,
+            ChainStatus::Conflicted { .. } => PackageState::Conflicted,
             // A lower rung may still be pooled while a higher one is shown to the builders.
-            Fate::Open if self.shown(pool) >= Some(self.climb.map_or(0, |climb| climb.listed)) => {
+            ChainStatus::Open
+                if self.shown(pool) >= Some(self.climb.map_or(0, |climb| climb.listed)) =>
+            {
                 PackageState::Pooled
             }
-            Fate::Open => PackageState::Waiting,
+            ChainStatus::Open => PackageState::Waiting,
         }
     }
 
     /// The rung that is in the pool.
     pub fn shown(&self, pool: &Pool) -> Option<usize> {
         self.rungs.iter().rposition(|rung| {
-            rung.fate == Fate::Open && rung.unconfirmed.iter().all(|tx| pool.contains(&tx.txid()))
+            rung.chain_status == ChainStatus::Open
+                && rung.unconfirmed.iter().all(|tx| pool.contains(&tx.txid()))
         })
     }
 
     pub fn is_buried(&self, tip_height: u32, keep_blocks: u32) -> bool {
-        match self.fate() {
-            Fate::Open => false,
-            Fate::Confirmed { height } if self.is_payment => tip_height >= height + PAYMENT_BLOCKS,
-            Fate::Confirmed { height } | Fate::Conflicted { height } => {
+        match self.chain_status() {
+            ChainStatus::Open => false,
+            ChainStatus::Confirmed { height } if self.is_payment => {
+                tip_height >= height + PAYMENT_BLOCKS
+            }
+            ChainStatus::Confirmed { height } | ChainStatus::Conflicted { height } => {
                 tip_height >= height + keep_blocks
             }
         }

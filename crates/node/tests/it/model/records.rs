@@ -5,7 +5,7 @@ use ferro_chain::Tx;
 use super::catalog::Catalog;
 use super::duties::Duties;
 use super::ledger::{Ledger, Move};
-use super::record::{Cause, Fate, Noticed, Presence, Record};
+use super::record::{Cause, ChainStatus, Noticed, Presence, Record};
 use super::supersession;
 
 #[derive(Default)]
@@ -29,8 +29,8 @@ impl Records {
         self.all.iter_mut().filter(|record| !record.is_gone())
     }
 
-    pub fn latest_stamp(&self) -> u64 {
-        self.all.iter().chain(&self.abandonments).map(|record| record.stamp).max().unwrap_or(0)
+    pub fn latest_timestamp(&self) -> u64 {
+        self.all.iter().chain(&self.abandonments).map(|record| record.timestamp).max().unwrap_or(0)
     }
 
     /// Adds a submission or an import, whose outcome is its `presence`.
@@ -70,7 +70,7 @@ impl Records {
         self.supersede(arrived, at, catalog);
     }
 
-    /// Applies the rule between a new record and every other, in the order of their stamps. One
+    /// Applies the rule between a new record and every other, in the order of their timestamps. One
     /// that is superseded goes on ending others.
     fn supersede(&mut self, mut new: Record, at: usize, catalog: &Catalog) {
         let others = (0..self.all.len()).filter(|other| *other != at);
@@ -132,15 +132,15 @@ impl Records {
         for record in all.filter(|record| !record.is_gone()) {
             let is_buried = record.is_buried(tip_height, keep_blocks);
             let was_buried = std::mem::take(&mut record.was_buried);
-            let is_overdue = match record.fate() {
+            let is_overdue = match record.chain_status() {
                 _ if record.has_lost_ancestor() => false,
-                Fate::Conflicted { .. } => {
+                ChainStatus::Conflicted { .. } => {
                     if !std::mem::replace(&mut record.conflict.is_known, true) {
                         record.conflict.height = record.conflict.height.max(tip_height);
                     }
                     record.conflict.height + keep_blocks <= tip_height
                 }
-                Fate::Open | Fate::Confirmed { .. } => {
+                ChainStatus::Open | ChainStatus::Confirmed { .. } => {
                     record.conflict = Noticed::default();
                     true
                 }
@@ -208,7 +208,10 @@ fn outcome(
     is_pruned: bool,
 ) -> Option<Presence> {
     let is_order_known = !later.is_vague && !earlier.is_vague;
-    if later.is_gone() || earlier.is_gone() || later.stamp <= earlier.stamp && is_order_known {
+    if later.is_gone()
+        || earlier.is_gone()
+        || later.timestamp <= earlier.timestamp && is_order_known
+    {
         return None;
     }
     match supersession::ends(later, earlier, catalog, is_pruned) {

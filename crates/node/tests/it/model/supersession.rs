@@ -9,7 +9,7 @@
 use ferro_chain::{GENESIS_TXID, OutPoint, Tx};
 
 use super::catalog::{Catalog, conflict};
-use super::record::{Fate, Record, Rung};
+use super::record::{ChainStatus, Record, Rung};
 
 /// `Some(true)` if `later` must end `earlier`, and `Some(false)` if it must not. `None` if it would,
 /// but that turns on the value of a coin whose transaction the node may no longer have.
@@ -51,7 +51,7 @@ pub fn ends(later: &Record, earlier: &Record, catalog: &Catalog, is_pruned: bool
             || coin.txid == *GENESIS_TXID
             || [later, earlier].iter().any(|record| record.holds(&coin.txid))
     };
-    let is_unspent = cheapest.fate == Fate::Open
+    let is_unspent = cheapest.chain_status == ChainStatus::Open
         && victims().all(|tx| cheapest.unconfirmed.iter().any(|other| other.txid() == tx.txid()));
     let has_parents = (!is_pruned || is_unspent)
         && [later, earlier].iter().all(|record| !record.met_new_tip && !record.has_lost_ancestor());

@@ -15,7 +15,7 @@ use crate::calls::effects::Save;
 use crate::calls::relations::Handle;
 use crate::catalog::RecordSlot;
 use crate::context::Context;
-use crate::disk::format::{Body, Note, Serial};
+use crate::disk::format::{Body, RecordState, Serial};
 use crate::event::Ending;
 use crate::reconciler::Reconciler;
 use crate::record::Record;
@@ -74,18 +74,18 @@ impl Calls {
 /// Adds a call's record, ends those that it ends, and adds what is left of them.
 fn save(
     index: u64,
-    records: Vec<(Body, Note)>,
+    records: Vec<(Body, RecordState)>,
     ends: &[Serial],
     is_own: bool,
     reconciler: &mut Reconciler,
     cx: &Context<'_>,
 ) -> Added {
     let mut added = Added::new();
-    for (nth, (mut body, note)) in records.into_iter().enumerate() {
+    for (nth, (mut body, record_state)) in records.into_iter().enumerate() {
         let ending = Ending::by(body.record.kind());
         // A block template must never rest on another node's word.
         body.record.is_verified &= is_own || !cx.is_builder;
-        added.extend(save_one(Serial::logged(index, nth), (body, note), reconciler, cx));
+        added.extend(save_one(Serial::logged(index, nth), (body, record_state), reconciler, cx));
         for serial in ends.iter().filter(|_| nth == 0) {
             if let Some(slot) = reconciler.records.catalog.slot_of(*serial) {
                 reconciler.retire(slot, ending, cx.chain);
@@ -98,7 +98,7 @@ fn save(
 /// Puts a record in the place of its earlier and parked copies, unless it or a later copy is here.
 fn save_one(
     serial: Serial,
-    (body, mut note): (Body, Note),
+    (body, mut record_state): (Body, RecordState),
     reconciler: &mut Reconciler,
     cx: &Context<'_>,
 ) -> Option<(RecordSlot, Arc<Record>)> {
@@ -108,7 +108,8 @@ fn save_one(
     // A member's own copy may be of a later call, or know of an ending. Its review decides that.
     copies.retain(|(slot, _)| {
         let own = &catalog[*slot];
-        !own.is_from_before() || own.stamp == body.record.stamp && own.is_idle() <= note.is_idle()
+        !own.is_from_before()
+            || own.timestamp == body.record.timestamp && own.is_idle() <= record_state.is_idle()
     });
     let later = copies.extract_if(.., |(slot, _)| catalog[*slot].serial.index() >= serial.index());
     let is_here = later.count() > 0;
@@ -128,14 +129,14 @@ fn save_one(
         && let Some(mut climb) = reconciler.ladders.get(old)
     {
         // It may have climbed since the leader judged its repeat.
-        climb.import(note.progress);
-        (note.progress, note.logged_rung) =
-            (climb.progress, note.logged_rung.max(catalog[old].logged_rung));
+        climb.import(record_state.progress);
+        (record_state.progress, record_state.logged_rung) =
+            (climb.progress, record_state.logged_rung.max(catalog[old].logged_rung));
     }
     let repeats = kept.map(|old| Handle::of(old, catalog));
-    repeats.inspect(|old| _ = reconciler.wishes.buried.remove(&old.serial));
-    let entry = reconciler.records.put_later(serial, &body, note);
-    Some(add(entry, Save { body, note, repeats }, reconciler, cx))
+    repeats.inspect(|old| _ = reconciler.log_requests.buried.remove(&old.serial));
+    let entry = reconciler.records.put_later(serial, &body, record_state);
+    Some(add(entry, Save { body, record_state, repeats }, reconciler, cx))
 }
 
 pub(super) fn climb(serial: Serial, rung: u8, reconciler: &mut Reconciler, cx: &Context<'_>) {
@@ -155,7 +156,7 @@ pub(super) fn climb(serial: Serial, rung: u8, reconciler: &mut Reconciler, cx: &
         climb.follow_copy(rung, cx);
         reconciler.set_climb(slot, climb, None, cx.chain);
     }
-    reconciler.records.write_note(slot, reconciler.note(slot, cx.chain));
+    reconciler.records.write_record_state(slot, reconciler.record_state(slot, cx.chain));
     reconciler.make_due(slot);
 }
 

@@ -5,13 +5,13 @@
 use ferro_chain::Tx;
 use ferro_wire::{Reader, WireError, Writer};
 
-use crate::disk::format::{Body, Note, Serial};
+use crate::disk::format::{Body, RecordState, Serial};
 
 #[derive(Debug)]
 pub(super) enum LogEntry {
     /// One call: its record and then any remainders, and the records that it ends. In a note, each of the
     /// records is a parked one that waits to be adopted.
-    Save { records: Vec<(Body, Note)>, ends: Vec<Serial> },
+    Save { records: Vec<(Body, RecordState)>, ends: Vec<Serial> },
     /// Ladders may show these rungs.
     Climb(Vec<(Serial, u8)>),
     /// Blocks have buried these records.
@@ -25,7 +25,9 @@ impl LogEntry {
         let mut bytes = Vec::new();
         match self {
             Self::Save { records, ends } => (bytes.u8(1))
-                .list(records, |bytes, (body, note)| write_record(bytes, &body.encode(), note))
+                .list(records, |bytes, (body, record_state)| {
+                    write_record(bytes, &body.encode(), record_state)
+                })
                 .list(ends, write_serial),
             Self::Climb(climbs) => bytes
                 .u8(2)
@@ -58,21 +60,26 @@ impl LogEntry {
 pub(super) fn write_record<'a>(
     bytes: &'a mut Vec<u8>,
     body: &[u8],
-    note: &Note,
+    record_state: &RecordState,
 ) -> &'a mut Vec<u8> {
-    let note = if *note == Note::default() { Vec::new() } else { note.encode() };
-    bytes.varint(body.len() as u64).bytes(body).varint(note.len() as u64).bytes(&note)
+    let record_state =
+        if *record_state == RecordState::default() { Vec::new() } else { record_state.encode() };
+    bytes
+        .varint(body.len() as u64)
+        .bytes(body)
+        .varint(record_state.len() as u64)
+        .bytes(&record_state)
 }
 
-pub(super) fn read_record(reader: &mut Reader<'_>) -> Result<(Body, Note), WireError> {
+pub(super) fn read_record(reader: &mut Reader<'_>) -> Result<(Body, RecordState), WireError> {
     let len = reader.varint()? as usize;
     // Those lists are of the sender's own serials.
     let Body { record, confirmed_ancestors, .. } = Body::decode(reader.bytes(len)?)?;
-    let note = match reader.varint()? as usize {
-        0 => Note::default(),
-        len => Note::decode(reader.bytes(len)?, record.rung_count())?,
+    let record_state = match reader.varint()? as usize {
+        0 => RecordState::default(),
+        len => RecordState::decode(reader.bytes(len)?, record.rung_count())?,
     };
-    Ok((Body::new(record, confirmed_ancestors), note))
+    Ok((Body::new(record, confirmed_ancestors), record_state))
 }
 
 pub(super) fn write_serial<'a>(bytes: &'a mut Vec<u8>, serial: &Serial) -> &'a mut Vec<u8> {

@@ -40,7 +40,7 @@ pub(super) struct Proposal {
     reply: Option<(CallId, Reply)>,
     /// What it takes of the quota.
     size: Option<Entry>,
-    /// See [`Wishes::changing`](crate::wishes::Wishes::changing).
+    /// See [`LogRequests::changing`](crate::log_requests::LogRequests::changing).
     changing: Vec<Serial>,
     pub until: Moment,
 }
@@ -61,7 +61,7 @@ impl Member {
     pub(super) fn can_expire(&self, reconciler: &Reconciler) -> bool {
         let is_expiry = |proposal: &Proposal| matches!(proposal.entry, LogEntry::Expire(_));
         self.may_judge
-            && !reconciler.wishes.buried.is_empty()
+            && !reconciler.log_requests.buried.is_empty()
             && !self.proposals.values().rev().any(is_expiry)
     }
 
@@ -167,7 +167,7 @@ impl Calls {
         let touched = draft.relations.ends.iter().chain(&draft.relations.repeats);
         let changing = Vec::from_iter(touched.map(|old| old.serial));
         if !call.position.is_parked()
-            && changing.iter().any(|serial| reconciler.wishes.changing.contains(serial))
+            && changing.iter().any(|serial| reconciler.log_requests.changing.contains(serial))
         {
             return Ok(Outcome::Blocked);
         }
@@ -180,18 +180,18 @@ impl Calls {
             return Err(Reply::Parked.into());
         }
         let remainders = remainders(&mut draft, Serial::MAX_PER_ENTRY - 1, reconciler, cx)?;
-        let remainders = remainders.into_iter().map(|part| (part.body, part.note));
+        let remainders = remainders.into_iter().map(|part| (part.body, part.record_state));
         let ends = draft.relations.ends.iter().map(|old| old.serial).collect();
         let reply = admit(&mut draft, reconciler, cx).map_err(Stop::Reply)?;
-        let PendingRecord { body, mut note, then, .. } = draft;
-        note.logged_rung = note.logged_rung.max(note.progress.shown);
-        let records = [(body, note)].into_iter().chain(remainders).collect();
+        let PendingRecord { body, mut record_state, then, .. } = draft;
+        record_state.logged_rung = record_state.logged_rung.max(record_state.progress.shown);
+        let records = [(body, record_state)].into_iter().chain(remainders).collect();
         let Some(index) = self.propose(LogEntry::Save { records, ends }, cx) else {
             let is_pooled = matches!(then, Then::Admit(_) | Then::Climb(..));
             return Err(if is_pooled { Reply::Undecided } else { Reply::NotLeader }.into());
         };
         self.writing.add(&[size]);
-        reconciler.wishes.changing.extend(&changing);
+        reconciler.log_requests.changing.extend(&changing);
         self.member
             .proposals
             .entry(index)
@@ -239,8 +239,8 @@ impl Calls {
         if !self.member.can_expire(reconciler) {
             return;
         }
-        let Reconciler { records, wishes, .. } = reconciler;
-        let due = std::iter::from_fn(|| wishes.buried.pop_first()).take(EXPIRIES_PER_ENTRY);
+        let Reconciler { records, log_requests, .. } = reconciler;
+        let due = std::iter::from_fn(|| log_requests.buried.pop_first()).take(EXPIRIES_PER_ENTRY);
         // A reorganization may have revived one since.
         let is_buried = |serial: &Serial| {
             records
@@ -250,7 +250,7 @@ impl Calls {
         };
         let due = Vec::from_iter(due.filter(is_buried));
         if !due.is_empty() && self.propose(LogEntry::Expire(due.clone()), cx).is_none() {
-            wishes.buried.extend(due);
+            log_requests.buried.extend(due);
             // Until the next change of leader, or the next entry that is applied.
             self.member.may_judge = false;
         }
@@ -289,7 +289,7 @@ impl Calls {
     pub(super) fn give_up_proposals(&mut self, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
         for proposal in std::mem::take(&mut self.member.proposals).into_values() {
             if let LogEntry::Expire(serials) = &proposal.entry {
-                reconciler.wishes.buried.extend(serials);
+                reconciler.log_requests.buried.extend(serials);
             }
             self.forget_proposal(proposal, reconciler, cx);
         }
@@ -305,7 +305,7 @@ impl Calls {
     ) {
         self.writing.remove(proposal.size.as_slice());
         for serial in &proposal.changing {
-            reconciler.wishes.changing.remove(serial);
+            reconciler.log_requests.changing.remove(serial);
             reconciler.records.catalog.slot_of(*serial).inspect(|slot| reconciler.make_due(*slot));
         }
         self.release_call(&mut proposal.reply, &mut proposal.ticket, reconciler, cx);

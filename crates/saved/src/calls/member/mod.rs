@@ -113,12 +113,12 @@ impl Calls {
         self.ask_for_adoption(reconciler, cx);
         if let Some(leader) = log(cx).leader() {
             // A ladder asks again for as long as it needs to.
-            let mut climbs = Vec::from_iter(std::mem::take(&mut reconciler.wishes.climbs));
+            let mut climbs = Vec::from_iter(std::mem::take(&mut reconciler.log_requests.climbs));
             climbs.retain(|climb| self.member.may_climb(*climb, &reconciler.records, cx.clock.now));
             if !climbs.is_empty() {
                 log(cx).send(leader, LogEntry::Climb(climbs).encode());
             }
-            let ancestors = reconciler.wishes.take_ancestors();
+            let ancestors = reconciler.log_requests.take_ancestors();
             if !ancestors.is_empty() {
                 log(cx).send(leader, LogEntry::Share(ancestors).encode());
             }
@@ -130,7 +130,7 @@ impl Calls {
     pub(crate) fn poll_timeout(&self, reconciler: &Reconciler) -> Moment {
         let member = &self.member;
         if member.is_starting
-            || member.has_leader && reconciler.wishes.has_requests()
+            || member.has_leader && reconciler.log_requests.has_requests()
             || member.can_expire(reconciler)
         {
             return Moment::START;

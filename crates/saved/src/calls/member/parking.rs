@@ -24,7 +24,7 @@ use crate::calls::survey::Survey;
 use crate::calls::{Calls, Step, Waiting, import};
 use crate::catalog::RecordSlot;
 use crate::context::Context;
-use crate::disk::format::{Body, Note, Serial};
+use crate::disk::format::{Body, RecordState, Serial};
 use crate::event::Ending;
 use crate::reconciler::Reconciler;
 use crate::record::{Record, RecordKind};
@@ -78,7 +78,7 @@ impl Calls {
     ) -> Result<(), Stop> {
         if !matches!(rule(&draft.body, reconciler, cx)?, Ruling::Known) {
             admit(&mut draft, reconciler, cx).map_err(Stop::Reply)?;
-            let added = self.park(draft.body, draft.note, reconciler, cx)?;
+            let added = self.park(draft.body, draft.record_state, reconciler, cx)?;
             offer_added(added, reconciler, cx);
         }
         Ok(())
@@ -95,13 +95,13 @@ impl Calls {
             } else {
                 1
             };
-            for (nth, (mut body, note)) in records.into_iter().enumerate().take(count) {
+            for (nth, (mut body, record_state)) in records.into_iter().enumerate().take(count) {
                 body.record.is_verified &= !cx.is_builder;
                 if body.record.kind() != RecordKind::Abandonment
-                    && !note.is_idle()
+                    && !record_state.is_idle()
                     && !ended.contains(&Serial::logged(index, nth))
                     && let Ok(Ruling::Adopt(_)) = rule(&body, reconciler, cx)
-                    && let Err(error) = self.park(body, note, reconciler, cx)
+                    && let Err(error) = self.park(body, record_state, reconciler, cx)
                 {
                     tracing::error!(%error, "an uncommitted package cannot be offered");
                 }
@@ -121,10 +121,10 @@ impl Calls {
     ) -> bool {
         let entry = LogEntry::decode(entry);
         let Ok(LogEntry::Save { records, .. }) = entry else { return entry.is_ok() };
-        for (mut body, note) in records {
+        for (mut body, record_state) in records {
             (body.record.after, body.record.lost_after) = (None, last);
             body.record.is_verified &= !cx.is_builder;
-            if let Err(error) = self.park(body, note, reconciler, cx) {
+            if let Err(error) = self.park(body, record_state, reconciler, cx) {
                 tracing::error!(%error, "a record that the group may have lost cannot be kept");
             }
         }
@@ -166,9 +166,9 @@ impl Calls {
         for &serial in &serials {
             last = Some(serial);
             let Some((slot, mut body)) = self.review(serial, reconciler, cx) else { continue };
-            reconciler.wishes.share(reconciler.records.shared.loans(slot));
+            reconciler.log_requests.share(reconciler.records.shared.loans(slot));
             body.replaces.clear();
-            records.push((body, reconciler.note(slot, cx.chain)));
+            records.push((body, reconciler.record_state(slot, cx.chain)));
             bytes += reconciler.records.catalog[slot].disk_bytes as usize;
             if bytes >= BYTES_PER_NOTE {
                 break;
@@ -184,18 +184,18 @@ impl Calls {
     /// Puts another member's parked records in the leader's line.
     pub(super) fn queue_adoptions(
         &mut self,
-        records: Vec<(Body, Note)>,
+        records: Vec<(Body, RecordState)>,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
-        for (mut body, note) in records {
+        for (mut body, record_state) in records {
             if self.member.adoption.in_line >= MAX_IN_LINE {
                 return;
             }
             self.member.adoption.in_line += 1;
             body.record.is_verified &= !cx.is_builder;
             let submitter = body.record.submitter;
-            let request = Request::Import(Box::new(Import { body, note }));
+            let request = Request::Import(Box::new(Import { body, record_state }));
             let footprint = self.footprint(&request);
             let (id, position) = (CallId(0), Position::default());
             // The member that has parked it has let it in already.
@@ -209,7 +209,7 @@ impl Calls {
     /// The leader's draft of a parked or imported record.
     pub(super) fn adopt(
         &mut self,
-        Import { mut body, note }: Import,
+        Import { mut body, record_state }: Import,
         is_parked: bool,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
@@ -217,8 +217,8 @@ impl Calls {
         let stop = |outcome| Err(Reply::Imported(outcome).into());
         if body.record.after.is_none() {
             let survey = if is_parked { import::survey_own } else { import::survey };
-            let survey = survey((&body.record, note), reconciler, cx)?;
-            return import::draft(Import { body, note }, &survey, reconciler, cx);
+            let survey = survey((&body.record, record_state), reconciler, cx)?;
+            return import::draft(Import { body, record_state }, &survey, reconciler, cx);
         }
         let mut survey = match rule(&body, reconciler, cx)? {
             Ruling::Adopt(survey) => survey,
@@ -233,7 +233,7 @@ impl Calls {
         if !body.record.is_remainder {
             rise_above_kin(&mut body.record, &reconciler.records.catalog);
         }
-        import::draft(Import { body, note }, &survey, reconciler, cx)
+        import::draft(Import { body, record_state }, &survey, reconciler, cx)
     }
 
     /// Returns a parked record if it is still to be adopted, and otherwise drops it.
@@ -248,7 +248,7 @@ impl Calls {
             (reconciler.records.read(slot).ok()?, reconciler.records.get(slot).ok()?);
         let ruling = match body.record.after {
             Some(_) => rule(&body, reconciler, cx),
-            None => rule_own(&body, reconciler.note(slot, cx.chain), reconciler, cx),
+            None => rule_own(&body, reconciler.record_state(slot, cx.chain), reconciler, cx),
         };
         match ruling.ok()? {
             Ruling::Adopt(survey) => {
@@ -277,14 +277,14 @@ impl Calls {
     ) -> Result<(), StorageError> {
         parts
             .into_iter()
-            .try_for_each(|part| self.park(part, Note::default(), reconciler, cx).map(drop))
+            .try_for_each(|part| self.park(part, RecordState::default(), reconciler, cx).map(drop))
     }
 
     /// It takes the place of any parked copy, and never that of a logged one.
     fn park(
         &mut self,
         mut body: Body,
-        mut note: Note,
+        mut record_state: RecordState,
         reconciler: &mut Reconciler,
         cx: &Context<'_>,
     ) -> Result<Added, StorageError> {
@@ -295,7 +295,7 @@ impl Calls {
             // What a client was told is saved must not become a call in doubt.
             let stays = match (old.after, body.record.after) {
                 (None, Some(_)) => records.catalog[*slot].is_wanted(),
-                (None, None) => old.stamp >= body.record.stamp,
+                (None, None) => old.timestamp >= body.record.timestamp,
                 (Some(old), new) => new.is_some_and(|new| old > new),
             };
             if stays {
@@ -303,19 +303,21 @@ impl Calls {
             }
             keep_ancestors(&mut body, &records.read(*slot)?);
         }
-        note.logged_rung = note.logged_rung.max(note.progress.shown);
+        record_state.logged_rung = record_state.logged_rung.max(record_state.progress.shown);
         let repeats = parked.map(|(slot, _)| Handle::of(slot, &records.catalog));
         let serial = records.take_serial();
-        let entry = records.put_later(serial, &body, note);
+        let entry = records.put_later(serial, &body, record_state);
         self.member.adoption.start_over();
-        Ok(Added::from_buf([add(entry, Save { body, note, repeats }, reconciler, cx)]))
+        Ok(Added::from_buf([add(entry, Save { body, record_state, repeats }, reconciler, cx)]))
     }
 }
 
 /// Every member that has applied the same entries rules alike, so the leader need not answer.
 fn rule(body: &Body, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Ruling, StorageError> {
     let (record, records) = (&body.record, &reconciler.records);
-    let Some(after) = record.after else { return rule_own(body, Note::default(), reconciler, cx) };
+    let Some(after) = record.after else {
+        return rule_own(body, RecordState::default(), reconciler, cx);
+    };
     let survey = Survey::of(record, &|entry| entry.index() > after, reconciler, cx)?;
     if let Some(copy) = survey.copy.filter(|slot| !records.catalog[*slot].is_idle()) {
         let terms =
@@ -337,11 +339,11 @@ fn rule(body: &Body, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Ruling
 /// A record from outside the log is adopted even if it has ended, since it may end others.
 fn rule_own(
     body: &Body,
-    note: Note,
+    record_state: RecordState,
     reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<Ruling, StorageError> {
-    let survey = import::survey_own((&body.record, note), reconciler, cx)?;
+    let survey = import::survey_own((&body.record, record_state), reconciler, cx)?;
     let is_needless =
         import::needless(&body.record, &survey, &reconciler.records.catalog).is_some();
     Ok(if is_needless { Ruling::Known } else { Ruling::Adopt(survey) })

@@ -13,7 +13,7 @@ use super::entry::{read_record, read_serial, write_record, write_serial};
 use crate::StorageError;
 use crate::calls::Calls;
 use crate::context::Context;
-use crate::disk::format::{Body, FIRST_SHARED_KEY, Note, Serial};
+use crate::disk::format::{Body, FIRST_SHARED_KEY, RecordState, Serial};
 use crate::reconciler::Reconciler;
 
 const PIECE_BYTES: usize = 256 << 10;
@@ -21,7 +21,7 @@ const PIECE_BYTES: usize = 256 << 10;
 struct Piece {
     /// It says nothing of records if this is empty.
     serials: std::ops::Range<Serial>,
-    records: Vec<(Serial, (Body, Note))>,
+    records: Vec<(Serial, (Body, RecordState))>,
     ancestors: Vec<Tx>,
 }
 
@@ -51,7 +51,7 @@ impl Calls {
                 write_record(
                     write_serial(&mut items, &serial),
                     &body,
-                    &reconciler.note(slot, cx.chain),
+                    &reconciler.record_state(slot, cx.chain),
                 );
                 count += 1;
             }
@@ -92,22 +92,22 @@ impl Calls {
                 .binary_search_by_key(serial, |(serial, _)| *serial)
                 .map(|at| &records[at].1);
             let entry = &catalog[*slot];
-            !sent.is_ok_and(|(body, note)| {
-                note.is_idle() == entry.is_idle() && body.record.id() == entry.id
+            !sent.is_ok_and(|(body, record_state)| {
+                record_state.is_idle() == entry.is_idle() && body.record.id() == entry.id
             })
         };
         for (_, slot) in Vec::from_iter(held.filter(differs)) {
             reconciler.forget(slot, reconciler.records.get(slot).ok().as_deref());
         }
-        for (serial, (mut body, note)) in records {
+        for (serial, (mut body, record_state)) in records {
             if reconciler.records.catalog.slot_of(serial).is_some() {
-                climb(serial, note.logged_rung, reconciler, cx);
+                climb(serial, record_state.logged_rung, reconciler, cx);
                 continue;
             }
             body.record.is_verified &= !cx.is_builder;
-            let entry = reconciler.records.put_later(serial, &body, note);
+            let entry = reconciler.records.put_later(serial, &body, record_state);
             let record = Arc::new(body.record);
-            reconciler.add(entry, &record, note, None);
+            reconciler.add(entry, &record, record_state, None);
             self.review_parked_around(&record, reconciler, cx);
         }
         share(&ancestors, reconciler, cx);

@@ -5,14 +5,15 @@
 
 use super::Violation;
 use crate::model::history::History;
-use crate::model::record::{Fate, Presence, Record};
+use crate::model::record::{ChainStatus, Presence, Record};
 
 impl History {
     pub(super) fn check_duties(&mut self) -> Result<(), Violation> {
         for tx in self.records.duties.valid(&self.catalog, &self.ledger) {
             // A node cannot see a conflict of an ancestor that it has lost.
-            let may_be_open =
-                |record: &Record| record.fate() == Fate::Open || record.has_lost_ancestor();
+            let may_be_open = |record: &Record| {
+                record.chain_status() == ChainStatus::Open || record.has_lost_ancestor()
+            };
             let keeps = |record: &Record| match record.presence {
                 Presence::Saved => record.always_has(&tx) && may_be_open(record),
                 Presence::InDoubt => record.holds(&tx.txid()),

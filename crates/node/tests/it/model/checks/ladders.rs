@@ -6,7 +6,7 @@ use ferro_pool::Pool;
 use super::Violation;
 use super::what_if::pays_at_least;
 use crate::model::history::History;
-use crate::model::record::{Climb, Fate, Presence, Record, Rung};
+use crate::model::record::{ChainStatus, Climb, Presence, Record, Rung};
 
 /// A ladder is on its dearest acceptable rung from this many blocks before its deadline.
 const LAST_BLOCKS: u32 = 2;
@@ -18,7 +18,9 @@ impl History {
         if span.connected == 0 || span.disconnected > 0 || span.actions > 1 {
             return;
         }
-        for record in self.records.live_mut().filter(|record| record.fate() == Fate::Open) {
+        for record in
+            self.records.live_mut().filter(|record| record.chain_status() == ChainStatus::Open)
+        {
             if let Some(climb) = &mut record.climb
                 && let Some(shown) = climb.last_shown
             {

@@ -1,4 +1,4 @@
-//! The node lists exactly the records that the model has, with their stamps and states.
+//! The node lists exactly the records that the model has, with their timestamps and states.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use rand::Rng;
 use super::Violation;
 use crate::model::calls::Backup;
 use crate::model::history::History;
-use crate::model::record::{Cause, Fate, Name, Presence, Record};
+use crate::model::record::{Cause, ChainStatus, Name, Presence, Record};
 
 impl History {
     /// Also settles whatever the model could not know, such as the outcome of an unanswered call.
@@ -44,7 +44,10 @@ impl History {
         let name = name(&export);
         let at = self.records.all.iter().position(|record| record.name == name);
         let is_known = |old: &Record| {
-            old.is_remainder && old.stamp == entry.stamp.0 && old.is_certain() && !old.is_vague
+            old.is_remainder
+                && old.timestamp == entry.timestamp.0
+                && old.is_certain()
+                && !old.is_vague
         };
         if let Some(old) = at.map(|at| &mut self.records.all[at]) {
             old.beaten.clone_from(&export.beaten);
@@ -93,18 +96,18 @@ impl History {
 
     /// The node keeps the latest abandonment of each txid, until blocks would have ended a record of it.
     fn check_abandonments(&mut self, listed: &[Listed]) -> Result<(), Violation> {
-        let stamps: BTreeMap<Txid, u64> =
-            listed.iter().map(|entry| (export(entry).txids[0], entry.stamp.0)).collect();
+        let timestamps: BTreeMap<Txid, u64> =
+            listed.iter().map(|entry| (export(entry).txids[0], entry.timestamp.0)).collect();
         let mut kept: Vec<Record> = Vec::new();
         for mut abandonment in std::mem::take(&mut self.records.abandonments) {
-            let stamp = stamps.get(&abandonment.name.txids[0]).copied();
-            match (abandonment.presence, stamp) {
+            let timestamp = timestamps.get(&abandonment.name.txids[0]).copied();
+            match (abandonment.presence, timestamp) {
                 (Presence::InDoubt, _) => kept.push(abandonment),
                 (Presence::Saved, None) => {
                     return Err(self.violation("an abandonment is lost", &abandonment, ""));
                 }
-                (_, Some(stamp)) => {
-                    (abandonment.presence, abandonment.stamp) = (Presence::Saved, stamp);
+                (_, Some(timestamp)) => {
+                    (abandonment.presence, abandonment.timestamp) = (Presence::Saved, timestamp);
                     kept.retain(|record| {
                         record.name != abandonment.name || record.presence == Presence::InDoubt
                     });
@@ -130,7 +133,7 @@ impl History {
             };
             let record = record.filter(|record| record.is_certain() && !record.is_vague);
             if let Some(mut record) = record.filter(|_| self.rng.random_bool(0.7)) {
-                record.stamp = entry.stamp.0;
+                record.timestamp = entry.timestamp.0;
                 let blocks = self.blocks_connected;
                 self.backups.push(Backup { bytes: export.bytes, record, blocks });
             }
@@ -184,7 +187,7 @@ impl History {
             (Presence::Abandoned, None) => "an abandoned record ends too soon".into(),
             (Presence::Abandoned, _) => "an abandoned record is back".into(),
             (_, Some(_)) => "a record is abandoned without a call".into(),
-            _ if record.fate() == Fate::Open => "an open record is lost".into(),
+            _ if record.chain_status() == ChainStatus::Open => "an open record is lost".into(),
             _ => "a confirmed or conflicted record ends too soon".into(),
         };
         Err(self.violation(kind, record, &format!("the node has it as {found:?}")))
@@ -198,7 +201,8 @@ impl History {
         if is_right || record.is_vague {
             return Ok(());
         }
-        let detail = format!("listed as {:?}, {:?}, {deadline_height:?}", entry.kind, entry.stamp);
+        let detail =
+            format!("listed as {:?}, {:?}, {deadline_height:?}", entry.kind, entry.timestamp);
         Err(self.violation("a record has the wrong kind or deadline", record, &detail))
     }
 
@@ -221,7 +225,7 @@ impl History {
 
 impl Record {
     fn adopt_terms(&mut self, entry: &Listed) {
-        (self.stamp, self.is_payment) = (entry.stamp.0, entry.kind == RecordKind::Payment);
+        (self.timestamp, self.is_payment) = (entry.timestamp.0, entry.kind == RecordKind::Payment);
         self.is_vague = self.has_repeat_in_doubt;
         if let (Some(climb), Some(position)) = (&mut self.climb, entry.ladder) {
             (climb.deadline_height, climb.listed) = (position.deadline_height, position.rung);

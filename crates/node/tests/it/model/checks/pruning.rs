@@ -4,7 +4,7 @@ use ferro_node::PackageState;
 
 use super::Violation;
 use crate::model::history::History;
-use crate::model::record::{Fate, Presence};
+use crate::model::record::{ChainStatus, Presence};
 
 impl History {
     /// Checks that it has not just deleted the block that confirmed one. A node that has lost its
@@ -12,7 +12,7 @@ impl History {
     pub(super) fn check_pruning(&self) -> Result<(), Violation> {
         let pruned = self.span.pruned_height + 1..=self.node().chain().pruned_height();
         for record in self.records.live().filter(|_| !self.span.has_crashed) {
-            if let Fate::Confirmed { height } = record.fate()
+            if let ChainStatus::Confirmed { height } = record.chain_status()
                 && pruned.contains(&height)
                 && record.last_state == Some(PackageState::Confirmed)
                 && record.presence == Presence::Saved

@@ -6,7 +6,7 @@ use ferro_pool::Reason;
 use super::Violation;
 use crate::model::calls::verdict;
 use crate::model::history::History;
-use crate::model::record::{Fate, Presence, Record};
+use crate::model::record::{ChainStatus, Presence, Record};
 use crate::model::supersession;
 
 /// Generous room for what a record has on disk beside its own transactions: its header.
@@ -37,8 +37,9 @@ impl History {
         let least_bytes: u64 = others.chain([record]).map(|open| self.least_bytes(open)).sum();
         let is_repeat = self.open_records().any(|other| other.name == record.name);
         let may_end = |old| self.ends(record, old) != Some(false);
-        let is_exempt =
-            is_repeat || record.fate() != Fate::Open || self.saved_records().any(may_end);
+        let is_exempt = is_repeat
+            || record.chain_status() != ChainStatus::Open
+            || self.saved_records().any(may_end);
         if least_bytes > self.quota_bytes(record) && !is_exempt {
             return Err(self.violation("a record is saved beyond the quota", record, ""));
         }
@@ -49,7 +50,8 @@ impl History {
         if !self.has_disk_recovered() {
             return Ok(());
         }
-        let ends = |old: &Record| old.stamp < record.stamp && self.ends(record, old) == Some(true);
+        let ends =
+            |old: &Record| old.timestamp < record.timestamp && self.ends(record, old) == Some(true);
         if self.saved_records().any(ends) {
             return Err(self.violation("a bump is refused for the quota", record, ""));
         }
@@ -70,7 +72,9 @@ impl History {
     }
 
     fn open_records(&self) -> impl Iterator<Item = &Record> {
-        let is_open = |record: &&Record| record.fate() == Fate::Open || record.has_lost_ancestor();
+        let is_open = |record: &&Record| {
+            record.chain_status() == ChainStatus::Open || record.has_lost_ancestor()
+        };
         self.saved_records().filter(is_open)
     }
 

@@ -5,13 +5,13 @@ use ferro_pool::{BidAccepted, FeeRate, Reason, Refusal};
 
 use super::Violation;
 use crate::model::history::History;
-use crate::model::record::{Fate, Presence, Record, Rung};
+use crate::model::record::{ChainStatus, Presence, Record, Rung};
 
 impl History {
     pub(super) fn check_restoration(&mut self) -> Result<(), Violation> {
         let is_waiting = |record: &&Record| {
             record.presence == Presence::Saved
-                && record.fate() == Fate::Open
+                && record.chain_status() == ChainStatus::Open
                 && !record.is_dormant(self.node().pool())
                 && record.shown(self.node().pool()).is_none()
         };
@@ -62,7 +62,7 @@ impl History {
     /// Whether the pool refuses a rung for its floor alone, although it beats the going price.
     pub(super) fn goes_to_builders(&mut self, record: &Record, index: usize) -> bool {
         let rung = &record.rungs[index];
-        rung.fate == Fate::Open
+        rung.chain_status == ChainStatus::Open
             && self.verdicts(&rung.package()).flatten().any(|bid| bid.kept_out.is_some())
     }
 
@@ -89,7 +89,8 @@ impl History {
         for tx in rung.unconfirmed.iter().filter(|tx| record.climb.is_none() || *tx != rung.child())
         {
             let piece = self.catalog.unconfirmed_family(std::slice::from_ref(tx), &self.ledger);
-            let mut open = record.rungs.iter().filter(|rung| rung.fate == Fate::Open);
+            let mut open =
+                record.rungs.iter().filter(|rung| rung.chain_status == ChainStatus::Open);
             if self.would_be_pooled(&piece) && open.all(|rung| self.is_misshapen(&rung.package())) {
                 let kind = "a record that cannot be pooled whole is stuck";
                 let detail = format!("{} is acceptable", self.catalog.names(&piece));
@@ -151,7 +152,7 @@ impl History {
 impl Record {
     /// Whether the rung is open, and the node has all that it takes to offer it.
     pub(super) fn can_offer(&self, rung: &Rung) -> bool {
-        rung.fate == Fate::Open && rung.unconfirmed.iter().all(|tx| self.knows(tx))
+        rung.chain_status == ChainStatus::Open && rung.unconfirmed.iter().all(|tx| self.knows(tx))
     }
 }
 

@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 
 use super::Violation;
 use crate::model::history::History;
-use crate::model::record::{Fate, Presence, Record};
+use crate::model::record::{ChainStatus, Presence, Record};
 
 /// How many statuses are asked for at a time.
 const QUESTIONS: usize = 4;
@@ -34,7 +34,7 @@ impl History {
         }
         let latest = holders()
             .filter(|holder| holder.presence == Presence::Saved)
-            .max_by_key(|holder| (holder.stamp, !holder.is_remainder));
+            .max_by_key(|holder| (holder.timestamp, !holder.is_remainder));
         match (latest, status) {
             (None, None) => Ok(()),
             (Some(record), Some(status))
@@ -73,8 +73,8 @@ impl History {
     }
 
     fn check_details(&self, record: &Record, status: &PackageStatus) -> Result<(), Violation> {
-        let confirmations = match record.fate() {
-            Fate::Confirmed { height } => self.ledger.height() - height + 1,
+        let confirmations = match record.chain_status() {
+            ChainStatus::Confirmed { height } => self.ledger.height() - height + 1,
             _ => 0,
         };
         if status.confirmations == confirmations

@@ -8,7 +8,7 @@ use ferro_pool::{Accepted, Limits, Pool};
 
 use crate::model::catalog::conflict;
 use crate::model::history::{History, Snapshot};
-use crate::model::record::{Fate, Record, Rung};
+use crate::model::record::{ChainStatus, Record, Rung};
 
 impl History {
     /// Whether the rung was acceptable, and would have been in the template, at every moment since
@@ -56,7 +56,7 @@ impl History {
         let others = self
             .records
             .live()
-            .filter(|other| other.name != record.name && other.fate() == Fate::Open);
+            .filter(|other| other.name != record.name && other.chain_status() == ChainStatus::Open);
         let shown =
             others.map(|other| other.rungs[other.climb.map_or(0, |climb| climb.listed)].package());
         let own = rung.package();

@@ -8,7 +8,7 @@ use super::record::Record;
 
 /// What the chain has made of a whole record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Fate {
+pub(super) enum ChainStatus {
     /// Some rung can still confirm.
     Open,
     /// The last member of this rung confirmed at this height.
@@ -42,7 +42,7 @@ pub(super) struct RungOutlook {
     confirmed_height: Option<u32>,
 }
 
-/// Transactions in order of txid. A record can have 512, and a look asks about each input of each.
+/// Transactions in order of txid. A record can have 512, and a reconciliation asks about each input of each.
 struct TxIndex<'a>(SmallVec<[&'a Tx; 4]>);
 
 impl<'a> TxIndex<'a> {
@@ -86,12 +86,12 @@ impl Outlook {
         Self { rungs: (0..record.rung_count()).map(rung).collect() }
     }
 
-    pub(super) fn fate(&self) -> Fate {
+    pub(super) fn chain_status(&self) -> ChainStatus {
         let confirmed = |(rung, outlook): (usize, &RungOutlook)| {
-            Some(Fate::Confirmed { rung, height: outlook.confirmed_height? })
+            Some(ChainStatus::Confirmed { rung, height: outlook.confirmed_height? })
         };
         let is_open = self.rungs.iter().any(RungOutlook::is_open);
-        let otherwise = if is_open { Fate::Open } else { Fate::Conflicted };
+        let otherwise = if is_open { ChainStatus::Open } else { ChainStatus::Conflicted };
         self.rungs.iter().enumerate().find_map(confirmed).unwrap_or(otherwise)
     }
 

@@ -1,6 +1,6 @@
-//! What the looks of a group's member want from the log.
+//! What the reconciliations of a group's member want from the log.
 //!
-//! A lone node climbs a ladder, or ends a buried record, in the look that finds it due. A member only asks,
+//! A lone node climbs a ladder, or ends a buried record, in the reconciliation that finds it due. A member only asks,
 //! and the change comes back to every member as an entry.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,19 +16,19 @@ const MAX_ANCESTOR_BYTES: usize = 16 << 20;
 
 /// A lone node has none.
 #[derive(Debug, Default)]
-pub(super) struct Wishes {
+pub(super) struct LogRequests {
     /// The rung that each of these ladders should show.
     pub(super) climbs: BTreeMap<Serial, u8>,
     /// The buried records. Every member keeps the list, since it may be the next leader.
     pub(super) buried: BTreeSet<Serial>,
-    /// The records that this leader's uncommitted entries end or repeat. They get no look meanwhile.
+    /// The records that this leader's uncommitted entries end or repeat. They are not reconciled meanwhile.
     pub(super) changing: BTreeSet<Serial>,
     /// Those that a reorganization has undone. A member that was away never sees their blocks.
     ancestors: BTreeMap<Txid, Tx>,
     ancestor_bytes: usize,
 }
 
-impl Wishes {
+impl LogRequests {
     /// The rung that a member may show when it would like `wanted`, and has shown or seen `known`. It asks
     /// for the rest.
     pub(super) fn permit(

@@ -15,14 +15,14 @@ const BYTES: u64 = 4 << 20;
 
 /// The records that are in memory for a while, whatever their rank.
 #[derive(Debug, Default)]
-pub(super) struct Visits {
+pub(super) struct Rotation {
     slots: BTreeSet<RecordSlot>,
     /// Each with its size and when it may be sent away, oldest first.
     order: VecDeque<(RecordSlot, u32, Moment)>,
     bytes: u64,
 }
 
-impl Visits {
+impl Rotation {
     pub(super) fn contains(&self, slot: RecordSlot) -> bool {
         self.slots.contains(&slot)
     }
