@@ -17,7 +17,7 @@ Only [idle connections](idle-connections-keep-a-rescue-out.md) made way. No plac
 
 ## Fix
 
-Connections and the memory for large requests now have [one rule](../../crates/rpc/src/room.rs). While a newcomer waits, the client that has kept the server waiting longest makes way, once it has had five seconds.
+Connections and the memory for large requests now have [one rule](../../crates/rpc/src/limit.rs). While a newcomer waits, the client that has kept the server waiting longest makes way, once it has had five seconds.
 The older half never does. An idle connection or an upload gets status 408, and a long poll gets its answer early. A client that keeps calling is told with an answer that the connection ends.
 A call that is being worked on is never broken off. If only such clients are left, the rest of a batch is not run.
 

@@ -11,8 +11,8 @@ use axum::response::{IntoResponse, Response};
 use ferro_rpc::auth::Role;
 use ferro_rpc::envelope::{Body, Replies};
 use ferro_rpc::error::{Code, RpcError};
+use ferro_rpc::limit::may_go_on;
 use ferro_rpc::methods::Class;
-use ferro_rpc::room::may_go_on;
 use tokio::time::Instant;
 
 use crate::call::{Call, Outcome, raw};

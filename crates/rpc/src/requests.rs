@@ -9,7 +9,7 @@ use axum::http::{HeaderMap, StatusCode};
 use futures_util::StreamExt;
 use tokio::time::timeout;
 
-use crate::room::{Guest, PROGRESS_BYTES, Place, Room, may_go_on};
+use crate::limit::{HttpClient, Limit, PROGRESS_BYTES, Permit, may_go_on};
 
 /// Stops one request from exhausting memory. It is Core's limit, and fits any package.
 pub const MAX_REQUEST_BYTES: usize = 32 << 20;
@@ -28,17 +28,17 @@ const UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Requests {
     limit_bytes: usize,
     /// The longest request of each lane, and its room.
-    lanes: [(usize, Room); 2],
+    lanes: [(usize, Limit); 2],
 }
 
 /// A request's body, and the room that a large one takes. Keep that until it is answered.
-pub type Read = (Bytes, Option<Place>);
+pub type Read = (Bytes, Option<Permit>);
 
 impl Requests {
     /// Reads requests of up to `limit_bytes`.
     pub fn new(limit_bytes: usize) -> Self {
         let longest = [PACKAGE_REQUEST_BYTES.min(limit_bytes), limit_bytes];
-        Self { limit_bytes, lanes: longest.map(|bytes| (bytes, Room::for_bytes(LANE_BYTES))) }
+        Self { limit_bytes, lanes: longest.map(|bytes| (bytes, Limit::for_bytes(LANE_BYTES))) }
     }
 
     /// The longest request that it reads.
@@ -69,11 +69,11 @@ impl Requests {
 
     /// `None` if it is over the limit or does not arrive whole. A large one waits for room first.
     async fn read_body(&self, body: Body) -> Option<Read> {
-        let guest = Guest::current();
-        guest.wait_for(self.upload(body, &guest)).await?
+        let client = HttpClient::current();
+        client.wait_for(self.upload(body, &client)).await?
     }
 
-    async fn upload(&self, body: Body, guest: &Guest) -> Option<Read> {
+    async fn upload(&self, body: Body, client: &HttpClient) -> Option<Read> {
         let announced = body.size_hint().exact().and_then(|bytes| usize::try_from(bytes).ok());
         if announced.is_some_and(|bytes| bytes <= SMALL_REQUEST_BYTES) {
             let bytes = timeout(UPLOAD_TIMEOUT, to_bytes(body, SMALL_REQUEST_BYTES)).await;
@@ -84,22 +84,23 @@ impl Requests {
         }
         let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
         // One that gives no length counts as small until it is not, and then as the longest of each size.
-        let (mut most_bytes, mut place) = (SMALL_REQUEST_BYTES, None);
+        let (mut most_bytes, mut permit) = (SMALL_REQUEST_BYTES, None);
         loop {
             let known_bytes = announced.unwrap_or(0).max(bytes.len());
             if known_bytes > most_bytes {
-                let (longest_bytes, room) = self.lanes.iter().find(|lane| known_bytes <= lane.0)?;
+                let (longest_bytes, limit) =
+                    self.lanes.iter().find(|lane| known_bytes <= lane.0)?;
                 most_bytes = announced.unwrap_or(*longest_bytes).max(known_bytes);
-                place = Some(room.enter(most_bytes, guest).await);
+                permit = Some(limit.enter(most_bytes, client).await);
                 bytes.reserve_exact(announced.unwrap_or(0));
             }
             let Some(chunk) = timeout(UPLOAD_TIMEOUT, chunks.next()).await.ok()? else {
-                return Some((bytes.into(), place));
+                return Some((bytes.into(), permit));
             };
             let steps_before = bytes.len() / PROGRESS_BYTES;
             bytes.extend_from_slice(&chunk.ok()?);
             if bytes.len() / PROGRESS_BYTES > steps_before {
-                guest.note_progress();
+                client.note_progress();
             }
         }
     }
@@ -124,7 +125,7 @@ mod tests {
     use tokio::time::sleep;
 
     use super::*;
-    use crate::room::{GUEST, TURN as STALL, long_poll};
+    use crate::limit::{CLIENT, TURN as STALL, long_poll};
 
     const LIMIT: usize = LANE_BYTES;
 
@@ -208,7 +209,7 @@ mod tests {
     async fn a_long_poll_gives_up_its_room_and_work_does_not() {
         for is_poll in [true, false] {
             let (requests, start) = (Requests::new(LIMIT), tokio::time::Instant::now());
-            let holder = GUEST.scope(Guest::new(), async {
+            let holder = CLIENT.scope(HttpClient::new(), async {
                 let _read = requests.read_body(announced(LIMIT)).await;
                 match is_poll {
                     true => _ = long_poll(UPLOAD_TIMEOUT, std::future::pending::<()>()).await,

@@ -31,8 +31,8 @@ use crate::accept_queue::AcceptQueue;
 use crate::auth::{Access, Authenticator, Role};
 use crate::files::room_for_strangers;
 use crate::handshakes::{self, Stream};
+use crate::limit::{CLIENT, HttpClient, Limit, Permit, may_go_on};
 use crate::roles::Denial;
-use crate::room::{GUEST, Guest, Place, Room, may_go_on};
 use crate::stalls::Impatient;
 use crate::strangers::{Caller, Dismissal, Strangers};
 use crate::text::Budget;
@@ -91,12 +91,12 @@ pub async fn serve<C, F>(
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).title_case_headers(true);
     http.max_header_size(MAX_HEAD_BYTES);
-    let room = room_for_strangers();
-    let slots = Room::for_connections(if cfg!(test) { 3 } else { MAX_CONNECTIONS + room });
-    let strangers = Strangers::new(room);
+    let limit = room_for_strangers();
+    let slots = Limit::for_connections(if cfg!(test) { 3 } else { MAX_CONNECTIONS + limit });
+    let strangers = Strangers::new(limit);
     let accept = async {
         let mut accept_queue =
-            AcceptQueue::new(listener, room / 4).expect("a new process has a descriptor to spare");
+            AcceptQueue::new(listener, limit / 4).expect("a new process has a descriptor to spare");
         for attempt in 0_u64.. {
             if attempt.is_multiple_of(ACCEPTS_PER_TURN) {
                 yield_now().await;
@@ -108,13 +108,13 @@ pub async fn serve<C, F>(
                 yield_now().await;
                 continue;
             };
-            let guest = Guest::new();
-            let slot = slots.enter(1, &guest).await;
+            let client = HttpClient::new();
+            let slot = slots.enter(1, &client).await;
             // Only a connection that is already dead refuses this, and the first read will say so.
             stream.set_nodelay(true).ok();
             let caller = Arc::new(strangers.enter(address));
             let (respond, context, asker) = (respond.clone(), C::default(), caller.clone());
-            let (slot, served) = (Arc::new(slot), guest.clone());
+            let (slot, served) = (Arc::new(slot), client.clone());
             let held = slot.clone();
             let service = service_fn(move |request| {
                 served.begin_turn();
@@ -124,7 +124,7 @@ pub async fn serve<C, F>(
             let stream = Impatient::new(stream, IDLE_TIMEOUT, budget.clone());
             let opening = handshakes::open(stream, certificate.clone());
             let (http, stopping) = (http.clone(), stopping.child_token());
-            tokio::spawn(GUEST.scope(guest.clone(), async move {
+            tokio::spawn(CLIENT.scope(client.clone(), async move {
                 let stream = tokio::select! {
                     biased;
                     stream = opening => stream.ok(),
@@ -132,7 +132,7 @@ pub async fn serve<C, F>(
                 };
                 let Some(stream) = stream else { return };
                 let connection = http.serve_connection(TokioIo::new(stream), service);
-                attend(connection, caller, slot, guest, stopping).await;
+                attend(connection, caller, slot, client, stopping).await;
             }));
         }
     };
@@ -172,8 +172,8 @@ fn responder<C: Clone, F: Future<Output = Response> + Send + 'static>(
 async fn attend<S>(
     mut connection: http1::Connection<TokioIo<Stream>, S>,
     caller: Arc<Caller>,
-    _slot: Arc<Place>,
-    guest: Guest,
+    _slot: Arc<Permit>,
+    client: HttpClient,
     stopping: CancellationToken,
 ) where
     S: HttpService<Incoming, ResBody = Body, Error = Infallible, Future: Unpin> + Unpin,
@@ -187,20 +187,20 @@ async fn attend<S>(
                 tokio::select! {
                     () = linger(stream) => {}
                     _ = caller.overstayed() => {}
-                    _ = stopping.run_until_cancelled(guest.until_asked_to_leave()) => {}
+                    _ = stopping.run_until_cancelled(client.until_asked_to_leave()) => {}
                 }
             }
             return;
         }
         dismissal = caller.overstayed() => dismissal == Dismissal::Silent,
-        _ = stopping.run_until_cancelled(guest.until_asked_to_leave()) => {
+        _ = stopping.run_until_cancelled(client.until_asked_to_leave()) => {
             std::pin::Pin::new(&mut connection).graceful_shutdown();
             tokio::select! {
                 biased;
                 end = poll_fn(|cx| connection.poll_without_shutdown(cx)) => {
-                    end.is_ok() && guest.is_overdue()
+                    end.is_ok() && client.is_overdue()
                 }
-                () = guest.until_overdue() => false,
+                () = client.until_overdue() => false,
             }
         }
     };
@@ -234,11 +234,11 @@ fn admit(authenticator: &Authenticator, caller: &Caller, headers: &HeaderMap) ->
 async fn finish(
     response: impl Future<Output = Response>,
     caller: Arc<Caller>,
-    slot: Arc<Place>,
-    guest: Guest,
+    slot: Arc<Permit>,
+    client: HttpClient,
 ) -> Result<Response, Infallible> {
     let mut response = response.await;
-    guest.begin_turn();
+    client.begin_turn();
     // 408 makes way for another client, who must not wait for the rest of this request.
     let status = response.status();
     caller.note_answer(status.is_client_error() && status != StatusCode::REQUEST_TIMEOUT);
@@ -264,8 +264,8 @@ mod tests {
 
     use super::*;
     use crate::auth::Auth;
+    use crate::limit::{TURN, long_poll};
     use crate::requests::Requests;
-    use crate::room::{TURN, long_poll};
 
     /// More than a socket's buffers hold.
     const LONG_REPLY_BYTES: usize = 32 << 20;

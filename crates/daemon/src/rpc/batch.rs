@@ -13,7 +13,7 @@ use axum::body::Bytes;
 use axum::http::StatusCode;
 use ferro_node::{BatchId, Call};
 use ferro_rpc::auth::Role;
-use ferro_rpc::room::may_go_on;
+use ferro_rpc::limit::may_go_on;
 use ferro_rpc::route::{Route, Setback};
 use ferro_rpc::text::Budget;
 use tokio::sync::Semaphore;

@@ -79,8 +79,8 @@ impl Node {
             match action {
                 Action::SeekSource => self.peers.seek_a_source(),
                 Action::StopSeeking => self.peers.stop_seeking(),
-                Action::CallRoll => self.peers.call_the_roll(),
-                Action::EndRollCall => self.peers.end_roll_call(&mut self.outbox),
+                Action::DialRequired => self.peers.dial_required(),
+                Action::ReleaseRequired => self.peers.release_required(&mut self.outbox),
                 Action::ResendAbove(height) => self.saved.resend_above(height),
                 Action::Restart => self.outputs.push_back(Output::Restart),
             }

@@ -2,7 +2,7 @@
 //!
 //! Contacts are filed by how we know them, and no table can overflow into another. On a table
 //! each address group has an equal claim, both to space and to being picked, so a flood displaces
-//! only the flooder's own entries. Hearsay is never passed on, so a lie travels one hop.
+//! only the flooder's own entries. An address that was only heard of is never passed on, so a lie travels one hop.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -61,7 +61,7 @@ pub(super) struct AddressBook {
 struct Entry {
     retry: Retry,
     evidence: Evidence,
-    /// Whose share it counts against: the teller's group for hearsay, and otherwise its own.
+    /// Whose share it counts against: the teller's group if it was only heard of, and otherwise its own.
     source: Group,
 }
 

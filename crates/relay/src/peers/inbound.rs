@@ -95,9 +95,9 @@ impl Peers {
     }
 
     pub(super) fn reserved_links(&self) -> usize {
-        let Dialer { fellow_builder_count, added, roll_call, .. } = &self.dialer;
+        let Dialer { fellow_builder_count, added, required, .. } = &self.dialer;
         // A link comes up an instant before the one or two that it displaces go down.
-        self.settings.outbound + fellow_builder_count + added.len() + roll_call.len() + 2
+        self.settings.outbound + fellow_builder_count + added.len() + required.len() + 2
     }
 
     /// The most useful quarter and then the oldest quarter are safe, since an attacker can only get

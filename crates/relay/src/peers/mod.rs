@@ -8,7 +8,7 @@
 //! - `outbound` keeps the node's own slots filled, spread over address `group`s, from the `book`.
 //! - `inbound` caps the links that others open, and evicts from the most crowded group.
 //! - `manual` carries out the operator's orders: `addnode`, and closing links.
-//! - `witnesses` says whose word about the chain counts, and reaches them.
+//! - `trust` says whose word about the chain counts, and reaches them.
 //! - `link` pings, and notices a peer that is paused or cut off.
 
 mod bans;
@@ -25,7 +25,7 @@ mod settings;
 mod table;
 #[cfg(test)]
 mod tests;
-mod witnesses;
+mod trust;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -44,7 +44,7 @@ pub use self::manual::{MAX_ADDED, PeerCommand, PeerCommandError};
 use self::outbound::Dialer;
 pub use self::settings::{MAX_GOSSIP_LINKS, MAX_OUTBOUND, Membership, Network, Settings};
 use self::table::Table;
-pub use self::witnesses::Trust;
+pub use self::trust::Trust;
 use crate::{CloseReason, Direction, Outbox, Peer};
 
 const TICK: Duration = Duration::from_secs(1);

@@ -55,7 +55,7 @@ pub(super) struct Dialer {
     /// The outbound peers of the last run.
     pub(super) anchors: Vec<Contact>,
     /// Those whose tips a starting builder needs, and that nothing else would dial.
-    pub(super) roll_call: Vec<Retry>,
+    pub(super) required: Vec<Retry>,
     detours: u8,
     last_ask: Moment,
     ask_wait: Duration,
@@ -92,7 +92,7 @@ impl Dialer {
                 .collect(),
             sought: None,
             anchors: anchors.to_vec(),
-            roll_call: Vec::new(),
+            required: Vec::new(),
             detours: 0,
             last_ask: Moment::START,
             ask_wait: LOOK_AGAIN,
@@ -110,7 +110,7 @@ impl Dialer {
     }
 
     pub(super) fn is_calling(&self, peer: NodeId) -> bool {
-        self.roll_call.iter().any(|retry| retry.contact.id == peer)
+        self.required.iter().any(|retry| retry.contact.id == peer)
     }
 
     pub(super) fn forgive(&mut self) {
@@ -157,7 +157,7 @@ impl Dialer {
             .iter_mut()
             .chain(&mut self.fellow_builders)
             .chain(self.lost.iter_mut().map(|claim| &mut claim.retry))
-            .chain(&mut self.roll_call)
+            .chain(&mut self.required)
             .chain(added)
     }
 }
@@ -172,8 +172,7 @@ impl Peers {
 
     /// Dials whoever is missing and due, and decides when to look again.
     pub(super) fn dial_missing(&mut self, out: &mut Outbox, now: Moment) {
-        let added =
-            self.dialer.added.iter().map(|added| &added.retry).chain(&self.dialer.roll_call);
+        let added = self.dialer.added.iter().map(|added| &added.retry).chain(&self.dialer.required);
         let standing = self.dialer.fellow_builders.iter().chain(self.dialer.lost()).chain(added);
         let missing: Vec<Retry> = standing
             .filter(|retry| self.links.gossip_with(retry.contact.id).is_none())

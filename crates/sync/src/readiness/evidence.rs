@@ -34,14 +34,15 @@ impl Readiness {
         let state = self.state;
         let since = if let State::Woken(_, round) = state { round } else { Round::FIRST };
         let mut words: Vec<_> = cx.builders_words_since(since).collect();
-        let mut roll = cx.peers.roll();
+        let mut required = cx.peers.required_peers();
         match state {
-            State::Woken(..) => roll = cx.peers.membership().network.builders.clone(),
+            State::Woken(..) => required = cx.peers.membership().network.builders.clone(),
             _ => words.extend(cx.peers_words().filter(|word| !word.is_builder)),
         }
         let is_seen =
             |id| words.iter().any(|word| word.id == id && word.relation == TipRelation::Had);
-        let missing = roll.into_iter().find(|id| !is_seen(*id) && *id != cx.peers.membership().id);
+        let missing =
+            required.into_iter().find(|id| !is_seen(*id) && *id != cx.peers.membership().id);
         self.missing = missing.filter(|_| cx.is_builder);
 
         let is_coming = cx.blocks.awaits_blocks_until(cx.chain, now).is_some();
@@ -116,7 +117,7 @@ impl Readiness {
     /// Whether it is a builder with nobody to ask, whose disk its relays may yet show to be old. Their word counts for
     /// nothing, but the headers that they bring are signed. After a short outage they all dial at once.
     pub(super) fn awaits_diallers(&self, cx: &Context<'_>) -> bool {
-        let is_alone = || cx.is_builder && cx.peers.roll().is_empty();
+        let is_alone = || cx.is_builder && cx.peers.required_peers().is_empty();
         let is_dialled = || cx.peers_words().any(|word| word.tip == Some(cx.chain.tip_id()));
         let wait = || if is_dialled() && self.is_tip_recent(cx) { SHORT_GRACE } else { REDIAL };
         self.has_had_peers

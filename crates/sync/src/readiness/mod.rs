@@ -7,7 +7,7 @@
 mod evidence;
 mod freshness;
 mod lagging_builders;
-mod marooning;
+mod lost_block;
 mod progress;
 mod seeking;
 mod unready;
@@ -85,10 +85,10 @@ pub enum Action {
     SeekSource,
     /// See [`Peers::stop_seeking`].
     StopSeeking,
-    /// See [`Peers::call_the_roll`].
-    CallRoll,
-    /// See [`Peers::end_roll_call`].
-    EndRollCall,
+    /// See [`Peers::dial_required`].
+    DialRequired,
+    /// See [`Peers::release_required`].
+    ReleaseRequired,
     /// Offer the builders once more the records that have confirmed above this height.
     ResendAbove(u32),
     /// Start again, and so connect the chain again.
@@ -101,7 +101,7 @@ pub struct Readiness {
     began_at: Moment,
     /// When there first was evidence that would end a start, or the doubt after a pause.
     evidence_since: Moment,
-    /// One on the roll whose tip has not been seen.
+    /// A required peer whose tip has not been seen.
     missing: Option<NodeId>,
     /// Whether the operator has said that an empty chain is all that there is.
     is_new_network: bool,
@@ -117,7 +117,7 @@ pub struct Readiness {
     unoffered_height: u32,
     seeking: Seeking,
     /// Since when a lost block has kept the node apart from a chain that it could fetch.
-    marooned_since: Moment,
+    isolated_since: Moment,
     /// After a pause, the blocks that the node lacks are no news until this moment.
     in_touch_from: Moment,
     trails_since: Moment,
@@ -140,7 +140,7 @@ impl Readiness {
             resend_at: None,
             unoffered_height: 0,
             seeking: Seeking::new(seed, now),
-            marooned_since: Moment::NEVER,
+            isolated_since: Moment::NEVER,
             in_touch_from: Moment::START,
             trails_since: Moment::NEVER,
             actions: VecDeque::new(),
@@ -206,7 +206,7 @@ impl Readiness {
     pub fn handle_pause(&mut self, cx: &Context<'_>) {
         let now = cx.clock.now;
         self.in_touch_from = now + 2 * PAUSE;
-        let can_ask = !cx.peers.roll().is_empty() || cx.peers.iter().next().is_some();
+        let can_ask = !cx.peers.required_peers().is_empty() || cx.peers.iter().next().is_some();
         if self.has_started() && cx.other_builders() > 0 && can_ask {
             self.state = State::Woken(now, cx.listener.next_round());
             self.evidence_since = Moment::NEVER;
@@ -251,7 +251,7 @@ impl Readiness {
         self.trails_since = if trails { self.trails_since.min(now) } else { Moment::NEVER };
         let look_at = self
             .review_state(cx)
-            .min(self.review_marooning(cx))
+            .min(self.review_lost_block(cx))
             .min(self.review_lagging_builders(cx));
         self.review_rival_builders(cx);
         look_at

@@ -15,8 +15,8 @@ const FIRST_GAP: Duration = Duration::from_secs(1);
 const LONGEST_GAP: Duration = Duration::from_secs(30);
 /// A block that most builders have, and that no peer has shown after this long, is not coming by gossip.
 const SPREADING: Duration = Duration::from_secs(10);
-/// A builder keeps the links of its roll call this long after its start, so that they can have its word.
-const ROLL_CALL_LINGERS: Duration = Duration::from_secs(3);
+/// A builder keeps the links to its required peers this long after its start, so that they can have its word.
+const REQUIRED_LINKS_LINGER: Duration = Duration::from_secs(3);
 
 pub(super) struct Seeking {
     /// The height of the best block, and when that last changed or the node started.
@@ -26,7 +26,7 @@ pub(super) struct Seeking {
     outrun_since: Moment,
     gap: Duration,
     next_at: Moment,
-    roll_call_ends_at: Moment,
+    release_required_at: Moment,
     rng: ChaCha8Rng,
 }
 
@@ -38,7 +38,7 @@ impl Seeking {
             outrun_since: Moment::NEVER,
             gap: FIRST_GAP,
             next_at: now,
-            roll_call_ends_at: Moment::NEVER,
+            release_required_at: Moment::NEVER,
             rng: ChaCha8Rng::seed_from_u64(seed),
         }
     }
@@ -60,17 +60,17 @@ impl Readiness {
             state.next_at = now + state.gap.mul_f32(state.rng.random_range(1.0..2.0));
             state.gap = LONGEST_GAP.min(2 * state.gap);
             match is_starting && cx.is_builder {
-                true => self.actions.push_back(Action::CallRoll),
+                true => self.actions.push_back(Action::DialRequired),
                 false => self.actions.push_back(Action::SeekSource),
             }
         }
         if is_starting {
-            state.roll_call_ends_at = now + ROLL_CALL_LINGERS;
-        } else if state.roll_call_ends_at <= now {
-            state.roll_call_ends_at = Moment::NEVER;
-            self.actions.push_back(Action::EndRollCall);
+            state.release_required_at = now + REQUIRED_LINKS_LINGER;
+        } else if state.release_required_at <= now {
+            state.release_required_at = Moment::NEVER;
+            self.actions.push_back(Action::ReleaseRequired);
         }
-        needed_at.max(state.next_at).min(state.roll_call_ends_at)
+        needed_at.max(state.next_at).min(state.release_required_at)
     }
 
     /// When the present peers will have had their chance, if nothing changes.

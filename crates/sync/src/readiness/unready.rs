@@ -11,7 +11,7 @@ use super::progress::Progress;
 pub enum Unready {
     /// No builder, and no peer whose word counts, has vouched for its tip since it started.
     Starting,
-    /// The same at a builder, which has also not seen the tip of this node on its roll.
+    /// The same at a builder, which has also not seen the tip of this required peer.
     Missing(NodeId),
     /// It is a builder with nobody to ask, and waits for its relays to dial it.
     Undialled,

@@ -8,8 +8,8 @@ use std::time::Instant;
 
 use ferro_chain::{BlockHash, BlockReader, Chain, ChainView, HeaderId, InvalidateError};
 use ferro_node::{BlockCall, Call, Node, Reply};
+use ferro_rpc::limit::long_poll;
 use ferro_rpc::methods::WAIT_FOR_NEW_BLOCK;
-use ferro_rpc::room::long_poll;
 use serde::Serialize;
 use serde_json::json;
 use serde_with::skip_serializing_none;

@@ -3,7 +3,7 @@
 mod building;
 mod freshness;
 mod lagging_builders;
-mod marooning;
+mod lost_block;
 mod pruned_parents;
 mod rushes;
 mod snapshots;

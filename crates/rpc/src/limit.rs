@@ -1,7 +1,7 @@
 //! What clients share: connections, and memory for large requests. One rule holds for both.
 //!
 //! Newcomers wait in order. While one does, the client that has kept the server waiting longest makes
-//! way, once it has had its `TURN`. The older half of a room never does, so that lasting streams and
+//! way, once it has had its `TURN`. The older half of the holders never do, so that lasting streams and
 //! slow uploads get through a crowd. A call that is being worked on is never broken off.
 //!
 //! The longer the line for memory, the sooner an upload that has stalled loses its turn.
@@ -27,12 +27,12 @@ const LOOKING_PERIOD: Duration = Duration::from_millis(25);
 
 tokio::task_local! {
     /// Whom the current task serves.
-    pub(crate) static GUEST: Guest;
+    pub(crate) static CLIENT: HttpClient;
 }
 
-/// Room of one kind. Clones share it.
+/// A limit of one kind. Clones share it.
 #[derive(Clone, Debug)]
-pub(crate) struct Room(Arc<Shared>);
+pub(crate) struct Limit(Arc<Shared>);
 
 #[derive(Debug)]
 struct Shared {
@@ -50,23 +50,23 @@ struct Shared {
 #[derive(Debug, Default)]
 struct Holders {
     /// Each with the room that it takes, in the order in which they came.
-    all: BTreeMap<u64, (usize, Guest)>,
+    all: BTreeMap<u64, (usize, HttpClient)>,
     arrivals: u64,
     taken: usize,
     /// The first of the newer half, while a newcomer waits.
     first_in_the_way: Option<u64>,
 }
 
-/// Part of a room, until it is dropped.
+/// Part of a limit, until it is dropped.
 #[derive(Debug)]
-pub struct Place {
-    room: Room,
+pub struct Permit {
+    limit: Limit,
     number: u64,
 }
 
 /// The client of one connection. Clones share it.
 #[derive(Clone, Debug)]
-pub(crate) struct Guest {
+pub(crate) struct HttpClient {
     state: Arc<Mutex<State>>,
     asked_to_leave: CancellationToken,
 }
@@ -80,7 +80,7 @@ struct State {
     progress_at: Instant,
 }
 
-impl Room {
+impl Limit {
     pub(crate) fn for_connections(count: usize) -> Self {
         Self::new(count, true)
     }
@@ -94,29 +94,29 @@ impl Room {
         Self(Arc::new(Shared { size, ends_batches, door, line, holders, departure }))
     }
 
-    /// Waits for `amount` of it, or for all if it is smaller. Then the turn of `guest` begins.
-    pub(crate) async fn enter(&self, amount: usize, guest: &Guest) -> Place {
+    /// Waits for `amount` of it, or for all if it is smaller. Then the turn of `client` begins.
+    pub(crate) async fn enter(&self, amount: usize, client: &HttpClient) -> Permit {
         let line = self.0.line.clone();
         let ahead = Arc::strong_count(&line);
         let (amount, _door) = (amount.min(self.0.size), self.0.door.lock().await);
         loop {
             let departure = self.0.departure.notified();
-            // The room itself holds one too.
+            // The limit itself holds one too.
             let line_length = Arc::strong_count(&line).max(ahead) - 1;
-            if let Some(number) = self.admit_or_ask(amount, guest, line_length) {
-                guest.begin_turn();
-                return Place { room: self.clone(), number };
+            if let Some(number) = self.admit_or_ask(amount, client, line_length) {
+                client.begin_turn();
+                return Permit { limit: self.clone(), number };
             }
             _ = timeout(LOOKING_PERIOD, departure).await;
         }
     }
 
-    fn admit_or_ask(&self, amount: usize, guest: &Guest, line_length: usize) -> Option<u64> {
+    fn admit_or_ask(&self, amount: usize, client: &HttpClient, line_length: usize) -> Option<u64> {
         let Holders { all, arrivals, taken, first_in_the_way } = &mut *self.holders();
         let may_stay = self.0.size - amount;
         if *taken <= may_stay {
             (*arrivals, *taken, *first_in_the_way) = (*arrivals + 1, *taken + amount, None);
-            all.insert(*arrivals, (amount, guest.clone()));
+            all.insert(*arrivals, (amount, client.clone()));
             return Some(*arrivals);
         }
         let mut older = 0;
@@ -125,11 +125,11 @@ impl Room {
             older > may_stay.min(self.0.size / 2)
         });
         let first_newer = *first_in_the_way.insert(*first_newer?.0);
-        let (guests, now) =
+        let (clients, now) =
             (all.range(first_newer..).map(|(_, (_, client))| client), Instant::now());
-        let guests = guests.filter(|client| !client.asked_to_leave.is_cancelled());
+        let clients = clients.filter(|client| !client.asked_to_leave.is_cancelled());
         let patience = self.patience(line_length, all.range(first_newer..).count());
-        let overdue = guests.map(|client| (*client.state(), client)).filter(|(state, _)| {
+        let overdue = clients.map(|client| (*client.state(), client)).filter(|(state, _)| {
             state.turn_end.min(state.progress_at + patience) <= now
                 && (self.0.ends_batches || !state.is_being_served)
         });
@@ -158,18 +158,18 @@ impl Room {
     }
 }
 
-impl Place {
+impl Permit {
     /// Whether a newcomer is waiting, and this is of the newer half.
     pub(crate) fn is_in_the_way(&self) -> bool {
-        self.room.holders().first_in_the_way.is_some_and(|first| self.number >= first)
+        self.limit.holders().first_in_the_way.is_some_and(|first| self.number >= first)
     }
 }
 
-impl Drop for Place {
+impl Drop for Permit {
     fn drop(&mut self) {
-        let mut holders = self.room.holders();
+        let mut holders = self.limit.holders();
         holders.taken -= holders.all.remove(&self.number).map_or(0, |(amount, _)| amount);
-        self.room.0.departure.notify_waiters();
+        self.limit.0.departure.notify_waiters();
     }
 }
 
@@ -180,7 +180,7 @@ impl State {
     }
 }
 
-impl Guest {
+impl HttpClient {
     pub(crate) fn new() -> Self {
         Self {
             state: Arc::new(Mutex::new(State::new_turn())),
@@ -189,7 +189,7 @@ impl Guest {
     }
 
     pub(crate) fn current() -> Self {
-        GUEST.try_get().unwrap_or_else(|_| Self::new())
+        CLIENT.try_get().unwrap_or_else(|_| Self::new())
     }
 
     pub(crate) fn begin_turn(&self) {
@@ -200,7 +200,7 @@ impl Guest {
         self.state().progress_at = Instant::now();
     }
 
-    /// Waits for something other than the server's own work, unless the guest must make way. From
+    /// Waits for something other than the server's own work, unless the client must make way. From
     /// then until its answer, it is being served.
     pub(crate) async fn wait_for<T>(&self, wait: impl Future<Output = T>) -> Option<T> {
         self.state().is_being_served = false;
@@ -236,12 +236,12 @@ impl Guest {
 
 /// The wait of a long poll. It is `None` once `patience` is over, or the client must make way.
 pub async fn long_poll<T>(patience: Duration, news: impl Future<Output = T>) -> Option<T> {
-    Guest::current().wait_for(timeout(patience, news)).await?.ok()
+    HttpClient::current().wait_for(timeout(patience, news)).await?.ok()
 }
 
 /// An error if the client must make way, so that the rest of its batch is not run.
 pub fn may_go_on() -> Result<(), RpcError> {
-    match GUEST.try_with(|client| client.asked_to_leave.is_cancelled()) {
+    match CLIENT.try_with(|client| client.asked_to_leave.is_cancelled()) {
         Ok(true) => Err(Code::Misc.because("Not run: other clients are waiting; send it again")),
         _ => Ok(()),
     }

@@ -25,12 +25,12 @@ const LOOK: Duration = Duration::from_millis(300);
 const MOST_LOST: usize = 64;
 
 impl Readiness {
-    /// Restarts the node if it has been marooned for long enough, and says when to look again.
-    pub(super) fn review_marooning(&mut self, cx: &Context<'_>) -> Moment {
+    /// Restarts the node if it has been isolated for long enough, and says when to look again.
+    pub(super) fn review_lost_block(&mut self, cx: &Context<'_>) -> Moment {
         let (now, lost) = (cx.clock.now, cx.chain.lost_bodies(MOST_LOST));
         let patience =
             lost.into_iter().filter_map(|block| Some((self.patience_for(cx, block)?, block))).min();
-        let since = &mut self.marooned_since;
+        let since = &mut self.isolated_since;
         let Some((patience, block)) = patience else {
             *since = Moment::NEVER;
             return Moment::NEVER;
@@ -49,9 +49,9 @@ impl Readiness {
     /// How long to wait for this block, if the chain is to be given up otherwise.
     fn patience_for(&self, cx: &Context<'_>, block: HeaderId) -> Option<Duration> {
         let (words, is_stuck) = (cx.words(), cx.chain.awaits_lost_body());
-        let is_marooned = is_stuck && self.has_a_way_round(cx, block, &words)
+        let is_isolated = is_stuck && self.has_a_way_round(cx, block, &words)
             || self.is_only_ours(cx, block, &words);
-        is_marooned.then(|| match cx.chain.loss_of(block) {
+        is_isolated.then(|| match cx.chain.loss_of(block) {
             Some(Loss::MayPass) => OUTAGE,
             _ if is_stuck => SENDING,
             _ => SHOWING,

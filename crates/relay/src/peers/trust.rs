@@ -34,23 +34,23 @@ impl Peers {
     }
 
     /// Those whose tips a builder must see before it starts a network in which nobody is ready: its
-    /// fellows, and the named nodes. Failing both, the peers of its last run. A node whose roll is empty
+    /// fellows, and the named nodes. Failing both, the peers of its last run. A node with none
     /// has nobody to ask.
     ///
     /// Builders without addresses cannot link to each other.
     /// Their heartbeats come through relays. Only if it can dial nobody do the fellows not count.
-    pub fn roll(&self) -> Vec<NodeId> {
+    pub fn required_peers(&self) -> Vec<NodeId> {
         let (me, network) = (&self.me, &self.me.network);
-        let mut roll: Vec<_> = self.named().map(|contact| contact.id).collect();
-        if !roll.is_empty() || !network.published.is_empty() {
-            roll.extend(network.builders.iter().filter(|id| me.is_fellow_builder(**id)));
+        let mut required: Vec<_> = self.named().map(|contact| contact.id).collect();
+        if !required.is_empty() || !network.published.is_empty() {
+            required.extend(network.builders.iter().filter(|id| me.is_fellow_builder(**id)));
         }
-        if roll.is_empty() {
-            roll.extend(self.dialer.anchors.iter().map(|anchor| anchor.id));
+        if required.is_empty() {
+            required.extend(self.dialer.anchors.iter().map(|anchor| anchor.id));
         }
-        roll.sort_unstable();
-        roll.dedup();
-        roll
+        required.sort_unstable();
+        required.dedup();
+        required
     }
 
     /// Whether a dial of ours for this purpose has yet to be answered.
@@ -89,25 +89,25 @@ impl Peers {
         }
     }
 
-    /// Keeps links, beyond the slots, to those on the [roll](Self::roll) that have none.
-    pub fn call_the_roll(&mut self) {
-        let roll = self.roll();
+    /// Keeps links, beyond the slots, to the [required peers](Self::required_peers) that have none.
+    pub fn dial_required(&mut self) {
+        let required = self.required_peers();
         for contact in self.named().chain(self.dialer.anchors.clone()).collect::<Vec<_>>() {
-            if roll.contains(&contact.id)
+            if required.contains(&contact.id)
                 && !self.is_persistent(contact.id)
                 && self.links.gossip_with(contact.id).is_none()
                 && self.reserved_links() < MAX_GOSSIP_LINKS
             {
                 self.dialer.give_up(contact.id);
-                self.dialer.roll_call.push(Retry::new(contact));
+                self.dialer.required.push(Retry::new(contact));
                 self.dialer.next_look = Moment::START;
             }
         }
     }
 
     /// Closes those links.
-    pub fn end_roll_call(&mut self, out: &mut Outbox) {
-        for Retry { contact, .. } in std::mem::take(&mut self.dialer.roll_call) {
+    pub fn release_required(&mut self, out: &mut Outbox) {
+        for Retry { contact, .. } in std::mem::take(&mut self.dialer.required) {
             let link =
                 self.links.gossip_with(contact.id).filter(|link| link.role == Role::Persistent);
             if let Some(link) = link.filter(|_| !self.is_persistent(contact.id)) {
