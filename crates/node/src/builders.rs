@@ -13,8 +13,8 @@ use ferro_sync::readiness::Context;
 pub(crate) fn agreed_height(cx: &Context<'_>) -> u32 {
     let (tree, tip) = (cx.chain.tree(), cx.chain.tip_id());
     let shared_height =
-        |word: &Word| Some(tree[tree.fork(tip, tree.find(&word.status.tip.hash)?)].height());
-    let others = cx.listener.words().filter_map(|words| shared_height(words.last_ready()?));
+        |beat: &Word| Some(tree[tree.fork(tip, tree.find(&beat.status.tip.hash)?)].height());
+    let others = cx.listener.histories().filter_map(|history| shared_height(history.last_ready()?));
     let mut heights: Vec<_> = others.chain(cx.is_builder.then(|| cx.chain.tip().height)).collect();
     heights.sort_unstable_by(|a, b| b.cmp(a));
     heights.get(cx.chain.params().builders.len() / 2).copied().unwrap_or(0)
@@ -36,7 +36,7 @@ pub(crate) fn holders(
     if asked && status.state == PackageState::Confirmed {
         let (tree, height) = (cx.chain.tree(), cx.chain.tip().height + 1 - status.confirmations);
         let block = cx.chain.hash_at(height).and_then(|hash| tree.find(&hash));
-        let tips = cx.fresh_words().filter_map(|word| tree.find(&word.status.tip.hash));
+        let tips = cx.fresh_beats().filter_map(|beat| tree.find(&beat.status.tip.hash));
         holding = tips.filter(|tip| block.is_some_and(|block| tree.leads_to(block, *tip))).count();
     }
     let mut builders = Builders { asked, total, holding, refusing, freshness };

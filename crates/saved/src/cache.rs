@@ -206,7 +206,7 @@ impl Cache {
         self.departed.push(slot);
     }
 
-    /// Moves records that have left the pool, or whose turns in the rotation are over, into the memory limit for waiting ones, without
+    /// Moves records that have left the pool or the rotation into the memory limit for waiting ones, without
     /// waiting for their next reconciliation. Calls can evict records faster than reconciliations are done, and each
     /// would keep its transactions in memory meanwhile.
     pub(super) fn demote_departed(&mut self, catalog: &Catalog) {

@@ -31,7 +31,7 @@ pub(crate) async fn audit_after_restarts(witness: Arc<Witness>, node: usize) {
     }
 }
 
-/// Keeps asking about the latest fights and errands, to see the states that they pass through.
+/// Keeps asking about the latest fights and uncontested wallets, to see the states that they pass through.
 pub(crate) async fn follow(witness: Arc<Witness>, node: usize) {
     loop {
         sleep(FOLLOW_PERIOD).await;

@@ -7,7 +7,7 @@
 //! - `witness` holds the clients and writes the history.
 //! - `observer` follows every node's tip and restarts, and takes pools, templates and blocks.
 //! - `rivals` fights over coins: fee bumps, ladders, double spends and replacement cycles.
-//! - `errands` tries deadlines, abandonment, quotes, comebacks and receipts.
+//! - `uncontested` tries deadlines, abandonment, quotes, comebacks and receipts.
 //! - `copies` tries imports and pairing.
 //! - `families` bumps a part of a package: one sibling, or one of two channels.
 //! - `listener` follows every node's events.
@@ -19,7 +19,6 @@
 mod auditor;
 mod copies;
 mod disks;
-mod errands;
 mod families;
 pub mod gateway;
 mod kind;
@@ -29,6 +28,7 @@ mod observer;
 mod processes;
 mod rivals;
 mod saboteur;
+mod uncontested;
 mod witness;
 
 use std::io;
@@ -166,7 +166,7 @@ async fn record(
             let (duration, seed) = (traffic.profile.duration, traffic.seed);
             tokio::join!(
                 rivals::fight(&witness, duration, seed),
-                errands::run(&witness, duration, seed),
+                uncontested::run(&witness, duration, seed),
                 copies::run(&witness, duration, seed),
                 families::run(&witness, duration, seed)
             );

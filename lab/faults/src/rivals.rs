@@ -52,8 +52,8 @@ pub(crate) async fn fight(witness: &Arc<Witness>, duration: Duration, seed: u64)
 
 impl Fight {
     /// Numbers from here on are never those of [`fight`].
-    pub const FIRST_ERRAND_NUMBER: u32 = COINS_PER_SEED / 8;
-    /// Nor, from here on, those of an errand.
+    pub const FIRST_UNCONTESTED_NUMBER: u32 = COINS_PER_SEED / 8;
+    /// Nor, from here on, those of an uncontested wallet.
     pub const FIRST_COPY_NUMBER: u32 = COINS_PER_SEED / 16 * 3;
     /// Nor, from here on, those of a copy.
     pub const FIRST_FAMILY_NUMBER: u32 = COINS_PER_SEED / 32 * 7;

@@ -15,7 +15,7 @@ const WAIT_FOR_HALF: Duration = Duration::from_secs(8);
 /// Those waits run while no pool that is being read makes progress. This stops a peer whose pool has no end.
 const LONGEST_REFILL: Duration = Duration::from_secs(30);
 /// How often it looks meanwhile.
-const REFILL_LOOK: Duration = Duration::from_millis(20);
+const POLL_PERIOD: Duration = Duration::from_millis(20);
 
 /// A pool starts empty, and a block made from it would pass over rescues whose deadlines count blocks.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,7 +58,7 @@ impl Orders {
             Heard::Few => began.max(progress_at) + WAIT_FOR_HALF,
         };
         if now < ends_at.min(began + LONGEST_REFILL) {
-            return now + REFILL_LOOK;
+            return now + POLL_PERIOD;
         }
         self.refill = Refill::Over;
         Moment::NEVER

@@ -25,14 +25,14 @@ const LATE_TIP: Duration = Duration::from_secs(30);
 pub(super) struct Following {
     tick_at: Moment,
     /// When a wait for blocks, or for a builder's turn, runs out.
-    look_at: Moment,
+    review_at: Moment,
     /// The pool's transactions so far, while a block waits to be matched against them.
     listing: Option<Listing>,
 }
 
 impl Following {
     pub(super) const NEW: Self =
-        Self { tick_at: Moment::NEVER, look_at: Moment::NEVER, listing: None };
+        Self { tick_at: Moment::NEVER, review_at: Moment::NEVER, listing: None };
 }
 
 impl Node {
@@ -99,7 +99,7 @@ impl Node {
     pub(super) fn poll_chain_timeout(&self) -> Moment {
         (self.blocks.poll_timeout().min(self.snapshots.poll_timeout()))
             .min(self.following.tick_at)
-            .min(self.following.look_at)
+            .min(self.following.review_at)
     }
 
     /// Starts whatever the state of the chain now calls for.
@@ -107,13 +107,14 @@ impl Node {
         let now = self.clock.now;
         self.drive_snapshots(Snapshots::advance);
         let blocks_until = self.blocks.awaits_blocks_until(&self.chain, now);
-        let mut look_at =
+        let mut review_at =
             blocks_until.unwrap_or(Moment::NEVER).min(self.drive_readiness(Readiness::review));
         if self.has_started() {
             let is_behind = blocks_until.is_some();
-            look_at = look_at.min(self.drive_orders(|orders, cx| orders.advance(is_behind, cx)));
+            review_at =
+                review_at.min(self.drive_orders(|orders, cx| orders.advance(is_behind, cx)));
         }
-        self.following.look_at = look_at;
+        self.following.review_at = review_at;
         self.update_beacon();
 
         // Peers hear of a block before it is validated, unless a local client chose its contents.
@@ -143,7 +144,7 @@ impl Node {
         if self.forks.follow_far(&far, body, chain) {
             self.blocks.finish_far_body(chain, now);
         } else if body.is_some() {
-            self.following.look_at = self.following.look_at.min(now + READING);
+            self.following.review_at = self.following.review_at.min(now + READING);
         }
     }
 
@@ -163,7 +164,7 @@ impl Node {
             self.outputs.push_back(Output::Job(Job::Blocks(job)));
         }
         if is_unfinished {
-            (self.following.listing, self.following.look_at) = (listing, Moment::START);
+            (self.following.listing, self.following.review_at) = (listing, Moment::START);
         }
         while let Some(job) = self.chain.poll_job() {
             self.outputs.push_back(Output::Job(Job::Chain(job)));

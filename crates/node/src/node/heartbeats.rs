@@ -1,4 +1,4 @@
-//! The builders' word: signing it, hearing it, and telling the parts that go by it.
+//! The builders' heartbeats: signing them, hearing them, and telling the parts that go by them.
 
 use std::sync::Arc;
 
@@ -20,7 +20,7 @@ impl Node {
         if let Some((beacon, builder)) = self.beacon.as_mut().zip(builder)
             && peer.purpose == Purpose::Gossip
         {
-            beacon.handle_fellow_up(peer.link, bit_of(builder));
+            beacon.handle_builder_up(peer.link, bit_of(builder));
         }
     }
 
@@ -62,7 +62,7 @@ impl Node {
         }
     }
 
-    /// Asks for the words that are wanted. A new rung has just left for the builders, so their answers come after it.
+    /// Asks for the heartbeats that are wanted. A new rung has just left for the builders, so their answers come after it.
     pub(super) fn ask_builders(&mut self) {
         if self.saved.awaited_round() >= Some(self.listener.next_round()) {
             self.listener.ask_all();
@@ -84,15 +84,16 @@ impl Node {
     fn hear(&mut self, peer: &Peer, heartbeat: &Arc<Heartbeat>, proof: Option<&Proof>) {
         let (status, now) = (heartbeat.status, self.clock.now);
         self.delivery.handle_heartbeat(peer, now);
-        let before = self.last_word_of(heartbeat.builder).filter(|word| word.is_fresh(now));
-        let before = before.map(|word| word.status);
+        let before = self.last_beat_of(heartbeat.builder).filter(|beat| beat.is_fresh(now));
+        let before = before.map(|beat| beat.status);
         if !self.is_news(peer.link, heartbeat, proof) {
             return;
         }
         self.snapshots.handle_heartbeat(heartbeat, &self.chain);
-        if let Some(word) = self.listener.words_of(heartbeat.builder).and_then(|words| words.last())
+        if let Some(beat) =
+            self.listener.history_of(heartbeat.builder).and_then(|history| history.last())
         {
-            self.delivery.handle_word(heartbeat.builder, word, now);
+            self.delivery.handle_word(heartbeat.builder, beat, now);
         }
         self.drive_readiness(Readiness::review_freshness);
         if self.saved.awaited_round().is_some() {
@@ -114,8 +115,8 @@ impl Node {
         self.listener.handle_heartbeat(link, heartbeat, proof, &mut Context { params, outbox, now })
     }
 
-    fn last_word_of(&self, builder: u16) -> Option<&Word> {
-        self.listener.words_of(builder)?.last()
+    fn last_beat_of(&self, builder: u16) -> Option<&Word> {
+        self.listener.history_of(builder)?.last()
     }
 
     fn position_of(&self, id: NodeId) -> Option<u16> {

@@ -85,11 +85,11 @@ impl Node {
         self.follow_reports();
     }
 
-    /// Takes the prices in the builders' fresh words. While no word and no block comes, the old ones stand.
+    /// Takes the prices in the builders' fresh heartbeats. While no heartbeat and no block comes, the old ones stand.
     pub(super) fn follow_reports(&mut self) {
         if !self.is_builder() {
             let reports: Vec<_> =
-                self.situation().fresh_words().map(|word| word.status.report).collect();
+                self.situation().fresh_beats().map(|beat| beat.status.report).collect();
             self.going.handle_reports(&reports);
         }
     }

@@ -119,8 +119,8 @@ impl Node {
     pub(super) fn advance_clock(&mut self, clock: Clock) {
         let was_paused = self.was_paused(clock);
         if self.time_suspended(clock) >= FRESH_FOR {
-            self.listener.forget_words();
-            self.readiness.forget_words();
+            self.listener.forget_beats();
+            self.readiness.forget_beats();
         }
         self.clock = clock;
         if was_paused {

@@ -14,7 +14,7 @@ use ferro_chain::{ChainView, Checked, CheckedTxs, Coin, GENESIS_TXID, OutPoint, 
 use smallvec::SmallVec;
 
 use super::returning::{Undone, txs_of};
-use super::state::Fates;
+use super::state::Departures;
 use super::{BlockTxs, Leftovers, Plan, Returning};
 use crate::graph::{Stage, Successor, TxSlot, TxSlotSet};
 use crate::lookup::BATCH_TXS;
@@ -63,8 +63,8 @@ impl Plan {
             listed: CheckedTxs::default(),
             undone: returning.unwrap_or_default().undone.into_iter(),
             next_stripe: 0,
-            fates: Fates::default(),
-            group_fates: Fates::default(),
+            departures: Departures::default(),
+            group_fates: Departures::default(),
             unchecked: TxSlotSet::default(),
             returning: Vec::new(),
             next_returning: 0,
@@ -81,7 +81,7 @@ impl Plan {
     pub(super) fn advance(&mut self, pool: &mut Pool, next: &dyn ChainView, steps: usize) -> bool {
         for slot in pool.graph.take_touched() {
             self.dissolve(pool, slot);
-            self.fates.remove(slot);
+            self.departures.remove(slot);
             self.unchecked.insert(slot);
             self.to_replan.insert(slot);
         }
@@ -114,8 +114,8 @@ impl Plan {
     }
 
     pub(super) fn finish(self) -> (Successor, Leftovers) {
-        let fates = self.fates.union(&self.group_fates);
-        (self.successor, Leftovers::new(fates, self.returning, self.is_reorganization))
+        let departures = self.departures.union(&self.group_fates);
+        (self.successor, Leftovers::new(departures, self.returning, self.is_reorganization))
     }
 
     /// Reads the next of what there is to read, and returns the steps that took.
@@ -187,7 +187,7 @@ impl Plan {
                 Locks::Absolute => rules::check_final(tx, &tip).is_err(),
                 Locks::Relative => true,
             };
-            if is_in_doubt && self.fates.of(slot).is_none() && self.unchecked.insert(slot) {
+            if is_in_doubt && self.departures.of(slot).is_none() && self.unchecked.insert(slot) {
                 self.to_plan.push_back(slot);
             }
         }
@@ -196,7 +196,7 @@ impl Plan {
     }
 
     fn doom(&mut self, pool: &Pool, slot: TxSlot, cause: RemoveCause) {
-        self.fates.insert(slot, cause);
+        self.departures.insert(slot, cause);
         if !pool.graph.is_alone(slot) {
             self.leaving_clusters.insert(slot);
         }
@@ -233,7 +233,7 @@ impl Plan {
             let cluster = pool.graph.cluster(slot);
             let members = || cluster.slots(cluster.all());
             steps += members().map(|member| self.check(pool, member, next)).sum::<usize>();
-            let doomed = members().filter(|&member| self.fates.of(member).is_some()).count();
+            let doomed = members().filter(|&member| self.departures.of(member).is_some()).count();
             let gains_parents = || {
                 self.is_reorganization
                     && members().any(|member| returning_parents(pool, member).next().is_some())
@@ -263,12 +263,12 @@ impl Plan {
 
     /// Checks a pooled transaction against the new chain, if that is due, and returns the steps.
     fn check(&mut self, pool: &Pool, slot: TxSlot, next: &dyn ChainView) -> usize {
-        if !self.unchecked.remove(slot) || self.fates.of(slot).is_some() {
+        if !self.unchecked.remove(slot) || self.departures.of(slot).is_some() {
             return 0;
         }
         let tx = pool.tx_at(slot);
         if let Err(cause) = check_on(next, pool, tx) {
-            self.fates.insert(slot, cause);
+            self.departures.insert(slot, cause);
         }
         CHECK_STEPS * tx.input_count()
     }
@@ -328,11 +328,11 @@ impl Plan {
         links.into_iter().for_each(|(child, parent)| stage.link(child, parent));
 
         for cause in [RemoveCause::Conflicted, RemoveCause::Invalidated] {
-            stage.remove_where(|slot| self.fates.of(slot) == Some(cause));
+            stage.remove_where(|slot| self.departures.of(slot) == Some(cause));
             stage.remove_descendants();
             self.note_removed(&stage, cause);
         }
-        stage.remove_where(|slot| self.fates.of(slot) == Some(RemoveCause::Confirmed));
+        stage.remove_where(|slot| self.departures.of(slot) == Some(RemoveCause::Confirmed));
         if !group.returning.is_empty() {
             stage.trim(pool.limits.cluster_limit(), 0);
             self.note_removed(&stage, RemoveCause::Invalidated);
@@ -343,7 +343,7 @@ impl Plan {
 
     /// Gives `cause` to what `stage` removes and has none yet.
     fn note_removed(&mut self, stage: &Stage, cause: RemoveCause) {
-        for slot in stage.removed().filter(|&slot| self.fates.of(slot).is_none()) {
+        for slot in stage.removed().filter(|&slot| self.departures.of(slot).is_none()) {
             self.group_fates.insert(slot, cause);
         }
     }

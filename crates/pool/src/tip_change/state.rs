@@ -24,9 +24,9 @@ pub(crate) struct Plan {
     pub(super) undone: std::vec::IntoIter<Undone>,
     pub(super) next_stripe: usize,
     /// What leaves for a reason of its own.
-    pub(super) fates: Fates,
+    pub(super) departures: Departures,
     /// What leaves only because of its group: descendants of the above, and what overfills a cluster.
-    pub(super) group_fates: Fates,
+    pub(super) group_fates: Departures,
     /// What has yet to be checked against the new chain.
     pub(super) unchecked: TxSlotSet,
     /// Parents first. Those from `next_returning` on have yet to be planned.
@@ -45,7 +45,7 @@ pub(crate) struct Plan {
 
 /// Why transactions leave. Each has one cause, the first that it was given.
 #[derive(Default)]
-pub(super) struct Fates {
+pub(super) struct Departures {
     pub(super) confirmed: TxSlotSet,
     pub(super) conflicted: TxSlotSet,
     pub(super) invalidated: TxSlotSet,
@@ -54,7 +54,7 @@ pub(super) struct Fates {
 #[derive(Default)]
 pub(crate) struct Leftovers {
     /// What is hidden and has yet to be freed.
-    pub(super) fates: Fates,
+    pub(super) departures: Departures,
     /// Present while the confirmed transactions are being purged from the lookup tables.
     pub(super) purge: Option<PurgeCursor>,
     pub(super) is_swept: bool,
@@ -71,7 +71,7 @@ pub(crate) struct Leftovers {
     pub(super) highest_floor: Option<Option<FeeRate>>,
 }
 
-impl Fates {
+impl Departures {
     pub fn of(&self, slot: TxSlot) -> Option<RemoveCause> {
         if self.confirmed.contains(slot) {
             Some(RemoveCause::Confirmed)

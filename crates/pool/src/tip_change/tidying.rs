@@ -3,7 +3,7 @@
 
 use ferro_chain::{Txid, prefetch};
 
-use super::state::{Fates, Leftovers};
+use super::state::{Departures, Leftovers};
 use crate::graph::{TxSlot, TxSlotSet};
 use crate::lookup::{BATCH_TXS, PurgeCursor};
 use crate::{AddCause, Pool, RemoveCause};
@@ -18,29 +18,33 @@ const NEWS_TXS: usize = 4;
 const EVICTION_TXS: usize = 8;
 
 impl Leftovers {
-    pub(super) fn new(fates: Fates, returned: Vec<TxSlot>, is_reorganization: bool) -> Self {
+    pub(super) fn new(
+        departures: Departures,
+        returned: Vec<TxSlot>,
+        is_reorganization: bool,
+    ) -> Self {
         let mut unlogged = TxSlotSet::default();
         returned.iter().for_each(|&slot| _ = unlogged.insert(slot));
         let returned = returned.into_iter();
-        Self { fates, returned, unlogged, is_reorganization, ..Self::default() }
+        Self { departures, returned, unlogged, is_reorganization, ..Self::default() }
     }
 
     /// Whether anything that left or returned has yet to be logged.
     pub(super) fn has_news(&self) -> bool {
-        self.fates.has_unconfirmed()
-            || !self.fates.confirmed.is_empty()
+        self.departures.has_unconfirmed()
+            || !self.departures.confirmed.is_empty()
             || !self.unlogged.is_empty()
     }
 
     /// All that leaves.
     pub(super) fn gone(&self) -> TxSlotSet {
-        let Fates { confirmed, conflicted, invalidated } = &self.fates;
+        let Departures { confirmed, conflicted, invalidated } = &self.departures;
         TxSlotSet::union([confirmed, conflicted, invalidated])
     }
 
     /// What was pooled, and leaves without having confirmed.
     pub(super) fn unconfirmed(&self) -> impl Iterator<Item = TxSlot> {
-        let slots = self.fates.conflicted.iter().chain(self.fates.invalidated.iter());
+        let slots = self.departures.conflicted.iter().chain(self.departures.invalidated.iter());
         slots.filter(|&slot| !self.unlogged.contains(slot))
     }
 
@@ -52,7 +56,7 @@ impl Leftovers {
         if self.surplus_vbytes > 0 {
             self.unfinished = pool.graph.unfinished().map(|slot| pool.graph.key(slot)).collect();
         }
-        let confirmed = self.fates.confirmed.len();
+        let confirmed = self.departures.confirmed.len();
         self.is_swept = confirmed > 0 && confirmed * PURGE_ADVANTAGE >= pool.len();
         self.purge = self.is_swept.then(PurgeCursor::default);
     }
@@ -69,16 +73,16 @@ impl Pool {
     pub fn tidy(&mut self, max_txs: usize) {
         let mut done = 0;
         while done < max_txs && self.wants_tidying() {
-            let Leftovers { fates, purge, returned, unlogged, .. } = &mut self.leftovers;
-            done += if let Some(slot) = fates.conflicted.pop() {
+            let Leftovers { departures, purge, returned, unlogged, .. } = &mut self.leftovers;
+            done += if let Some(slot) = departures.conflicted.pop() {
                 self.free_unconfirmed(slot, RemoveCause::Conflicted)
-            } else if let Some(slot) = fates.invalidated.pop() {
+            } else if let Some(slot) = departures.invalidated.pop() {
                 self.free_unconfirmed(slot, RemoveCause::Invalidated)
             } else if let Some(cursor) = purge {
-                let (visited, is_over) = self.lookup.purge(cursor, &fates.confirmed);
+                let (visited, is_over) = self.lookup.purge(cursor, &departures.confirmed);
                 *purge = purge.take().filter(|_| !is_over);
                 visited / (4 * PURGE_ADVANTAGE)
-            } else if !fates.confirmed.is_empty() {
+            } else if !departures.confirmed.is_empty() {
                 self.free_confirmed(BATCH_TXS.min(max_txs - done))
             } else if !unlogged.is_empty() {
                 let slot = returned.next().expect("all that is unlogged is listed");
@@ -102,11 +106,11 @@ impl Pool {
 
     /// Logs the removal of `txid`, if that is still owed. It must come before `txid` enters again.
     pub(crate) fn log_owed_removal(&mut self, txid: &Txid) {
-        if self.leftovers.fates.has_unconfirmed()
+        if self.leftovers.departures.has_unconfirmed()
             && let Some(slot) = self.lookup.any_slot_of(&self.graph, txid)
-            && let Some(cause) = self.leftovers.fates.of(slot)
+            && let Some(cause) = self.leftovers.departures.of(slot)
         {
-            self.leftovers.fates.remove(slot);
+            self.leftovers.departures.remove(slot);
             self.free_unconfirmed(slot, cause);
         }
     }
@@ -126,7 +130,7 @@ impl Pool {
 
     /// The highest slot is freed first, so that the lowest is used again first.
     fn free_confirmed(&mut self, max_txs: usize) -> usize {
-        let confirmed = &mut self.leftovers.fates.confirmed;
+        let confirmed = &mut self.leftovers.departures.confirmed;
         let batch: Vec<TxSlot> = std::iter::from_fn(|| confirmed.pop()).take(max_txs).collect();
         batch.iter().for_each(|&slot| self.graph.prefetch(slot));
         for &slot in &batch {

@@ -91,7 +91,7 @@ impl Beacon {
         })
     }
 
-    /// A peer has asked for this builder's word.
+    /// A peer has asked for this builder's heartbeat.
     pub fn handle_ask(&mut self, link: LinkId, nonce: Nonce) {
         match self.listeners.insert(link, Some(nonce)) {
             Some(Some(_)) => {}
@@ -100,7 +100,7 @@ impl Beacon {
     }
 
     /// A gossip link to another builder is up.
-    pub fn handle_fellow_up(&mut self, link: LinkId, bit: BuilderSet) {
+    pub fn handle_builder_up(&mut self, link: LinkId, bit: BuilderSet) {
         self.fellows.insert(link, bit);
         self.told = None;
     }

@@ -13,7 +13,7 @@ pub struct Freshness {
     pub builders: usize,
     /// How many of them were ready, and heard, in the last 14 s. A builder counts itself.
     pub heard: usize,
-    /// The age of the newest word of a ready builder other than this node, if there has been one since the start.
+    /// The age of the newest heartbeat of a ready builder other than this node, if there has been one since the start.
     pub age: Option<Duration>,
     /// Whether the node may have missed blocks: it hears no other builder, or has long been behind those that it hears.
     pub is_stale: bool,

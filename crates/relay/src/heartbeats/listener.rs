@@ -11,8 +11,8 @@ use ferro_wire::{LinkId, Moment, Purpose};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::history::{BeatHistory, Word};
 use super::rounds::{Asker, Round, Rounds};
-use super::words::{Word, Words};
 use super::{PERIOD, bit_of};
 use crate::budget::Budget;
 use crate::{CloseReason, Direction, Outbox, Peer};
@@ -21,7 +21,7 @@ use crate::{CloseReason, Direction, Outbox, Peer};
 const OWN_QUESTIONS: (u64, u64) = (20, 50);
 /// The same for all of its peers together. Stops strangers from having every relay pester the builders.
 const PEERS_QUESTIONS: (u64, u64) = (1, 8);
-/// A builder that is not heard for this long through the peer that brought its last word is asked for through all.
+/// A builder that is not heard for this long through the peer that brought its last heartbeat is asked for through all.
 const OVERDUE: Duration = Duration::from_secs(5);
 /// The same on a link to the builder, which takes 8 s to go round 16,000 couriers.
 const OVERDUE_ON_LINK: Duration = Duration::from_secs(9);
@@ -62,11 +62,11 @@ pub struct Listener {
 
 #[derive(Debug, Default)]
 struct Builder {
-    words: Words,
+    history: BeatHistory,
     links: Vec<OwnLink>,
     /// When it last came to have one.
     linked_at: Moment,
-    /// The link that brought its last word, while that is up.
+    /// The link that brought its last heartbeat, while that is up.
     source: Option<LinkId>,
 }
 
@@ -110,7 +110,7 @@ impl Builder {
     }
 
     fn is_overdue(&self, now: Moment) -> bool {
-        let heard_at = self.words.last().map_or(Moment::START, |word| word.at);
+        let heard_at = self.history.last().map_or(Moment::START, |beat| beat.at);
         let on_link =
             !self.links.is_empty() && now - heard_at.max(self.linked_at) < OVERDUE_ON_LINK;
         !on_link && (self.source.is_none() || now - heard_at >= OVERDUE)
@@ -118,7 +118,7 @@ impl Builder {
 
     /// The links that are known to lead to it.
     fn routes(&self, now: Moment) -> impl Iterator<Item = LinkId> {
-        let is_fresh = self.words.last().is_some_and(|word| word.is_fresh(now));
+        let is_fresh = self.history.last().is_some_and(|beat| beat.is_fresh(now));
         self.links.iter().map(|link| link.id).chain(self.source.filter(|_| is_fresh))
     }
 }
@@ -143,17 +143,17 @@ impl Listener {
         }
     }
 
-    /// Each builder's words, by its position. A builder has none of its own.
-    pub fn words(&self) -> impl Iterator<Item = &Words> + Clone {
-        self.builders.iter().map(|builder| &builder.words)
+    /// Each builder's heartbeats, by its position. A builder has none of its own.
+    pub fn histories(&self) -> impl Iterator<Item = &BeatHistory> + Clone {
+        self.builders.iter().map(|builder| &builder.history)
     }
 
-    /// The words of the builder at this position.
-    pub fn words_of(&self, builder: u16) -> Option<&Words> {
-        self.builders.get(usize::from(builder)).map(|builder| &builder.words)
+    /// The heartbeats of the builder at this position.
+    pub fn history_of(&self, builder: u16) -> Option<&BeatHistory> {
+        self.builders.get(usize::from(builder)).map(|builder| &builder.history)
     }
 
-    /// A word that answers this question, or a later one, has yet to be said.
+    /// A heartbeat that answers this question, or a later one, has yet to be signed.
     pub fn next_round(&self) -> Round {
         self.rounds.next()
     }
@@ -161,15 +161,17 @@ impl Listener {
     /// Whether a builder that is within reach has yet to answer this question or a later one.
     pub fn awaits(&self, round: Round) -> bool {
         self.builders.iter().any(|builder| {
-            builder.is_within_reach() && builder.words.last().is_none_or(|word| word.round < round)
+            builder.is_within_reach()
+                && builder.history.last().is_none_or(|beat| beat.round < round)
         })
     }
 
     /// The last question that every builder within reach has answered, or that some have and the rest are slow to.
     pub fn answered_round(&self, now: Moment) -> Round {
         let reached = self.builders.iter().filter(|builder| builder.is_within_reach());
-        let rounds = reached
-            .map(|builder| builder.words.last_ready().map_or(Round::default(), |word| word.round));
+        let rounds = reached.map(|builder| {
+            builder.history.last_ready().map_or(Round::default(), |beat| beat.round)
+        });
         let overdue = self.rounds.last_asked_by(now.earlier_by(SLOW_ANSWER));
         rounds.clone().min().max(rounds.max().min(overdue)).unwrap_or_default()
     }
@@ -179,9 +181,9 @@ impl Listener {
         self.others
     }
 
-    /// Drops every word, since nothing tells how old it is.
-    pub fn forget_words(&mut self) {
-        self.builders.iter_mut().for_each(|builder| builder.words = Words::default());
+    /// Drops every heartbeat, since nothing tells how old it is.
+    pub fn forget_beats(&mut self) {
+        self.builders.iter_mut().for_each(|builder| builder.history = BeatHistory::default());
     }
 
     /// The node has been paused, so what waits on its links is of any age.
@@ -190,7 +192,7 @@ impl Listener {
         self.ask_all();
     }
 
-    /// Asks for every builder's word anew.
+    /// Asks for every builder's heartbeat anew.
     pub fn ask_all(&mut self) {
         self.want(self.others);
     }
@@ -215,7 +217,7 @@ impl Listener {
         }
     }
 
-    /// Forgets a link, and asks others for the words that it brought.
+    /// Forgets a link, and asks others for the heartbeats that it brought.
     pub fn handle_peer_down(&mut self, link: LinkId) {
         self.peers.remove(&link);
         self.want(self.those(|builder| builder.source == Some(link)));
@@ -225,7 +227,7 @@ impl Listener {
         }
     }
 
-    /// A peer wants the words of these builders. Only a gossip peer's question is passed on.
+    /// A peer wants the heartbeats of these builders. Only a gossip peer's question is passed on.
     pub fn handle_ask(&mut self, link: LinkId, nonce: Nonce, wanted: BuilderSet) {
         if let Some(asker) = self.peers.get_mut(&link).filter(|_| wanted & self.others != 0) {
             // An answer to this nonce is as good as one to the last.
@@ -261,7 +263,7 @@ impl Listener {
             None => asked.filter(|_| self.others & bit_of(heartbeat.builder) != 0),
         };
         let Some((round, at)) = newness else { return false };
-        let is_news = builder.words.last().is_none_or(|last| {
+        let is_news = builder.history.last().is_none_or(|last| {
             round > last.round || is_direct && round == last.round && heartbeat.stamp >= last.stamp
         });
         let is_wanted =
@@ -278,7 +280,7 @@ impl Listener {
         }
         let had_route = builder.routes(cx.now).any(|route| route == link);
         builder.source = Some(link);
-        builder.words.add(Word { status: heartbeat.status, round, at, stamp: heartbeat.stamp });
+        builder.history.add(Word { status: heartbeat.status, round, at, stamp: heartbeat.stamp });
         if !had_route {
             self.look_at = Moment::START;
         }

@@ -1,4 +1,4 @@
-//! The builders' word: their tips and prices, and the proof that it is new.
+//! The builders' heartbeats: their tips and prices, and the proof that those are new.
 //!
 //! A builder's [`Beacon`] signs a heartbeat. Every node's [`Listener`] keeps the last of each builder.
 //!
@@ -12,27 +12,27 @@
 
 mod beacon;
 mod freshness;
+mod history;
 mod listener;
 mod rounds;
 #[cfg(test)]
 mod tests;
 mod tree;
-mod words;
 
 use std::time::Duration;
 
 pub use beacon::Beacon;
 use ferro_wire::courier::BuilderSet;
 pub use freshness::{Freshness, HOLD};
+pub use history::{BeatHistory, Word};
 pub use listener::{Context, Listener};
 pub use rounds::Round;
 pub use tree::Tree;
-pub use words::{Word, Words};
 
 /// How often a builder is heard, if nothing changes.
 const PERIOD: Duration = Duration::from_secs(3);
 
-/// A word counts for this long. It leaves a second to say within 15 that no builder is heard.
+/// A heartbeat counts for this long. It leaves a second to say within 15 that no builder is heard.
 pub const FRESH_FOR: Duration = Duration::from_secs(14);
 
 /// The set that has only the builder at this position.

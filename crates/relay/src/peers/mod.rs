@@ -8,7 +8,7 @@
 //! - `outbound` keeps the node's own slots filled, spread over address `group`s, from the `book`.
 //! - `inbound` caps the links that others open, and evicts from the most crowded group.
 //! - `manual` carries out the operator's orders: `addnode`, and closing links.
-//! - `trust` says whose word about the chain counts, and reaches them.
+//! - `trust` says which nodes are believed about the chain, and reaches them.
 //! - `link` pings, and notices a peer that is paused or cut off.
 
 mod bans;

@@ -171,7 +171,8 @@ impl Client {
     /// Opens `/events`, from just after `last_id` or else from now.
     pub async fn events(&self, last_id: Option<u64>) -> Result<Events, CallError> {
         let request = Request::get(format!("{}events", self.url));
-        let request = last_id.into_iter().fold(request, |it, id| it.header("last-event-id", id));
+        let request =
+            last_id.into_iter().fold(request, |request, id| request.header("last-event-id", id));
         let response = tokio::time::timeout(self.timeout, self.open(request, Vec::new())).await;
         let response = response.map_err(|_| CallError::TimedOut)??;
         match response.status() {
@@ -223,7 +224,8 @@ impl Client {
         let exchange = async {
             let (head, body) = self.open(request, body).await?.into_parts();
             let length = body.size_hint().lower() as usize;
-            let share = self.budget.as_ref().map(|it| it.take(length).ok_or(CallError::NoRoom));
+            let share =
+                self.budget.as_ref().map(|budget| budget.take(length).ok_or(CallError::NoRoom));
             let _share = share.transpose()?;
             let body = body.collect().await;
             let body = body.map_err(|error| CallError::Unreachable(error.to_string()))?.to_bytes();

@@ -167,7 +167,7 @@ impl Catalog {
         let from = first.max(Serial::FIRST_LOGGED);
         self.serials
             .iter()
-            .flat_map(move |it| it.slots.range(from..))
+            .flat_map(move |serials| serials.slots.range(from..))
             .map(|(serial, slot)| (*serial, *slot))
     }
 
@@ -179,7 +179,7 @@ impl Catalog {
     /// A member's parked records, newest first.
     pub(super) fn parked_below(&self, end: Option<Serial>) -> impl Iterator<Item = Serial> {
         let end = end.unwrap_or(Serial::FIRST_LOGGED);
-        self.serials.iter().flat_map(move |it| it.parked.range(..end).rev()).copied()
+        self.serials.iter().flat_map(move |serials| serials.parked.range(..end).rev()).copied()
     }
 
     pub(super) fn rank(&self, slot: RecordSlot) -> Rank {
@@ -225,7 +225,8 @@ impl Catalog {
 
     /// Whether a record has been settled for so long that it ends.
     pub(super) fn is_buried(&self, slot: RecordSlot, tip_height: u32) -> bool {
-        self.get(slot).is_some_and(|it| self.would_be_buried(it.kind, it.state, tip_height))
+        self.get(slot)
+            .is_some_and(|entry| self.would_be_buried(entry.kind, entry.state, tip_height))
     }
 
     pub(super) fn would_be_buried(&self, kind: RecordKind, state: State, tip_height: u32) -> bool {
@@ -238,11 +239,12 @@ impl Catalog {
         let coin = outside_coins(record).next().filter(|_| self[slot].is_superseded);
         let filed = coin.into_iter().flat_map(|coin| self.find(Subject::Coin(coin)));
         let like = filed.filter(|(_, entry)| entry.is_like(&self[slot]));
-        let like: BTreeSet<_> = like.map(|(slot, it)| (it.timestamp, it.id, slot)).collect();
+        let like: BTreeSet<_> =
+            like.map(|(slot, entry)| (entry.timestamp, entry.id, slot)).collect();
         let (mut later, mut surplus) = (Vec::<Bid>::new(), Vec::new());
         for (.., slot) in like.into_iter().rev() {
             let (bid, kept) = (self[slot].bid, usize::from(self[slot].successors_kept));
-            let is_outdone = || later.iter().filter(|it| it.outdoes(bid)).count() >= kept;
+            let is_outdone = || later.iter().filter(|other| other.outdoes(bid)).count() >= kept;
             match later.len() >= UNBEATEN_FACTOR * kept || later.len() >= kept && is_outdone() {
                 true => surplus.push(slot),
                 false => later.push(bid),
@@ -264,7 +266,7 @@ impl Catalog {
         like.first().copied().filter(|_| like.iter().any(is_crowded))
     }
 
-    /// Whether [`next_buried`](Self::next_buried) has anything to reconcile.
+    /// Whether [`next_buried`](Self::next_buried) has anything to check.
     pub(super) fn has_buried(&self, tip_height: u32) -> bool {
         self.first_end_height.is_some_and(|height| height <= tip_height)
     }
@@ -283,9 +285,9 @@ impl Catalog {
 
     /// The conflicted records whose conflicts are noted above this height.
     pub(super) fn conflicted_above(&self, height: u32) -> impl Iterator<Item = RecordSlot> {
-        let is_conflicted = |it: &Entry| matches!(it.state, State::Conflicted { .. });
+        let is_conflicted = |entry: &Entry| matches!(entry.state, State::Conflicted { .. });
         self.settled_above(RecordKind::Package, height)
-            .filter(move |it| self.get(*it).is_some_and(is_conflicted))
+            .filter(move |slot| self.get(*slot).is_some_and(is_conflicted))
     }
 
     /// The slots that are listed above this height, lowest first, among those kept as long as a confirmed `kind`.

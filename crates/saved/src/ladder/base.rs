@@ -39,10 +39,10 @@ impl Heights for HeardHeights<'_> {
 
     fn at_most(&self, height: u32, since: Round, among: BuilderSet) -> BuilderSet {
         let asked =
-            self.listener.words().zip(0..).filter(|(_, builder)| among & bit_of(*builder) != 0);
-        let low = asked.filter(|(words, builder)| match self.own {
+            self.listener.histories().zip(0..).filter(|(_, builder)| among & bit_of(*builder) != 0);
+        let low = asked.filter(|(history, builder)| match self.own {
             Some((own, own_height)) if own == *builder => own_height <= height,
-            _ => words.last_at_most(height).is_some_and(|(round, _)| round >= since),
+            _ => history.last_at_most(height).is_some_and(|(round, _)| round >= since),
         });
         low.map(|(_, builder)| bit_of(builder)).sum()
     }

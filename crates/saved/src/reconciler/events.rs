@@ -16,7 +16,7 @@ impl Reconciler {
     /// A transaction that this record may be showing has left the pool.
     pub(crate) fn note_departure(&mut self, slot: RecordSlot, txid: Txid) {
         let shown = self.records.cache.get(slot);
-        let Some(shown) = shown.filter(|it| it.txs.iter().any(|tx| tx.txid() == txid)) else {
+        let Some(shown) = shown.filter(|shown| shown.txs.iter().any(|tx| tx.txid() == txid)) else {
             return;
         };
         let record = shown.record.clone();

@@ -297,17 +297,20 @@ impl Reconciler {
     /// Notes whether a record is bulky. If it has become so, its kin are taken to be so until their reconciliations.
     fn weigh(&mut self, Judged { slot, record, outlook }: &Judged, cx: &Context<'_>) {
         let Self { records: Records { catalog, .. }, work_queue, ladders, .. } = self;
-        let holders = |tx: &Tx| catalog.find(Subject::Tx(tx.txid())).map(|it| (it.1.serial, it.0));
+        let holders =
+            |tx: &Tx| catalog.find(Subject::Tx(tx.txid())).map(|found| (found.1.serial, found.0));
         let was_bulky = work_queue.is_bulky(*slot);
-        let fits = |it: &RungOutlook| !is_bulky(&it.unconfirmed, cx.pool);
+        let fits = |rung: &RungOutlook| !is_bulky(&rung.unconfirmed, cx.pool);
         if outlook.rungs.iter().all(fits) {
             if was_bulky {
                 work_queue.unmark_bulky(*slot, catalog);
                 // Its chain can move again. One reconciliation of the far end offers all that the pool has room for.
-                let can_move = outlook.rungs.iter().any(|it| !cx.is_pooled(&it.unconfirmed));
+                let can_move = outlook.rungs.iter().any(|rung| !cx.is_pooled(&rung.unconfirmed));
                 let end = record.members.last().filter(|_| can_move);
                 let kin = end.into_iter().flat_map(holders);
-                if let Some((_, last)) = kin.filter(|it| work_queue.is_bulky(it.1)).max() {
+                if let Some((_, last)) =
+                    kin.filter(|relative| work_queue.is_bulky(relative.1)).max()
+                {
                     work_queue.mark_bulky(last, 0, catalog);
                 }
             }
@@ -315,7 +318,7 @@ impl Reconciler {
         }
         // A ladder has a deadline, and its rung may not be part of any other record.
         let place = |slot, depth| if ladders.get(slot).is_some() { 0 } else { depth };
-        let depth = outlook.rungs.iter().map(|it| it.unconfirmed.len()).max().unwrap_or(0);
+        let depth = outlook.rungs.iter().map(|rung| rung.unconfirmed.len()).max().unwrap_or(0);
         work_queue.mark_bulky(*slot, place(*slot, depth), catalog);
         if !was_bulky {
             let ends = record.members.last().into_iter().chain(record.ancestors.last());
@@ -331,7 +334,7 @@ impl Reconciler {
         }
     }
 
-    /// Has any signatures verified that the pool would ask for. The record then is reconciled again.
+    /// Has any signatures verified that the pool would ask for. The record is then reconciled again.
     fn awaits_check(&mut self, slot: RecordSlot, outlook: &Outlook, cx: &Context<'_>) -> bool {
         let txs: Vec<Tx> = outlook.rungs.iter().flat_map(|rung| rung.unconfirmed.clone()).collect();
         match cx.pool.signature_check(&txs, cx.chain) {
@@ -384,7 +387,7 @@ impl Reconciler {
     fn conflict(&self, judged: &Judged, chain: &dyn ChainView) -> (u32, Vec<Tx>) {
         let known = match self.records.catalog[judged.slot].state {
             State::Conflicted { height } => {
-                Some(height).filter(|it| !self.scanner.is_in_doubt(*it))
+                Some(height).filter(|height| !self.scanner.is_in_doubt(*height))
             }
             _ => (self.records.read_record_state(judged.slot, &judged.record))
                 .and_then(|record_state| record_state.conflict_height(chain)),
@@ -441,7 +444,8 @@ impl Reconciler {
     /// Forgets what the chain had made of a record, if anything.
     fn revive(&mut self, Judged { slot, record, .. }: &Judged) {
         if self.records.catalog[*slot].state.settled_height().is_some() {
-            let forget = |it: &mut Entry| (it.state, it.told) = (State::Unjudged, Told::Nothing);
+            let forget =
+                |entry: &mut Entry| (entry.state, entry.told) = (State::Unjudged, Told::Nothing);
             self.records.catalog.update(*slot, forget);
             self.make_due(*slot);
             self.emit(*slot, record, EventKind::Revived);
@@ -496,7 +500,8 @@ impl Reconciler {
         let Placement { shown, is_pooled, refusal, missing, is_news, was_readmitted } = placement;
         let Records { catalog, cache, .. } = &mut self.records;
         let (old, state) = (catalog[slot], if is_pooled { State::Pooled } else { State::Waiting });
-        let is_under_floor = refusal.as_ref().is_some_and(|it| it.reason == Reason::MempoolMinFee);
+        let is_under_floor =
+            refusal.as_ref().is_some_and(|refusal| refusal.reason == Reason::MempoolMinFee);
         catalog.update(slot, |entry| {
             let is_vain = entry.state == state && !is_news;
             entry.vain_wakings = if is_vain { entry.vain_wakings.saturating_add(1) } else { 0 };

@@ -13,7 +13,7 @@ use ferro_relay::heartbeats::Round;
 use ferro_relay::peers::Trust;
 use ferro_wire::Purpose;
 
-use super::words::Word;
+use super::peer_tips::PeerTip;
 use super::{Context, Readiness, State};
 use crate::blocks::{FAR_BEHIND, TipRelation};
 
@@ -33,14 +33,14 @@ impl Readiness {
         let now = cx.clock.now;
         let state = self.state;
         let since = if let State::Woken(_, round) = state { round } else { Round::FIRST };
-        let mut words: Vec<_> = cx.builders_words_since(since).collect();
+        let mut tips: Vec<_> = cx.builder_tips_since(since).collect();
         let mut required = cx.peers.required_peers();
         match state {
             State::Woken(..) => required = cx.peers.membership().network.builders.clone(),
-            _ => words.extend(cx.peers_words().filter(|word| !word.is_builder)),
+            _ => tips.extend(cx.peer_tips().filter(|peer| !peer.is_builder)),
         }
         let is_seen =
-            |id| words.iter().any(|word| word.id == id && word.relation == TipRelation::Had);
+            |id| tips.iter().any(|peer| peer.id == id && peer.relation == TipRelation::Had);
         let missing =
             required.into_iter().find(|id| !is_seen(*id) && *id != cx.peers.membership().id);
         self.missing = missing.filter(|_| cx.is_builder);
@@ -48,14 +48,15 @@ impl Readiness {
         let is_coming = cx.blocks.awaits_blocks_until(cx.chain, now).is_some();
         let is_asking = cx.peers.is_dialling(Purpose::Gossip)
             || cx.listener.awaits(since)
-            || cx.peers_words().any(|word| word.counts() && word.relation == TipRelation::Unknown);
-        let grace = self.grace(cx, &words, is_coming, is_asking);
+            || cx.peer_tips().any(|peer| peer.counts() && peer.relation == TipRelation::Unknown);
+        let grace = self.grace(cx, &tips, is_coming, is_asking);
         if grace.is_some() {
             self.evidence_since = self.evidence_since.min(now);
         }
         let is_proven = grace.is_some_and(|grace| now >= self.evidence_since + grace);
         let limit = if is_asking || is_coming { WAKING_LIMIT } else { SHORT_GRACE };
-        let is_being_led = is_coming && cx.words().iter().any(|word| word.says(TipRelation::Ahead));
+        let is_being_led =
+            is_coming && cx.all_tips().iter().any(|peer| peer.says(TipRelation::Ahead));
         let is_cut_off = matches!(state, State::Woken(at, _) if now >= at + limit) && !is_being_led;
         let is_still = cx.chain.is_settled() || self.has_started() && cx.chain.is_stuck();
         (is_proven || is_cut_off) && is_still
@@ -65,12 +66,12 @@ impl Readiness {
     fn grace(
         &self,
         cx: &Context<'_>,
-        words: &[Word],
+        tips: &[PeerTip],
         is_coming: bool,
         is_asking: bool,
     ) -> Option<Duration> {
-        let saying = |relation| words.iter().filter(move |word| word.says(relation));
-        let named = |relation| saying(relation).filter(|word| word.trust == Trust::Named).count();
+        let saying = |relation| tips.iter().filter(move |peer| peer.says(relation));
+        let named = |relation| saying(relation).filter(|peer| peer.trust == Trust::Named).count();
         let (named_for, named_against) = (named(TipRelation::Had), named(TipRelation::Ahead));
         let vouchers = saying(TipRelation::Had).count();
         let unserved = cx.chain.tree()[cx.chain.best_header()].height() - cx.best_height();
@@ -90,11 +91,11 @@ impl Readiness {
         let is_chosen = vouchers > 0 && named_against == 0 && has_all && self.is_tip_recent(cx);
         let lacks_builder = !has_seen_all
             && cx.other_builders() > 0
-            && !saying(TipRelation::Had).any(|word| word.is_builder);
+            && !saying(TipRelation::Had).any(|peer| peer.is_builder);
         let is_firm = is_named && (vouchers > 1 || has_seen_all) || self.has_started();
         let is_asking = is_asking || lacks_builder && cx.peers.is_dialling(Purpose::Courier);
         // Most builders' tip is as good as any running relay's. A builder must not sign below even one other's.
-        let agreeing = saying(TipRelation::Had).filter(|word| word.is_builder).count();
+        let agreeing = saying(TipRelation::Had).filter(|peer| peer.is_builder).count();
         let is_asking = is_asking && (cx.is_builder || 2 * agreeing <= cx.other_builders());
         let is_outdone = is_coming || saying(TipRelation::Ahead).next().is_some();
         (is_named || is_chosen).then_some(match () {
@@ -118,7 +119,7 @@ impl Readiness {
     /// nothing, but the headers that they bring are signed. After a short outage they all dial at once.
     pub(super) fn awaits_diallers(&self, cx: &Context<'_>) -> bool {
         let is_alone = || cx.is_builder && cx.peers.required_peers().is_empty();
-        let is_dialled = || cx.peers_words().any(|word| word.tip == Some(cx.chain.tip_id()));
+        let is_dialled = || cx.peer_tips().any(|peer| peer.tip == Some(cx.chain.tip_id()));
         let wait = || if is_dialled() && self.is_tip_recent(cx) { SHORT_GRACE } else { REDIAL };
         self.has_had_peers
             && !self.has_started()

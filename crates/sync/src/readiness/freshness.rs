@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use ferro_chain::ChainView;
-use ferro_relay::heartbeats::{FRESH_FOR, Freshness, Words};
+use ferro_relay::heartbeats::{BeatHistory, FRESH_FOR, Freshness};
 use ferro_wire::Moment;
 
 use super::{Context, Readiness, Unready};
@@ -43,7 +43,7 @@ impl Readiness {
     pub fn freshness(&self, cx: &Context<'_>) -> Freshness {
         Freshness {
             builders: cx.chain.params().builders.len(),
-            heard: cx.fresh_words().count() + usize::from(cx.is_builder),
+            heard: cx.fresh_beats().count() + usize::from(cx.is_builder),
             age: self.hearing.heard_at.map(|at| cx.clock.now - at),
             is_stale: self.is_stale(cx),
         }
@@ -66,13 +66,14 @@ impl Readiness {
     /// Takes account of a new word, or a new tip.
     pub fn review_freshness(&mut self, cx: &Context<'_>) {
         let (now, has_lapsed) = (cx.clock.now, self.is_silent(cx));
-        let heard_at = cx.fresh_words().map(|word| word.at).max();
-        let heard = |words: &&Words| words.last_ready().is_some_and(|word| word.is_fresh(now));
+        let heard_at = cx.fresh_beats().map(|beat| beat.at).max();
+        let heard =
+            |history: &&BeatHistory| history.last_ready().is_some_and(|beat| beat.is_fresh(now));
         let mut times: Vec<_> = cx
             .listener
-            .words()
+            .histories()
             .filter(heard)
-            .map(|words| self.last_level_with(cx, words))
+            .map(|history| self.last_level_with(cx, history))
             .collect();
         times.sort_unstable();
         // Of two, one that lies about its height cannot stop the reads.
@@ -116,11 +117,11 @@ impl Readiness {
     }
 
     /// The last moment at which a builder had nothing that this node wants and lacks.
-    fn last_level_with(&self, cx: &Context<'_>, words: &Words) -> Option<Moment> {
-        let (last, height) = (words.last_ready()?, cx.chain.tip().height);
+    fn last_level_with(&self, cx: &Context<'_>, history: &BeatHistory) -> Option<Moment> {
+        let (last, height) = (history.last_ready()?, cx.chain.tip().height);
         match last.status.tip.height <= height || cx.is_ruled_out(&last.status.tip) {
             true => Some(last.at),
-            false => words.last_at_most(height).map(|(_, at)| at),
+            false => history.last_at_most(height).map(|(_, at)| at),
         }
     }
 }

@@ -18,7 +18,7 @@ impl Readiness {
     /// builders, or one could have every node read its records for nothing.
     pub(super) fn review_lagging_builders(&mut self, cx: &Context<'_>) -> Moment {
         let (tree, tip, now) = (cx.chain.tree(), cx.chain.tip_id(), cx.clock.now);
-        let tips = cx.fresh_words().map(|word| word.status.tip);
+        let tips = cx.fresh_beats().map(|beat| beat.status.tip);
         let lower: Vec<_> =
             tips.clone().filter(|theirs| theirs.height < cx.chain.tip().height).collect();
         if 2 * lower.len() <= tips.count() {
@@ -41,7 +41,7 @@ impl Readiness {
     /// it is offered once more if a builder turns out to be on a branch from before the start.
     pub(super) fn review_rival_builders(&mut self, cx: &Context<'_>) {
         let (tree, tip) = (cx.chain.tree(), cx.chain.tip_id());
-        let tips = cx.fresh_words().map(|word| word.status.tip);
+        let tips = cx.fresh_beats().map(|beat| beat.status.tip);
         let others = tips.filter(|theirs| {
             cx.chain.hash_at(theirs.height).is_some_and(|ours| ours != theirs.hash)
         });

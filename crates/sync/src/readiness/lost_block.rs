@@ -10,7 +10,7 @@ use ferro_chain::{HeaderId, Loss};
 use ferro_relay::peers::Trust;
 use ferro_wire::Moment;
 
-use super::words::Word;
+use super::peer_tips::PeerTip;
 use super::{Action, Context, Readiness};
 
 /// How long a peer that has the block gets to show it.
@@ -20,7 +20,7 @@ const SENDING: Duration = Duration::from_secs(10);
 /// A disk that is away for less than this is not taken for a bad one. The block is tried again meanwhile,
 /// by the tip or by the peers that want it.
 const OUTAGE: Duration = Duration::from_secs(300);
-const LOOK: Duration = Duration::from_millis(300);
+const POLL_PERIOD: Duration = Duration::from_millis(300);
 /// Lost blocks that are looked at. Peers ask for the lowest that they lack, so that one is found first.
 const MOST_LOST: usize = 64;
 
@@ -43,14 +43,14 @@ impl Readiness {
             tracing::error!(%error, "starting again");
             self.actions.push_back(Action::Restart);
         }
-        now + LOOK
+        now + POLL_PERIOD
     }
 
     /// How long to wait for this block, if the chain is to be given up otherwise.
     fn patience_for(&self, cx: &Context<'_>, block: HeaderId) -> Option<Duration> {
-        let (words, is_stuck) = (cx.words(), cx.chain.awaits_lost_body());
-        let is_isolated = is_stuck && self.has_a_way_round(cx, block, &words)
-            || self.is_only_ours(cx, block, &words);
+        let (tips, is_stuck) = (cx.all_tips(), cx.chain.awaits_lost_body());
+        let is_isolated = is_stuck && self.has_a_way_round(cx, block, &tips)
+            || self.is_only_ours(cx, block, &tips);
         is_isolated.then(|| match cx.chain.loss_of(block) {
             Some(Loss::MayPass) => OUTAGE,
             _ if is_stuck => SENDING,
@@ -59,27 +59,27 @@ impl Readiness {
     }
 
     /// Whether a named node can give us as much as the tip is heading for.
-    fn has_a_way_round(&self, cx: &Context<'_>, block: HeaderId, words: &[Word]) -> bool {
-        words.iter().any(|word| self.keeps_chain_without(cx, word, block, cx.best_height()))
+    fn has_a_way_round(&self, cx: &Context<'_>, block: HeaderId, tips: &[PeerTip]) -> bool {
+        tips.iter().any(|peer| self.keeps_chain_without(cx, peer, block, cx.best_height()))
     }
 
     /// Whether no peer whose word counts may have this block, and builders go on without it, having had all that
     /// comes before. It takes two where there are two, so that one cannot lie. A sole builder has no rival
     /// to yield to.
-    fn is_only_ours(&self, cx: &Context<'_>, block: HeaderId, words: &[Word]) -> bool {
+    fn is_only_ours(&self, cx: &Context<'_>, block: HeaderId, tips: &[PeerTip]) -> bool {
         let tree = cx.chain.tree();
-        let may_have = |word: &Word| word.tip.is_none_or(|tip| tree.leads_to(block, tip));
-        let goes_on = |word: &&Word| {
-            word.is_builder && self.keeps_chain_without(cx, word, block, tree[block].height() - 1)
+        let may_have = |peer: &PeerTip| peer.tip.is_none_or(|tip| tree.leads_to(block, tip));
+        let goes_on = |peer: &&PeerTip| {
+            peer.is_builder && self.keeps_chain_without(cx, peer, block, tree[block].height() - 1)
         };
-        words.iter().filter(goes_on).count() >= cx.other_builders().clamp(1, 2)
-            && !words.iter().any(|word| word.counts() && may_have(word))
+        tips.iter().filter(goes_on).count() >= cx.other_builders().clamp(1, 2)
+            && !tips.iter().any(|peer| peer.counts() && may_have(peer))
     }
 
     fn keeps_chain_without(
         &self,
         cx: &Context<'_>,
-        word: &Word,
+        peer: &PeerTip,
         block: HeaderId,
         min_height: u32,
     ) -> bool {
@@ -89,9 +89,9 @@ impl Readiness {
                 && !tree[tip].is_invalid()
                 && !tree.leads_to(block, tip)
         };
-        word.trust == Trust::Named
-            && word.is_ready
-            && word.is_whole
-            && word.tip.is_some_and(will_do)
+        peer.trust == Trust::Named
+            && peer.is_ready
+            && peer.is_whole
+            && peer.tip.is_some_and(will_do)
     }
 }

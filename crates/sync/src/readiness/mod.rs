@@ -8,10 +8,10 @@ mod evidence;
 mod freshness;
 mod lagging_builders;
 mod lost_block;
+mod peer_tips;
 mod progress;
 mod seeking;
 mod unready;
-mod words;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -44,7 +44,7 @@ const SLOW_START: Duration = Duration::from_secs(1);
 /// A start that has got no further for this long may need its operator. No other is told of `assumeready`.
 const STALLED: Duration = Duration::from_secs(20);
 /// How often a node in doubt looks at its links again.
-const LOOK: Duration = Duration::from_millis(50);
+const POLL_PERIOD: Duration = Duration::from_millis(50);
 
 /// [`Readiness::next_state`] has every way from one to another, but for a pause and an operator's order.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -214,7 +214,7 @@ impl Readiness {
     }
 
     /// Forgets when the builders were heard, after a suspension that the clock did not count.
-    pub fn forget_words(&mut self) {
+    pub fn forget_beats(&mut self) {
         self.hearing.forget();
     }
 
@@ -249,12 +249,12 @@ impl Readiness {
         let trails =
             cx.blocks.awaits_blocks_until(cx.chain, now).is_some() || !cx.chain.is_settled();
         self.trails_since = if trails { self.trails_since.min(now) } else { Moment::NEVER };
-        let look_at = self
+        let review_at = self
             .review_state(cx)
             .min(self.review_lost_block(cx))
             .min(self.review_lagging_builders(cx));
         self.review_rival_builders(cx);
-        look_at
+        review_at
     }
 
     fn review_state(&mut self, cx: &Context<'_>) -> Moment {
@@ -268,14 +268,14 @@ impl Readiness {
         }
         self.meter.update(self.work_at_hand(cx), now);
         let seeks_at = self.seek(cx);
-        if self.is_ready(cx) && !lags { seeks_at } else { now + LOOK }
+        if self.is_ready(cx) && !lags { seeks_at } else { now + POLL_PERIOD }
     }
 
     fn next_state(&mut self, cx: &Context<'_>) -> State {
         let (now, state) = (cx.clock.now, self.state);
         // Strangers do not count: one builder could send them to every node, with a chain that has no end.
         let is_fetching = cx.blocks.is_fetching_far_chain(LAG, now)
-            && cx.peers_words().any(|word| word.is_ahead() && word.counts());
+            && cx.peer_tips().any(|peer| peer.is_ahead() && peer.counts());
         let is_far = now >= self.lags_since + LAG || is_fetching;
         match state {
             State::Starting | State::Woken(..) if !self.is_dispelled(cx) => state,

@@ -76,14 +76,14 @@ impl Readiness {
     /// When the present peers will have had their chance, if nothing changes.
     fn source_needed_at(&mut self, cx: &Context<'_>) -> Moment {
         let (now, height) = (cx.clock.now, cx.best_height());
-        let saying = |relation| cx.builders_words().filter(|word| word.says(relation)).count();
+        let saying = |relation| cx.builder_tips().filter(|peer| peer.says(relation)).count();
         let is_outrun = saying(TipRelation::Ahead) > saying(TipRelation::Had);
         let (is_lacking, is_starting) = (self.lacks_blocks(cx), !self.has_started());
         let silent_from = self.silent_from(cx);
         // The peers may have pruned a block that our disk has lost, or that a snapshot has skipped.
         let lacks_old_block = !cx.chain.lost_bodies(1).is_empty()
             || cx.chain.skipped_bodies().next().is_some()
-                && !cx.peers_words().any(|word| word.is_whole && word.counts());
+                && !cx.peer_tips().any(|peer| peer.is_whole && peer.counts());
 
         let state = &mut self.seeking;
         if std::mem::replace(&mut state.height, height) != height {
@@ -104,10 +104,10 @@ impl Readiness {
     /// Whether a peer has shown blocks that we lack. Any stranger can repeat the header of a lost block,
     /// so that counts only while no other peer vouches for our tip.
     fn lacks_blocks(&self, cx: &Context<'_>) -> bool {
-        let words = || cx.peers_words();
+        let tips = || cx.peer_tips();
         cx.chain.tree()[cx.chain.best_header()].height() > cx.best_height()
-            && words().any(|word| word.is_ahead())
-            && (words().any(|word| word.is_ahead() && word.counts())
-                || !words().any(|word| word.says(TipRelation::Had)))
+            && tips().any(|peer| peer.is_ahead())
+            && (tips().any(|peer| peer.is_ahead() && peer.counts())
+                || !tips().any(|peer| peer.says(TipRelation::Had)))
     }
 }

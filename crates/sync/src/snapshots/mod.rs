@@ -45,7 +45,7 @@ use crate::readiness::Stage;
 
 /// How soon a chore that has failed is tried again, and how often a need or a download is looked at.
 const RETRY: Duration = Duration::from_secs(2);
-const LOOK: Duration = Duration::from_millis(500);
+const POLL_PERIOD: Duration = Duration::from_millis(500);
 /// A download that gets no piece for this long is given up. A start deletes no piece for as long, so that one
 /// which the last run had begun can go on.
 const STALL: Duration = Duration::from_secs(30);
@@ -264,7 +264,7 @@ impl Snapshots {
         let is_resting = matches!(self.worker, Worker::Idle(at) if at > cx.now);
         let is_lacking = cx.chain.tree()[cx.chain.best_header()].height() > cx.chain.tip().height;
         if is_resting || is_lacking || need.is_some() || self.download.is_some() {
-            self.wake_at = self.wake_at.min(cx.now + LOOK);
+            self.wake_at = self.wake_at.min(cx.now + POLL_PERIOD);
         }
     }
 

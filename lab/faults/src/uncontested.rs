@@ -18,7 +18,7 @@ use crate::witness::{Witness, hex, is_not_found};
 const DISK_FAILED: i32 = -20;
 /// What error -28 says if a stop came in the middle of the call.
 const CUT_SHORT: &str = "may or may not";
-const ERRAND_PERIOD: Duration = Duration::from_millis(100);
+const WALLET_PERIOD: Duration = Duration::from_millis(100);
 /// Too many for a ladder to reach the top by its deadline at a rung for each block.
 const RUNGS: u32 = 8;
 const COMEBACK_POLLS: u32 = 16;
@@ -26,17 +26,17 @@ const COMEBACK_PERIOD: Duration = Duration::from_millis(250);
 /// The pauses between looks at a package grow to this, and then stay.
 const RECEIPTS_PERIOD: Duration = Duration::from_secs(2);
 
-/// Starts errands at random nodes, and returns when the last has ended.
+/// Starts such wallets at random nodes, and returns when the last has ended.
 pub(crate) async fn run(witness: &Arc<Witness>, duration: Duration, seed: u64) {
     let mut rng = ChaCha8Rng::seed_from_u64(!seed);
     let end = Instant::now() + duration;
-    let (mut ticks, mut errands) = (interval(ERRAND_PERIOD), JoinSet::new());
-    for number in 0..duration.div_duration_f64(ERRAND_PERIOD) as u32 {
+    let (mut ticks, mut wallets) = (interval(WALLET_PERIOD), JoinSet::new());
+    for number in 0..duration.div_duration_f64(WALLET_PERIOD) as u32 {
         ticks.tick().await;
         let [home, away] = [(); 2].map(|()| rng.random_range(0..witness.nodes.len()));
-        let channel = Fight::new(seed, Fight::FIRST_ERRAND_NUMBER + number, home, away);
+        let channel = Fight::new(seed, Fight::FIRST_UNCONTESTED_NUMBER + number, home, away);
         let (witness, round) = (witness.clone(), number / 5);
-        errands.spawn(async move {
+        wallets.spawn(async move {
             match number % 5 {
                 0 => leave_ladder(&witness, &channel, 2 + round % 3).await,
                 1 => abandon(&witness, &channel).await,
@@ -46,7 +46,7 @@ pub(crate) async fn run(witness: &Arc<Witness>, duration: Duration, seed: u64) {
             }
         });
     }
-    errands.join_all().await;
+    wallets.join_all().await;
 }
 
 async fn leave_ladder(witness: &Witness, channel: &Fight, blocks_left: u32) -> Option<()> {

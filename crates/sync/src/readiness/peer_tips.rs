@@ -10,7 +10,7 @@ use super::Context;
 use crate::blocks::{Shown, TipRelation};
 
 /// What one of them has said.
-pub(super) struct Word {
+pub(super) struct PeerTip {
     pub(super) id: NodeId,
     pub(super) trust: Trust,
     pub(super) is_builder: bool,
@@ -22,7 +22,7 @@ pub(super) struct Word {
     pub(super) is_whole: bool,
 }
 
-impl Word {
+impl PeerTip {
     pub(super) fn counts(&self) -> bool {
         self.trust > Trust::Stranger
     }
@@ -37,19 +37,19 @@ impl Word {
 }
 
 impl<'a> Context<'a> {
-    /// The last word of each other builder that has lately been heard, and was ready.
-    pub fn fresh_words(&self) -> impl Iterator<Item = &'a heartbeats::Word> + Clone + use<'a> {
+    /// The last heartbeat of each other builder that has lately been heard, and was ready.
+    pub fn fresh_beats(&self) -> impl Iterator<Item = &'a heartbeats::Word> + Clone + use<'a> {
         let now = self.clock.now;
         self.listener
-            .words()
-            .filter_map(move |words| words.last_ready().filter(|word| word.is_fresh(now)))
+            .histories()
+            .filter_map(move |history| history.last_ready().filter(|beat| beat.is_fresh(now)))
     }
 
     /// The last moment at which a block's builder was heard to have nothing as high. The block is newer than that.
     pub fn last_lacked_at(&self, block: HeaderId) -> Option<Moment> {
         let block = &self.chain.tree()[block];
-        let words = self.listener.words_of(block.header().builder())?;
-        words.last_at_most(block.height().checked_sub(1)?).map(|(_, at)| at)
+        let history = self.listener.history_of(block.header().builder())?;
+        history.last_at_most(block.height().checked_sub(1)?).map(|(_, at)| at)
     }
 
     pub(super) fn other_builders(&self) -> usize {
@@ -60,44 +60,45 @@ impl<'a> Context<'a> {
         self.chain.tree()[self.chain.best_block()].height()
     }
 
-    /// One word for each node.
-    pub(super) fn words(&self) -> Vec<Word> {
-        let mut words: Vec<_> = self.peers_words().collect();
-        for word in self.builders_words() {
-            match words.iter_mut().find(|known| known.id == word.id) {
-                Some(same) if same.relation == TipRelation::Unknown => *same = word,
+    /// One for each node.
+    pub(super) fn all_tips(&self) -> Vec<PeerTip> {
+        let mut tips: Vec<_> = self.peer_tips().collect();
+        for peer in self.builder_tips() {
+            match tips.iter_mut().find(|known| known.id == peer.id) {
+                Some(same) if same.relation == TipRelation::Unknown => *same = peer,
                 Some(_) => {}
-                None => words.push(word),
+                None => tips.push(peer),
             }
         }
-        words
+        tips
     }
 
     /// What each gossip peer has said.
-    pub(super) fn peers_words(&self) -> impl Iterator<Item = Word> {
+    pub(super) fn peer_tips(&self) -> impl Iterator<Item = PeerTip> {
         self.blocks.shown(self.chain).filter_map(|shown| {
             let Shown { link, tip, relation, is_ready, pruned_height } = shown;
             let is_whole = pruned_height == 0;
             let peer = &self.peers.info(link)?.peer;
             let (id, trust, is_builder) = (peer.id, self.peers.trust(peer), peer.is_builder);
-            Some(Word { id, trust, is_builder, tip, relation, is_ready, is_whole })
+            Some(PeerTip { id, trust, is_builder, tip, relation, is_ready, is_whole })
         })
     }
 
     /// What the builders that are ready have lately said.
-    pub(super) fn builders_words(&self) -> impl Iterator<Item = Word> {
-        self.builders_words_since(Round::default()).filter(|word| word.is_ready)
+    pub(super) fn builder_tips(&self) -> impl Iterator<Item = PeerTip> {
+        self.builder_tips_since(Round::default()).filter(|peer| peer.is_ready)
     }
 
     /// What builders have lately said, ready or not, in answer to this question or a later one.
-    pub(super) fn builders_words_since(&self, round: Round) -> impl Iterator<Item = Word> {
-        let builders = self.listener.words().zip(self.chain.params().builders.iter());
-        builders.filter_map(move |(words, key)| {
-            let last =
-                words.last().filter(|word| word.round >= round && word.is_fresh(self.clock.now))?;
+    pub(super) fn builder_tips_since(&self, round: Round) -> impl Iterator<Item = PeerTip> {
+        let builders = self.listener.histories().zip(self.chain.params().builders.iter());
+        builders.filter_map(move |(history, key)| {
+            let last = history
+                .last()
+                .filter(|beat| beat.round >= round && beat.is_fresh(self.clock.now))?;
             let tip = &last.status.tip;
             let is_had = tip.height <= self.best_height() || self.is_ruled_out(tip);
-            Some(Word {
+            Some(PeerTip {
                 id: NodeId(*key),
                 trust: Trust::Named,
                 is_builder: true,

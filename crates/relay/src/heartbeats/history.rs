@@ -30,9 +30,9 @@ impl Word {
     }
 }
 
-/// One builder's words.
+/// One builder's heartbeats.
 #[derive(Debug, Default)]
-pub struct Words {
+pub struct BeatHistory {
     last: Option<Word>,
     last_ready: Option<Word>,
     /// The last time that it named each height while it was ready, lowest and oldest first.
@@ -46,7 +46,7 @@ struct Named {
     at: Moment,
 }
 
-impl Words {
+impl BeatHistory {
     /// The newest.
     pub fn last(&self) -> Option<&Word> {
         self.last.as_ref()
@@ -63,17 +63,17 @@ impl Words {
         Some((named.round, named.at))
     }
 
-    pub(super) fn add(&mut self, word: Word) {
-        let word = Word { at: self.last.map_or(word.at, |last| last.at.max(word.at)), ..word };
-        self.last = Some(word);
-        if word.status.is_ready {
-            let height = word.status.tip.height;
+    pub(super) fn add(&mut self, beat: Word) {
+        let beat = Word { at: self.last.map_or(beat.at, |last| last.at.max(beat.at)), ..beat };
+        self.last = Some(beat);
+        if beat.status.is_ready {
+            let height = beat.status.tip.height;
             self.heights.retain(|named| named.height < height);
             if self.heights.len() == MAX_HEIGHTS {
                 self.heights.pop_front();
             }
-            self.heights.push_back(Named { height, round: word.round, at: word.at });
-            self.last_ready = Some(word);
+            self.heights.push_back(Named { height, round: beat.round, at: beat.at });
+            self.last_ready = Some(beat);
         }
     }
 }
