@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
-use ferro_wire::gossip::{GossipMessage, Magnitude};
+use ferro_wire::gossip::{GossipMessage, MAX_PAGE_OFFERS, Magnitude};
 use ferro_wire::{LinkId, Moment};
 
 use super::context::{Common, Context};
@@ -24,8 +24,9 @@ const SLOW_TICKS: u64 = 4;
 const STAYS_BEHIND: Duration = Duration::from_secs(2);
 /// A tick that is this late shows a stall, and a quarter of it that the node is behind.
 const STALL: Duration = Duration::from_millis(100);
-/// The least to which stalls narrow the windows, and the most from which they start to.
-const STALLED_BYTES: (u64, u64) = (1 << 10, 128 << 10);
+/// The least to which stalls narrow the windows, and what the first one divides by the square of its length. So a
+/// short one leaves enough for a link across the world.
+const STALLED_BYTES: (u64, u64) = (1 << 10, 2 << 20);
 
 pub(super) struct Downloads {
     suppliers: BTreeMap<LinkId, Supplier>,
@@ -84,8 +85,15 @@ impl Downloads {
         })
     }
 
+    /// Whether a further page would only wait behind this peer's other offers. A node that keeps up fetches one page
+    /// while the next is on its way.
     pub(super) fn has_queue(&self, link: LinkId) -> bool {
-        !self.suppliers[&link].queue.is_empty()
+        let Supplier { queue, window, .. } = &self.suppliers[&link];
+        queue.iter().next().is_some_and(|best| {
+            best.source != Source::Sync
+                || queue.len() > MAX_PAGE_OFFERS.into()
+                || window.is_trickle()
+        })
     }
 
     pub(super) fn is_prompt(&self, link: LinkId, now: Moment) -> bool {
@@ -127,9 +135,11 @@ impl Downloads {
             self.behind_until = now + STAYS_BEHIND;
         }
         // The scheduler cannot cut one delivery short. So after a stall they are small, and grow slowly.
-        self.widest_bytes = match (late_by.as_millis() / STALL.as_millis()) as u64 {
-            0 => self.widest_bytes.saturating_add(self.widest_bytes / 4),
-            stalls => (self.widest_bytes.min(STALLED_BYTES.1) / (1 + stalls)).max(STALLED_BYTES.0),
+        self.widest_bytes = match 1 + (late_by.as_millis() / STALL.as_millis()) as u64 {
+            1 => self.widest_bytes.saturating_add(self.widest_bytes / 4),
+            length => {
+                (self.widest_bytes.min(STALLED_BYTES.1 / length) / length).max(STALLED_BYTES.0)
+            }
         };
         self.ticks += 1;
         let (is_behind, is_slow_tick) =

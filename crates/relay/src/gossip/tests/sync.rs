@@ -1,5 +1,7 @@
 //! How soon a full pool sync ends, and what it may cost.
 
+use std::time::Duration;
+
 use bitcoin::hashes::Hash;
 use ferro_chain::BlockHash;
 use ferro_wire::gossip::{GossipMessage, Magnitude, PageEnd, PageStart, Salt, Sketch};
@@ -151,4 +153,34 @@ fn a_peer_that_syncs_too_fast_is_held_to_its_allowance_and_is_still_read() {
     let pages =
         mesh.to_puppets.iter().filter(|(_, sent)| matches!(sent, GossipMessage::Page { .. }));
     assert!((40..50).contains(&pages.count()) && mesh.paused.is_empty());
+}
+
+/// The milliseconds in which an empty pool gets 40,000 payments from three neighbours across the world.
+fn refill_ms(timer_ms: u64) -> u64 {
+    let mut mesh = Mesh::new(4);
+    for tx in (0..40_000).map(|coin| payment(coin, 2_000 + u64::from(coin))) {
+        (1..4).for_each(|index| mesh.submit(index, &[&tx]));
+    }
+    mesh.run_ms(200);
+    mesh.delay = Duration::from_millis(120);
+    (1..4).for_each(|neighbour| mesh.link(0, neighbour));
+    let mut steps = (100..30_000).step_by(100);
+    let is_full = |elapsed_ms: &u64| {
+        mesh.members[0].timer_ms = if elapsed_ms % 1_000 < 500 { timer_ms } else { 1 };
+        mesh.run_ms(100);
+        mesh.members[0].pool.len() == 40_000
+    };
+    steps.find(is_full).unwrap()
+}
+
+#[test]
+fn an_empty_pool_is_refilled_across_the_world_in_seconds() {
+    let took_ms = refill_ms(1);
+    assert!(took_ms <= 2_700, "{took_ms}");
+}
+
+#[test]
+fn short_stalls_hardly_slow_a_refill() {
+    let took_ms = refill_ms(200);
+    assert!(took_ms <= 4_000, "{took_ms}");
 }
