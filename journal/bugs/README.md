@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-324 of 343 are fixed, and 8 are physical limits.
+326 of 344 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -61,7 +61,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [import-revives-a-record-that-was-ended-twice](import-revives-a-record-that-was-ended-twice.md) | 1 | wrong answer | fixed |
 | [ladder-counts-old-blocks](ladder-counts-old-blocks.md) | 1 | wrong answer | fixed |
 | [ladder-outbids-its-parked-bump](ladder-outbids-its-parked-bump.md) | 1 | wrong answer | fixed |
-| [late-member-revives-a-disarmed-record](late-member-revives-a-disarmed-record.md) | 1 | wrong answer | **open** |
+| [late-member-revives-a-disarmed-record](late-member-revives-a-disarmed-record.md) | 1 | wrong answer | fixed |
 | [lock-released-before-the-last-write](lock-released-before-the-last-write.md) | 1 | wrong answer | fixed |
 | [new-disk-climbs-a-stale-ladder](new-disk-climbs-a-stale-ladder.md) | 1 | wrong answer | fixed |
 | [overtaken-call-gets-a-short-bump-acknowledged](overtaken-call-gets-a-short-bump-acknowledged.md) | 1 | wrong answer | fixed |
@@ -194,6 +194,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [rescue-is-dropped-as-junk](rescue-is-dropped-as-junk.md) | 2 | broken promise | fixed |
 | [rush-of-blocks-refuses-wallets](rush-of-blocks-refuses-wallets.md) | 2 | broken promise | fixed |
 | [rush-under-attack-makes-payments-late](rush-under-attack-makes-payments-late.md) | 2 | broken promise | **open** |
+| [short-stalls-strangle-a-refill](short-stalls-strangle-a-refill.md) | 2 | broken promise | fixed |
 | [starved-relay-makes-payments-late](starved-relay-makes-payments-late.md) | 2 | broken promise | fixed |
 | [undone-chains-hold-up-other-records](undone-chains-hold-up-other-records.md) | 2 | broken promise | fixed |
 | [wallet-examples-give-up](wallet-examples-give-up.md) | 2 | broken promise | fixed |

@@ -38,6 +38,7 @@ mod chain_status;
 mod checks;
 mod completeness;
 mod context;
+mod disarming;
 mod disk;
 mod divergence;
 mod event;
@@ -102,6 +103,7 @@ pub use catalog::SavedStats;
 use checks::{Checks, Owner};
 pub use completeness::{Incomplete, Loss, StoreId};
 pub use context::Context;
+use disarming::Disarming;
 use disk::format::APPLIED_KEY;
 pub use disk::{MemorySaved, SavedReader};
 pub use event::{Ending, Event, EventKind};
@@ -133,7 +135,6 @@ pub use watch::{
     Armed, ArmedPage, ArmedQuery, Arming, BlockId, SearchJob, SearchOutcome, Spend, SpendCursor,
     SpendPage, SpendState, Spender, WatchChange, WatchExport, WatchLimit, WatchStats,
 };
-use watching::Disarming;
 use work_queue::WorkQueue;
 
 /// Every saved package of one node.
@@ -294,7 +295,7 @@ impl Saved {
         if cx.log.is_some() {
             self.calls.handle_timeout(&mut self.reconciler, cx);
         }
-        self.abandon_disarmed(cx);
+        self.advance_disarming(cx);
         self.watcher.handle_timeout(&mut self.calls, &mut self.reconciler, cx);
         self.reconciler.records.store.start_background_writes(cx.clock.now);
         self.schedule.run_slice(&mut self.reconciler, cx);

@@ -1,46 +1,14 @@
 //! What the rest of the node asks of the [`Watcher`](super::watch::Watcher), which shares the packages' store.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use ferro_chain::{Chain, Txid};
 use ferro_pool::Pool;
-use ferro_wire::Moment;
 
 use super::watch::{
     Armed, ArmedPage, ArmedQuery, KEYS, ScanContext, SearchOutcome, SpendCursor, SpendPage,
-    WatchChange, WatchStats, after_some_effect,
+    WatchChange, WatchStats,
 };
-use super::{
-    Builders, Context, LocalStatus, PackageState, PackageStatus, Request, Saved, Sequence,
-};
+use super::{Builders, LocalStatus, PackageState, PackageStatus, Saved, Sequence};
 use crate::{CallId, Reply, Routing, SearchJob, StorageError};
-
-/// Abandonments of armed records. Each ends the rows, and then any record that a member has fired meanwhile.
-/// The RPC server bounds them.
-#[derive(Default)]
-pub(super) struct Disarming {
-    at_rows: BTreeMap<CallId, (Txid, Sequence)>,
-    between: Vec<(CallId, (Txid, Sequence))>,
-    at_records: BTreeSet<CallId>,
-}
-
-impl Disarming {
-    /// Takes any reply, and returns what its client is to get now.
-    pub fn pass_on(&mut self, (id, reply): (CallId, Reply)) -> Option<(CallId, Reply)> {
-        match (self.at_rows.remove(&id), reply) {
-            (Some(call), Reply::Watching(Ok(_))) => {
-                self.between.push((id, call));
-                None
-            }
-            (_, reply) if self.at_records.remove(&id) => Some((id, after_some_effect(reply))),
-            (_, reply) => Some((id, reply)),
-        }
-    }
-
-    pub fn poll_timeout(&self) -> Moment {
-        if self.between.is_empty() { Moment::NEVER } else { Moment::START }
-    }
-}
 
 impl Saved {
     /// Has the scan for spends begin. Call it once, after a start.
@@ -50,6 +18,9 @@ impl Saved {
 
     /// Takes a call that watches, arms or ceases to.
     pub fn handle_watch(&mut self, id: CallId, change: WatchChange, routing: Option<Routing>) {
+        if change.is_of_channel() {
+            self.disarming.begin(id, None, Sequence { routing, ..Sequence::default() });
+        }
         self.watcher.handle_call(id, change, routing);
     }
 
@@ -92,28 +63,6 @@ impl Saved {
     pub(super) fn may_be_armed(&self, txid: Txid) -> bool {
         self.watcher.is_arming(txid)
             || self.watcher.armed_with(txid, &self.reconciler.records.store) != Ok(None)
-    }
-
-    pub(super) fn disarm(&mut self, id: CallId, txid: Txid, sequence: Sequence) {
-        self.watcher.handle_call(id, WatchChange::disarm(txid), sequence.routing);
-        self.disarming.at_rows.insert(id, (txid, sequence));
-    }
-
-    pub(super) fn abandon_disarmed(&mut self, cx: &mut Context<'_>) {
-        for (id, (txid, mut sequence)) in std::mem::take(&mut self.disarming.between) {
-            self.disarming.at_records.insert(id);
-            // With a route, it is saved although it finds no record.
-            let after = self.highest_index();
-            sequence.routing.get_or_insert(Routing { after, is_parked: false });
-            sequence.is_free = true;
-            self.calls.handle_request(
-                id,
-                Request::Abandon(txid),
-                sequence,
-                &mut self.reconciler,
-                cx,
-            );
-        }
     }
 
     pub(super) fn armed_status(&self, txid: Txid) -> Result<Option<LocalStatus>, StorageError> {

@@ -13,7 +13,7 @@ use crate::transfer::Import;
 pub struct BatchId(pub u64);
 
 /// Where a call stands among others, if its caller says.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Sequence {
     /// The batch whose earlier calls it must follow.
     pub batch: Option<BatchId>,

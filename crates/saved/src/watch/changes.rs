@@ -29,6 +29,8 @@ pub(super) struct Changes {
     waiting: VecDeque<Waiting>,
     under_way: Option<UnderWay>,
     pub replies: Vec<(CallId, Reply)>,
+    /// [`WatchChange::disarmed`] of the calls that have just succeeded.
+    pub disarmed: BTreeMap<CallId, Vec<Txid>>,
     quota: Quota,
     /// For a table that has none yet.
     fresh_id: u64,
@@ -62,8 +64,15 @@ pub(super) struct Judged(pub Entry, pub BTreeMap<Slot, Row>);
 
 impl Changes {
     pub fn new(settings: &SavedSettings, seed: u64) -> Self {
-        let (waiting, under_way, replies) = Default::default();
-        Self { waiting, under_way, replies, quota: Quota::of(settings), fresh_id: seed | 1 }
+        let (waiting, under_way, replies, disarmed) = Default::default();
+        Self {
+            waiting,
+            under_way,
+            replies,
+            disarmed,
+            quota: Quota::of(settings),
+            fresh_id: seed | 1,
+        }
     }
 
     pub fn push(&mut self, id: Option<CallId>, change: WatchChange, routing: Option<Routing>) {
@@ -228,11 +237,10 @@ impl Changes {
         if let Some(long) = calls.pop_if(|call| !call.change.steps.is_empty()) {
             self.waiting.push_front(Waiting { is_begun: true, ..long });
         }
-        self.replies.extend(
-            calls
-                .into_iter()
-                .filter_map(|call| Some((call.id?, Reply::Watching(Ok(table.watched_count()))))),
-        );
+        for (id, change) in calls.into_iter().filter_map(|call| Some((call.id?, call.change))) {
+            self.disarmed.extend((!change.disarmed.is_empty()).then_some((id, change.disarmed)));
+            self.replies.push((id, Reply::Watching(Ok(table.watched_count()))));
+        }
     }
 
     fn fail(&mut self, calls: Vec<Waiting>, reply: impl Fn() -> Reply) {

@@ -107,6 +107,13 @@ impl<'a> PendingEntry<'a> {
                 Step::Remove(name) => self.named(name, change).map(|mut rows| {
                     rows.retain(|(slot, _)| !self.table.is_own(*slot));
                     self.entry.rows.extend(rows.iter().map(|(slot, _)| (*slot, None)));
+                    if matches!(name, Name::Channel(..)) {
+                        let unfired =
+                            rows.iter().filter(|(slot, _)| !self.table.fired.contains(*slot));
+                        let txids =
+                            unfired.filter_map(|(_, row)| row.item.armed()?.shown_txids().last());
+                        change.disarmed.extend(txids);
+                    }
                     let is_buried = match name {
                         Name::Watch(_) | Name::Row { is_buried: false, .. } => None,
                         Name::Row { .. } => Some(true),

@@ -150,6 +150,11 @@ impl Watcher {
         self.changes.push(Some(id), change, routing);
     }
 
+    /// A transaction of each unfired row that a call has just ended by its channel.
+    pub fn take_disarmed(&mut self, id: CallId) -> Vec<Txid> {
+        self.changes.disarmed.remove(&id).unwrap_or_default()
+    }
+
     pub fn awaits(&self, write: WriteId) -> bool {
         self.changes.awaits(write)
     }

@@ -15,6 +15,8 @@ pub(super) const MAX_ARMED_PER_TXID: usize = 4_096;
 #[derive(Clone, Debug)]
 pub struct WatchChange {
     pub(super) steps: VecDeque<Step>,
+    /// The last transaction of each of a channel's rows that it has ended before they fired.
+    pub(super) disarmed: Vec<Txid>,
 }
 
 #[derive(Clone, Debug)]
@@ -87,7 +89,11 @@ impl WatchChange {
     }
 
     pub(super) fn of(steps: impl IntoIterator<Item = Step>) -> Self {
-        Self { steps: steps.into_iter().collect() }
+        Self { steps: steps.into_iter().collect(), disarmed: Vec::new() }
+    }
+
+    pub(crate) fn is_of_channel(&self) -> bool {
+        matches!(self.steps.front(), Some(Step::Remove(Name::Channel(..))))
     }
 
     /// Whether it takes rows out. The order of calls matters only if they differ in this.

@@ -7,7 +7,6 @@ use serde::Serialize;
 use serde_with::skip_serializing_none;
 
 use super::submit::{MAXBURNAMOUNT, check_burns, package};
-use super::watching::watched_count;
 use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Id, verdict};
@@ -79,8 +78,9 @@ pub(super) const METHODS: &[Method] = &[
         result: "null.",
         plan: |args| {
             let call = Call::Watch(WatchChange::disarm_channel(args.required("funding")?));
-            Ok(Plan::submit(args.routed(call), |reply| {
-                watched_count(reply).and_then(|_| Answer::of(()))
+            Ok(Plan::submit(args.routed(call), |reply| match reply {
+                Reply::Saved(SavedReply::Abandoned(Ok(()))) => Answer::of(()),
+                other => Err(unexpected(&other)),
             }))
         },
     },

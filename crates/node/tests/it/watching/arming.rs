@@ -180,3 +180,41 @@ impl World {
         });
     }
 }
+
+#[test]
+fn what_an_absent_member_fires_of_an_abandoned_channel_ends_when_it_returns() {
+    let mut world = World::new(0, 3);
+    let funding = Utxo::genesis(FIRST_FUNDING);
+    let states = Vec::from_iter((0..600).map(|state| {
+        let cheat = TxBuilder::new([funding.clone()]).fee_sat(1_000 + state).build();
+        (TxBuilder::new([Utxo::of(&cheat, 0)]).fee_sat(3_000).build(), cheat)
+    }));
+    for (justice, _) in &states {
+        let (txs, funding) = (vec![justice.clone()], Some(funding.outpoint));
+        world.until_done(|| Call::Arm(Arming { txs: txs.clone(), ladder: None, funding }));
+    }
+    world.until_sure(3);
+    world.rig.stop(3);
+    world.insist(|world| {
+        let host = world.rng.random_range(1..3);
+        match world.call(host, Call::Watch(WatchChange::disarm_channel(funding.outpoint))) {
+            Reply::Saved(SavedReply::NotLeader) => None,
+            Reply::Saved(SavedReply::Behind(_)) => Some(()),
+            other => panic!("{other:?}"),
+        }
+    });
+
+    (1..3).for_each(|host| world.rig.stop(host));
+    world.rig.start(3);
+    let (justice, cheat) = states[17].clone();
+    world.mine_only(vec![cheat]);
+    world.insist(|world| world.rig.node(3).pool().contains(&justice.txid()).then_some(()));
+    (1..3).for_each(|host| world.rig.start(host));
+    for host in [3, 1, 2] {
+        world.until_sure(host);
+        world.insist(|world| {
+            let reply = world.call(host, Call::PackageStatus(justice.txid()));
+            matches!(reply, Reply::PackageStatus(None)).then_some(())
+        });
+    }
+}

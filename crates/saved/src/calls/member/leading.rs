@@ -349,6 +349,15 @@ impl Calls {
         }
     }
 
+    /// Answers as to an abandonment that was applied at this index.
+    pub(crate) fn await_members(&mut self, id: CallId, index: u64, cx: &mut Context<'_>) {
+        if cx.log.is_none() {
+            return self.replies.push_back((id, Reply::Abandoned(Ok(()))));
+        }
+        self.member.abandoning.push_back((index, cx.clock.now + PATIENCE_FOR_ALL, id));
+        self.handle_progress(cx);
+    }
+
     /// An abandonment succeeds once no member can go on offering what it has ended.
     pub(crate) fn handle_progress(&mut self, cx: &mut Context<'_>) {
         while let Some(&(index, until, id)) = self.member.abandoning.front() {

@@ -1,0 +1,122 @@
+//! Abandonments of armed records. Each ends the rows first, and then sees to the members that may still fire them.
+//!
+//! One by txid is saved as a tombstone, which ends whatever such a member has fired. A channel may have a million
+//! rows, so those get their tombstones only if some member has not applied their end.
+
+use std::collections::BTreeMap;
+
+use ferro_chain::Txid;
+use ferro_pool::blockers::Subject;
+use ferro_wire::Moment;
+
+use super::watch::{WatchChange, after_some_effect};
+use super::{Context, Request, Saved, Sequence};
+use crate::{CallId, Reply, Routing};
+
+const TOMBSTONES_AT_ONCE: usize = 256;
+
+/// The RPC server bounds these.
+#[derive(Default)]
+pub(super) struct Disarming {
+    calls: BTreeMap<CallId, Call>,
+    /// Those whose stage is over.
+    due: Vec<CallId>,
+}
+
+struct Call {
+    stage: Stage,
+    sequence: Sequence,
+    /// What may yet need a tombstone.
+    txids: Vec<Txid>,
+    is_of_channel: bool,
+    /// The reply to the first tombstone that has failed, or else to the last.
+    reply: Option<Reply>,
+}
+
+/// What a call waits for.
+enum Stage {
+    Rows,
+    Members,
+    Tombstones { unanswered: usize },
+}
+
+impl Disarming {
+    pub fn begin(&mut self, id: CallId, txid: Option<Txid>, sequence: Sequence) {
+        let (txids, is_of_channel) = (Vec::from_iter(txid), txid.is_none());
+        self.calls
+            .insert(id, Call { stage: Stage::Rows, sequence, txids, is_of_channel, reply: None });
+    }
+
+    /// Takes any reply, and returns what its client is to get now.
+    pub fn pass_on(&mut self, (id, reply): (CallId, Reply)) -> Option<(CallId, Reply)> {
+        let Some(call) = self.calls.get_mut(&id) else { return Some((id, reply)) };
+        let last = match (&mut call.stage, reply) {
+            (Stage::Rows, Reply::Watching(Ok(_))) => None,
+            (Stage::Members, Reply::Behind(_)) if !call.txids.is_empty() => None,
+            (Stage::Rows | Stage::Members, reply) => Some(reply),
+            (Stage::Tombstones { unanswered }, reply) => {
+                *unanswered -= 1;
+                if call.reply.as_ref().is_none_or(is_committed) {
+                    call.reply = Some(after_some_effect(reply));
+                }
+                if *unanswered > 0 {
+                    return None;
+                }
+                call.reply.take().filter(|reply| call.txids.is_empty() || !is_committed(reply))
+            }
+        };
+        match last {
+            Some(_) => _ = self.calls.remove(&id),
+            None => self.due.push(id),
+        }
+        Some((id, last?))
+    }
+
+    pub fn poll_timeout(&self) -> Moment {
+        if self.due.is_empty() { Moment::NEVER } else { Moment::START }
+    }
+}
+
+impl Saved {
+    pub(super) fn disarm(&mut self, id: CallId, txid: Txid, sequence: Sequence) {
+        self.watcher.handle_call(id, WatchChange::disarm(txid), sequence.routing);
+        self.disarming.begin(id, Some(txid), sequence);
+    }
+
+    /// Begins the next stage of each call that is due.
+    pub(super) fn advance_disarming(&mut self, cx: &mut Context<'_>) {
+        let after = self.highest_index();
+        let Self { disarming, watcher, calls, reconciler, .. } = self;
+        for id in std::mem::take(&mut disarming.due) {
+            let call = disarming.calls.get_mut(&id).expect("a call that is due awaits no reply");
+            if call.is_of_channel && matches!(call.stage, Stage::Rows) {
+                // What has fired goes on.
+                let has_record =
+                    |txid| reconciler.records.catalog.find(Subject::Tx(txid)).next().is_some();
+                call.txids = watcher.take_disarmed(id);
+                call.txids.retain(|txid| !has_record(*txid));
+                call.stage = Stage::Members;
+                calls.await_members(id, after, cx);
+                continue;
+            }
+            let txids = call.txids.split_off(call.txids.len().saturating_sub(TOMBSTONES_AT_ONCE));
+            (call.stage, call.reply) = (Stage::Tombstones { unanswered: txids.len() }, None);
+            // With a route, it is saved although it finds no record.
+            call.sequence.routing.get_or_insert(Routing { after, is_parked: false });
+            call.sequence.is_free = true;
+            for txid in txids {
+                calls.handle_request(
+                    id,
+                    Request::Abandon(txid),
+                    call.sequence.clone(),
+                    reconciler,
+                    cx,
+                );
+            }
+        }
+    }
+}
+
+fn is_committed(reply: &Reply) -> bool {
+    matches!(reply, Reply::Abandoned(Ok(())) | Reply::Behind(_))
+}
