@@ -68,6 +68,10 @@ A relay's cost more than doubles in the storm, and a quarter of it is then the r
 But that is not the whole cause. On 20 shared cores of one machine, `ferro bench --herd 15000 --nodes 44 --builders 40 --rate 100 --blocks 1` had a p99 of 7.8 s, where ten nodes have about 2.
 That operator's main thread used 4.2 s in the run, with a flat profile that is led by the courier's offers and receipts, 40 of each for every close.
 
+## Does the herd pass once its offers go in batches?
+
+On one machine all 44 nodes verify every close on the same cores, which alone takes about five seconds. Only separate machines show what the operator and the builders need. The same 24 run the storm again, with 18 to 28 relays to a host.
+
 ## What is left
 
 - Batch a herd's offers and receipts, or send each close of a long queue to a few builders, who pass it on.
