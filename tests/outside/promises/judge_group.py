@@ -62,8 +62,8 @@ def judge_climbs(history: History, report: Report) -> None:
 
 
 def judge_commits(history: History, report: Report, replies: Replies) -> None:
-    """While a majority is well, some submission succeeds in any five seconds, whatever has become of the rest."""
-    calls = [line for line in history.of["submit"] if line["n"] == history.gateway]
+    """While a majority is well, some submission succeeds in any five seconds, whatever has become of the rest. A full quota is no outage."""
+    calls = [line for line in history.of["submit"] if line["n"] == history.gateway and "records fill" not in line.get("detail", "")]
     sure = [line for line in history.of["status"] if not any(row.get("stale") for row in line["rows"])]
     timeline = history.timeline
 
