@@ -28,7 +28,7 @@ damaged, and fetches the chain again.
 
 ## What it gave
 
-A full block takes 58 MB (`tools/block-cost`, real nodes). That leaves out the merging of the index, which rewrites 3.6 MB of
+A full block takes 58 MB (`lab/tools/block-cost`, real nodes). That leaves out the merging of the index, which rewrites 3.6 MB of
 each block once for every tripling of the chain: every third block shows 69 MB, where it showed 88. The CPU is in
 [what a block costs](block-cost.md). Reading a confirmed transaction takes a read of the ledger more, and a `stat` less.
 
@@ -46,7 +46,7 @@ transaction, then the ledger, and then searched the runs again for the coin's fl
 | A filter for each of the newest runs, and flags kept across commits | 155,963 | 158,321 | 159,867 | 5,576 |
 | And the pointers of the last three blocks in memory | 77,596 | 84,130 | 91,772 | 5,092 |
 
-The last row is a close trade. In one network of 12 real nodes with both versions (`tools/compare-nodes`), finding coins fell from
+The last row is a close trade. In one network of 12 real nodes with both versions (`lab/tools/compare-nodes`), finding coins fell from
 5.8% of the samples to 4.0%, and a relay's main thread from 30.2 to 29.3 µs a transaction, which is near the noise. It took 8 MiB more.
 We then got 4 to 8 MiB back by holding a cached coin in 72 bytes instead of 120. It helps only young coins, so we checked
 traffic that spends coins of any age, and traffic that defeats the cache of flags:

@@ -79,7 +79,7 @@ at most one MiB of each neighbour's.
 
 ## What it gave
 
-    tools/block-cost target/release/ferro --blocks 5 --relays 5          # both programs at once
+    lab/tools/block-cost target/release/ferro --blocks 5 --relays 5          # both programs at once
 
 The first run had four blocks, and the first two were of 8b102b1. Each relay here serves a fifth of all wallets.
 

@@ -43,7 +43,7 @@ Medians fell, and the rush and the reorganization got worse. So the budgets shra
 |---|---|---|
 | Sources that the first-seen guess names, with 5% and 20% of relays spying | 12% and 34%; by gossip, 42% and 88% | `ferro sim`'s spies |
 | From a pin at the builder to the status, with 200,000 packages open | 0.10 s at most, of 40 | two real nodes of the dev profile on a crowded machine, and a client that polls |
-| A builder's CPU at peak, with 720 and 9,600 links that each check a package | 157 and 216 ms a second | `tools/many-couriers --links 720 9600 --carrying --net "--nodes 4 --builders 2"`, likewise. It opens no links for rescues. |
+| A builder's CPU at peak, with 720 and 9,600 links that each check a package | 157 and 216 ms a second | `lab/tools/many-couriers --links 720 9600 --carrying --net "--nodes 4 --builders 2"`, likewise. It opens no links for rescues. |
 
 ## Beside 070efa2
 

@@ -18,7 +18,7 @@ Payments already share a turn and a sync. The raw output (`070efa2:results/cost-
 **The main loop writes the reply** (09a5ec7, removed in c955214). A resting main loop polled the HTTP connection that it had just woken, so that the RPC
 thread slept on. That halves a poll's wake-ups there, and we expected 5% of a builder.
 
-| `tools/compare-nodes`, µs/tx, real | Whole process | Main loop | RPC thread |
+| `lab/tools/compare-nodes`, µs/tx, real | Whole process | Main loop | RPC thread |
 |---|--:|--:|--:|
 | A builder | 51.0 → 52.1, 59.2 → 55.4 | 37.7 → 42.9, 43.0 → 45.2 | 13.4 → 9.2, 16.2 → 10.2 |
 | A relay | 36.7 → 35.5, 43.4 → 42.2 | 26.8 → 27.8, 31.4 → 31.7 | 6.9 → 5.4, 8.5 → 7.1 |

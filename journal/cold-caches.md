@@ -14,7 +14,7 @@ where the samples fall.
 ## How things were compared
 
 The machine was shared, and runs minutes apart differed by more than most changes. So, as in
-`tools/compare-nodes`, the variants ran side by side in one real network: 40 relays, 4 builders, world delays,
+`lab/tools/compare-nodes`, the variants ran side by side in one real network: 40 relays, 4 builders, world delays,
 3,000 tx/s and a block every 20 s, for 45 or 50 s. A throwaway script then fitted each relay's CPU to its
 variant, its wallets' calls, the offers that it received and the bytes that it sent. That left a standard error
 of 0.2 to 0.4 µs. The same program twice gave 35.8 and 35.9. **Compare only within a run**, and a run is one

@@ -42,7 +42,7 @@ An answer ends at 48 KiB, but they read 32 transactions for it, of which it used
 
 ## What it gave
 
-    tools/density FERRO --relays 56 --set job_niceness=5          # and 72
+    lab/tools/density FERRO --relays 56 --set job_niceness=5          # and 72
 
 The relays are confined to 8 cores, and all of them serve wallets. Four builders and the load have the other 24. Links are delayed as across the
 world. There are three blocks, so pools never fill. Each column is one run.
@@ -57,7 +57,7 @@ world. There are three blocks, so pools never fill. Each column is one run.
 Rescues are a little quicker, and under 0.4 s at 72 relays, though over three blocks and not ten. The last column also has other work on gossip and
 the main loop. **At 72 the block came no sooner and cost no less,** and we had expected the lower priority of the save to bring the tips forward.
 
-With cores to spare (`tools/block-cost FERRO --blocks 3 --relays 5`, both programs at once) nothing changed that we can tell from noise. A relay's median extra CPU was
+With cores to spare (`lab/tools/block-cost FERRO --blocks 3 --relays 5`, both programs at once) nothing changed that we can tell from noise. A relay's median extra CPU was
 0.48 s for both, and the block was everywhere in 0.55 to 0.63 s. The relays' longest turns were 8 to 14 ms before, and 8 to 10 after.
 
 ## A machine with no CPU to spare
@@ -70,7 +70,7 @@ one slice in each of few turns.
 Gossip already measures a node's own lateness, as its [grace](short-of-cpu.md). Block requests now wait three times that longer, and the pool
 prepares up to four slices at once. A peer cannot raise the grace, except by work that it is charged for.
 
-| `tools/density --relays 14 --cores 1`, with the block at 45 s; both at once, one run | Before | 18163d1 |
+| `lab/tools/density --relays 14 --cores 1`, with the block at 45 s; both at once, one run | Before | 18163d1 |
 |---|--:|--:|
 | From the header to the tip, median s | 17.5 | 12.3 |
 | The slowest relay, s | 84 | 47 |

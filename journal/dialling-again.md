@@ -3,12 +3,12 @@
 **The problem.** In one run of the hostile benchmark on an overloaded host, packages reached the flooded builder [after 15 to 65 s](being-behind.md#what-is-left).
 We suspected a new link's handshake, standing behind the flood's. **The handshake was the smaller part.** Under those attacks it took under a second.
 
-[`tools/starved-builder`](../tools/starved-builder) reproduces it with real processes. A builder shares a core with six busy loops, in a network that carries
+[`lab/tools/starved-builder`](../lab/tools/starved-builder) reproduces it with real processes. A builder shares a core with six busy loops, in a network that carries
 3,000 transactions a second. One wallet's node keeps its links, and another has them cut every 5 s. The time is until the builder's receipt, since gossip is not jammed.
 The builds are `quick` ones, and the host was itself overloaded, so only large differences mean anything. All runs (`070efa2:results/dialling-again.txt`) are kept.
 
-    tools/starved-builder FERRO --busy 6 --rate 3000 --attack courier-memory --attack door-signatures --attack identities --attack empty-records
-    tools/starved-builder FERRO --busy 6 --rate 3000 --handshakes 3000
+    lab/tools/starved-builder FERRO --busy 6 --rate 3000 --attack courier-memory --attack door-signatures --attack identities --attack empty-records
+    lab/tools/starved-builder FERRO --busy 6 --rate 3000 --handshakes 3000
 
 | The node that dials again | Before (0079d75) | After: p50, longest |
 |---|---|---|
@@ -46,7 +46,7 @@ where it needed 1 s. That is simulated. We did not repeat the real flood of reco
 ## One signature first
 
 Behind 15,000 forging links, 21 signatures on a link without credit wait for almost 4 s. We considered verifying one random signature of every package before any package's others.
-[A model](../tools/verifying-orders) that counts only signatures gives these worst waits, so we did not build it.
+[A model](../lab/tools/verifying-orders) that counts only signatures gives these worst waits, so we did not build it.
 
 | Bad signatures of 20 | Whole packages, as now | One of each first | One of each in every round |
 |--:|--:|--:|--:|

@@ -37,7 +37,7 @@ Real nodes, old and new side by side on four cores each of a busy machine, chang
 | p99 of any acknowledgement, s | 0.524, 0.271, 0.511 | 0.044, 0.122, 0.039 |
 | The relay's CPU, µs/tx | 338, 388, 313 | 377, 252, 357 |
 
-In a new soak (`tools/soak FERRO DIR 35 --rate 2300`, once), that p99 was 0.031 and 0.029 s in the two loads after
+In a new soak (`lab/tools/soak FERRO DIR 35 --rate 2300`, once), that p99 was 0.031 and 0.029 s in the two loads after
 minute 25, where it had been 0.29 and 0.32. The slowest rescue took 0.32 s, where it had taken 0.97.
 
 The cost is more commits of the table, which the last row is too noisy to show. And a full disk is met sooner, since the

@@ -42,7 +42,7 @@ the size limit, so that a builder's gift to itself in the last 5% moves nothing.
 Real processes agree. Six nodes got a third more than blocks hold, for 240 blocks of 100,000 vbytes, one a second, on a
 busy machine. These are one relay's figures in the second half, from one run each (raw: `070efa2:results/prices.txt`):
 
-    LOAD_FERRO=old/ferro tools/overload FERRO DIR 240 1 100000
+    LOAD_FERRO=old/ferro lab/tools/overload FERRO DIR 240 1 100000
 
 | | Halving (e160449) | The block's price |
 |---|---|---|
@@ -55,7 +55,7 @@ busy machine. These are one relay's figures in the second half, from one run eac
 The first is under 1 because some of what another node took was under this one's floor. A fifth of the traffic enters at
 the relay itself, so 0.8 bytes for each byte would be perfect. Memory steps up until about block 180, and then creeps by 5% in
 240 blocks while the number of records stays level. We have not found out why, and the goal was 2%. At this size a pool is under
-1 MiB, so the run says little about memory at full size: `tools/overload FERRO DIR` is the real hour.
+1 MiB, so the run says little about memory at full size: `lab/tools/overload FERRO DIR` is the real hour.
 
 We ran that once, at 317f14b: six real nodes, 60 ample blocks and 3,700 tx/s, with the data in memory and on a busy machine.
 

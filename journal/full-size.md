@@ -38,7 +38,7 @@ The machines' packets pass through a tunnel, which has one thread on each machin
 
 That cost five minutes, so the calm part was two minutes and not five, and the time ran out before the split attacks and before most hosts had taken stock.
 
-**Our wrong guess was that a rehearsal with the same density is the same load.** A builder's links grow with the network, and so does the number of machines that a tunnel talks to. `tools/many-couriers` had measured those links, but on loopback.
+**Our wrong guess was that a rehearsal with the same density is the same load.** A builder's links grow with the network, and so does the number of machines that a tunnel talks to. `lab/tools/many-couriers` had measured those links, but on loopback.
 One thing here is ours to mend: nothing spreads out the couriers' first dials, so a builder on a slow path that 9,600 nodes dial at once may never get its links up.
 
 ## The bottleneck

@@ -1,7 +1,7 @@
 # Gossipsub as an outside baseline
 
 We had only other people's figures for it: at least 150 µs a message, and 5.2 bytes a byte.
-[`benchmarks/gossipsub`](../benchmarks/gossipsub) runs the real library on our traffic, and
+[`lab/baselines/gossipsub`](../lab/baselines/gossipsub) runs the real library on our traffic, and
 [docs/throughput.md](runs/throughput.md#against-gossipsub) has the tables.
 
 **Making it fair.** It uses our socket and delay code, compiled from the same files, so the links are the

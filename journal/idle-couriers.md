@@ -3,7 +3,7 @@
 ## The problem
 
 A builder cost a third more in a network of 5,672 nodes than in one of 400, and [our reasons](resting.md) came from reading the code.
-Every relay keeps a courier link to every builder. So [`tools/many-couriers`](../tools/many-couriers) gives two builders of one loaded network 400 and 12,000
+Every relay keeps a courier link to every builder. So [`lab/tools/many-couriers`](../lab/tools/many-couriers) gives two builders of one loaded network 400 and 12,000
 idle links, each with the real `Peers` behind it, and reads their CPU for a minute. The goal was at most 15% more.
 
 At edc33df the links cost 24% and 34%. What crossed them each second, on average:

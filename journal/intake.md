@@ -84,7 +84,7 @@ Real processes at 62a5d16's intake, on a machine with a load of about 55 on 32 c
 
 - The three attacks above now leave every rescue under 0.2 s, with the courier and without. The longest turn
   took 7 ms of CPU under the two with signatures. **Under the quotes it took 10.4 ms, just over the aim.**
-- In the calm (`tools/compare-nodes OLD NEW --seconds 30 --net "--nodes 10 --builders 2 --block-interval 20
+- In the calm (`lab/tools/compare-nodes OLD NEW --seconds 30 --net "--nodes 10 --builders 2 --block-interval 20
   --block-vbytes 20000000"`, two runs) a relay's **main loop went from 17.1 and 17.0 µs a transaction to
   18.5 and 19.3**, and its whole process from 31.1 and 28.1 to 29.9 and 33.1. That is all changes since
   e160449 together. In an earlier profile the intake's queue and meter were about 4% of the main loop.

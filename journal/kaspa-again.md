@@ -9,7 +9,7 @@ of that page had said as much, and we headlined the better one.
 We cannot go back to that machine. Our guess is the cost of memory there, since Kaspa's template copies every transaction. The ratios do move with it: giving both pools huge pages took them to 0.34 and 0.35,
 and to 0.029 and 0.046.
 
-    cargo run --release --manifest-path benchmarks/kaspa/Cargo.toml
+    cargo run --release --manifest-path lab/baselines/kaspa/Cargo.toml
 
 Real CPU time at 49aa3b9, in three runs on a machine with a load average of 24 to 55 (raw: `070efa2:results/pool/kaspa.txt`). Each cell is the range of the runs' medians.
 

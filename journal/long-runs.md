@@ -10,7 +10,7 @@ machine that was shared and busy, and are MiB for both relays together. Each run
 
 ## Finding out
 
-`tools/soak-fast FERRO DIR 120` keeps the traffic and divides the blocks, their interval and the pools by
+`lab/tools/soak-fast FERRO DIR 120` keeps the traffic and divides the blocks, their interval and the pools by
 ten, so two hours' blocks pass in twelve minutes. Fixed costs are not divided, so it exaggerates those.
 
 | Resident memory at block | 30 | 60 | 90 | 120 |

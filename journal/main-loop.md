@@ -12,7 +12,7 @@ symbols of our own were table lookups in gossip and the pool. Encryption was abo
 of the transport reached 0.5%. So the things to try here were the allocator and the number of wake-ups.
 
 **How they were compared.** Runs minutes apart differed more than the variants did. So
-`tools/compare-nodes VARIANT...` shares the relays of *one* network out among the variants, and
+`lab/tools/compare-nodes VARIANT...` shares the relays of *one* network out among the variants, and
 repeats with the shares rotated. The figures are the median of each share, in three runs, all real.
 Only the main thread's CPU is given: the whole process's depends on how many wallets a relay happens to
 serve, which swamped everything else. Each run passed the load's checks.

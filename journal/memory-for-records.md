@@ -5,7 +5,7 @@ All figures are from real processes on a busy machine (raw: `070efa2:results/rec
 ## The unexplained growth was the load
 
 In [the first hour](floor.md#halving-was-wrong), one relay's memory rose by 10% in the second half, and its disk from 473 to 783 MiB.
-We looked for a leak, and first counted its calls. `tools/overload` gives each quarter a new seed, and the seed shares out the wallets.
+We looked for a leak, and first counted its calls. `lab/tools/overload` gives each quarter a new seed, and the seed shares out the wallets.
 In a small run that relay had 149, 85, 73 and 225 calls a second. Its records tripled in the last quarter, and it had to keep them.
 
 The tool now prints every relay, with its calls, its records and their size. The load is unchanged.
@@ -52,6 +52,6 @@ it, so by that cruder measure the goal of 250 is met only after a restart.
 
 ## The hour again
 
-`tools/overload` at 34bda57, once (raw: `070efa2:results/overload.txt`). In the second half the five relays' memory changed by −1, 2, 7, 10 and 27%. The two whose
+`lab/tools/overload` at 34bda57, once (raw: `070efa2:results/overload.txt`). In the second half the five relays' memory changed by −1, 2, 7, 10 and 27%. The two whose
 records fell stayed level, and the one that grew most went from 361,000 records to 1,525,000. That is about 110 B for each, so the goal of 2% is
 met only where a relay's own wallets are steady. The saved files stayed within 1.3 times their records, and shrank with them.

@@ -45,7 +45,7 @@ index side by side takes 5.5.
 Real processes, on a shared machine with a load of 50 to 100 on 32 cores, so wall times are rough. Raw output is in
 `070efa2:results/tip-change`.
 
-    tools/block-cost target/release/ferro --blocks 2          # both programs at once
+    lab/tools/block-cost target/release/ferro --blocks 2          # both programs at once
 
 | A block of 165,000 | e160449 | 50f7a0d |
 |---|--:|--:|

@@ -41,7 +41,7 @@ is asked of one peer, and then compared with its first try.
 
 ## A crowded host
 
-    tools/density FERRO --relays 28 --cores 2 --no-wallets --blocks 2 --seed 51     # and 52, 53
+    lab/tools/density FERRO --relays 28 --cores 2 --no-wallets --blocks 2 --seed 51     # and 52, 53
 
 The four ran at once, on a machine without AVX-512 whose host took a seventh to a third of its time. **All of them filled the two cores before any block**, so the goal of 0.045 core a relay is missed too.
 

@@ -11,7 +11,7 @@ branches are taken changes all of them, so that a turn touches fewer lines of co
 Real processes, side by side in one network, on a shared machine with a load of 20 to 100. The figures are µs of the whole process for each
 transaction. **Compare only within a row.** The raw output (`070efa2:results/cost-per-transaction/profile-guided.txt`) has each command, which is like this:
 
-    tools/compare-nodes --seconds 25 --seed 39 --net "--nodes 22 --builders 6 --block-interval 20 --block-vbytes 20000000" WITHOUT WITH
+    lab/tools/compare-nodes --seconds 25 --seed 39 --net "--nodes 22 --builders 6 --block-interval 20 --block-vbytes 20000000" WITHOUT WITH
 
 | The same source, without and with a profile | A relay | A builder |
 |---|--:|--:|
@@ -47,6 +47,6 @@ of that salt. The last three rows above were recorded without the lab and built 
 - Another version of rustc names every function differently, and so gains nothing. We built `ferro-pool` with 1.100.1, to see that it still builds.
 - `RUSTC_WRAPPER` in the environment, as for sccache, takes the wrapper's place. So does building from outside the checkout.
 - A `target/release` from before the wrapper keeps its old dependencies. Delete it once.
-- The comparisons in `benchmarks/` are built without it, since the other side has none.
+- The comparisons in `lab/baselines/` are built without it, since the other side has none.
 
 The program's code grows by a ninth, and a build takes about as much CPU as before (13 to 14 minutes in all).

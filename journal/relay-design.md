@@ -20,7 +20,7 @@ All of these run at commit 931f933, and were removed by the commit after it.
 | **Sketch**: on three links in four, reconcile once a second with a rateless IBLT's symbols, after Erlay | `express=false,turns_per_tick=64,reconcile_ms=1000` |
 | **Express**: announce everything, and push only `submitpackage`'s packages, only toward the builders | `express=true` (with turns), or `tick_ms=200,turns_per_tick=64` |
 
-    tools/compare-relays real|sim honest|withhold SEED SETTINGS...
+    lab/tools/compare-relays real|sim honest|withhold SEED SETTINGS...
 
 The courier is off, and traffic is 3,000 tx/s with bursts. "Withhold" adds a fifth of hostile relays
 of four kinds. Every line is in `070efa2:results/relay-designs.jsonl`. No

@@ -72,5 +72,5 @@ Gossip did not become smaller. It had 4,041 lines, a third of them for judging w
 `Gossip` itself went from 86 methods to 25.
 
 Calm traffic costs a relay 0.3 to 2.3 µs more for each transaction than at e160449, about 5%, in four real runs on a busy machine
-(`tools/compare-nodes OLD NEW --seconds 20 --net "--nodes 12 --builders 2 --block-interval 20 --block-vbytes 20000000"`).
+(`lab/tools/compare-nodes OLD NEW --seconds 20 --net "--nodes 12 --builders 2 --block-interval 20 --block-vbytes 20000000"`).
 That includes the intake and the metering of links, which came at the same time. The profile is flat.

@@ -10,7 +10,7 @@ Every comparison below is of real processes inside one network, on a shared mach
 are µs of the whole process for each transaction, as means over all seats. **Compare only within a row.** Quick builds cost
 more than release builds. The raw output (`070efa2:results/cost-per-transaction`) has each command, which is mostly:
 
-    tools/compare-nodes --seconds 20 --net "--nodes 20 --builders 4 --block-interval 0" BEFORE AFTER
+    lab/tools/compare-nodes --seconds 20 --net "--nodes 20 --builders 4 --block-interval 0" BEFORE AFTER
 
 Seats that should have been equal differed by up to 1.2, so one row under that size is weak evidence.
 
@@ -40,7 +40,7 @@ unmodified wallet's rescue would not have been in it.
 
 Against e160449, in release builds with a block every 20 s, and with all the other work of that time included:
 
-| `tools/compare-nodes` | A relay | A builder |
+| `lab/tools/compare-nodes` | A relay | A builder |
 |---|--:|--:|
 | `--seconds 35`, at about e36acf3, when b0271ac took 34.7 and 51.5 | 31.9 → 26.6 | 43.7 → 42.9 |
 | The same, at about ae2a178 | 29.6 → 26.7 | 39.6 → 35.6 |

@@ -19,7 +19,7 @@ Those alternatives were reasoned, and not built. Naps, the wary pace, the inputs
 
 ## Measured
 
-`tools/compare-nodes --seconds 15 --rate 1500 --seed 77` with 12 nodes and 3 builders, on four busy cores, in release builds without LTO or a renewed profile. Repair then had a weight of 4.
+`lab/tools/compare-nodes --seconds 15 --rate 1500 --seed 77` with 12 nodes and 3 builders, on four busy cores, in release builds without LTO or a renewed profile. Repair then had a weight of 4.
 
 | µs of CPU for each transaction | A relay | Its main thread | A builder | Its main thread |
 |---|--:|--:|--:|--:|

@@ -63,13 +63,13 @@ The first build passed here too, so only the slowest ordinary transaction says m
 - **Sharing time alone made it worse.** Serving blocks counted as reading, so the intake of the attacked builders got a tenth of their time.
 - **A lead for high offers** (62a6ac1) put a link's turn off by 4 ms for each step that its best package was below the top. Other lines then waited up to 4.7 s, and were downloaded twice. Its run had
   a busy host, so the comparison is weak, but nothing in it was better. We removed it.
-- **The first cut of the strangers' share also cut the listener's.** With `tools/starved-builder` and [its four attacks](dialling-again.md), the p90 of a courier that dials again went from 1.3 and 2.0 s to 7.2 and 8.0 s.
+- **The first cut of the strangers' share also cut the listener's.** With `lab/tools/starved-builder` and [its four attacks](dialling-again.md), the p90 of a courier that dials again went from 1.3 and 2.0 s to 7.2 and 8.0 s.
   With the listener's share restored it is 0.8 and 1.1 s.
 - We did not build a thread for strangers' links. With the smaller share, and while the flooded builder was starved, the classes that strangers can join for nothing took 3 to 15% of its main loop.
 
 ## What it costs
 
-Calm CPU is the same. `tools/compare-nodes BEFORE AFTER --seed 7` gave a relay 50.3 and 49.9 µs for each transaction, and a builder 70.7 and 69.1, in quick builds of 09dcf94 and 87da045.
+Calm CPU is the same. `lab/tools/compare-nodes BEFORE AFTER --seed 7` gave a relay 50.3 and 49.9 µs for each transaction, and a builder 70.7 and 69.1, in quick builds of 09dcf94 and 87da045.
 
 **While all cores are busy, tips come later.** One relay took 4.5 s in place of 2.3 over one rushed block, and the switch was slower in every step above, until reorganizations became cheaper. We did not time tips in the calm benchmark.
 A relay's mean memory under attack is 322 to 347 MiB, and was 279 to 290. Blocks that wait longer may be the cause.

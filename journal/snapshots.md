@@ -39,7 +39,7 @@ is an ordinary commit, which replaces the snapshot's records.
 
 ## What it gains and costs
 
-An emptied relay behind 100 full blocks, by `tools/catch-up`: three builders, all four nodes on three cores of a busy machine, and directories in memory. 070efa2 made the chain. The programs ran one after
+An emptied relay behind 100 full blocks, by `lab/tools/catch-up`: three builders, all four nodes on three cores of a busy machine, and directories in memory. 070efa2 made the chain. The programs ran one after
 another and not alternately, since the old one cannot open a directory again.
 
 | | Ready, s | CPU, s |

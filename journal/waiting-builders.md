@@ -23,7 +23,7 @@ We ran five of those seeds again with real nodes, and had the judge print how lo
 its bytes again. Now it dials a replacement after a second of silence about a new package, and a dial is repeated every 0.4 s. It does so once until it has an answer, since a builder that
 takes dials and stays silent is slow, and a new link would only lose its place.
 
-    unshare -rn tools/heal-time FERRO
+    unshare -rn lab/tools/heal-time FERRO
 
 | Real, from the heal until the builder has it, in 30 cuts | Median, s | Longest, s |
 |---|--:|--:|

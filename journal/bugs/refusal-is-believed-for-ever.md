@@ -30,7 +30,7 @@ Measured on shared cores, with an unoptimized profile, so only the sizes mean mu
 
 | Who asks | What it costs one builder |
 |---|---|
-| 12,000 couriers with one package each (`tools/many-couriers --carrying`) | 4,000 small messages a second, and about a tenth of a core |
+| 12,000 couriers with one package each (`lab/tools/many-couriers --carrying`) | 4,000 small messages a second, and about a tenth of a core |
 | One node with 867,000 open packages | 16 kB and 4 ms a second; 100 kB and 43 ms while it catches up |
 
 After that builder's restart it had the best package again within 5 s, and 385,000 within 31 s, with gossip's help. [Later runs](../runs/checking.md) have 12,000 simulated nodes, and the receipts of 900,000 packages.

@@ -15,11 +15,11 @@ All on three shared cores of a busy machine, without link-time optimization, and
 | Bytes that it received, MB | 2.1 | 2.1 |
 
 The simulator thins the traffic, and most of its nodes carry nothing. So a real builder got 12,000 links that each check a package every round, at 3,000 transactions a second:
-`tools/many-couriers FERRO IDLE_COURIERS --carrying --net "--nodes 4 --builders 2"`. It answered 4,000 checks and sent 1,010 summaries a second, for 194 ms of CPU a second. One with 400 links took 111. Nothing was late.
+`lab/tools/many-couriers FERRO IDLE_COURIERS --carrying --net "--nodes 4 --builders 2"`. It answered 4,000 checks and sent 1,010 summaries a second, for 194 ms of CPU a second. One with 400 links took 111. Nothing was late.
 
 ## One node with 900,000 packages
 
-`tools/watchtower-receipts FERRO`. Both pools hold them all. The counts are of 1,000 packages, taken evenly.
+`lab/tools/watchtower-receipts FERRO`. Both pools hold them all. The counts are of 1,000 packages, taken evenly.
 
 | | Before | After |
 |---|--:|--:|
@@ -41,7 +41,7 @@ A builder that restarts needs two minutes to get that many back, with gossip's h
 | `ferro bench --hostile --nodes 10 --builders 4 --rate 300 --seconds 15 --scale 25` | Passed. None of 1,273 was late. By courier the p99 was 0.58 s at the flooded builder, and 1.35 s in the reorganization. |
 | `ferro sim faults --seed 35001 --seeds 60` | The first 34 passed. It was stopped there for lack of time. |
 | `ferro faults --seed 625 --rate 500 --latency world --builders 3 --kinds pause,partition,kill,restart --at-once 3 --gap-ms 300`, at `cae0c14` | Passed, with no `rescues/outrun`. |
-| `tools/starved-builder FERRO --no-credit --cut-every 100`, with its four attacks: `--busy 6 --rate 1000 --each-second 5`, and `--busy 10 --rate 3000 --each-second 10` | **It did not show [the bug](../bugs/courier-without-credit-falls-behind.md), before or after.** Every package had its receipt within 1.3 s. The attackers had only two cores, which they shared with the load. |
+| `lab/tools/starved-builder FERRO --no-credit --cut-every 100`, with its four attacks: `--busy 6 --rate 1000 --each-second 5`, and `--busy 10 --rate 3000 --each-second 10` | **It did not show [the bug](../bugs/courier-without-credit-falls-behind.md), before or after.** Every package had its receipt within 1.3 s. The attackers had only two cores, which they shared with the load. |
 
 ## Every payment by courier
 

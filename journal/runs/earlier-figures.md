@@ -93,7 +93,7 @@ Nothing was late in these. Over the half hour the pools filled, and relays peake
 From 48 the cores have no idle time. Each "8 cores" was two machines of 4, which also ran the load generator and served all of the network's wallets.
 
 **Whether 64 relays fit on 8 cores, at a p99 of 0.4 s, depends on the machine.** With the builders and the load on other cores, loopback links and no bursts, they do (`070efa2:results/crowded-blocks/64-relays-ten-blocks.txt`): 0.23 s while a block connects,
-over ten blocks (`tools/density FERRO --relays 64 --blocks 10`, 9bfe2af, once). On separate virtual machines, with bursts and a tunnel between them, 52 gave **0.62 s** and 56 gave **0.70 s**, in [the large runs](scale.md#12000-nodes).
+over ten blocks (`lab/tools/density FERRO --relays 64 --blocks 10`, 9bfe2af, once). On separate virtual machines, with bursts and a tunnel between them, 52 gave **0.62 s** and 56 gave **0.70 s**, in [the large runs](scale.md#12000-nodes).
 
 ## Simulated
 
@@ -123,13 +123,13 @@ These ran beside 070efa2 on a slow machine, built without LTO. The [journal](../
 |---|---|---|---|
 | A relay's CPU for a full block, with a full pool and no wallets, s | 0.15 | 0.41 to 0.46 | **0.41 to 0.46** |
 | Its peak, of which the pool is 208, MiB | 250 | 337 to 343 | **321 to 328** |
-| `tools/density FERRO --relays 28 --cores 2 --no-wallets`, now with `--set job_niceness=0`: a full block reaches the median relay, s | 5 | 32 to 44 | **12 to 23** |
+| `lab/tools/density FERRO --relays 28 --cores 2 --no-wallets`, now with `--set job_niceness=0`: a full block reaches the median relay, s | 5 | 32 to 44 | **12 to 23** |
 
-A node writes 58 MB for a full block, and 69 for every third (`tools/block-cost`).
+A node writes 58 MB for a full block, and 69 for every third (`lab/tools/block-cost`).
 
 ## Catching up
 
-`tools/catch-up` times an emptied relay behind 100 full blocks. It and three builders shared three cores of a busy machine, with their directories in memory. The present build had no link-time optimization.
+`lab/tools/catch-up` times an emptied relay behind 100 full blocks. It and three builders shared three cores of a busy machine, with their directories in memory. The present build had no link-time optimization.
 
 | | 070efa2 | Now |
 |---|---|---|
@@ -179,7 +179,7 @@ A member scans a full block in 40 to **52 ms**, and once of five times in **120*
 
 ## TLS
 
-`tools/tls-cost target/release/ferro`, once, on three cores of an overloaded machine. The client is Python, and the gateway has TLS on both sides. Each cell is the median and the 99th percentile, in ms.
+`lab/tools/tls-cost target/release/ferro`, once, on three cores of an overloaded machine. The client is Python, and the gateway has TLS on both sides. Each cell is the median and the 99th percentile, in ms.
 
 | | Clear | TLS |
 |---|--:|--:|
@@ -200,7 +200,7 @@ So keep connections open.
 | [Blocks until a rescue confirms](../going-price.md) while junk fills only the relays' pools | 1; 3 by gossip | over 6 | 1; 1 to 3 |
 | [Estimates that came true](../../docs/wallets.md#fee-estimates): conservative; economical | 95%; 80% | 0 to 82% | 97 to 99%; 90 to 93% |
 | [Memory for a waiting package](../memory-for-records.md), B | 250 | 1,400 | 206 as the slope, **290** by the peaks |
-| An hour at a third more than blocks hold (`tools/overload`, once, five relays): times that one accepts a transaction | 1.05 | 1.6 | 0.99 to 1.00 |
+| An hour at a third more than blocks hold (`lab/tools/overload`, once, five relays): times that one accepts a transaction | 1.05 | 1.6 | 0.99 to 1.00 |
 | Its bytes for each byte | 1.4 | 2.3 | at most 0.97 |
 | Its memory's growth in the second half | 2% | 8% | −1, 2, **7, 10, 27%** |
 | Its saved file, over the records that it must keep | | | 1.06 to 1.30 × |
@@ -230,7 +230,7 @@ replace them use up three. After a partition, a builder needs 3.3 to 4 s of its 
 
 ## The pool alone
 
-    cargo run --release --manifest-path benchmarks/kaspa/Cargo.toml
+    cargo run --release --manifest-path lab/baselines/kaspa/Cargo.toml
 
 With 300,000 transactions pooled, three runs on a busy machine. The ratios [depend on the machine](../kaspa-again.md): expect 0.3 to 0.5 for admissions, and 0.05 to 0.08 for a large template.
 

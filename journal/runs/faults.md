@@ -284,7 +284,7 @@ The p99 rescue time was 0.181 s in each, against 1.16 to 1.51 s, and a relay spe
 
 ## An hour at peak
 
-`tools/soak FERRO DIR 60`: one builder and two relays, a block a minute, and every wallet on those two relays, so
+`lab/tools/soak FERRO DIR 60`: one builder and two relays, a block a minute, and every wallet on those two relays, so
 each saves half of the network's traffic. Each run was made once, on four cores of a busy machine. The figures are for
 both relays together. All loads passed, but for the last of the second run, whose network the tool stopped too soon.
 

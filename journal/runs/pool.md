@@ -1,7 +1,7 @@
 # The pool's performance
 
     cargo bench -p ferro-pool                                          # a minute
-    cargo run --release --manifest-path benchmarks/kaspa/Cargo.toml    # two to four minutes, after its build
+    cargo run --release --manifest-path lab/baselines/kaspa/Cargo.toml    # two to four minutes, after its build
 
 The first prints every figure of ours. The second runs our pool and Kaspa's (`kaspa-mining` 2.1.0)
 alternately on the same traffic, and prints the ratios. A word after `--` keeps only the scenarios

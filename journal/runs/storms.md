@@ -73,7 +73,7 @@ Bumps raised a relay's CPU by **9 to 27%** at this thin traffic, against a goal 
 
 ![Rescue time, bytes and CPU against the number of nodes](against-size.svg)
 
-That is `ferro sim peak --nodes N --seconds 14 --tx-per-s 179`, drawn by `tools/plot-results`. Costs
+That is `ferro sim peak --nodes N --seconds 14 --tx-per-s 179`, drawn by `070efa2:tools/plot-results`. Costs
 for each transaction are higher than at peak, because the same messages carry fewer transactions.
 
 ### How far the simulator is from real processes

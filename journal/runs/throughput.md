@@ -70,8 +70,8 @@ check nothing.
 All nodes share one machine of 8 cores. ferro is 186967a, and both were built with thin LTO.
 
     cargo build --release
-    cargo build --release --manifest-path benchmarks/gossipsub/Cargo.toml
-    benchmarks/gossipsub/compare 12 2 --rate 3000 --burst-rate 0     # and 24 4; and both with bursts
+    cargo build --release --manifest-path lab/baselines/gossipsub/Cargo.toml
+    lab/baselines/gossipsub/compare 12 2 --rate 3000 --burst-rate 0     # and 24 4; and both with bursts
 
 | Nodes; links | Bursts of 10,000 | | Rescues, p50 / p99, s | Ordinary, p50 / p99, s | Lost | A relay's CPU, µs/tx | Bytes a byte | Machine busy |
 |---|---|---|--:|--:|--:|--:|--:|--:|
@@ -108,7 +108,7 @@ difference beyond the noise.
 
 24 processes, of which 4 are builders, with about 16 links each and a burst of 2,000.
 
-    cargo run --release --manifest-path benchmarks/gossipsub/Cargo.toml -- --rate 600 --withholders 5
+    cargo run --release --manifest-path lab/baselines/gossipsub/Cargo.toml -- --rate 600 --withholders 5
 
     ferro net up --dir D --nodes 19 --builders 4 --latency world --courier off &
     ferro attack withhold --dir D --identities 5 --seconds 55 &

@@ -1,7 +1,7 @@
 //! Keeps idle courier links open to one builder of a local network, as the relays of a far larger
 //! network would. Each has the real [`Peers`] behind it and asks for heartbeats.
 //! One that is lost is dialled again as soon as a courier with a package would.
-//! It prints what they exchange. `tools/many-couriers` measures the builder meanwhile.
+//! It prints what they exchange. `lab/tools/many-couriers` measures the builder meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;

@@ -1,5 +1,5 @@
 //! Prints the transactions of one full block of peak traffic after another, each as a line of JSON.
-//! `tools/catch-up` makes a chain of them.
+//! `lab/tools/catch-up` makes a chain of them.
 
 use std::io::{self, Write};
 use std::time::Duration;

@@ -2,10 +2,10 @@
 //! sockets with the same delays. The nodes keep no pool and check nothing, so this measures relay
 //! alone. `journal/runs/throughput.md` has the results.
 
-#[path = "../../../crates/transport/src/delay.rs"]
+#[path = "../../../../crates/transport/src/delay.rs"]
 mod delay;
 mod node;
-#[path = "../../../crates/transport/src/socket.rs"]
+#[path = "../../../../crates/transport/src/socket.rs"]
 mod socket;
 
 use std::process::{Command, Stdio};

@@ -1,14 +1,14 @@
 //! Runs our pool and Kaspa's alternately on the same traffic, and prints both with their ratios:
-//! `cargo run --release --manifest-path benchmarks/kaspa/Cargo.toml`.
+//! `cargo run --release --manifest-path lab/baselines/kaspa/Cargo.toml`.
 
-#[path = "../../../crates/pool/benches/table/contest.rs"]
+#[path = "../../../../crates/pool/benches/table/contest.rs"]
 mod contest;
-#[path = "../../../crates/pool/benches/table/ferro.rs"]
+#[path = "../../../../crates/pool/benches/table/ferro.rs"]
 mod ferro;
 mod kaspa;
-#[path = "../../../crates/pool/benches/table/runner.rs"]
+#[path = "../../../../crates/pool/benches/table/runner.rs"]
 mod runner;
-#[path = "../../../crates/pool/benches/table/traffic.rs"]
+#[path = "../../../../crates/pool/benches/table/traffic.rs"]
 mod traffic;
 
 fn main() {
