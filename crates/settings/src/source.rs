@@ -89,18 +89,22 @@ impl<'a> Source<'a> {
     }
 
     /// The file is judged alone, and then again after each override, so that the blame is exact.
+    /// A later override may complete an earlier one, as a key does a certificate.
     pub fn parse<T: DeserializeOwned>(&self) -> Result<T, ConfigError> {
         let at_span = |error: toml::de::Error| {
             self.error_at(error.span().map(|span| span.start), &in_plain_words(&error))
         };
-        let mut parsed = toml::from_str(&self.text).map_err(at_span)?;
+        let mut parsed: Result<T, ConfigError> = Ok(toml::from_str(&self.text).map_err(at_span)?);
         let mut table: Table = toml::from_str(&self.text).map_err(at_span)?;
         for flag in self.overrides {
             flag.apply(&mut table)?;
-            parsed = T::deserialize(table.clone())
-                .map_err(|error| flag.error(in_plain_words(&error)))?;
+            let next =
+                T::deserialize(table.clone()).map_err(|error| flag.error(in_plain_words(&error)));
+            if !matches!((&parsed, &next), (Err(old), Err(new)) if old.problem == new.problem) {
+                parsed = next;
+            }
         }
-        Ok(parsed)
+        parsed
     }
 
     /// Blames the flag or line that set the dotted `key`, unless `holds`.

@@ -32,6 +32,20 @@ fn flags_override_the_file() {
 }
 
 #[test]
+fn two_flags_can_fill_one_section_and_the_wrong_one_is_blamed() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("node.toml");
+    fs::write(&path, "").unwrap();
+    let load = |flags: [&str; 2]| NodeFile::load(&path, &flags.map(|flag| flag.parse().unwrap()));
+    assert!(load(["rpc.tls.certificate=a.pem", "rpc.tls.key=b.pem"]).unwrap().rpc.tls.is_some());
+    let error = load(["rpc.tls.certificate=a.pem", "peers.outbound=3"]).unwrap_err();
+    assert!(
+        error.place.contains("rpc.tls.certificate") && error.problem.contains("`key`"),
+        "{error}"
+    );
+}
+
+#[test]
 fn only_a_lab_build_switches_off_a_defence() {
     assert_eq!(NodeFile::default().defences_off(), []);
     // An older file may spell out the defaults.
