@@ -20,7 +20,7 @@ pub struct Args {
     /// The node or gateway [default: 127.0.0.1:18643]
     #[arg(long)]
     url: Option<String>,
-    /// A password of it, best the strangers'. The variable keeps it out of the process list
+    /// Its password, best its `stranger_auth`. The variable keeps it out of the process list
     #[arg(long, value_name = "USER:PASSWORD", env = "FERRO_AUTH", hide_env_values = true)]
     auth: Option<String>,
     /// The authority that has signed its certificate [default: the system's]

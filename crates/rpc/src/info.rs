@@ -54,7 +54,7 @@ pub struct Tip {
 
 /// Where a member stands in its group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "docs/rpc.md explains them")]
+#[allow(missing_docs, reason = "`help getgroupinfo` explains them")]
 pub struct GroupInfo {
     pub id: Option<String>,
     pub role: MemberRole,
@@ -72,7 +72,7 @@ pub struct GroupInfo {
 /// A member's part in its group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-#[allow(missing_docs, reason = "docs/rpc.md explains them")]
+#[allow(missing_docs, reason = "`help getgroupinfo` explains them")]
 pub enum MemberRole {
     Recovering,
     CatchingUp,

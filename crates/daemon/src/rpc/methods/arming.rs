@@ -18,18 +18,18 @@ const FUNDING: Param = Param::optional(
     "funding",
     Kind::Object,
     "none",
-    "`{txid, vout}` of the output that the missing parent spends. The record ends once a spend of that \
-     is `saved.keep_blocks` deep, if its parent is still missing",
+    "`{txid, vout}` of the output that the missing parent spends. The record ends once a spend of \
+     that output is `saved.keep_blocks` deep, if the parent is still missing",
 );
 const CHANNEL: Param = Param::required("funding", Kind::Object, "`{txid, vout}`");
 
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "armpackage",
-        about: "Saves a package whose parent is missing or whose lock has not ended, and shows it to \
-                nobody. Its state is `armed`. Once its parents are pooled or confirmed and its locks \
-                have ended, it becomes a saved package by itself, whatever the quota. It is refused \
-                only for what no later block can change, and with `storage-failed` beyond \
+        about: "Saves a package whose parent is missing or whose timelock has not ended, and shows \
+                it to nobody. Once its parents are pooled or confirmed and its timelocks have \
+                ended, it fires: it becomes an ordinary saved package. It is refused only for a \
+                fault that no later block can cure, or with `storage-failed` beyond \
                 `saved.armed_quota_bytes`. No fee cap applies.",
         params: &[
             Param::required("package", Kind::Array, "as in `submitpackage`"),
@@ -41,10 +41,14 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "armladder",
-        about: "Does the same for a ladder. Its first rung decides when it fires.",
+        about: "Arms a ladder, which fires when its first rung would.",
         params: &[
-            Param::required("parents", Kind::Array, "in hex, without the one that it waits for"),
-            Param::required("children", Kind::Array, "1 to 64, in hex, cheapest first"),
+            Param::required(
+                "parents",
+                Kind::Array,
+                "transactions in hex, without the missing parent",
+            ),
+            Param::required("children", Kind::Array, "1 to 64 rungs in hex, cheapest first"),
             Param::required(
                 "blocks",
                 Kind::Number,
@@ -72,8 +76,8 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "abandonarmed",
-        about: "Ends those records. Any that have fired go on: `abandonpackage` ends one by its txid, \
-                fired or not.",
+        about: "Ends a channel's records that are still armed. Use `abandonpackage` for one that \
+                has fired.",
         params: &[CHANNEL],
         result: "null.",
         plan: |args| {

@@ -23,8 +23,7 @@ use crate::rpc::plan::{Answer, Outcome, Plan, if_ready, long_read, unexpected, w
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getblocktemplate",
-        about: "Fills the next block from the pool, best chunks first. Any node answers. The \
-                template and its `previousblockhash` are of one moment.",
+        about: "Fills the next block from the pool, best chunks first. Any node answers.",
         params: &[Param::required(
             "template_request",
             Kind::Object,

@@ -45,8 +45,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getdeploymentinfo",
-        about: "Names the soft forks whose transactions this chain takes, as LND asks at its start. \
-                All have been active since genesis.",
+        about: "Lists the soft forks, which have all been active since genesis.",
         params: &[Param::optional("blockhash", Kind::Text, "the tip", "the block to answer for")],
         result: "`{hash, height, deployments: {name: {type, active, height}}}`.",
         plan: getdeploymentinfo,
@@ -114,9 +113,8 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "invalidateblock",
-        about: "Rules out a block and its descendants, on this node only and for good. It returns \
-                once the tip and the pool have moved. If a block that it would undo cannot be \
-                read, it fails and rules out nothing.",
+        about: "Rules out a block and its descendants, on this node only and for good. It fails if \
+                a block that it would undo cannot be read.",
         params: &[BLOCKHASH],
         result: "null.",
         plan: invalidateblock,

@@ -17,7 +17,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getstatus",
-        about: "Gives what `ferro status` shows, also while the node is not ready.",
+        about: "Gives what `ferro status` shows.",
         params: &[],
         result: "`{status, warnings, certificate_expiry, node: {id, catching_up, tip, tip_age_s, builders, \
                  builders_heard, records, watched, nearest_deadline_height, disk: {used_bytes, free_bytes, \

@@ -32,51 +32,56 @@ const MAX_PAGE_BYTES: usize = 16 << 20;
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "listpackages",
-        about: "Pages through the saved records: abandonments, then open records best first, then \
-                the rest. A record that changes during a listing may be in it twice or not at all. For one \
-                moment's records, give a `txid` or ask for a `snapshot`.",
+        about: "Pages through the saved records: abandonments, then open records with the best \
+                first, then the rest. A record that changes meanwhile may be listed twice or not \
+                at all, unless you give `txid` or `snapshot`.",
         params: &[Param::optional(
             "options",
             Kind::Object,
             "{}",
-            "`after`: the `next` of the page before; `limit`: 1,000 by default and at most 10,000, \
-             or 100,000 if `brief`; `brief`: leave out what must be read from the disk; `snapshot`, on every page and with no \
-             filter: list the open and settled records and the abandonments of one moment, as a backup does. Error -8 \
-             after a restart, a minute without a page, or four later snapshots; `store`, on a first page: say whose \
-             records they are; `superseded`: \
-             list superseded packages too. The rest are filters: `state`, `txid` and `ids`",
+            "any of these:\n  \
+             - `after`: the `next` of the page before\n  \
+             - `limit`: 1,000 by default, and at most 10,000, or 100,000 with `brief`\n  \
+             - `brief`: leave out what must be read from the disk\n  \
+             - `state`, `txid`, `ids`: filters. Armed records need `state: \"armed\"` or a \
+             snapshot\n  \
+             - `superseded`: list superseded packages too\n  \
+             - `snapshot`: list one moment's records, as a backup does. Give it on every page, \
+             with no filter. It expires with error -8 after a restart, an idle minute or four \
+             later snapshots\n  \
+             - `store`: on a first page, identify the store. Without it, a member that has no \
+             leader gives -28",
         )],
         result: "`{packages: [{id, stamp, kind, state, feerate, ladder?: {rung, rungs, \
-                 deadline_height}, txids?, children?, record?, ancestors?}], next?, total, unreadable?, store?: {id, position, complete}}`. `id` is the same \
-                 on every node. `kind` is `payment`, `package`, `ladder` or `abandonment`. `state` \
-                 is as in `getpackagestatus`, `abandoned` or `superseded`. `feerate` is in sat/vB. `total` counts \
-                 this page and those after it. `ancestors` are the txids of undone ones that do not \
-                 fit in the record: import each from `exportancestor` before it. `unreadable` has an error for each \
-                 record of a snapshot that the disk does not give back. A snapshot ends with records of the kind \
-                 `watches`, each of so many `outpoints`, and then those that are `armed`. Other listings have armed records only if `state` is `armed`, up to 1,000 a page. A member that has no leader gives \
-                 -28, unless `store` is asked for, whose `complete` is then false.",
+                 deadline_height}, txids?, children?, record?, ancestors?, outpoints?}], next?, \
+                 total, unreadable?, store?: {id, position, complete}}`. `id` is the same on every \
+                 node. `kind` is `payment`, `package`, `ladder`, `abandonment` or `watches`. \
+                 `state` is as in `getpackagestatus`, or `abandoned` or `superseded`. `feerate` is \
+                 in sat/vB. `total` counts this page and those after it. `unreadable` has an error \
+                 for each record of a snapshot that could not be read. Before you import a record, \
+                 import each of its `ancestors` from `exportancestor`.",
         plan: listpackages,
     },
     Method {
         name: "exportancestor",
-        about: "Gives an ancestor that moves apart from its records. Error -5 if no record needs it.",
+        about: "Exports one of a listed record's `ancestors`. Error -5 if no record needs it.",
         params: &[Param::required("txid", Kind::Text, "one of an entry's `ancestors`")],
         result: "`{record}`, which `importpackage` takes.",
         plan: exportancestor,
     },
     Method {
         name: "importpackage",
-        about: "Saves a record that some node has listed, with its stamp, whether or not this pool \
-                takes it now. The order of imports does not matter, and neighbours in a batch share \
-                a sync. Error -22 if it is damaged, and -20 if the disk refuses it or open records \
-                exceed the quota by a quarter.",
+        about: "Saves a record from `listpackages`, whether or not this pool takes it now. The \
+                order of imports does not matter. Error -22 if it is damaged, and -20 if the disk \
+                or the quota is full.",
         params: &[Param::required(
             "package",
             Kind::Object,
             "an entry of `listpackages`, or only its `record`",
         )],
         result: "`{outcome}`: `saved`, `known` if this node has that copy or a later one, \
-                 `superseded` if it has a later package that ends it, or `buried` if blocks have, or if it is marked by `endings` and nothing here ends it.",
+                 `superseded` if it has a later package that ends it, or `buried` if it has ended \
+                 already.",
         plan: importpackage,
     },
 ];

@@ -13,16 +13,15 @@ const MAX_TARGET_BLOCKS: u32 = 1_008;
 
 pub(super) const METHODS: &[Method] = &[Method {
     name: "estimatesmartfee",
-    about: "Gives the feerate that should confirm a small package within `conf_target` blocks. It goes \
-            by what recent blocks cost and by the backlog that most builders report, and not by this \
-            node's pool. It always has an answer, also just after a restart, and this node accepts it.",
+    about: "Gives the feerate that should confirm a small package within `conf_target` blocks. It \
+            always has an answer, which this node accepts.",
     params: &[
         Param::required("conf_target", Kind::Number, "1 to 1008 blocks"),
         Param::optional(
             "estimate_mode",
             Kind::Text,
             "`economical`",
-            "aims to be in time 4 times in 5, and `conservative` 19 times in 20",
+            "`economical` aims to be in time 4 times in 5, and `conservative` 19 times in 20",
         ),
     ],
     result: "`{feerate, blocks}`.",

@@ -14,7 +14,8 @@ use crate::rpc::status;
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getgroupinfo",
-        about: "Tells where this node stands in its group, also while it is not ready.",
+        about: "Shows this node's view of its group: its role, the leader and each member's \
+                progress.",
         params: &[],
         result: "`{node_id, listen, run, committed, network, ready, readable, may_be_stale, \
                  tip: {hash, height, chainwork}, \
@@ -35,9 +36,9 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "resumegroup",
-        about: "For a member that was restarted while another is down for good: says that its disk is \
-                not an old copy, so that the group commits again without the other. Error -1 if it is \
-                not waiting for that, or if its disk is known to be empty or old.",
+        about: "Vouches that this restarted member's disk is not an old copy, so that the group \
+                commits again while another member is down. Error -1 if the member is not waiting, \
+                or its disk is known to be empty or old.",
         params: &[],
         result: "null.",
         plan: |_| {

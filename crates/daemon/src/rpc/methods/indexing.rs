@@ -23,8 +23,8 @@ const MAX_ENTRY_BYTES: usize = 1 << 20;
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getblockscripts",
-        about: "Lists a page of a block's transactions, each with the scripts that it pays and \
-                spends from. Error -5 unless the block is in the active chain, and -1 if it is pruned.",
+        about: "For an index: lists a page of an active block's transactions, with the scripts \
+                that each pays and spends from.",
         params: &[
             Param::required("blockhash", Kind::Text, "the block's hash"),
             Param::optional("page", Kind::Number, "0", "under `page_count`"),
@@ -35,11 +35,16 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getpoolchanges",
-        about: "Tells how the pool has changed since an earlier call, and names the tip of the same \
-                moment. With no cursor, another node's, or one that is over 524,288 changes old, it \
-                lists the whole pool as added, and sets `is_whole`.",
+        about: "For an index: tells how the pool has changed since an earlier call, and names the \
+                tip of the same moment.",
         params: &[
-            Param::optional("cursor", Kind::Number, "none", "from the last result"),
+            Param::optional(
+                "cursor",
+                Kind::Number,
+                "none",
+                "that of the last result. With none, another node's, or one that is over 524,288 \
+                 changes old, the whole pool is listed as added, and `is_whole` is set",
+            ),
             Param::optional("wanted", Kind::Array, "`[]`", "txids to describe, if they are pooled"),
         ],
         result: "`{cursor, bestblockhash, height, may_be_stale, is_settled, is_whole, added, removed, \

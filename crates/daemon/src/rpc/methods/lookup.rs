@@ -18,8 +18,8 @@ use crate::rpc::plan::{Answer, Outcome, Plan, storage_failed};
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getrawtransaction",
-        about: "Finds a transaction in the pool or the active chain; no index has to be turned on. \
-                Error -5 if it is in neither, and -1 if its block is pruned.",
+        about: "Finds a transaction in the pool or the active chain. Error -5 if it is in neither, \
+                and -1 if its block is pruned.",
         params: &[
             Param::required("txid", Kind::Text, "the transaction"),
             Param::optional(
@@ -68,7 +68,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "getindexinfo",
-        about: "Tells which indexes there are: only that of transactions, which is always in step.",
+        about: "Lists the only index, that of transactions.",
         params: &[Param::optional("index_name", Kind::Text, "all", "the index to show")],
         result: "`{txindex: {synced, best_block_height}}`.",
         plan: getindexinfo,

@@ -63,12 +63,12 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "assumeready",
-        about: "Ends the node's start at its present tip, although no peer has confirmed it. A \
-                restart forgets it.",
+        about: "Declares the node ready at its present tip, although no peer has confirmed that \
+                tip. A restart forgets it.",
         params: &[Param::required(
             "height",
             Kind::Number,
-            "that of its tip: `blocks` at `/health`",
+            "the height of the node's tip, which is `blocks` at `/health`",
         )],
         result: "null.",
         plan: assumeready,

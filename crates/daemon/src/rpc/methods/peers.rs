@@ -24,9 +24,8 @@ const NODE: &str = "`ID@IP:PORT` or `ID@NAME:PORT`";
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "addnode",
-        about: "Keeps a gossip link to a node, besides the outbound ones, until the next restart. \
-                `peers.addnode` does the same at every start. At most eight can be added. Unlike \
-                Core's, it needs the node's id, and `remove` also closes the link.",
+        about: "Keeps a gossip link to `ID@HOST:PORT` until the next restart, for at most eight \
+                nodes. Unlike in Core, `remove` also closes the link.",
         params: &[
             Param::required("node", Kind::Text, NODE),
             Param::required("command", Kind::Text, "`add`, `remove`, or `onetry` to dial it once"),
@@ -59,9 +58,8 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "setban",
-        about: "Closes the links with a subnet and allows no more, or lifts that ban. It outlasts a \
-                restart. It holds for links of every kind, so banning a builder stops the courier \
-                from reaching it.",
+        about: "Bans a subnet, or lifts its ban. A ban outlasts a restart, and holds for courier \
+                links too.",
         params: &[
             Param::required("subnet", Kind::Text, "an IP address, with or without `/BITS`"),
             Param::required("command", Kind::Text, "`add` or `remove`"),
@@ -82,7 +80,7 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "clearbanned",
-        about: "Lifts all of those bans.",
+        about: "Lifts all bans.",
         params: &[],
         result: "null.",
         plan: |_| {

@@ -23,10 +23,9 @@ const VERBOSE: Param =
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getmempoolinfo",
-        about: "Describes the pool. `bytes` and `maxmempool` are in vbytes, `usage` is memory, and \
-                `mempoolminfee` is the floor. A wallet's package under the floor is still saved and sent \
-                if it pays `goingprice`, which `pricereports` builders have vouched for. `blockprice` is \
-                the median price of the last three blocks.",
+        about: "Describes the pool. `mempoolminfee` is its floor. `goingprice` is the next block's \
+                feerate by `pricereports` builders' reports, and a package that pays it is saved \
+                even under the floor. `blockprice` is the median of the last three blocks' prices.",
         params: &[],
         result: "`{loaded, size, bytes, usage, total_fee, maxmempool, mempoolminfee, minrelaytxfee, \
                  incrementalrelayfee, unbroadcastcount, fullrbf, permitbaremultisig, \

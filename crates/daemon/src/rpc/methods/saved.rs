@@ -13,39 +13,38 @@ use crate::rpc::json::refusal::Refusal;
 use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan, unexpected};
 
-const TXID: Param = Param::required("txid", Kind::Text, "any transaction of the package");
+const TXID: Param =
+    Param::required("txid", Kind::Text, "any transaction of the package, or any rung");
 
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getpackagestatus",
-        about: "Tells where the latest saved package that holds a transaction stands, here and at \
-                the builders. Error -5 if there is none, and -28 if the node may have lost it.",
+        about: "Reports on the latest saved package that holds a transaction. Error -5 if there is \
+                none, and -28 if the node may have lost it.",
         params: &[TXID],
-        result: "`{state, txids, stamp, confirmations, refusal?, missing?, builders: {asked, total, \
-                 holding, refusing: [{builder, refusal, age_s}]}, builders_heard, heartbeat_age_s, \
-                 may_be_stale}`. The last three are as in `getblockchaininfo`. \
-                 `state` is `pooled`, `waiting`, \
-                 `unknown`, `confirmed` or `conflicted`. A waiting package has this node's \
-                 `refusal`, with a fresh quote. An unknown one is waiting or conflicted: `missing` is \
-                 the txid of an ancestor that the node would need to tell which. `asked` is false if \
-                 it went by gossip alone, and `holding` then says nothing. A builder's refusal \
-                 stays until it gives a newer answer, and `age_s` says how old it is.",
+        result: "`{state, txids, stamp, confirmations, refusal?, missing?, builders: {asked, \
+                 total, holding, refusing: [{builder, refusal, age_s}]}, builders_heard, \
+                 heartbeat_age_s, may_be_stale}`. `state` is `pooled`, `waiting`, `unknown`, \
+                 `confirmed`, `conflicted` or `armed`. A ladder's `txids` have its present rung. \
+                 `stamp` is when it was saved, in microseconds since 1970. A waiting package has \
+                 this node's present `refusal`, and an unknown one names its `missing` ancestor. \
+                 `holding` counts the builders' receipts, and means nothing unless `asked` is \
+                 true. A builder's refusal stays until that builder answers again.",
         plan: getpackagestatus,
     },
     Method {
         name: "abandonpackage",
-        about: "Ends every earlier record that has this transaction as a member or a rung, so that \
-                this node no longer brings it back. Pools that hold it keep it, and it may still \
-                confirm: to cancel a payment, confirm a conflict with it. Error -5 if there is no \
-                record and no gateway sent the call, and -20 if the disk fails.",
+        about: "Ends every record that holds a transaction, so that this node stops offering it. \
+                Pools that have the transaction keep it, and it may still confirm. Error -5 if \
+                there is no such record, except through a gateway.",
         params: &[TXID],
         result: "null.",
         plan: abandonpackage,
     },
     Method {
         name: "getstoreinfo",
-        about: "Tells whose saved packages these are, and whether some may have been lost. It answers \
-                before the node is ready.",
+        about: "Identifies this node's store of saved packages, and tells whether it may have lost \
+                some.",
         params: &[],
         result: "`{id, incomplete}`. `id` is random, and stays with the data directory. `incomplete` \
                  is null, or says how a start found the store: `damaged`, `missing`, or `replaced` by \
@@ -60,8 +59,8 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "markcomplete",
-        about: "Clears `getstoreinfo`'s `incomplete`. Call it once the wallets have submitted again \
-                what the node lacks, or to accept the loss.",
+        about: "Clears the mark `incomplete`, once wallets have submitted again what the node \
+                lost.",
         params: &[],
         result: "null.",
         plan: |_| {

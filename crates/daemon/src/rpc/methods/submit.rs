@@ -18,22 +18,22 @@ const MAXFEERATE: Param = Param::optional(
     "maxfeerate",
     Kind::Amount,
     "0.10",
-    "refuse a transaction that by itself pays more coins for 1,000 vbytes; 0 turns the cap off",
+    "the highest feerate that any one transaction may pay; 0 turns this fee cap off",
 );
 pub(super) const MAXBURNAMOUNT: Param = Param::optional(
     "maxburnamount",
     Kind::Amount,
     "0",
-    "fail with -25 if an output that this chain can never spend holds more",
+    "the most that an unspendable output may hold; more is error -25",
 );
 
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "submitpackage",
-        about: "Judges a package as a whole. If it is accepted, it is on disk before the reply, goes \
-                to the builders by courier as well as by gossip, and is offered again until it \
-                confirms. A refusal is a normal result, and changes nothing. Submitting a package \
-                again does no harm.",
+        about: "Accepts or refuses a package as a whole. An accepted package is on disk before the \
+                reply, goes to the builders by courier and by gossip, and is offered again until \
+                it confirms. A refusal is a normal result, and changes nothing. Submitting a \
+                package again does no harm.",
         params: &[
             Param::required(
                 "package",
@@ -51,30 +51,30 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "submitladder",
-        about: "Saves alternative children of the same parents, and shows the network only the \
-                cheapest that is acceptable and would make the next block (the dearest acceptable, \
-                if none would). The ladder climbs when outbid, when over 5% of the builders refuse \
-                it for fee, and by a rung for each block that passes it over. It is on its dearest \
-                acceptable rung two blocks before the deadline. Error -8 unless each child \
-                double-spends, and can replace, those before it.",
+        about: "Saves a ladder: alternative children of the same parents at rising fees, called \
+                rungs. The node shows the network only the cheapest rung that would make the next \
+                block, and climbs to meet the deadline. Error -8 unless each child double-spends, \
+                and can replace, the children before it.",
         params: &[
-            Param::required("parents", Kind::Array, "in hex; those already known may be left out"),
-            Param::required("children", Kind::Array, "1 to 64, in hex, cheapest first"),
+            Param::required(
+                "parents",
+                Kind::Array,
+                "transactions in hex; any that the node already has may be left out",
+            ),
+            Param::required("children", Kind::Array, "1 to 64 rungs in hex, cheapest first"),
             Param::required("deadline_height", Kind::Number, "the height to be confirmed by"),
             MAXBURNAMOUNT,
         ],
-        result: "that of `submitpackage`, for the rung that it starts on, or for the dearest if all \
-                 are refused. Any txid of the ladder names it in `getpackagestatus`, whose `txids` \
-                 are those of the present rung, and in `abandonpackage`.",
+        result: "that of `submitpackage`, for the starting rung, or for the dearest if all are \
+                 refused.",
         plan: submitladder,
     },
     Method {
         name: "sendrawtransaction",
-        about: "Submits and saves one transaction, and sends it through one peer, which does not \
-                show builders where it came from. A refusal is error -25 (missing inputs, or the \
-                fee cap) or -26, with the refusal as its `data`. Error -27 if it is confirmed. \
-                One that is refused for its fee alone is remembered for ten minutes: a later call \
-                that spends it is judged, saved and sent with it, as one `submitpackage`.",
+        about: "Saves one transaction and sends it through one peer, which normally hides \
+                its source. A refusal is error -25 (missing inputs, or the fee cap) or -26, with \
+                the refusal as its `data`. A transaction that lacks only fee is remembered for ten \
+                minutes, and a child that is sent meanwhile forms a package with it.",
         params: &[
             Param::required("hexstring", Kind::Text, "the transaction"),
             MAXFEERATE,
@@ -85,8 +85,8 @@ pub(super) const METHODS: &[Method] = &[
     },
     Method {
         name: "rememberparent",
-        about: "For gateways: takes a `sendrawtransaction` that another node has refused for its \
-                fee, and remembers it as this node would have. It judges and saves nothing.",
+        about: "For gateways: remembers a transaction that another member has refused for its fee, \
+                as `sendrawtransaction` does.",
         params: &[
             Param::required("hexstring", Kind::Text, "the transaction"),
             MAXFEERATE,

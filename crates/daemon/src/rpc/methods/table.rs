@@ -38,9 +38,37 @@ pub(super) fn overview() -> String {
 mod tests {
     use std::{env, fs};
 
+    use ferro_rpc::auth::Access;
+
     use super::*;
 
     const MARKER: &str = "<!-- The rest is written from the method table. -->\n";
+    /// These methods get a section each, and the others a row of one table.
+    const IN_FULL: &[&str] = &[
+        "submitpackage",
+        "submitladder",
+        "sendrawtransaction",
+        "testmempoolaccept",
+        "getpackagestatus",
+        "abandonpackage",
+        "watchoutpoints",
+        "unwatchoutpoints",
+        "listspends",
+        "armpackage",
+        "armladder",
+        "listarmed",
+        "abandonarmed",
+        "listpackages",
+        "getstatus",
+    ];
+    const TABLE_HEAD: &str = "
+## Other methods
+
+`ferro rpc help METHOD` gives the arguments and the result of each.
+
+| Method | Least role | What it does |
+|---|---|---|
+";
 
     #[test]
     fn the_reference_is_the_method_table() {
@@ -48,13 +76,21 @@ mod tests {
         let on_disk = fs::read_to_string(path).unwrap();
         let (preface, _) = on_disk.split_once(MARKER).unwrap();
 
-        let mut wanted = format!("{preface}{MARKER}");
-        for group in GROUPS {
-            wanted += &format!("\n## {}\n", group.title);
-            for method in group.methods {
-                let (name, usage, text) = (method.name, method.usage(), method.description());
-                wanted += &format!("\n### {name}\n\n    {usage}\n\n{text}\n");
-            }
+        let methods = GROUPS.iter().flat_map(|group| group.methods);
+        let (in_full, others): (Vec<_>, Vec<_>) =
+            methods.partition(|method| IN_FULL.contains(&method.name));
+        let mut wanted = format!("{preface}{MARKER}\n## Main methods\n");
+        for method in in_full {
+            let (name, usage, text) = (method.name, method.usage(), method.description());
+            wanted += &format!("\n### {name}\n\n    {usage}\n\n{text}\n");
+        }
+        wanted += TABLE_HEAD;
+        for method in others {
+            let role = match method.access() {
+                Access::Public => "any",
+                access => access.roles().last().unwrap().into(),
+            };
+            wanted += &format!("| `{}` | {role} | {} |\n", method.usage(), method.about);
         }
         if env::var_os("UPDATE_DOCS").is_some() {
             return fs::write(path, wanted).unwrap();

@@ -34,49 +34,54 @@ const WATCHED: &str = "`{watched}`: how many outpoints are now watched.";
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "watchoutpoints",
-        about: "Saves outpoints whose spends `listspends` and `/events` are to tell. They need not exist \
-                yet, and may be spent already. A repeat changes nothing. Error -20 if that would exceed \
-                `saved.max_watched`, or if the disk fails: some may then be saved, so call again.",
+        about: "Watches outputs, so that `listspends` and `/events` report their spends. An output \
+                need not exist yet, and may be spent already. Error -20 if `saved.max_watched` is \
+                reached or the disk fails. Some outputs may then be saved, and a repeat does no \
+                harm.",
         params: &[OUTPOINTS],
         result: WATCHED,
         plan: |args| change(args, WatchChange::watch),
     },
     Method {
         name: "unwatchoutpoints",
-        about: "Forgets outpoints and their spends. Nothing else does. One that is not watched is passed over.",
+        about: "Stops watching outputs, and forgets their spends. It ignores any that is not \
+                watched.",
         params: &[OUTPOINTS],
         result: WATCHED,
         plan: |args| change(args, WatchChange::unwatch),
     },
     Method {
         name: "listspends",
-        about: "Lists the confirmed spends of watched outpoints that a cursor does not cover, and all \
-                that are in the pool. It may repeat a spend, and misses none. Error -28 if the node \
-                cannot be sure of that, or is behind the cursor.",
+        about: "Lists the spends of watched outputs: those that have confirmed since a cursor, and \
+                all that are in the pool. It may repeat a spend, but never misses one. Error -28 \
+                if the node cannot be sure of that.",
         params: &[
             Param::optional(
                 "cursor",
                 Kind::Text,
                 "none",
-                "that of the last result, from any member",
+                "the `cursor` of the last result, from any member of the group",
             ),
             Param::optional(
                 "options",
                 Kind::Object,
                 "`{}`",
-                "`return_spending_tx` adds hex; `limit` is 100,000 or less",
+                "`return_spending_tx` adds `spendingtx` in hex; `limit` is the page size, at most \
+                 100,000",
             ),
         ],
-        result: "`{spends: [{txid, vout, spendingtxid, spendingtx?, blockhash?, height?, unknown?}], cursor, \
-                 more, undone_above?, builders_heard, heartbeat_age_s, may_be_stale}`. Call again at once \
-                 while `more`. With `undone_above`, forget the confirmations above that height: those that \
-                 still hold are listed again. If `spendingtxid` is null, a block has spent the outpoint, and \
-                 `unknown` says why the node cannot name it: it is `searching`, and will list the spend \
-                 again, or the block is `pruned`, unreadable or over 4,320 deep. Only `forgotten` leaves open \
-                 whether it is spent: the node started from a snapshot, and the outpoint was either spent \
-                 before that or has yet to be made. `spendingtx` is absent if \
-                 a confirmed spender's size times its inputs is over 256 KiB. The last three are as in \
-                 `getblockchaininfo`.",
+        result: "`{spends: [{txid, vout, spendingtxid, spendingtx?, blockhash?, height?, \
+                 unknown?}], cursor, more, undone_above?, builders_heard, heartbeat_age_s, \
+                 may_be_stale}`. Call again while `more` is true. A spend with no `blockhash` and \
+                 no `unknown` is in the pool. If `undone_above` is set, forget the confirmations \
+                 above that height, and those that still hold are listed again. `spendingtx` is \
+                 left out if a confirmed spender's size times its inputs exceeds 256 KiB. If \
+                 `spendingtxid` is null, `unknown` says why:\n\n\
+                 - `searching`: the output is spent, and a later listing will name the spender.\n\
+                 - `pruned`: it is spent, in a block that is pruned, unreadable or over 4,320 \
+                 deep.\n\
+                 - `forgotten`: it was either spent before the node's starting snapshot, or does \
+                 not exist yet.",
         plan: listspends,
     },
 ];
