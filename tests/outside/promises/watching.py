@@ -90,9 +90,13 @@ class Watchers(Wallets):
         t, listed = self.log.now(), client.ask("listarmed", outpoint(funding))
         if not failed(listed):
             self.log.write("armed", t, n=n, claims=[claim.id for claim in claims], listed=[short(entry["txids"][0]) for entry in listed["armed"]])
-        t, result = self.log.now(), client.ask("abandonarmed", outpoint(funding))
-        for claim in claims:
-            self.log.write("abandon", t, n=n, id=claim.id, ok=not failed(result) or None, code=getattr(result, "code", None))
+        for _ in range(3):
+            t, result = self.log.now(), client.ask("abandonarmed", outpoint(funding))
+            is_done = not failed(result) or (result.data or {}).get("committed")
+            for claim in claims:
+                self.log.write("abandon", t, n=n, id=claim.id, ok=is_done or None, code=getattr(result, "code", None))
+            if is_done:
+                break
         self.publish(states[0])
         yield from self.watch(n, claims, [0.5, 6])
 
