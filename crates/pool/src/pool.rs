@@ -55,8 +55,6 @@ pub struct Pool {
 pub struct Totals {
     /// Pooled transactions.
     pub txs: usize,
-    /// Their chunks.
-    pub chunks: usize,
     /// Their size.
     pub vbytes: u64,
     /// Their fees.
@@ -157,7 +155,6 @@ impl Pool {
     pub fn totals(&self) -> Totals {
         Totals {
             txs: self.graph.len(),
-            chunks: self.graph.index().len(),
             vbytes: self.graph.index().vbytes(),
             fee_sat: self.graph.index().fee_sat(),
             displaced_packages: self.displaced.len(),

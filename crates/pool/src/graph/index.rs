@@ -212,10 +212,6 @@ impl ChunkIndex {
         (found.expect("there is more than that"), ahead_vbytes)
     }
 
-    pub fn len(&self) -> usize {
-        self.keys.len()
-    }
-
     pub fn vbytes(&self) -> u64 {
         self.vbytes
     }

@@ -16,7 +16,6 @@ pub struct SortedSet<K> {
     pages: Vec<Vec<K>>,
     /// One for each page but the first. A page's keys are at or behind its fence, and ahead of the next.
     fences: Vec<K>,
-    len: usize,
 }
 
 impl<K: Ord + Copy> SortedSet<K> {
@@ -31,7 +30,6 @@ impl<K: Ord + Copy> SortedSet<K> {
             return self.insert(key);
         }
         self.pages[number].insert(at, key);
-        self.len += 1;
         true
     }
 
@@ -58,7 +56,6 @@ impl<K: Ord + Copy> SortedSet<K> {
             return false;
         }
         self.pages[number].remove(at);
-        self.len -= 1;
         if self.pages[number].is_empty() && self.pages.len() > 1 {
             self.pages.remove(number);
             self.fences.remove(number.saturating_sub(1));
@@ -113,10 +110,6 @@ impl<K: Ord + Copy> SortedSet<K> {
         self.pages.iter().flatten().rev().copied()
     }
 
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
     /// An estimate, which is too high for a set of less than one page.
     pub fn allocated_bytes(&self) -> usize {
         self.pages.len() * (size_of::<Vec<K>>() + (PAGE_LEN + 1) * size_of::<K>())
@@ -140,13 +133,11 @@ impl<K: Ord + Copy> SortedSet<K> {
             self.pages.push(Vec::with_capacity(PAGE_LEN));
         }
         self.last_page().push(key);
-        self.len += 1;
     }
 
     /// Adds keys that are behind all others. Sparse pages are joined.
     fn push_page(&mut self, page: Vec<K>) {
         let Some(&first) = page.first() else { return };
-        self.len += page.len();
         let last = self.last_page();
         if last.is_empty() {
             *last = page;
@@ -165,7 +156,7 @@ impl<K: Ord + Copy> SortedSet<K> {
 
 impl<K> Default for SortedSet<K> {
     fn default() -> Self {
-        Self { pages: vec![Vec::new()], fences: Vec::new(), len: 0 }
+        Self { pages: vec![Vec::new()], fences: Vec::new() }
     }
 }
 
@@ -201,7 +192,6 @@ mod tests {
                 }
                 set.retain_and_merge(|key| key % modulus != 0, arriving);
             }
-            assert_eq!(set.len(), model.len());
             assert!(set.iter_back().eq(model.iter().rev().copied()));
             assert!(set.iter_back_from(low).eq(model.range(..low).rev().copied()));
             for start in [Bound::Unbounded, Bound::Included(low), Bound::Excluded(low)] {

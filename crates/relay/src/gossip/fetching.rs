@@ -132,7 +132,6 @@ impl Fetcher<'_, '_> {
             if !package.is_empty() {
                 return Err("a delivery without the transaction asked for");
             } else if want.scope.is_none() {
-                self.stats.gone += 1;
                 self.supplier.window.note_answer(false);
             }
         }

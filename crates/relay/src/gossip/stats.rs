@@ -21,8 +21,6 @@ pub struct GossipStats {
     pub refusals: BTreeMap<&'static str, u64>,
     /// Requests for the relatives of a refused package.
     pub completions: u64,
-    /// Requests that were answered with nothing.
-    pub gone: u64,
     /// Requests that were not answered in time.
     pub timeouts: u64,
     /// Times that a peer over an allowance was not read, or not served, for a while.

@@ -70,7 +70,6 @@ impl Peers {
         (link.stage, link.role) = (Stage::Up, role);
         link.hear();
         link.info.since = now;
-        link.info.listen_port = hello.listen_port;
         if role == Role::Courier {
             link.info.peer.purpose = hello.purpose;
         } else {

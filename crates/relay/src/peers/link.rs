@@ -40,8 +40,6 @@ pub struct PeerInfo {
     pub since: Moment,
     /// The latest round trip measured.
     pub round_trip: Option<Duration>,
-    /// Where the peer says that it takes connections, or 0.
-    pub listen_port: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,7 +101,7 @@ pub(super) enum Pulse {
 impl Link {
     pub(super) fn new(peer: Peer, stage: Stage, role: Role, now: Moment) -> Self {
         Self {
-            info: PeerInfo { peer, since: now, round_trip: None, listen_port: 0 },
+            info: PeerInfo { peer, since: now, round_trip: None },
             stage,
             role,
             slot: None,

@@ -123,13 +123,6 @@ pub struct Offer {
     pub id: ShortId,
 }
 
-impl Offer {
-    /// The most bytes that its size can stand for, since sizes are rounded down.
-    pub fn most_bytes(&self) -> u64 {
-        self.size.value() * 9 / 8
-    }
-}
-
 /// Where a page of a pool sync starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PageStart {
