@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ferro_chain::ChainParams;
-use ferro_relay::heartbeats::{FRESH_FOR, Word, bit_of};
+use ferro_relay::heartbeats::{FRESH_FOR, ReceivedBeat, bit_of};
 use ferro_wire::courier::{BuilderSet, BuildersTip, Priority, builder_bit};
 use ferro_wire::{Moment, NodeId};
 
@@ -19,7 +19,7 @@ pub(crate) struct Builders {
     /// This node's own bit, if it is one.
     pub own: BuilderSet,
     pub others: BuilderSet,
-    words: Vec<Option<Heard>>,
+    beats: Vec<Option<Heard>>,
     /// When each last signed for any of our parcels.
     signed_at: Vec<Option<Moment>>,
 }
@@ -53,25 +53,25 @@ impl Builders {
         Self {
             own,
             others: all & !own,
-            words: vec![None; ids.len()],
+            beats: vec![None; ids.len()],
             signed_at: vec![None; ids.len()],
             ids,
             params,
         }
     }
 
-    pub fn handle_word(&mut self, builder: u16, word: &Word) -> Changes {
-        let &Word { status, stamp, at, .. } = word;
+    pub fn handle_beat(&mut self, builder: u16, beat: &ReceivedBeat) -> Changes {
+        let &ReceivedBeat { status, stamp, at, .. } = beat;
         let ready_until = if status.is_ready { at + FRESH_FOR } else { Moment::START };
         let floor = status.report.floor.into();
         let is_same_run = self.date(builder, stamp, 2 * FRESH_FOR, at).is_some();
-        let low_floor = match self.words[usize::from(builder)].map(|old| old.low_floor) {
+        let low_floor = match self.beats[usize::from(builder)].map(|old| old.low_floor) {
             Some(_) if !is_same_run => (Priority::default(), at + LOW_FLOOR_LASTS),
             Some((low, until)) if low < floor && at < until => (low, until),
             _ => (floor, at + LOW_FLOOR_LASTS),
         };
         let heard = Heard { stamp, at, floor, low_floor, ready_until, tip: status.tip };
-        let old = self.words[usize::from(builder)].replace(heard);
+        let old = self.beats[usize::from(builder)].replace(heard);
         Changes {
             has_restarted: !is_same_run,
             has_new_tip: old.is_some_and(|old| old.tip != status.tip),
@@ -96,7 +96,7 @@ impl Builders {
 
     /// Those that have lately said that they are ready.
     pub fn ready(&self, now: Moment) -> BuilderSet {
-        self.those(|word| now < word.ready_until)
+        self.those(|beat| now < beat.ready_until)
     }
 
     /// Those that should answer. One that is not heard is taken to be down, unless most are not: then this node
@@ -108,12 +108,12 @@ impl Builders {
 
     /// Those whose floors are not known to keep this out.
     pub fn taking(&self, priority: Priority, now: Moment) -> BuilderSet {
-        self.others & !self.those(|word| now < word.ready_until && word.floor > priority)
+        self.others & !self.those(|beat| now < beat.ready_until && beat.floor > priority)
     }
 
     /// Those whose floors have lately let this in, even if they no longer do.
     pub fn lately_taking(&self, priority: Priority, now: Moment) -> BuilderSet {
-        self.others & !self.those(|word| now < word.ready_until && word.low_floor.0 > priority)
+        self.others & !self.those(|beat| now < beat.ready_until && beat.low_floor.0 > priority)
     }
 
     /// When a builder gave something this stamp, unless that is further than `limit` from now. One from
@@ -126,13 +126,13 @@ impl Builders {
 
     /// The stamp that a builder would give now.
     pub fn stamp_now(&self, builder: u16, now: Moment) -> Option<u64> {
-        let word = self.words.get(usize::from(builder))?.as_ref()?;
-        Some(word.stamp.wrapping_add((now - word.at).as_millis() as u64))
+        let beat = self.beats.get(usize::from(builder))?.as_ref()?;
+        Some(beat.stamp.wrapping_add((now - beat.at).as_millis() as u64))
     }
 
     fn those(&self, is_chosen: impl Fn(&Heard) -> bool) -> BuilderSet {
-        let words = self.words.iter().zip(0..);
-        let chosen = words.filter(|(word, _)| word.as_ref().is_some_and(&is_chosen));
+        let beats = self.beats.iter().zip(0..);
+        let chosen = beats.filter(|(beat, _)| beat.as_ref().is_some_and(&is_chosen));
         chosen.map(|(_, builder)| bit_of(builder)).sum()
     }
 }

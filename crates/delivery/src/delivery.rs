@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ferro_chain::{BuilderKey, ChainParams, Txid};
 use ferro_pool::Change;
-use ferro_relay::heartbeats::Word;
+use ferro_relay::heartbeats::ReceivedBeat;
 use ferro_relay::intake::{Origin, Verdict};
 use ferro_relay::peers::Membership;
 use ferro_relay::{Direction, Peer};
@@ -202,8 +202,8 @@ impl Delivery {
     }
 
     /// Takes a builder's newest heartbeat, by whatever way it came.
-    pub fn handle_word(&mut self, builder: u16, word: &Word, now: Moment) {
-        self.sender.handle_word(builder, word, now);
+    pub fn handle_beat(&mut self, builder: u16, beat: &ReceivedBeat, now: Moment) {
+        self.sender.handle_beat(builder, beat, now);
     }
 
     /// A peer has sent a heartbeat, new or not. Builders keep their couriers' links to each other for passing on.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferro_chain::ChainView;
 use ferro_delivery::{BuilderRefusal, Delivery};
-use ferro_relay::heartbeats::{Freshness, Word};
+use ferro_relay::heartbeats::{Freshness, ReceivedBeat};
 use ferro_saved::{Builders, LocalStatus, PackageState};
 use ferro_sync::readiness::Context;
 
@@ -12,8 +12,9 @@ use ferro_sync::readiness::Context;
 /// Above that, this node may be on the losing side of a partition, however many blocks it has seen.
 pub(crate) fn agreed_height(cx: &Context<'_>) -> u32 {
     let (tree, tip) = (cx.chain.tree(), cx.chain.tip_id());
-    let shared_height =
-        |beat: &Word| Some(tree[tree.fork(tip, tree.find(&beat.status.tip.hash)?)].height());
+    let shared_height = |beat: &ReceivedBeat| {
+        Some(tree[tree.fork(tip, tree.find(&beat.status.tip.hash)?)].height())
+    };
     let others = cx.listener.histories().filter_map(|history| shared_height(history.last_ready()?));
     let mut heights: Vec<_> = others.chain(cx.is_builder.then(|| cx.chain.tip().height)).collect();
     heights.sort_unstable_by(|a, b| b.cmp(a));

@@ -69,7 +69,7 @@ pub struct BuilderStatus {
     /// What its pool and its next block cost.
     pub report: Report,
     /// The builders that it has a gossip link to.
-    pub fellows: BuilderSet,
+    pub builder_peers: BuilderSet,
     /// The digest of its latest snapshot of the coins.
     pub snapshot: Option<[u8; 32]>,
 }
@@ -113,9 +113,9 @@ impl Heartbeat {
         let hash = BlockHash::from_byte_array(reader.array()?);
         let tip = BuildersTip { hash, height: reader.u32()? };
         let report = read_report(reader)?;
-        let fellows = BuilderSet::from_le_bytes(reader.array()?);
+        let builder_peers = BuilderSet::from_le_bytes(reader.array()?);
         let snapshot = reader.flag()?.then(|| reader.array()).transpose()?;
-        let status = BuilderStatus { is_ready, tip, report, fellows, snapshot };
+        let status = BuilderStatus { is_ready, tip, report, builder_peers, snapshot };
         Ok(Self { builder, stamp, status, root: read_nonce(reader)?, signature: reader.array()? })
     }
 
@@ -124,10 +124,10 @@ impl Heartbeat {
     }
 
     fn write_unsigned<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
-        let BuilderStatus { is_ready, tip, report, fellows, snapshot } = &self.status;
+        let BuilderStatus { is_ready, tip, report, builder_peers, snapshot } = &self.status;
         writer.u16(self.builder).varint(self.stamp).flag(*is_ready);
         writer.bytes(tip.hash.as_ref()).u32(tip.height);
-        write_report(writer, report).bytes(&fellows.to_le_bytes()).flag(snapshot.is_some());
+        write_report(writer, report).bytes(&builder_peers.to_le_bytes()).flag(snapshot.is_some());
         writer.bytes(snapshot.as_slice().as_flattened()).bytes(&self.root.0)
     }
 }

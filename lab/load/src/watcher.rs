@@ -190,7 +190,8 @@ impl BuilderView {
             self.is_confirmed.clear();
         }
 
-        let pooled: HashSet<Txid> = spenders.iter().filter_map(|it| it.spendingtxid).collect();
+        let pooled: HashSet<Txid> =
+            spenders.iter().filter_map(|spender| spender.spendingtxid).collect();
         let holds = |Probe { unspent, .. }: &Probe| {
             pooled.contains(&unspent.txid) || self.is_confirmed.get(&unspent.txid) == Some(&true)
         };

@@ -280,11 +280,17 @@ impl Courier {
     }
 
     /// A builder has said which others it has a gossip link to.
-    pub(crate) fn handle_fellows(&mut self, builder: BuilderSet, fellows: Option<BuilderSet>) {
-        for route in
-            self.routes.iter_mut().filter(|route| route.bit == builder && route.fellows != fellows)
+    pub(crate) fn handle_builder_peers(
+        &mut self,
+        builder: BuilderSet,
+        builder_peers: Option<BuilderSet>,
+    ) {
+        for route in self
+            .routes
+            .iter_mut()
+            .filter(|route| route.bit == builder && route.builder_peers != builder_peers)
         {
-            (route.fellows, self.next_timeout) = (fellows, Moment::START);
+            (route.builder_peers, self.next_timeout) = (builder_peers, Moment::START);
         }
     }
 
@@ -421,7 +427,11 @@ impl Courier {
         let (_, bit) = self.builders[index];
         let linked =
             self.standing.iter().map(|at| &self.routes[*at]).filter(|route| route.main.is_up());
-        2 * linked.filter(|route| route.fellows.is_some_and(|fellows| fellows & bit == 0)).count()
+        2 * linked
+            .filter(|route| {
+                route.builder_peers.is_some_and(|builder_peers| builder_peers & bit == 0)
+            })
+            .count()
             > self.standing.len()
     }
 

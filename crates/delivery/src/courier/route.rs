@@ -47,7 +47,7 @@ pub(super) struct Route {
     /// The builder's count of lapses, once it has greeted the main link with that.
     pub lapses: Option<u64>,
     /// The builders that it has a gossip link to, as it last said.
-    pub fellows: Option<BuilderSet>,
+    pub builder_peers: Option<BuilderSet>,
     /// The parcels to offer for the first time, to ask after, and to offer again.
     fresh: BTreeSet<ParcelId>,
     to_ask: FairQueue<ParcelId>,
@@ -71,7 +71,7 @@ impl Route {
             lane: Link::new(dialer.for_rescues()),
             main: Link::new(dialer),
             lapses: None,
-            fellows: None,
+            builder_peers: None,
             fresh: BTreeSet::new(),
             to_ask: FairQueue::default(),
             to_offer: FairQueue::default(),

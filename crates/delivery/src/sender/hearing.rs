@@ -2,7 +2,7 @@
 
 use ferro_pool::Reason;
 use ferro_relay::childless;
-use ferro_relay::heartbeats::{Word, bit_of};
+use ferro_relay::heartbeats::{ReceivedBeat, bit_of};
 use ferro_wire::carry::{Finding, Statement, digest_of};
 use ferro_wire::courier::{CourierMessage, ParcelId, Priority};
 use ferro_wire::{LinkId, Moment};
@@ -114,14 +114,15 @@ impl Sender {
     }
 
     /// Takes a builder's newest heartbeat.
-    pub fn handle_word(&mut self, builder: u16, word: &Word, now: Moment) {
-        let (changes, bit) = (self.builders.handle_word(builder, word), bit_of(builder));
-        self.courier.handle_fellows(bit, word.status.is_ready.then_some(word.status.fellows));
+    pub fn handle_beat(&mut self, builder: u16, beat: &ReceivedBeat, now: Moment) {
+        let (changes, bit) = (self.builders.handle_beat(builder, beat), bit_of(builder));
+        self.courier
+            .handle_builder_peers(bit, beat.status.is_ready.then_some(beat.status.builder_peers));
         if changes.has_restarted {
             self.vouchings[usize::from(builder)].signed = Default::default();
         }
         // A floor that only decays is left to the rounds.
-        let floor = Priority::from(word.status.report.floor);
+        let floor = Priority::from(beat.status.report.floor);
         if changes.is_newly_ready || floor.0 < changes.old_floor.0 - changes.old_floor.0 / 8 {
             self.timers.hurried |= bit;
         }

@@ -20,7 +20,7 @@ use super::*;
 use crate::builders::Builders;
 use crate::neighbours::Neighbours;
 use crate::sender::{Permissions, Sender};
-use ferro_relay::heartbeats::{Round, Word};
+use ferro_relay::heartbeats::{ReceivedBeat, Round};
 use ferro_relay::intake::{self, Intake};
 use ferro_relay::{Direction, LinkAction, Outbox, Peer};
 
@@ -195,10 +195,15 @@ impl Network {
     fn say_ready(&mut self, link: LinkId) {
         let at = self.builders.iter().position(|builder| builder.link == Some(link)).unwrap();
         let (tip, report) = (self.chain.tip().into(), Report::of(&self.builders[at].pool));
-        let status = BuilderStatus { is_ready: true, tip, report, fellows: 0, snapshot: None };
-        let word =
-            Word { status, round: Round::FIRST, at: self.now, stamp: self.now.as_micros() / 1_000 };
-        self.sender.handle_word(at as u16, &word, self.now);
+        let status =
+            BuilderStatus { is_ready: true, tip, report, builder_peers: 0, snapshot: None };
+        let word = ReceivedBeat {
+            status,
+            round: Round::FIRST,
+            at: self.now,
+            stamp: self.now.as_micros() / 1_000,
+        };
+        self.sender.handle_beat(at as u16, &word, self.now);
     }
 
     fn run_ms(&mut self, span_ms: u64) {
@@ -275,7 +280,7 @@ impl Network {
     }
 
     fn post(&mut self, at: Moment, packet: Packet) {
-        self.packets.insert(self.packets.partition_point(|it| it.0 <= at), (at, packet));
+        self.packets.insert(self.packets.partition_point(|packet| packet.0 <= at), (at, packet));
     }
 
     fn deliver(&mut self, packet: Packet) {
@@ -440,7 +445,9 @@ fn a_refusal_stays_with_its_age_until_the_builder_answers_anew() {
     network.builders[0].is_ready = false;
     network.run_ms(60_000);
     let ages_s = |network: &Network| {
-        Vec::from_iter(network.sender.refusals(id, network.now).iter().map(|it| it.age.as_secs()))
+        Vec::from_iter(
+            network.sender.refusals(id, network.now).iter().map(|refusal| refusal.age.as_secs()),
+        )
     };
     assert_eq!(ages_s(&network), [60]);
     assert_eq!(

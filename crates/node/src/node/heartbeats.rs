@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ferro_relay::heartbeats::{Context, Word, bit_of};
+use ferro_relay::heartbeats::{Context, ReceivedBeat, bit_of};
 use ferro_relay::{Direction, Peer};
 use ferro_sync::blocks::Blocks;
 use ferro_sync::readiness::Readiness;
@@ -93,7 +93,7 @@ impl Node {
         if let Some(beat) =
             self.listener.history_of(heartbeat.builder).and_then(|history| history.last())
         {
-            self.delivery.handle_word(heartbeat.builder, beat, now);
+            self.delivery.handle_beat(heartbeat.builder, beat, now);
         }
         self.drive_readiness(Readiness::review_freshness);
         if self.saved.awaited_round().is_some() {
@@ -115,7 +115,7 @@ impl Node {
         self.listener.handle_heartbeat(link, heartbeat, proof, &mut Context { params, outbox, now })
     }
 
-    fn last_beat_of(&self, builder: u16) -> Option<&Word> {
+    fn last_beat_of(&self, builder: u16) -> Option<&ReceivedBeat> {
         self.listener.history_of(builder)?.last()
     }
 

@@ -36,7 +36,9 @@ impl Node {
     /// This comes before the pool's changes are published, so that each part first learns who sent what.
     pub(super) fn pass_on_verdicts(&mut self) {
         let mut verdicts = self.intake.take_verdicts();
-        for verdict in verdicts.extract_if(.., |it| !matches!(it.origin, Origin::Gossip(_))) {
+        for verdict in
+            verdicts.extract_if(.., |verdict| !matches!(verdict.origin, Origin::Gossip(_)))
+        {
             if verdict.origin == Origin::Fork {
                 let keep_quiet = |tx: &_| self.gossip.keep_quiet(tx);
                 self.forks.handle_verdict(&verdict, &mut self.intake, &self.pool, keep_quiet);

@@ -48,7 +48,7 @@ pub struct Beacon {
     tip: BuildersTip,
     snapshot: Option<[u8; 32]>,
     /// The gossip links to other builders.
-    fellows: BTreeMap<LinkId, BuilderSet>,
+    builder_peers: BTreeMap<LinkId, BuilderSet>,
 }
 
 impl Beacon {
@@ -67,7 +67,7 @@ impl Beacon {
             is_ready: false,
             tip,
             snapshot: None,
-            fellows: BTreeMap::new(),
+            builder_peers: BTreeMap::new(),
         }
     }
 
@@ -101,14 +101,14 @@ impl Beacon {
 
     /// A gossip link to another builder is up.
     pub fn handle_builder_up(&mut self, link: LinkId, bit: BuilderSet) {
-        self.fellows.insert(link, bit);
+        self.builder_peers.insert(link, bit);
         self.told = None;
     }
 
-    /// A link is gone, whether or not it was a listener's or a fellow's.
+    /// A link is gone, whether or not it was a listener's or another builder's.
     pub fn handle_peer_down(&mut self, link: LinkId) {
         self.listeners.remove(&link);
-        if self.fellows.remove(&link).is_some() {
+        if self.builder_peers.remove(&link).is_some() {
             self.told = None;
         }
     }
@@ -191,8 +191,8 @@ impl Beacon {
     }
 
     fn status(&self, report: Report) -> BuilderStatus {
-        let fellows = self.fellows.values().fold(0, |set, bit| set | bit);
+        let builder_peers = self.builder_peers.values().fold(0, |set, bit| set | bit);
         let Self { is_ready, tip, snapshot, .. } = *self;
-        BuilderStatus { is_ready, tip, report, fellows, snapshot }
+        BuilderStatus { is_ready, tip, report, builder_peers, snapshot }
     }
 }

@@ -12,7 +12,7 @@ const MAX_HEIGHTS: usize = 16;
 
 /// One heartbeat, and how new it is known to be.
 #[derive(Clone, Copy, Debug)]
-pub struct Word {
+pub struct ReceivedBeat {
     /// What the builder said.
     pub status: BuilderStatus,
     /// It was said after this question was asked.
@@ -23,7 +23,7 @@ pub struct Word {
     pub stamp: u64,
 }
 
-impl Word {
+impl ReceivedBeat {
     /// Whether it still counts.
     pub fn is_fresh(&self, now: Moment) -> bool {
         now - self.at < FRESH_FOR
@@ -33,8 +33,8 @@ impl Word {
 /// One builder's heartbeats.
 #[derive(Debug, Default)]
 pub struct BeatHistory {
-    last: Option<Word>,
-    last_ready: Option<Word>,
+    last: Option<ReceivedBeat>,
+    last_ready: Option<ReceivedBeat>,
     /// The last time that it named each height while it was ready, lowest and oldest first.
     heights: VecDeque<Named>,
 }
@@ -48,12 +48,12 @@ struct Named {
 
 impl BeatHistory {
     /// The newest.
-    pub fn last(&self) -> Option<&Word> {
+    pub fn last(&self) -> Option<&ReceivedBeat> {
         self.last.as_ref()
     }
 
     /// The newest in which the builder was ready.
-    pub fn last_ready(&self) -> Option<&Word> {
+    pub fn last_ready(&self) -> Option<&ReceivedBeat> {
         self.last_ready.as_ref()
     }
 
@@ -63,8 +63,9 @@ impl BeatHistory {
         Some((named.round, named.at))
     }
 
-    pub(super) fn add(&mut self, beat: Word) {
-        let beat = Word { at: self.last.map_or(beat.at, |last| last.at.max(beat.at)), ..beat };
+    pub(super) fn add(&mut self, beat: ReceivedBeat) {
+        let beat =
+            ReceivedBeat { at: self.last.map_or(beat.at, |last| last.at.max(beat.at)), ..beat };
         self.last = Some(beat);
         if beat.status.is_ready {
             let height = beat.status.tip.height;

@@ -11,7 +11,7 @@ use ferro_wire::{LinkId, Moment, Purpose};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::history::{BeatHistory, Word};
+use super::history::{BeatHistory, ReceivedBeat};
 use super::rounds::{Asker, Round, Rounds};
 use super::{PERIOD, bit_of};
 use crate::budget::Budget;
@@ -280,7 +280,12 @@ impl Listener {
         }
         let had_route = builder.routes(cx.now).any(|route| route == link);
         builder.source = Some(link);
-        builder.history.add(Word { status: heartbeat.status, round, at, stamp: heartbeat.stamp });
+        builder.history.add(ReceivedBeat {
+            status: heartbeat.status,
+            round,
+            at,
+            stamp: heartbeat.stamp,
+        });
         if !had_route {
             self.look_at = Moment::START;
         }

@@ -24,7 +24,7 @@ use std::time::Duration;
 pub use beacon::Beacon;
 use ferro_wire::courier::BuilderSet;
 pub use freshness::{Freshness, HOLD};
-pub use history::{BeatHistory, Word};
+pub use history::{BeatHistory, ReceivedBeat};
 pub use listener::{Context, Listener};
 pub use rounds::Round;
 pub use tree::Tree;

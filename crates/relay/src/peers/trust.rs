@@ -33,12 +33,12 @@ impl Peers {
         }
     }
 
-    /// Those whose tips a builder must see before it starts a network in which nobody is ready: its
-    /// fellows, and the named nodes. Failing both, the peers of its last run. A node with none
+    /// Those whose tips a builder must see before it starts a network in which nobody is ready: the
+    /// other builders, and the named nodes. Failing both, the peers of its last run. A node with none
     /// has nobody to ask.
     ///
     /// Builders without addresses cannot link to each other.
-    /// Their heartbeats come through relays. Only if it can dial nobody do the fellows not count.
+    /// Their heartbeats come through relays. Only if it can dial nobody do they not count.
     pub fn required_peers(&self) -> Vec<NodeId> {
         let (me, network) = (&self.me, &self.me.network);
         let mut required: Vec<_> = self.named().map(|contact| contact.id).collect();

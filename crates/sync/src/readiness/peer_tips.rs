@@ -38,7 +38,9 @@ impl PeerTip {
 
 impl<'a> Context<'a> {
     /// The last heartbeat of each other builder that has lately been heard, and was ready.
-    pub fn fresh_beats(&self) -> impl Iterator<Item = &'a heartbeats::Word> + Clone + use<'a> {
+    pub fn fresh_beats(
+        &self,
+    ) -> impl Iterator<Item = &'a heartbeats::ReceivedBeat> + Clone + use<'a> {
         let now = self.clock.now;
         self.listener
             .histories()

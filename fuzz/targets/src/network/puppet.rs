@@ -151,7 +151,8 @@ impl World {
         let find = |hash: &BlockHash| self.blocks[1..].iter().find(|block| block.hash() == *hash);
         Some(match request {
             BlockRequest::Headers { locator, target } => {
-                let back = std::iter::successors(find(target), |it| find(&it.header().parent()));
+                let back =
+                    std::iter::successors(find(target), |block| find(&block.header().parent()));
                 let new = back.take_while(|block| !locator.contains(&block.hash()));
                 let headers: Vec<_> = new.map(|block| block.header().clone()).collect();
                 BlockResponse::Headers(headers.into_iter().rev().collect())
@@ -172,8 +173,9 @@ impl World {
     }
 
     pub(super) fn block_message(&self, choices: &mut Choices) -> BlockMessage {
-        let pick =
-            |it: &mut Choices| -> &Block { it.pick(&self.blocks).expect("there is genesis") };
+        let pick = |choices: &mut Choices| -> &Block {
+            choices.pick(&self.blocks).expect("there is genesis")
+        };
         let (block, kind) = (pick(choices), choices.below(10));
         let request = match kind / 2 {
             0 => {
@@ -202,7 +204,8 @@ impl World {
 
     pub(super) fn gossip_message(&mut self, host: usize, choices: &mut Choices) -> GossipMessage {
         let ids = |txs: Vec<Tx>| txs.iter().map(|tx| SALT.short_id(tx)).collect::<Vec<_>>();
-        let mut package = |it: &mut Choices| self.wallet.package(it).into_iter().take(64).collect();
+        let mut package =
+            |choices: &mut Choices| self.wallet.package(choices).into_iter().take(64).collect();
         let kind = choices.byte();
         let kind = match kind {
             ..224 => kind % 14,

@@ -106,7 +106,7 @@ impl World {
             is_ready: choices.below(4) < 3,
             tip: BuildersTip { hash, height: choices.number() as u32 },
             report: Report { floor, next_block, backlog },
-            fellows: choices.number().into(),
+            builder_peers: choices.number().into(),
             snapshot: None,
         };
         let mut heartbeat = Heartbeat::new(&self.puppets_key(), choices.number(), status, root);

@@ -225,7 +225,7 @@ impl Rig {
     pub fn cut(&mut self, a: usize, b: usize) {
         self.cuts.extend([[a, b], [b, a]]);
         let is_between = |(from, to): &(&End, &End)| [from.0, to.0] == [a, b];
-        for end in Vec::from_iter(self.links.iter().filter(is_between).map(|it| *it.0)) {
+        for end in Vec::from_iter(self.links.iter().filter(is_between).map(|link| *link.0)) {
             self.hang_up(end);
             self.inbox.push_back((a, Input::LinkDown(end.1)));
         }
@@ -285,7 +285,9 @@ impl Rig {
             [(host.saved.due_at().max(now), false, index), (host.timeout.max(now), true, index)]
         });
         let (at, is_timer, index) = next.min().expect("there is a host");
-        while let Some(first) = self.coming.first_entry().filter(|it| it.key().0 <= at.min(end)) {
+        while let Some(first) =
+            self.coming.first_entry().filter(|first| first.key().0 <= at.min(end))
+        {
             self.now = first.key().0.max(now);
             match first.remove() {
                 input if self.hosts[input.0].is_paused => self.inbox.push_back(input),
@@ -328,7 +330,7 @@ impl Rig {
 
     fn deliver(&mut self, host: usize, input: Input) {
         let (clock, now) = (self.clock_of(host), self.now);
-        if let Some((_, job)) = self.hosts[host].commit.take_if(|it| it.0 <= now) {
+        if let Some((_, job)) = self.hosts[host].commit.take_if(|commit| commit.0 <= now) {
             self.inbox.push_back((host, Input::JobDone(job.run())));
         }
         self.node_mut(host).handle(clock, input);
@@ -432,7 +434,7 @@ impl Rig {
         self.strangers.retain(|other| *other != end);
         let is_kept = |(to, input): &(usize, Input)| !matches!(input, Input::Message(link, _) | Input::LinkDown(link) if (*to, *link) == end);
         self.inbox.retain(is_kept);
-        self.coming.retain(|_, it| is_kept(it));
+        self.coming.retain(|_, packet| is_kept(packet));
         if let Some((host, link)) = self.links.remove(&end) {
             self.links.remove(&(host, link));
             self.queue_at(self.now + self.delay, host, Input::LinkDown(link));
