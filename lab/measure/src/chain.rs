@@ -130,6 +130,24 @@ impl ChainLog {
         self.blocks.keys().filter_map(|hash| self.spreads_us.get(hash))
     }
 
+    /// For each block with at least half of the largest one's transactions, from the first node showing its height until
+    /// half of them have. `None` if they never did.
+    pub(super) fn median_spreads_us(&self) -> impl Iterator<Item = Option<u64>> {
+        let most_txs = self.blocks.values().map(|block| block.txids.len()).max().unwrap_or(0);
+        let large = self.blocks.values().filter(move |block| 2 * block.txids.len() >= most_txs);
+        large.map(|block| {
+            let mut reached_us = BTreeMap::new();
+            for (&(node, at_us), tip) in &self.past_tips {
+                if self.blocks.get(tip).is_some_and(|tip| tip.height >= block.height) {
+                    reached_us.entry(node).or_insert(at_us);
+                }
+            }
+            let mut reached_us = Vec::from_iter(reached_us.into_values());
+            reached_us.sort_unstable();
+            Some(reached_us.get(self.tips.len() / 2)? - reached_us[0])
+        })
+    }
+
     /// Whether a package scheduled `at_us` met a block being made, relayed or connected.
     pub(super) fn is_connecting(&self, at_us: u64) -> bool {
         self.spreads_us().any(|spread| at_us + LEAD_US >= *spread.start() && at_us <= *spread.end())

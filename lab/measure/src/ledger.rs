@@ -224,6 +224,11 @@ impl Ledger {
             confirmed_txs: chain.heights.len(),
             foreign_txs: chain.foreign_txs,
             spread: spreads.collect(),
+            to_median: self
+                .chain
+                .median_spreads_us()
+                .map(|took_us| took_us.map_or(f64::INFINITY, seconds))
+                .collect(),
         };
         for subtotal in &self.subtotals {
             subtotal.add_to(&mut traffic, &mut delivery, &mut blocks, &mut violations);

@@ -154,6 +154,8 @@ pub struct Blocks {
     pub foreign_txs: usize,
     /// From the first node showing a block until the last.
     pub spread: Percentiles,
+    /// The same until half of the nodes, for the blocks that are at least half as large as the largest.
+    pub to_median: Percentiles,
 }
 
 /// What one kind of node spent.

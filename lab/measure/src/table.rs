@@ -65,6 +65,7 @@ impl Report {
         }
         writeln!(f, "Other seconds")?;
         write_row(f, "scheduled to acknowledged", &self.traffic.reply)?;
+        write_row(f, "a large block, first node to median", &self.blocks.to_median)?;
         write_row(f, "a block, first node to last", &self.blocks.spread)?;
         write_row(f, "the generator's lag (included above)", &self.traffic.generator_lag)?;
         write_row(f, "gap between polls (may be included)", &self.polling_gap)
