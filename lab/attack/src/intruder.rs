@@ -255,7 +255,7 @@ impl Hands {
         self.brief.sat_per_vbyte.max(over_floor)
     }
 
-    /// Begins a transaction that is signed as the brief says.
+    /// Begins a transaction with the kind of signature that this attack uses.
     pub(super) fn spend(&self, inputs: impl IntoIterator<Item = Utxo>) -> TxBuilder {
         let builder = TxBuilder::new(inputs);
         if self.brief.signs_with_ecdsa { builder.ecdsa() } else { builder }

@@ -63,7 +63,7 @@ impl Base {
         Self { builders: 0, since: heights.next_round() }
     }
 
-    /// Takes the words that show a builder at or below `height`.
+    /// Takes the heartbeats that show a builder at or below `height`.
     pub(super) fn hear(&mut self, height: u32, heights: &dyn Heights) {
         let unheard = heights.all() & !self.builders;
         if unheard != 0 {
