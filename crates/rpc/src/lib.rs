@@ -4,7 +4,7 @@
 //! A node and a gateway serve their clients with the same parts: the [`server`] takes connections
 //! and checks credentials ([`auth`]), [`requests`] reads a body within bounds, the [`envelope`]
 //! splits it into calls and addresses each reply or [`error`], whose [`text`] is bounded too, and
-//! [`events`] streams a log. When clients crowd it, [`room`] says who makes way.
+//! [`events`] streams a log. When clients crowd it, [`limit`] says who makes way.
 //! The [`client`] is the other end, and [`tls`] encrypts both.
 
 mod accept_queue;

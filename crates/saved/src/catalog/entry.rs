@@ -125,7 +125,7 @@ impl Entry {
         self.is_superseded && self.kind != RecordKind::Ladder
     }
 
-    /// Its place among the [committed](Catalog::is_committed) records, if it is one.
+    /// Its place among the [committed](super::Catalog::is_committed) records, if it is one.
     pub(crate) fn index(&self) -> u64 {
         self.serial.index().unwrap_or(self.serial.0 + 1)
     }
