@@ -245,6 +245,16 @@ impl Delivery {
         self.endpoint.handle_timeout(cx.outbox, cx.now);
     }
 
+    /// When [`send_patient`](Self::send_patient) is next wanted.
+    pub fn poll_patient(&self) -> Moment {
+        self.endpoint.poll_patient()
+    }
+
+    /// A builder passes on, and signs for, what is not urgent. That takes too long to be done among the rescues.
+    pub fn send_patient(&mut self, cx: &mut Context<'_>) {
+        self.endpoint.send_patient(cx.outbox, cx.now);
+    }
+
     /// Whether the builders' answers have lately come when they were due.
     pub fn is_answered(&self, now: Moment) -> bool {
         self.sender.is_answered(now)

@@ -24,7 +24,7 @@ pub enum Work {
     Rescues,
     /// Following the chain, and what that means for saved packages.
     Tip,
-    /// Payments that proven links carry. Gossip only repeats those.
+    /// Payments that proven links carry, their passing on and their receipts. Gossip only repeats those.
     Payments,
     /// Other new transactions.
     Fresh,
@@ -62,7 +62,7 @@ impl Work {
 
     fn weight(self) -> u64 {
         match self {
-            Self::Rescues | Self::Payments => 32,
+            Self::Rescues | Self::Payments => 64,
             Self::Tip => 24,
             // A courier's link also brings carried packages, and the rescues that a reorganization has undone.
             Self::Fresh | Self::Repair => 12,

@@ -196,6 +196,13 @@ impl Link {
         self.meter.read().sent_bytes > 0
     }
 
+    pub(crate) fn is_from_builders_courier(&self) -> bool {
+        self.direction == Direction::Inbound
+            && self.is_greeted
+            && self.account.class() == Class::Preferred
+            && !(self.account.is_gossip() || self.account.is_for_rescues())
+    }
+
     pub(crate) fn is_handshaking(&self) -> bool {
         matches!(self.stage, Stage::Handshaking(_))
     }

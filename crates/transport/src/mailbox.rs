@@ -19,7 +19,7 @@ use crate::schedule::{Class, ClassSet, Task};
 const PROVEN_LIMIT: (usize, usize) = (128, 512 << 10);
 const STRANGERS_LIMIT: (usize, usize) = (16, 64 << 10);
 /// The queues of what was read ahead.
-const AHEAD: [Class; 2] = [Class::ReadAhead, Class::Blocks];
+const AHEAD: [Class; 4] = [Class::ReadAhead, Class::Blocks, Class::Passed, Class::Carried];
 
 #[derive(Default)]
 pub(crate) struct Mailbox {

@@ -20,7 +20,7 @@ use ferro_wire::{Lane, LinkId};
 pub(crate) enum Task {
     /// Read and write its socket, and hand over its express messages.
     ReadAhead,
-    /// Hand over what it has said of the chain.
+    /// Hand over what it has said of the chain, and what it carries.
     Blocks,
     /// Hand over any message, or else use its socket. A link that is not read ahead has only this.
     Any,
@@ -41,17 +41,23 @@ impl Task {
 /// Links that share one part of the time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Class {
-    /// Paying links that are for rescues, and the preferred ones that are not for gossip.
+    /// Paying links that are for rescues, our own courier's, and the group's.
     Rescues,
     /// The other proven links' sockets, and their express lanes.
     ReadAhead,
-    /// Their lanes for the chain.
+    /// Their lanes for the chain, if they are for gossip.
     Blocks,
+    /// The same lanes of other builders' couriers, which pass on most of a builder's payments.
+    Passed,
+    /// The same lanes of paying couriers, which carry the rest.
+    Carried,
+    /// All else from other builders' couriers: their checks, and the junk that they pass on.
+    Fellows,
     /// Links that we dialled, and links from builders. No stranger can join these.
     Preferred,
     /// Inbound links that have credit left from the fees that they brought.
     Paying,
-    /// Paying links that bring couriers' repeats and questions.
+    /// Proven links that bring couriers' repeats and questions.
     Couriers,
     /// Other inbound gossip links, of which there are about a hundred at most.
     Gossip,
@@ -74,8 +80,8 @@ impl Class {
     pub(crate) const ALL: [Self; Self::COUNT] = {
         use Class::*;
         [
-            Rescues, ReadAhead, Blocks, Preferred, Paying, Couriers, Gossip, Newcomers, Brief,
-            Quiet, Strangers, Handshakes, Listener,
+            Rescues, ReadAhead, Blocks, Passed, Carried, Fellows, Preferred, Paying, Couriers,
+            Gossip, Newcomers, Brief, Quiet, Strangers, Handshakes, Listener,
         ]
     };
 
@@ -83,6 +89,7 @@ impl Class {
         match self {
             Self::Rescues | Self::ReadAhead => Work::Rescues,
             Self::Blocks => Work::Tip,
+            Self::Passed | Self::Carried | Self::Fellows => Work::Payments,
             Self::Preferred | Self::Paying => Work::Fresh,
             Self::Couriers | Self::Quiet => Work::Repair,
             _ => Work::Strangers,
@@ -92,7 +99,7 @@ impl Class {
     pub(crate) fn task(self) -> Task {
         match self {
             Self::ReadAhead => Task::ReadAhead,
-            Self::Blocks => Task::Blocks,
+            Self::Blocks | Self::Passed | Self::Carried => Task::Blocks,
             _ => Task::Any,
         }
     }
@@ -106,6 +113,8 @@ impl Class {
     /// kernel's queue.
     pub(crate) fn cost_of(self, time: Duration) -> u64 {
         let weight = match self {
+            Self::Passed => 96,
+            Self::Fellows => 16,
             _ if self.is_proven() => 48,
             Self::Listener | Self::Quiet => 12,
             Self::Gossip => 4,

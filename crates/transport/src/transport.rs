@@ -396,17 +396,25 @@ impl Transport {
     /// Has each task of a link wait for a turn, if it has anything to do.
     fn reschedule(&mut self, id: LinkId) {
         let Some(link) = self.links.get_mut(&id) else { return };
-        let usual = match link.account.class() {
+        let mut usual = match link.account.class() {
             Class::Handshakes => self.callers.position(link),
             _ => link.account.position(self.stopwatch.last_reading()),
         };
+        if link.is_from_builders_courier() {
+            usual.class = Class::Fellows;
+        }
         let has_backlogs = usual.class.is_proven() && usual.class != Class::Rescues;
         let unread_bytes = link.unread_bytes().filter(|_| has_backlogs);
         let counted = std::mem::replace(&mut link.ahead_bytes, unread_bytes.unwrap_or(0));
         self.ahead_bytes = self.ahead_bytes + link.ahead_bytes - counted;
         let has_room = unread_bytes.is_some_and(|bytes| bytes < AHEAD_BYTES)
             && self.ahead_bytes < TOTAL_AHEAD_BYTES[usize::from(usual.class == Class::Preferred)];
-        for class in [Class::ReadAhead, Class::Blocks, usual.class] {
+        let second = match usual.class {
+            Class::Fellows => Class::Passed,
+            Class::Couriers => Class::Carried,
+            _ => Class::Blocks,
+        };
+        for class in [Class::ReadAhead, second, usual.class] {
             let task = class.task();
             let has_work = match (task, unread_bytes) {
                 (Task::Any, None) => link.is_woken || link.has_message(task.lanes()),

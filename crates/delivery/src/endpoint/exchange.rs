@@ -204,13 +204,13 @@ impl Exchange {
         if is_urgent { outbox.send(link, message) } else { self.batch.push((link, message)) }
     }
 
-    pub(super) fn poll_timeout(&self) -> Moment {
+    pub(super) fn poll_patient(&self) -> Moment {
         let batch_at = if self.batch.is_empty() { Moment::NEVER } else { self.next_batch_at };
-        self.signer.poll_timeout().min(batch_at)
+        self.signer.due_at(false).min(batch_at)
     }
 
-    pub(super) fn handle_timeout(&mut self, watches: &Watches, outbox: &mut Outbox, now: Moment) {
-        self.signer.handle_timeout(watches, outbox, now);
+    pub(super) fn send_patient(&mut self, watches: &Watches, outbox: &mut Outbox, now: Moment) {
+        self.signer.sign(false, watches, outbox, now);
         if !self.batch.is_empty() && self.next_batch_at <= now {
             self.next_batch_at = now + BATCH;
             self.batch.sort_by_key(|(link, _)| *link);

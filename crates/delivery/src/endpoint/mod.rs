@@ -168,12 +168,12 @@ impl Endpoint {
     pub(crate) fn poll_timeout(&self) -> Moment {
         match &self.exchange {
             _ if self.judge.watches.has_work() => Moment::START,
-            Some(exchange) => exchange.poll_timeout().min(self.replies.poll_timeout()),
+            Some(exchange) => exchange.signer.due_at(true).min(self.replies.poll_timeout()),
             None => self.replies.poll_timeout(),
         }
     }
 
-    /// Sends some of the notices that are due, and signs.
+    /// Sends some of the notices that are due, and signs what is urgent.
     pub(crate) fn handle_timeout(&mut self, outbox: &mut Outbox, now: Moment) {
         self.replies.handle_timeout(outbox, now);
         for (watch, notice) in self.judge.watches.fire_some() {
@@ -193,7 +193,17 @@ impl Endpoint {
             }
         }
         if let Some(exchange) = &mut self.exchange {
-            exchange.handle_timeout(&self.judge.watches, outbox, now);
+            exchange.signer.sign(true, &self.judge.watches, outbox, now);
+        }
+    }
+
+    pub(crate) fn poll_patient(&self) -> Moment {
+        self.exchange.as_ref().map_or(Moment::NEVER, |exchange| exchange.poll_patient())
+    }
+
+    pub(crate) fn send_patient(&mut self, outbox: &mut Outbox, now: Moment) {
+        if let Some(exchange) = &mut self.exchange {
+            exchange.send_patient(&self.judge.watches, outbox, now);
         }
     }
 

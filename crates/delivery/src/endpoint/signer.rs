@@ -118,19 +118,23 @@ impl Signer {
         waiting.extend(findings.into_iter().map(|(key, finding)| (to.clone(), key, finding)));
     }
 
-    pub(super) fn poll_timeout(&self) -> Moment {
-        self.batches.iter().map(Batch::due_at).fold(Moment::NEVER, Moment::min)
+    pub(super) fn due_at(&self, is_urgent: bool) -> Moment {
+        self.batches[usize::from(is_urgent)].due_at()
     }
 
-    pub(super) fn handle_timeout(&mut self, watches: &Watches, outbox: &mut Outbox, now: Moment) {
-        let first_stamp = self.next_stamp(now);
+    /// Signs and sends one of the two batches, if it is due.
+    pub(super) fn sign(
+        &mut self,
+        is_urgent: bool,
+        watches: &Watches,
+        outbox: &mut Outbox,
+        now: Moment,
+    ) {
+        let (first_stamp, urgency) = (self.next_stamp(now), usize::from(is_urgent));
         let mut statements = Vec::new();
-        for (urgency, gap) in GAPS.into_iter().enumerate() {
-            for (asker, findings) in self.batches[urgency].take(gap, now) {
-                let blank = Statement::new(self.key.index(), first_stamp, asker, Vec::new());
-                let blank = Statement { is_urgent: urgency > 0, ..blank };
-                self.draw_up(&blank, findings, watches, &mut statements);
-            }
+        for (asker, findings) in self.batches[urgency].take(GAPS[urgency], now) {
+            let blank = Statement::new(self.key.index(), first_stamp, asker, Vec::new());
+            self.draw_up(&Statement { is_urgent, ..blank }, findings, watches, &mut statements);
         }
         if statements.is_empty() {
             return;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ferro_delivery::Delivery;
 use ferro_relay::gossip::Gossip;
 use ferro_relay::scheduler::Work;
 use ferro_saved::Saved;
@@ -32,7 +33,8 @@ impl Node {
                 Work::Tip => self.poll_chain_timeout().min(self.poll_move_timeout()),
                 Work::Fresh => self.poll_pool_timeout(),
                 Work::Repair => self.gossip.poll_repair(),
-                Work::Payments | Work::Strangers => Moment::NEVER,
+                Work::Payments => self.delivery.poll_patient(),
+                Work::Strangers => Moment::NEVER,
             })
         })
     }
@@ -58,6 +60,9 @@ impl Node {
         for work in Work::ALL.into_iter().filter(|work| is_in_step && is_chosen(*work)) {
             self.judge_arrivals(work);
             self.publish_pool_changes();
+        }
+        if is_chosen(Work::Payments) {
+            self.drive_delivery(Delivery::send_patient);
         }
         if is_chosen(Work::Fresh) {
             self.handle_pool_timeout();

@@ -27,7 +27,7 @@ pub(super) struct Wire {
     /// Frames that are in the card, or wait for the processor. No later one may overtake them.
     pub(super) frames_coming: u32,
     /// The events that wait for the processor: the rescues and the blocks that are read ahead, and the rest.
-    pub(super) due: [VecDeque<Scheduled>; 3],
+    pub(super) due: [VecDeque<Scheduled>; 4],
     /// The time that its fees have bought.
     pub(super) credit: Duration,
 }

@@ -12,7 +12,7 @@ use super::{Host, Surroundings};
 use crate::engine::event::{Event, Scheduled};
 
 /// The queue of a wire's events that are not read ahead. The others have the numbers of their classes of work.
-const USUAL: usize = Work::Tip as usize + 1;
+const USUAL: usize = Work::Payments as usize + 1;
 
 /// Events whose time has come.
 #[derive(Default)]
@@ -117,6 +117,7 @@ impl Host {
             Lane::Usual => USUAL,
             _ if !matches!(self.work_of(link), Work::Fresh | Work::Repair) => USUAL,
             Lane::Express => Work::Rescues as usize,
+            _ if self.work_of(link) == Work::Repair => Work::Payments as usize,
             Lane::Tip | Lane::Bulk => Work::Tip as usize,
         }
     }
@@ -134,7 +135,7 @@ impl Host {
             None if self.node().is_some_and(|node| node.is_group_link(link)) => Work::Rescues,
             _ if !is_chosen && wire.credit.is_zero() => Work::Strangers,
             Some(Purpose::Gossip) => Work::Fresh,
-            Some(Purpose::Courier) if !is_chosen => Work::Repair,
+            Some(Purpose::Courier) if !wire.is_outbound => Work::Repair,
             _ => Work::Rescues,
         }
     }
