@@ -24,6 +24,8 @@ pub const MAX_HOPS: usize = 16;
 pub const MAX_ASKED: usize = 256;
 /// The most findings in a statement.
 pub const MAX_FINDINGS: usize = 1_024;
+/// The [rank](Request::rank) of many questions that only renew answers. Only junk has a lower one.
+pub const RENEWALS_RANK: u8 = 1;
 const MAX_SIBLINGS: usize = 32;
 
 /// The links that a request has come by, each as the node that read it names it. The latest is last.

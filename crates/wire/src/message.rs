@@ -1,7 +1,7 @@
 //! A message starts with one byte for its family and one for its kind. The transport frames it.
 
 use crate::blocks::BlockMessage;
-use crate::carry::{CarryMessage, Request};
+use crate::carry::{CarryMessage, RENEWALS_RANK, Request};
 use crate::codec::{ByteCounter, Compactor};
 use crate::courier::CourierMessage;
 use crate::gossip::GossipMessage;
@@ -95,7 +95,9 @@ impl Message {
             Self::Group(message) => message.lane(),
             Self::Snapshot(message) => message.lane(),
             Self::Carry(_) | Self::Courier(_) if self.is_express() => Lane::Express,
-            Self::Carry(CarryMessage::Request(request)) if request.rank == 0 => Lane::Usual,
+            Self::Carry(CarryMessage::Request(request)) if request.rank <= RENEWALS_RANK => {
+                Lane::Usual
+            }
             Self::Heartbeat(_) | Self::Carry(_) => Lane::Tip,
             Self::Peer(_) | Self::Gossip(_) | Self::Courier(_) => Lane::Usual,
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ferro_chain::BuilderKey;
 use ferro_relay::intake::receiving_ops;
 use ferro_relay::{Budget, Outbox, childless};
-use ferro_wire::carry::{Body, Finding, Key, MAX_HOPS, Request, digest_of};
+use ferro_wire::carry::{Body, Finding, Key, MAX_HOPS, RENEWALS_RANK, Request, digest_of};
 use ferro_wire::courier::{Answer, BuilderSet, Question, start_of};
 use ferro_wire::{LinkId, Message, Moment};
 
@@ -111,6 +111,8 @@ impl Exchange {
                 );
             }
             Body::Questions(_) if request.wanted & self.own == 0 => {}
+            // Late answers bring renewals, which would make them later still. Their source will ask again.
+            Body::Questions(_) if request.rank <= RENEWALS_RANK && cx.intake.is_behind() => {}
             Body::Questions(questions)
                 if self.pay(link, &request, NAME_OPS * names(&questions), cx) =>
             {

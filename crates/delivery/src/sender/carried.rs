@@ -1,7 +1,7 @@
 //! The node's own requests to carriers, and their budgets.
 
 use ferro_relay::{Budget, FairQueue};
-use ferro_wire::carry::{Body, Key, MAX_ASKED, Request};
+use ferro_wire::carry::{Body, Key, MAX_ASKED, RENEWALS_RANK, Request};
 use ferro_wire::courier::{BuilderSet, ParcelId, Question};
 use ferro_wire::{LinkId, Moment};
 use rand::Rng;
@@ -9,6 +9,7 @@ use rand::Rng;
 use super::Sender;
 use crate::Context;
 use crate::contents::request_bytes;
+use crate::parcel::Parcel;
 
 /// First sends, in bytes a second and at once. Urgent parcels have this much, and so have the others.
 pub(super) const FIRST_BYTES: (u64, u64) = (1 << 20, 4 << 20);
@@ -16,6 +17,8 @@ pub(super) const FIRST_BYTES: (u64, u64) = (1 << 20, 4 << 20);
 pub(super) const RETRY_BYTES: [(u64, u64); 2] = [(16 << 10, 128 << 10), (128 << 10, 1 << 20)];
 /// The transactions that questions name.
 pub(super) const QUESTIONS: (u64, u64) = (2_000, 512);
+/// A request with more renewals than this goes behind all else, and a builder that is behind may skip it.
+const FEW_RENEWALS: usize = 8;
 /// The attempts that a new carrier is tried for.
 const TRIED_ON_NEW_LINK: usize = 512;
 
@@ -83,7 +86,9 @@ impl Sender {
     }
 
     pub(super) fn ask_by_carrier(&mut self, id: ParcelId, builders: BuilderSet) {
-        add(&mut self.asking, id, builders);
+        let Parcel { is_new, is_urgent, answers, .. } = &*self.parcels[&id];
+        let is_renewal = !is_new && !is_urgent && builders & answers.given & !answers.holding == 0;
+        add(&mut self.asking, (is_renewal, id), builders);
     }
 
     pub(super) fn resend_by_carrier(&mut self, id: ParcelId, builders: BuilderSet) {
@@ -92,8 +97,9 @@ impl Sender {
 
     /// When the budgets next allow any of those.
     pub(super) fn carrying_at(&self) -> Moment {
-        let queues = self.lacked.iter().zip(&self.retries).chain([(&self.asking, &self.questions)]);
-        let waiting = queues.filter(|(queue, _)| !queue.is_empty());
+        let lacked = self.lacked.iter().map(FairQueue::len).zip(&self.retries);
+        let queues = lacked.chain([(self.asking.len(), &self.questions)]);
+        let waiting = queues.filter(|(len, _)| *len > 0);
         waiting.map(|(_, budget)| budget.solvent_at()).fold(Moment::NEVER, Moment::min)
     }
 
@@ -119,24 +125,40 @@ impl Sender {
     fn send_questions(&mut self, cx: &mut Context<'_>) {
         // Slow answers mean busy builders, so fewer are asked for.
         let price = if self.is_slow() { 4 } else { 1 };
-        let mut lots: [Vec<_>; 2] = Default::default();
+        let mut lots: [Vec<_>; 3] = Default::default();
         while self.questions.solvent_at() <= cx.now
-            && let Some((id, wanted)) = self.asking.pop(|_, _| 1)
+            && let Some(((is_renewal, id), wanted)) = self.asking.pop(|_, _| 1)
         {
             let parcel = &self.parcels[&id];
             if let Some(question) = Question::new(parcel.carried_id(), &parcel.contents.txs) {
                 self.questions.spend(price * question.names.len() as u64, cx.now);
-                lots[usize::from(parcel.is_package)].push((id, wanted, question));
+                let kind = if is_renewal { 2 } else { usize::from(parcel.is_package) };
+                lots[kind].push((id, wanted, question));
             } else {
                 self.resend_by_carrier(id, wanted);
             }
         }
-        for lot in lots.iter().flat_map(|lot| lot.chunks(MAX_ASKED / 2)) {
+        let [mut payments, packages, mut renewals] = lots;
+        if renewals.len() <= FEW_RENEWALS {
+            payments.append(&mut renewals);
+        }
+        self.send_lots(&payments, u8::MAX, cx);
+        self.send_lots(&packages, u8::MAX, cx);
+        self.send_lots(&renewals, RENEWALS_RANK, cx);
+    }
+
+    fn send_lots(
+        &mut self,
+        questions: &[(ParcelId, BuilderSet, Question)],
+        rank: u8,
+        cx: &mut Context<'_>,
+    ) {
+        for lot in questions.chunks(MAX_ASKED / 2) {
             let asker = lot.iter().fold(0, |_, (id, ..)| self.enrol(*id));
             let wanted = lot.iter().fold(0, |all, (_, wanted, _)| all | wanted);
             let body = Body::Questions(lot.iter().map(|(.., question)| question.clone()).collect());
             let carrier = self.send_by_one(
-                Request { asker, subscribes: true, ..Request::patient(wanted, body) },
+                Request { asker, rank, subscribes: true, ..Request::patient(wanted, body) },
                 cx,
             );
             lot.iter().for_each(|(id, wanted, _)| _ = self.expect(*id, *wanted, carrier, cx.now));
@@ -186,7 +208,7 @@ impl Sender {
     }
 }
 
-fn add(queue: &mut FairQueue<ParcelId, BuilderSet>, id: ParcelId, builders: BuilderSet) {
+fn add<K: Copy + Ord>(queue: &mut FairQueue<K, BuilderSet>, id: K, builders: BuilderSet) {
     if builders != 0 {
         queue.insert(id, builders | queue.get(id).unwrap_or(&0));
     }

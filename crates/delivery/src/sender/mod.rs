@@ -60,8 +60,8 @@ pub(crate) struct Sender {
     due: BTreeSet<(Moment, ParcelId)>,
     /// The parcels that builders have given notice of.
     noticed: BTreeMap<ParcelId, BuilderSet>,
-    /// What waits for a carrier: questions, and parcels that builders lack.
-    asking: FairQueue<ParcelId, BuilderSet>,
+    /// What waits for a carrier: questions, by whether they are renewals, and parcels that builders lack.
+    asking: FairQueue<(bool, ParcelId), BuilderSet>,
     lacked: [FairQueue<ParcelId, BuilderSet>; 2],
     timers: Timers,
     /// For payments and for packages, which must not be tied to each other.
@@ -278,7 +278,8 @@ impl Sender {
         self.end_attempt(id);
         self.change_answers(id, std::mem::take);
         self.noticed.remove(&id);
-        self.lacked.iter_mut().chain([&mut self.asking]).for_each(|queue| _ = queue.remove(id));
+        self.lacked.iter_mut().for_each(|queue| _ = queue.remove(id));
+        _ = [false, true].map(|is_renewal| self.asking.remove((is_renewal, id)));
         let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
         parcel.is_told = false;
         self.askers[usize::from(parcel.is_package)].parcels -= usize::from(!parcel.keys.is_empty());

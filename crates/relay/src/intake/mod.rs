@@ -37,7 +37,7 @@ use ferro_wire::{Clock, LinkId, Moment, Purpose};
 
 pub use self::candidate::receiving_ops;
 use self::candidate::{Candidate, MAIN_LOOP_WEIGHT, checking_ops};
-use self::class::Trust;
+use self::class::{Class, Trust, Way};
 use self::meter::{Meter, SIGNATURE_OPS};
 use self::orphanage::{Event, Orphanage};
 use self::queue::{Claim, Queue};
@@ -66,6 +66,8 @@ const QUOTE_OPS: u64 = 30_000;
 const CROWD: usize = 64;
 /// The orphans that are woken, and that expire, in one slice.
 const ORPHANS_PER_SLICE: usize = 128;
+/// With this much of other builders' payments waiting, which is about 300, a builder is behind.
+const BEHIND_BYTES: usize = 256 << 10;
 /// A verified package's memory is asked for this many turns before its own.
 const PREFETCH_TURNS: usize = 2;
 
@@ -365,6 +367,12 @@ impl Intake {
     /// The memory of the packages that wait for their turn.
     pub fn queued_bytes(&self) -> usize {
         self.queues.iter().map(Queue::bytes).sum()
+    }
+
+    /// Whether many payments wait that builders or our outbound peers have passed on. No stranger's count.
+    pub fn is_behind(&self) -> bool {
+        let passed = Class { way: Way::CarriedPayment, trust: Trust::Chosen };
+        self.queues[Lane::Light as usize].bytes_of(passed) > BEHIND_BYTES
     }
 
     /// The memory of the orphans.

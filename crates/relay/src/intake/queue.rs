@@ -156,6 +156,10 @@ impl Queue {
             .any(|has_credit| self.classes[class.with_credit(has_credit).index()].bytes > 0)
     }
 
+    pub fn bytes_of(&self, class: Class) -> usize {
+        self.classes[class.index()].bytes
+    }
+
     pub fn bytes(&self) -> usize {
         self.classes.iter().map(|class| class.bytes).sum()
     }
