@@ -418,7 +418,8 @@ impl Sender {
         (attempt.retries, attempt.resent) = (attempt.retries.saturating_add(1), 0);
         attempt.due_at = now + if attempt.retries > 3 { ROUND[1] } else { wait };
         // While builders that carriers do reach are slow, more copies of a payment would only slow them further.
-        let is_worth_copies = parcel.is_urgent || unreached != 0 || !self.is_slow();
+        let is_lost = parcel.is_new && is_unheard && !self.is_slow();
+        let is_worth_copies = parcel.is_urgent || unreached != 0 || is_lost;
         if self.permissions.payments_by_courier
             && missing & self.courier.reach & !parcel.direct != 0
         {
