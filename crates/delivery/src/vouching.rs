@@ -28,6 +28,8 @@ pub(crate) struct Vouching {
     latest: (u64, Moment),
     /// The ticks that it vouches for, and those that it did before it last lapsed.
     spans: [Option<RangeInclusive<u64>>; 2],
+    /// The span before a gap, which the statement that is missing may yet close. Urgent ones overtake the others.
+    before_gap: Option<RangeInclusive<u64>>,
     lapsed_at: Option<u64>,
 }
 
@@ -49,9 +51,20 @@ impl Vouching {
     /// [`lapse`](Self::lapse).
     pub fn extend(&mut self, quiet_since: u64, tick: u64) -> bool {
         match self.spans[0].clone().map(RangeInclusive::into_inner) {
-            Some((_, end)) if tick < end => {}
+            Some((start, end)) if tick < end => {
+                let is_closed = |before: &mut RangeInclusive<u64>| {
+                    quiet_since <= *before.end() && tick + 1 == start
+                };
+                if let Some(before) = self.before_gap.take_if(is_closed) {
+                    self.spans[0] = Some(*before.start()..=end);
+                }
+            }
             Some((start, end)) if quiet_since <= end => self.spans[0] = Some(start..=tick),
-            _ => return self.lapse(quiet_since, tick),
+            before => {
+                let is_news = self.lapse(quiet_since, tick);
+                self.before_gap = before.map(|(start, end)| start..=end);
+                return is_news;
+            }
         }
         false
     }
@@ -69,6 +82,7 @@ impl Vouching {
             u128::from(tick.saturating_sub(*span.end())) < LIFE.as_millis()
         };
         self.spans[1] = self.spans[1].take().filter(is_alive).or(old);
+        self.before_gap = None;
         is_news
     }
 
@@ -96,5 +110,29 @@ impl Vouching {
             _ => UNVOUCHED,
         };
         (age <= LIFE).then_some(age < sure_for)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether an answer of tick 100 stands after these statements, each with its `quiet_since` and its tick.
+    fn stands_after(statements: &[(u64, u64)]) -> bool {
+        let mut vouching = Vouching::default();
+        for &(quiet_since, tick) in [(0, 100)].iter().chain(statements) {
+            vouching.note_tick(tick, Moment::START);
+            vouching.extend(quiet_since, tick);
+        }
+        vouching.is_sure(100, Moment::START) == Some(true)
+    }
+
+    #[test]
+    fn only_the_statement_that_was_overtaken_closes_its_gap() {
+        assert!(stands_after(&[(200, 250), (0, 200)]));
+        assert!(!stands_after(&[(200, 250)]));
+        assert!(!stands_after(&[(200, 250), (0, 150)]), "an earlier one");
+        assert!(!stands_after(&[(200, 250), (150, 200)]), "two were missed");
+        assert!(!stands_after(&[(250, 250), (0, 200)]), "the builder lapsed");
     }
 }
