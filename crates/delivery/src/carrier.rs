@@ -22,7 +22,7 @@ use crate::neighbours::Neighbours;
 /// All that is carried, in bytes a second and at once: of what is patient, and of what is urgent.
 const CARRIED_BYTES: [(u64, u64); 2] = [(640 << 10, 1_536 << 10), (256 << 10, 1_536 << 10)];
 /// The copies beyond the first of each request. Without this allowance a request goes to one builder, which
-/// passes on only what it accepts.
+/// passes on only what it accepts. Half is kept for what is urgent.
 const COPIED_BYTES: (u64, u64) = (512 << 10, 2 << 20);
 /// A link's *load* is what it has lately had carried and not paid for. It fades by this much a second, and goes no
 /// higher than this. All links together fade more slowly than an allowance fills, so no crowd can use one up and stay quiet.
@@ -188,7 +188,9 @@ impl Carrier {
             return;
         }
         let spares = if ways.builders.is_empty() { kind } else { reached.saturating_sub(1) };
-        request.is_wide = request.is_wide && take(&mut self.copied, bytes * spares as u64);
+        let may_copy = request.is_urgent || self.copied.left(now) > COPIED_BYTES.1 / 2;
+        request.is_wide =
+            request.is_wide && may_copy && take(&mut self.copied, bytes * spares as u64);
         request.rank = request.rank.min((quietness * 255 / LOAD_BYTES.1) as u8);
         request.turn = request.turn.wrapping_add(from.0 as u8);
         request.path.push(from.0);

@@ -35,6 +35,8 @@ pub(crate) struct Neighbours {
     /// The peers' links and the courier's, which alone may bring replies.
     replies: BTreeMap<LinkId, Budget>,
     for_payments: Option<Term>,
+    /// The last one of those to fail, which is not chosen next.
+    failed: Option<LinkId>,
     /// The last that were first with a package's receipts, latest first.
     quickest: Links,
     /// See [`Request::turn`](ferro_wire::carry::Request::turn).
@@ -104,7 +106,9 @@ impl Neighbours {
     /// The carrier of payments and of questions. It is a builder only if there is no relay.
     pub fn for_payment(&mut self, rng: &mut impl Rng, now: Moment) -> Option<LinkId> {
         if self.for_payments.is_none_or(|term| term.until <= now) {
-            let relay = self.peers.iter().filter(|(bit, _)| *bit == 0).choose(rng);
+            let relays = self.peers.iter().filter(|(bit, _)| *bit == 0);
+            let untried = relays.clone().filter(|(_, link)| Some(*link) != self.failed).choose(rng);
+            let relay = untried.or_else(|| relays.choose(rng));
             let &(_, link) = relay.or_else(|| self.peers.iter().choose(rng))?;
             self.turn = rng.random();
             self.for_payments = Some(Term { link, until: now + TERM, has_delivered: false });
@@ -143,7 +147,7 @@ impl Neighbours {
     /// Most builders have not answered what went by this link.
     pub fn note_failure(&mut self, link: LinkId) {
         if self.for_payments.take_if(|term| term.link == link).is_some() {
-            self.turn = self.turn.wrapping_add(1);
+            (self.turn, self.failed) = (self.turn.wrapping_add(1), Some(link));
         }
         self.quickest.retain(|other| *other != link);
     }

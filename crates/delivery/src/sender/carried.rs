@@ -49,14 +49,14 @@ impl Sender {
         let carrier = self.neighbours.for_payment(&mut self.rng, cx.now);
         let mut request = self.offer(id, self.builders.others);
         request.is_urgent = self.parcels[&id].is_urgent;
-        request.is_wide = request.is_urgent;
+        request.is_wide = request.is_urgent || self.may_be_split(cx.now);
         let budget = &mut self.first[usize::from(request.is_urgent)];
         if self.builders.own != 0 {
             self.for_builders.push(request);
         } else if self.parcels[&id].is_package {
             send(&request, &self.neighbours.for_package(cx.routes), budget, cx);
         } else {
-            request.subscribes = !request.is_wide;
+            request.subscribes = !request.is_urgent;
             return carrier.filter(|link| send(&request, &[*link], budget, cx));
         }
         None
@@ -157,10 +157,9 @@ impl Sender {
             let asker = lot.iter().fold(0, |_, (id, ..)| self.enrol(*id));
             let wanted = lot.iter().fold(0, |all, (_, wanted, _)| all | wanted);
             let body = Body::Questions(lot.iter().map(|(.., question)| question.clone()).collect());
-            let carrier = self.send_by_one(
-                Request { asker, rank, subscribes: true, ..Request::patient(wanted, body) },
-                cx,
-            );
+            let (is_wide, plain) = (self.may_be_split(cx.now), Request::patient(wanted, body));
+            let request = Request { asker, rank, is_wide, subscribes: true, ..plain };
+            let carrier = self.send_by_one(request, cx);
             lot.iter().for_each(|(id, wanted, _)| _ = self.expect(*id, *wanted, carrier, cx.now));
             self.stats.questions += lot.len() as u64;
         }

@@ -59,6 +59,8 @@ pub(super) struct Timers {
     has_stalled: bool,
     /// Until when the last attempt that most builders left unanswered is held against them.
     unanswered_until: Moment,
+    /// The same for one during which they signed for nothing else either.
+    unreached_until: Moment,
 }
 
 struct Round {
@@ -85,6 +87,11 @@ impl Sender {
     /// Whether most builders have lately answered in time.
     pub fn is_answered(&self, now: Moment) -> bool {
         self.timers.unanswered_until <= now
+    }
+
+    /// Whether most builders may be out of reach, so that no single one can be left to pass a request on.
+    pub(super) fn may_be_split(&self, now: Moment) -> bool {
+        now < self.timers.unreached_until
     }
 
     /// Brings the next round forward.
@@ -401,9 +408,13 @@ impl Sender {
         let is_unheard = attempt.answers_left > 0;
         if is_unheard && 2 * missing.count_ones() > expected.count_ones() {
             self.timers.unanswered_until = now + 2 * ROUND[1];
+            let are_unreached = self.builders.unreached(missing, attempt.began_at) == missing;
+            if are_unreached {
+                self.timers.unreached_until = self.timers.unanswered_until;
+            }
             // One that reaches some builders is kept while nothing reaches the others.
-            let is_blameless = expected & parcel.answers.given & !attempt.silent != 0
-                && self.builders.unreached(missing, attempt.began_at) == missing;
+            let is_blameless =
+                are_unreached && expected & parcel.answers.given & !attempt.silent != 0;
             attempt
                 .carrier
                 .take_if(|_| !is_blameless)
