@@ -52,6 +52,12 @@ impl<K: Copy + Ord, V> FairQueue<K, V> {
         Some((key, self.remove(key)?))
     }
 
+    /// As [`pop`](Self::pop), but the best get this many turns for each of the oldest's.
+    pub fn pop_mostly_best(&mut self, turns: u64) -> Option<(K, V)> {
+        let cost = if self.lead > 0 { turns } else { 1 };
+        self.pop(|_, _| cost)
+    }
+
     /// Takes the entry with the greatest key, to make room.
     pub fn pop_worst(&mut self) -> Option<V> {
         self.remove(*self.entries.last_key_value()?.0)

@@ -34,6 +34,8 @@ const TRUSTS: usize = Trust::Stranger as usize + 1;
 
 impl Class {
     pub const COUNT: usize = (Way::Fork as usize + 1) * TRUSTS;
+    /// The payments that builders pass on.
+    pub const PASSED: Self = Self { way: Way::CarriedPayment, trust: Trust::Chosen };
 
     pub fn index(self) -> usize {
         self.way as usize * TRUSTS + self.trust as usize

@@ -4,7 +4,12 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 
 use super::candidate::Candidate;
+use super::{Cargo, Origin};
 use crate::FairQueue;
+
+/// The turns of the best carried payments, for each of the oldest's. A node that cannot keep up then delays those
+/// that would miss the next block anyway.
+const BEST_PAYMENTS_TURNS: u64 = 7;
 
 /// At most one of its two queues is in use.
 #[derive(Default)]
@@ -41,7 +46,13 @@ impl Line {
     }
 
     pub fn pop(&mut self) -> Option<Candidate> {
-        let next = self.equals.pop_front().or_else(|| Some(*self.ranked.pop(|_, _| 1)?.1));
+        let next = self.equals.pop_front().or_else(|| {
+            let turns = match self.ranked.peek()?.1.origin {
+                Origin::Carried(_, Cargo::Payment) => BEST_PAYMENTS_TURNS,
+                _ => 1,
+            };
+            Some(*self.ranked.pop_mostly_best(turns)?.1)
+        });
         next.inspect(|candidate| self.bytes -= candidate.allocated_bytes())
     }
 

@@ -37,7 +37,7 @@ use ferro_wire::{Clock, LinkId, Moment, Purpose};
 
 pub use self::candidate::receiving_ops;
 use self::candidate::{Candidate, MAIN_LOOP_WEIGHT, checking_ops};
-use self::class::{Class, Trust, Way};
+use self::class::{Class, Trust};
 use self::meter::{Meter, SIGNATURE_OPS};
 use self::orphanage::{Event, Orphanage};
 use self::queue::{Claim, Queue};
@@ -371,8 +371,7 @@ impl Intake {
 
     /// Whether many payments wait that builders or our outbound peers have passed on. No stranger's count.
     pub fn is_behind(&self) -> bool {
-        let passed = Class { way: Way::CarriedPayment, trust: Trust::Chosen };
-        self.queues[Lane::Light as usize].bytes_of(passed) > BEHIND_BYTES
+        self.queues[Lane::Light as usize].bytes_of(Class::PASSED) > BEHIND_BYTES
     }
 
     /// The memory of the orphans.

@@ -8,6 +8,7 @@
 //!   from a link with no debt, such as a new wallet's first rescue, waits only for others like it,
 //!   and each of those that fails puts its sender behind. Gossip links are few, and their quotas keep their
 //!   lines short. So they take turns by size, and what one owes only puts its turn off by that much work.
+//!   The payments that builders pass on have been verified once, and go by their priority instead.
 //! - **Longest unserved first**, counting from when the link opened. Nothing starves, and a large
 //!   package on an old link is not kept waiting by a stream of new identities.
 
@@ -230,7 +231,11 @@ impl ClassQueue {
             Origin::Gossip(_) => line.since_ops + standing.owed_ops / links,
             _ => standing.owed_ops,
         };
-        let orders = [start_ops + size_ops, standing.served_at.as_micros()];
+        let first_key = match line.peek() {
+            Some(next) if standing.class == Class::PASSED => (!next.priority).into(),
+            _ => start_ops + size_ops,
+        };
+        let orders = [first_key, standing.served_at.as_micros()];
         // Only the order of magnitude counts, so that this key seldom moves.
         let load = (standing.owed_ops + line.bytes() as u64).next_power_of_two();
         let load = if is_suspended { u64::MAX } else { load };
