@@ -62,7 +62,8 @@ impl Work {
 
     fn weight(self) -> u64 {
         match self {
-            Self::Rescues | Self::Payments => 64,
+            Self::Rescues => 96,
+            Self::Payments => 64,
             Self::Tip => 24,
             // A courier's link also brings carried packages, and the rescues that a reorganization has undone.
             Self::Fresh | Self::Repair => 12,

@@ -33,6 +33,8 @@ pub(crate) struct Account {
     /// The logarithm of the microseconds used, where each weighs more the later it was used. So
     /// ranks taken at different times can be compared, and a queue never has to be sorted again.
     log_usage: f64,
+    /// The same for reading it ahead alone, or the payments that a link carries would hold up its rescues.
+    log_ahead_usage: f64,
     total: Duration,
     credit: Credit,
     /// The turns and bytes since it last had nothing waiting.
@@ -47,6 +49,7 @@ impl Account {
             opened: now,
             purpose: Purpose::Courier,
             log_usage: f64::NEG_INFINITY,
+            log_ahead_usage: f64::NEG_INFINITY,
             total,
             credit,
             burst,
@@ -85,13 +88,23 @@ impl Account {
             (Class::Paying | Class::Preferred, _) if !self.is_gossip() => Class::Rescues,
             (class, _) => class,
         };
-        Position { class, rank: (self.log_usage * 1e6) as i64 }
+        Position { class, rank: rank_of(self.log_usage) }
+    }
+
+    /// Where it should wait to be read ahead.
+    pub(crate) fn position_ahead(&self) -> Position {
+        Position { class: Class::ReadAhead, rank: rank_of(self.log_ahead_usage) }
+    }
+
+    /// Notes that some of the time that it is [charged](Self::charge) went on reading it ahead.
+    pub(crate) fn note_read_ahead(&mut self, time: Duration, now: Moment) {
+        add_usage(&mut self.log_ahead_usage, time, age(Class::ReadAhead, now));
     }
 
     pub(crate) fn charge(&mut self, time: Duration, now: Moment) {
         self.total += time;
         self.credit.spend(if self.is_for_rescues() { time * RESCUE_PRICE } else { time });
-        self.add_usage(time, now);
+        add_usage(&mut self.log_usage, time, age(self.class, now));
     }
 
     /// Notes a turn that read `bytes`, and may have left something waiting.
@@ -141,18 +154,22 @@ impl Account {
 
     fn move_to(&mut self, class: Class, usage: Duration, now: Moment) {
         (self.class, self.log_usage) = (class, f64::NEG_INFINITY);
-        self.add_usage(usage, now);
-    }
-
-    fn add_usage(&mut self, time: Duration, now: Moment) {
-        self.log_usage = (self.usage_us(now) + time.as_secs_f64() * 1e6).ln() + self.age(now);
+        add_usage(&mut self.log_usage, usage, age(class, now));
     }
 
     fn usage_us(&self, now: Moment) -> f64 {
-        (self.log_usage - self.age(now)).exp()
+        (self.log_usage - age(self.class, now)).exp()
     }
+}
 
-    fn age(&self, now: Moment) -> f64 {
-        (now - Moment::START).div_duration_f64(self.class.memory())
-    }
+fn add_usage(log_usage: &mut f64, time: Duration, age: f64) {
+    *log_usage = ((*log_usage - age).exp() + time.as_secs_f64() * 1e6).ln() + age;
+}
+
+fn age(class: Class, now: Moment) -> f64 {
+    (now - Moment::START).div_duration_f64(class.memory())
+}
+
+fn rank_of(log_usage: f64) -> i64 {
+    (log_usage * 1e6) as i64
 }

@@ -424,7 +424,11 @@ impl Transport {
                 (Task::ReadAhead, _) => link.is_woken && has_room || link.has_message(task.lanes()),
             };
             if has_work && let position @ None = &mut link.positions[task as usize] {
-                self.schedule.insert(id, *position.insert(Position { class, ..usual }));
+                let new = match class {
+                    Class::ReadAhead => link.account.position_ahead(),
+                    _ => Position { class, ..usual },
+                };
+                self.schedule.insert(id, *position.insert(new));
             }
         }
     }
@@ -441,6 +445,9 @@ impl Transport {
         self.schedule.charge(class, time);
         if let Some(link) = self.links.get_mut(&id).filter(|_| class != Class::Handshakes) {
             link.account.charge(time, self.stopwatch.last_reading());
+            if class == Class::ReadAhead {
+                link.account.note_read_ahead(time, self.stopwatch.last_reading());
+            }
         }
     }
 
