@@ -47,6 +47,8 @@ pub(super) struct Link {
     /// Whether this link took the place of a silent one, and has owed answers ever since. Then the builder
     /// is slow, and yet another link would only lose our place.
     is_second_try: bool,
+    /// Whether the last first offer to be answered had waited for longer than [`SILENCE`].
+    was_slow: bool,
 }
 
 #[derive(Debug, Default)]
@@ -78,6 +80,7 @@ impl Link {
             silent_since,
             blocked_at: None,
             is_second_try,
+            was_slow: false,
         }
     }
 
@@ -96,6 +99,11 @@ impl Link {
     /// Best first.
     pub fn first_offers(&self) -> impl Iterator<Item = ParcelId> {
         self.offers.iter().filter(|(_, request)| request.is_first).map(|(id, _)| *id)
+    }
+
+    /// Whether a first offer would probably be read late.
+    pub fn is_slow(&self, now: Moment) -> bool {
+        self.was_slow || !self.is_up() || self.is_silent(now)
     }
 
     /// Whether answers are overdue.
@@ -214,6 +222,9 @@ impl Link {
         self.repeated_bytes -= if request.is_first { 0 } else { request.bytes };
         self.new_parcels -= usize::from(request.is_first);
         self.silent_since = now;
+        if request.is_first {
+            self.was_slow = now - request.sent_at > SILENCE;
+        }
         self.blocked_at.take_if(|_| request.is_first);
         self.is_second_try &= self.new_parcels > 0;
     }

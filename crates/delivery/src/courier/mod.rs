@@ -163,6 +163,11 @@ impl Courier {
         self.routes.iter().filter(is_answering).map(|route| route.bit).sum()
     }
 
+    /// The builders that would probably read a first offer late.
+    pub(crate) fn slow(&self, now: Moment) -> BuilderSet {
+        self.routes.iter().filter(|route| route.is_slow(now)).map(|route| route.bit).sum()
+    }
+
     /// The open links to these builders, each with its builder's bit.
     pub(crate) fn links_to(&self, builders: BuilderSet) -> Vec<(BuilderSet, LinkId)> {
         let routes =

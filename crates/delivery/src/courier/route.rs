@@ -247,6 +247,10 @@ impl Route {
         }
     }
 
+    pub fn is_slow(&self, now: Moment) -> bool {
+        if self.has_lane() { &self.lane } else { &self.main }.is_slow(now)
+    }
+
     /// The builder answers the lane on the main link that it has greeted.
     fn has_lane(&self) -> bool {
         self.lane.is_up() && self.lapses.is_some()

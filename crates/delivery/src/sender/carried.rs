@@ -8,6 +8,7 @@ use rand::Rng;
 
 use super::Sender;
 use crate::Context;
+use crate::builders::missing;
 use crate::contents::request_bytes;
 use crate::parcel::Parcel;
 
@@ -62,11 +63,36 @@ impl Sender {
         None
     }
 
+    /// A flooded builder reads a courier without credit so late that it may never earn any. So a new package does
+    /// not wait for that to happen again.
+    pub(super) fn bypass_slow_links(
+        &mut self,
+        id: ParcelId,
+        lacking: BuilderSet,
+        cx: &mut Context<'_>,
+    ) {
+        let wanted = missing(self.builders.ready(cx.now), lacking & self.courier.slow(cx.now));
+        if wanted != 0 {
+            self.send_again(id, wanted, &self.neighbours.for_package(cx.routes), cx);
+        }
+    }
+
     /// Sends a parcel through every carrier. Returns false if the budget is spent.
     pub(super) fn send_to_all(
         &mut self,
         id: ParcelId,
         wanted: BuilderSet,
+        cx: &mut Context<'_>,
+    ) -> bool {
+        let links = self.neighbours.for_retry(&mut self.rng);
+        self.send_again(id, wanted, &links, cx)
+    }
+
+    fn send_again(
+        &mut self,
+        id: ParcelId,
+        wanted: BuilderSet,
+        links: &[LinkId],
         cx: &mut Context<'_>,
     ) -> bool {
         let urgency = usize::from(self.parcels[&id].is_urgent);
@@ -75,12 +101,7 @@ impl Sender {
             return false;
         }
         let request = Request { turn: self.rng.random(), ..self.offer(id, wanted) };
-        let is_sent = send(
-            &request,
-            &self.neighbours.for_retry(&mut self.rng),
-            &mut self.retries[urgency],
-            cx,
-        );
+        let is_sent = send(&request, links, &mut self.retries[urgency], cx);
         self.stats.retries += u64::from(is_sent);
         is_sent
     }

@@ -168,6 +168,8 @@ impl Sender {
         let lacks_courier = 2 * self.courier.links() < self.builders.others.count_ones() as usize;
         if lacks_courier && self.permissions.packages_by_carrier {
             self.send_first(id, cx);
+        } else if !is_in_herd && self.permissions.packages_by_carrier {
+            self.bypass_slow_links(id, lacking, cx);
         }
         self.ask(id, self.builders.others & !lacking, cx.now);
         self.begin_delivery(id, lacking, None, cx.now);
