@@ -48,6 +48,16 @@ impl<'a> Choices<'a> {
         (0..self.below(end)).map(|_| item(self)).collect()
     }
 
+    /// A copy of `bytes`, with up to two changes.
+    pub fn damaged(&mut self, bytes: &[u8]) -> Vec<u8> {
+        let mut bytes = bytes.to_vec();
+        for _ in 0..self.below(3) {
+            let at = self.below(bytes.len());
+            self.damage(&mut bytes, at);
+        }
+        bytes
+    }
+
     /// Changes `bytes` from `at` on.
     pub fn damage(&mut self, bytes: &mut Vec<u8>, at: usize) {
         let at = at.min(bytes.len());

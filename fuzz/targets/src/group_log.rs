@@ -24,15 +24,12 @@ pub(crate) fn run(input: &[u8]) {
     static PAST: LazyLock<Past> = LazyLock::new(Past::record);
     let mut choices = Choices(input);
     let mut log = StoredLog::default();
-    _ = PAST
-        .stored
-        .iter()
-        .try_for_each(|(key, bytes)| log.take(*key, &damaged(bytes, &mut choices)));
+    _ = PAST.stored.iter().try_for_each(|(key, bytes)| log.take(*key, &choices.damaged(bytes)));
 
     let mut member = start(IDS[0], [9; 32]);
     for _ in 0..choices.below(16) {
         let (from, bytes) = &PAST.heard[choices.below(PAST.heard.len())];
-        _ = member.handle_message(*from, &damaged(bytes, &mut choices));
+        _ = member.handle_message(*from, &choices.damaged(bytes));
         while member.poll_event().is_some() || member.poll_output().is_some() {}
         assert_eq!(member.committed(), 0, "a recording made a member commit");
     }
@@ -76,13 +73,4 @@ fn start(me: NodeId, seed: [u8; 32]) -> Member {
     let mut member = Member::new(settings, StoredLog::default(), 0, seed, Moment::START);
     IDS.into_iter().filter(|other| *other != me).for_each(|other| member.handle_link_up(other));
     member
-}
-
-fn damaged(bytes: &[u8], choices: &mut Choices) -> Vec<u8> {
-    let mut bytes = bytes.to_vec();
-    for _ in 0..choices.below(3) {
-        let at = choices.below(bytes.len());
-        choices.damage(&mut bytes, at);
-    }
-    bytes
 }

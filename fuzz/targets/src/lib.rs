@@ -4,6 +4,7 @@
 //! libFuzzer. `docs/testing.md` says how to run them.
 
 mod choices;
+mod electrum;
 mod encodings;
 mod group_log;
 mod linearizer;
@@ -18,7 +19,7 @@ pub use network::cost::{Cost, cost_of};
 /// Runs one input.
 pub type Target = fn(&[u8]);
 
-const TARGETS: [(&str, Target); 13] = [
+const TARGETS: [(&str, Target); 16] = [
     ("wire", encodings::message),
     ("transaction", encodings::transaction),
     ("block", encodings::block),
@@ -27,9 +28,12 @@ const TARGETS: [(&str, Target); 13] = [
     ("chain_store", stores::chain),
     ("snapshot", snapshot::run),
     ("rpc", rpc::run),
+    ("electrum", electrum::run),
     ("network", network::run),
     ("oddities", network::oddities::run),
     ("watches", network::watches::run),
+    ("backups", network::backups::run),
+    ("group_entries", network::group_entries::run),
     ("group_log", group_log::run),
     ("cost", |input| _ = cost_of(input, &mut || 0)),
 ];
@@ -57,5 +61,6 @@ mod tests {
             }
         }
         rpc::clean_up();
+        electrum::clean_up();
     }
 }

@@ -6,10 +6,10 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::sync::Mutex;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ferro_daemon::config::{Config, Secret};
 use serde_json::value::RawValue;
@@ -29,11 +29,10 @@ static NODE: Mutex<Option<Daemon>> = Mutex::new(None);
 
 pub(crate) fn run(input: &[u8]) {
     let mut node = NODE.lock().unwrap();
-    if let Some(worn) = node.take_if(|node| node.inputs >= INPUTS_PER_NODE) {
+    if let Some(worn) = node.take_if(|node| node.is_worn()) {
         worn.stop();
     }
     let node = node.get_or_insert_with(Daemon::start);
-    node.inputs += 1;
     let body = expand(input, node);
     if body.len() > MAX_BODY_BYTES
         || AVOIDED.iter().any(|word| String::from_utf8_lossy(&body).contains(word))
@@ -54,7 +53,8 @@ pub(crate) fn clean_up() {
     }
 }
 
-fn expand(input: &[u8], node: &mut Daemon) -> Vec<u8> {
+pub(crate) fn expand(input: &[u8], node: &mut Daemon) -> Vec<u8> {
+    node.inputs += 1;
     let (template, choices) = input.split_at(input.iter().take_while(|byte| **byte != 0).count());
     let (mut choices, mut wallet) = (Choices(choices.get(1..).unwrap_or(&[])), Wallet::default());
     for _ in 0..4 {
@@ -78,17 +78,18 @@ fn expand(input: &[u8], node: &mut Daemon) -> Vec<u8> {
     body
 }
 
-struct Daemon {
+pub(crate) struct Daemon {
+    pub address: SocketAddr,
     connection: BufReader<TcpStream>,
     thread: JoinHandle<ferro_daemon::Exit>,
     inputs: u32,
-    _dir: TempDir,
+    pub dir: TempDir,
 }
 
 impl Daemon {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let (dir, secret) = (tempfile::tempdir().unwrap(), Secret([1; 32]));
-        let rpc: SocketAddr = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let rpc = free_address();
         let network = format!("block_interval_s = 0\n[[builders]]\nid = '{}'", secret.id());
         let node = format!(
             "network = 'network.toml'\nkey_file = 'key'\ndatadir = 'data'\nlog = 'off'\n\
@@ -98,25 +99,30 @@ impl Daemon {
         fs::write(dir.path().join("node.toml"), node).unwrap();
         secret.create(&dir.path().join("key")).unwrap();
         let config = Config::load(&dir.path().join("node.toml"), &[]).unwrap();
-        let thread = thread::spawn(|| ferro_daemon::run(config).unwrap());
-        let stream = loop {
-            assert!(!thread.is_finished(), "the node did not start");
-            match TcpStream::connect(rpc) {
-                Ok(stream) => break stream,
-                Err(_) => thread::sleep(Duration::from_millis(10)),
-            }
-        };
-        stream.set_nodelay(true).unwrap();
-        Self { connection: BufReader::new(stream), thread, inputs: 0, _dir: dir }
+        let thread = thread::spawn(move || {
+            ferro_daemon::run(Config { is_new_network: true, ..config }).unwrap()
+        });
+        let stream = connect(rpc);
+        let mut node =
+            Self { address: rpc, connection: BufReader::new(stream), thread, inputs: 0, dir };
+        // Until then nearly every call gets the same error.
+        wait_for("the node to be ready", || {
+            (node.post(br#"{"method":"getblockcount"}"#).0 == 200).then_some(())
+        });
+        node
     }
 
-    fn stop(mut self) {
+    pub fn is_worn(&self) -> bool {
+        self.inputs >= INPUTS_PER_NODE
+    }
+
+    pub fn stop(mut self) {
         self.post(br#"{"method":"stop"}"#);
         drop(self.connection);
         self.thread.join().unwrap();
     }
 
-    fn post(&mut self, body: &[u8]) -> (u16, String) {
+    pub fn post(&mut self, body: &[u8]) -> (u16, String) {
         let head = format!(
             "POST / HTTP/1.1\r\nHost: a\r\nAuthorization: Basic YTpi\r\nContent-Length: {}\r\n\r\n",
             body.len()
@@ -130,5 +136,32 @@ impl Daemon {
         let mut reply = vec![0; len.unwrap_or(0)];
         self.connection.read_exact(&mut reply).unwrap();
         (head[0][9..12].parse().unwrap(), String::from_utf8(reply).unwrap())
+    }
+}
+
+/// On a loopback address of this process's own, so that no other test takes the port meanwhile.
+pub(crate) fn free_address() -> SocketAddr {
+    let host = Ipv4Addr::from_bits(0x7f80_0000 | std::process::id());
+    // Not every system has all of 127/8.
+    TcpListener::bind(&[host, Ipv4Addr::LOCALHOST].map(|host| SocketAddr::from((host, 0)))[..])
+        .unwrap()
+        .local_addr()
+        .unwrap()
+}
+
+pub(crate) fn connect(address: SocketAddr) -> TcpStream {
+    let stream = wait_for("the server to listen", || TcpStream::connect(address).ok());
+    stream.set_nodelay(true).unwrap();
+    stream
+}
+
+pub(crate) fn wait_for<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    loop {
+        if let Some(outcome) = attempt() {
+            return outcome;
+        }
+        assert!(Instant::now() < deadline, "waited in vain for {what}");
+        thread::sleep(Duration::from_millis(10));
     }
 }

@@ -5,8 +5,8 @@ use std::sync::{Arc, LazyLock};
 
 use ferro_chain::{BuilderKey, ChainParams, MemoryStore, Txid};
 use ferro_node::{
-    CallId, ChainSettings, Disk, Ending, Event, EventKind, Input, Job, MemorySaved, Node, Output,
-    Settings, StorageError, Write,
+    CallId, ChainSettings, Disk, Ending, Event, EventKind, GroupSettings, Input, Job, MemorySaved,
+    Node, Output, Settings, StorageError, Write,
 };
 use ferro_pool::Limits;
 use ferro_relay::peers::{self, Membership, Network};
@@ -33,8 +33,8 @@ pub(super) struct Host {
 }
 
 impl Host {
-    pub fn new(index: usize, variant: u8, clock: Clock) -> Self {
-        let (settings, store) = (settings(index, variant), Arc::new(MemoryStore::default()));
+    pub fn new(index: usize, variant: u8, group: GroupSettings, clock: Clock) -> Self {
+        let (settings, store) = (settings(index, variant, group), Arc::new(MemoryStore::default()));
         let records = Arc::new(MemorySaved::default());
         let disk = Disk {
             log: Default::default(),
@@ -128,7 +128,7 @@ pub(super) fn contact(identity: usize) -> Contact {
     Contact { id, address: ([20 + identity as u8 % 8, 1, 1, identity as u8], 1).into() }
 }
 
-fn settings(index: usize, variant: u8) -> Settings {
+fn settings(index: usize, variant: u8, group: GroupSettings) -> Settings {
     let has = |bit: u8| variant >> bit & 1 == 1;
     let published = BUILDERS.map(contact).to_vec();
     let builders: Vec<NodeId> = published.iter().map(|builder| builder.id).collect();
@@ -156,7 +156,7 @@ fn settings(index: usize, variant: u8) -> Settings {
         membership: Membership { id: contact(index).id, listen_port: 1, network },
         peers,
         params,
-        group: Default::default(),
+        group,
         builder_secret: BUILDERS.contains(&index).then(|| secret(index)),
         chain: ChainSettings {
             keep_snapshot: None,

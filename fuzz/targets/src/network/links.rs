@@ -75,6 +75,16 @@ impl World {
         }
     }
 
+    pub(super) fn hang_up_all(&mut self, host: usize) {
+        let ends = self.links.keys().filter(|end| end.host == host);
+        ends.copied().collect::<Vec<_>>().into_iter().for_each(|end| self.hang_up(end));
+    }
+
+    /// Every message that is on its way.
+    pub(super) fn in_flight(&mut self) -> impl Iterator<Item = &mut Message> {
+        self.links.values_mut().flat_map(|link| &mut link.inbox)
+    }
+
     /// Moves each link on by a few steps. Returns whether any moved.
     pub(super) fn move_all_links(&mut self) -> bool {
         let mut has_moved = false;
@@ -163,7 +173,7 @@ impl World {
     }
 
     /// Completes a dial, delivers a message or reports the end, if there is one to do.
-    fn move_link(&mut self, end: End) -> bool {
+    pub(super) fn move_link(&mut self, end: End) -> bool {
         let Some(link) = self.links.get_mut(&end) else { return false };
         let input = if let Some(callee) = link.dialling.take() {
             if let Some(host) = (0..HOSTS).find(|host| contact(*host) == callee) {

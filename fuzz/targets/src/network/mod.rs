@@ -5,9 +5,11 @@
 //! traffic takes the nodes deep into each protocol, where the fuzzer can then change a message or
 //! put in one of its own.
 
+pub(crate) mod backups;
 mod bulk;
 mod clients;
 pub(crate) mod cost;
+pub(crate) mod group_entries;
 mod host;
 mod links;
 pub(crate) mod oddities;
@@ -20,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::{Block, Txid};
-use ferro_node::{Input, Output};
+use ferro_node::{GroupSettings, Input, Output};
 use ferro_wire::{Clock, Moment};
 
 use crate::choices::Choices;
@@ -88,8 +90,13 @@ struct World {
 impl World {
     /// Each bit of `variant` changes a setting.
     fn new(variant: u8) -> Self {
+        Self::with_group(variant, &GroupSettings::default())
+    }
+
+    fn with_group(variant: u8, group: &GroupSettings) -> Self {
         let clock = Clock { now: Moment::START, unix_ms: 1_800_000_000_000 };
-        let hosts = (0..HOSTS).map(|index| Host::new(index, variant, clock)).collect();
+        let hosts =
+            (0..HOSTS).map(|index| Host::new(index, variant, group.clone(), clock)).collect();
         let (links, wallet, blocks) = (BTreeMap::new(), Wallet::default(), vec![Block::genesis()]);
         let mut world = Self {
             clock,
@@ -144,8 +151,7 @@ impl World {
             }
             2 => self.audit(index),
             kind => {
-                let ends = self.links.keys().filter(|end| end.host == index);
-                ends.copied().collect::<Vec<_>>().into_iter().for_each(|end| self.hang_up(end));
+                self.hang_up_all(index);
                 self.hosts[index].restart(choices.below(4), kind == 3, self.clock);
                 self.feed(index, Input::Timer);
             }
@@ -163,9 +169,11 @@ impl World {
                 Output::Job(job) => self.hosts[index].jobs.push(job),
                 Output::Write(write) => self.hosts[index].writes.push_back(write),
                 Output::Event(event) => self.hosts[index].take_event(&event),
-                Output::WriteLog(_) | Output::EventsMissed => {
-                    unreachable!("no node here is in a group")
+                // A member here never starts with its log, so nothing need be kept.
+                Output::WriteLog(_) => {
+                    self.hosts[index].node.handle(self.clock, Input::LogWritten(Ok(())))
                 }
+                Output::EventsMissed => assert!(self.hosts[index].node.group().is_some()),
                 Output::MarkComplete => self.hosts[index].records.set_loss(None),
                 Output::RememberContacts(contacts) => self.hosts[index].contacts = contacts,
                 // Only a mishap restarts a node.

@@ -41,6 +41,10 @@ impl World {
     pub(super) fn answer_upkeep(&self, said: &Message, choices: &mut Choices) -> Option<Message> {
         Some(match said {
             Message::Courier(CourierMessage::Check(_)) => checked(choices).into(),
+            Message::Courier(CourierMessage::Batch(offers)) => {
+                let held = choices.list(12, |choices| offers[choices.below(offers.len())].0);
+                CourierMessage::Held(held).into()
+            }
             Message::Carry(CarryMessage::Request(request)) => {
                 self.statement_for(request, choices).into()
             }
@@ -122,6 +126,11 @@ impl World {
     fn senders_message(&mut self, choices: &mut Choices) -> Message {
         match choices.below(7) {
             0..=2 => self.request(choices).into(),
+            6 => {
+                let offer =
+                    |choices: &mut Choices| (parcel(choices), self.wallet.package(choices).into());
+                CourierMessage::Batch(choices.list(8, offer)).into()
+            }
             _ => CourierMessage::Check(self.questions(choices)).into(),
         }
     }

@@ -1,9 +1,9 @@
 //! Watches and armed records, and imports that are made from their stored rows and damaged.
 
 use ferro_chain::Tx;
-use ferro_chain::hashing::sha256;
 use ferro_node::{Arming, Call, WatchChange};
 
+use super::backups::sealed;
 use super::{HOSTS, World, play};
 use crate::choices::Choices;
 
@@ -20,7 +20,7 @@ pub(crate) fn run(input: &[u8]) {
 }
 
 impl World {
-    fn call_about_watches(&mut self, choices: &mut Choices) {
+    pub(super) fn call_about_watches(&mut self, choices: &mut Choices) {
         let txs = self.wallet.package(choices);
         let coins = Vec::from_iter(txs.iter().flat_map(Tx::outpoints));
         let call = match choices.below(8) {
@@ -49,15 +49,10 @@ impl World {
         let mut bytes =
             [&[0, row[0], 1], &row[ROW_HEAD_BYTES..], &[finding.is_some().into()]].concat();
         bytes.extend(finding.into_iter().flatten().skip(1));
-        let sealed = |bytes: &[u8]| [bytes, &sha256(&[bytes])[..8]].concat();
         assert!(
             matches!(WatchChange::import(&sealed(&bytes)), Some(Ok(_))),
             "a stored row cannot be imported"
         );
-        for _ in 0..choices.below(3) {
-            let at = choices.below(bytes.len());
-            choices.damage(&mut bytes, at);
-        }
-        Some(sealed(&bytes))
+        Some(sealed(&choices.damaged(&bytes)))
     }
 }
