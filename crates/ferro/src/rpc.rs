@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use clap::builder::{PossibleValue, StringValueParser, TypedValueParser};
 use ferro_daemon::config::text_reader;
-use ferro_daemon::rpc::{method_names, parameters};
+use ferro_daemon::rpc::{help, method_names, parameters};
 use ferro_launcher::NetworkError;
 use ferro_rpc::client::CallError;
 use serde_json::value::{RawValue, to_raw_value};
@@ -21,7 +21,7 @@ pub const RETRY: Duration = Duration::from_millis(200);
 
 const EXAMPLES: &str = "\
 Examples:
-  ferro rpc --dir net help
+  ferro rpc help submitpackage
   ferro rpc --dir net --node 3 getmempoolinfo
   ferro rpc --dir net getblock HASH verbosity=2
   ferro rpc --config /etc/ferro/node.toml getpeerinfo
@@ -41,7 +41,7 @@ pub struct Args {
     /// How long to wait for the answer
     #[arg(long, value_name = "SECONDS", default_value_t = 900)]
     timeout: u64,
-    /// The method; `help` lists them
+    /// The method; `help` lists them, and needs no node
     #[arg(value_parser = MethodName, hide_possible_values = true)]
     method: String,
     /// Its arguments, each as VALUE or NAME=VALUE. @FILE reads a value from a file, and @- from
@@ -55,6 +55,10 @@ pub struct Args {
 struct MethodName;
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    if args.method == "help" && !args.target.names_a_server() {
+        print(&help(&args.arguments.join(" ")))?;
+        return Ok(ExitCode::SUCCESS);
+    }
     let params = params(&args.method, &args.arguments)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mut last_reason = String::new();

@@ -53,6 +53,12 @@ pub enum Credentials {
 }
 
 impl Target {
+    pub fn names_a_server(&self) -> bool {
+        [&self.dir, &self.config, &self.cookie].iter().any(|path| path.is_some())
+            || self.url.is_some()
+            || self.auth.is_some()
+    }
+
     pub fn resolve(&self) -> anyhow::Result<Server> {
         let (port, credentials) = match (&self.config, &self.cookie, &self.dir, &self.auth) {
             (Some(path), ..) => read_settings(path)?,

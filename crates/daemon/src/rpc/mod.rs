@@ -48,7 +48,7 @@ use tokio_util::sync::CancellationToken;
 
 pub(crate) use events::EventLog;
 pub(crate) use identity::NodeIdentity;
-pub use methods::table::{method_names, parameters};
+pub use methods::table::{help, method_names, parameters};
 pub use snapshots::Origin;
 
 use crate::config::{Config, NodeFile};

@@ -164,6 +164,15 @@ fn bash_completes_a_subcommand_and_a_method() {
 }
 
 #[test]
+fn help_needs_no_node_and_says_what_a_node_does() {
+    let network = Network::solo();
+    for words in [&[][..], &["getblock"], &["nonsense"]] {
+        let offline = tools::output(tools::command(FERRO).args(["rpc", "help"]).args(words));
+        assert_eq!(offline.trim_end(), network[0].call("help", json!(words)));
+    }
+}
+
+#[test]
 fn each_query_of_the_grafana_board_names_real_metrics() {
     let network = Network::start("--nodes 4 --builders 1 --group 3");
     let pages = [&network[1], &network.gateway(1.., 2)]

@@ -53,12 +53,6 @@ pub(super) const METHODS: &[Method] = &[
 ];
 
 fn help(args: &Args) -> Result<Plan, RpcError> {
-    let text = match args.optional::<String>("command")?.filter(|name| !name.is_empty()) {
-        None => table::overview(),
-        Some(name) => match table::find(&name) {
-            Some(method) => format!("{}\n\n{}", method.usage(), method.description()),
-            None => format!("help: unknown command: {name:.80}"),
-        },
-    };
-    Ok(Plan::settled(Answer::of(text)))
+    let name = args.optional::<String>("command")?.unwrap_or_default();
+    Ok(Plan::settled(Answer::of(table::help(&name))))
 }

@@ -25,8 +25,17 @@ pub fn parameters(method: &str) -> impl Iterator<Item = (&'static str, bool)> + 
     params.iter().map(|param| (param.name(), param.kind == Kind::Text))
 }
 
+/// What `help` says of the method `name`, or of all methods if that is empty.
+pub fn help(name: &str) -> String {
+    match find(name) {
+        Some(method) => format!("{}\n\n{}", method.usage(), method.description()),
+        None if name.is_empty() => overview(),
+        None => format!("help: unknown command: {name:.80}"),
+    }
+}
+
 /// Every method's usage line, by group.
-pub(super) fn overview() -> String {
+fn overview() -> String {
     let group = |group: &Group| {
         let lines: Vec<String> = group.methods.iter().map(Method::usage).collect();
         format!("== {} ==\n{}", group.title, lines.join("\n"))
