@@ -145,11 +145,11 @@ impl Endpoint {
                 cx.outbox.credit(link, fee_sat);
                 cx.intake.reward(Origin::Courier(link));
             }
-            if offer.fee_gain_sat.is_none() {
-                charge(Origin::Courier(link), offer.ops, cx);
-            }
-            self.count(&offer.answer, offer.fee_gain_sat.is_some());
-            self.send_receipt((link, id), offer.answer, offer.is_batched, cx);
+            let has_added = offer.fee_gain_sat.is_some();
+            let warning =
+                if has_added { None } else { charge(Origin::Courier(link), offer.ops, cx) };
+            self.count(&offer.answer, has_added);
+            self.send_receipt((link, id), (offer.answer, warning), offer.is_batched, cx);
         } else if let Some(exchange) = &mut self.exchange {
             exchange.handle_judged(offer, &mut self.judge.watches, neighbours, cx);
         }
@@ -252,24 +252,26 @@ impl Endpoint {
             let detail = format!("over {MAX_TXIDS} of its transactions have no child");
             Answer::refused(&Refusal::new(Reason::PackageTooManyTransactions, detail))
         };
-        charge(origin, receiving_ops(txs), cx);
+        let warning = charge(origin, receiving_ops(txs), cx);
         self.count(&answer, false);
-        self.send_receipt((link, id), answer, is_batched, cx);
+        self.send_receipt((link, id), (answer, warning), is_batched, cx);
     }
 
     fn send_receipt(
         &mut self,
         (link, id): (LinkId, ParcelId),
-        answer: Answer,
+        (answer, warning): (Answer, Option<CourierMessage>),
         is_batched: bool,
         cx: &mut Context<'_>,
     ) {
         if !cx.intake.is_open(Origin::Courier(link)) {
             return;
         }
-        match answer {
-            Answer::Holding if is_batched => self.replies.gather(link, id, cx.outbox, cx.now),
-            _ => self.replies.send(link, CourierMessage::Receipt(id, answer), cx.outbox),
+        if is_batched && answer == Answer::Holding {
+            return self.replies.gather((link, id), warning, cx.outbox, cx.now);
+        }
+        for message in warning.into_iter().chain([CourierMessage::Receipt(id, answer)]) {
+            self.replies.send(link, message, cx.outbox);
         }
     }
 
@@ -290,7 +292,9 @@ impl Endpoint {
                 u16::from(self.judge.answer(Watch::Courier(link, question.id), question, cx.pool))
                     << bit;
         }
-        charge(Origin::Courier(link), ops, cx);
+        if let Some(warning) = charge(Origin::Courier(link), ops, cx) {
+            self.replies.send(link, warning, cx.outbox);
+        }
         self.send_checked(link, held, cx.outbox);
     }
 
@@ -301,13 +305,11 @@ impl Endpoint {
 }
 
 /// Charges the sender for an answered request that added nothing to the pool, plus `ops`. Other
-/// senders can shrink its share, so it is warned when little is left, and before the answer makes it send more.
-fn charge(origin: Origin, ops: u64, cx: &mut Context<'_>) {
+/// senders can shrink its share, so this returns a warning when little is left. That goes before the answer, which
+/// makes it send more.
+fn charge(origin: Origin, ops: u64, cx: &mut Context<'_>) -> Option<CourierMessage> {
     cx.intake.charge(origin, REQUEST_OPS + ops, cx.now, cx.outbox);
-    let Origin::Courier(link) = origin else { return };
-    if let Some(until) = cx.intake.paused_until(origin) {
-        cx.outbox.send(link, CourierMessage::Paused(until - cx.now));
-    } else if let Some(span) = cx.intake.time_to_repay(origin) {
-        cx.outbox.send(link, CourierMessage::SlowDown(span));
-    }
+    let Origin::Courier(_) = origin else { return None };
+    let pause = cx.intake.paused_until(origin).map(|until| CourierMessage::Paused(until - cx.now));
+    pause.or_else(|| cx.intake.time_to_repay(origin).map(CourierMessage::SlowDown))
 }

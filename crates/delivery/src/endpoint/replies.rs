@@ -13,8 +13,15 @@ const GATHERING: Duration = Duration::from_millis(25);
 /// Keeps each link's answers in order, so that no receipt arrives after the notice or the lapse that ends it.
 #[derive(Default)]
 pub(super) struct Replies {
-    held: BTreeMap<LinkId, Vec<ParcelId>>,
+    gathered: BTreeMap<LinkId, Gathered>,
     due_at: Option<Moment>,
+}
+
+#[derive(Default)]
+struct Gathered {
+    held: Vec<ParcelId>,
+    /// The latest of those that came with them. All members of a group send the same herd, so most of it is waste.
+    warning: Option<CourierMessage>,
 }
 
 impl Replies {
@@ -25,11 +32,18 @@ impl Replies {
     }
 
     /// Says soon that a parcel is held.
-    pub fn gather(&mut self, link: LinkId, id: ParcelId, outbox: &mut Outbox, now: Moment) {
+    pub fn gather(
+        &mut self,
+        (link, id): (LinkId, ParcelId),
+        warning: Option<CourierMessage>,
+        outbox: &mut Outbox,
+        now: Moment,
+    ) {
         self.due_at.get_or_insert(now + GATHERING);
-        let ids = self.held.entry(link).or_default();
-        ids.push(id);
-        if ids.len() == MAX_HELD {
+        let gathered = self.gathered.entry(link).or_default();
+        gathered.held.push(id);
+        gathered.warning = warning.or(gathered.warning.take());
+        if gathered.held.len() == MAX_HELD {
             self.flush(link, outbox);
         }
     }
@@ -40,15 +54,16 @@ impl Replies {
 
     pub fn handle_timeout(&mut self, outbox: &mut Outbox, now: Moment) {
         if self.due_at.take_if(|at| *at <= now).is_some() {
-            for (link, ids) in std::mem::take(&mut self.held) {
-                outbox.send(link, CourierMessage::Held(ids));
+            while let Some((&link, _)) = self.gathered.first_key_value() {
+                self.flush(link, outbox);
             }
         }
     }
 
     fn flush(&mut self, link: LinkId, outbox: &mut Outbox) {
-        if let Some(ids) = self.held.remove(&link) {
-            outbox.send(link, CourierMessage::Held(ids));
+        if let Some(Gathered { held, warning }) = self.gathered.remove(&link) {
+            warning.into_iter().for_each(|warning| outbox.send(link, warning));
+            outbox.send(link, CourierMessage::Held(held));
         }
     }
 }
