@@ -163,6 +163,7 @@ impl Saved {
             scanner: Default::default(),
             events: Default::default(),
             checks: Checks::new(Owner::Reconciler),
+            unplaced: Default::default(),
             log_requests: Default::default(),
             restores: settings.restore,
         };

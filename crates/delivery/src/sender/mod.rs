@@ -171,7 +171,10 @@ impl Sender {
         } else if !is_in_herd && self.permissions.packages_by_carrier {
             self.bypass_slow_links(id, lacking, cx);
         }
-        self.ask(id, self.builders.others & !lacking, cx.now);
+        // A group hands over each fired record again when it is committed. The rounds look after that many.
+        if !is_in_herd {
+            self.ask(id, self.builders.others & !lacking, cx.now);
+        }
         self.begin_delivery(id, lacking, None, cx.now);
     }
 

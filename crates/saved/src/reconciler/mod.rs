@@ -51,6 +51,8 @@ pub(super) struct Reconciler {
     pub(super) scanner: BlockScanner,
     pub(super) events: Events,
     pub(super) checks: Checks<Checked>,
+    /// The new records that are not placed yet, because their signatures had to be verified first.
+    pub(super) unplaced: BTreeSet<RecordSlot>,
     pub(super) log_requests: LogRequests,
     pub(super) incomplete: Option<Incomplete>,
     /// See [`SavedSettings::restore`](crate::SavedSettings::restore).
@@ -96,6 +98,8 @@ impl Reconciler {
         let slot = repeats.unwrap_or_else(|| self.records.catalog.insert(entry, record));
         if repeats.is_some() {
             self.records.renew(slot, entry, record);
+        } else {
+            self.unplaced.remove(&slot);
         }
         if let Some(climb) = Climb::new(record, record_state.progress) {
             self.ladders.set(slot, climb, self.records.catalog[slot].is_open(), None);
@@ -191,8 +195,9 @@ impl Reconciler {
         let Judged { slot, record, mut outlook } = judged;
         self.work_queue.remove(self.records.catalog.rank(slot));
         if !record.is_verified && self.awaits_check(slot, &outlook, cx) {
-            return;
+            return self.unplaced.extend(is_new.then_some(slot));
         }
+        let is_new = self.unplaced.remove(&slot) || is_new;
         // A reconciliation earlier in this turn may have displaced it, before the pool's log has been read.
         let shown = self.records.cache.get(slot).map(|shown| &shown.txs[..]).unwrap_or_default();
         let unconfirmed = &outlook.rungs[self.ladders.shown(slot)].unconfirmed;

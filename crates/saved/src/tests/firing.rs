@@ -134,3 +134,16 @@ fn a_ladder_s_deadline_follows_its_parent_through_restarts_and_reorganizations()
     (0..2).for_each(|_| rig.mine(&[]));
     assert_eq!(position(&mut rig), (12, true));
 }
+
+#[test]
+fn one_with_real_signatures_is_still_new_to_the_courier_once_they_are_verified() {
+    let (mut rig, cheat) = (rig(), spend(&[coin(0)], 500).ecdsa().build());
+    let tx = spend(&[Utxo::of(&cheat, 0)], 2_000).ecdsa().build();
+    rig.fire(Fired { txs: vec![cheat, tx.clone()], ..package(&tx, 0) });
+    let (token, check) = rig.saved.poll_check().unwrap();
+    rig.pool.note_verified(&check.run());
+    rig.with(|saved, cx| saved.handle_verified(token, cx));
+    let effects = Vec::from_iter(std::iter::from_fn(|| rig.saved.poll_effect()));
+    assert!(matches!(effects[..], [crate::Effect::Package { is_new: true, .. }]));
+    assert_eq!(rig.story(), ["saved"]);
+}
