@@ -232,7 +232,14 @@ async fn send(
         let _connection = connections.acquire().await;
         let calls = Vec::from_iter(batch.iter().map(|call| (call.method(), &call.params)));
         let replies = client.batch(calls).unwrap_or_else(|_| Vec::new()).await;
-        Vec::from_iter(replies.into_iter().zip(batch).map(|(reply, call)| call.is_accepted(reply)))
+        // Only a sample is timed at the builders, so the others go by their replies.
+        let is_in_time = due.elapsed().as_secs_f64() <= PROMISED_S;
+        Vec::from_iter(
+            replies
+                .into_iter()
+                .zip(batch)
+                .map(|(reply, call)| is_in_time && call.is_accepted(reply)),
+        )
     };
     let request = request.shared();
     let mut timelines = Vec::new();

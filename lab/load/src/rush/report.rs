@@ -26,7 +26,7 @@ pub(crate) struct Row {
     stages: Stages,
     /// How many were sent, timed or not.
     pub sent: usize,
-    /// Those that were refused, or were not at the builders within ten seconds.
+    /// Those that were not accepted within ten seconds or never arrived, and the timed ones that arrived later.
     pub late: usize,
 }
 
@@ -53,11 +53,15 @@ impl Report {
 
 impl fmt::Display for Table<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "class       late/sent  p50/p99/max s        {} (p50/p99)", Stages::HEADING)?;
+        writeln!(
+            f,
+            "class       late/sent  timed  p50/p99/max s        {} (p50/p99)",
+            Stages::HEADING
+        )?;
         for Row { class, time, stages, sent, late } in self.0 {
             let [p50, p99, max] = [time.p50_s, time.p99_s, time.max_s].map(Seconds);
-            let (counts, time) = (format!("{late}/{sent}"), format!("{p50}/{p99}/{max}"));
-            writeln!(f, "{class:<10}{counts:>11}  {time:<21}{stages}")?;
+            let (counts, times) = (format!("{late}/{sent}"), format!("{p50}/{p99}/{max}"));
+            writeln!(f, "{class:<10}{counts:>11}{:>7}  {times:<21}{stages}", time.count)?;
         }
         Ok(())
     }
