@@ -11,7 +11,7 @@ use ferro_wire::Moment;
 
 use super::watch::{WatchChange, after_some_effect};
 use super::{Context, Request, Saved, Sequence};
-use crate::{CallId, Reply, Routing};
+use crate::{CallId, Ending, Reply, Routing};
 
 const TOMBSTONES_AT_ONCE: usize = 256;
 
@@ -81,6 +81,23 @@ impl Saved {
     pub(super) fn disarm(&mut self, id: CallId, txid: Txid, sequence: Sequence) {
         self.watcher.handle_call(id, WatchChange::disarm(txid), sequence.routing);
         self.disarming.begin(id, Some(txid), sequence);
+    }
+
+    /// Ends what this member alone has fired of the rows that an entry has just abandoned. Their tombstones may never
+    /// come, if the leader has died.
+    pub(super) fn end_late_firings(&mut self) {
+        for txid in self.watcher.just_abandoned() {
+            let found = self.reconciler.records.catalog.find(Subject::Tx(*txid));
+            let fired = found.filter(|(_, entry)| entry.was_armed && entry.is_parked());
+            for slot in Vec::from_iter(fired.map(|(slot, _)| slot)) {
+                if let Ok(record) = self.reconciler.records.get(slot)
+                    && record.names().any(|name| name == *txid)
+                {
+                    self.reconciler.end(slot, Some(&record), Ending::Abandoned);
+                    break;
+                }
+            }
+        }
     }
 
     /// Begins the next stage of each call that is due.

@@ -111,6 +111,8 @@ impl Saved {
         if let Some(Err(error)) = &applied {
             tracing::error!(%error, "the group's watches cannot be applied; restart or upgrade this node");
             self.calls.stop_applying();
+        } else if applied.is_some() {
+            self.end_late_firings();
         }
         applied.is_some()
     }

@@ -107,11 +107,14 @@ impl<'a> PendingEntry<'a> {
                 Step::Remove(name) => self.named(name, change).map(|mut rows| {
                     rows.retain(|(slot, _)| !self.table.is_own(*slot));
                     self.entry.rows.extend(rows.iter().map(|(slot, _)| (*slot, None)));
+                    let is_timely =
+                        rows.iter().all(|(_, row)| after.is_none_or(|after| after > row.judged_at));
                     if matches!(name, Name::Channel(..)) {
-                        let unfired =
-                            rows.iter().filter(|(slot, _)| !self.table.fired.contains(*slot));
-                        let txids =
-                            unfired.filter_map(|(_, row)| row.item.armed()?.shown_txids().last());
+                        // What has fired goes on.
+                        rows.retain(|(slot, _)| !self.table.fired.contains(*slot));
+                        let txids = rows
+                            .iter()
+                            .filter_map(|(_, row)| row.item.armed()?.shown_txids().last());
                         change.disarmed.extend(txids);
                     }
                     let is_buried = match name {
@@ -122,7 +125,7 @@ impl<'a> PendingEntry<'a> {
                     self.entry
                         .endings
                         .extend(rows.iter().filter_map(|(_, row)| Some((row.serial, is_buried?))));
-                    rows.iter().all(|(_, row)| after.is_none_or(|after| after > row.judged_at))
+                    is_timely
                 }),
             };
             if is_timely != Ok(true) {

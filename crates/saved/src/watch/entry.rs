@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ferro_chain::{ChainView, OutPoint};
+use ferro_chain::{ChainView, OutPoint, Txid};
 
 use super::adoption;
 use super::armed::Armed;
@@ -42,6 +42,8 @@ pub(super) struct Removals {
     judged_at: BTreeMap<OutPoint, u64>,
     /// It knows nothing of the entries up to this index.
     pub horizon: u64,
+    /// The last transaction of each armed row that the latest entry has abandoned.
+    pub abandoned: Vec<Txid>,
 }
 
 impl Entry {
@@ -118,6 +120,7 @@ impl Entry {
             replaced.get(slot) != row.as_ref() || replaced.remove(slot).is_none()
         });
         let endings = BTreeMap::from_iter(self.endings);
+        removals.abandoned.clear();
         for (slot, row) in replaced {
             if let Some((armed, is_buried)) = row.item.armed().zip(endings.get(&row.serial))
                 && !table.fired.contains(slot)
@@ -127,6 +130,8 @@ impl Entry {
                     if *is_buried { Ending::Buried } else { Ending::Abandoned },
                 ));
             }
+            let abandoned = row.item.armed().filter(|_| endings.get(&row.serial) == Some(&false));
+            removals.abandoned.extend(abandoned.and_then(|armed| armed.shown_txids().last()));
             table.remove(slot, &row, store);
             scan.forget(row.serial);
             removals.insert(row.item.id(), self.judged_at);

@@ -155,6 +155,11 @@ impl Watcher {
         self.changes.disarmed.remove(&id).unwrap_or_default()
     }
 
+    /// The same for the rows that the last entry or write has abandoned, whoever proposed it.
+    pub fn just_abandoned(&self) -> &[Txid] {
+        &self.removals.abandoned
+    }
+
     pub fn awaits(&self, write: WriteId) -> bool {
         self.changes.awaits(write)
     }
