@@ -1,7 +1,7 @@
 # Attacking the courier afresh
 
 **The problem.** [The intake](intake.md), the door and [the metering of links](metering-links.md) were new, and had
-been attacked only by their authors. This pass had their source, free identities, few coins, and a counterparty's
+been attacked only by their own tests. This pass had their source, free identities, few coins, and a counterparty's
 knowledge. A rescue over 0.5 s counted as a finding.
 
 "Real" below means one builder and one wallet's node on loopback, on a busy machine, attacked by a throwaway script,

@@ -82,7 +82,7 @@ Such a machine still breaks the ten seconds sooner or later: the second run's sl
 ## What we tried and dropped
 
 - **Sixteen merkle hashes in the lanes of AVX-512** (38e663e, removed in b538a7c). A node of the tree took 49 ns instead of 94, in a throwaway
-  benchmark. That is 15 ms of a block's 400, for a dependency and 100 lines of hand-written SHA-256 in the code that decides validity.
+  benchmark. That is 15 ms of a block's 400, for a dependency and 100 lines of our own SHA-256 in the code that decides validity.
 - **Giving every open record a look,** in place of reading the block (0fad872, replaced in 26c07a4). With that path forced on, a test failed.
   Waiting records were offered in the order of their slots, so the worst could take the pool's room.
 - **Asking for the chunk index's page before the signature is checked,** and pages of 64 keys. In a throwaway benchmark with cold caches the first saved

@@ -33,8 +33,8 @@ another submits. Each cell has three runs, in ms.
 | `/metrics` | 0.6, 0.6, 0.3 | 1.1, 1.4, 0.6 | 10.2, 16.5, 3.6 |
 
 So the bands are ten times quicker than the exact diagram, and add up to a millisecond to a submission
-that meets them. The longest waits are no worse than the control's. Chromium, pointed at the same node
-by hand, drew the page in 1.0 s each of three times, and the node used 2% of a core while it was open.
+that meets them. The longest waits are no worse than the control's. Chromium, pointed at the same node,
+drew the page in 1.0 s each of three times, and the node used 2% of a core while it was open.
 
 Not measured: that node had no other builders and no waiting packages. Each waiting row costs a dry
 run for its quote, which hostile conflicts can push to tens of milliseconds

@@ -43,9 +43,9 @@ process. It gives `EFBIG`, not `ENOSPC`, so real full disks were tried on separa
   so the judge took it for dead. The runner now waits until each life is seen.
 - **A builder "moved between tips of equal height"** (seed 7332). It had restarted in 54 ms, which
   only the runner's file showed. Skipping that step (9bce330), judging it from the tip of the return
-  (87a62f9) and judging it from the last tip seen (abc61fb) each let a real fall pass, in records
-  made by hand. Merging every file's tips around the restart (830a450) let none pass, but tips were
-  stamped on reply, and a record made by hand with two polls that crossed raised a false alarm. Now
+  (87a62f9) and judging it from the last tip seen (abc61fb) each let a real fall pass, in
+  contrived records. Merging every file's tips around the restart (830a450) let none pass, but tips were
+  stamped on reply, and a contrived record with two polls that crossed raised a false alarm. Now
   each poll records when it was asked too, and a tip is held to every tip that surely came before it
   from the same process, in any file. The first version of that (b5f0f1d) was meant to be as strict and
   was not: four reviews in turn made 4, 2, 2 and 1 records that it passed and its forerunner failed, such
@@ -56,7 +56,7 @@ process. It gives `EFBIG`, not `ENOSPC`, so real full disks were tried on separa
   64,240 that no order explains, 830a450 passed 1,136 and fda93d0 one of those.
 - **A record was "lost"** (seed 8200). Its wallet had called `abandonpackage` 16 ms before the node was
   told to stop, and got an error. We had just made the runner take any error but -20 for "nothing was
-  done", and it kept no code. By hand, a stop in mid-call gave -28 with "may or may not have taken
+  done", and it kept no code. In one trial, a stop in mid-call gave -28 with "may or may not have taken
   effect" ten times, and one of those had. The runner now believes that message, and `rpc.md` mentions it.
 - **No ladder was ever owed.** A ladder is recorded as one package for each rung, and the judge took
   the other rungs for later packages that had superseded it. A node could have lost every ladder and

@@ -24,7 +24,7 @@ among the other records. An abandoned lender left a copy behind. That is 2a1b4cf
 | Their saved files, MiB | 221, 224, 229 | 136, 136, 135 |
 
 We believed that abandonment was the only way for a lender to leave early. The model test passed 1,500
-histories. Then a second reader wrote eight in which the child said `waiting` for ever, and all eight were right with copies:
+histories. Then a model review wrote eight in which the child said `waiting` for ever, and all eight were right with copies:
 
 - A reorganization undoes the lender, its wallet bumps or abandons it, and the node crashes before the
   child's note is written. These two need no loss of the chain at all.

@@ -1,6 +1,6 @@
 # Odd messages, and trials of the redesigns
 
-A request with no question stopped any builder, and no test had sent one. A list of such messages, written by hand, would go out of date with each change of the wire.
+A request with no question stopped any builder, and no test had sent one. A fixed list of such messages would go out of date with each change of the wire.
 
 So [the generator](../lab/attack/src/oddities.rs) asks the decoder. A kind exists unless it is unknown. A sample grows while it is cut short. A byte is a list's count if a huge number there is too many, and that error gives the list's limit.
 The wire then changed in four families, and the generator needed no change. It has to be given a real header and outline, which chance never finds.

@@ -3,8 +3,8 @@
 ## The problem
 
 The pool's rules interact: a quote depends on conflicts, which depend on the order of a cluster, which
-depends on what a drain of the headroom would take. Worked examples cover what their author thought
-of. So a second implementation was written apart from the pool, as naively as possible
+depends on what a drain of the headroom would take. Worked examples cover only the cases that were
+foreseen. So a second implementation was written apart from the pool, as naively as possible
 (`crates/pool/tests/it/model/`). Its validity, chunks and admission rules were written from the
 specification and the pool's public interface, before reading the pool's insides. The checks of
 reorganization and restoration were written after.

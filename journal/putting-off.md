@@ -47,7 +47,7 @@ dearest eighth, 84% of the next, and none of the cheaper half. **At a quarter of
 
 Heavy packages get no such favour, since junk could use it to fill their lane. We did not offer the best twice, once with a feerate: an offer made between two floods would then wait behind that junk.
 
-## What another reader found
+## What a model review found
 
 A separate check attacked it within the hour. These faults were in the new code, or came to light with it, and each is cured:
 

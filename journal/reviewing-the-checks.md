@@ -51,7 +51,7 @@ wallet that only listens would have taken it for pooled. The model missed this b
 
 ## The second review, from b0271ac on
 
-Again the reader had written none of the code or tests. The five changes under "Made strict again" were read too. Each is as strict as it says, and the siege
+Again the reviewing model had written none of the code or tests. The five changes under "Made strict again" were read too. Each is as strict as it says, and the siege
 at full size still has just its five named misses.
 
 ### Eased, and put right
@@ -103,7 +103,7 @@ Both were taken up later: [the islands](traced-last.md) and [the ladders](overpa
 
 ## The third review, from edc33df on
 
-The reader had written none of it. The judge, the fault runs and the scenarios did not change. Four tests had been eased. Each is strict again, and passes with the node as it was.
+The reviewing model had written none of it. The judge, the fault runs and the scenarios did not change. Four tests had been eased. Each is strict again, and passes with the node as it was.
 
 | What had been eased | Now |
 |---|---|

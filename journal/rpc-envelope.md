@@ -20,7 +20,7 @@ because none of them says `"jsonrpc": "2.0"`. So the envelope is ours, on axum a
   from an earlier run is recognized and answered with `missed`.
 - **Metrics use the `prometheus` crate**, where the plan named `prometheus-client`. That one writes
   OpenMetrics, and the specification asks for Prometheus text. `promtool check metrics` (2.42) passed
-  the page when it was run by hand; no test runs it.
+  the page in one trial; no test runs it.
 
 ## What a call costs
 
@@ -49,7 +49,7 @@ insists on were read from its types before the methods were written. That is why
 sixteen members that mean nothing here. At the first run, `corepc-regtest-client` parsed every Core method
 that we serve, with its `into_model` conversions, and BDK's emitter followed a reorganization and an
 eviction (`crates/ferro/tests/it/clients.rs`). python-bitcoinlib and npm's `bitcoin-core` were each tried
-once by hand, on about 15 and 5 calls, and are not in the tests.
+once, on about 15 and 5 calls, and are not in the tests.
 
 Nothing was compared with a running Bitcoin Core. Error codes and messages that its help does not
 publish are from memory and from what these clients look for.

@@ -49,7 +49,7 @@ step of a random history, whether the pool would accept any waiting package. It 
 | 2328 | A reorganization can return the *parent* of a watched transaction. That changes the diagram, and touched nothing that was watched. |
 
 Seed 207 was the test's own mistake: it expected a resubmitted package to be there after a bump in the
-same batch had ended it. A second reader confirmed that, and found the replacement too lax: it would also
+same batch had ended it. A model review confirmed that, and found the replacement too lax: it would also
 have passed a package that was acknowledged *after* the bump, and never saved. It now asks what was
 saved at the moment of each reply (1,500 histories). A third reading extended that from the replies
 that needed no write to all of them (1,000 histories). Before that, 6,000 histories of 300 steps passed. They do not include

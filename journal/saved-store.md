@@ -57,7 +57,7 @@ network's transactions. It turned out to be 6, so [a log](saved-log.md) now stan
 After a failure redb must be opened again, which checks the whole file. So on a full disk, a node with
 900,000 records will take about a second to refuse each group.
 
-A real node on a 40 MB tmpfs that we filled by hand refused 519 submissions and acknowledged 351. It
+A real node on a 40 MB tmpfs that we filled refused 519 submissions and acknowledged 351. It
 started on the full disk, and worked again as soon as there was room. After two kills it had all of the
 351 and none of the 519. One bit flipped in its last package stopped it with "353 commits were
 acknowledged, but only 352 are intact". `cargo test -p ferro-store saved` does the same on a simulated
@@ -67,7 +67,7 @@ disk.
 
 Every node stores each block at the same moment, so 47 neighbours write 4 GB to our disk at once. A
 package's sync waits behind whatever they have queued. The cure is in the chain's store: it syncs as it
-goes, so no node ever has much queued. We changed `SYNC_BYTES` by hand for each row.
+goes, so no node ever has much queued. We changed `SYNC_BYTES` for each row.
 
     cargo bench -p ferro-store --bench saved -- --records 5000 --rate 100 --seconds 6 --neighbours 47
 

@@ -18,7 +18,7 @@ An operator had to put `/health`, `getgroupinfo`, `getblockchaininfo` and `/metr
 It feeds the page's code blocks to one `bash`, and sets only the four addresses. Four wallets send ladders and payments through the gateway meanwhile. Between any two steps twenty rescues must reach both builders,
 so some do while a machine is gone. At the end each member must know every record, and every rescue must be confirmed within ten blocks of three seconds.
 
-## Libraries for what was written by hand
+## Libraries in place of our own code
 
 | Library | Outcome |
 |---|---|

@@ -52,11 +52,11 @@ These verdicts are from reading, and have no test of their own.
 | An offer of several parts misses the notice of a conflict that left in between. | It does. [The next round](bugs/refusal-is-believed-for-ever.md) asks again, whatever the answer was. |
 | The intake tries no part of a package that is under the floor, though it may have several chunks. | True, and meant. Its sender offers the better chunks by themselves. |
 
-**Pleas.** A second reader found no forgery and no unbounded state. A relay checks the signature before it keeps or forwards one, keeps one trail for each builder, and takes each only once.
+**Pleas.** A model review found no forgery and no unbounded state. A relay checks the signature before it keeps or forwards one, keeps one trail for each builder, and takes each only once.
 The relays on its way learn which builder is stuck, and where.
 
 **Endings.** Names and seals cannot be made without a writer, which no peer sees, and a builder keeps only 16 names for each link. A seal shows the builder a submission's tick.
-The reader found one bug, [in large circles](bugs/large-circle-misses-an-ending.md).
+The review found one bug, [in large circles](bugs/large-circle-misses-an-ending.md).
 
 ## The hostile benchmark's test on starved cores
 

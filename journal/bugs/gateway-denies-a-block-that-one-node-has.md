@@ -19,7 +19,7 @@ A read ended once a quorum had failed to find something. A quorum covers what wa
 
 A read of a block or a header goes on to every node, and so does any read that a node was unable to look up. If none finds it, a node's "pruned" or -20 is preferred to another's "not found".
 
-A black-box check of that fix found the block still denied while its holder had yet to leave it. Such a node is not read, since it would miscount confirmations. A second reader found the same while it was paused. Now every node is asked for the header, and unless all deny it the answer is -28. "Pruned" too stands only if every node has answered. And a large block was still "pruned", since its keeper took over 0.2 s to read it. That patience now begins only once some node has really looked. Until then the limit is 10 s, since a third black-box check found that with none a read hung for as long as the keeper's disk.
+A black-box check of that fix found the block still denied while its holder had yet to leave it. Such a node is not read, since it would miscount confirmations. A model review found the same while it was paused. Now every node is asked for the header, and unless all deny it the answer is -28. "Pruned" too stands only if every node has answered. And a large block was still "pruned", since its keeper took over 0.2 s to read it. That patience now begins only once some node has really looked. Until then the limit is 10 s, since a third black-box check found that with none a read hung for as long as the keeper's disk.
 
 ## Cost
 

@@ -38,7 +38,7 @@ and [bursts in the rescues' way](rescue-waits-behind-a-burst-of-payments.md). Th
 The trace found two more, which are fixed: [offers of what a builder had confirmed](confirmed-parcels-are-offered-again.md), and [blocks of large transactions](large-transactions-hold-up-a-block.md).
 
 A payment now goes only to the builders that have not shown it, and the rest are asked. The offers that this saves were then given to those builders: if one of eight lacked them, 32 went in a second and 2,048 at once, where 4 and 256 do.
-That passed the open test, but only with its bound loosened from payments to offers, which a second reader found less strict: it is there to spare the builder that is overloaded. It also [turned away ties](equal-payments-get-no-kept-turns.md). So the budget and the bound are as they were.
+That passed the open test, but only with its bound loosened from payments to offers, which a model review found less strict: it is there to spare the builder that is overloaded. It also [turned away ties](equal-payments-get-no-kept-turns.md). So the budget and the bound are as they were.
 
 Nor had the larger budget been a cure. These runs are on 32 cores that had other work at a lower priority. The last three had the new budget, the cure for confirmed parcels, and only the first try for large transactions.
 

@@ -27,7 +27,7 @@ Keeping aside only what fails for its locks would have been less. But a stage al
 The case with heavy blocks used to save its ladder after the winning blocks were made, and still wanted a rung for the last of them. [An older block costs none](ladder-counts-old-blocks.md).
 It now saves the ladder before them, and 33d1d67 fails it as before.
 
-A second reader checked that. In the old order the last winning block was 15 ms older than the ladder, so no block had passed the ladder over. 33d1d67 paid the rung because it counted every old block.
+A model review checked that. In the old order the last winning block was 15 ms older than the ladder, so no block had passed the ladder over. 33d1d67 paid the rung because it counted every old block.
 999a5e3 paid it because it [guessed within two seconds](ladder-skips-a-block-of-its-own-second.md), and did not once 4 s were left between the two. A rung for any reorganization that gains height would satisfy the old case,
 but would make a ladder at a node that was on a losing branch pay for old blocks again. The new order is also the stricter: old blocks cost nothing, so only new ones can show that a stage was counted.
 

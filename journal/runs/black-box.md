@@ -71,9 +71,9 @@ A model review, made apart from them, went through the changes to the judges sin
 
 The new judge of hangs first gave an order for a block 10 s too. Seed 446 of `faults` failed that by 0.8 s, at a builder that had just woken. A builder is meant to wait then, so an order has 70 s.
 
-Another reader then went through every change to a test or a judge since 96c7375, and found none eased. One new test was loosened for a few minutes, and a third reader had it made strict again.
+Another model review then went through every change to a test or a judge since 96c7375, and found none eased. One new test was loosened for a few minutes, and a third review had it made strict again.
 
-A last reader went through all of `lab` since 33d1d67. No seed or numeric limit had changed, but these had not been listed here. Each stays.
+A last model review went through all of `lab` since 33d1d67. No seed or numeric limit had changed, but these had not been listed here. Each stays.
 
 | What had changed | As strict? |
 |---|---|

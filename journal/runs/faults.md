@@ -97,7 +97,7 @@ We gave it no new excuse, so these count as failures.
 | 3329, at `508bba0` | `delivery/late`: one payment, 50 s. `gates`: 14 | The payment confirmed at one builder, and its node lost its disk. Five splits in a row kept the builders apart for 51 s, and the relays between them kept two blocks. The 14 are right answers of -28 from a relay that started over, too quickly for the benchmark to see it go. |
 
 **The judge was wrong once.** In seed 2919 it blamed 193 `storage-failed` on a node whose quota of 400,000 bytes was full. It counted a record's ancestors by their depth at the refusal, which gave 335,612 bytes.
-As they were saved they took 404,338. It now goes by the tips at the saving, and someone else reviewed that. The same record (`070efa2:results/faults/42f53de/2919-judged-again.txt`) passes, and fails if the quota is said to be 5% larger.
+As they were saved they took 404,338. It now goes by the tips at the saving, and a model review checked that. The same record (`070efa2:results/faults/42f53de/2919-judged-again.txt`) passes, and fails if the quota is said to be 5% larger.
 
 ### Beside those runs
 

@@ -59,7 +59,7 @@ Up to 0.2 ms, and 14 bytes for each byte, is what the node's timers take anyway.
 - **No message without a fee took over 4.0 ms.** Those that came near have about 440 kB.
 - **The paid ones replace thousands of pooled transactions.** The first search found steps of 20 to 54 ms, spent on storing the victims
   for restoration. That is now done in slices, and the same inputs take 2 to 4 ms. The largest replacement that the rules allow is still
-  applied in one step, **and is at the goal of 10 ms**: 7 to 10 ms here, and 10.6 ms in the earlier search. The search did not reach it by itself: it was given one made by hand.
+  applied in one step, **and is at the goal of 10 ms**: 7 to 10 ms here, and 10.6 ms in the earlier search. The search did not reach it by itself: it was given a contrived one.
 - **`SyncPool` is the dearest free message, by four times.** Only the limits on serving hold it back.
 - `Eager` costs what `Deliver` does. An `Invite` costs nothing by itself, and the target has no later traffic to send for it.
 - A compact message can expand 41 times. The target tries that, and it set no record.
