@@ -5,7 +5,7 @@
 - **Kind:** lost data
 - **Found by:** the model review of 33d1d67
 - **Cases:** `an_acknowledged_package_outlives_an_earlier_abandonment`, `an_acknowledged_package_outlives_an_earlier_abandonment_with_a_later_stamp`, `a_restored_record_with_a_stamp_from_the_future_is_copied`, `one_stamp_does_not_stop_all_submissions`, `an_import_with_the_highest_stamp_cannot_be_abandoned`
-- **Tests:** `an_abandonment_with_a_fast_clock_does_not_end_a_package_that_it_never_saw`, `a_call_is_the_latest_after_the_clock_was_set_back`, `a_record_with_the_highest_stamp_can_be_abandoned_and_stays_so`, `whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_back`, `a_call_follows_one_that_a_leader_with_a_fast_clock_has_judged`
+- **Tests:** `an_abandonment_with_a_fast_clock_does_not_end_a_package_that_it_never_saw`, `a_call_is_the_latest_after_the_clock_was_set_back`, `a_record_with_the_highest_timestamp_can_be_abandoned_and_stays_so`, `whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_back`, `a_call_follows_one_that_a_leader_with_a_fast_clock_has_judged`
 
 ## How it showed
 

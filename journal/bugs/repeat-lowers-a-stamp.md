@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** the gateway's wide fault test
 - **Cases:** none
-- **Tests:** `a_repeat_does_not_lower_its_record_s_stamp`, `a_call_is_the_latest_after_the_clock_was_set_back`
+- **Tests:** `a_repeat_does_not_lower_its_record_s_timestamp`, `a_call_is_the_latest_after_the_clock_was_set_back`
 
 ## How it showed
 
