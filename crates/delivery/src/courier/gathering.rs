@@ -8,8 +8,8 @@ use ferro_wire::courier::{BuilderSet, ParcelId};
 
 /// The packages that do not wait, in a second and at once.
 const PROMPT: (u64, u64) = (50, 32);
-/// The others wait this long at most, or until they are this many.
-const LONGEST_WAIT: Duration = Duration::from_millis(20);
+/// The others wait this long at most, if they are of a wallet's batch and if they are lone, or until they are this many.
+const LONGEST_WAITS: [Duration; 2] = [Duration::from_millis(60), Duration::from_millis(20)];
 const MAX_GATHERED: usize = 128;
 
 #[derive(Debug)]
@@ -37,9 +37,10 @@ impl Gathering {
     pub fn add(&mut self, package: NewPackage, now: Moment) -> bool {
         let is_prompt = (package.is_lone || self.waiting.is_empty())
             && self.prompt[usize::from(package.is_lone)].try_spend(1, now);
+        let wait = LONGEST_WAITS[usize::from(package.is_lone)];
         self.waiting.push(package);
         let is_due = is_prompt || self.waiting.len() >= MAX_GATHERED;
-        self.due_at = self.due_at.min(if is_due { now } else { now + LONGEST_WAIT });
+        self.due_at = self.due_at.min(if is_due { now } else { now + wait });
         !is_prompt
     }
 

@@ -8,7 +8,7 @@ use ferro_wire::courier::{CourierMessage, MAX_HELD, ParcelId};
 use ferro_wire::{LinkId, Moment};
 
 /// The longest that a receipt waits. What can be judged in this time bounds how many do.
-const GATHERING: Duration = Duration::from_millis(25);
+const GATHERING: Duration = Duration::from_millis(60);
 
 /// Keeps each link's answers in order, so that no receipt arrives after the notice or the lapse that ends it.
 #[derive(Default)]

@@ -14,11 +14,11 @@ fn batch(coins: std::ops::Range<u32>) -> CourierMessage {
 fn a_herd_and_its_receipts_take_few_messages_and_little_more_than_a_round_trip() {
     let mut network = Network::start(2, &Settings::default(), true);
     let ids = Vec::from_iter((0..1_000).map(|k| network.send(k.into(), &payment(k, 1_000))));
-    for span_ms in [20, 75] {
+    for span_ms in [20, 130] {
         network.run_ms(span_ms);
         assert!((1..2 * 60).contains(&network.packets.len()), "{}", network.packets.len());
     }
-    network.run_ms(50);
+    network.run_ms(80);
     assert!(ids.iter().all(|id| network.holding(*id) == 2));
     assert_eq!(network.sender.courier.stats().offers, 2_000);
 }
