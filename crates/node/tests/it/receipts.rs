@@ -260,6 +260,30 @@ fn all_of_a_busy_node_s_payments_reach_a_builder_that_carriers_cannot() {
 }
 
 #[test]
+fn payments_go_straight_to_the_one_builder_that_is_left_once_some_have_failed() {
+    let mut star = Star::new(8, false);
+    (1..star.builders).for_each(|builder| star.rig.hosts[builder].is_paused = true);
+    for coin in 0..40 {
+        let tx = payment(coin, 1_000);
+        send_raw(&mut star.rig, star.wallet, &tx);
+        assert!(star.holders_after(200, &tx) == 1 || coin < 10, "payment {coin}");
+    }
+}
+
+#[test]
+fn a_package_goes_round_links_that_are_known_to_be_slow_at_once() {
+    let mut star = Star::new(3, true);
+    star.submit(&payment(0, 5_000));
+    run_ms(&mut star.rig, 5_000);
+    star.rig.drops_offers_on = Some(Purpose::Rescue);
+    star.submit(&payment(1, 5_000));
+    run_ms(&mut star.rig, 2_000);
+    let tx = payment(2, 5_000);
+    star.submit(&tx);
+    assert_eq!(star.holders_after(2 * LINK_MS + 5, &tx), 3);
+}
+
+#[test]
 fn a_payment_under_the_floors_is_not_sent_again_until_they_fall() {
     let (mut star, tx) = (Star::new(1, true), payment(0, 1_000));
     let restart_with_floor = |rig: &mut Rig, sat_per_vbyte| {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use ferro_relay::scheduler::Work;
 use ferro_relay::{CloseReason, LinkAction};
 use ferro_transport::{Config, Event, Identity, Links, Transport};
+use ferro_wire::carry::{Body, Request};
 use ferro_wire::heartbeat::HeartbeatMessage;
 use ferro_wire::peers::{Hello, PeerMessage};
 use ferro_wire::{Contact, LinkId, Message, Moment, Purpose, VERSION};
@@ -23,25 +24,65 @@ fn runtime() -> Arc<Runtime> {
 
 /// The first of [`LINKS`] is the outbound end.
 fn dial_itself(runtime: &Arc<Runtime>) -> Links {
+    dial_itself_as(false, runtime)
+}
+
+fn dial_itself_as(is_builder: bool, runtime: &Arc<Runtime>) -> Links {
     let identity = Identity::from_secret([1; 32]);
-    let mut transport =
-        Transport::new(&identity, Config { handshake_timeout: PATIENCE, ..Config::default() });
+    let builders = Vec::from_iter(is_builder.then_some(identity.id()));
+    let mut transport = Transport::new(
+        &identity,
+        Config { builders, handshake_timeout: PATIENCE, ..Config::default() },
+    );
     let address = transport.listen(([127, 0, 0, 1], 0).into()).unwrap();
     transport.dial(LINKS[0], Contact { id: identity.id(), address });
     Links::new(transport, runtime.clone())
 }
 
+fn hello(purpose: Purpose) -> Message {
+    let hello = Hello { version: VERSION, network: 1, purpose, listen_port: 0, insists: false };
+    PeerMessage::Hello(hello).into()
+}
+
+#[test]
+fn what_a_builder_passes_on_patiently_takes_no_turn_from_the_rescues() {
+    let ([outbound, inbound], runtime) = (LINKS, runtime());
+    let _entered = runtime.enter();
+    let body = Body::Questions([].into());
+    let (mut links, mut received) = (dial_itself_as(true, &runtime), Vec::new());
+    while received.len() < 11 {
+        assert!(links.now() < Moment::START + PATIENCE, "it is stuck after {received:?}");
+        links.flush();
+        links.look();
+        let waiting = links.waiting();
+        let Some(work) = Work::ALL.into_iter().find(|work| waiting[*work as usize]) else {
+            continue;
+        };
+        let mut messages = Vec::new();
+        match links.next_event(work) {
+            Some(Event::Incoming(incoming)) => links.accept(inbound, incoming),
+            Some(Event::Up { link, .. }) if link == outbound => {
+                messages.push(hello(Purpose::Courier))
+            }
+            Some(Event::Message { message: Message::Peer(_), .. }) => {
+                messages = vec![Request::patient(1, body.clone()).into(); 10];
+                messages.push(Request::urgent(1, body.clone()).into());
+            }
+            Some(Event::Message { message, .. }) => received.push((message.is_express(), work)),
+            _ => {}
+        }
+        messages
+            .into_iter()
+            .for_each(|message| links.apply(LinkAction::Send { link: outbound, message }));
+    }
+    assert_eq!(received[0], (true, Work::Rescues));
+    assert_eq!(received[1..], [(false, Work::Payments); 10]);
+}
+
 #[test]
 fn the_chains_lane_is_read_past_a_backlog_but_not_past_the_greeting_and_the_hang_up_comes_last() {
     let [outbound, inbound] = LINKS;
-    let hello = Hello {
-        version: VERSION,
-        network: 1,
-        purpose: Purpose::Gossip,
-        listen_port: 0,
-        insists: false,
-    };
-    let hello = Message::from(PeerMessage::Hello(hello));
+    let hello = hello(Purpose::Gossip);
     let question = Message::from(HeartbeatMessage::Ask(Default::default(), 1));
     let backlog = Vec::from_iter((0..2_000).map(|nonce| Message::from(PeerMessage::Ping(nonce))));
     let send = |links: &mut Links, link, messages: &[&Message]| {

@@ -38,3 +38,29 @@ fn a_carrier_proves_what_its_own_pool_refuses() {
         assert_eq!(verdict.is_proven, is_proven);
     }
 }
+
+#[test]
+fn the_best_payments_that_builders_pass_on_overtake_a_backlog_and_none_starves() {
+    let mut rig = Rig::new();
+    let builders = [1, 2].map(|key| {
+        let (link, id, address) =
+            (rig.outbox.new_link(), NodeId([key; 32]), ([127, 0, 0, 1], 1).into());
+        let (direction, purpose) = (Direction::Inbound, Purpose::Courier);
+        rig.intake.handle_peer_up(
+            &Peer { link, id, address, direction, purpose, is_builder: true },
+            rig.now,
+        );
+        Origin::Carried(link, Cargo::Payment)
+    });
+    let payments = Vec::from_iter((0..500).map(|coin| spend([coin]).fee_sat(1_000).build()));
+    let (cheap, best) = payments.split_at(480);
+    for (payment, builder) in cheap.chunks(1).zip(builders.iter().cycle()) {
+        rig.submit(*builder, payment, 1);
+    }
+    best.chunks(1).for_each(|payment| _ = rig.submit(builders[1], payment, 2));
+    assert!(rig.intake.is_behind());
+    let verdicts = rig.settle();
+    let last_of_best = verdicts.iter().rposition(|verdict| best.contains(&verdict.target));
+    assert!(last_of_best.unwrap() < 3 * best.len(), "{last_of_best:?}");
+    assert!(rig.holds(&payments) && !rig.intake.is_behind());
+}
