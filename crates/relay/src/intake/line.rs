@@ -45,6 +45,10 @@ impl Line {
         self.equals.front().or_else(|| Some(self.ranked.peek()?.1))
     }
 
+    pub fn best(&self) -> Option<&Candidate> {
+        self.equals.front().or_else(|| Some(self.ranked.iter().next()?.1))
+    }
+
     pub fn pop(&mut self) -> Option<Candidate> {
         let next = self.equals.pop_front().or_else(|| {
             let turns = match self.ranked.peek()?.1.origin {

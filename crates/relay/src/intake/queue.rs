@@ -231,8 +231,8 @@ impl ClassQueue {
             Origin::Gossip(_) => line.since_ops + standing.owed_ops / links,
             _ => standing.owed_ops,
         };
-        let first_key = match line.peek() {
-            Some(next) if standing.class == Class::PASSED => (!next.priority).into(),
+        let first_key = match line.best() {
+            Some(best) if standing.class == Class::PASSED => (!best.priority).into(),
             _ => start_ops + size_ops,
         };
         let orders = [first_key, standing.served_at.as_micros()];
