@@ -5,7 +5,7 @@
 pub enum Lane {
     /// Couriers' offers, rescues that are being carried, and the receipts of those.
     Express,
-    /// What is said and asked about the chain, and all else that is carried, unless it is taken for junk.
+    /// What is said and asked about the chain, and all else that is carried, but for junk and many renewals.
     Tip,
     /// All the rest.
     Usual,

@@ -16,7 +16,7 @@ const BEST_PAYMENTS_TURNS: u64 = 7;
 pub(super) struct Line {
     /// For as long as all have one priority, as gossip's do, the oldest is also the best.
     equals: VecDeque<Candidate>,
-    /// The oldest get half of the turns. Otherwise a forwarder that is fed junk which claims to pay well would
+    /// The oldest get some of the turns. Otherwise a forwarder that is fed junk which claims to pay well would
     /// never get a rescue judged.
     ranked: FairQueue<(Reverse<u32>, u64), Box<Candidate>>,
     bytes: usize,
