@@ -5,11 +5,11 @@
 - **Kind:** broken promise
 - **Found by:** the hostile benchmark, alternated with 33d1d67
 - **Cases:** none
-- **Tests:** `all_of_a_busy_node_s_payments_reach_a_builder_that_carriers_cannot`
+- **Tests:** `most_of_a_burst_gets_past_any_one_builder_that_stalls`
 
 ## Known issue
 
-While builders are flooded and short of CPU, a rush of full blocks can make up to 4% of payments by `sendrawtransaction` take over ten seconds. Use `submitpackage` for anything with a deadline.
+While builders are flooded and short of CPU, a burst of traffic during a reorganization can make up to 1% of payments by `sendrawtransaction` take over ten seconds. Use `submitpackage` for anything with a deadline.
 
 ## Conditions
 
@@ -25,7 +25,7 @@ We traced every offer, request and verdict in four runs at full size. A slow pay
 leave a builder less CPU than the traffic needs, for ten seconds or more. Half of all payments are timed, so the cheapest of those come last. In a flood a relay puts all of its own payments first, so the
 order among those of a busy relay ignores what they pay. Builders hardly shed gossip in those runs, but one did in a later run.
 
-The courier should then bring such a payment, but only so many may go to a builder that gossip has a direct way to. The open test shows that limit.
+The courier should then bring such a payment, but only so many may go to a builder that gossip has a direct way to.
 
 Exactly 16 were late in three runs, which suggested one group of payments. Those histories were not kept, but [a traced run](../runs/cost-of-the-fixes.md#which-payments-are-late) had 16 again, and they were no group.
 They were the timed sample of about a thousand late payments, nearly all from the busiest relays and late at one builder. The benchmark timed them rightly.
@@ -59,8 +59,11 @@ and the branches were not ready in time for the reorganization. The slowest buil
 The above is of gossip. Payments now go through carriers, and have [a class of work of their own](../one-loop.md). In six short runs, 9, 0, 0, 0, 0 and 20 of about 450 were late.
 The flooded builder then has less CPU than the traffic needs, and reads what the others pass on in order, whatever it pays.
 
+[Another trace](../late-payments.md) found that builders read each other's payments in the rescues' class of work. With that and six smaller causes mended, four runs of five had none late, and one had 5 of 707.
+
+The slowest that were traced had waited twice: at the flooded builder, by which all of their node's payments entered, and again at the others. The open test shows that dependence on one builder. Only the benchmark shows the ten seconds.
+
 ## Left to try
 
-- Have a busy relay put first only as many of its own payments as a receiver believes, and rank the rest.
-- A rescue reaches a builder in 0.1 s during the reorganization, and then waits in its intake for 0.5 s and more. Relays that have changed branch offer it over 1,000 packages a second at that time. On 22 cores, a tenth of what couriers brought to the slowest builder then took 9 s to enter its pool.
-- Two relays left the rush because no peer on an old link was ahead of them.
+- Spread a node's burst over the builders that have lately signed for it.
+- Pass payments on in batches. Reading each as a message of its own is a quarter of its cost.

@@ -271,6 +271,20 @@ fn payments_go_straight_to_the_one_builder_that_is_left_once_some_have_failed() 
 }
 
 #[test]
+#[should_panic(expected = "known bug rush-under-attack-makes-payments-late")]
+fn most_of_a_burst_gets_past_any_one_builder_that_stalls() {
+    for stalled in 0..3 {
+        let mut star = Star::new(3, false);
+        star.rig.hosts[stalled].is_paused = true;
+        (0..1_000).for_each(|coin| send_raw(&mut star.rig, star.wallet, &payment(coin, 1_000)));
+        run_ms(&mut star.rig, 300);
+        let passed_on = |builder| star.rig.node(builder).delivery().stats().passed_on;
+        let count: u64 = (0..star.builders).map(passed_on).sum();
+        assert!(count > 500, "known bug rush-under-attack-makes-payments-late: {count} got past");
+    }
+}
+
+#[test]
 fn a_package_goes_round_links_that_are_known_to_be_slow_at_once() {
     let mut star = Star::new(3, true);
     star.submit(&payment(0, 5_000));
