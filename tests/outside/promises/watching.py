@@ -80,7 +80,7 @@ class Watchers(Wallets):
         yield from self.watch(n, claims, [0.5, 2, 6, 6])
 
     def disarm(self):
-        """A channel's claims are listed and abandoned by its funding output. It is then cheated, and nothing may fire."""
+        """A channel's claims are listed and abandoned by its funding output. One that had fired must go on, and no other may fire."""
         n, funding = self.node(), self.coin()
         states = [Built([funding], fee, outputs=2) for fee in (2000, 3000)]
         claims, client = [Built([state.out()], rate=self.rate()) for state in states], self.net.clients[n]
@@ -90,14 +90,22 @@ class Watchers(Wallets):
         t, listed = self.log.now(), client.ask("listarmed", outpoint(funding))
         if not failed(listed):
             self.log.write("armed", t, n=n, claims=[claim.id for claim in claims], listed=[short(entry["txids"][0]) for entry in listed["armed"]])
+        ending, is_early = claims, self.rng.random() < 0.5
+        if is_early:
+            self.publish(states[0])
+            yield self.rng.choice([0.05, 0.3, 1])
+            status = client.ask("getpackagestatus", claims[0].txid)
+            ending = claims if failed(status) or status["state"] == "armed" or status["may_be_stale"] else claims[1:]
         for _ in range(3):
             t, result = self.log.now(), client.ask("abandonarmed", outpoint(funding))
             is_done = not failed(result) or (result.data or {}).get("committed")
-            for claim in claims:
-                self.log.write("abandon", t, n=n, id=claim.id, ok=is_done or None, code=getattr(result, "code", None))
+            for claim in ending:
+                may_have_fired = is_early and claim is claims[0]
+                self.log.write("abandon", t, n=n, id=claim.id, ok=(is_done and not may_have_fired) or None, code=getattr(result, "code", None))
             if is_done:
                 break
-        self.publish(states[0])
+        if not is_early:
+            self.publish(states[0])
         yield from self.watch(n, claims, [0.5, 6])
 
     def sweep(self):
