@@ -32,9 +32,17 @@ impl History {
         if holders().any(|record| !record.is_certain() || record.is_vague) {
             return Ok(());
         }
-        let latest = holders()
-            .filter(|holder| holder.presence == Presence::Saved)
-            .max_by_key(|holder| (holder.timestamp, !holder.is_remainder));
+        // Remainders of one call share its timestamp, and the specification gives them no order.
+        let is_shown_remainder = |holder: &Record| {
+            let is_named = |status: &PackageStatus| {
+                holder.rungs.iter().any(|rung| rung.is_named(&status.txids))
+            };
+            holder.is_remainder && status.as_ref().is_some_and(is_named)
+        };
+        let latest =
+            holders().filter(|holder| holder.presence == Presence::Saved).max_by_key(|holder| {
+                (holder.timestamp, !holder.is_remainder, is_shown_remainder(holder))
+            });
         match (latest, status) {
             (None, None) => Ok(()),
             (Some(record), Some(status))
