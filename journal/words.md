@@ -18,7 +18,7 @@ Earlier entries of this journal keep the words of their day. This table translat
 | followers | dependents | `Slot` | `TxSlot`, `PeerSlot`, `RecordSlot` |
 
 Names that others depend on did not change: the wire's bytes, the settings, the metrics (`ferro_door_*`), and the attacks (`door-quotes`, `flight-jam`).
-*Parcel*, *look* and *vacancy* stayed, because we found no word of the field for them.
+*Parcel* and *vacancy* stayed, because we found no word of the field for them. [A later pass](where-the-lines-went.md#names) has a second table.
 
 A script made the change, so that it could be rehearsed and then applied in minutes. The compiler cannot catch a new name that shadows an old one of the
 same type. So in a rehearsal we compared the digests of two simulated runs before and after, and they were equal
