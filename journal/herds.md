@@ -62,7 +62,7 @@ The 15,000 stay slow because the machine is full: a member's main thread waits f
 ## Crowded hosts
 
 With batches and patience, a rehearsal with 20 relays on each host still had a p99 of 13.8 s. The other relays verify the herd as gossip spreads it, and starve the one that is still sending.
-`verifier_niceness` makes the threads that verify gossip give way.
+So ea45e4b8 added a setting, `verifier_niceness`, that made the threads which verify gossip give way.
 
     ferro bench --herd 15000 --nodes 28 --builders 4 --rate 500 --blocks 1 --block-interval 9 --seed 31 --set job_niceness=0 --set verifier_niceness=10
 
@@ -71,4 +71,5 @@ With batches and patience, a rehearsal with 20 relays on each host still had a p
 | Closes' p99, s | 7.8 | 7.4 | 4.1 |
 | Their acknowledgements' | 5.5 | 4.1 | 3.8 |
 
-It is 0 by default. A relay with its own machine has no such neighbours, and those threads, which also verify carried payments, would give way to any busy program.
+**On many machines and under attack, it failed.** Two rehearsals with it at 9 had 3,604 and 458 closes late, and some never arrived. Six rescues by `sendrawtransaction` from a wallet with one link took up to 12 s,
+probably because those threads also verify what a relay carries. Our three runs had no attack, and so no other work to starve them. The setting is removed.

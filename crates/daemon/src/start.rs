@@ -44,11 +44,7 @@ pub fn run(config: Config) -> Result<Exit, StartError> {
         warn!(setting, "a defence is switched off: {risk}");
     }
     // A builder's template waits for its tip. A relay passes on a rescue whichever tip it has.
-    let niceness = if config.is_builder() {
-        (0, 0)
-    } else {
-        (config.node.job_niceness, config.node.verifier_niceness)
-    };
+    let niceness = if config.is_builder() { 0 } else { config.node.job_niceness };
     let workers = Rc::new(Workers::new(niceness)?);
     let (handle, requests) = NodeHandle::new();
     let (is_told_to_stop, is_restarting) = (handle.stop_flag(), Arc::new(AtomicBool::new(false)));

@@ -30,7 +30,7 @@ pub(crate) struct Workers {
 }
 
 impl Workers {
-    pub(crate) fn new((niceness, verifier_niceness): (u8, u8)) -> io::Result<Self> {
+    pub(crate) fn new(niceness: u8) -> io::Result<Self> {
         let threads = |name: &str, count, niceness| {
             let mut builder = Builder::new_current_thread();
             builder.thread_name(name).max_blocking_threads(count);
@@ -41,7 +41,7 @@ impl Workers {
         Ok(Self {
             main: threads("worker", MAX_WORKERS, niceness).enable_all().build()?,
             urgent: threads("urgent", verifying_threads(), 0).build()?,
-            short: threads("verifier", verifying_threads(), verifier_niceness).build()?,
+            short: threads("verifier", verifying_threads(), 0).build()?,
             overdue: threads("overdue", MAX_WORKERS, 0).build()?,
             background: threads("background", MAX_BACKGROUND_WORKERS, lowest).build()?,
             upkeep: ManuallyDrop::new(threads("upkeep", MAX_UPKEEP_WORKERS, lowest).build()?),

@@ -41,11 +41,6 @@ pub struct NodeFile {
     pub link_thread: crate::LinkThread,
     /// How far the threads that validate and save a relay's blocks give way to others, as in `nice`.
     pub job_niceness: u8,
-    /// The same for the threads that verify the signatures of gossip and of carried payments.
-    ///
-    /// It gets a herd of rescues out sooner where many relays share few cores (`journal/herds.md`), so raise it
-    /// there. It is 0 because those threads would also give way to any other busy program.
-    pub verifier_niceness: u8,
     /// Where clients connect.
     pub rpc: RpcSection,
     /// The nodes with which it shares its saved packages.
@@ -161,7 +156,6 @@ impl NodeFile {
         let at_least = format!("must be at least {MIN_KEEP_BLOCKS}");
         source.require(keeps_enough, "chain.keep_blocks", &at_least)?;
         source.require_in(0..=19, "job_niceness", self.job_niceness)?;
-        source.require_in(0..=19, "verifier_niceness", self.verifier_niceness)?;
         source.require_in(0..=MAX_OUTBOUND, "peers.outbound", self.peers.outbound)?;
         let at_most = format!("must list at most {MAX_ADDED} nodes");
         source.require(self.peers.addnode.len() <= MAX_ADDED, "peers.addnode", &at_most)?;
@@ -182,7 +176,6 @@ impl Default for NodeFile {
             gather_ms: 100,
             link_thread: crate::LinkThread::Auto,
             job_niceness: 10,
-            verifier_niceness: 0,
             rpc: RpcSection::default(),
             group: GroupSection::default(),
             peers: peers::Settings::default(),
