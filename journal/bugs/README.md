@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-327 of 344 are fixed, and 8 are physical limits.
+327 of 345 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -300,6 +300,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [large-pin-does-not-come-back](large-pin-does-not-come-back.md) | 3 | broken promise | fixed |
 | [last-builder-needs-a-named-peer](last-builder-needs-a-named-peer.md) | 3 | broken promise | limit |
 | [lent-reserve-is-taken](lent-reserve-is-taken.md) | 3 | broken promise | fixed |
+| [locked-package-misses-a-ruled-out-branch](locked-package-misses-a-ruled-out-branch.md) | 3 | broken promise | **open** |
 | [long-pin-does-not-come-back](long-pin-does-not-come-back.md) | 3 | broken promise | fixed |
 | [long-ruled-out-branch-hides-its-payments](long-ruled-out-branch-hides-its-payments.md) | 3 | broken promise | **open** |
 | [lost-log-doubles-a-pruned-ledger](lost-log-doubles-a-pruned-ledger.md) | 3 | broken promise | fixed |
