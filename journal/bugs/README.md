@@ -237,6 +237,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [lost-spends-hide-a-conflict](lost-spends-hide-a-conflict.md) | 3 | wrong answer | fixed |
 | [member-on-an-old-tip-tells-events](member-on-an-old-tip-tells-events.md) | 3 | wrong answer | fixed |
 | [merged-package-hides-a-later-status](merged-package-hides-a-later-status.md) | 3 | wrong answer | fixed |
+| [old-reason-stays-under-the-floor](old-reason-stays-under-the-floor.md) | 3 | wrong answer | **open** |
 | [pool-is-read-from-restarted-nodes](pool-is-read-from-restarted-nodes.md) | 3 | wrong answer | fixed |
 | [pruned-node-says-it-is-whole](pruned-node-says-it-is-whole.md) | 3 | wrong answer | fixed |
 | [read-races-pruning](read-races-pruning.md) | 3 | wrong answer | fixed |
