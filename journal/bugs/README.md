@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-327 of 345 are fixed, and 8 are physical limits.
+327 of 350 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -113,6 +113,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [confirmed-ladder-is-called-invalid](confirmed-ladder-is-called-invalid.md) | 2 | wrong answer | fixed |
 | [conflict-in-a-wide-family-goes-unseen](conflict-in-a-wide-family-goes-unseen.md) | 2 | wrong answer | fixed |
 | [conflicted-record-reads-as-waiting](conflicted-record-reads-as-waiting.md) | 2 | wrong answer | fixed |
+| [cut-off-leader-revives-a-disarmed-record](cut-off-leader-revives-a-disarmed-record.md) | 2 | wrong answer | **open** |
 | [directory-of-another-network](directory-of-another-network.md) | 2 | wrong answer | fixed |
 | [displaced-names-its-own-members](displaced-names-its-own-members.md) | 2 | wrong answer | fixed |
 | [doubtful-write-is-misreported](doubtful-write-is-misreported.md) | 2 | wrong answer, crash or hang | fixed |
@@ -206,8 +207,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [salvage-believes-a-forged-record](salvage-believes-a-forged-record.md) | 3 | lost data, security | fixed |
 | [zeroed-sectors-go-unseen](zeroed-sectors-go-unseen.md) | 3 | lost data | limit |
 | [chained-payment-is-not-hidden](chained-payment-is-not-hidden.md) | 3 | security | fixed |
+| [empty-requests-slow-a-snapshot](empty-requests-slow-a-snapshot.md) | 3 | security | **open** |
 | [ended-records-have-no-quota](ended-records-have-no-quota.md) | 3 | crash or hang, security | fixed |
 | [far-branches-pile-up](far-branches-pile-up.md) | 3 | security | fixed |
+| [old-offer-keeps-a-relay-on-an-undone-branch](old-offer-keeps-a-relay-on-an-undone-branch.md) | 3 | security, crash or hang | **open** |
 | [old-tips-have-blocks-listed-again](old-tips-have-blocks-listed-again.md) | 3 | security | fixed |
 | [stranger-silences-a-plea](stranger-silences-a-plea.md) | 3 | security | fixed |
 | [unchecked-branch-empties-a-pruned-relay](unchecked-branch-empties-a-pruned-relay.md) | 3 | crash or hang, security | fixed |
@@ -253,6 +256,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [wrong-clock-misjudges-a-rush](wrong-clock-misjudges-a-rush.md) | 3 | wrong answer | fixed |
 | [damaged-pieces-are-found-one-at-a-time](damaged-pieces-are-found-one-at-a-time.md) | 3 | crash or hang | **open** |
 | [damaged-read-only-chain-stops-the-node](damaged-read-only-chain-stops-the-node.md) | 3 | crash or hang | fixed |
+| [deleted-ledger-needs-a-restart](deleted-ledger-needs-a-restart.md) | 3 | crash or hang | **open** |
 | [failed-upgrade-looks-damaged](failed-upgrade-looks-damaged.md) | 3 | crash or hang | fixed |
 | [new-profile-breaks-an-old-build](new-profile-breaks-an-old-build.md) | 3 | crash or hang | fixed |
 | [ranking-a-branch-overflows](ranking-a-branch-overflows.md) | 3 | crash or hang | fixed |

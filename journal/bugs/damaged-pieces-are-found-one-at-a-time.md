@@ -15,7 +15,7 @@ A node with many damaged files in `chain/snapshot` can take hours to make new co
 
 The node needs a snapshot, because its coins are damaged or it must undo a pruned block, and many of the pieces that it has are damaged. A snapshot of 2 MB took 42 and 75 s. One of 27 MB was not loaded after 90 s.
 
-Once, with only a few damaged pieces, a relay did nothing for 59 s after its second try. That is not traced.
+Twice, with only a few damaged pieces, a relay did nothing for a minute between two tries. So did two whose disk was full for a few seconds as they began to fetch. That is not traced, but it fits two of the module's waits of 30 s in a row.
 
 ## Cause
 

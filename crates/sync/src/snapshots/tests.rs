@@ -210,3 +210,32 @@ fn the_format_has_not_changed() {
         .for_each(|txs| _ = whole.mine(txs));
     assert_eq!(whole.snapshot.digest()[..4], [19, 87, 240, 26]);
 }
+
+/// How long a peer waits for 96 MiB of pieces, while strangers keep asking for pieces that do not exist.
+fn time_to_serve(strangers: u64) -> Duration {
+    let (mut server, mut now, mut served) = (Server::new(Moment::START), Moment::START, 0);
+    let ask = |server: &mut Server, link, count| {
+        (0..count).for_each(|_| server.handle_want_piece(link, [1; 32], &mut Outbox::default()));
+    };
+    (0..=strangers).for_each(|link| ask(&mut server, LinkId(link), serving::WINDOW));
+    while served < (96 << 20) / pieces::PIECE_BYTES {
+        now += Duration::from_millis(1);
+        let Some((link, ids)) = server.begin_turn(now) else { continue };
+        let is_honest = link == LinkId(0);
+        let piece = vec![0; if is_honest { pieces::PIECE_BYTES } else { 0 }];
+        served += if is_honest { ids.len() } else { 0 };
+        server.end_turn(link, vec![piece; ids.len()], &mut Outbox::default(), now);
+        ask(&mut server, link, ids.len());
+    }
+    now - Moment::START
+}
+
+#[test]
+#[should_panic(expected = "known bug empty-requests-slow-a-snapshot")]
+fn requests_for_missing_pieces_do_not_slow_a_snapshot() {
+    assert!(time_to_serve(0) < Duration::from_secs(2));
+    assert!(
+        time_to_serve(95) < Duration::from_secs(10),
+        "known bug empty-requests-slow-a-snapshot"
+    );
+}
