@@ -8,6 +8,7 @@ from judge_pools import Replay
 STALE_S, NO_READS_S, IN_TOUCH_S = 15, 60, 20
 AGE_SLACK_S = 2
 LONG_PAUSE_S, WAKING_S = 1.5, 9
+ALONE_S = 2  # A woken node with no builder to ask then counts as cut off.
 PARTIAL_LOSSES = ("no-saved", "damaged")
 
 
@@ -55,7 +56,8 @@ class Doubts:
         others = [self.replay.views[builder] for builder in self.history.builders if builder != n]
         if not first or any(order["t"] < first[1] for order in self.history.of["invalidate"]):
             return
-        if all(view.tip_at(woke) and self.history.steady(view.n, view.tip_at(woke)[0], first[1]) for view in others):
+        is_cut_off = first[1] > woke + ALONE_S and not any(self.history.has_a_way(n, view.n, resume["u"], resume["u"] + ALONE_S) for view in others)
+        if not is_cut_off and all(view.tip_at(woke) and self.history.steady(view.n, view.tip_at(woke)[0], first[1]) for view in others):
             lowest = min(view.tip_at(woke)[3] for view in others)
             text = f"node {n} woke at {woke:.2f} s and answered from height {first[3]}, and every other builder was at {lowest} or more"
             self.report.judge("wake-up", first[3] >= lowest, "behind the builders", text, resume)
