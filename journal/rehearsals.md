@@ -72,6 +72,15 @@ That operator's main thread used 4.2 s in the run, with a flat profile that is l
 
 On one machine all 44 nodes verify every close on the same cores, which alone takes about five seconds. Only separate machines show what the operator and the builders need. The same 24 run the storm again, with 18 to 28 relays to a host.
 
+**Not yet.** At 8f6aa897, with LTO and a stale profile, [nothing else was late](../results/scale/rehearsals/196-storm.txt). The herd's median fell to 4.8 s, but its p99 was 13.8, nearly all before the acknowledgement.
+The operator's host was full for 20 s, while its 19 other relays verified the same closes. Hosts with 18, 20, 22, 24 and 28 relays were 36, 30 to 35, 29, 23 and 5% idle.
+
+**The reports up to here understate the herd's lateness.** Only about 300 closes were timed, and their late ones were shown over all 15,000. So this run's "67" means about a fifth. In the last, the median shows that nearly half were late. Now every close that is acknowledged late counts.
+
+## Does the final build pass twice with 20 relays to a host?
+
+Two networks run side by side, each on 24 machines and with a seed of its own. Their relays have `verifier_niceness = 9`, so that gossip's signatures give way to a rescue's.
+
 ## What is left
 
 - Batch a herd's offers and receipts, or send each close of a long queue to a few builders, who pass it on.
