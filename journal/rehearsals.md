@@ -81,6 +81,14 @@ The operator's host was full for 20 s, while its 19 other relays verified the sa
 
 Two networks run side by side, each on 24 machines and with a seed of its own. Their relays have `verifier_niceness = 9`, so that gossip's signatures give way to a rescue's.
 
+**Both failed**, at 639adf65, although their hosts were 32 and 29% idle. The herd had 3,604 and 458 late. In the first, four payments through the gateway took up to 10.8 s as its leader lost power.
+In the second, six from the wallet with one link took up to 12.2 s during the herd. The same threads verify what a relay carries, so that setting probably did more harm than good.
+These are the directors' figures. We gave the machines back before seeing that three builders' hosts of each network had not been copied, so there are no merged reports.
+
+## Does it pass with 16, or with 12?
+
+A herd fills a host for a time that grows with its relays. So four networks run side by side, two at each density, with `verifier_niceness` at its default.
+
 ## What is left
 
 - Batch a herd's offers and receipts, or send each close of a long queue to a few builders, who pass it on.
