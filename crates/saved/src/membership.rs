@@ -70,7 +70,8 @@ impl Saved {
     /// Takes what another member has sent beside the log.
     pub fn handle_note(&mut self, from: NodeId, note: &[u8], cx: &mut Context<'_>) {
         if !self.watcher.handle_note(note) {
-            self.calls.handle_note(from, note, &mut self.reconciler, cx);
+            let last_disarming = self.watcher.last_abandonment();
+            self.calls.handle_note((from, note), last_disarming, &mut self.reconciler, cx);
         }
     }
 

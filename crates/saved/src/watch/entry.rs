@@ -44,6 +44,8 @@ pub(super) struct Removals {
     pub horizon: u64,
     /// The last transaction of each armed row that the latest entry has abandoned.
     pub abandoned: Vec<Txid>,
+    /// The index of the last entry that had any.
+    pub abandoned_at: u64,
 }
 
 impl Entry {

@@ -204,7 +204,15 @@ impl Watcher {
 
     /// This entry, of any kind, has been applied.
     pub fn handle_applied(&mut self, index: u64, entry: &[u8]) {
+        if !std::mem::take(&mut self.removals.abandoned).is_empty() {
+            self.removals.abandoned_at = index;
+        }
         self.changes.handle_applied((index, entry), &self.table);
+    }
+
+    /// No entry after this index has abandoned a row.
+    pub fn last_abandonment(&self) -> u64 {
+        self.removals.abandoned_at.max(self.removals.horizon)
     }
 
     pub fn handle_refilled(&mut self, index: u64) {

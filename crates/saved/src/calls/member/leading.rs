@@ -213,15 +213,21 @@ impl Calls {
     /// Takes what a member, which may be this one, would like to have logged.
     pub(crate) fn handle_note(
         &mut self,
-        from: NodeId,
-        note: &[u8],
+        (from, note): (NodeId, &[u8]),
+        last_disarming: u64,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
         let records = &reconciler.records;
         match LogEntry::decode(note) {
             _ if !log(cx).may_judge() || self.member.is_stalled() => {}
-            Ok(LogEntry::Save { records, .. }) => self.queue_adoptions(records, reconciler, cx),
+            Ok(LogEntry::Save { mut records, .. }) => {
+                // It may have fired what it does not yet know to be abandoned. It will ask again for the rest.
+                if last_disarming > 0 && log(cx).behind(last_disarming).contains(&from) {
+                    records.retain(|(body, _)| body.record.fuse.is_none());
+                }
+                self.queue_adoptions(records, reconciler, cx);
+            }
             Ok(LogEntry::Climb(mut climbs)) => {
                 climbs.retain(|climb| self.member.may_climb(*climb, records, cx.clock.now));
                 (!climbs.is_empty()).then(|| self.propose(LogEntry::Climb(climbs), cx));
