@@ -89,8 +89,19 @@ These are the directors' figures. We gave the machines back before seeing that t
 
 A herd fills a host for a time that grows with its relays. So four networks run side by side, two at each density, with `verifier_niceness` at its default.
 
-## What is left
+| Relays on a host | Idle | Worst p99 by courier; without; by `sendrawtransaction`, s | The herd's median; p99, s | Late |
+|---|--:|---|---|---|
+| [16](../results/scale/rehearsals/156-storm-1.txt) | 38% | 0.39; 0.30; 0.58 | 3.5; over 15 | 2,804 closes or more |
+| [16](../results/scale/rehearsals/156-storm-2.txt) | 37% | 0.39; 0.31; 0.55 | 3.5; 11.3 | 12 of 249 timed closes |
+| [12](../results/scale/rehearsals/128-storm-1.txt) | 44% | 0.32; 0.86; 8.4 | 2.8; 7.6 | Two rescues through the gateway, as its leader lost power |
+| [12](../results/scale/rehearsals/128-storm-2.txt) | 47% | 0.30; 0.30; 0.88 | 4.6; 11.1 | 45 of 298 timed closes |
 
-- Batch a herd's offers and receipts, or send each close of a long queue to a few builders, who pass it on.
-- Pass the storm twice at one density, and then try all the links of the large network at 1% of the traffic.
-- `ferro net host` now spares a group's members the relays' `nice`. That eases later runs, so their reports must say so. Neither run here had it.
+**All four failed, and our guess was wrong.** The herd's time hardly follows the density. It is nearly all before the acknowledgement, so it probably follows the speed of the largest operator's machine, and these differ by a factor of two.
+
+## The decision
+
+No density has passed twice, or once, so 12,000 nodes are not run. The ladder's step at 1% of the traffic is left out too.
+Fewer relays would not cure either failure. So [the large run](large-run.md) has the largest network that leaves a quarter of the CPU idle, which is 4,624 nodes at 20 to a host, and we expect its herd to be late.
+It asks what 24 machines cannot: whether rescues, blocks and a builder's cost stay as they are with 25 times the couriers and carriers, and with longer paths for gossip.
+
+Since the third rehearsal, `ferro net host` spares a group's members the relays' `nice`, which eases those runs a little.
