@@ -395,7 +395,8 @@ fn draft_import(
     import::draft(import, &survey, reconciler, cx)
 }
 
+/// Each key is deleted twice, which tells a salvage that no later copy can have been lost.
 fn delete(entries: &[Entry], reconciler: &mut Reconciler) -> WriteId {
     let keys = entries.iter().flat_map(Entry::keys);
-    reconciler.records.store.write(keys.map(|key| (key, None)).collect())
+    reconciler.records.store.write(keys.flat_map(|key| [(key, None), (key, None)]).collect())
 }

@@ -198,7 +198,7 @@ impl Table {
     /// Takes a row for a free slot. The caller writes it.
     pub fn insert(&mut self, slot: Slot, row: &Row, store: &mut Store) {
         // A refill brings rows that are older than some which have been checked.
-        self.lower_mark(row.serial - 1, store);
+        self.lower_mark(row.serial.saturating_sub(1), store);
         self.save_size(store);
         self.index.insert(row.item.subjects(), slot.0);
         if let Some(funding) = self.add(slot, row) {

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use super::Record;
 use super::disk::{DAMAGED, Directory, DiskFile, UNREAD};
-use super::entry::{self, EntryBuilder, Found, HEAD_BYTES, Head, SECTOR_BYTES, Stored};
+use super::entry::{self, EntryBuilder, Found, HEAD_BYTES, Head, SECTOR_BYTES};
 use super::error::Failure;
 use super::index::Index;
 use super::log::{Log, NOTE_FILE, noted_end, read_note};
@@ -124,10 +124,14 @@ impl Remains {
         while let Some(rest) = bytes.get(at..).filter(|rest| !entry::is_blank(rest)) {
             if let Found::Entry(_, entry) = entry::find(rest, segment.address(position(at))) {
                 // A record is deleted once a later copy has taken its place, and that copy may be what is lost.
-                let is_believed =
-                    |change: &Stored<'_>| change.checksummed.is_some() || self.damage.is_empty();
-                for change in entry::changes(entry).filter(is_believed) {
-                    self.index.apply_one(position(at), change);
+                // One that never took effect has no such copy, and is deleted twice in a row to say so.
+                let mut last_deleted = None;
+                for change in entry::changes(entry) {
+                    let deleted = change.checksummed.is_none().then_some(change.key);
+                    if deleted.is_none() || deleted == last_deleted || self.damage.is_empty() {
+                        self.index.apply_one(position(at), change);
+                    }
+                    last_deleted = deleted;
                 }
                 at += entry.len();
                 continue;

@@ -65,12 +65,12 @@ fn a_deleted_record_is_kept_if_the_write_before_its_deletion_is_lost() {
 }
 
 #[test]
-#[should_panic(expected = "known bug salvage-revives-a-refused-payment")]
 fn a_record_that_was_written_and_deleted_after_the_damage_stays_deleted() {
     let mut fixture = Fixture::new();
-    for change in [(20, Some(b"unrelated".to_vec())), put(21, 300), (21, None)] {
+    for change in [(20, Some(b"unrelated".to_vec())), put(21, 300)] {
         fixture.commit(&[change]).unwrap();
     }
+    fixture.commit(&[(21, None), (21, None)]).unwrap();
     let mut files = fixture.disk.after_kill();
     let file = files.values_mut().next().unwrap();
     let unrelated = file.windows(9).position(|bytes| bytes == b"unrelated").unwrap();
@@ -79,7 +79,7 @@ fn a_record_that_was_written_and_deleted_after_the_damage_stays_deleted() {
     salvage(&disk).unwrap();
     assert!(
         restart(disk.after_kill()).unwrap() == fixture.with(&[(20, None)]),
-        "known bug salvage-revives-a-refused-payment"
+        "the withdrawn record is back"
     );
 }
 
