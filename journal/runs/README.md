@@ -34,4 +34,5 @@ Where any page of the journal names a file as `070efa2:results/NAME`, give that 
 | [Ladders](ladders.md) | Ten million steps of the model, and what they found |
 | [Fuzzing](fuzzing.md) | What it found, and the dearest message of each kind |
 | [The redesigns](redesigns.md) | Attempts to break the group, heartbeats, remainders, salvage, the Electrum server and the wire |
+| [Breaking them again](breaking.md) | Half an hour against each redesign, and the closing fuzzing and attacks |
 | [A watchtower](watchtower.md) | One node with 900,000 saved packages |
