@@ -22,7 +22,7 @@ Three choices followed.
 
 ## What a starved relay does
 
-In [the last rehearsal](../results/scale/408-hostile.txt), 44 packages were late. The 20 that were missing at many builders all came from three relays that served many wallets, and were up to six minutes behind the chain.
+In the last rehearsal (`070efa2:results/scale/408-hostile.txt`), 44 packages were late. The 20 that were missing at many builders all came from three relays that served many wallets, and were up to six minutes behind the chain.
 We reproduced that (`070efa2:results/crowded-blocks/starved-relay.txt`) with one relay that shared a core with busy loops. With an eighth or a fourteenth of the core it connected each block within 50 s. With a
 twenty-third it fell behind on gossip, and so lacked two fifths of the next block. It then fetched those transactions both ways, and took 105 s. It was never stuck, but it never caught up.
 

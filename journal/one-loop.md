@@ -75,3 +75,6 @@ Rows of different seeds also differ by other changes. In the last two, the worst
 Ordinary payments still fail the gates, and these runs were not traced. The benchmark's `sendrawtransaction` rescues are version 3, which now travels as urgent, so that row says little about ordinary payments. The later runs were shorter, and were offered about 270,000 ordinary transactions against 284,000 to 354,000.
 
 One simulation got slower: `ferro sim one-honest-peer --nodes 120 --seconds 14 --tx-per-s 179 --seed 7103` has a p99 of 2.71 s at d2b585a3, against 1.85 s at 070efa2. The cause is not known.
+
+Over 20 seeds from 7103, the median p99 was 2.56 s at c6894f14, against 2.10 at 070efa2, with nothing late. Each build draws other graphs, and the newer one's longest honest paths were 9% longer.
+That explains under half of it. The rest is probably the time that gossip takes to start hurrying, which express did not need. [Two earlier changes](slow-gossip.md#what-failed) took this from 7 and 8 s, and we found no third. **So this goal is missed.**

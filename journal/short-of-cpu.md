@@ -9,8 +9,8 @@ speed changes from minute to minute, so only large differences mean anything. Th
 ## How we knew
 
 Earlier runs on many machines lasted three minutes and used the courier, which hides gossip. The first
-that lasted five and also timed gossip alone ([calm](../results/scale/356-calm-before.txt),
-[storm](../results/scale/356-storm-before.txt)) showed a collapse. Rescues by gossip began at a median
+that lasted five and also timed gossip alone (calm (`070efa2:results/scale/356-calm-before.txt`),
+storm (`070efa2:results/scale/356-storm-before.txt`)) showed a collapse. Rescues by gossip began at a median
 of 0.25 s. After the first full block they took over 1 s, and **they stayed there when the machines
 had idle time again**. In the storm, 44 packages were late. One relay had timed out 412,000 requests
 and downloaded 343,000 transactions twice, of 1,044,000.

@@ -58,7 +58,7 @@ Only a quarter of each machine's relays were on the disk that loses unsynced wri
 At 42f53de, with five builders or eleven relays on each of 21 machines of 4 cores, and peak traffic as well. **None of 874,749 recorded packages was late, and no deadline was missed.** The slowest took 8.4 s.
 p99 for a close was 0.53 s by courier and 0.91 s by gossip. Of 7,799,318 other acknowledged transactions, all were confirmed, replaced by their own wallets or in conflict with the chain. Full pools refused another 2.5 million calls.
 
-**[The report](../../results/scale/204-exit.txt) still says `FAIL`, because three machines vanished**, one of them with five builders. We do not know why. One left no record, and of two we have the first 37 minutes.
+**The report (`070efa2:results/scale/204-exit.txt`) still says `FAIL`, because three machines vanished**, one of them with five builders. We do not know why. One left no record, and of two we have the first 37 minutes.
 So 114,950 timed packages have no recorded call. The builders' records show 72,973 of those at all 15 surviving builders within 5.2 s. The other 41,977 were never seen, and we take it that they were never sent. So about 860,000 channels closed, not 900,000.
 
 | Until minute | 10 | 20 | 30 | 40 | 50 | 60 |
@@ -119,9 +119,9 @@ Times are seconds until 95% of the builders hold a package. For rescues they are
   cores and 82% of its memory.
 - `ferro check` found no other broken promise among those that these records let it judge: replies, admissions,
   blocks and tips. Of the large storm's 981,000 ordinary transactions that were counted, 89 were unconfirmed at the end.
-- The large calm run was [first reported](../../results/scale/5672-calm.txt) as failing, with 216 nodes on another
+- The large calm run was first reported (`070efa2:results/scale/5672-calm.txt`) as failing, with 216 nodes on another
   tip. All had ended on one, though 114 reached it up to 27 s after the run should have ended. That was
-  [a mistake in the merge](../many-machines.md#mistakes-in-the-measuring), and the same records [now pass](../../results/scale/5672-calm-merged-again.txt).
+  [a mistake in the merge](../many-machines.md#mistakes-in-the-measuring), and the same records now pass (`070efa2:results/scale/5672-calm-merged-again.txt`).
 
 The storms added a mass exit of 250 packages a second, and:
 
@@ -173,7 +173,7 @@ storm, with pins, so it predicts nothing here.
 
 200 nodes on 25 machines of 4 cores, with peak traffic as well, at a commit just before dc335be that had its change.
 That is before the last work on CPU. **All 904,491 closes confirmed by their deadline**, as did 72,133 other rescues.
-But [the run failed](../../results/scale/200-exit.txt): two packages were late, and the tips had not settled at its end.
+But the run failed (`070efa2:results/scale/200-exit.txt`): two packages were late, and the tips had not settled at its end.
 It also left 5.3% of the acknowledged ordinary traffic undelivered: 491,803 transactions were in no block and at no builder.
 
 | | Count | p50 | p99 | Slowest | Over 10 s |
