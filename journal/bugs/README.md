@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-328 of 352 are fixed, and 8 are physical limits.
+329 of 352 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -113,7 +113,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [confirmed-ladder-is-called-invalid](confirmed-ladder-is-called-invalid.md) | 2 | wrong answer | fixed |
 | [conflict-in-a-wide-family-goes-unseen](conflict-in-a-wide-family-goes-unseen.md) | 2 | wrong answer | fixed |
 | [conflicted-record-reads-as-waiting](conflicted-record-reads-as-waiting.md) | 2 | wrong answer | fixed |
-| [cut-off-leader-revives-a-disarmed-record](cut-off-leader-revives-a-disarmed-record.md) | 2 | wrong answer | **open** |
+| [cut-off-leader-revives-a-disarmed-record](cut-off-leader-revives-a-disarmed-record.md) | 2 | wrong answer | fixed |
 | [directory-of-another-network](directory-of-another-network.md) | 2 | wrong answer | fixed |
 | [displaced-names-its-own-members](displaced-names-its-own-members.md) | 2 | wrong answer | fixed |
 | [doubtful-write-is-misreported](doubtful-write-is-misreported.md) | 2 | wrong answer, crash or hang | fixed |
