@@ -21,7 +21,7 @@ Minutes are by the clock, and runs that overlapped count once. About the first 3
 
 They found four bugs:
 
-- [A leader that is cut off revives a disarmed record](../bugs/cut-off-leader-revives-a-disarmed-record.md). Builds from before [the first fix](../bugs/late-member-revives-a-disarmed-record.md) also showed that earlier bug.
+- [A leader that is cut off revives a disarmed record](../bugs/cut-off-leader-revives-a-disarmed-record.md), which is now fixed. Builds from before [the first fix](../bugs/late-member-revives-a-disarmed-record.md) also showed that earlier bug.
 - [An old offer keeps a relay on an undone branch](../bugs/old-offer-keeps-a-relay-on-an-undone-branch.md). Its run had passed. It showed only as a count of 4,328 fetches, where 30 were usual.
 - [A deleted ledger needs a restart](../bugs/deleted-ledger-needs-a-restart.md). Two runs ended with a relay stuck on a missing file.
 - [Empty requests slow a snapshot](../bugs/empty-requests-slow-a-snapshot.md).
@@ -58,7 +58,7 @@ The machine was busy, so `fuzz/run` was run three times to give each target ten 
 | `watches` | 46,667 | 36,450 | 616 | 0 |
 | `wire` | 20,395,408 | 2,310 | 650 | 0 |
 
-- `group_entries`: a watched row with serial 0 in a log entry stops a member, by an overflow in `saved/src/watch/table.rs`. Only a member that lies can send one, and [members are trusted](../../docs/security.md#what-is-trusted), so it is not fixed. Some input also took that process to 1.9 GiB, which is not traced.
+- `group_entries`: a watched row with serial 0 in a log entry stops a member, by an overflow in `saved/src/watch/table.rs`. Only a member that lies can send one, and [members are trusted](../../docs/security.md#what-is-trusted). It was fixed afterwards, and the later fixes were neither fuzzed nor attacked. Some input also took that process to 1.9 GiB, which is not traced.
 - `rpc`: two inputs passed the limit of 20 s on starved cores. Replayed, they took 1.2 and 0.7 s.
 
 ## The hostile peers against 639adf65
