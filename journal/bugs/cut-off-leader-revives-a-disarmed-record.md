@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** a model's trial on real processes
 - **Cases:** `a_disarmed_record_stays_ended_although_the_leader_is_cut_off_in_the_call`
-- **Tests:** none
+- **Tests:** `a_disarmed_record_stays_ended_although_the_leader_is_cut_off_in_the_call`
 
 ## Conditions
 
