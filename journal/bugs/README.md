@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-329 of 352 are fixed, and 8 are physical limits.
+330 of 353 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -171,6 +171,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [unservable-branch-stops-builders](unservable-branch-stops-builders.md) | 2 | crash or hang, broken promise | fixed |
 | [backup-chases-the-bumps](backup-chases-the-bumps.md) | 2 | broken promise | fixed |
 | [courier-without-credit-falls-behind](courier-without-credit-falls-behind.md) | 2 | broken promise | fixed |
+| [distant-members-split-the-vote](distant-members-split-the-vote.md) | 2 | broken promise | fixed |
 | [documents-say-what-is-untrue](documents-say-what-is-untrue.md) | 2 | broken promise | fixed |
 | [evicted-courier-stays-away](evicted-courier-stays-away.md) | 2 | broken promise | fixed |
 | [fallen-floor-is-not-refilled](fallen-floor-is-not-refilled.md) | 2 | broken promise | fixed |

@@ -134,6 +134,22 @@ impl Member {
         }
     }
 
+    /// Distant members stand before they hear of each other. All would win the pre-vote, and then split the vote.
+    /// So one that asks for pre-votes gives up this try for a rival with a longer log, or else a higher id.
+    fn yield_to_rival(&mut self, request: &RaftMessage) {
+        let (last, raft) = (self.last(), &mut self.raft.raft);
+        if request.msg_type == MessageType::MsgRequestPreVote
+            && raft.state == StateRole::PreCandidate
+            && request.term > raft.term
+            && (request.log_term, request.index, request.from) > (last.term, last.index, raft.id)
+        {
+            // Its timer runs on, so a rival that cannot win does not keep it from standing.
+            let (term, elapsed) = (raft.term, raft.election_elapsed);
+            raft.become_follower(term, raft::INVALID_ID);
+            raft.election_elapsed = elapsed;
+        }
+    }
+
     fn handle_raft(&mut self, from: NodeId, mut message: RaftMessage) {
         let is_welcome = match message.msg_type {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
@@ -156,6 +172,7 @@ impl Member {
             _ => true,
         };
         if is_welcome {
+            self.yield_to_rival(&message);
             // It fails only for a message that Raft has no use for.
             _ = self.raft.step(message);
         }

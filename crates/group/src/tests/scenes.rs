@@ -332,3 +332,16 @@ fn members_whose_answers_take_longer_than_an_election_timeout_still_commit() {
         assert!(world.commits_within(Duration::from_secs(2)), "seed {seed}");
     }
 }
+
+#[test]
+fn two_distant_survivors_do_not_go_on_splitting_the_vote() {
+    for seed in 0..30 {
+        let mut world = World::new(3, seed);
+        world.run_for(Duration::from_secs(3));
+        let pairs = (0..3).flat_map(|from| (0..3).map(move |to| (from, to)));
+        world.delays.extend(pairs.map(|pair| (pair, Duration::from_millis(95))));
+        let leader = world.judge().expect("near members have a leader by now");
+        world.kill(leader);
+        assert!(world.commits_within(Duration::from_millis(2_500)), "seed {seed}");
+    }
+}
