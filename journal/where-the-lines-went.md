@@ -70,3 +70,8 @@ Earlier entries keep the words of their day. This continues [the first table](wo
 
 The types called `Standing`, `Draft` and `Question` each have a name of their own, and about 1,060 closures name their argument instead of calling it `it`.
 *Judge*, *refill*, *park*, *ending* and *stranger* stayed, since replies, settings or metrics show them. So did the RPC field `stamp`.
+
+## The broken rules
+
+27 entries of `tools/break-rules` no longer matched the source. One broke a mechanism that is gone. The other 26 were ported and run, and the models caught 25.
+They miss "a copy's rung is passed over by the block that called for it". That entry stays, so a whole run of the tool fails on it.
