@@ -32,6 +32,8 @@ struct Heard {
     /// Its lowest floor of late, and until when that is remembered. A new run begins with none.
     low_floor: (Priority, Moment),
     tip: BuildersTip,
+    /// When it first named that tip.
+    tip_since: Moment,
     /// Until when it counts as running and ready.
     ready_until: Moment,
 }
@@ -70,7 +72,9 @@ impl Builders {
             Some((low, until)) if low < floor && at < until => (low, until),
             _ => (floor, at + LOW_FLOOR_LASTS),
         };
-        let heard = Heard { stamp, at, floor, low_floor, ready_until, tip: status.tip };
+        let on_same_tip = self.beats[usize::from(builder)].filter(|old| old.tip == status.tip);
+        let tip_since = on_same_tip.map_or(at, |old| old.tip_since);
+        let heard = Heard { stamp, at, floor, low_floor, ready_until, tip: status.tip, tip_since };
         let old = self.beats[usize::from(builder)].replace(heard);
         Changes {
             has_restarted: !is_same_run,
@@ -109,6 +113,12 @@ impl Builders {
     /// Those whose floors are not known to keep this out.
     pub fn taking(&self, priority: Priority, now: Moment) -> BuilderSet {
         self.others & !self.those(|beat| now < beat.ready_until && beat.floor > priority)
+    }
+
+    /// Whether a builder has named a new tip lately, and after `then`.
+    pub fn has_just_moved(&self, builder: u16, then: Moment, now: Moment) -> bool {
+        self.beats[usize::from(builder)]
+            .is_some_and(|beat| then <= beat.tip_since && now < beat.tip_since + FRESH_FOR)
     }
 
     /// Those whose floors have lately let this in, even if they no longer do.

@@ -7,14 +7,15 @@
 use std::ops::Bound;
 use std::time::Duration;
 
-use ferro_pool::Pool;
+use ferro_pool::{Pool, Reason};
+use ferro_relay::heartbeats::bit_of;
 use ferro_wire::courier::{BuilderSet, ParcelId};
 use ferro_wire::{LinkId, Moment};
 use rand::Rng;
 
 use super::Sender;
 use crate::builders::missing;
-use crate::parcel::Attempt;
+use crate::parcel::{Answers, Attempt};
 use crate::{Context, Courier};
 
 /// The least that answers are waited for, for a patient parcel and for an urgent one, and the most. In between
@@ -70,6 +71,8 @@ struct Round {
     /// The builders that are yet to be asked: directly, and through carriers about a payment and about a package.
     unasked: [BuilderSet; 3],
     long_shots: usize,
+    /// The parcels that it has sent in spite of floors, so that wallets are not shown an old reason.
+    second_opinions: usize,
 }
 
 impl Sender {
@@ -315,6 +318,7 @@ impl Sender {
             .range((round.last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
         let reachable = round.builders & (self.builders.running(now) | self.courier.linked());
         let (turns, mut found) = ((self.parcels.len() as u64).div_ceil(IN_TURN), Vec::new());
+        let mut outdated = Vec::new();
         for (&id, parcel) in rest.take(REVIEWS_PER_TURN) {
             round.last = Some(id);
             let awaited = parcel
@@ -344,6 +348,11 @@ impl Sender {
                 };
                 (*direct, *carried) =
                     (*direct & !(sure & !answers.signed), *carried & !(sure & answers.signed));
+                let moved = absent & !taking & self.refused_on_old_tips(answers, now);
+                if moved != 0 && round.second_opinions < LONG_SHOTS.0 {
+                    round.second_opinions += 1;
+                    outdated.push((id, moved));
+                }
                 if parcel.is_package && absent & !taking != 0 {
                     round.long_shots += 1;
                     let is_due = |at| round.long_shots <= LONG_SHOTS.0 || now - at >= LONG_SHOTS.1;
@@ -360,8 +369,28 @@ impl Sender {
             self.courier.offer_again(id, self.ways(id, offered, now)[0]);
             self.review_delivery(id, now);
         }
+        for (id, builders) in outdated {
+            let [direct, carried] = self.ways(id, builders, now);
+            self.courier.offer_again(id, direct);
+            self.resend_by_carrier(id, carried);
+        }
         let is_over = round.last.is_none_or(|last| self.parcels.keys().next_back() <= Some(&last));
         self.timers.round = (!is_over).then_some(round);
+    }
+
+    /// The builders that have refused a parcel for something that their latest block may have changed.
+    fn refused_on_old_tips(&self, answers: &Answers, now: Moment) -> BuilderSet {
+        let refusals = answers.refusals.iter().chain(&answers.outdated);
+        let old = refusals.filter(|(builder, refusal, at)| {
+            matches!(
+                refusal.reason,
+                Reason::MissingInputs
+                    | Reason::NonFinal
+                    | Reason::NonBip68Final
+                    | Reason::PrematureCoinbaseSpend
+            ) && self.builders.has_just_moved(*builder, *at, now)
+        });
+        old.fold(0, |all, (builder, ..)| all | bit_of(*builder))
     }
 
     fn begin_round(&mut self, now: Moment) -> Option<Round> {
@@ -382,6 +411,7 @@ impl Sender {
             last: None,
             unasked: [builders; 3],
             long_shots: 0,
+            second_opinions: 0,
         })
     }
 
