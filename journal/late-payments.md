@@ -58,12 +58,21 @@ The whole benchmark then ran twice at e47be1d3, with LTO, on 32 idle cores.
 
 A new test then found that a builder's line lost its place at each turn of its oldest payment. That is mended, and was not timed by itself.
 
+The release build of 639adf65 then ran three times there, alternately with 070efa2, with seeds 24341 to 24343. The host stalled 070efa2's runs more, and the newer runs were about 10 s shorter. [Performance](../docs/performance.md) has the final figures.
+
+| | 070efa2 | 639adf65 | Goal |
+|---|---|---|--:|
+| The gates | failed, passed, passed | passed three times | 10 of 10 |
+| Worst p99 by courier, s | 1.42, 2.60, 4.53 | 0.39, 0.26, 0.30 | 0.4 |
+| Without a courier | 2.74, 2.31, 4.61 | **0.85**, 0.37, 0.59 | 0.8 |
+| By `sendrawtransaction` | 3.66, 3.86, 8.07 | 0.82, 0.98, 1.09 | 1.5 |
+
 ## What failed
 
 - **Reading builders' checks as repair.** They waited over five seconds, so each builder's courier dialled again. The payments that the old link had queued were dropped with it.
 - **Sending each payment to all builders whenever answers were overdue.** It was meant for a split, but began in every overload, and moved two thirds of the traffic to the carriers' smaller share. It now needs most builders to have signed for nothing.
 
-## Why the goals are still missed
+## Why a run can still miss a goal
 
 - **The gates.** A payment costs a starved builder's thread about 35 µs, and payments get about 90 ms of it a second. That is 2,600 a second, so a burst of 10,000 a second during the reorganization leaves a backlog for as long as that lasts.
   All of a node's payments enter by one builder. If that is the flooded one, the busiest node's wait there for 3 s, and as long again at each of the others. Spreading a burst over the builders should cut the first wait, but a dead builder would then lose a part of every burst. It was not built.

@@ -59,7 +59,7 @@ and the branches were not ready in time for the reorganization. The slowest buil
 The above is of gossip. Payments now go through carriers, and have [a class of work of their own](../one-loop.md). In six short runs, 9, 0, 0, 0, 0 and 20 of about 450 were late.
 The flooded builder then has less CPU than the traffic needs, and reads what the others pass on in order, whatever it pays.
 
-[Another trace](../late-payments.md) found that builders read each other's payments in the rescues' class of work. With that and six smaller causes mended, four runs of five had none late, and one had 5 of 707.
+[Another trace](../late-payments.md) found that builders read each other's payments in the rescues' class of work. With that and six smaller causes mended, one whole run of two had 5 of 707 late. After one more fix, three runs had none, which is too few to call it cured.
 
 The slowest that were traced had waited twice: at the flooded builder, by which all of their node's payments entered, and again at the others. The open test shows that dependence on one builder. Only the benchmark shows the ten seconds.
 

@@ -338,3 +338,37 @@ step back that the drill itself orders from one builder.
 
 No check was changed, so these runs still fail. The cost to a user is real: a reorganization that
 overfills the pools raises the price of a rescue for several blocks.
+
+## With carriers, at 639adf65
+
+These are the runs of `tools/storms`, with `--seconds 14 --tx-per-s 179`. On a crowded machine, none of its first eight had ended after 19 minutes, so we stopped it. All 40 then ran on 120 nodes with seed 8311, and 16 on 1,000 nodes with seed 8312, before time ran out.
+All that ended passed, so none was compared with 070efa2. Each cell has the worst class's p99 and the slowest package, in seconds. An empty one was not run to its end.
+
+| Storm | 120 nodes | Without couriers | 1,000 nodes | Without couriers |
+|---|---|---|---|---|
+| `everything` | 0.18; 0.77 | 0.30; 0.78 |  |  |
+| `hostile` | 0.61; 1.61 | 0.89; 1.61 |  |  |
+| `hostile-junk` | 5.66; 5.77 | 5.39; 6.85 |  |  |
+| `junk` | 0.18; 1.64 | 0.91; 1.66 |  |  |
+| `mischief` | 0.23; 1.59 | 0.22; 1.58 |  |  |
+| `splits` | 0.76; 2.02 | 0.51; 0.76 |  |  |
+| `split-pools` | 0.21; 0.54 | 0.31; 0.52 | 0.29; 0.48 | 0.25; 0.47 |
+| `one-honest-peer` | 2.54; 2.91 | 2.76; 3.43 | 3.99; 4.22 | 3.38; 3.95 |
+| `one-honest-relay` | 0.18; 1.78 | 2.19; 2.30 | 0.35; 2.31 | 3.04; 3.38 |
+| `withhold` | 0.18; 0.90 | 0.27; 0.71 | 0.28; 1.09 | 0.26; 0.89 |
+| `pins` | 0.18; 0.43 | 0.21; 0.41 | 0.24; 0.45 | 0.22; 0.43 |
+| `reorg` | 0.18; 0.40 | 0.22; 0.39 | 0.30; 0.44 | 0.23; 0.44 |
+| `sudden-reorg` | 0.18; 0.50 | 0.22; 0.39 | 0.30; 0.44 | 0.22; 0.45 |
+| `orphans` | 0.18; 0.47 | 0.22; 0.59 |  |  |
+| `bumps` | 0.18; 0.47 | 0.21; 0.36 |  |  |
+| `peak` | 0.18; 0.48 | 0.21; 0.41 | 0.23; 0.50 | 0.23; 0.42 |
+| `droppers` | 0.18; 1.69 | 2.19; 2.30 |  |  |
+| `bad-builders` | 0.18; 1.19 | 0.94; 1.04 |  |  |
+| `spies` | 0.18; 0.47 | 0.22; 0.39 |  |  |
+| `islands` | 0.18; 7.97 |  |  |  |
+| `shared-island` | 0.18; 1.74 |  |  |  |
+
+`hostile-junk` is listed as failing on 1,000 nodes, for [a builder's downlink](../bugs/flood-fills-a-builder-s-downlink.md). 070efa2 does not have that storm.
+
+`delivery_cases.py --seeds 8401 8500` passed 100 histories in `ordinary`, 99 in `scarce`, 99 in `courier_off` and 98 in `island`. All four failures were [one bug](../bugs/old-reason-stays-under-the-floor.md), since fixed.
+Three of them were played three times more, and failed 8 times of 9, and 5 of 9 at c6894f14. The 400 were not run again after the fix.
