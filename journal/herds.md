@@ -73,3 +73,15 @@ So ea45e4b8 added a setting, `verifier_niceness`, that made the threads which ve
 
 **On many machines and under attack, it failed.** Two rehearsals with it at 9 had 3,604 and 458 closes late, and some never arrived. Six rescues by `sendrawtransaction` from a wallet with one link took up to 12 s,
 probably because those threads also verify what a relay carries. Our three runs had no attack, and so no other work to starve them. The setting is removed.
+
+## The other misses of the final program
+
+Each is one run of 639adf65 on a crowded machine.
+
+| | Goal | Measured | Why |
+|---|--:|--:|---|
+| `--own-cores`, by courier, s | 0.22 | 0.41 | The worst class is the reorganization, which cores of their own do not shorten enough. |
+| A builder with 9,600 couriers, ms a second | 130 | 301 | Probably their second links and signed receipts, which 070efa2's 215 lacked. |
+| A member lists spends after a kill under traffic, s | 10 | 10.1 | It takes 6.3 with no traffic, and the rest is not traced. |
+
+One run of `ferro bench-saved --group` ended with a closed connection, and the same seed passed at a lower load. That is not traced either.

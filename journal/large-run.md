@@ -42,7 +42,8 @@ This is inferred from the hosts' counters and each builder's times. It has not b
 3. **Then it spread.** After the reorganization, and with six builders owing answers, the other builders' hosts carried a quarter to a half more segments. One after another they filled too, and none recovered while the traffic lasted.
 4. **The four hosts with a single builder held out**, at a median of 0.1 to 1 s, although three of those builders were flooded.
 
-The first step is the machines', and [the third is ours](bugs/slow-builders-multiply-traffic.md). Retries have a budget at each node. Among 150 nodes that binds, but among 4,600 each has so little traffic that none reaches it.
+The first step is the machines'. [The third is probably ours](bugs/slow-builders-do-not-recover.md): a reorganization has every node ask after everything again, and the budgets for that and for retries are each node's own, so their sum grows with the network.
+That is a guess. Two small tests of slow builders, without a reorganization, did not show the others' traffic growing by a quarter.
 
 **Our wrong guess was again that relays are what a large run is short of.** We sized their hosts with care, and left two builders to a host because their cores were 40% idle.
 With thousands of quiet links nothing is batched, so a builder's limit is its packets.

@@ -17,7 +17,7 @@ These are estimates, scaled from [the run of 4,624 nodes](large-run.md) and from
 **Builders would not do.** One thread cannot take six cores' work, and every courier cannot have links to every builder. Each builder needs a tier of ten or twenty front nodes, which hold the links, check signatures,
 and hand it one stream of batches. That also restores the batching which many quiet links lose. Receipts are signed in batches and may come by any way, so the fronts need not be trusted.
 
-**Retries must be bounded for the network, and not for each node.** At 4,624 nodes they already [fed an overload](bugs/slow-builders-multiply-traffic.md). Ten times the nodes have ten times the budget.
+**Retries must be bounded for the network, and not for each node.** At 4,624 nodes they may already have [fed an overload](bugs/slow-builders-do-not-recover.md). Ten times the nodes have ten times the budget.
 
 **The time of a rescue need not grow.** A courier is one link and a carrier two, at any size. Gossip and blocks gain about one hop, since each node dials eight peers.
 Only [a network with one honest link each and no couriers](bugs/one-honest-link-is-too-slow-at-full-size.md) gets much slower, and that is too slow today.

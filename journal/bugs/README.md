@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-330 of 353 are fixed, and 8 are physical limits.
+331 of 354 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -87,6 +87,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [imports-keep-a-ladder-from-its-deadline](imports-keep-a-ladder-from-its-deadline.md) | 1 | broken promise | fixed |
 | [ldk-example-loses-packages](ldk-example-loses-packages.md) | 1 | broken promise | fixed |
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
+| [slow-builders-do-not-recover](slow-builders-do-not-recover.md) | 1 | broken promise | **open** |
 | [waiting-records-are-not-sent-again](waiting-records-are-not-sent-again.md) | 1 | broken promise | fixed |
 | [invalidation-is-forgotten](invalidation-is-forgotten.md) | 2 | lost data | fixed |
 | [one-fellow-wipes-the-only-chain](one-fellow-wipes-the-only-chain.md) | 2 | lost data | fixed |
@@ -242,7 +243,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [lost-spends-hide-a-conflict](lost-spends-hide-a-conflict.md) | 3 | wrong answer | fixed |
 | [member-on-an-old-tip-tells-events](member-on-an-old-tip-tells-events.md) | 3 | wrong answer | fixed |
 | [merged-package-hides-a-later-status](merged-package-hides-a-later-status.md) | 3 | wrong answer | fixed |
-| [old-reason-stays-under-the-floor](old-reason-stays-under-the-floor.md) | 3 | wrong answer | **open** |
+| [old-reason-stays-under-the-floor](old-reason-stays-under-the-floor.md) | 3 | wrong answer | fixed |
 | [pool-is-read-from-restarted-nodes](pool-is-read-from-restarted-nodes.md) | 3 | wrong answer | fixed |
 | [pruned-node-says-it-is-whole](pruned-node-says-it-is-whole.md) | 3 | wrong answer | fixed |
 | [read-races-pruning](read-races-pruning.md) | 3 | wrong answer | fixed |

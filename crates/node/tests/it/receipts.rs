@@ -427,3 +427,24 @@ fn a_payment_with_an_unconfirmed_parent_is_hidden_too() {
     });
     assert_eq!(is_announced, [false, true]);
 }
+
+#[test]
+#[should_panic(expected = "known bug slow-builders-do-not-recover")]
+fn a_slow_builder_needs_little_more_time_than_its_signatures() {
+    let mut star = Star::new(12, true);
+    for slow in &mut star.rig.hosts[10..12] {
+        slow.signature_time = Duration::from_millis(700);
+    }
+    let txs = Vec::from_iter(
+        (0..20).map(|coin| TxBuilder::new([Utxo::genesis(coin)]).fee_sat(5_000).ecdsa().build()),
+    );
+    for pair in txs.chunks(2) {
+        star.submit(&pair[0]);
+        send_raw(&mut star.rig, star.wallet, &pair[1]);
+        run_ms(&mut star.rig, 1_000);
+    }
+    run_ms(&mut star.rig, 30_000);
+    assert!(txs.iter().all(|tx| star.holders_after(0, tx) >= 10));
+    let held = txs.iter().filter(|tx| star.holders_after(0, tx) == 12).count();
+    assert_eq!(held, txs.len(), "known bug slow-builders-do-not-recover");
+}
