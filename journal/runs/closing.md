@@ -17,7 +17,7 @@ These checks were made apart from the code that they judge, on the release build
 
 | Run | What it showed | Outcome |
 |---|---|---|
-| `group+scarce` 30036 | [A salvage brought back a payment that the node had refused](../bugs/salvage-revives-a-refused-payment.md). Our first guess was that the flipped bit had hit its deletion. The damaged write was six seconds older than the payment. | Open |
+| `group+scarce` 30036 | [A salvage brought back a payment that the node had refused](../bugs/salvage-revives-a-refused-payment.md). Our first guess was that the flipped bit had hit its deletion. The damaged write was six seconds older than the payment. | Fixed afterwards |
 | `watching+gossip` 30058 | [A builder that had been away gave no quote](../bugs/builder-that-was-away-gives-no-quote.md). | Open |
 | `watching+group` 30039 | A builder woke behind a partition, and answered from its old tip after 3 s. With nobody to ask, it counts as cut off after 2 s. The specification said 10 s. | The specification and the check now allow it |
 | `gossip+floors` 30047 | Three payments had no receipts just after a reorganization had revived them. One was asked about half a second later. | The check's mistake |
@@ -58,8 +58,8 @@ Five checks were eased after a false alarm.
 | S26 | gives a receipt 12 s, and not 4, if the node has no courier and its carriers were cut off | Agreed |
 | G8 | does not take a full quota for an outage | Agreed |
 | O1 | does not take the payments' full quota for a failed write | Agreed |
-| R11 | excuses a woken node that could reach no builder for 2 s | None |
-| S28 | gives a revived record 4 s to get its receipts | None |
+| R11 | excuses a woken node that could reach no builder for 2 s | Agreed |
+| S28 | gives a revived record 4 s to get its receipts | Agreed |
 
 For three runs, a new client also wrongly expected `abandonarmed` to end a record that had fired.
 
@@ -212,3 +212,34 @@ These came earlier, three at a time on four cores. c6894f1 was a release build w
 | 279c8c8 | `watching+group` | 22008 | 21 | 9,277 | 81 | held | |
 | 279c8c8 | `mixed` | 22009 | 20 | 18,951 | 78 | held | |
 | 279c8c8 | `gossip+floors` | 22010 | 9 | 11,730 | 72 | held | |
+
+## The repeat after the last fixes
+
+This was a release build without LTO, with the fixes of the salvage (aa0e2db) and of a cut-off leader's firing (b7118dc). 24 runs had 493 faults, and 22 held. The power cuts and the simulator were not repeated.
+
+| Profile | Seed | Faults | Acknowledged | Load | Outcome |
+|---|--:|--:|--:|--:|---|
+| `damage` | 35000 | 25 | 24,599 | 56 | held |
+| `group+scarce` | 35001 | 23 | 13,161 | 56 | held |
+| `watching+group` | 35002 | 21 | 9,657 | 47 | held |
+| `watching+group-of-five` | 35003 | 29 | 9,954 | 47 | held |
+| `group+gossip` | 35004 | 15 | 14,052 | 51 | held |
+| `damage+scarce` | 35005 | 25 | 16,752 | 54 | held |
+| `watching+damage` | 35006 | 23 | 10,869 | 51 | held |
+| `group-of-five` | 35007 | 23 | 19,069 | 51 | held |
+| `gossip+floors` | 35008 | 7 | 16,804 | 41 | held |
+| `watching+gossip` | 35009 | 14 | 11,333 | 42 | held |
+| `watching+group+disks` | 35010 | 27 | 9,914 | 46 | held |
+| `group` | 35011 | 18 | 16,537 | 58 | held |
+| `gossip` | 35012 | 21 | 27,742 | 46 | held |
+| `floors` | 35013 | 7 | 15,062 | 46 | held |
+| `tls` | 35014 | 22 | 19,968 | 45 | held |
+| `restores` | 35015 | 38 | 24,595 | 44 | **O6**, not traced |
+| `disks` | 35016 | 36 | 24,430 | 48 | held |
+| `mixed` | 35017 | 25 | 25,074 | 42 | held |
+| `watching+group+gossip` | 35018 | 20 | 10,709 | 34 | held |
+| `island` | 35019 | 6 | 11,410 | 40 | **B3, S28**, not traced |
+| `watching` | 35020 | 23 | 11,987 | 35 | held |
+| `damaged-chain` | 35021 | 16 | 25,049 | 42 | held |
+| `group+cold` | 35022 | 4 | 21,671 | 35 | held |
+| `scarce` | 35023 | 25 | 18,689 | 34 | held |
