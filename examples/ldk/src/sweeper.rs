@@ -42,6 +42,8 @@ impl Sweeper {
     pub fn broadcast(&mut self, tip: BlockHash) {
         let estimate =
             self.ferro.get_est_sat_per_1000_weight(ConfirmationTarget::OutputSpendingFee);
+        // LDK pays by weight, and a node rounds that up to whole vbytes, which adds under a hundredth.
+        let estimate = estimate + estimate.div_ceil(100);
         let is_due = |sweep: &&mut Sweep| sweep.sent.is_none() && sweep.tried_at != Some(tip);
         for sweep in self.sweeps.iter_mut().filter(is_due) {
             let (outputs, to) = (Vec::from_iter(&sweep.outputs), self.wallet.script());
