@@ -1,7 +1,7 @@
 # builder-that-was-away-gives-no-quote
 
 - **State:** open
-- **Rank:** 3
+- **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the promise check, as S27 in `watching+gossip`
 - **Cases:** `builder_that_was_away_gives_no_quote`

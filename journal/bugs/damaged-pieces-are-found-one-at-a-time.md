@@ -1,7 +1,7 @@
 # damaged-pieces-are-found-one-at-a-time
 
 - **State:** open
-- **Rank:** 3
+- **Rank:** 2
 - **Kind:** crash or hang
 - **Found by:** a model's trial on real processes
 - **Cases:** `relay_with_many_damaged_pieces_follows_a_reorganization`

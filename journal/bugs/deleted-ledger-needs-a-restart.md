@@ -1,7 +1,7 @@
 # deleted-ledger-needs-a-restart
 
 - **State:** open
-- **Rank:** 3
+- **Rank:** 2
 - **Kind:** crash or hang
 - **Found by:** a model's trial on real processes
 - **Cases:** `running_relay_replaces_a_deleted_ledger`

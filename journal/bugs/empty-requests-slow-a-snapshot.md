@@ -1,7 +1,7 @@
 # empty-requests-slow-a-snapshot
 
 - **State:** open
-- **Rank:** 3
+- **Rank:** 2
 - **Kind:** security
 - **Found by:** a model's trial on real processes
 - **Cases:** none

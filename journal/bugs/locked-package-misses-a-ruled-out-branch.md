@@ -1,7 +1,7 @@
 # locked-package-misses-a-ruled-out-branch
 
 - **State:** open
-- **Rank:** 3
+- **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the promise check, as W3 in `watching+group-of-five`
 - **Cases:** `locked_package_misses_a_branch_that_is_kept_apart`

@@ -1,7 +1,7 @@
 # old-offer-keeps-a-relay-on-an-undone-branch
 
 - **State:** open
-- **Rank:** 3
+- **Rank:** 2
 - **Kind:** security, crash or hang
 - **Found by:** a model's trial on real processes
 - **Cases:** `old_offer_does_not_hold_a_relay_on_an_undone_branch`

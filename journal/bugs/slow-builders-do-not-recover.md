@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** the run of 4,624 nodes
-- **Cases:** none
+- **Cases:** `a_builder_with_twice_the_network_that_it_needs_recovers_from_a_pause`
 - **Tests:** `a_slow_builder_needs_little_more_time_than_its_signatures`
 
 ## Known issue

@@ -1,7 +1,7 @@
 # slow-disk-or-stacked-faults-are-late
 
 - **State:** open
-- **Rank:** 3
+- **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the model review of 33d1d67
 - **Cases:** none

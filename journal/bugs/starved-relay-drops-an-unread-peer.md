@@ -1,7 +1,7 @@
 # starved-relay-drops-an-unread-peer
 
 - **State:** open
-- **Rank:** 3
+- **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the trace of a failing test
 - **Cases:** none

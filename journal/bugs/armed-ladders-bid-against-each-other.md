@@ -1,0 +1,22 @@
+# armed-ladders-bid-against-each-other
+
+- **State:** open
+- **Rank:** 1
+- **Kind:** broken promise
+- **Found by:** the independent test of saved records
+- **Cases:** `armed_ladders_bid_against_each_other`
+- **Tests:** none
+
+## Known issue
+
+A ladder that is signed and armed again pays its top rung.
+
+## How it showed
+
+- **Steps:** Arm a justice ladder from 1,000 sat. Sign it again from 1,500 sat, and arm that too. Confirm the cheat.
+- **Expected:** It pays 1,500 sat. The same two ladders do so by `submitladder`.
+- **Got:** Within 3 s it pays 3,072,000 sat, the top rung. The pool is empty, there is no attacker, and 100 blocks are left. Each ladder takes the other for a rival.
+
+## Cause
+
+A record that was armed ends no other (`record.rs:201`, `supersede.rs:95`), even after the pool has accepted it. The journal gives that rule. No document for users does. Lines are those of 5c6418f6.

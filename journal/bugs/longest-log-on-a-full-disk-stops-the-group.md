@@ -1,0 +1,22 @@
+# longest-log-on-a-full-disk-stops-the-group
+
+- **State:** open
+- **Rank:** 2
+- **Kind:** crash or hang
+- **Found by:** the independent test of groups
+- **Cases:** `group_goes_on_although_its_longest_log_is_on_a_full_disk`
+- **Tests:** none
+
+## Known issue
+
+All three are up, and nobody leads.
+
+## How it showed
+
+- **Steps:** Kill all three while the leader has an entry that it has yet to pass on. Start it, fill its disk, and start the others.
+- **Expected:** The two sound members commit. They do if the logs are equal.
+- **Got:** No leader in 20 s. `resumegroup` is refused at all three, with "this member waits for nobody". `/health` says that the two are "catching up with the group's log", and nobody sends it.
+
+## Cause
+
+The two take the old leader's last entry as their floor. So they neither stand nor vote for each other (`crates/group/src/recovery.rs:64`). The only member that has that entry may not stand, since it cannot write (`member/leading.rs:107`). `resume` refuses because everyone has answered (`recovery.rs:100`). Lines are those of 5c6418f6.

@@ -1,0 +1,22 @@
+# unread-templates-are-not-counted
+
+- **State:** open
+- **Rank:** 2
+- **Kind:** crash or hang
+- **Found by:** the independent test of overload
+- **Cases:** `many_unread_templates_take_bounded_memory`
+- **Tests:** none
+
+## Known issue
+
+Each holds 10 MB outside the budget.
+
+## How it showed
+
+- **Steps:** Pool 200,000 payments. Call `getblocktemplate` on one connection after another, and read only the status.
+- **Expected:** Stalled clients are closed at 2 GiB.
+- **Got:** Each holds 10 MB. 335 held 3.5 GB. 500 at once took 7.2 GB in 7 s, where the trial was stopped. Under a cap of 4 GiB (`RLIMIT_DATA`), the node aborted with `memory allocation … failed`. Four such clients did no harm.
+
+## Cause
+
+A template's transactions are an `Insert`, which keeps the whole list and three written pieces. `check_room` adds an insert to the size of its own reply, but takes no share of the common budget for it (`crates/rpc/src/text.rs:113`). So no shortage is ever noted. Lines are those of 5c6418f6.
