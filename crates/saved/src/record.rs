@@ -69,6 +69,8 @@ pub(super) struct Record {
     pub(super) beaten: Box<[Txid]>,
     /// Whether it is [what is left](super::remainder) of a record. It then ends no other.
     pub(super) is_remainder: bool,
+    /// The conflicted record that it is what is left of. It ends with that record.
+    pub(super) whole: Option<PackageId>,
     /// Present if it was armed. It then ends no other, since it may be invalid.
     pub(super) fuse: Option<Box<Fuse>>,
     /// The feerate of its worst chunk when it was saved. For a ladder, that of its dearest rung.
@@ -172,6 +174,7 @@ impl Record {
             ancestors: Box::default(),
             beaten: Box::default(),
             is_remainder: false,
+            whole: None,
             fuse: None,
             priority: Priority::default(),
             is_verified: false,

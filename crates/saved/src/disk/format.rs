@@ -13,7 +13,7 @@ use ferro_wire::{Reader, WireError, Writer};
 
 use super::progress::{Progress, read_block, write_block};
 use crate::limits::MAX_TXS;
-use crate::record::{Fuse, MAX_RUNGS, Record, Rung, Submitter, Terms, Timestamp};
+use crate::record::{Fuse, MAX_RUNGS, PackageId, Record, Rung, Submitter, Terms, Timestamp};
 use crate::remainder::Survivors;
 use crate::seen::Seen;
 
@@ -43,6 +43,7 @@ mod tag {
     pub const BEATEN: u8 = 5;
     pub const LOST_AFTER: u8 = 6;
     pub const FUSE: u8 = 7;
+    pub const WHOLE: u8 = 8;
 }
 
 /// Numbers the records of one node, in the order of their writes. Those of a group's log come above all
@@ -270,13 +271,14 @@ fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
             bytes.u8(tag).varint(value.len() as u64).bytes(&value);
         }
     };
-    let Record { seen, after, lost_after, beaten, .. } = record;
+    let Record { seen, after, lost_after, beaten, whole, .. } = record;
     extend(tag::SEEN, seen.is_some(), &|value| seen.iter().for_each(|seen| seen.write(value)));
     extend(tag::AFTER, after.is_some(), &|value| _ = value.varint(after.unwrap_or_default()));
     extend(tag::STRANGER, record.submitter == Submitter::Stranger, &|_| {});
     extend(tag::REMAINDER, record.is_remainder, &|_| {});
     extend(tag::BEATEN, !beaten.is_empty(), &|value| _ = value.list(beaten, Writer::txid));
     extend(tag::LOST_AFTER, *lost_after > 0, &|value| _ = value.varint(*lost_after));
+    extend(tag::WHOLE, whole.is_some(), &|value| whole.iter().for_each(|id| _ = value.u64(id.0)));
     if let Some(fuse) = &record.fuse {
         extend(tag::FUSE, true, &|value| {
             _ = value.list(&fuse.parents, Writer::txid).u32(fuse.blocks)
@@ -296,6 +298,7 @@ fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), W
             tag::STRANGER => record.submitter = Submitter::Stranger,
             tag::REMAINDER => record.is_remainder = true,
             tag::BEATEN => record.beaten = value.list(MAX_TXS, Reader::txid)?.into(),
+            tag::WHOLE => record.whole = Some(PackageId(value.u64()?)),
             tag::FUSE => {
                 let parents = value.list(usize::MAX, Reader::txid)?.into();
                 record.fuse = Some(Box::new(Fuse { parents, blocks: value.u32()? }));
