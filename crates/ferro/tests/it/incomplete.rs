@@ -236,14 +236,14 @@ fn a_directory_of_a_later_release_is_refused_and_left_alone() {
     let (network, txs) = with_three_payments();
     let node = &network[0];
     node.kill();
-    DataDir::lock(&node.entry.datadir).unwrap().remember("format", b"ferro data 2\n").unwrap();
+    DataDir::lock(&node.entry.datadir).unwrap().remember("format", b"ferro data 99\n").unwrap();
     flip_a_bit_of(&txs[0], node);
     let before = fs::read(node.entry.datadir.join(SEGMENT)).unwrap();
     let (program, args) = node.entry.command.split_first().unwrap();
     for flags in [&[][..], &["--salvage"]] {
         let refused = Command::new(program).args(args).args(flags).output().unwrap();
         let error = String::from_utf8(refused.stderr).unwrap();
-        assert!(!refused.status.success() && error.contains("\"ferro data 2\""), "{error}");
+        assert!(!refused.status.success() && error.contains("\"ferro data 99\""), "{error}");
     }
     assert!(fs::read(node.entry.datadir.join(SEGMENT)).unwrap() == before);
 }
