@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -34,7 +35,7 @@ struct Record {
     top_rung: Option<String>,
 }
 
-fn unpack(release: &str) -> (TempDir, Expected) {
+pub fn unpack<T: DeserializeOwned>(release: &str) -> (TempDir, T) {
     let dir = TempDir::new().unwrap();
     let archive = format!("tests/samples/{release}.tar.gz");
     tools::output(tools::command("tar").args(["-xzf", &archive, "-C"]).arg(dir.path()));
@@ -42,7 +43,7 @@ fn unpack(release: &str) -> (TempDir, Expected) {
     (dir, expected.unwrap())
 }
 
-fn state(node: &Node, txid: &str) -> Value {
+pub fn state(node: &Node, txid: &str) -> Value {
     node.try_call("getpackagestatus", json!([txid]))
         .map_or(Value::Null, |status| status["state"].clone())
 }
@@ -127,15 +128,20 @@ fn opens_whole(release: &str) {
     }
 }
 
+/// Gives the first relay the sample's backup.
+pub fn restore(network: &Network) {
+    let relay = &network[1].entry;
+    let mut restore = Command::new(FERRO);
+    restore.args(["packages", "restore", "--url", &relay.rpc, "--auth", &relay.auth]);
+    tools::output(restore.arg(network.dir().join("backup.jsonl")));
+}
+
 fn restores_whole(release: &str) {
     let (dir, expected) = unpack(release);
     fs::remove_dir_all(dir.path().join("relay-1/data")).unwrap();
     let network = Network::continue_in(dir, FLAGS);
     check_chain(&network, &expected);
-    let relay = &network[1].entry;
-    let mut restore = Command::new(FERRO);
-    restore.args(["packages", "restore", "--url", &relay.rpc, "--auth", &relay.auth]);
-    tools::output(restore.arg(network.dir().join("backup.jsonl")));
+    restore(&network);
     check_records(&network[1], &expected);
     check_that_the_open_records_confirm(&network, &expected);
 }
@@ -169,6 +175,11 @@ fn the_directories_of_070efa2_open_whole() {
     opens_whole("070efa2");
 }
 
+#[test]
+fn the_directories_of_5c6418f6_open_whole() {
+    opens_whole("5c6418f6");
+}
+
 /// The new coins are named by SipHash, while the old blocks still have their outputs in the old pages.
 #[test]
 fn the_coins_of_070efa2_can_be_made_again_from_its_blocks() {
@@ -192,4 +203,9 @@ fn a_backup_of_33d1d67_restores_whole() {
 #[test]
 fn a_backup_of_070efa2_restores_whole() {
     restores_whole("070efa2");
+}
+
+#[test]
+fn a_backup_of_5c6418f6_restores_whole() {
+    restores_whole("5c6418f6");
 }

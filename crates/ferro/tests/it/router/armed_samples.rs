@@ -1,0 +1,83 @@
+//! The armed records and watches that 5c6418f6 has stored open whole: alone, in a group and from a backup.
+
+use std::fs;
+
+use serde::Deserialize;
+
+use super::*;
+use crate::samples::{restore, state, unpack};
+
+const SAMPLE: &str = "5c6418f6-armed";
+const FLAGS: &str = "--nodes 5 --builders 1 --group 3";
+
+#[derive(Deserialize)]
+struct Expected {
+    lone: Stored,
+    group: Stored,
+}
+
+#[derive(Deserialize)]
+struct Stored {
+    armed: Vec<String>,
+    /// The parents of the armed and the ended records, in hex.
+    cheats: Vec<String>,
+    /// The first is a ladder that has fired, and has this deadline.
+    pooled: Vec<String>,
+    deadline_height: u32,
+    ended: Vec<String>,
+    watched: usize,
+}
+
+fn check(network: &Network, nodes: &[Node], stored: &Stored) {
+    let until_all = |txids: &[String], wanted: &str| {
+        let has_all = |node| txids.iter().all(|txid| state(node, txid) == wanted);
+        until(&format!("{txids:?} to be {wanted}"), || nodes.iter().all(has_all));
+    };
+    let until_each = |method: &str, params: Value, is_right: &dyn Fn(Value) -> bool| {
+        let is_right = |node: &Node| node.try_call(method, params.clone()).is_ok_and(is_right);
+        until(method, || nodes.iter().all(is_right));
+    };
+    let until_spends = |count| {
+        until_each("listspends", json!([]), &|page| {
+            page["spends"].as_array().unwrap().len() == count
+        })
+    };
+    until_all(&stored.armed, "armed");
+    until_all(&stored.pooled, "pooled");
+    until_spends(1);
+    until_each("listpackages", json!([{"txid": stored.pooled[0]}]), &|page| {
+        page["packages"][0]["ladder"]["deadline_height"] == stored.deadline_height
+    });
+
+    network[0].call("generateblock", json!([FAUCET_ADDRESS, stored.cheats]));
+    until_all(&stored.armed, "pooled");
+    until_spends(stored.watched);
+    for node in nodes {
+        assert!(stored.ended.iter().all(|txid| state(node, txid).is_null()));
+    }
+}
+
+#[test]
+fn a_lone_node_of_5c6418f6_keeps_its_armed_records_and_watches() {
+    let (dir, Expected { lone, .. }) = unpack(SAMPLE);
+    let network = Network::continue_in(dir, FLAGS);
+    check(&network, &network[1..2], &lone);
+}
+
+#[test]
+fn a_group_of_5c6418f6_keeps_them_and_refills_an_empty_member() {
+    let (dir, Expected { group, .. }) = unpack(SAMPLE);
+    fs::remove_dir_all(dir.path().join("relay-4/data")).unwrap();
+    let network = Network::continue_in(dir, FLAGS);
+    check(&network, &network[2..], &group);
+}
+
+#[test]
+fn a_backup_of_5c6418f6_restores_them() {
+    let (dir, Expected { lone, .. }) = unpack(SAMPLE);
+    fs::remove_dir_all(dir.path().join("relay-1/data")).unwrap();
+    let network = Network::continue_in(dir, FLAGS);
+    network.until_all("the tip", |node| node.answers() && node.tip() == network[0].tip());
+    restore(&network);
+    check(&network, &network[1..2], &lone);
+}
