@@ -16,6 +16,9 @@ pub(crate) struct Reads {
     issued: u64,
     asked: u64,
     ask_again_at: Moment,
+    /// Makes each question unlike every other. Raft matches acknowledgements to a question by its bytes, and then
+    /// confirms all that came before it. So one that came twice would confirm those by an old acknowledgement.
+    questions: u64,
     answered: u64,
     /// Tokens, each with the index that must be applied first.
     answers: VecDeque<(u64, u64)>,
@@ -34,8 +37,9 @@ impl Reads {
             return None;
         }
         (self.asked, self.ask_again_at) = (self.issued, now + ASK_AGAIN);
+        self.questions += 1;
         let mut question = Vec::new();
-        question.u64(run).varint(self.issued).varint(least_index);
+        question.u64(run).varint(self.issued).varint(least_index).varint(self.questions);
         Some(question)
     }
 

@@ -2,6 +2,7 @@
 
 mod faults;
 mod machine;
+mod reading;
 mod scenes;
 mod world;
 

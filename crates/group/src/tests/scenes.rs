@@ -8,10 +8,10 @@ use super::machine::{Disk, FIT};
 use super::world::World;
 use crate::{Fitness, GroupRole, GroupTrouble, ResumeError};
 
-const SECOND: Duration = Duration::from_secs(1);
+pub(super) const SECOND: Duration = Duration::from_secs(1);
 
 /// A group that has committed for a while, with its leader first and then its followers.
-fn working(size: usize, seed: u64) -> (World, Vec<usize>) {
+pub(super) fn working(size: usize, seed: u64) -> (World, Vec<usize>) {
     let mut world = World::new(size, seed);
     (0..40).for_each(|_| assert!(world.commits_within(3 * SECOND)));
     world.run_for(SECOND);
