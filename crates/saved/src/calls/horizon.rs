@@ -17,7 +17,8 @@ use crate::catalog::{Catalog, Entry};
 use crate::context::Context;
 use crate::reconciler::Reconciler;
 use crate::record::{Record, Terms};
-use crate::{BatchId, Reply, Routing, Timestamp};
+use crate::records::Records;
+use crate::{BatchId, Reply, Routing, StorageError, Timestamp};
 
 /// More records than can be saved while one batch is under way.
 const MAX_BATCHED: usize = 1 << 17;
@@ -48,6 +49,39 @@ pub(super) struct Horizon<'a> {
     /// The highest index that a record can have by now.
     highest: u64,
     is_member: bool,
+}
+
+/// Why a call must have no effect. It is the same whether the call was held up on its way, or was parked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lateness {
+    /// A later call has ended its record.
+    Ended,
+    /// A later call has saved the same record, and this one would change what that has left.
+    Repeated,
+    /// It would end the record of a later call.
+    WouldEndLater,
+}
+
+impl Lateness {
+    /// A call in doubt never undoes a later one, which may have been acknowledged. `None` if it would not.
+    pub fn of(
+        record: &Record,
+        survey: &Survey,
+        records: &Records,
+    ) -> Result<Option<Self>, StorageError> {
+        let live_copy = survey.copy.filter(|slot| records.catalog[*slot].is_wanted());
+        let ends_later = !survey.spares.is_empty();
+        Ok(match live_copy {
+            // A router that has lost a reply sends the call again, and so meets its own record.
+            Some(copy) if survey.is_copy_later => {
+                let moves_deadline =
+                    record.deadline_height() != records.get(copy)?.deadline_height();
+                (moves_deadline || ends_later || !survey.ends.is_empty()).then_some(Self::Repeated)
+            }
+            None if survey.ended_by.is_some() => Some(Self::Ended),
+            _ => ends_later.then_some(Self::WouldEndLater),
+        })
+    }
 }
 
 impl Position {
@@ -121,13 +155,8 @@ impl Horizon<'_> {
     ) -> Result<Relations, Stop> {
         let catalog = &reconciler.records.catalog;
         let survey = Survey::of(record, &|entry| self.is_later(entry), reconciler, cx)?;
-        // A router that has lost a reply sends the call again, and so meets its own record.
-        let is_live = survey.copy.is_some_and(|slot| catalog[slot].is_wanted());
-        // If a record that it outbids has been saved since, the call would take effect twice.
-        let outbids_any = !survey.spares.is_empty() || !survey.ends.is_empty();
-        let is_split = is_live && survey.is_copy_later && outbids_any;
-        let has_ended = is_split || !is_live && survey.ended_by.is_some();
-        if has_ended || !survey.spares.is_empty() {
+        if let Some(lateness) = Lateness::of(record, &survey, &reconciler.records)? {
+            let has_ended = lateness != Lateness::WouldEndLater;
             return Err(Reply::Void { committed: self.highest, has_ended }.into());
         }
         let mut relations = survey.relations(catalog);

@@ -89,7 +89,7 @@ impl Rig {
     }
 
     /// Has this leader adopt what `member` has of its own, which restarts halfway.
-    fn adopt_from(&mut self, member: &mut Self) {
+    pub(super) fn adopt_from(&mut self, member: &mut Self) {
         for round in 0..4 {
             member.log().entries.clone_from(&self.log().entries);
             member.apply_entries();

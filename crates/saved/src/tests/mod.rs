@@ -4,6 +4,7 @@
 
 mod ancestors;
 mod calls;
+mod calls_in_doubt;
 mod copies;
 mod endings;
 mod firing;

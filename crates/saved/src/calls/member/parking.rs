@@ -2,7 +2,7 @@
 //!
 //! They are calls that found no leader, entries that may never be committed, and whatever the node had saved
 //! before it joined. Each is offered and meets its deadline like any record. It ends none, and it goes once
-//! the log has it, or has something later that ends it.
+//! the log has it, or has something later that ends it or that it would undo.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use super::log;
 use crate::calls::apply::{Added, add, admit, offer_added};
 use crate::calls::draft::{PendingRecord, keep_ancestors};
 use crate::calls::effects::Save;
-use crate::calls::horizon::{Position, rise_above_kin};
+use crate::calls::horizon::{Lateness, Position, rise_above_kin};
 use crate::calls::relations::Handle;
 use crate::calls::request::{ImportOutcome, Request};
 use crate::calls::stop::Stop;
@@ -54,7 +54,7 @@ enum Ruling {
     Adopt(Survey),
     /// The log has it.
     Known,
-    /// The log has something later that ends it, or dearer that it would replace. These parts go on.
+    /// It is [late](Lateness), or the log has something dearer that it would replace. These parts go on.
     Ended(Ending, Vec<Body>),
 }
 
@@ -220,7 +220,7 @@ impl Calls {
             let survey = survey((&body.record, record_state), reconciler, cx)?;
             return import::draft(Import { body, record_state }, &survey, reconciler, cx);
         }
-        let mut survey = match rule(&body, reconciler, cx)? {
+        let survey = match rule(&body, reconciler, cx)? {
             Ruling::Adopt(survey) => survey,
             Ruling::Known => return stop(ImportOutcome::Known),
             Ruling::Ended(_, parts) => {
@@ -228,8 +228,6 @@ impl Calls {
                 return stop(ImportOutcome::Superseded);
             }
         };
-        // The call takes effect now, and whole. So it also ends the cheaper records that it did not know of.
-        survey.ends.append(&mut survey.spares);
         if !body.record.is_remainder {
             rise_above_kin(&mut body.record, &reconciler.records.catalog);
         }
@@ -319,10 +317,12 @@ fn rule(body: &Body, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Ruling
         return rule_own(body, RecordState::default(), reconciler, cx);
     };
     let survey = Survey::of(record, &|entry| entry.index() > after, reconciler, cx)?;
+    let is_late = Lateness::of(record, &survey, records)?.is_some();
     if let Some(copy) = survey.copy.filter(|slot| !records.catalog[*slot].is_idle()) {
         let terms =
             |record: &Record| (record.kind(), record.deadline_height(), record.is_remainder);
-        let is_news = !survey.is_copy_later
+        let is_news = !is_late
+            && !survey.is_copy_later
             && !record.is_remainder
             && terms(record) != terms(&*records.get(copy)?);
         return Ok(if is_news { Ruling::Adopt(survey) } else { Ruling::Known });
@@ -331,7 +331,9 @@ fn rule(body: &Body, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Ruling
     let has_all = after <= records.store.applied();
     Ok(match survey.ending(body, reconciler, cx)? {
         Some((ending, parts)) => Ruling::Ended(ending, parts),
-        None if survey.pays_too_little && has_all => Ruling::Ended(Ending::Superseded, Vec::new()),
+        None if is_late || survey.pays_too_little && has_all => {
+            Ruling::Ended(Ending::Superseded, Vec::new())
+        }
         None => Ruling::Adopt(survey),
     })
 }
