@@ -11,6 +11,7 @@
 //! | `roster`, `eras` | Which members have what the log lacks, and where a resumed log may have lost commits. |
 //! | `refill` | The snapshot, in pieces, for a member that the log no longer reaches. |
 //! | `reads` | Confirmation that what is applied is all that was committed. |
+//! | `notes` | How much a member may ask of its leader at once. |
 //! | `fitness` | Who should lead. |
 //! | `member` | All of those around Raft, as one [`Member`]. |
 //!
@@ -28,6 +29,7 @@ mod fitness;
 mod log;
 mod member;
 mod message;
+mod notes;
 mod reads;
 mod recovery;
 mod refill;

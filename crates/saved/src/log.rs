@@ -35,7 +35,11 @@ pub trait Log {
     /// Whether a member can be reached. This one always can.
     fn is_linked(&self, member: NodeId) -> bool;
 
-    /// Sends a note to a member, which may be this one. It may be lost.
+    /// Whether few enough notes are on their way. If not, a confirmation or a new leader changes that.
+    fn may_send(&self) -> bool;
+
+    /// Sends a note to the leader, which may be this member. It may be lost, and is unless it
+    /// [`may_send`](Self::may_send).
     fn send(&mut self, to: NodeId, note: Vec<u8>);
 
     /// The entries that this member holds and has not applied, with their indices. Of those that it knows to be

@@ -58,9 +58,16 @@ impl LogRequests {
         }
     }
 
-    pub(super) fn take_ancestors(&mut self) -> Vec<Tx> {
-        self.ancestor_bytes = 0;
-        std::mem::take(&mut self.ancestors).into_values().collect()
+    /// Takes ancestors until they make `bytes`.
+    pub(super) fn take_ancestors(&mut self, bytes: usize) -> Vec<Tx> {
+        let (left, mut taken) = (self.ancestor_bytes.saturating_sub(bytes), Vec::new());
+        while self.ancestor_bytes > left
+            && let Some((_, tx)) = self.ancestors.pop_first()
+        {
+            self.ancestor_bytes -= tx.bytes().len();
+            taken.push(tx);
+        }
+        taken
     }
 
     /// Whether there is something to tell the leader.

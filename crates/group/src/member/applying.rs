@@ -28,6 +28,7 @@ impl Member {
                 .catches_up_at
                 .take_if(|at| *at <= token)
                 .inspect(|_| self.sessions.greet_all());
+            self.note_window.handle_confirmed(token, self.now);
             return Some(Event::Confirmed(token));
         }
         self.poll_change()

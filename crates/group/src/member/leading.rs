@@ -8,6 +8,7 @@ use rand::Rng;
 use super::{ELECTION_TICKS, Member, NEVER_TICKS};
 use crate::fitness::Merit;
 use crate::message::MAX_BODY_BYTES;
+use crate::notes::NoteWindow;
 use crate::sessions::raft_id;
 use crate::{GroupId, NotLeader};
 
@@ -197,6 +198,7 @@ impl Member {
                 ..Leadership::new(led_at)
             };
             self.reads.handle_leader_change();
+            self.note_window = NoteWindow::new(self.now);
             self.outgoing.clear();
             self.raft.mut_store().snapshot_at = None;
         }

@@ -19,6 +19,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::fitness::Appraisal;
 use crate::log::{Log, Position};
 use crate::message::{MAX_BODY_BYTES, Message};
+use crate::notes::NoteWindow;
 use crate::reads::Reads;
 use crate::recovery::Recovery;
 use crate::refill::{Incoming, Outgoing};
@@ -64,6 +65,7 @@ pub struct Member {
     outgoing: Vec<Outgoing>,
     incoming: Option<Incoming>,
     notes: VecDeque<(NodeId, Bytes)>,
+    note_window: NoteWindow,
     has_progress: bool,
     sends: VecDeque<(NodeId, Message)>,
 }
@@ -121,6 +123,7 @@ impl Member {
             outgoing: Vec::new(),
             incoming: None,
             notes: VecDeque::new(),
+            note_window: NoteWindow::new(now),
             has_progress: false,
             sends: VecDeque::new(),
         }
@@ -152,13 +155,23 @@ impl Member {
         }
     }
 
-    /// Sends `note` to a member's state, this one's included. It may be lost.
+    /// Sends `note` to the leader's state, even if that is this one's. It may be lost, and is if there is no
+    /// [room](Self::has_room_for_note).
     pub fn send_note(&mut self, to: NodeId, note: Bytes) {
+        if !self.has_room_for_note() || !self.is_linked(to) || note.len() > MAX_BODY_BYTES {
+            return;
+        }
+        self.note_window.handle_sent(self.reads.issue(), note.len(), self.now);
         if to == self.me {
             self.take_note(to, note);
-        } else if self.is_linked(to) && note.len() <= MAX_BODY_BYTES {
+        } else {
             self.sends.push_back((to, Message::Note(note)));
         }
+    }
+
+    /// Whether few enough notes are on their way. If not, a confirmation or a new leader makes room.
+    pub fn has_room_for_note(&self) -> bool {
+        self.note_window.has_room()
     }
 
     /// Whether a note waits for the state.

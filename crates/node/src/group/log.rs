@@ -46,6 +46,10 @@ impl Log for Group {
         self.member.is_linked(member)
     }
 
+    fn may_send(&self) -> bool {
+        self.member.has_room_for_note()
+    }
+
     fn send(&mut self, to: NodeId, note: Vec<u8>) {
         self.member.send_note(to, note.into());
     }

@@ -7,6 +7,7 @@ mod delivery;
 mod failing_disk;
 mod fallback;
 mod floods;
+mod groups;
 mod islands;
 mod junk;
 mod ladders;

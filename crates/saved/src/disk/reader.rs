@@ -48,6 +48,7 @@ pub struct MemorySaved {
     records: Mutex<BTreeMap<u64, Vec<u8>>>,
     spares: Mutex<BTreeMap<u64, Vec<u8>>>,
     changes: AtomicU64,
+    failing_reads: Mutex<u64>,
     incomplete: Mutex<Option<Incomplete>>,
 }
 
@@ -75,6 +76,11 @@ impl MemorySaved {
         *lock(&self.incomplete) = loss.map(|loss| Incomplete { loss, position: self.position() });
     }
 
+    /// Makes the next so many reads of a value fail.
+    pub fn fail_reads(&self, count: u64) {
+        *lock(&self.failing_reads) = count;
+    }
+
     /// A copy of every key and value.
     pub fn records(&self) -> BTreeMap<u64, Vec<u8>> {
         lock(&self.records).clone()
@@ -93,6 +99,11 @@ impl FromIterator<(u64, Vec<u8>)> for MemorySaved {
 
 impl SavedReader for MemorySaved {
     fn get(&self, key: u64) -> Result<Option<Vec<u8>>, StorageError> {
+        let mut failing = lock(&self.failing_reads);
+        if *failing > 0 {
+            *failing -= 1;
+            return Err(StorageError::Failed("the disk cannot be read".into()));
+        }
         Ok(lock(&self.records).get(&key).cloned())
     }
 

@@ -57,6 +57,10 @@ impl Log for TestLog {
         true
     }
 
+    fn may_send(&self) -> bool {
+        true
+    }
+
     fn send(&mut self, _: NodeId, note: Vec<u8>) {
         self.notes.push(note);
     }

@@ -19,6 +19,7 @@ use ferro_wire::blocks::BlockMessage;
 use ferro_wire::carry::CarryMessage;
 use ferro_wire::courier::CourierMessage;
 use ferro_wire::gossip::GossipMessage;
+use ferro_wire::group::GroupMessage;
 use ferro_wire::{Clock, Contact, LinkId, Message, Moment, Purpose};
 
 pub use disk::{Health, SavedDisk};
@@ -53,6 +54,10 @@ pub struct Rig {
     pub pauses_of_hosts: usize,
     /// How long a message between hosts takes.
     pub delay: Duration,
+    /// How much longer one of a group's log takes, and how long each of its bytes fills the link.
+    pub group_delay: Duration,
+    pub group_byte_time: Duration,
+    busy_until: BTreeMap<End, Moment>,
     /// Replies that nobody has taken yet, oldest first.
     pub replies: VecDeque<(CallId, Reply)>,
     /// If this is set, it gathers what hosts send to anyone who is not a host.
@@ -145,6 +150,9 @@ impl Rig {
             liar: None,
             pauses_of_hosts: 0,
             delay: Duration::ZERO,
+            group_delay: Duration::ZERO,
+            group_byte_time: Duration::ZERO,
+            busy_until: BTreeMap::new(),
             replies: VecDeque::new(),
             to_strangers: None,
             inbox: VecDeque::new(),
@@ -396,7 +404,8 @@ impl Rig {
                 };
                 if let Some(&(to, link)) = self.links.get(&(host, link)).filter(|_| !is_dropped) {
                     let message = self.forge(host, (to, link), message);
-                    self.queue_at(self.now + self.delay, to, Input::Message(link, message));
+                    let at = self.arrival((to, link), &message);
+                    self.queue_at(at, to, Input::Message(link, message));
                 } else if let Some(heard) = self.to_strangers.as_mut().filter(|_| !is_dropped) {
                     heard.push(((host, link), message));
                 }
@@ -412,6 +421,14 @@ impl Rig {
             }
             LinkAction::Credit { .. } => {}
         }
+    }
+
+    fn arrival(&mut self, end: End, message: &Message) -> Moment {
+        let Message::Group(message) = message else { return self.now + self.delay };
+        let bytes = if let GroupMessage::Part { bytes, .. } = message { bytes.len() } else { 0 };
+        let busy_until = self.busy_until.entry(end).or_default();
+        *busy_until = self.now.max(*busy_until) + self.group_byte_time * bytes as u32;
+        *busy_until + self.delay + self.group_delay
     }
 
     fn dial(&mut self, from: End, callee: Contact) {

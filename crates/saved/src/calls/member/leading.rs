@@ -348,6 +348,7 @@ impl Calls {
     }
 
     pub(crate) fn handle_confirmed(&mut self, token: u64) {
+        self.member.awaits_room = false;
         while let Some((.., id, reply)) =
             self.member.unconfirmed.pop_front_if(|held| held.0 <= token)
         {

@@ -18,7 +18,7 @@ mod refilling;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ferro_wire::Moment;
+use ferro_wire::{Moment, NodeId};
 
 use super::line::Ticket;
 use super::{Calls, Step};
@@ -34,6 +34,8 @@ use parking::Adoption;
 
 /// After an election, the bumps that only some members have parked get this long to end their ladders.
 const ADOPTIONS_FIRST: Duration = Duration::from_millis(600);
+/// A note takes no more once it has this much, since nothing on its link can overtake it.
+const BYTES_PER_NOTE: usize = 32 << 10;
 
 /// What waits for the log. On a lone node that is nothing.
 #[derive(Default)]
@@ -52,6 +54,8 @@ pub(super) struct Member {
     /// What the log said at its last change. A timer cannot ask it.
     has_leader: bool,
     may_judge: bool,
+    /// Whether too many notes are on their way to send another.
+    awaits_room: bool,
     /// No ladder climbs before this.
     climbs_from: Moment,
     /// Whether it has yet to look at the log that it started with.
@@ -93,6 +97,7 @@ impl Calls {
         let (has_leader, may_judge) = (log(cx).leader().is_some(), log(cx).may_judge());
         let member = &mut self.member;
         (member.has_leader, member.may_judge, member.is_starting) = (has_leader, may_judge, false);
+        member.awaits_room = false;
         member.adoption.start_over();
         member.climbs_from = cx.clock.now + ADOPTIONS_FIRST;
         if !has_leader {
@@ -110,32 +115,44 @@ impl Calls {
         self.answer_overdue(reconciler, cx);
         self.handle_progress(cx);
         self.propose_expiry(reconciler, cx);
-        self.ask_for_adoption(reconciler, cx);
-        if let Some(leader) = log(cx).leader() {
+        match log(cx).leader() {
+            Some(leader) => self.send_notes(leader, reconciler, cx),
+            None => self.member.has_leader = false,
+        }
+    }
+
+    /// Tells the leader what this member wants logged, the most urgent first, as far as there is room.
+    fn send_notes(&mut self, leader: NodeId, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
+        if log(cx).may_send() {
             // A ladder asks again for as long as it needs to.
             let mut climbs = Vec::from_iter(std::mem::take(&mut reconciler.log_requests.climbs));
             climbs.retain(|climb| self.member.may_climb(*climb, &reconciler.records, cx.clock.now));
             if !climbs.is_empty() {
                 log(cx).send(leader, LogEntry::Climb(climbs).encode());
             }
-            let ancestors = reconciler.log_requests.take_ancestors();
+        }
+        if log(cx).may_send() {
+            self.ask_for_adoption(reconciler, cx);
+        }
+        if log(cx).may_send() {
+            let ancestors = reconciler.log_requests.take_ancestors(BYTES_PER_NOTE);
             if !ancestors.is_empty() {
                 log(cx).send(leader, LogEntry::Share(ancestors).encode());
             }
-        } else {
-            self.member.has_leader = false;
         }
+        self.member.awaits_room = !log(cx).may_send();
     }
 
     pub(crate) fn poll_timeout(&self, reconciler: &Reconciler) -> Moment {
         let member = &self.member;
+        let may_ask = member.has_leader && !member.awaits_room;
         if member.is_starting
-            || member.has_leader && reconciler.log_requests.has_requests()
+            || may_ask && reconciler.log_requests.has_requests()
             || member.can_expire(reconciler)
         {
             return Moment::START;
         }
-        let has_parked = member.has_leader && reconciler.records.catalog.stats().parked > 0;
+        let has_parked = may_ask && reconciler.records.catalog.stats().parked > 0;
         let moments = [
             member
                 .proposals

@@ -12,7 +12,7 @@ use ferro_pool::blockers::Subject;
 use ferro_wire::Moment;
 
 use super::entry::LogEntry;
-use super::log;
+use super::{BYTES_PER_NOTE, log};
 use crate::calls::apply::{Added, add, admit, offer_added};
 use crate::calls::draft::{PendingRecord, keep_ancestors};
 use crate::calls::effects::Save;
@@ -30,9 +30,8 @@ use crate::reconciler::Reconciler;
 use crate::record::{Record, RecordKind};
 use crate::{CallId, Import, Reply, StorageError};
 
-/// One request has this many records or bytes, and the next follows after the pace: 12,800 a second.
-const RECORDS_PER_NOTE: usize = 128;
-const BYTES_PER_NOTE: usize = 1 << 20;
+/// One request has at most this many records, and so many take the pace: 12,800 a second.
+const RECORDS_PER_NOTE: u32 = 128;
 const PACE: Duration = Duration::from_millis(10);
 /// A request may be lost, so a member goes through its parked records again after this long.
 const REST: Duration = Duration::from_millis(250);
@@ -160,11 +159,13 @@ impl Calls {
         if !log(cx).is_caught_up() {
             return self.member.adoption.next_at = cx.clock.now + PACE;
         }
-        let serials =
-            Vec::from_iter(reconciler.records.catalog.parked_below(last).take(RECORDS_PER_NOTE));
+        let serials = Vec::from_iter(
+            reconciler.records.catalog.parked_below(last).take(RECORDS_PER_NOTE as usize),
+        );
         let (mut records, mut bytes, mut last) = (Vec::new(), 0, None);
+        let mut next_at = cx.clock.now + if serials.is_empty() { REST } else { Duration::ZERO };
         for &serial in &serials {
-            last = Some(serial);
+            (last, next_at) = (Some(serial), next_at + PACE / RECORDS_PER_NOTE);
             let Some((slot, mut body)) = self.review(serial, reconciler, cx) else { continue };
             reconciler.log_requests.share(reconciler.records.shared.loans(slot));
             body.replaces.clear();
@@ -177,7 +178,6 @@ impl Calls {
         if !records.is_empty() {
             log(cx).send(leader, LogEntry::Save { records, ends: Vec::new() }.encode());
         }
-        let next_at = cx.clock.now + if last.is_some() { PACE } else { REST };
         (self.member.adoption.last, self.member.adoption.next_at) = (last, next_at);
     }
 
