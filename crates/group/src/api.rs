@@ -60,7 +60,7 @@ pub enum Event {
     Apply(u64, Bytes),
     /// This token of [`Member::confirm`](crate::Member::confirm), and every lower one, is confirmed.
     Confirmed(u64),
-    /// Another member has applied more, or its link has come or gone.
+    /// Another member has applied more, its link has come or gone, or the [`Restraint`] has changed.
     Progress,
     /// A member has [sent](crate::Member::send_note) this.
     Note(NodeId, Bytes),
@@ -86,6 +86,18 @@ pub struct Divergence {
     pub undo_after: Option<u64>,
     /// The entries that the state has not had. If it applies them, its index must go back to 0 too.
     pub unapplied: Vec<Bytes>,
+}
+
+/// What a state must not act on, because the log may have changed it. Each includes those before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Restraint {
+    /// Nothing. The member is in step with a leader, or seems to be alone.
+    #[default]
+    None,
+    /// What the others have too. One of them knows better, and acts on that.
+    Shared,
+    /// Everything. The member has just started or woken, and is about to learn what it has missed.
+    All,
 }
 
 /// Names the next piece of a snapshot.

@@ -19,7 +19,7 @@
 //! | `startup_index` | Who can wait, after a start. |
 //! | `log`, `log_requests` | A group's log, and what a member's reconciliations want from it. |
 //! | `checks` | Who waits for signatures to be verified. |
-//! | `reconciler`, `retirement`, `survivors`, `trimmer` | One reconciliation of one record, and how records end. |
+//! | `reconciler`, `restraint`, `retirement`, `survivors`, `trimmer` | One reconciliation of one record, and how records end. |
 //! | `wakeups`, `loader`, `status`, `listing`, `snapshot` | News from the rest of the node, a start, and reads. |
 //! | `held_queries` | The statuses that wait for a climb to be written. |
 //! | `schedule` | The background work, a slice at a time. |
@@ -60,6 +60,7 @@ mod record;
 mod records;
 mod remainder;
 mod resending;
+mod restraint;
 mod retirement;
 mod rotation;
 mod scanner;
@@ -283,7 +284,9 @@ impl Saved {
 
     /// Hands the courier one slice of the records, at their saved rungs. It judges, climbs and ends nothing.
     pub fn carry_unjudged(&mut self, cx: &mut Context<'_>) {
-        self.schedule.carry_slice(&mut self.reconciler, cx);
+        if !cx.is_restrained() {
+            self.schedule.carry_slice(&mut self.reconciler, cx);
+        }
     }
 
     /// The builders lack our blocks above this height, and may have forgotten what those held.

@@ -1,5 +1,6 @@
 //! The log that a group's members share, as saved packages see it.
 
+use ferro_group::Restraint;
 use ferro_wire::NodeId;
 
 /// Puts entries in one order on every member. It does not look inside them.
@@ -18,6 +19,9 @@ pub trait Log {
 
     /// Whether it has recovered, and has applied what was committed when it met a leader.
     fn is_caught_up(&self) -> bool;
+
+    /// Which records this member must show to nobody for now, since the log may have ended them.
+    fn restraint(&self) -> Restraint;
 
     /// Whether no member has records of its own that the log has yet to adopt.
     fn is_complete(&self) -> bool;

@@ -10,6 +10,7 @@ use ferro_chain::{Tx, Txid};
 use super::catalog::Entry;
 use super::context::Context;
 use super::disk::format::Serial;
+use super::restraint::Withheld;
 
 /// A reorganization can give every record ancestors at once. Each member finds those by itself too.
 const MAX_ANCESTOR_BYTES: usize = 16 << 20;
@@ -23,6 +24,7 @@ pub(super) struct LogRequests {
     pub(super) buried: BTreeSet<Serial>,
     /// The records that this leader's uncommitted entries end or repeat. They are not reconciled meanwhile.
     pub(super) changing: BTreeSet<Serial>,
+    pub(super) withheld: Withheld,
     /// Those that a reorganization has undone. A member that was away never sees their blocks.
     ancestors: BTreeMap<Txid, Tx>,
     ancestor_bytes: usize,

@@ -62,8 +62,9 @@ impl Saved {
         self.calls.handle_confirmed(token);
     }
 
-    /// Some member's link, or how far it has got, has changed.
+    /// Some member's link, how far it has got, or this one's restraint has changed.
     pub fn handle_progress(&mut self, cx: &mut Context<'_>) {
+        self.reconciler.release_withheld(cx);
         self.calls.handle_progress(cx);
     }
 

@@ -17,6 +17,7 @@ impl Member {
     /// Takes the next thing that the state must do or know.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.flush();
+        self.review_doubt();
         if std::mem::take(&mut self.leadership.is_untold) {
             return Some(Event::LeaderChanged);
         }
@@ -28,6 +29,7 @@ impl Member {
                 .catches_up_at
                 .take_if(|at| *at <= token)
                 .inspect(|_| self.sessions.greet_all());
+            self.doubt.token.take_if(|at| *at <= token);
             self.note_window.handle_confirmed(token, self.now);
             return Some(Event::Confirmed(token));
         }
@@ -95,6 +97,7 @@ impl Member {
             }
             let piece = refill.poll_piece()?;
             self.sends.push_back((refill.from, Message::PieceAck(refill.ack(false))));
+            self.doubt.note_catching_up(self.now);
             return Some(Event::Piece(piece));
         }
         let index = self.state.applied + 1;
@@ -105,6 +108,9 @@ impl Member {
             .data
             .clone();
         self.state.applied = index;
+        if !data.is_empty() {
+            self.doubt.note_catching_up(self.now);
+        }
         Some(Event::Apply(index, data))
     }
 

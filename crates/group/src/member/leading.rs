@@ -198,6 +198,7 @@ impl Member {
                 ..Leadership::new(led_at)
             };
             self.reads.handle_leader_change();
+            self.doubt.token = Some(self.reads.issue());
             self.note_window = NoteWindow::new(self.now);
             self.outgoing.clear();
             self.raft.mut_store().snapshot_at = None;
@@ -215,6 +216,7 @@ impl Member {
         if self.log().header.group.is_some() {
             (self.leadership.is_judging, self.leadership.is_untold) = (true, true);
             (self.leadership.has_judged, self.state.catches_up_at) = (true, None);
+            self.doubt.token = None;
         } else if !self.leadership.has_named_group {
             let id: GroupId = self.random.random();
             self.leadership.has_named_group = self.raft.propose(id.to_vec(), Vec::new()).is_ok();

@@ -1,6 +1,7 @@
 //! One member of a group: Raft, with all that it leaves to its user.
 
 mod applying;
+mod doubting;
 mod leading;
 mod receiving;
 mod reporting;
@@ -26,6 +27,7 @@ use crate::refill::{Incoming, Outgoing};
 use crate::sessions::{Sessions, raft_id};
 use crate::writer::Writer;
 use crate::{Fitness, LogLimits, Output, Settings, StoredLog};
+use doubting::Doubt;
 use leading::Leadership;
 use returning::Return;
 
@@ -59,6 +61,7 @@ pub struct Member {
     recovery: Recovery,
     returning: Option<Return>,
     reads: Reads,
+    doubt: Doubt,
     leadership: Leadership,
     appraisal: Appraisal,
     state: State,
@@ -118,6 +121,7 @@ impl Member {
             },
             returning: None,
             reads,
+            doubt: Doubt::new(now),
             leadership: Leadership::new(now),
             appraisal: Appraisal::default(),
             outgoing: Vec::new(),
@@ -136,6 +140,7 @@ impl Member {
 
     /// Lets time pass. It may be called early, and should be before anything else at a new moment.
     pub fn handle_timeout(&mut self, now: Moment) {
+        self.check_for_stall(now);
         self.now = now;
         self.next_tick = self.next_tick.max(now.earlier_by(TICK * (MOST_TICKS_AT_ONCE - 1)));
         while self.next_tick <= now {

@@ -1,5 +1,6 @@
 //! The group's log, as the saved packages see it.
 
+use ferro_group::Restraint;
 use ferro_saved::Log;
 use ferro_wire::NodeId;
 
@@ -24,6 +25,10 @@ impl Log for Group {
 
     fn is_caught_up(&self) -> bool {
         self.member.is_caught_up()
+    }
+
+    fn restraint(&self) -> Restraint {
+        self.member.restraint()
     }
 
     fn is_complete(&self) -> bool {

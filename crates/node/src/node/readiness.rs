@@ -125,6 +125,7 @@ impl Node {
         self.clock = clock;
         if was_paused {
             self.orders.handle_pause();
+            self.group.iter_mut().for_each(|group| group.member.handle_pause(clock.now));
             self.drive_readiness(Readiness::handle_pause);
             self.listener.handle_pause();
             // Our word is void before we answer any question that has waited.

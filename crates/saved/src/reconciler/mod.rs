@@ -194,6 +194,9 @@ impl Reconciler {
     pub(super) fn place(&mut self, judged: Judged, is_new: bool, cx: &mut Context<'_>) {
         let Judged { slot, record, mut outlook } = judged;
         self.work_queue.remove(self.records.catalog.rank(slot));
+        if self.withhold(slot, is_new, cx) {
+            return;
+        }
         if !record.is_verified && self.awaits_check(slot, &outlook, cx) {
             return self.unplaced.extend(is_new.then_some(slot));
         }

@@ -1,5 +1,6 @@
 //! One member, beside a log that commits when it is told to. The simulator runs whole groups.
 
+use ferro_group::Restraint;
 use ferro_wire::NodeId;
 
 use super::calls::lone;
@@ -33,6 +34,10 @@ impl Log for TestLog {
 
     fn is_caught_up(&self) -> bool {
         true
+    }
+
+    fn restraint(&self) -> Restraint {
+        Restraint::None
     }
 
     fn is_complete(&self) -> bool {

@@ -112,6 +112,7 @@ impl Calls {
         if self.member.is_starting {
             self.handle_leader_change(reconciler, cx);
         }
+        reconciler.release_withheld(cx);
         self.answer_overdue(reconciler, cx);
         self.handle_progress(cx);
         self.propose_expiry(reconciler, cx);

@@ -1,0 +1,103 @@
+//! When a member must not act on its state, because the log may have gone on without it.
+//!
+//! It is *sure* from the moment that a leader confirms that it has applied every commit, until it starts, stands
+//! still, loses that leader or cannot take entries. One that is not sure acts only if it seems to be alone, since
+//! it may then be the only one left who can.
+
+use std::time::Duration;
+
+use ferro_wire::Moment;
+
+use super::Member;
+use crate::Restraint;
+use crate::fitness::Merit;
+
+/// How long a member that has started or woken waits for the others, or for more of the log.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// A member that has stood still for this long may have missed an election.
+const STALL: Duration = Duration::from_millis(300);
+
+#[derive(Debug)]
+pub(super) struct Doubt {
+    /// The token whose confirmation ends it.
+    pub token: Option<u64>,
+    /// Until then it may only have had no time to hear the others.
+    waits_until: Moment,
+    /// A member that catches up fills its links, and so may hear nobody for a while.
+    relieved_until: Moment,
+    /// What the state last had reason to look at.
+    told: Restraint,
+}
+
+impl Doubt {
+    pub fn new(now: Moment) -> Self {
+        Self { token: None, waits_until: now + PATIENCE, relieved_until: now, told: Restraint::All }
+    }
+
+    /// A member that is being sent what it has missed waits for the rest.
+    pub fn note_catching_up(&mut self, now: Moment) {
+        if now < self.waits_until {
+            self.waits_until = now + PATIENCE;
+        }
+    }
+}
+
+impl Member {
+    /// What the state must not act on now. A change is told as [`Event::Progress`](crate::Event::Progress).
+    pub fn restraint(&self) -> Restraint {
+        if self.is_sure() {
+            Restraint::None
+        } else if self.now < self.doubt.waits_until {
+            Restraint::All
+        } else if self.now < self.doubt.relieved_until || self.is_relieved() {
+            Restraint::Shared
+        } else {
+            Restraint::None
+        }
+    }
+
+    /// The process or its machine has stood still until `now`, which counts as a start.
+    pub fn handle_pause(&mut self, now: Moment) {
+        let until = self.doubt.waits_until;
+        // Stalls in a row must not keep a sole survivor waiting for ever.
+        let left = if self.now < until { until - self.now } else { PATIENCE };
+        (self.doubt.token, self.doubt.waits_until) = (Some(self.reads.issue()), now + left);
+        self.now = now;
+    }
+
+    /// Notes that the time is about to move on to `now`.
+    pub(super) fn check_for_stall(&mut self, now: Moment) {
+        if now >= self.now + STALL
+            && (self.leader().is_some() || self.restraint() > Restraint::None)
+        {
+            self.handle_pause(now);
+        }
+    }
+
+    pub(super) fn review_doubt(&mut self) {
+        if self.is_sure() {
+            (self.doubt.waits_until, self.doubt.relieved_until) = (self.now, self.now);
+        } else if !self.is_caught_up() && self.is_relieved() {
+            self.doubt.relieved_until = self.now + PATIENCE;
+        }
+        let restraint = self.restraint();
+        self.has_progress |= std::mem::replace(&mut self.doubt.told, restraint) != restraint;
+    }
+
+    fn is_sure(&self) -> bool {
+        self.doubt.token.is_none()
+            && self.is_caught_up()
+            && self.can_write()
+            && self.leader().is_some()
+    }
+
+    /// Whether it hears a member that is fit to act, and is nearer to the log's end. That is an order, so
+    /// no two members leave the work to each other.
+    fn is_relieved(&self) -> bool {
+        let mut fit = self.sessions.heard(self.now).filter(|(_, other)| other.merit >= Merit::Fit);
+        fit.any(|(id, other)| match self.leader() {
+            Some(leader) => id == leader,
+            None => other.has_leader || other.applied > self.last().index.max(self.state.applied),
+        })
+    }
+}

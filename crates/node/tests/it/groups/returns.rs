@@ -1,0 +1,87 @@
+//! A member that has missed the end of a ladder, and gets the blocks before the log.
+
+use ferro_node::Routing;
+
+use super::*;
+
+const DEADLINE: u32 = 6;
+
+/// The rung that the builder holds after a follower has been `away` from the abandonment of a ladder until its
+/// deadline is near, and has come `back`.
+fn rung_after(
+    away: impl Fn(&mut Rig, [usize; 3]),
+    back: impl Fn(&mut Rig, usize),
+) -> Option<usize> {
+    let (mut group, rungs) = (Group::new(1), rungs_on(&Utxo::genesis(1)));
+    let roles = group.roles();
+    group.call_leader(ladder(&rungs, DEADLINE));
+    // So that the log takes more than one slice to replay.
+    for coin in 100..110 {
+        let large = TxBuilder::new([Utxo::genesis(coin)]).fee_sat(100_000).pad(40_000).build();
+        assert!(group.submit(&large));
+    }
+    group.run_ms(500);
+    away(&mut group.rig, roles);
+    let reply = group.call_leader(Call::Abandon(rungs[0].txid()));
+    assert!(matches!(reply, SavedReply::Behind(_) | SavedReply::Abandoned(Ok(()))), "{reply:?}");
+    (0..4).for_each(|_| group.mine(Vec::new()));
+    group.run_ms(3_000);
+    back(&mut group.rig, roles[2]);
+    for _ in 0..200 {
+        group.rig.call(roles[2], Call::PackageStatus(rungs[0].txid()));
+        group.run_ms(25);
+    }
+    group.shown(&rungs)
+}
+
+fn kill(rig: &mut Rig, [.., host]: [usize; 3]) {
+    rig.kill(host, usize::MAX);
+}
+
+#[test]
+fn a_member_that_restarts_shows_no_rung_of_an_ended_ladder() {
+    assert_eq!(rung_after(kill, Rig::start), Some(0));
+}
+
+#[test]
+fn a_member_that_replays_the_log_shows_no_rung_of_an_ended_ladder() {
+    let replace = |rig: &mut Rig, host: usize| {
+        rig.kill(host, 0);
+        rig.hosts[host].saved.wipe();
+        rig.hosts[host].log = Default::default();
+        rig.start(host);
+    };
+    assert_eq!(rung_after(|_, _| {}, replace), Some(0));
+}
+
+#[test]
+fn a_member_that_wakes_shows_no_rung_of_an_ended_ladder() {
+    let pause = |rig: &mut Rig, [.., host]: [usize; 3]| rig.hosts[host].is_paused = true;
+    let wake = |rig: &mut Rig, host: usize| {
+        (rig.hosts[host].is_paused, rig.group_delay) = (false, Duration::from_millis(100));
+    };
+    assert_eq!(rung_after(pause, wake), Some(0));
+}
+
+#[test]
+fn a_member_that_hears_a_follower_and_not_the_leader_shows_no_rung_of_an_ended_ladder() {
+    assert_eq!(rung_after(|rig, [leader, _, host]| rig.cut(leader, host), |_, _| {}), Some(0));
+}
+
+#[test]
+fn a_member_that_starts_alone_sends_a_parked_call_at_once_and_then_meets_its_deadlines() {
+    let mut group = Group::new(2);
+    let [old, new] = [1, 2].map(|coin| rungs_on(&Utxo::genesis(coin)));
+    group.call_leader(ladder(&old, DEADLINE));
+    group.run_ms(500);
+    MEMBERS.into_iter().for_each(|host| group.rig.kill(host, usize::MAX));
+    (0..4).for_each(|_| group.mine(Vec::new()));
+    group.rig.start(MEMBERS[0]);
+    group.run_ms(1_000);
+    let parked = Call::Routed(Routing { after: 0, is_parked: true }, ladder(&new, 99).into());
+    assert!(matches!(group.call(MEMBERS[0], parked), Reply::Saved(SavedReply::Parked)));
+    group.run_ms(200);
+    assert_eq!(group.shown(&new), Some(0));
+    group.run_ms(1_500);
+    assert_eq!(group.shown(&old), Some(old.len() - 1));
+}
