@@ -102,7 +102,7 @@ impl Incoming {
 
     pub fn handle_piece(&mut self, piece: Piece, now: Moment) {
         let is_next = piece.transfer == self.transfer && piece.number == self.received;
-        if is_next && !self.is_applied && self.queue.len() < WINDOW as usize {
+        if is_next && !self.is_applied && self.queue.len() <= WINDOW as usize {
             self.queue.push_back(piece.bytes);
             (self.received, self.has_last) = (self.received + 1, piece.is_last);
             self.gives_up_at = now + STALLED_AFTER;
@@ -111,6 +111,11 @@ impl Incoming {
 
     pub fn poll_piece(&mut self) -> Option<Bytes> {
         self.queue.pop_front()
+    }
+
+    /// The sender has been told that it was taken, so the queue can have one more than the window.
+    pub fn put_back(&mut self, piece: Bytes) {
+        self.queue.push_front(piece);
     }
 
     /// Whether the state has just taken the last piece.

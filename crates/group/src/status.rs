@@ -73,6 +73,8 @@ pub enum GroupTrouble {
     },
     /// This member cannot write its log or its records.
     DiskFailing,
+    /// This member cannot read the next entry, or a record that it changes.
+    CannotApply,
     /// That member lists other members, or has another group's disk.
     Stranger(NodeId),
     /// That member is silent, and may have records that the log lacks.
@@ -87,6 +89,7 @@ impl GroupTrouble {
             Self::NoMajority => "group-no-majority",
             Self::Stalled { .. } => "group-stalled",
             Self::DiskFailing => "group-disk-failing",
+            Self::CannotApply => "group-cannot-apply",
             Self::Stranger(_) => "group-stranger",
             Self::Incomplete(_) => "group-incomplete",
         }
@@ -111,6 +114,10 @@ impl fmt::Display for GroupTrouble {
             Self::DiskFailing => {
                 write!(f, "this member cannot write to its disk, so it takes no part in commits")
             }
+            Self::CannotApply => write!(
+                f,
+                "this member cannot apply the group's log, and its own log says why: mend its disk, or upgrade it"
+            ),
             Self::Incomplete(id) => write!(
                 f,
                 "no read is sure, because member {id} is silent and has not handed in its own records: start it, or an empty node with its key"

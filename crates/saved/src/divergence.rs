@@ -9,21 +9,30 @@ use super::Saved;
 use super::context::Context;
 use super::disk::format::Serial;
 use super::loader::make_own;
+use crate::StorageError;
 
 impl Saved {
-    /// Keeps the records of the entries that the resumed group lacks.
-    pub fn handle_divergence(&mut self, divergence: &Divergence, cx: &mut Context<'_>) {
+    /// Keeps the records of the entries that the resumed group lacks. If that fails, it must be done again.
+    pub fn handle_divergence(
+        &mut self,
+        divergence: &Divergence,
+        cx: &mut Context<'_>,
+    ) -> Result<(), StorageError> {
         let Divergence { last, undo_after, ref unapplied } = *divergence;
-        let mut park = |entry| self.calls.park_lost(entry, last, &mut self.reconciler, cx);
-        if undo_after.is_none() && unapplied.iter().all(|entry| park(entry)) {
-            return;
+        let mut is_parked = undo_after.is_none();
+        for entry in unapplied {
+            is_parked = is_parked && self.calls.park_lost(entry, last, &mut self.reconciler, cx)?;
+        }
+        if is_parked {
+            return Ok(());
         }
         // The watcher's entries can be kept only by applying them.
-        let shared = undo_after.unwrap_or(self.applied());
-        for (index, entry) in (shared.max(self.applied()) + 1..).zip(unapplied) {
-            self.apply(index, entry, cx);
-        }
-        self.undo_after(shared, last, cx);
+        let applied = self.applied();
+        let shared = undo_after.unwrap_or(applied);
+        let mut entries = (shared.max(applied) + 1..).zip(unapplied);
+        (entries.try_for_each(|(index, entry)| self.apply(index, entry, cx)))
+            .and_then(|()| self.undo_after(shared, last, cx))
+            .inspect_err(|_| self.reconciler.records.store.set_applied(applied))
     }
 
     /// Whether a start would find every record, and the same index.
@@ -32,16 +41,12 @@ impl Saved {
             && !self.reconciler.records.store.has_unwritten_bodies()
     }
 
-    fn undo_after(&mut self, shared: u64, last: u64, cx: &Context<'_>) {
+    fn undo_after(&mut self, shared: u64, last: u64, cx: &Context<'_>) -> Result<(), StorageError> {
         let reconciler = &mut self.reconciler;
         let logged = reconciler.records.catalog.logged_from(Serial::FIRST_LOGGED);
         for (serial, slot) in Vec::from_iter(logged) {
             match serial.index().filter(|index| *index > shared) {
-                Some(index) => {
-                    if let Err(error) = make_own(slot, last.min(index - 1), reconciler, cx.chain) {
-                        tracing::error!(%error, "a record that the group may have lost cannot be read");
-                    }
-                }
+                Some(index) => make_own(slot, last.min(index - 1), reconciler, cx.chain)?,
                 // A lost entry may have ended it. The refill brings it back as the group has it.
                 None if reconciler.records.catalog[slot].is_idle() => {
                     reconciler.forget(slot, reconciler.records.get(slot).ok().as_deref());
@@ -51,5 +56,6 @@ impl Saved {
         }
         self.watcher.disown(shared, &mut reconciler.records.store);
         reconciler.records.store.set_applied(0);
+        Ok(())
     }
 }

@@ -29,7 +29,7 @@ impl Saved {
 
     /// Whether there is room for the next committed entry.
     pub fn can_apply(&self) -> bool {
-        self.calls.can_apply() && !self.reconciler.records.is_backed_up()
+        !self.reconciler.records.is_backed_up()
     }
 
     /// Whether every record has been offered to the pool.
@@ -42,11 +42,21 @@ impl Saved {
         self.reconciler.records.catalog.has_records_from_before() || self.watcher.own_count() > 0
     }
 
-    /// Takes the next committed entry.
-    pub fn apply(&mut self, index: u64, entry: &[u8], cx: &mut Context<'_>) {
-        let is_watchers = self.give_to_watcher(entry, cx);
-        self.calls.apply((index, if is_watchers { &[] } else { entry }), &mut self.reconciler, cx);
+    /// Takes the next committed entry. If that fails, nothing has changed, and it must be given again.
+    pub fn apply(
+        &mut self,
+        index: u64,
+        entry: &[u8],
+        cx: &mut Context<'_>,
+    ) -> Result<(), StorageError> {
+        let is_watchers = self.give_to_watcher(entry, cx)?;
+        self.calls.apply(
+            (index, if is_watchers { &[] } else { entry }),
+            &mut self.reconciler,
+            cx,
+        )?;
         self.watcher.handle_applied(index, entry);
+        Ok(())
     }
 
     /// Another member leads, or none does.
@@ -91,31 +101,24 @@ impl Saved {
         Ok(([PACKAGES_FOLLOW, &piece].concat(), next))
     }
 
-    /// Takes a [piece](Self::snapshot_piece) of a refill.
-    pub fn apply_piece(&mut self, piece: &[u8], cx: &mut Context<'_>) {
-        if !self.give_to_watcher(piece, cx) {
+    /// Takes a [piece](Self::snapshot_piece) of a refill, on the same terms as an entry.
+    pub fn apply_piece(&mut self, piece: &[u8], cx: &mut Context<'_>) -> Result<(), StorageError> {
+        if !self.give_to_watcher(piece, cx)? {
             let piece = piece.strip_prefix(PACKAGES_FOLLOW).unwrap_or_default();
-            self.calls.apply_piece(piece, &mut self.reconciler, cx);
+            self.calls.apply_piece(piece, &mut self.reconciler, cx)?;
         }
+        Ok(())
     }
 
     /// The last piece has come.
     pub fn finish_snapshot(&mut self, upto: u64) {
-        if self.calls.can_apply() {
-            self.reconciler.records.store.set_applied(upto);
-            self.watcher.handle_refilled(upto);
-        }
+        self.reconciler.records.store.set_applied(upto);
+        self.watcher.handle_refilled(upto);
     }
 
     /// Returns whether an entry or a piece is the watcher's.
-    fn give_to_watcher(&mut self, bytes: &[u8], cx: &Context<'_>) -> bool {
+    fn give_to_watcher(&mut self, bytes: &[u8], cx: &Context<'_>) -> Result<bool, StorageError> {
         let applied = self.watcher.apply(bytes, &mut self.reconciler.records.store, cx.chain);
-        if let Some(Err(error)) = &applied {
-            tracing::error!(%error, "the group's watches cannot be applied; restart or upgrade this node");
-            self.calls.stop_applying();
-        } else if applied.is_some() {
-            self.end_late_firings();
-        }
-        applied.is_some()
+        Ok(applied.transpose()?.inspect(|()| self.end_late_firings()).is_some())
     }
 }

@@ -1,5 +1,7 @@
 //! Feeds the state: committed entries, the pieces of snapshots, and confirmations.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use ferro_wire::NodeId;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
@@ -12,6 +14,9 @@ use crate::message::{Hello, Message, Piece, PieceAck};
 use crate::refill::{Incoming, Outgoing};
 use crate::sessions::raft_id;
 use crate::{Event, PieceRequest};
+
+/// A leader whose second try succeeds has not yet begun to hand over.
+const RETRY: Duration = Duration::from_millis(40);
 
 impl Member {
     /// Takes the next thing that the state must do or know.
@@ -33,10 +38,32 @@ impl Member {
             self.note_window.handle_confirmed(token, self.now);
             return Some(Event::Confirmed(token));
         }
-        self.poll_change()
+        let is_retry = self.state.retry_at.is_some();
+        let change = self.poll_change();
+        if let Some(Event::Apply(_, bytes) | Event::Piece(bytes)) = &change
+            && !bytes.is_empty()
+            && !is_retry
+        {
+            self.doubt.note_catching_up(self.now);
+        }
+        change
             .or_else(|| std::mem::take(&mut self.has_progress).then_some(Event::Progress))
             .or_else(|| self.notes.pop_front().map(|(from, note)| Event::Note(from, note)))
             .or_else(|| self.outgoing.iter().find_map(Outgoing::request).map(Event::WantPiece))
+    }
+
+    /// Takes back the entry, piece or divergence that was just polled, because the state could not take it. It is
+    /// given again soon, and nothing overtakes it.
+    pub fn take_back(&mut self, event: &Event) {
+        match event {
+            Event::Apply(index, _) => self.state.applied = index - 1,
+            Event::Piece(piece) => {
+                self.incoming.iter_mut().for_each(|it| it.put_back(piece.clone()))
+            }
+            Event::Diverged(_) => self.retell_divergence(),
+            _ => return,
+        }
+        self.state.retry_at = Some(self.now + RETRY);
     }
 
     /// Says how much the state has applied on its disk, and whether it can take more.
@@ -84,8 +111,14 @@ impl Member {
         }
     }
 
+    /// Whether the state is to be given a change now.
+    pub(super) fn may_feed_state(&mut self) -> bool {
+        self.state.retry_at.take_if(|at| *at <= self.now && self.state.can_apply);
+        self.state.can_apply && self.state.retry_at.is_none()
+    }
+
     fn poll_change(&mut self) -> Option<Event> {
-        if !self.state.can_apply {
+        if !self.may_feed_state() {
             return None;
         }
         // Entries wait during a snapshot. One could bring back what a piece has removed.
@@ -97,7 +130,6 @@ impl Member {
             }
             let piece = refill.poll_piece()?;
             self.sends.push_back((refill.from, Message::PieceAck(refill.ack(false))));
-            self.doubt.note_catching_up(self.now);
             return Some(Event::Piece(piece));
         }
         let index = self.state.applied + 1;
@@ -108,9 +140,6 @@ impl Member {
             .data
             .clone();
         self.state.applied = index;
-        if !data.is_empty() {
-            self.doubt.note_catching_up(self.now);
-        }
         Some(Event::Apply(index, data))
     }
 

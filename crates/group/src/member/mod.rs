@@ -80,6 +80,8 @@ struct State {
     applied: u64,
     applied_on_disk: u64,
     can_apply: bool,
+    /// When it is next given the event that it has [refused](Member::take_back).
+    retry_at: Option<Moment>,
     /// The token that must be confirmed before it has caught up.
     catches_up_at: Option<u64>,
 }
@@ -117,6 +119,7 @@ impl Member {
                 applied,
                 applied_on_disk: applied,
                 can_apply: true,
+                retry_at: None,
                 catches_up_at: Some(reads.issue()),
             },
             returning: None,
@@ -235,7 +238,7 @@ impl Member {
     }
 
     fn can_write(&self) -> bool {
-        self.state.can_apply && !self.writer.is_failing(self.now)
+        self.state.can_apply && self.state.retry_at.is_none() && !self.writer.is_failing(self.now)
     }
 }
 

@@ -100,6 +100,8 @@ impl Member {
             return Some(GroupTrouble::Stranger(stranger.id));
         } else if self.writer.is_failing(self.now) {
             return Some(GroupTrouble::DiskFailing);
+        } else if self.state.retry_at.is_some() {
+            return Some(GroupTrouble::CannotApply);
         } else if self.now < self.leadership.led_at + LEADERLESS_ALLOWED {
             let roster = &self.log().header.roster;
             let is_missed =

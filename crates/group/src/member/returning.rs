@@ -90,7 +90,7 @@ impl Member {
         let shared = self.log().last_index_upto(end);
         let starts_over = self.committed() > shared;
         let (stage, event) = match stage {
-            Stage::Untold if self.state.can_apply => {
+            Stage::Untold if self.may_feed_state() => {
                 tracing::warn!(
                     starts_over,
                     "handing in entries that the group was resumed without"
@@ -108,6 +108,10 @@ impl Member {
         };
         self.returning = Some(Return { end, stage });
         event.map(Event::Diverged)
+    }
+
+    pub(super) fn retell_divergence(&mut self) {
+        self.returning.iter_mut().for_each(|own| own.stage = Stage::Untold);
     }
 
     /// Gives up the log, unless that is being written. Returns whether it has.

@@ -34,6 +34,7 @@ pub(crate) struct Group {
     /// The saved packages have more to be fed, and are only giving other inputs a turn.
     has_backlog: bool,
     is_log_failing: bool,
+    is_applying_failing: bool,
     /// Whether all its records have been offered since it last caught up. A later backlog is every member's.
     has_offered: bool,
     /// What an incomplete store had applied when it caught up.
@@ -57,6 +58,7 @@ impl Group {
             barriers: Barriers::default(),
             has_backlog: false,
             is_log_failing: false,
+            is_applying_failing: false,
             has_offered: false,
             whole_at: None,
         })
@@ -124,6 +126,20 @@ impl Group {
             _ => {}
         }
         self.member.handle_written(result.is_ok());
+    }
+
+    /// The saved packages have taken an event that changes them, or must be given it again.
+    pub(crate) fn handle_applied(&mut self, event: &Event, result: Result<(), StorageError>) {
+        match (std::mem::replace(&mut self.is_applying_failing, result.is_err()), &result) {
+            (false, Err(error)) => {
+                tracing::error!(%error, "the group's log cannot be applied; will try again")
+            }
+            (true, Ok(())) => tracing::info!("the group's log is being applied again"),
+            _ => {}
+        }
+        if result.is_err() {
+            self.member.take_back(event);
+        }
     }
 
     /// Returns whether the read will be answered by [`drain_outputs`](Self::drain_outputs).

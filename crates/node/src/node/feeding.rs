@@ -1,9 +1,9 @@
 //! The events of the group's log, on their way to the saved packages.
 
 use ferro_group::Event;
-use ferro_saved::Saved;
+use ferro_saved::{Context, Saved};
 
-use crate::{Node, Output};
+use crate::{Node, Output, StorageError};
 
 /// A member that catches up has much to apply, and does this much before other inputs get a turn.
 const SLICE_BYTES: usize = 256 << 10;
@@ -40,19 +40,19 @@ impl Node {
                 self.saved.finish_snapshot(index);
                 self.outputs.push_back(Output::EventsMissed);
             }
-            Event::Diverged(divergence) => {
-                self.drive_saved(|saved, cx| saved.handle_divergence(&divergence, cx));
+            Event::Diverged(ref divergence) => {
+                self.change_saved(&event, |saved, cx| saved.handle_divergence(divergence, cx));
             }
-            Event::Apply(index, entry) => {
-                self.drive_saved(|saved, cx| saved.apply(index, &entry, cx));
+            Event::Apply(index, ref entry) => {
+                self.change_saved(&event, |saved, cx| saved.apply(index, entry, cx));
                 return entry.len();
             }
             Event::Note(from, note) => {
                 self.drive_saved(|saved, cx| saved.handle_note(from, &note, cx));
                 return note.len();
             }
-            Event::Piece(piece) => {
-                self.drive_saved(|saved, cx| saved.apply_piece(&piece, cx));
+            Event::Piece(ref piece) => {
+                self.change_saved(&event, |saved, cx| saved.apply_piece(piece, cx));
                 return piece.len();
             }
             Event::WantPiece(request) => {
@@ -68,5 +68,16 @@ impl Node {
             }
         }
         0
+    }
+
+    fn change_saved(
+        &mut self,
+        event: &Event,
+        change: impl FnOnce(&mut Saved, &mut Context<'_>) -> Result<(), StorageError>,
+    ) {
+        let result = self.drive_saved(change);
+        if let Some(group) = &mut self.group {
+            group.handle_applied(event, result);
+        }
     }
 }

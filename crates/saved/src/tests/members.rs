@@ -117,7 +117,7 @@ impl Rig {
     fn apply_entries(&mut self) {
         while let Some((index, entry)) = self.log().unapplied().into_iter().next() {
             self.log().applied += 1;
-            self.with(|saved, cx| saved.apply(index, &entry, cx));
+            self.with(|saved, cx| saved.apply(index, &entry, cx)).unwrap();
         }
     }
 
@@ -283,7 +283,7 @@ fn lost_entries_come_after_the_shared_ones_and_before_the_resumed_group_s() {
     silent.lead(false);
     let unapplied = silent.log().unapplied().into_iter().map(|(_, entry)| entry.into()).collect();
     let divergence = ferro_group::Divergence { last: 3, undo_after: Some(1), unapplied };
-    silent.with(|saved, cx| saved.handle_divergence(&divergence, cx));
+    silent.with(|saved, cx| saved.handle_divergence(&divergence, cx)).unwrap();
     silent.settle();
     silent.join_new_group();
     resumed.adopt_from(&mut silent);
@@ -391,7 +391,7 @@ fn armed_records_that_a_resumed_group_has_lost_are_adopted_and_those_that_it_has
     silent.lead(false);
     let divergence =
         ferro_group::Divergence { last: 2, undo_after: Some(2), unapplied: Vec::new() };
-    silent.with(|saved, cx| saved.handle_divergence(&divergence, cx));
+    silent.with(|saved, cx| saved.handle_divergence(&divergence, cx)).unwrap();
     silent.settle();
     silent.join_new_group();
     resumed.adopt_from(&mut silent);

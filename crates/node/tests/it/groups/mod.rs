@@ -1,5 +1,6 @@
 //! A builder and a group of three, judged by the replies and by what the builder is shown.
 
+mod failed_reads;
 mod returns;
 mod slow_links;
 

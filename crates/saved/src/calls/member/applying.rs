@@ -2,13 +2,16 @@
 //!
 //! Applying an entry again does no harm, even over the effects of later ones. That happens after a refill
 //! that was cut short, and after a salvage.
+//!
+//! Every member must come to the same records. So all that decides the outcome is read before anything changes.
 
 use std::sync::Arc;
 
 use ferro_chain::Tx;
 
 use super::entry::LogEntry;
-use super::log;
+use super::{log, undecodable};
+use crate::StorageError;
 use crate::calls::Calls;
 use crate::calls::apply::{Added, add, offer_added};
 use crate::calls::effects::Save;
@@ -21,38 +24,45 @@ use crate::reconciler::Reconciler;
 use crate::record::Record;
 use crate::wakeups::ancestor_came;
 
+/// The records that have the same members as one of an entry.
+type Copies = Vec<(RecordSlot, Arc<Record>)>;
+
 impl Calls {
-    /// The log's own entries are empty.
+    /// The log's own entries are empty. If it fails, nothing has changed.
     pub(crate) fn apply(
         &mut self,
         (index, bytes): (u64, &[u8]),
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
-    ) {
-        let own = self.member.take_own_entry(index, bytes);
-        let is_own = own.is_some();
-        match own.map(Ok).or_else(|| (!bytes.is_empty()).then(|| LogEntry::decode(bytes))) {
-            _ if self.member.is_stuck => return,
+    ) -> Result<(), StorageError> {
+        let own = self.member.own_entry(index, bytes);
+        let decoded = (own.is_none() && !bytes.is_empty()).then(|| LogEntry::decode(bytes));
+        let (is_own, decoded) = (own.is_some(), decoded.transpose().map_err(undecodable)?);
+        let mut copies = Vec::new();
+        if let Some(LogEntry::Save { records, .. }) = own.as_deref().or(decoded.as_ref()) {
+            for (body, _) in records {
+                copies.push(reconciler.records.copies_of(&body.record)?);
+            }
+        }
+        match own.map(|own| std::mem::replace(own, LogEntry::Share(Vec::new()))).or(decoded) {
             None => {}
-            Some(Ok(LogEntry::Save { records, ends })) => {
-                let added = save(index, records, &ends, is_own, reconciler, cx);
+            Some(LogEntry::Save { records, ends }) => {
+                let added =
+                    save(index, records.into_iter().zip(copies), &ends, is_own, reconciler, cx);
                 reconciler.records.store.set_applied(index);
                 self.follow_up(added, reconciler, cx);
             }
-            Some(Ok(LogEntry::Climb(climbs))) => {
+            Some(LogEntry::Climb(climbs)) => {
                 climbs.into_iter().for_each(|(serial, rung)| climb(serial, rung, reconciler, cx));
             }
-            Some(Ok(LogEntry::Expire(serials))) => {
+            Some(LogEntry::Expire(serials)) => {
                 serials.into_iter().for_each(|serial| expire(serial, reconciler));
             }
-            Some(Ok(LogEntry::Share(ancestors))) => share(&ancestors, reconciler, cx),
-            Some(Err(error)) => {
-                tracing::error!(index, %error, "an entry of the group's log cannot be read; upgrade this node");
-                return self.member.is_stuck = true;
-            }
+            Some(LogEntry::Share(ancestors)) => share(&ancestors, reconciler, cx),
         }
         reconciler.records.store.set_applied(index);
         self.finish_proposal((index, is_own), reconciler, cx);
+        Ok(())
     }
 
     /// What an entry's new records mean for the parked ones and for the pool, which differ between members.
@@ -74,18 +84,27 @@ impl Calls {
 /// Adds a call's record, ends those that it ends, and adds what is left of them.
 fn save(
     index: u64,
-    records: Vec<(Body, RecordState)>,
+    records: impl Iterator<Item = ((Body, RecordState), Copies)>,
     ends: &[Serial],
     is_own: bool,
     reconciler: &mut Reconciler,
     cx: &Context<'_>,
 ) -> Added {
     let mut added = Added::new();
-    for (nth, (mut body, record_state)) in records.into_iter().enumerate() {
+    for (nth, ((mut body, record_state), mut copies)) in records.enumerate() {
         let ending = Ending::by(body.record.kind());
         // A block template must never rest on another node's word.
         body.record.is_verified &= is_own || !cx.is_builder;
-        added.extend(save_one(Serial::logged(index, nth), (body, record_state), reconciler, cx));
+        if let Some(twin) = added.iter().find(|(_, other)| other.is_same(&body.record)) {
+            copies = vec![twin.clone()];
+        }
+        added.extend(save_one(
+            Serial::logged(index, nth),
+            (body, record_state),
+            copies,
+            reconciler,
+            cx,
+        ));
         for serial in ends.iter().filter(|_| nth == 0) {
             if let Some(slot) = reconciler.records.catalog.slot_of(*serial) {
                 reconciler.retire(slot, ending, cx.chain);
@@ -99,11 +118,10 @@ fn save(
 fn save_one(
     serial: Serial,
     (body, mut record_state): (Body, RecordState),
+    mut copies: Copies,
     reconciler: &mut Reconciler,
     cx: &Context<'_>,
 ) -> Option<(RecordSlot, Arc<Record>)> {
-    // A copy that cannot be read is as good as gone.
-    let mut copies = reconciler.records.copies_of(&body.record).unwrap_or_default();
     let catalog = &reconciler.records.catalog;
     // A member's own copy may be of a later call, or know of an ending. Its review decides that.
     copies.retain(|(slot, _)| {

@@ -66,9 +66,9 @@ impl Member {
     }
 
     /// The entry at this index, decoded, if it is this leader's own.
-    pub(super) fn take_own_entry(&mut self, index: u64, bytes: &[u8]) -> Option<LogEntry> {
+    pub(super) fn own_entry(&mut self, index: u64, bytes: &[u8]) -> Option<&mut LogEntry> {
         let proposal = self.proposals.get_mut(&index).filter(|proposal| proposal.bytes == bytes)?;
-        Some(std::mem::replace(&mut proposal.entry, LogEntry::Share(Vec::new())))
+        Some(&mut proposal.entry)
     }
 }
 

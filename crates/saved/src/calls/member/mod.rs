@@ -18,7 +18,7 @@ mod refilling;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ferro_wire::{Moment, NodeId};
+use ferro_wire::{Moment, NodeId, WireError};
 
 use super::line::Ticket;
 use super::{Calls, Step};
@@ -27,7 +27,7 @@ use crate::disk::format::Serial;
 use crate::log::Log;
 use crate::reconciler::Reconciler;
 use crate::records::Records;
-use crate::{CallId, Reply};
+use crate::{CallId, Reply, StorageError};
 use entry::LogEntry;
 use leading::Proposal;
 use parking::Adoption;
@@ -60,8 +60,8 @@ pub(super) struct Member {
     climbs_from: Moment,
     /// Whether it has yet to look at the log that it started with.
     is_starting: bool,
-    /// Whether an entry could not be decoded. Nothing behind it may be applied.
-    is_stuck: bool,
+    /// Whether a failed read has kept it from parking its unapplied entries.
+    has_unparked: bool,
 }
 
 impl Member {
@@ -80,14 +80,6 @@ impl Member {
 }
 
 impl Calls {
-    pub(crate) fn can_apply(&self) -> bool {
-        !self.member.is_stuck
-    }
-
-    pub(crate) fn stop_applying(&mut self) {
-        self.member.is_stuck = true;
-    }
-
     /// The leader, or what this member may do, has changed.
     pub(crate) fn handle_leader_change(
         &mut self,
@@ -100,16 +92,14 @@ impl Calls {
         member.awaits_room = false;
         member.adoption.start_over();
         member.climbs_from = cx.clock.now + ADOPTIONS_FIRST;
-        if !has_leader {
-            self.park_unapplied(reconciler, cx);
-        }
+        self.member.has_unparked = !has_leader && self.park_unapplied(reconciler, cx).is_err();
         if !log(cx).is_leading() {
             self.give_up_proposals(reconciler, cx);
         }
     }
 
     pub(crate) fn handle_timeout(&mut self, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
-        if self.member.is_starting {
+        if self.member.is_starting || self.member.has_unparked {
             self.handle_leader_change(reconciler, cx);
         }
         reconciler.release_withheld(cx);
@@ -166,6 +156,13 @@ impl Calls {
         ];
         moments.into_iter().flatten().min().unwrap_or(Moment::NEVER)
     }
+}
+
+/// An entry or a piece that does not decode is of a later release.
+fn undecodable(error: WireError) -> StorageError {
+    StorageError::Failed(format!(
+        "upgrade this node, which cannot read what its leader has sent: {error}"
+    ))
 }
 
 fn log<'a>(cx: &'a mut Context<'_>) -> &'a mut dyn Log {

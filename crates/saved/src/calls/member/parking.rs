@@ -84,7 +84,11 @@ impl Calls {
     }
 
     /// Without a leader, nobody can say which of these entries are committed. So a sole survivor offers all.
-    pub(super) fn park_unapplied(&mut self, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
+    pub(super) fn park_unapplied(
+        &mut self,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> Result<(), StorageError> {
         let (applied, mut ended) = (reconciler.records.store.applied(), BTreeSet::new());
         for (index, bytes) in log(cx).unapplied().into_iter().rev() {
             let Ok(LogEntry::Save { records, ends }) = LogEntry::decode(&bytes) else { continue };
@@ -99,14 +103,14 @@ impl Calls {
                 if body.record.kind() != RecordKind::Abandonment
                     && !record_state.is_idle()
                     && !ended.contains(&Serial::logged(index, nth))
-                    && let Ok(Ruling::Adopt(_)) = rule(&body, reconciler, cx)
-                    && let Err(error) = self.park(body, record_state, reconciler, cx)
+                    && let Ruling::Adopt(_) = rule(&body, reconciler, cx)?
                 {
-                    tracing::error!(%error, "an uncommitted package cannot be offered");
+                    self.park(body, record_state, reconciler, cx)?;
                 }
             }
             ended.extend(ends);
         }
+        Ok(())
     }
 
     /// Makes the records of an entry that the group has [lost](crate::divergence) this member's own.
@@ -117,17 +121,15 @@ impl Calls {
         last: u64,
         reconciler: &mut Reconciler,
         cx: &Context<'_>,
-    ) -> bool {
+    ) -> Result<bool, StorageError> {
         let entry = LogEntry::decode(entry);
-        let Ok(LogEntry::Save { records, .. }) = entry else { return entry.is_ok() };
+        let Ok(LogEntry::Save { records, .. }) = entry else { return Ok(entry.is_ok()) };
         for (mut body, record_state) in records {
             (body.record.after, body.record.lost_after) = (None, last);
             body.record.is_verified &= !cx.is_builder;
-            if let Err(error) = self.park(body, record_state, reconciler, cx) {
-                tracing::error!(%error, "a record that the group may have lost cannot be kept");
-            }
+            self.park(body, record_state, reconciler, cx)?;
         }
-        true
+        Ok(true)
     }
 
     /// Drops the parked records that a newly logged one makes needless.

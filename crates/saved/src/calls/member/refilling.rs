@@ -10,6 +10,7 @@ use ferro_wire::{Reader, WireError, Writer};
 
 use super::applying::{climb, share};
 use super::entry::{read_record, read_serial, write_record, write_serial};
+use super::undecodable;
 use crate::StorageError;
 use crate::calls::Calls;
 use crate::context::Context;
@@ -76,14 +77,8 @@ impl Calls {
         bytes: &[u8],
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
-    ) {
-        let Piece { serials, records, ancestors } = match Piece::decode(bytes) {
-            Ok(piece) => piece,
-            Err(error) => {
-                tracing::error!(%error, "the group's records cannot be read; upgrade this node");
-                return self.member.is_stuck = true;
-            }
-        };
+    ) -> Result<(), StorageError> {
+        let Piece { serials, records, ancestors } = Piece::decode(bytes).map_err(undecodable)?;
         let catalog = &reconciler.records.catalog;
         let held =
             catalog.logged_from(serials.start).take_while(|(serial, _)| *serial < serials.end);
@@ -111,6 +106,7 @@ impl Calls {
             self.review_parked_around(&record, reconciler, cx);
         }
         share(&ancestors, reconciler, cx);
+        Ok(())
     }
 }
 

@@ -1,0 +1,45 @@
+//! A member whose disk fails to give a record that an entry of the log changes.
+
+use ferro_chain::genesis_outpoint;
+use ferro_node::WatchChange;
+
+use super::*;
+
+#[test]
+fn a_member_says_that_it_cannot_apply_an_entry_and_goes_on_once_it_can() {
+    for failures in [1, u64::MAX] {
+        let (mut group, cheat) = (Group::new(4), spend(Utxo::genesis(1), 500));
+        let (justice, funding) = (spend(Utxo::of(&cheat, 0), 5_000), genesis_outpoint(1));
+        group.arm(Arming { txs: vec![justice.clone()], ladder: None, funding: Some(funding) });
+        group.run_ms(1_000);
+        let ([.., member], later) = (group.roles(), spend(Utxo::genesis(2), 1_000));
+        let disk = group.rig.hosts[member].saved.reader();
+        let trouble = |group: &Group| group.rig.node(member).group().unwrap().trouble;
+
+        disk.fail_reads(failures);
+        group.call_leader(Call::Watch(WatchChange::disarm_channel(funding)));
+        assert!(group.submit(&later));
+        group.run_ms(1_000);
+        assert_eq!(trouble(&group).is_some(), failures > 1);
+
+        disk.fail_reads(0);
+        group.mine(vec![cheat]);
+        group.run_ms(1_000);
+        assert_eq!(group.state(member, &later), Some(PackageState::Pooled));
+        assert_eq!((trouble(&group), group.shown(&[justice])), (None, None));
+    }
+}
+
+#[test]
+fn a_failed_read_during_a_repeat_leaves_a_member_no_second_copy() {
+    let (mut group, tx) = (Group::new(5), spend(Utxo::genesis(1), 1_000));
+    assert!(group.submit(&tx));
+    group.mine(vec![tx.clone()]);
+    group.run_ms(1_000);
+    let [.., member] = group.roles();
+    group.rig.hosts[member].saved.reader().fail_reads(1);
+    assert!(group.submit(&tx));
+    let reply = group.call_leader(Call::Abandon(tx.txid()));
+    assert!(matches!(reply, SavedReply::Abandoned(Ok(()))), "{reply:?}");
+    assert_eq!(MEMBERS.map(|host| group.state(host, &tx)), [None; 3]);
+}
