@@ -10,10 +10,13 @@ use ferro_chain::{Tx, Txid};
 use super::catalog::Entry;
 use super::context::Context;
 use super::disk::format::Serial;
+use super::record::{PackageId, Timestamp};
 use super::restraint::Withheld;
 
 /// A reorganization can give every record ancestors at once. Each member finds those by itself too.
 const MAX_ANCESTOR_BYTES: usize = 16 << 20;
+/// One that is forgotten counts as acknowledged.
+const MAX_UNACKNOWLEDGED: usize = 1 << 14;
 
 /// A lone node has none.
 #[derive(Debug, Default)]
@@ -24,6 +27,8 @@ pub(super) struct LogRequests {
     pub(super) buried: BTreeSet<Serial>,
     /// The records that this leader's uncommitted entries end or repeat. They are not reconciled meanwhile.
     pub(super) changing: BTreeSet<Serial>,
+    /// The records that this member has proposed, and knows that no client was told are saved.
+    unacknowledged: BTreeSet<(Timestamp, PackageId)>,
     pub(super) withheld: Withheld,
     /// Those that a reorganization has undone. A member that was away never sees their blocks.
     ancestors: BTreeMap<Txid, Tx>,
@@ -48,6 +53,23 @@ impl LogRequests {
             self.climbs.insert(entry.serial, wanted as u8);
         }
         wanted.min(highest)
+    }
+
+    /// A call is about to save this record for the first time.
+    pub(super) fn note_proposed(&mut self, entry: &Entry) {
+        self.unacknowledged.insert((entry.timestamp, entry.id));
+        if self.unacknowledged.len() > MAX_UNACKNOWLEDGED {
+            self.unacknowledged.pop_first();
+        }
+    }
+
+    pub(super) fn note_acknowledged(&mut self, entry: &Entry) {
+        self.unacknowledged.remove(&(entry.timestamp, entry.id));
+    }
+
+    /// A repeat has a timestamp of its own, so this holds whoever has led since.
+    pub(super) fn may_be_acknowledged(&self, entry: &Entry) -> bool {
+        !self.unacknowledged.contains(&(entry.timestamp, entry.id))
     }
 
     pub(super) fn share(&mut self, ancestors: &[Tx]) {

@@ -56,7 +56,12 @@ fn a_member_that_replays_the_log_shows_no_rung_of_an_ended_ladder() {
 
 #[test]
 fn a_member_that_wakes_shows_no_rung_of_an_ended_ladder() {
-    let pause = |rig: &mut Rig, [.., host]: [usize; 3]| rig.hosts[host].is_paused = true;
+    let pause = |rig: &mut Rig, [.., host]: [usize; 3]| {
+        rig.hosts[host].is_paused = true;
+        // Until the others have given up its links.
+        let end = rig.now + Duration::from_secs(3);
+        while rig.turn(end).is_some() {}
+    };
     let wake = |rig: &mut Rig, host: usize| {
         (rig.hosts[host].is_paused, rig.group_delay) = (false, Duration::from_millis(100));
     };

@@ -183,6 +183,10 @@ impl Calls {
         let remainders = remainders.into_iter().map(|part| (part.body, part.record_state));
         let ends = draft.relations.ends.iter().map(|old| old.serial).collect();
         let reply = admit(&mut draft, reconciler, cx).map_err(Stop::Reply)?;
+        let is_first = draft.relations.repeats.is_none_or(|old| !old.serial.is_logged());
+        if is_first && size.is_in_doubt {
+            reconciler.log_requests.note_proposed(&size);
+        }
         let PendingRecord { body, mut record_state, then, .. } = draft;
         record_state.logged_rung = record_state.logged_rung.max(record_state.progress.shown);
         let records = [(body, record_state)].into_iter().chain(remainders).collect();
@@ -282,6 +286,9 @@ impl Calls {
     ) {
         self.member.may_judge = log(cx).may_judge();
         let Some(mut proposal) = self.member.proposals.remove(&index) else { return };
+        if is_own && proposal.reply.is_some() {
+            proposal.size.inspect(|entry| reconciler.log_requests.note_acknowledged(entry));
+        }
         match proposal.reply.take_if(|_| is_own) {
             Some((id, Reply::Abandoned(Ok(())))) => {
                 self.member.abandoning.push_back((index, cx.clock.now + PATIENCE_FOR_ALL, id));

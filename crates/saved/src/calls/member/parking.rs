@@ -318,7 +318,12 @@ fn rule(body: &Body, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Ruling
     let Some(after) = record.after else {
         return rule_own(body, RecordState::default(), reconciler, cx);
     };
-    let survey = Survey::of(record, &|entry| entry.index() > after, reconciler, cx)?;
+    let mut survey = Survey::of(record, &|entry| entry.index() > after, reconciler, cx)?;
+    // Two calls in doubt may take effect in either order, and the dearer is most likely the other's bump.
+    let is_in_doubt = |slot: &mut RecordSlot| {
+        !reconciler.log_requests.may_be_acknowledged(&records.catalog[*slot])
+    };
+    survey.ends.extend(survey.spares.extract_if(.., is_in_doubt));
     let is_late = Lateness::of(record, &survey, records)?.is_some();
     if let Some(copy) = survey.copy.filter(|slot| !records.catalog[*slot].is_idle()) {
         let terms =
