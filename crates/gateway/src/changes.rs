@@ -12,10 +12,10 @@ use ferro_rpc::route::{Route, Setback};
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::call::{Call, Outcome};
-use crate::ledger::{Account, lagging};
+use crate::ledger::{Account, is_refusal, lagging};
 use crate::members::Group;
 use crate::view::{Leader, View};
 
@@ -121,6 +121,7 @@ impl Run<'_> {
         let (group, member) = (self.group, leader.member);
         let (places, after) = self.begin_try(first, |account, _| account.is_open());
         let calls = &self.calls[first..first + places.len()];
+        let may_lack_block = group.view(|view| view.may_lack_shown_block(member));
         self.books().is_with_leader = true;
         let answers = tokio::select! {
             biased;
@@ -135,11 +136,38 @@ impl Run<'_> {
         };
         let is_stale = group.view(|view| view.all[member].is_stale());
         let verdicts = outcomes.iter().take_while(|outcome| is_verdict(outcome, is_stale)).count();
-        let setback = outcomes.get(verdicts).and_then(|outcome| outcome.as_ref().err()?.setback());
+        // The client may have built on that block, so it is told no refusal from before it.
+        let premature =
+            (0..verdicts).find(|nth| may_lack_block && is_refusal(&calls[*nth], &outcomes[*nth]));
+        let verdicts = premature.unwrap_or(verdicts);
+        let was_void = outcomes.get(verdicts).is_some_and(is_void);
+        self.note_answers(member, places, outcomes, verdicts);
+        if premature.is_some() {
+            self.until_worth_asking(leader).await;
+        }
+        was_void
+    }
+
+    /// Waits until the leader has the blocks that have been shown, or another leads, or the time is up.
+    async fn until_worth_asking(&self, leader: Leader) {
+        self.group.hurry.notify_waiters();
+        let has_changed =
+            |view: &View| view.leader != Some(leader) || !view.may_lack_shown_block(leader.member);
+        _ = timeout_at(self.deadline(), self.group.until(has_changed)).await;
+    }
+
+    /// Takes the leader's answers to the calls in `places`. The first so many are `verdicts`.
+    fn note_answers(
+        &self,
+        member: usize,
+        places: Vec<usize>,
+        outcomes: Vec<Outcome>,
+        verdicts: usize,
+    ) {
         let mut books = self.books();
         if verdicts > 0 {
             books.waiting_since = Instant::now();
-            group.note_verdict();
+            self.group.note_verdict();
         }
         for (nth, (place, outcome)) in places.into_iter().zip(outcomes).enumerate() {
             // The others were only behind it, and say nothing of themselves.
@@ -153,14 +181,13 @@ impl Run<'_> {
                 );
             }
         }
-        matches!(setback, Some(Setback::Void { .. }))
     }
 
     /// A leader that is busy is waited for, however long it takes. It gives up on a commit by itself.
     async fn until_deposed(&self, leader: Leader) {
         self.group.until(|view| view.leader != Some(leader)).await;
         let successor = self.group.until(|view| view.leader.is_some());
-        _ = tokio::time::timeout_at(self.deadline(), successor).await;
+        _ = timeout_at(self.deadline(), successor).await;
         // One that has handed over is about to answer. Payments wait in any case, so that rescues go first.
         let silent_since = self.group.view(|view| view.all[leader.member].silent_since);
         let since = silent_since.filter(|_| self.calls.iter().any(Call::is_rescue));

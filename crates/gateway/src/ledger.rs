@@ -176,6 +176,12 @@ pub fn lagging(ids: &[String], group: &Group) -> RpcError {
         .with_data(&json!({"committed": true, "copies": copies, "behind": behind}))
 }
 
+/// Whether a member has turned the call down for a reason that another tip might not have given it.
+pub fn is_refusal(call: &Call, outcome: &Outcome) -> bool {
+    let is_mistake = outcome.as_ref().is_err_and(|error| MISTAKES.contains(&error.code));
+    !is_mistake && !may_land(call, outcome)
+}
+
 /// Whether a member that gives this answer may have saved the call.
 fn may_land(call: &Call, outcome: &Outcome) -> bool {
     match outcome {

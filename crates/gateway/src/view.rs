@@ -198,11 +198,21 @@ impl View {
     /// Notes that a client is to see an answer from between these two tips, and returns true, unless
     /// that has less work than `floor`, which had been shown when its call began, or is on a rival branch.
     pub fn show(&mut self, [before, after]: [Tip; 2], floor: [u8; 32]) -> bool {
-        let may_show = before.chainwork >= floor && !self.is_tied_with(before);
+        let may_show = self.has_reached(before, floor);
         if may_show {
             self.shown_work = self.shown_work.max(after.chainwork);
         }
         may_show
+    }
+
+    /// Whether `member` is not known to have every block that a client may have seen.
+    pub fn may_lack_shown_block(&self, member: usize) -> bool {
+        let info = self.all[member].info.as_ref();
+        !info.is_some_and(|info| self.has_reached(info.tip, self.shown_work))
+    }
+
+    fn has_reached(&self, tip: Tip, floor: [u8; 32]) -> bool {
+        tip.chainwork >= floor && !self.is_tied_with(tip)
     }
 
     /// Whether `other` has just as much work as the gateway's tip, and is another block.

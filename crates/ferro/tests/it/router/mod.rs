@@ -4,6 +4,7 @@ mod armed_samples;
 mod arming;
 mod branches;
 mod changes;
+mod lower_tips;
 mod machines;
 mod operating;
 mod reads;
