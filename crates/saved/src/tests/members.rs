@@ -114,7 +114,13 @@ impl Rig {
         assert!(!member.saved.has_unlogged());
     }
 
-    fn apply_entries(&mut self) {
+    pub(super) fn deliver_notes(&mut self) {
+        for note in std::mem::take(&mut self.log().notes) {
+            self.with(|saved, cx| saved.handle_note(NodeId([0; 32]), &note, cx));
+        }
+    }
+
+    pub(super) fn apply_entries(&mut self) {
         while let Some((index, entry)) = self.log().unapplied().into_iter().next() {
             self.log().applied += 1;
             self.with(|saved, cx| saved.apply(index, &entry, cx)).unwrap();
@@ -124,9 +130,7 @@ impl Rig {
     /// Delivers the notes and commits the entries, until there are no more.
     pub(super) fn commit(&mut self) {
         for _ in 0..4 {
-            for note in std::mem::take(&mut self.log().notes) {
-                self.with(|saved, cx| saved.handle_note(NodeId([0; 32]), &note, cx));
-            }
+            self.deliver_notes();
             self.apply_entries();
             let token = self.log().tokens;
             self.with(|saved, _| saved.handle_confirmed(token));
