@@ -129,9 +129,10 @@ fn an_imported_record_ends_with_the_same_block_as_its_original() {
 fn a_ladder_stays_ended_in_a_copy_that_lacks_its_conflicted_bump() {
     let parent = spend(&[coin(0)], 200).outputs(2).build();
     let [anchor, output] = [0, 1].map(|vout| Utxo::of(&parent, vout));
-    let children =
-        [1_000, 900_000].map(|fee_sat| spend(&[anchor.clone(), coin(1)], fee_sat).build());
-    let bump = spend(&[anchor, coin(1), output.clone()], 5_000).build();
+    // The conflict takes the bump and the cheap rung, and leaves the dear one valid.
+    let coins = [anchor, coin(1), output.clone()];
+    let children = [spend(&coins, 1_000).build(), spend(&coins[..2], 900_000).build()];
+    let bump = spend(&coins, 5_000).build();
     let block = [&parent, &spend(&[output], 9_000).build()];
     // The bump is buried at the source, or only by the time of the restore.
     for blocks_before in [150, 0] {
