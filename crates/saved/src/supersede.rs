@@ -107,7 +107,9 @@ pub(super) fn margin_sat(
     }
     let old: Vec<&Tx> = earlier.package(rung).filter(is_double_spent).collect();
     let old_coins = coins_of(old.iter().copied());
-    let is_covered = |coin: &OutPoint| old_coins.contains(coin) || !is_outside(coin, later);
+    // A parent that both have stays when the bump goes, so another of its outputs is an added coin.
+    let is_own = |coin: &OutPoint| new.iter().any(|tx| tx.txid() == coin.txid);
+    let is_covered = |coin: &OutPoint| old_coins.contains(coin) || is_own(coin);
     let value_sat = |coin: &OutPoint| match later.find(&coin.txid).or(earlier.find(&coin.txid)) {
         Some(parent) => Some(parent.output(coin.vout)?.value_sat),
         None => value_sat(coin),

@@ -17,6 +17,7 @@ mod refills;
 mod remainders;
 mod salvage;
 mod scenarios;
+mod strangers;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

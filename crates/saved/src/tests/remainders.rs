@@ -20,12 +20,12 @@ fn child(parent: &Tx, fee_sat: u64) -> Tx {
 }
 
 impl Rig {
-    fn restart_and_settle(&mut self) {
+    pub(super) fn restart_and_settle(&mut self) {
         self.restart();
         self.settle();
     }
 
-    fn submit_as_stranger(&mut self, txs: &[&Tx]) -> Result<Accepted, Refusal> {
+    pub(super) fn submit_as_stranger(&mut self, txs: &[&Tx]) -> Result<Accepted, Refusal> {
         let txs = txs.iter().copied().cloned().collect();
         let request = Request::Submit(Submission { txs, max_feerate: None, by_courier: false });
         let sequence = Sequence { submitter: Submitter::Stranger, ..Sequence::default() };

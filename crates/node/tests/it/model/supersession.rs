@@ -37,7 +37,7 @@ pub fn ends(later: &Record, earlier: &Record, catalog: &Catalog, is_pruned: bool
     }
     let coins: Vec<OutPoint> = new.iter().flat_map(|tx| tx.outpoints()).collect();
     let is_covered = |coin: &OutPoint| {
-        dearest.members.iter().any(|tx| tx.txid() == coin.txid)
+        new.iter().any(|tx| tx.txid() == coin.txid)
             || cheapest.members.iter().flat_map(Tx::outpoints).any(|spent| spent == *coin)
     };
     let new_sat: u64 = new.iter().map(|tx| catalog.fee_sat(tx)).sum();
