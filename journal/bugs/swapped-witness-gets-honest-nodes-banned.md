@@ -1,22 +1,26 @@
 # swapped-witness-gets-honest-nodes-banned
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security
 - **Found by:** the independent test of validity and policy
 - **Cases:** `a_swapped_witness_does_not_get_a_relay_banned_with_no_fault`, `a_swapped_witness_does_not_get_a_relay_banned_by_a_builder_that_restarts`
-- **Tests:** none
-
-## Known issue
-
-Two broadcasts cut a relay off from every builder for ten minutes.
+- **Tests:** `a_fresh_pool_takes_whatever_witness_a_swap_or_a_reorganization_has_let_in`, `a_refusal_says_whether_a_block_could_hold_the_transaction`, `a_swapped_witness_does_not_get_a_relay_banned_by_a_builder_that_restarts`
 
 ## How it showed
 
-- **Steps:** Pay to P2WSH of a script that is a 65-byte point of the curve. Spend it with three witness items, which is accepted. Then send the same txid with two items, together with a child that pays for the swap. Either restart the builder, or send the two calls so close together that the second overtakes the first. Then submit an ordinary rescue at the relay.
-- **Expected:** The rescue reaches the builder, as it does if one byte of the script is changed.
-- **Got:** The relay swaps in a witness that it would refuse as new, and sends it on. Each node that lacks the heavier twin refuses it with `mempool-script-verify-flag-failed`, and bans the sender for ten minutes. The rescue is acknowledged and does not arrive. In one long run it took 600 s, and the relay missed 30 blocks. The relay's log blames its network file, and the builder's log says nothing. In `ferro net up` with 8 nodes, 3 builders and `--latency world`, three tries in the role of stranger took the relay from 13 links to 0, and no builder got its rescue. In a second run they took it to 9, and the rescue arrived. Both times other honest nodes lost links too, since every node that swaps passes the witness on.
+A stranger spent P2WSH of a script that is a 65-byte point with three witness items, and then sent the same txid with two. The relay swapped that witness in and passed it on. Every node that lacked the heavier twin refused it and banned the relay for ten minutes, so its next rescue reached no builder.
 
 ## Cause
 
-`may_swap` checks a twin's weight and signatures, but no policy (`crates/pool/src/admission/inputs.rs:129`). `check_keys` is a policy that depends on the witness (`crates/pool/src/policy.rs:92`). Its reason blames the sender (`crates/pool/src/refusal.rs:207`), even a courier (`crates/relay/src/intake/candidate.rs:101`). Lines are those of 5c6418f6.
+A swap checked weight and signatures, and no policy. One rule of policy depends on the witness: a key must be compressed. Its refusal had the reason of a bad signature, for which a sender is banned.
+
+## Fix
+
+One function, `policy::check_anywhere`, has all that every pool asks of a transaction's bytes. A swap, a carrier's proof and the choice of what may be sent all call it, and a reorganization's return runs the same checks.
+
+A refusal also says whether a block could hold the transaction. Nobody is banned for such a one: dust, a size, or a long key. Its work is still charged to the sender.
+
+## Cost
+
+A lighter twin is checked once more. A peer that sends dust keeps its link, within its allowance of work. Neither was measured.

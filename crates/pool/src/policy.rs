@@ -21,13 +21,16 @@ pub(crate) fn check_timeless(tx: &Tx, limits: &Limits) -> Result<(), Refusal> {
     }
     if tx.vsize() > limits.tx_vbytes {
         let detail = format!("it has {} vbytes, over {}", tx.vsize(), limits.tx_vbytes);
-        return Err(Refusal::of(tx, Reason::TxSize, detail));
+        return Err(Refusal::by_policy(tx, Reason::TxSize, detail));
     }
     // Its txid could pass for an inner node of a block's merkle tree, and so prove anything.
     if tx.stripped_size() == 64 {
-        return Err(Refusal::of(tx, Reason::TxSizeSmall, "it has 64 bytes without witnesses"));
+        return Err(Refusal::by_policy(
+            tx,
+            Reason::TxSizeSmall,
+            "it has 64 bytes without witnesses",
+        ));
     }
-    check_keys(tx)?;
     match dust(tx).nth(1) {
         Some(second) => Err(dust_refusal(tx, second, "and only one output may be dust")),
         None => Ok(()),
@@ -44,16 +47,29 @@ pub(crate) fn check_spends(
     rules::check_maturity(spent, tip)
         .and_then(|()| rules::check_sequences(tx, spent, tip, |at| chain.median_time_at(at)))
         .map_err(|error| Refusal::invalid(tx, error))?;
-    check_fee(tx, spent)
+    check_timeless_spends(tx, spent)
 }
 
 /// Those of them that no block can change. Returns the fee.
-pub(crate) fn check_fee(tx: &Tx, spent: &[Coin]) -> Result<u64, Refusal> {
+fn check_timeless_spends(tx: &Tx, spent: &[Coin]) -> Result<u64, Refusal> {
+    check_keys(tx, spent)?;
     let fee_sat = rules::fee_sat(tx, spent).map_err(|error| Refusal::invalid(tx, error))?;
     match (fee_sat > 0).then(|| ephemeral_dust(tx)).flatten() {
         Some(vout) => Err(dust_refusal(tx, vout, "which only P2A may be if there is a fee")),
         None => Ok(fee_sat),
     }
+}
+
+/// All that every pool asks of these very bytes on any tip, apart from signatures. Nothing that fails
+/// this is pooled, carried or sent.
+pub(crate) fn check_anywhere(tx: &Tx, spent: &[Coin], limits: &Limits) -> Result<(), Refusal> {
+    check_timeless(tx, limits)?;
+    check_timeless_spends(tx, spent).map(drop)
+}
+
+/// Whether only its coins can tell if `tx`, which a block could hold, keeps the policy.
+pub(crate) fn depends_on_coins(tx: &Tx) -> bool {
+    ephemeral_dust(tx).is_some() || tx.inputs().any(|input| ends_in_long_key(&input))
 }
 
 /// The output of `tx` that is dust and no P2A anchor. Such a transaction must pay no fee, and its
@@ -84,21 +100,26 @@ fn dust_refusal(tx: &Tx, vout: u32, rule: &str) -> Refusal {
     let threshold_sat = dust_threshold_sat(script);
     let detail =
         format!("output {vout} has {value_sat} sat, so it is dust (under {threshold_sat}), {rule}");
-    Refusal::of(tx, Reason::Dust, detail)
+    Refusal::by_policy(tx, Reason::Dust, detail)
 }
 
-/// BIP 143's policy: a P2WPKH key is compressed. It goes by the witness alone, so that a sender can
-/// know the answer without the coins. No witness script is a point of the curve by chance.
-fn check_keys(tx: &Tx) -> Result<(), Refusal> {
-    let is_long_key = |item: &[u8]| item.len() == 65 && PublicKey::from_slice(item).is_ok();
-    let has_long_key = |input: Input| {
-        input.witness.len() == 2 && input.witness.iter().last().is_some_and(is_long_key)
+/// BIP 143's policy: a P2WPKH key is compressed, whether or not P2SH wraps it.
+pub(crate) fn check_keys(tx: &Tx, spent: &[Coin]) -> Result<(), Refusal> {
+    let is_p2wpkh = |input: &Input, coin: &Coin| {
+        let program = input.script_sig.get(1..).unwrap_or(&coin.script);
+        ScriptKind::of(program) == ScriptKind::P2wpkh
     };
-    match tx.inputs().position(has_long_key) {
+    let mut spends = tx.inputs().zip(spent);
+    match spends.position(|(input, coin)| ends_in_long_key(&input) && is_p2wpkh(&input, coin)) {
         Some(input) => {
             let detail = format!("input {input}: a witness's key must be compressed");
-            Err(Refusal::of(tx, Reason::ScriptFailed, detail))
+            Err(Refusal::by_policy(tx, Reason::ScriptFailed, detail))
         }
         None => Ok(()),
     }
+}
+
+fn ends_in_long_key(input: &Input) -> bool {
+    let is_long_key = |item: &[u8]| item.len() == 65 && PublicKey::from_slice(item).is_ok();
+    input.witness.len() == 2 && input.witness.iter().last().is_some_and(is_long_key)
 }

@@ -23,6 +23,8 @@ pub struct Refusal {
     pub feerate: Option<FeeRate>,
     /// The member at fault, if it is one alone.
     pub culprit: Option<Txid>,
+    /// Whether every pool refuses `culprit`, and yet a block may hold it. Nobody is blamed for that.
+    pub is_policy: bool,
     /// The inputs of `culprit` that are in neither the package, the pool nor the chain.
     pub missing: Vec<OutPoint>,
     /// The positions of the members that are [`Reason::Unverified`].
@@ -39,6 +41,7 @@ impl Refusal {
             shortfall_sat: None,
             feerate: None,
             culprit: None,
+            is_policy: false,
             missing: Vec::new(),
             unverified: TxSet::EMPTY,
         }
@@ -47,6 +50,11 @@ impl Refusal {
     /// A refusal for the fault of `tx`.
     pub(crate) fn of(tx: &Tx, reason: Reason, detail: impl fmt::Display) -> Self {
         Self { culprit: Some(tx.txid()), ..Self::new(reason, detail.to_string()) }
+    }
+
+    /// A refusal by every pool, of a transaction that a block may hold.
+    pub(crate) fn by_policy(tx: &Tx, reason: Reason, detail: impl fmt::Display) -> Self {
+        Self { is_policy: true, ..Self::of(tx, reason, detail) }
     }
 
     /// A refusal for a rule that blocks must keep too.

@@ -124,12 +124,16 @@ impl Resolver<'_> {
         })
     }
 
-    /// Whether its witness is lighter than the pool's and valid. There is no answer if that needs
-    /// costly signatures verified.
+    /// Whether its witness is lighter than the pool's, and would pass as new. There is no answer if
+    /// that needs costly signatures verified.
     pub fn may_swap(&self, twin: &Twin) -> Option<bool> {
         let is_lighter = twin.tx.weight() < self.pool.tx_at(twin.slot).weight();
+        let keeps_policy =
+            |coins: &[Coin]| policy::check_anywhere(twin.tx, coins, &self.pool.limits).is_ok();
         match is_lighter.then(|| self.sources(twin.tx, &[])) {
-            Some(Ok(sources)) => Some(self.pool.witness_answer(twin.tx, &sources.coins)?.is_ok()),
+            Some(Ok(sources)) if keeps_policy(&sources.coins) => {
+                Some(self.pool.witness_answer(twin.tx, &sources.coins)?.is_ok())
+            }
             _ => Some(false),
         }
     }

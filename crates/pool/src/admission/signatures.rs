@@ -142,8 +142,7 @@ impl Pool {
                 }
             };
             self.meter(OUTPUT_OPS * tx.output_count() as u64);
-            policy::check_timeless(tx, &self.limits)?;
-            policy::check_fee(tx, &coins)?;
+            policy::check_anywhere(tx, &coins, &self.limits)?;
             self.check_witness((position, tx), &coins, &mut unverified)?;
         }
         refuse_if_any(unverified)
@@ -153,16 +152,17 @@ impl Pool {
     /// Unless this node `has_verified` these very bytes before, each must be known to be valid now, or
     /// else gives way to its pooled twin. What only a block may hold, such as dust, is left out too.
     pub fn sendable(&self, txs: &[Tx], has_verified: bool, chain: &dyn ChainView) -> Vec<Tx> {
-        let needs_coins = |tx: &Tx| !has_verified || policy::ephemeral_dust(tx).is_some();
+        let needs_coins = |tx: &Tx| !has_verified || policy::depends_on_coins(tx);
         let relatives = if txs.iter().any(needs_coins) { by_txid(txs) } else { BTreeMap::new() };
         let is_proven = |tx: &Tx| {
             self.coins_of(tx, &relatives, chain).is_some_and(|coins| {
-                policy::check_fee(tx, &coins).is_ok()
+                policy::check_anywhere(tx, &coins, &self.limits).is_ok()
                     && (has_verified || self.witness_answer(tx, &coins) == Some(Ok(())))
             })
         };
-        let is_blameless = |tx: &Tx| {
-            policy::check_timeless(tx, &self.limits).is_ok() && (!needs_coins(tx) || is_proven(tx))
+        let is_blameless = |tx: &Tx| match needs_coins(tx) {
+            true => is_proven(tx),
+            false => policy::check_timeless(tx, &self.limits).is_ok(),
         };
         let version = |tx| match self.twin_of(tx) {
             twin if twin != Some(tx) && is_blameless(tx) => Some(tx),

@@ -41,6 +41,7 @@ impl Pool {
             }
             let Some(coins) = self.coins_of(tx, &members, chain) else { continue };
             rules::fee_sat(tx, &coins).map_err(|error| Refusal::invalid(tx, error))?;
+            policy::check_keys(tx, &coins)?;
             let verifier = &self.signatures.verifier;
             if verifier.costly_signatures(tx) <= MAX_COSTLY_SIGNATURES {
                 verifier

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::table::ShardedTable;
 use ferro_chain::{
-    ChainView, Coin, OutPoint, PositionTable, Script, Tx, Txid, UndoneTxs, prefetch,
+    ChainView, Coin, OutPoint, PositionTable, Script, ScriptKind, Tx, Txid, UndoneTxs, prefetch,
 };
 use ferro_linearize::FeeRate;
 use smallvec::SmallVec;
@@ -60,6 +60,8 @@ struct Notes {
     hasher: KeyedHasher,
     /// The value of every output.
     values_sat: Vec<u64>,
+    /// Whether each is P2WPKH, which is all that the policy asks of a spent script.
+    are_keyed: Vec<bool>,
     /// Each child with a parent, in the order of the children.
     spends: Vec<(u32, u32)>,
 }
@@ -147,7 +149,14 @@ impl Notes {
     fn new(most_txs: usize, hasher: KeyedHasher) -> Self {
         let (list, positions) =
             (Vec::with_capacity(most_txs), PositionTable::with_capacity(most_txs));
-        Self { list, positions, hasher, values_sat: Vec::new(), spends: Vec::new() }
+        Self {
+            list,
+            positions,
+            hasher,
+            values_sat: Vec::new(),
+            are_keyed: Vec::new(),
+            spends: Vec::new(),
+        }
     }
 
     fn add(&mut self, tx: &Tx, limits: &Limits, next: &dyn ChainView) {
@@ -157,9 +166,10 @@ impl Notes {
             let Some(parent) = self.position(&outpoint.txid) else { return next.coin(&outpoint) };
             let note = Some(&self.list[parent as usize]).filter(|note| note.returns)?;
             parents.push(parent);
-            // The block was valid, so the output exists. Only a signature's check would need its script.
-            let value_sat = self.values_sat[(note.first_value + outpoint.vout) as usize];
-            let (script, height) = (Script::new(&[]), tip.height + 1);
+            // The block was valid, so the output exists. Only a signature's check would need its real script.
+            let output = (note.first_value + outpoint.vout) as usize;
+            let script = if self.are_keyed[output] { Script::faucet() } else { Script::new(&[]) };
+            let (value_sat, height) = (self.values_sat[output], tip.height + 1);
             Some(Coin { value_sat, script, height, is_coinbase: false })
         };
         let checked = policy::check_alone(tx, limits, &tip).ok().and_then(|()| {
@@ -174,6 +184,8 @@ impl Notes {
         self.spends.extend(parents.into_iter().filter(|_| returns).map(|parent| (at, parent)));
         let (first_value, outputs) = (self.values_sat.len() as u32, tx.output_count() as u32);
         self.values_sat.extend(tx.outputs().map(|output| output.value_sat));
+        self.are_keyed
+            .extend(tx.outputs().map(|it| ScriptKind::of(it.script) == ScriptKind::P2wpkh));
         let (txid, feerate) = (tx.txid(), feerate_of(tx, fee_sat));
         self.list.push(Note { txid, feerate, first_value, outputs, locks, returns });
         self.positions.insert(self.hasher.hash(&txid), at, |_| false);

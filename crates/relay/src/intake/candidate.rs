@@ -98,6 +98,7 @@ impl Candidate {
     pub fn is_to_blame(&self, refusal: &Refusal) -> bool {
         // A courier's other faults may be in an ancestor that it took from a disconnected block.
         refusal.culprit.is_some_and(|culprit| self.was_sent(culprit))
+            && !refusal.is_policy
             && (!self.origin.is_parcel() || refusal.reason == Reason::ScriptFailed)
     }
 
