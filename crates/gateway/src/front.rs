@@ -13,6 +13,7 @@ use ferro_rpc::envelope::{Body, Replies};
 use ferro_rpc::error::{Code, RpcError};
 use ferro_rpc::limit::may_go_on;
 use ferro_rpc::methods::Class;
+use ferro_rpc::requests::Upload;
 use tokio::time::Instant;
 
 use crate::call::{Call, Outcome, raw};
@@ -29,13 +30,14 @@ const BYTES_AT_ONCE: usize = 1 << 20;
 /// Answers a `POST /`. Each call sees the effects of those before it.
 pub async fn answer(gateway: &Gateway, role: Role, request: Request) -> Response {
     let requests = gateway.requests.lock().expect("a panic ends the process").clone();
-    let (bytes, _room) = match requests.read(request).await {
+    let Upload { body, room: _room, elements } = match requests.read(request, role).await {
         Ok(read) => read,
         Err(rejection) => return rejection.into_response(),
     };
-    let Body { is_batch, calls } = Body::parse(&bytes);
+    let Body { is_batch, calls } = Body::parse(&body);
     let (envelopes, requests): (_, Vec<_>) = calls.into_iter().unzip();
-    let mut replies = Replies::new(is_batch, envelopes, &gateway.budget);
+    let mut replies =
+        Replies::new(is_batch, envelopes, &gateway.budget.for_role(role)).keeping(elements);
     let calls = Vec::from_iter(requests.into_iter().map(|request| Call::admit(request?, role)));
     let (mut calls, mut waiting_since) = (calls.into_iter().peekable(), None);
     let mut leave_to_run = Ok(());
@@ -51,6 +53,8 @@ pub async fn answer(gateway: &Gateway, role: Role, request: Request) -> Response
                 written.map_err(|why| Code::Misc.because(why.to_string()))
             });
         }
+        // Calls that fail at once wait for nothing, and would keep the thread from other clients.
+        tokio::task::consume_budget().await;
         leave_to_run = may_go_on();
     }
     let (status, json) = replies.finish();

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use subtle::ConstantTimeEq;
 
-pub use crate::roles::{Access, ROLE_HEADER, Role};
+pub use crate::roles::{Access, ByRole, ROLE_HEADER, Role};
 
 const COOKIE_PREFIX: &str = "__cookie__:";
 

@@ -7,10 +7,12 @@
 use std::borrow::Cow;
 
 use axum::http::StatusCode;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use crate::error::{Code, RpcError};
+use crate::limit::Permit;
 use crate::text::{Budget, Text};
 
 /// Stops one request from queueing work, and holding replies, without end.
@@ -41,13 +43,16 @@ impl<'a> Body<'a> {
         if !text.trim_start().starts_with('[') {
             return Ok(Self { is_batch: false, calls: vec![Members::parse(text)?.into_call()] });
         }
-        let items: Vec<&RawValue> = serde_json::from_str(text).map_err(not_json)?;
-        if items.len() > MAX_BATCH_CALLS {
-            let count = items.len();
+        // They are counted first, which takes no memory, if there can be too many.
+        let may_be_too_long = memchr::memchr_iter(b',', bytes).count() >= MAX_BATCH_CALLS;
+        let counted = may_be_too_long.then(|| serde_json::from_str::<Vec<IgnoredAny>>(text));
+        let count = counted.transpose().map_err(not_json)?.map_or(0, |items| items.len());
+        if count > MAX_BATCH_CALLS {
             return Err(invalid(format!(
                 "A batch is limited to {MAX_BATCH_CALLS} calls, not {count}"
             )));
         }
+        let items: Vec<&RawValue> = serde_json::from_str(text).map_err(not_json)?;
         let calls = items.into_iter().map(|item| match Members::parse(item.get()) {
             Ok(members) => members.into_call(),
             Err(error) => (Envelope::anonymous(Dialect::Legacy), Err(error)),
@@ -147,6 +152,12 @@ impl Replies {
             json.unbounded().push(b'[');
         }
         Self { is_batch, envelopes: envelopes.into_iter(), json, status: StatusCode::OK }
+    }
+
+    /// Keeps the room of the request's [elements](crate::requests::Upload::elements) until it is sent.
+    pub fn keeping(mut self, elements: Option<Permit>) -> Self {
+        self.json.elements = elements;
+        self
     }
 
     /// What to answer in place of running the next call, if the reply has grown too large.

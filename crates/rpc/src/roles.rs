@@ -59,6 +59,11 @@ impl Role {
         access.roles().contains(&self)
     }
 
+    /// Whether it saves nothing of the operator's, so that its callers must never be in a wallet's way.
+    pub fn is_outsider(self) -> bool {
+        !self.may(Access::Wallet)
+    }
+
     /// Refuses a call of `method` unless this role has `access`.
     pub fn require(self, access: Access, method: &str) -> Result<(), RpcError> {
         if self.may(access) {
@@ -84,6 +89,25 @@ impl Role {
         };
         let beyond = (StatusCode::FORBIDDEN, "This password does not include that Ferro-Role\n");
         is_included.then_some(named).ok_or(beyond)
+    }
+}
+
+/// Something that callers wait for: one for [outsiders](Role::is_outsider), and one for the others.
+#[derive(Debug)]
+pub struct ByRole<T>([T; 2]);
+
+impl<T> ByRole<T> {
+    /// Makes both.
+    pub fn new(make: impl Fn() -> T) -> Self {
+        Self([make(), make()])
+    }
+}
+
+impl<T> std::ops::Index<Role> for ByRole<T> {
+    type Output = T;
+
+    fn index(&self, role: Role) -> &T {
+        &self.0[usize::from(role.is_outsider())]
     }
 }
 

@@ -277,7 +277,7 @@ mod tests {
         let authenticator = Authenticator::new(&Auth::Password("a:b".into())).unwrap();
         let call = |(), _, request: Request| async move {
             let query = request.uri().query().map(str::to_owned);
-            let read = async { Requests::new(0).read(request).await.map(drop) };
+            let read = async { Requests::new(0).read(request, Role::Wallet).await.map(drop) };
             match query.as_deref() {
                 Some("poll") => {
                     let poll = read.then(|_| long_poll(Duration::MAX, pending::<()>()));

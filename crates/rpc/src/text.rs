@@ -7,6 +7,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::time::Instant;
 
 use crate::error::{Code, RpcError};
+use crate::limit::Permit;
+use crate::roles::Role;
 
 /// Stops one request from exhausting memory. No answer is longer, and no call of a batch is run once
 /// the answers before it are.
@@ -41,6 +43,10 @@ pub struct Text {
     share: Share,
     /// Where the answer that is being written starts.
     answer_start: usize,
+    /// The room of the parts that are written as they are sent.
+    held: Vec<Share>,
+    /// The room that its request took, which covers answers that are written whatever the budget says.
+    pub(crate) elements: Option<Permit>,
 }
 
 impl Default for Budget {
@@ -52,6 +58,12 @@ impl Default for Budget {
 impl Budget {
     pub(crate) fn new(reply_bytes: usize, all_bytes: usize) -> Self {
         Self { reply_bytes, all_bytes, taken_bytes: Arc::default(), last_shortage: Arc::default() }
+    }
+
+    /// As much of it as callers in `role` may use. Outsiders leave a quarter to the others.
+    pub fn for_role(&self, role: Role) -> Self {
+        let kept_bytes = if role.is_outsider() { self.all_bytes / 4 } else { 0 };
+        Self { all_bytes: self.all_bytes - kept_bytes, ..self.clone() }
     }
 
     pub(crate) fn was_short_since(&self, moment: Instant) -> bool {
@@ -100,12 +112,24 @@ impl Drop for Share {
 impl Text {
     pub(crate) fn new(budget: &Budget) -> Self {
         let share = Share { budget: budget.clone(), bytes: 0 };
-        Self { bytes: Vec::with_capacity(1 << 10), share, answer_start: 0 }
+        Self {
+            bytes: Vec::with_capacity(1 << 10),
+            share,
+            answer_start: 0,
+            held: Vec::new(),
+            elements: None,
+        }
     }
 
     /// For parts whose length no client chooses.
     pub fn unbounded(&mut self) -> &mut Vec<u8> {
         &mut self.bytes
+    }
+
+    /// Takes room for memory that the reply keeps in use, apart from its text, until it has been sent.
+    pub fn hold(&mut self, bytes: usize) -> Result<(), RpcError> {
+        self.held.push(self.share.budget.take(bytes).ok_or_else(|| Code::Misc.because(NO_ROOM))?);
+        Ok(())
     }
 
     /// An error if no further call should be run. `unwritten_bytes` belong to the reply too.
@@ -141,7 +165,14 @@ impl Text {
             )));
         }
         self.share.cover(length);
-        if self.share.is_overdrawn() { Err(io::Error::other(NO_ROOM)) } else { Ok(()) }
+        if self.share.is_overdrawn() {
+            return Err(io::Error::other(NO_ROOM));
+        }
+        // A buffer that doubled could take twice what it is counted for.
+        if self.bytes.capacity() < length + SMALL_BYTES {
+            self.bytes.reserve_exact(length + length / 4 + SMALL_BYTES - self.bytes.len());
+        }
+        Ok(())
     }
 }
 

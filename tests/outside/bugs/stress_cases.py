@@ -161,4 +161,5 @@ def strangers_batches_of_reads_do_not_hold_up_a_rescue():
         promise(rescue_is_in_time(400, 20), f"beside 400 strangers with one batch of {len(body)} bytes each, a rescue did not reach the builder in 10 s")
 
 
-run_cases()
+if __name__ == "__main__":
+    run_cases()

@@ -4,16 +4,16 @@
 //! together, so that they share a sync; the node decides them in order.
 //! A change of kind is a barrier, so a read sees every submission before it and none after it.
 
-use std::iter::Peekable;
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
-use std::vec;
 
-use axum::body::Bytes;
 use axum::http::StatusCode;
 use ferro_node::{BatchId, Call};
 use ferro_rpc::auth::Role;
-use ferro_rpc::limit::may_go_on;
+use ferro_rpc::limit::{Permit, may_go_on};
+use ferro_rpc::requests::Upload;
 use ferro_rpc::route::{Route, Setback};
 use ferro_rpc::text::Budget;
 use tokio::sync::Semaphore;
@@ -27,6 +27,7 @@ use super::member::{MemberRequest, error_of};
 use super::methods::table;
 use super::plan::{Cost, Finish, Outcome, Plan, Read};
 use super::reply::{PartialReply, Reply, on_worker};
+use super::turns::{Errand, Turns};
 use crate::handle::Haste;
 use crate::stages::{self, Stage};
 
@@ -34,6 +35,15 @@ use crate::stages::{self, Stage};
 const INLINE_BODY_BYTES: usize = 128 << 10;
 /// Stops a long batch from keeping the main loop to itself: other clients get a turn this often.
 const CALLS_PER_TRIP: usize = 256;
+/// A trip also ends once its reads have copied this many items, which wait in memory to be written.
+const ITEMS_PER_TRIP: usize = 1_024;
+/// No read copies more than a cluster. Any other items share the node's memory, or that of the request.
+const MOST_COPIED_ITEMS: usize = 64;
+/// A request's reads take a further place for each of these, since its lists take as long to look up.
+const BYTES_PER_PLACE: usize = 1 << 10;
+/// A trip's answers are written on a worker thread if they have more items than this. A rescue may
+/// wait for so many of every other connection.
+const INLINE_ITEMS: usize = 64;
 
 /// Counts the runs of submissions that were handed over together, to name each.
 static BATCHES: AtomicU64 = AtomicU64::new(0);
@@ -51,20 +61,18 @@ pub(super) struct Head {
 /// Returns the HTTP status and body. If `may_wait`, a lone payment can wait for the node's next turn.
 pub(super) async fn run(
     backend: &Backend,
-    body: Bytes,
+    Upload { body, room: _room, elements }: Upload,
     head: Head,
     may_wait: bool,
 ) -> (StatusCode, Reply) {
     let read_at = Instant::now();
     let (member, route) = (head.member.clone(), head.route);
     let is_routed = route.is_some();
-    let (mut replies, plans) = match body.len() {
-        ..=INLINE_BODY_BYTES => decode(&body, &head, &backend.budget),
-        _ => {
-            let budget = backend.budget.clone();
-            on_worker(move || decode(&body, &head, &budget)).await
-        }
-    };
+    let budget = backend.budget.for_role(head.role);
+    let body_bytes = body.len();
+    let is_short = body_bytes <= INLINE_BODY_BYTES && elements.is_none();
+    let decode = move || decode(&body, &head, &budget, elements);
+    let (mut replies, plans) = if is_short { decode() } else { on_worker(decode).await };
     let is_lone_payment =
         matches!(&plans[..], [Plan::Submit(call, _)] if Lane::of(call) == Lane::Payments);
     let caller = (is_lone_payment && may_wait && !is_routed)
@@ -75,48 +83,88 @@ pub(super) async fn run(
         Some(member) => member.confirm(backend, route, has_changes).await,
         None => Ok(()),
     };
-    let mut plans = plans.into_iter().peekable();
-    while let Some(first) = plans.next() {
+    let mut plans = Plans::from(plans);
+    while let Some(first) = plans.pop_front() {
         if let Err(error) = leave_to_run.clone().and_then(|()| replies.check_room()) {
             replies = replies.with(Err(error));
+            tokio::task::consume_budget().await;
             continue;
         }
-        let are_reads = matches!(first, Plan::Read(_));
+        let (are_reads, are_submissions) =
+            (matches!(first, Plan::Read(_)), matches!(first, Plan::Submit(..)));
         let outcomes = match first {
-            Plan::Read(read) => read_together(backend, read, &mut plans).await,
+            Plan::Read(read) => read_together(backend, read, &mut plans, body_bytes).await,
             Plan::Submit(call, finish) => {
                 submit_together(backend, (call, finish), &mut plans, waits, read_at).await
             }
             Plan::Task(task) => vec![task(backend.clone()).await],
         };
         let awaits_retry = is_routed && outcomes.iter().any(is_to_be_sent_again);
-        for mut outcome in outcomes {
-            // A read that is not written might as well not have been run.
-            if are_reads && let Err(error) = replies.check_room() {
-                outcome = Err(error);
+        replies = match are_submissions {
+            true => outcomes.into_iter().fold(replies, PartialReply::with),
+            false => {
+                let places = (&backend.turns[backend.role], &backend.disk_reads);
+                write(places, replies, outcomes, are_reads).await
             }
-            replies = write(&backend.disk_reads, replies, outcome).await;
+        };
+        if !plans.is_empty() {
+            tokio::task::yield_now().await;
         }
-        tokio::task::consume_budget().await;
         leave_to_run = if awaits_retry { Err(error_of(Setback::Halted)) } else { may_go_on() };
     }
     replies.finish()
 }
 
-async fn write(disk_reads: &Semaphore, replies: PartialReply, outcome: Outcome) -> PartialReply {
-    let _turn = match outcome.as_ref().map_or(Cost::Little, |answer| answer.cost) {
-        Cost::Little => return replies.with(outcome),
-        Cost::Long => None,
-        Cost::Disk => Some(disk_reads.acquire().await),
+/// Writes the answers of one trip: here if that is quick, and else on a worker, in their turn. The
+/// worker keeps that turn, or hanging up would be a way to start more.
+async fn write(
+    (turns, disk_reads): (&Turns, &Arc<Semaphore>),
+    mut replies: PartialReply,
+    outcomes: Vec<Outcome>,
+    are_reads: bool,
+) -> PartialReply {
+    let answer = move |mut replies: PartialReply, outcome: Outcome| {
+        // A read that is not written might as well not have been run.
+        let room = if are_reads { replies.check_room() } else { Ok(()) };
+        replies.with(room.and(outcome))
     };
-    on_worker(move || replies.with(outcome)).await
+    let is_quick =
+        outcomes.iter().filter_map(items_of).fold(0, usize::saturating_add) <= INLINE_ITEMS;
+    let mut outcomes = outcomes.into_iter().peekable();
+    while let Some(first) = outcomes.next() {
+        replies = if items_of(&first).is_none() {
+            let turn = disk_reads.clone().acquire_owned().await;
+            on_worker(move || (answer(replies, first), turn).0).await
+        } else if is_quick {
+            answer(replies, first)
+        } else {
+            let more = std::iter::from_fn(|| outcomes.next_if(|next| items_of(next).is_some()));
+            let run = Vec::from_iter([first].into_iter().chain(more));
+            let turn = turns.take(Errand::Writing, 1).await;
+            on_worker(move || (run.into_iter().fold(replies, answer), turn).0).await
+        };
+    }
+    replies
+}
+
+/// How many items an answer has. `None` if it reads the disk.
+fn items_of(outcome: &Outcome) -> Option<usize> {
+    match outcome.as_ref().map_or(Cost::Items(1), |answer| answer.cost) {
+        Cost::Items(items) => Some(items),
+        Cost::Disk => None,
+    }
 }
 
 fn is_to_be_sent_again(outcome: &Outcome) -> bool {
     outcome.as_ref().err().and_then(RpcError::setback).is_some_and(|setback| setback.halts_batch())
 }
 
-fn decode(body: &[u8], head: &Head, budget: &Budget) -> (PartialReply, Vec<Plan>) {
+fn decode(
+    body: &[u8],
+    head: &Head,
+    budget: &Budget,
+    elements: Option<Permit>,
+) -> (PartialReply, Vec<Plan>) {
     let Body { is_batch, calls } = Body::parse(body);
     let (envelopes, plans): (Vec<_>, _) = calls
         .into_iter()
@@ -125,7 +173,7 @@ fn decode(body: &[u8], head: &Head, budget: &Budget) -> (PartialReply, Vec<Plan>
             (envelope, plan.unwrap_or_else(|error| Plan::settled(Err(error))))
         })
         .unzip();
-    (PartialReply::new(Replies::new(is_batch, envelopes, budget)), plans)
+    (PartialReply::new(Replies::new(is_batch, envelopes, budget).keeping(elements)), plans)
 }
 
 fn plan(request: Request, head: &Head) -> Result<Plan, RpcError> {
@@ -141,18 +189,40 @@ fn plan(request: Request, head: &Head) -> Result<Plan, RpcError> {
     (method.plan)(&args)
 }
 
-type Plans = Peekable<vec::IntoIter<Plan>>;
+type Plans = VecDeque<Plan>;
 
-async fn read_together(backend: &Backend, first: Read, plans: &mut Plans) -> Vec<Outcome> {
-    let mut reads = vec![first];
+async fn read_together(
+    backend: &Backend,
+    first: Read,
+    plans: &mut Plans,
+    body_bytes: usize,
+) -> Vec<Outcome> {
+    let mut reads = VecDeque::from([first]);
     while reads.len() < CALLS_PER_TRIP
-        && let Some(Plan::Read(read)) = plans.next_if(|plan| matches!(plan, Plan::Read(_)))
+        && let Some(Plan::Read(read)) = plans.pop_front_if(|plan| matches!(plan, Plan::Read(_)))
     {
-        reads.push(read);
+        reads.push_back(read);
     }
     let count = reads.len();
-    let trip = backend.node.read(|node| reads.into_iter().map(|read| read(node)).collect());
-    trip.await.unwrap_or_else(|stopped| (0..count).map(|_| Err(stopped.into())).collect())
+    let _turn = backend.turn(Errand::Reading, count + body_bytes / BYTES_PER_PLACE).await;
+    let trip = backend.node.read(move |node| {
+        let (mut outcomes, mut items) = (Vec::with_capacity(count), 0);
+        while items < ITEMS_PER_TRIP
+            && let Some(read) = reads.pop_front()
+        {
+            let outcome = read(node);
+            items += items_of(&outcome).unwrap_or(1).min(MOST_COPIED_ITEMS);
+            outcomes.push(outcome);
+        }
+        (outcomes, reads)
+    });
+    match trip.await {
+        Ok((outcomes, unread)) => {
+            unread.into_iter().rev().for_each(|read| plans.push_front(Plan::Read(read)));
+            outcomes
+        }
+        Err(stopped) => (0..count).map(|_| Err(stopped.into())).collect(),
+    }
 }
 
 async fn submit_together(
@@ -167,7 +237,7 @@ async fn submit_together(
     let is_alike = |plan: &Plan| matches!(plan, Plan::Submit(call, _) if Lane::of(call) == lane);
     let mut calls = vec![(call, finish)];
     while calls.len() < CALLS_PER_TRIP
-        && let Some(Plan::Submit(call, finish)) = plans.next_if(is_alike)
+        && let Some(Plan::Submit(call, finish)) = plans.pop_front_if(|plan| is_alike(plan))
     {
         calls.push((call, finish));
     }
@@ -204,7 +274,7 @@ async fn submit_together(
 
 #[cfg(test)]
 mod tests {
-    use std::sync::{Arc, RwLock};
+    use std::sync::RwLock;
     use std::time::Duration;
 
     use futures_util::future::join_all;
@@ -222,11 +292,14 @@ mod tests {
             .max_blocking_threads(MAX_WORKERS)
             .build()
             .unwrap();
-        let (disk_reads, disk) = (Semaphore::new(MAX_DISK_READS), Arc::new(RwLock::new(())));
+        let (disk_reads, disk) =
+            (Arc::new(Semaphore::new(MAX_DISK_READS)), Arc::new(RwLock::new(())));
+        let turns = Turns::new();
         let _hang = disk.write().unwrap();
         let answer = |outcome| {
             let head = Head { role: Role::Operator, route: None, member: None };
-            write(&disk_reads, decode(b"{}", &head, &Budget::default()).0, outcome)
+            let replies = decode(b"{}", &head, &Budget::default(), None).0;
+            write((&turns, &disk_reads), replies, vec![outcome], true)
         };
         let searches = (0..2 * MAX_WORKERS).map(|_| {
             let disk = disk.clone();

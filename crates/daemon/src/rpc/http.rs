@@ -34,11 +34,12 @@ pub(super) async fn call(
         Ok(head) => head,
         Err(complaint) => return (StatusCode::BAD_REQUEST, complaint).into_response(),
     };
-    let (body, _room) = match backend.requests.read(request).await {
+    let backend = Backend { role, ..backend };
+    let upload = match backend.requests.read(request, role).await {
         Ok(read) => read,
         Err(rejection) => return rejection.into_response(),
     };
-    let (status, reply) = batch::run(&backend, body, head, pattern.note_call()).await;
+    let (status, reply) = batch::run(&backend, upload, head, pattern.note_call()).await;
     pattern.note_reply();
     let identity =
         HeaderValue::try_from(backend.identity.to_string()).expect("hex is valid in a header");

@@ -6,8 +6,8 @@
 //! 1. [`ferro_rpc`] takes the connection and checks the credentials, and `http` routes it;
 //! 2. [`envelope`] splits the body into calls;
 //! 3. `methods::table` finds each call's method, which decodes its `args` into a `plan`;
-//! 4. `batch` carries the plans out, as `coalescer` and `admission` let it. This is the only step on
-//!    the main loop, which copies a snapshot or makes a change, and nothing else;
+//! 4. `batch` carries the plans out, as `coalescer`, `admission` and `turns` let it. This is the only
+//!    step on the main loop, which copies a snapshot or makes a change, and nothing else;
 //! 5. the `json` shapes write the answer, and `reply` sends it.
 //!
 //! All other steps run on this module's own thread, or on its workers if they are long. So a large
@@ -34,11 +34,13 @@ mod plan;
 mod reply;
 mod snapshots;
 mod status;
+mod turns;
 
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
+use ferro_rpc::auth::{ByRole, Role};
 use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
 use ferro_rpc::text::Budget;
 use ferro_rpc::tls::{Certificate, CertificateFiles};
@@ -51,13 +53,15 @@ pub(crate) use identity::NodeIdentity;
 pub use methods::table::{help, method_names, parameters};
 pub use snapshots::Origin;
 
+use self::turns::{Errand, Turn, Turns};
 use crate::config::{Config, NodeFile};
 use crate::error::StartError;
 use crate::hosts::Hosts;
 use crate::{NodeHandle, Stopped};
 
-/// Threads for long requests and replies. They start when needed, and end when idle.
-const MAX_WORKERS: usize = 8;
+/// Threads for long requests and replies. They start when needed, and end when idle. Answers
+/// leave four of them to requests.
+const MAX_WORKERS: usize = MAX_DISK_READS + 2 * Errand::Writing.places() + 4;
 /// So many of them may read the disk. Stops searches of blocks from holding up a template or a large request.
 const MAX_DISK_READS: usize = 4;
 
@@ -67,9 +71,12 @@ pub(crate) struct Server {
     thread: Option<JoinHandle<()>>,
 }
 
-/// What every request shares.
+/// What every request shares, and the role in which one waits for its turns.
 #[derive(Clone)]
-struct Backend(Arc<Shared>);
+struct Backend {
+    shared: Arc<Shared>,
+    role: Role,
+}
 
 struct Shared {
     node: NodeHandle,
@@ -80,14 +87,15 @@ struct Shared {
     events: EventLog,
     hosts: Arc<Hosts>,
     admission: admission::Admission,
+    turns: ByRole<Turns>,
     coalescer: coalescer::Coalescer,
     submissions: metrics::Submissions,
     /// Held while a snapshot that grows with the pool is being taken.
-    long_reads: Mutex<()>,
+    long_reads: ByRole<Mutex<()>>,
     /// Held while `/health` is read. It needs no password, so a flood of them gets one place in the
     /// main loop's queue.
     health_reads: Mutex<()>,
-    disk_reads: Semaphore,
+    disk_reads: Arc<Semaphore>,
     snapshots: snapshots::Snapshots,
     requests: Requests,
     budget: Budget,
@@ -118,7 +126,7 @@ impl Server {
         let chain = &config.node.chain;
         let is_pruning = chain.keep_blocks.is_some() || chain.keep_bytes.is_some();
         let stopping = CancellationToken::new();
-        let backend = Backend(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             node,
             identity,
             keeps_snapshot: config.is_builder() || is_pruning && chain.keep_snapshot != Some(false),
@@ -127,17 +135,20 @@ impl Server {
             events,
             hosts,
             admission: admission::Admission::new(),
+            turns: ByRole::new(Turns::new),
             coalescer: coalescer::Coalescer::new(),
             submissions: metrics::Submissions::new(),
-            long_reads: Mutex::default(),
+            long_reads: ByRole::new(Mutex::default),
             health_reads: Mutex::default(),
-            disk_reads: Semaphore::new(MAX_DISK_READS),
+            disk_reads: Arc::new(Semaphore::new(MAX_DISK_READS)),
             snapshots: snapshots::Snapshots::default(),
             requests: Requests::new(MAX_REQUEST_BYTES.max(block_digits + (1 << 10))),
             budget: Budget::default(),
             started: Instant::now(),
             stopping: stopping.clone(),
-        }));
+        });
+        // The pages, which are no calls, are all for readers.
+        let backend = Backend { shared, role: Role::ReadOnly };
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .max_blocking_threads(MAX_WORKERS)
@@ -180,10 +191,16 @@ impl From<Stopped> for error::RpcError {
     }
 }
 
+impl Backend {
+    async fn turn(&self, errand: Errand, count: usize) -> Turn {
+        self.turns[self.role].take(errand, count).await
+    }
+}
+
 impl std::ops::Deref for Backend {
     type Target = Shared;
 
     fn deref(&self) -> &Shared {
-        &self.0
+        &self.shared
     }
 }

@@ -13,12 +13,9 @@ use futures_util::future::BoxFuture;
 use serde::Serialize;
 
 use super::error::{Code, RpcError};
+use super::turns::{Errand, Turn};
 use super::{Backend, member};
 use crate::Gauges;
-
-/// An answer with more items than this is written on a worker thread. Handing it over costs about
-/// as much as writing these.
-const INLINE_ITEMS: usize = 500;
 
 pub(super) type Outcome = Result<Answer, RpcError>;
 pub(super) type Read = Box<dyn FnOnce(&Node) -> Outcome + Send>;
@@ -54,6 +51,16 @@ impl Plan {
                 return ControlFlow::Break(finish(pool, survey));
             }
             ControlFlow::Continue(survey)
+        })
+        .in_turn(Errand::Listing)
+    }
+
+    /// The same task, which waits for a place first, and keeps it until its answer is written.
+    pub fn in_turn(self, errand: Errand) -> Self {
+        let Self::Task(task) = self else { unreachable!("the other plans take turns anyway") };
+        Self::task(move |backend| async move {
+            let turn = backend.turn(errand, 1).await;
+            Ok(task(backend).await?.keeping(turn))
         })
     }
 
@@ -98,7 +105,7 @@ impl Plan {
     }
 }
 
-/// Long reads take turns, so however many clients ask at once, a submission waits for at most one.
+/// Long reads take turns, so however many clients ask at once, a submission waits for at most two.
 pub(super) async fn long_read<T: Send + 'static>(
     backend: &Backend,
     read: impl FnOnce(&Node) -> Result<T, RpcError> + Send + 'static,
@@ -111,7 +118,7 @@ pub(super) async fn long_look<T: Send + 'static>(
     backend: &Backend,
     read: impl FnOnce(&Node) -> Result<T, RpcError> + Send + 'static,
 ) -> Result<T, RpcError> {
-    let _turn = backend.long_reads.lock().await;
+    let _turn = backend.long_reads[backend.role].lock().await;
     backend.node.read(|node| unless(node.why_not_ready(), node, read)).await?
 }
 
@@ -160,20 +167,26 @@ type Write = Box<dyn FnOnce(&mut Text) -> Result<Option<Insert>, RpcError> + Sen
 /// A result that is not JSON yet.
 pub(super) struct Answer {
     pub cost: Cost,
-    pub write: Write,
+    write: Write,
+    /// The place that its copy takes.
+    _turn: Option<Turn>,
 }
 
 /// What it takes to write an answer.
 #[derive(Clone, Copy)]
 pub(super) enum Cost {
-    Little,
-    /// It would hold up other connections.
-    Long,
+    /// It has so many parts, each of about a microsecond.
+    Items(usize),
     /// It reads the disk, for as long as whole blocks take.
     Disk,
 }
 
 impl Answer {
+    /// Writes it, and then gives its place back.
+    pub fn write(self, out: &mut Text) -> Result<Option<Insert>, RpcError> {
+        (self.write)(out)
+    }
+
     /// A small result.
     pub fn of(result: impl Serialize + Send + 'static) -> Outcome {
         Self::later(1, || Ok(result))
@@ -198,8 +211,12 @@ impl Answer {
         items: usize,
         write: impl FnOnce(&mut Text) -> Result<Option<Insert>, RpcError> + Send + 'static,
     ) -> Outcome {
-        let cost = if items > INLINE_ITEMS { Cost::Long } else { Cost::Little };
-        Ok(Self { cost, write: Box::new(write) })
+        Ok(Self { cost: Cost::Items(items), write: Box::new(write), _turn: None })
+    }
+
+    /// Keeps `turn` until it is written.
+    pub fn keeping(self, turn: Turn) -> Self {
+        Self { _turn: Some(turn), ..self }
     }
 
     /// A result that `make` reads from the disk.

@@ -48,7 +48,14 @@ impl PartialReply {
 
     /// Answers the next call.
     pub fn with(mut self, outcome: Outcome) -> Self {
-        self.replies.push(|json| (outcome?.write)(json).map(|insert| self.inserts.extend(insert)));
+        self.replies.push(|json| {
+            if let Some(insert) = outcome?.write(json)? {
+                // It keeps its transactions, whose bytes are half of its digits, although they leave the pool.
+                json.hold(insert.bytes / 2)?;
+                self.inserts.push(insert);
+            }
+            Ok(())
+        });
         self
     }
 

@@ -18,6 +18,8 @@ use crate::session::{Caller, node_error};
 
 /// Room for a commitment with 80 HTLCs, and for no more than 30 signatures.
 const SHORT_BROADCAST_DIGITS: usize = 8 << 10;
+/// The protocol has no way to lift `maxfeerate`, which would stop a small child from paying for a large parent.
+const NO_FEE_CAP: u8 = 0;
 /// For so long a node that is down or starting is tried again. ldk-node waits 5 s.
 const RETRY_TIME: Duration = Duration::from_secs(4);
 const RETRY_GAP: Duration = Duration::from_millis(100);
@@ -69,7 +71,7 @@ async fn submit(
     let lane = if is_short { Lane::ShortBroadcast } else { Lane::LongBroadcast };
     loop {
         let turn = caller.client.enter(lane).await;
-        match caller.server.node.call(method, [&raw]).await {
+        match caller.server.node.call(method, (&raw, NO_FEE_CAP)).await {
             Err(error) if error.node_is_down() && Instant::now() < deadline => drop(turn),
             outcome => return outcome.map_err(node_error),
         }

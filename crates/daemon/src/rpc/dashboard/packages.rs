@@ -44,7 +44,7 @@ pub(super) async fn show(
         let export = package.export().map_err(|error| storage_failed(&error))?;
         let Some(&txid) = export.as_ref().and_then(|export| export.txids.last()) else { continue };
         // One at a time, so that a submission waits for at most one quote.
-        let _turn = backend.long_reads.lock().await;
+        let _turn = backend.long_reads[backend.role].lock().await;
         if let Reply::PackageStatus(Some(status)) =
             backend.node.call(Call::PackageStatus(txid)).await?
         {

@@ -19,6 +19,7 @@ use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id, template};
 use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan, if_ready, long_read, unexpected, when_ready};
+use crate::rpc::turns::Errand;
 
 pub(super) const METHODS: &[Method] = &[
     Method {
@@ -103,12 +104,13 @@ fn getblocktemplate(args: &Args) -> Result<Plan, RpcError> {
         if let Some(id) = request.longpollid.and_then(|id| id.parse().ok()) {
             long_poll(LONG_POLL_LIMIT, until_tip_leaves(&backend, id)).await.transpose()?;
         }
-        let mut draft = PendingTemplate::default();
+        let (turn, mut draft) =
+            (backend.turn(Errand::Template, 1).await, PendingTemplate::default());
         loop {
             let outcome;
             (draft, outcome) = long_read(&backend, |node| Ok(draft.advance(node))).await?;
             if let Some(outcome) = outcome {
-                return outcome;
+                return Ok(outcome?.keeping(turn));
             }
         }
     }))

@@ -14,6 +14,7 @@ use crate::rpc::error::{Code, RpcError};
 use crate::rpc::feed::{BlockScripts, MAX_POOL_ENTRIES, PackedScripts, PoolChanges, PoolEntry};
 use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan};
+use crate::rpc::turns::Errand;
 
 /// A page of a block covers about this much of it, and keeps a worker for some 20 ms.
 const PAGE_BYTES: usize = 2 << 20;
@@ -102,7 +103,8 @@ fn getpoolchanges(args: &Args) -> Result<Plan, RpcError> {
         }
         let found = look_up(node.pool(), wanted.into_iter());
         ControlFlow::Break(answer(node, Since::Empty(survey), found))
-    }))
+    })
+    .in_turn(Errand::Feeding))
 }
 
 /// How the pool came to be as it is.

@@ -62,8 +62,7 @@ pub(super) const METHODS: &[Method] = &[
         result: "`{txid, hash, version, size, vsize, weight, locktime, vin, vout, hex}`.",
         plan: |args| {
             let tx: Tx = args.required("hexstring")?;
-            let parts = tx.input_count() + tx.output_count();
-            Ok(Plan::settled(Answer::later(parts, move || Ok(Transaction::new(&tx)))))
+            Ok(Plan::settled(Answer::later(parts_of(&tx), move || Ok(Transaction::new(&tx)))))
         },
     },
     Method {
@@ -89,7 +88,7 @@ fn getrawtransaction(args: &Args) -> Result<Plan, RpcError> {
             None => node.saved_tx_kept_out(txid).map_err(|error| storage_failed(&error))?,
         };
         if let Some(tx) = unconfirmed {
-            return Answer::later(tx.input_count() + tx.output_count(), move || {
+            return Answer::later(parts_of(&tx), move || {
                 Ok(if verbosity == 0 {
                     Found::hex(&tx)
                 } else {
@@ -103,6 +102,11 @@ fn getrawtransaction(args: &Args) -> Result<Plan, RpcError> {
             .ok_or_else(|| not_in_chain(chain, "No such mempool or blockchain transaction"))?;
         confirmed(chain, block, Search::Index(index), verbosity)
     }))
+}
+
+/// The items of a transaction's answer. Its hex counts too.
+fn parts_of(tx: &Tx) -> usize {
+    tx.input_count() + tx.output_count() + tx.bytes().len() / 512
 }
 
 /// How to find a transaction within a block.

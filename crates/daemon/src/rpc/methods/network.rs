@@ -19,6 +19,7 @@ use crate::rpc::error::{Code, RpcError};
 use crate::rpc::health;
 use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan};
+use crate::rpc::turns::Errand;
 
 /// The release of Core whose interface this is. Clients choose their calls by it.
 const CORE_VERSION: u32 = 310_000;
@@ -45,7 +46,7 @@ pub(super) const METHODS: &[Method] = &[
         result: "`[{id, addr, inbound, conntime, pingtime?, bytessent, bytesrecv, connection_type, \
                  node_id, purpose, builder, accepted, wasted_bytes, timeouts, …}]`. `purpose` is \
                  `gossip` or `courier`. Core's other members are there, with neutral values.",
-        plan: |_| Ok(Plan::inspect(getpeerinfo)),
+        plan: |_| Ok(Plan::inspect(getpeerinfo).in_turn(Errand::Inquiry)),
     },
     Method {
         name: "getnettotals",

@@ -232,11 +232,9 @@ fn getmempoolcluster(args: &Args) -> Result<Plan, RpcError> {
     Ok(Plan::read(move |node| {
         let key = pooled(node.pool(), &txid)?;
         let chunks: Vec<Shown> = node.pool().cluster_chunks(key).map(show).collect();
-        Answer::of(Cluster {
-            clusterweight: chunks.iter().map(|chunk| chunk.chunkweight).sum(),
-            txcount: chunks.iter().map(|chunk| chunk.txs.len()).sum(),
-            chunks,
-        })
+        let clusterweight = chunks.iter().map(|chunk| chunk.chunkweight).sum();
+        let txcount = chunks.iter().map(|chunk| chunk.txs.len()).sum();
+        Answer::later(txcount, move || Ok(Cluster { clusterweight, txcount, chunks }))
     }))
 }
 

@@ -1,6 +1,7 @@
 //! Finding what spends an output, in the pool or in recent blocks.
 
 use std::collections::HashMap;
+use std::ops::ControlFlow;
 
 use ferro_chain::{BlockHash, BlockReader, Chain, ChainView, GENESIS_TXID, OutPoint, Tx};
 use ferro_node::Node;
@@ -13,9 +14,12 @@ use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id, Lazy};
 use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan};
+use crate::rpc::turns::Errand;
 
 /// Confirmed spends have no index, so blocks are read. Stops one call from reading the whole chain.
 const MAX_BLOCKS_SEARCHED: u32 = 144;
+/// So many outputs are looked up in the chain at once, which takes the main loop a few milliseconds.
+const OUTPUTS_PER_SLICE: usize = 1_024;
 
 pub(super) const GETTXSPENDINGPREVOUT: Method = Method {
     name: "gettxspendingprevout",
@@ -57,10 +61,28 @@ fn gettxspendingprevout(args: &Args) -> Result<Plan, RpcError> {
     if outputs.is_empty() {
         return Err(Code::InvalidParameter.because("outputs: the list is empty"));
     }
-    Ok(Plan::read(move |node| find_spenders(node, outputs, &options)))
+    let with_hex = options.return_spending_tx.unwrap_or(false);
+    let searched = if options.mempool_only == Some(false) { outputs.len() } else { 0 };
+    if searched <= OUTPUTS_PER_SLICE {
+        return Ok(Plan::read(move |node| {
+            let mut gone = Gone::default();
+            gone.advance(node.chain(), &outputs[..searched]);
+            find_spenders(node, outputs, gone, with_hex)
+        }));
+    }
+    let slice = move |node: &Node, (outputs, mut gone): (Vec<OutPoint>, Gone)| {
+        if let Some(why) = node.why_no_reads() {
+            return ControlFlow::Break(Err(RpcError::not_ready(why)));
+        }
+        match gone.advance(node.chain(), &outputs[..searched]) {
+            true => ControlFlow::Break(find_spenders(node, outputs, gone, with_hex)),
+            false => ControlFlow::Continue((outputs, gone)),
+        }
+    };
+    Ok(Plan::sliced((outputs, Gone::default()), slice).in_turn(Errand::Inquiry))
 }
 
-fn find_spenders(node: &Node, outputs: Vec<OutPoint>, options: &SpendOptions) -> Outcome {
+fn find_spenders(node: &Node, outputs: Vec<OutPoint>, gone: Gone, with_hex: bool) -> Outcome {
     #[skip_serializing_none]
     #[derive(Serialize)]
     struct Spend {
@@ -72,11 +94,7 @@ fn find_spenders(node: &Node, outputs: Vec<OutPoint>, options: &SpendOptions) ->
     }
     let pooled = |outpoint| node.pool().tx(node.pool().spender(outpoint)?).cloned();
     let pooled: Vec<Option<Tx>> = outputs.iter().map(pooled).collect();
-    let search = BlockSearch::new(
-        node.chain(),
-        if options.mempool_only == Some(false) { &outputs } else { &[] },
-    );
-    let with_hex = options.return_spending_tx.unwrap_or(false);
+    let search = BlockSearch::new(node.chain(), gone.made_at);
     let (items, reads_disk) =
         (if with_hex { usize::MAX } else { outputs.len() }, !search.blocks.is_empty());
     let make = move || {
@@ -96,6 +114,34 @@ fn find_spenders(node: &Node, outputs: Vec<OutPoint>, options: &SpendOptions) ->
     if reads_disk { Answer::from_disk(make) } else { Answer::later(items, make) }
 }
 
+/// Which of a call's outputs the chain no longer has, as far as they have been looked up on one tip.
+#[derive(Default)]
+struct Gone {
+    tip: Option<BlockHash>,
+    looked_up: usize,
+    /// Each with the height from which it could be spent.
+    made_at: HashMap<OutPoint, u32>,
+}
+
+impl Gone {
+    /// Looks up a slice, and says whether that was the last. It starts again if the tip has moved.
+    fn advance(&mut self, chain: &Chain, outputs: &[OutPoint]) -> bool {
+        let tip = Some(chain.tip().hash);
+        if self.tip != tip {
+            *self = Self { tip, ..Self::default() };
+        }
+        let made_at = |outpoint: &OutPoint| match outpoint.txid == *GENESIS_TXID {
+            true => Some(1),
+            false => chain.locate(&outpoint.txid).map(|place| place.height),
+        };
+        let end = outputs.len().min(self.looked_up + OUTPUTS_PER_SLICE);
+        let slice = &outputs[std::mem::replace(&mut self.looked_up, end)..end];
+        let gone = slice.iter().filter(|outpoint| chain.coin(outpoint).is_none());
+        self.made_at.extend(gone.filter_map(|coin| Some((*coin, made_at(coin)?))));
+        end == outputs.len()
+    }
+}
+
 /// Outputs that the chain no longer has, and the blocks in which to look for their spenders.
 struct BlockSearch {
     /// Each with the height from which it could be spent.
@@ -106,13 +152,7 @@ struct BlockSearch {
 }
 
 impl BlockSearch {
-    fn new(chain: &Chain, outputs: &[OutPoint]) -> Self {
-        let made_at = |outpoint: &OutPoint| match outpoint.txid == *GENESIS_TXID {
-            true => Some(1),
-            false => chain.locate(&outpoint.txid).map(|place| place.height),
-        };
-        let gone = outputs.iter().filter(|outpoint| chain.coin(outpoint).is_none());
-        let gone: HashMap<_, _> = gone.filter_map(|coin| Some((*coin, made_at(coin)?))).collect();
+    fn new(chain: &Chain, gone: HashMap<OutPoint, u32>) -> Self {
         let tip = chain.tip().height;
         let heights = (gone.values().copied().min().unwrap_or(tip + 1)..=tip).rev();
         let readers = heights.map_while(|height| chain.reader(chain.active_at(height)?));

@@ -11,6 +11,7 @@ use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Id, refusal, verdict};
 use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan, unexpected};
+use crate::rpc::turns::Errand;
 
 const DEFAULT_MAX_FEERATE: Coins = Coins(10_000_000);
 
@@ -163,7 +164,8 @@ fn testmempoolaccept(args: &Args) -> Result<Plan, RpcError> {
     Ok(Plan::call(call, |reply| {
         let verdict = judged(reply)?;
         Answer::later(txs.len(), move || Ok(verdict::DryRun::list(&txs, &verdict)))
-    }))
+    })
+    .in_turn(Errand::Inquiry))
 }
 
 /// A list that is too long is the pool's to refuse, with its reason.

@@ -1,0 +1,63 @@
+"""Crowds of strangers whose requests are within every limit, beside those of stress_cases.py."""
+import json
+import time
+
+from harness import Net, case, need, promise, run_cases, spawn
+from ferro import Tx, coin
+from stress_cases import ask, crowd_takes_bounded_memory, drain, fill
+
+
+@case
+def unread_replies_to_short_batches_take_bounded_memory():
+    with Net() as (node,):
+        crowd_takes_bounded_memory(node.start().reaches(0), "[1" + ",1" * 65_000 + "]", "stranger", 900, False, 15)
+
+
+@case
+def many_diagrams_of_the_pool_take_bounded_memory():
+    with Net() as (node,):
+        fill(node.start().reaches(0), 200_000)
+        crowd_takes_bounded_memory(node, '{"method": "getmempoolfeeratediagram"}', "stranger", 1_500, True, 20)
+
+
+def rescue_is_quick_beside(clients, calls_of):
+    """`calls_of` gives the batch that each client sends, again and again, from a pooled chain of 64."""
+    with Net() as (node,):
+        node.start().reaches(0)
+        chain = [Tx([coin(0)], 1_000)]
+        while len(chain) < 64:
+            chain.append(Tx([chain[-1].out(0)], 1_000))
+        node.accept(*chain)
+        body = json.dumps([{"method": method, "params": params} for method, *params in calls_of(chain)])
+
+        def slowest_s(first_coin):
+            def seconds(k):
+                began = time.monotonic()
+                node.accept(Tx([coin(k)], 5_000))
+                return time.monotonic() - began
+            return max(seconds(k) for k in range(first_coin, first_coin + 5))
+
+        def repeat():
+            for _ in range(5):
+                drain(ask(node, body, "stranger"))
+        need(slowest_s(10) < 1, "a rescue was slow with no crowd")
+        for _ in range(clients):
+            spawn(repeat)
+        time.sleep(2)
+        took = slowest_s(20)
+        promise(took < 1, f"beside {clients} strangers, a rescue was acknowledged after {took:.1f} s")
+
+
+@case
+def batches_of_ancestors_do_not_hold_up_a_rescue():
+    rescue_is_quick_beside(200, lambda chain: [("getmempoolancestors", chain[-1].txid, True)] * 256)
+
+
+@case
+def long_lists_of_outputs_do_not_hold_up_a_rescue():
+    outputs = [{"txid": f"{k:064x}", "vout": 0} for k in range(1, 340_000)]
+    rescue_is_quick_beside(4, lambda chain: [("gettxspendingprevout", outputs, {"mempool_only": False})])
+
+
+if __name__ == "__main__":
+    run_cases()
