@@ -1,15 +1,11 @@
 # fresh-snapshots-hold-each-other-back
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** crash or hang
 - **Found by:** the independent test of the core
 - **Cases:** `two_relays_that_started_from_a_snapshot_follow_a_reorganization`
-- **Tests:** none
-
-## Known issue
-
-Two honest relays never follow a reorganization of one block.
+- **Tests:** `two_relays_that_started_from_a_snapshot_follow_a_reorganization`
 
 ## How it showed
 
@@ -20,3 +16,11 @@ Two honest relays never follow a reorganization of one block.
 ## Cause
 
 A snapshot that was fetched is held only as `shelf.signed`. The new download overwrites it (`crates/sync/src/snapshots/mod.rs:428`). So the node itself loses its snapshot, and `has_gap` becomes true (`:299`). `seek` runs before `plan_chore` (`:247`), and takes the neighbour's old offer before the new snapshot can be adopted. Lines are those of 5c6418f6.
+
+## Fix
+
+A node that has a need fills no gap. It adopts a snapshot that meets the need, or else fetches one, and asks its peers only for such offers.
+
+## Cost
+
+A relay that has lost its snapshot serves none until it has reached the tip.

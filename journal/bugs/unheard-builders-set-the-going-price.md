@@ -1,15 +1,11 @@
 # unheard-builders-set-the-going-price
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
 - **Found by:** the independent test of the core
 - **Cases:** `reports_of_unheard_builders_set_no_price`
-- **Tests:** none
-
-## Known issue
-
-A package that must be saved is refused.
+- **Tests:** `reports_of_unheard_builders_set_no_price`
 
 ## How it showed
 
@@ -20,3 +16,11 @@ A package that must be saved is refused.
 ## Cause
 
 `follow_reports` runs only for a block, or for a heartbeat whose report or readiness has changed (`crates/node/src/node/heartbeats.rs:102`). Nothing runs it when a heartbeat expires. Lines are those of 5c6418f6.
+
+## Fix
+
+The prices note when their oldest report expires. The first input after that has them worked out again, before it is handled. Saving, ladders and estimates all go by those prices.
+
+## Cost
+
+One comparison for each input.

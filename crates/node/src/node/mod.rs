@@ -200,6 +200,7 @@ impl Node {
     /// Takes one input.
     pub fn handle(&mut self, clock: Clock, input: Input) {
         self.advance_clock(clock);
+        self.expire_reports();
         self.intake.set_time(clock.now);
         self.tick_group();
         let needs_chain = matches!(

@@ -3,6 +3,8 @@
 use ferro_chain::{ChainView, TipChange};
 use ferro_linearize::FeeRate;
 use ferro_pool::BlockEvidence;
+use ferro_relay::heartbeats::FRESH_FOR;
+use ferro_wire::Moment;
 use ferro_wire::courier::Report;
 
 use crate::Node;
@@ -85,12 +87,21 @@ impl Node {
         self.follow_reports();
     }
 
-    /// Takes the prices in the builders' fresh heartbeats. While no heartbeat and no block comes, the old ones stand.
+    /// Takes the prices in the builders' fresh heartbeats.
     pub(super) fn follow_reports(&mut self) {
         if !self.is_builder() {
             let reports: Vec<_> =
                 self.situation().fresh_beats().map(|beat| beat.status.report).collect();
             self.going.handle_reports(&reports);
+            let expiries = self.situation().fresh_beats().map(|beat| beat.at + FRESH_FOR);
+            self.going.expires_at = expiries.min().unwrap_or(Moment::NEVER);
+        }
+    }
+
+    /// A builder that is no longer heard sets no price.
+    pub(super) fn expire_reports(&mut self) {
+        if self.going.expires_at <= self.clock.now {
+            self.follow_reports();
         }
     }
 }

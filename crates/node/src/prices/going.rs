@@ -2,6 +2,7 @@
 
 use ferro_chain::BlockPrices;
 use ferro_linearize::FeeRate;
+use ferro_wire::Moment;
 use ferro_wire::courier::Report;
 
 /// Without a quorum of reports, the going price is the median of this many blocks' prices.
@@ -16,6 +17,8 @@ pub(crate) struct GoingPrice {
     report_count: usize,
     /// What a quorum of them asks at the least.
     reported: Option<Report>,
+    /// When the oldest of those reports stops counting.
+    pub expires_at: Moment,
     recent_block_price: FeeRate,
     /// The price from before a reorganization that overfilled the pool, and the blocks that it is held for.
     held: Option<(FeeRate, usize)>,
@@ -33,6 +36,7 @@ impl GoingPrice {
             quorum: builders / 2 + 1,
             report_count: 0,
             reported: None,
+            expires_at: Moment::NEVER,
             recent_block_price: minimum,
             held: None,
         };

@@ -296,7 +296,9 @@ impl Snapshots {
     /// Begins, feeds or ends the download.
     fn seek(&mut self, need: Option<Need>, cx: &mut Context<'_>) {
         let (chain, now, pruned_height) = (&*cx.chain, cx.now, cx.chain.pruned_height());
-        let has_gap = self.is_keeper && self.shelf.active_height(chain) < pruned_height;
+        // One goal at a time: what would fill a gap takes the place of what was fetched for the need.
+        let has_gap =
+            need.is_none() && self.is_keeper && self.shelf.active_height(chain) < pruned_height;
         let is_served = self.shelved_for(need, chain).is_some();
         let is_of_use = |snapshot: &Snapshot| {
             let is_active = chain.hash_at(snapshot.height()) == Some(snapshot.block());
