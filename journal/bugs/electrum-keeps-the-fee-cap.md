@@ -1,15 +1,11 @@
 # electrum-keeps-the-fee-cap
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** the independent test of clients
 - **Cases:** `electrum_takes_a_small_child_that_pays_for_a_large_parent`
-- **Tests:** none
-
-## Known issue
-
-A small child cannot pay for a large parent.
+- **Tests:** `electrum_takes_a_small_child_that_pays_for_a_large_parent`
 
 ## How it showed
 
@@ -20,3 +16,11 @@ A small child cannot pay for a large parent.
 ## Cause
 
 `crates/electrum/src/methods/broadcast.rs:72` calls the node with `[&raw]`, so `maxfeerate` has its default of 0.10 for each transaction. Lines are those of 5c6418f6.
+
+## Fix
+
+The server passes a `maxfeerate` of 0 with every broadcast. A cap on the whole package was not chosen, since a dear pin can pass any cap, and the client could not lift it.
+
+## Cost
+
+Nothing at the server catches a client's mistaken fee.

@@ -1,15 +1,11 @@
 # many-listings-exhaust-memory
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security, crash or hang
 - **Found by:** the independent test of overload
-- **Cases:** `many_listings_of_the_pool_take_bounded_memory`
-- **Tests:** none
-
-## Known issue
-
-300 listings of the pool take 5.7 GB.
+- **Cases:** `many_diagrams_of_the_pool_take_bounded_memory`, `many_listings_of_the_pool_take_bounded_memory`
+- **Tests:** `many_listings_of_the_pool_take_bounded_memory`
 
 ## How it showed
 
@@ -20,3 +16,11 @@
 ## Cause
 
 Each call makes its own copy of the pool (`crates/daemon/src/rpc/plan.rs:44`). The lock is given up after each slice (`:114`), so all the copies grow side by side. The budget counts only text, which is written later. Lines are those of 5c6418f6.
+
+## Fix
+
+[Memory and time are taken before they are spent](../turns.md). A copy of the pool takes one of two places before its first slice, and keeps it until its text is written. So do the diagram, `getpoolchanges` and templates.
+
+## Cost
+
+A third listing waits for one of the two before it.

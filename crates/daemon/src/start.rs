@@ -102,7 +102,14 @@ fn serve(
     let run = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
     let own = NodeIdentity { network, id, run, listen: address, is_member: node.group().is_some() };
     let events = EventLog::default();
-    let rpc = Server::start(&config, own, handle.clone(), events.clone(), hosts.clone())?;
+    let rpc = Server::start(
+        &config,
+        own,
+        handle.clone(),
+        events.clone(),
+        hosts.clone(),
+        storage.identity(),
+    )?;
 
     info!(id = %identity.id(), %address, is_builder = config.is_builder(), "started");
     restart_at_lost_blocks(handle.clone());

@@ -2,6 +2,7 @@
 
 mod format;
 mod identity;
+mod runs;
 
 use std::ops::ControlFlow;
 use std::os::unix::fs::MetadataExt;
@@ -16,7 +17,8 @@ use ferro_store::{DataDir, DiskChainStore, Salvaged, SavedError, SavedStore};
 use ferro_wire::Contact;
 use rustix::process::geteuid;
 
-use self::identity::Identity;
+pub(crate) use self::identity::Identity;
+pub use self::runs::Reach;
 use crate::handle::Request;
 use crate::{NodeHandle, StartError};
 
@@ -45,9 +47,8 @@ fn open_saved(
     if had_store && SavedStore::some_file(&saved)?.is_none() {
         identity.mark(Loss::Missing);
     }
-    if identity.incomplete().is_some()
-        && let Err(error) = SavedStore::recall_unread(&saved)
-    {
+    // A restore may have cleared the mark, and yet lacked some of what they hold.
+    if let Err(error) = SavedStore::recall_unread(&saved) {
         tracing::warn!(%error, "cannot take back the files that were unreadable");
     }
     let (on_damage, shared) = (|| identity.mark(Loss::Damaged), identity.clone());
@@ -142,8 +143,16 @@ impl Storage {
 
     /// Clears the mark after every write so far. If a crash comes first, the next start still has it.
     pub(crate) fn mark_complete(&self) {
-        let identity = self.identity.clone();
-        self.saved.write(Vec::new(), move |_| identity.mark_complete());
+        let complete = self.identity.completion();
+        self.saved.write(Vec::new(), move |_| {
+            if let Err(error) = complete() {
+                tracing::warn!(%error, "cannot note that the saved packages are complete");
+            }
+        });
+    }
+
+    pub(crate) fn identity(&self) -> Arc<Identity> {
+        self.identity.clone()
     }
 
     pub(crate) fn remember(&self, contacts: Vec<Contact>) {

@@ -220,6 +220,16 @@ mod tests {
     }
 
     #[test]
+    fn a_reply_keeps_room_for_what_it_has_yet_to_write() {
+        let budget = Budget::new(8 * SMALL_BYTES, 8 * SMALL_BYTES);
+        let [mut first, mut second] = [(); 2].map(|()| Text::new(&budget.for_role(Role::ReadOnly)));
+        assert!(first.hold(6 * SMALL_BYTES).is_ok() && second.hold(2 * SMALL_BYTES).is_err());
+        assert!(Text::new(&budget.for_role(Role::Operator)).hold(2 * SMALL_BYTES).is_ok());
+        drop(first);
+        assert!(second.hold(2 * SMALL_BYTES).is_ok());
+    }
+
+    #[test]
     fn an_answer_a_reply_and_all_replies_together_each_have_a_bound() {
         let budget = Budget::new(4 * SMALL_BYTES, 7 * SMALL_BYTES);
         let [mut first, mut second] = [(); 2].map(|()| Text::new(&budget));

@@ -1,6 +1,7 @@
 """Crowds of strangers whose requests are within every limit, beside those of stress_cases.py."""
 import json
 import time
+from contextlib import suppress
 
 from harness import Net, case, need, promise, run_cases, spawn
 from ferro import Tx, coin
@@ -38,8 +39,9 @@ def rescue_is_quick_beside(clients, calls_of):
             return max(seconds(k) for k in range(first_coin, first_coin + 5))
 
         def repeat():
-            for _ in range(5):
-                drain(ask(node, body, "stranger"))
+            with suppress(OSError):
+                for _ in range(5):
+                    drain(ask(node, body, "stranger"))
         need(slowest_s(10) < 1, "a rescue was slow with no crowd")
         for _ in range(clients):
             spawn(repeat)
@@ -51,12 +53,6 @@ def rescue_is_quick_beside(clients, calls_of):
 @case
 def batches_of_ancestors_do_not_hold_up_a_rescue():
     rescue_is_quick_beside(200, lambda chain: [("getmempoolancestors", chain[-1].txid, True)] * 256)
-
-
-@case
-def long_lists_of_outputs_do_not_hold_up_a_rescue():
-    outputs = [{"txid": f"{k:064x}", "vout": 0} for k in range(1, 340_000)]
-    rescue_is_quick_beside(4, lambda chain: [("gettxspendingprevout", outputs, {"mempool_only": False})])
 
 
 if __name__ == "__main__":

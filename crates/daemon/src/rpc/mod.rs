@@ -30,6 +30,7 @@ mod member;
 mod method;
 mod methods;
 mod metrics;
+mod origin;
 mod plan;
 mod reply;
 mod snapshots;
@@ -51,13 +52,14 @@ use tokio_util::sync::CancellationToken;
 pub(crate) use events::EventLog;
 pub(crate) use identity::NodeIdentity;
 pub use methods::table::{help, method_names, parameters};
-pub use snapshots::Origin;
+pub use origin::Origin;
 
 use self::turns::{Errand, Turn, Turns};
 use crate::config::{Config, NodeFile};
 use crate::error::StartError;
 use crate::hosts::Hosts;
-use crate::{NodeHandle, Stopped};
+pub use crate::storage::Reach;
+use crate::{NodeHandle, Stopped, storage};
 
 /// Threads for long requests and replies. They start when needed, and end when idle. Answers
 /// leave four of them to requests.
@@ -86,6 +88,7 @@ struct Shared {
     certificate: Option<Certificate>,
     events: EventLog,
     hosts: Arc<Hosts>,
+    store: Arc<storage::Identity>,
     admission: admission::Admission,
     turns: ByRole<Turns>,
     coalescer: coalescer::Coalescer,
@@ -111,6 +114,7 @@ impl Server {
         node: NodeHandle,
         events: EventLog,
         hosts: Arc<Hosts>,
+        store: Arc<storage::Identity>,
     ) -> Result<Self, StartError> {
         let address = config.node.rpc.listen;
         let listener = server::bind(address).map_err(|error| StartError::Listen {
@@ -134,6 +138,7 @@ impl Server {
             certificate: certificate.clone(),
             events,
             hosts,
+            store,
             admission: admission::Admission::new(),
             turns: ByRole::new(Turns::new),
             coalescer: coalescer::Coalescer::new(),

@@ -57,11 +57,20 @@ impl Plan {
 
     /// The same task, which waits for a place first, and keeps it until its answer is written.
     pub fn in_turn(self, errand: Errand) -> Self {
-        let Self::Task(task) = self else { unreachable!("the other plans take turns anyway") };
         Self::task(move |backend| async move {
             let turn = backend.turn(errand, 1).await;
-            Ok(task(backend).await?.keeping(turn))
+            Ok(self.start(backend).await?.keeping(turn))
         })
+    }
+
+    /// A task that cannot be planned without the backend.
+    pub fn with_backend(plan: impl FnOnce(&Backend) -> Self + Send + 'static) -> Self {
+        Self::task(|backend| plan(&backend).start(backend))
+    }
+
+    fn start(self, backend: Backend) -> BoxFuture<'static, Outcome> {
+        let Self::Task(task) = self else { unreachable!("only tasks are wrapped") };
+        task(backend)
     }
 
     /// Reads in slices until `slice` has an outcome, with other work in between.
@@ -155,6 +164,10 @@ pub(super) fn if_ready(reply: Reply) -> Result<Reply, RpcError> {
 
 pub(super) fn storage_failed(error: &StorageError) -> RpcError {
     Code::Database.because(format!("storage-failed: {error}"))
+}
+
+pub(super) fn not_written(error: std::io::Error) -> RpcError {
+    storage_failed(&StorageError::Failed(error.to_string()))
 }
 
 /// The error for a reply that belongs to another kind of call, which would be a bug in the node.

@@ -5,11 +5,8 @@ use std::str::FromStr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use ferro_node::{GroupStatus, Node, Snapshot};
-use serde::{Deserialize, Serialize};
+use ferro_node::Snapshot;
 use tokio::time::{Instant, sleep_until};
-
-use super::member::MemberRequest;
 
 /// Stops clients from filling memory, and the disk with files that have been deleted: a snapshot holds
 /// 100 bytes for each record, and the store's files of its moment.
@@ -33,31 +30,6 @@ pub(super) struct Cursor {
     /// Random, so that no other run or node takes it for its own.
     id: u64,
     pub place: usize,
-}
-
-/// Whose records a listing has.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Origin {
-    /// The group's id, or that of a lone node's data directory.
-    pub id: String,
-    /// Every change raises it.
-    pub position: u64,
-    /// False if the node may have lost records, or is a member that may lack committed ones.
-    pub complete: bool,
-}
-
-impl Origin {
-    pub(super) fn of(node: &Node, member: Option<&MemberRequest>) -> Self {
-        let complete =
-            node.incomplete().is_none() && !member.is_some_and(MemberRequest::may_be_stale);
-        let (id, position) = match node.group() {
-            Some(GroupStatus { id: Some(id), applied, .. }) => {
-                (faster_hex::hex_string(&id), applied)
-            }
-            _ => (node.store_id().to_string(), node.saved_position()),
-        };
-        Self { id, position, complete }
-    }
 }
 
 impl Snapshots {

@@ -1,11 +1,14 @@
 //! What the data directory knows of its saved store, kept outside that store so that it outlasts its loss.
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use ferro_node::{Incomplete, Loss, StoreId};
 use ferro_store::{DataDir, Note, SavedReader};
 use ferro_wire::{Reader, WireError, Writer};
+
+use super::runs::Runs;
 
 const FILE: &str = "store";
 /// Has the id once more, and is never changed. With a new id, the node's own backups would be another store's.
@@ -16,9 +19,12 @@ const LOSSES: [Option<Loss>; 4] =
 
 /// The file, and what it should say. A change that the disk refuses is written with the next.
 #[derive(Debug)]
-pub(super) struct Identity {
+pub(crate) struct Identity {
     dir: Arc<DataDir>,
     state: Mutex<State>,
+    /// How many losses have been found since the start.
+    losses: AtomicU64,
+    pub runs: Runs,
 }
 
 #[derive(Debug)]
@@ -48,7 +54,7 @@ impl Identity {
                 State { facts: Facts { id, log: None, incomplete }, note: None }
             }
         };
-        Ok(Self { dir, state: Mutex::new(state) })
+        Ok(Self { runs: Runs::new(dir.clone()), dir, state: Mutex::new(state), losses: 0.into() })
     }
 
     pub fn id(&self) -> StoreId {
@@ -82,6 +88,7 @@ impl Identity {
             }
             facts.log = Some((fingerprint, position));
         });
+        self.runs.begin(position, self.incomplete().is_none());
         if recall_id(&self.dir) != Some(self.id())
             && self.state().note.is_some()
             && let Err(error) = self.dir.remember(ID_FILE, &self.id().0)
@@ -93,6 +100,8 @@ impl Identity {
     /// Sets the mark, unless there is one. A running node knows what has ended, so this one doubts no ladder.
     pub fn mark_while_running(&self) -> Incomplete {
         let mut mark = Incomplete { loss: Loss::Damaged, position: 0 };
+        self.losses.fetch_add(1, Relaxed);
+        self.runs.note_loss();
         self.change_durably(|facts| mark = *facts.incomplete.get_or_insert(mark));
         mark
     }
@@ -108,8 +117,20 @@ impl Identity {
         }
     }
 
-    pub fn mark_complete(&self) {
-        self.change_durably(|facts| facts.incomplete = None);
+    /// The work of clearing the mark, which leaves it if that fails or another loss has been found meanwhile.
+    pub fn completion(self: &Arc<Self>) -> impl FnOnce() -> io::Result<()> + use<> {
+        let (identity, losses) = (self.clone(), self.losses.load(Relaxed));
+        move || {
+            // Until now the mark has stood for what the loss has voided.
+            identity.runs.write()?;
+            let mut state = identity.state();
+            if identity.losses.load(Relaxed) != losses {
+                return Err(io::Error::other("more records have just been lost"));
+            }
+            let mark = state.facts.incomplete.take();
+            let written = state.write(&identity.dir).and_then(Note::sync);
+            written.inspect_err(|_| state.facts.incomplete = mark)
+        }
     }
 
     fn change_durably(&self, change: impl FnOnce(&mut Facts)) {

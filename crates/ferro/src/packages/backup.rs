@@ -52,7 +52,7 @@ pub async fn run(client: &Client, path: &Path) -> anyhow::Result<String> {
     let mut first = read_page(client.clone(), None).await?;
     let store = first.store.take().context("the node does not say whose records it has")?;
     if let Some(earlier) = head_of(path)? {
-        earlier.may_be_replaced(&store, first.total)?;
+        earlier.may_be_replaced(&store)?;
     }
     let caveat = if store.complete { "" } else { ". The node may lack some, and the file says so" };
 

@@ -1,6 +1,6 @@
 //! Whose records a backup has, and what follows from that for a backup and a restore.
 
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use ferro_daemon::rpc::Origin;
 use serde::Deserialize;
 
@@ -28,35 +28,34 @@ impl Head {
         serde_json::from_slice(line).unwrap_or_default()
     }
 
-    /// Fails unless a snapshot of `store`, with so many `records`, can take this backup's place.
-    pub fn may_be_replaced(&self, store: &Origin, records: u64) -> anyhow::Result<()> {
-        const ADVICE: &str =
-            "The file is left as it is. Name another, or move it aside once you have restored it";
-        if self.entries == Some(0) {
-            return Ok(());
-        }
-        ensure!(store.complete, "the node may lack some of its records. {ADVICE}");
-        match &self.store {
-            Some(own) => ensure!(
-                own.id == store.id,
-                "the file is a backup of another node or group, or of a data directory that is gone. {ADVICE}"
-            ),
-            None => {
-                ensure!(records > 0, "the node has no record, and the file may have some. {ADVICE}")
+    /// Fails unless a snapshot of `store` can take this backup's place.
+    pub fn may_be_replaced(&self, store: &Origin) -> anyhow::Result<()> {
+        let why = match &self.store {
+            _ if self.entries == Some(0) => return Ok(()),
+            Some(own) if store.includes(own) => return Ok(()),
+            _ if !store.complete => "the node may lack some of its records",
+            None => "the file does not say whose backup it is",
+            Some(own) if own.id != store.id => {
+                "the file is a backup of another node or group, or of a data directory that is gone"
             }
-        }
-        Ok(())
+            Some(_) => {
+                "the file may have records that the node lacks, since it has lost some or runs on an \
+                 older copy of its data"
+            }
+        };
+        bail!(
+            "{why}. The file is left as it is. Name another, or move it aside once you have restored it"
+        )
     }
 
-    /// What to do with this backup at `target`, which has so many `records`, unless it is to be merged.
-    pub fn verdict(&self, target: &Origin, records: u64) -> anyhow::Result<Verdict> {
+    /// What to do with this backup at `target`, unless it is to be merged.
+    pub fn verdict(&self, target: &Origin, is_empty: bool) -> anyhow::Result<Verdict> {
         match &self.store {
-            Some(own)
-                if own.id == target.id && target.complete && own.position <= target.position =>
-            {
-                Ok(Verdict::Skip)
-            }
-            _ if records == 0 || self.is_own_of(target) => Ok(Verdict::Import),
+            Some(own) if target.includes(own) => Ok(Verdict::Skip),
+            Some(own) if own.id == target.id => Ok(Verdict::Import),
+            // It may be the node's own, but cannot show that, so it completes nothing.
+            None if !target.complete => Ok(Verdict::Import),
+            _ if is_empty => Ok(Verdict::Import),
             _ => bail!(
                 "the node has records, and the backup is not its own, so nothing was restored. --merge adds \
                  them all, and may bring back some that have been bumped or abandoned since"
@@ -64,13 +63,8 @@ impl Head {
         }
     }
 
-    /// Whether a restore gives `target` back what it has lost, as far as any backup can.
-    pub fn completes(&self, target: &Origin) -> bool {
-        self.is_own_of(target) && self.store.as_ref().is_none_or(|own| own.complete)
-    }
-
-    /// A store that has lost records takes a backup without an id for its own.
-    fn is_own_of(&self, target: &Origin) -> bool {
-        self.store.as_ref().map_or(!target.complete, |own| own.id == target.id)
+    /// Its origin, if it is a backup of `target`.
+    pub fn own_of(&self, target: &Origin) -> Option<&Origin> {
+        self.store.as_ref().filter(|own| own.id == target.id)
     }
 }

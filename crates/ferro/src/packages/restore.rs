@@ -11,10 +11,11 @@ use ferro_daemon::config::text_reader;
 use ferro_daemon::rpc::Origin;
 use ferro_rpc::client::Client;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::json;
 
 use super::origin::{Head, Verdict};
-use super::transfer::{DIGITS_PER_BATCH, Failures, import};
+use super::transfer::{DIGITS_PER_BATCH, Failures, call_each, import};
 use super::{list, progress};
 
 /// An entry, or the count at the end.
@@ -53,19 +54,27 @@ pub async fn run(client: &Client, path: &Path, merges: bool) -> anyhow::Result<S
     let head = Head::read(&first);
     let options = json!({"store": true, "superseded": true, "brief": true, "limit": 1});
     let Target { store, total } = list(client, options).await?;
-    if !merges && head.verdict(&store, total)? == Verdict::Skip {
-        return Ok("Restored nothing: the backup is the node's own, so what the node lacks of it has ended \
-                   since. If its whole data directory was put back from an older copy, add --merge"
+    // Only a snapshot counts armed records and watches.
+    let snapshot = json!({"store": true, "snapshot": true, "brief": true, "limit": 1});
+    let is_empty = total == 0 && list::<Target>(client, snapshot).await?.total == 0;
+    if !merges && head.verdict(&store, is_empty)? == Verdict::Skip {
+        return Ok("Restored nothing: the node has had every record of this backup, so those that it lacks \
+                   have ended since"
             .to_owned());
     }
     let mut summary = import_all(client, iter::once(Ok(first)).chain(lines)).await?;
     bar.finish_and_clear();
-    if merges && total > 0 {
+    let own = head.own_of(&store);
+    if let Some(own) = own {
+        let reply = call_each(client, "importpackage", &[[json!({"restored": own})]]).await?;
+        reply.into_iter().try_for_each(|reply| reply.parse::<IgnoredAny>().map(drop))?;
+    }
+    if merges && !is_empty {
         summary += ". Some that were bumped or abandoned since the backup may be back";
     }
     if !store.complete {
-        let is_marked =
-            head.completes(&store) && client.call::<()>("markcomplete", ()).await.is_ok();
+        let is_marked = own.is_some_and(|own| own.complete)
+            && client.call::<()>("markcomplete", ()).await.is_ok();
         if !is_marked {
             summary +=
                 ". The node may still lack records: once it has all, call its `markcomplete`";

@@ -20,9 +20,11 @@ use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id};
 use crate::rpc::member::MemberRequest;
 use crate::rpc::method::{Kind, Method, Param};
+use crate::rpc::origin::{Origin, Restored};
 use crate::rpc::plan::{Answer, Plan, long_read, storage_failed, unexpected};
 use crate::rpc::reply::on_worker;
-use crate::rpc::snapshots::{Cursor, Origin};
+use crate::rpc::snapshots::Cursor;
+use crate::storage::Identity;
 
 const MAX_PAGE: usize = 10_000;
 const MAX_BRIEF_PAGE: usize = 100_000;
@@ -54,7 +56,7 @@ pub(super) const METHODS: &[Method] = &[
         )],
         result: "`{packages: [{id, stamp, kind, state, feerate, ladder?: {rung, rungs, \
                  deadline_height}, txids?, children?, record?, ancestors?, outpoints?}], next?, \
-                 total, unreadable?, store?: {id, position, complete}}`. `id` is the same on every \
+                 total, unreadable?, store?: {id, position, complete, runs?}}`. `id` is the same on every \
                  node. `kind` is `payment`, `package`, `ladder`, `abandonment` or `watches`. \
                  `state` is as in `getpackagestatus`, or `abandoned` or `superseded`. `feerate` is \
                  in sat/vB. `total` counts this page and those after it. `unreadable` has an error \
@@ -77,7 +79,8 @@ pub(super) const METHODS: &[Method] = &[
         params: &[Param::required(
             "package",
             Kind::Object,
-            "an entry of `listpackages`, or only its `record`",
+            "an entry of `listpackages`, or only its `record`. After all of a snapshot's entries, \
+             `{restored: store}` tells the node that it has had them",
         )],
         result: "`{outcome}`: `saved`, `known` if this node has that copy or a later one, \
                  `superseded` if it has a later package that ends it, or `buried` if it has ended \
@@ -93,13 +96,13 @@ fn listpackages(args: &Args) -> Result<Plan, RpcError> {
         return Err(Code::InvalidParameter.because(format!("limit {limit} is out of range")));
     }
     let (member, tells_origin) = (args.member.clone(), options.store);
-    let origin = move |node: &Node| {
+    let origin = move |node: &Node, store: &Identity| {
         if !tells_origin && member.as_ref().is_some_and(MemberRequest::may_be_stale) {
             return Err(
                 Code::NotReady.because("Without a leader, this member may lack some changes")
             );
         }
-        Ok(tells_origin.then(|| Origin::of(node, member.as_ref())))
+        Ok(tells_origin.then(|| Origin::of(node, member.as_ref(), store)))
     };
     if options.snapshot {
         return page_of_snapshot(options, limit, origin);
@@ -108,14 +111,18 @@ fn listpackages(args: &Args) -> Result<Plan, RpcError> {
         return page_of_armed(args, options, limit);
     }
     let listing = Listing::new(options.into_query()?, limit);
-    Ok(Plan::sliced((listing, origin), move |node, (mut listing, origin)| {
-        match node.list_saved(&mut listing) {
-            Ok(false) => ControlFlow::Continue((listing, origin)),
-            Ok(true) => ControlFlow::Break(origin(node).and_then(|store| {
-                Answer::from_disk(move || Ok(Page { store, ..Page::new(listing, is_brief)? }))
-            })),
-            Err(error) => ControlFlow::Break(Err(storage_failed(&error))),
-        }
+    Ok(Plan::with_backend(move |backend| {
+        let store = backend.store.clone();
+        let origin = move |node: &Node| origin(node, &store);
+        Plan::sliced((listing, origin), move |node, (mut listing, origin)| {
+            match node.list_saved(&mut listing) {
+                Ok(false) => ControlFlow::Continue((listing, origin)),
+                Ok(true) => ControlFlow::Break(origin(node).and_then(|store| {
+                    Answer::from_disk(move || Ok(Page { store, ..Page::new(listing, is_brief)? }))
+                })),
+                Err(error) => ControlFlow::Break(Err(storage_failed(&error))),
+            }
+        })
     }))
 }
 
@@ -140,7 +147,7 @@ fn page_of_armed(args: &Args, options: Options, limit: usize) -> Result<Plan, Rp
 fn page_of_snapshot(
     options: Options,
     limit: usize,
-    origin: impl FnOnce(&Node) -> Result<Option<Origin>, RpcError> + Send + 'static,
+    origin: impl FnOnce(&Node, &Identity) -> Result<Option<Origin>, RpcError> + Send + 'static,
 ) -> Result<Plan, RpcError> {
     let bad = |why: &str| Code::InvalidParameter.because(why);
     let brief = options.brief;
@@ -161,7 +168,8 @@ fn page_of_snapshot(
         let (cursor, store) = match cursor {
             Some(cursor) => (cursor, None),
             None => {
-                let take = move |node: &Node| Ok((origin(node)?, node.snapshot_saved()));
+                let store = backend.store.clone();
+                let take = move |node: &Node| Ok((origin(node, &store)?, node.snapshot_saved()));
                 let (origin, mut snapshot) = long_read(&backend, take).await?;
                 let sorted = on_worker(move || {
                     snapshot.sort();
@@ -201,7 +209,15 @@ fn importpackage(args: &Args) -> Result<Plan, RpcError> {
     struct Imported {
         outcome: &'static str,
     }
-    let Exported(bytes) = args.required("package")?;
+    let Exported(bytes) = match args.required("package") {
+        Err(_) if let Ok(restored) = args.required::<Restored>("package") => {
+            return Ok(Plan::task(async |backend| {
+                restored.note(&backend).await?;
+                Answer::of(Imported { outcome: "known" })
+            }));
+        }
+        exported => exported?,
+    };
     let call = match Ancestor::decode(&bytes) {
         Some(ancestor) => Call::ImportAncestor(ancestor.map_err(not_a_record)?),
         None if let Some(change) = WatchChange::import(&bytes) => {

@@ -5,13 +5,15 @@ use serde::Serialize;
 use serde_json::json;
 use serde_with::skip_serializing_none;
 
+use crate::rpc::Backend;
 use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::health::Freshness;
 use crate::rpc::json::Id;
 use crate::rpc::json::refusal::Refusal;
 use crate::rpc::method::{Kind, Method, Param};
-use crate::rpc::plan::{Answer, Plan, unexpected};
+use crate::rpc::plan::{Answer, Outcome, Plan, not_written, unexpected};
+use crate::rpc::reply::on_worker;
 
 const TXID: Param =
     Param::required("txid", Kind::Text, "any transaction of the package, or any rung");
@@ -60,17 +62,20 @@ pub(super) const METHODS: &[Method] = &[
     Method {
         name: "markcomplete",
         about: "Clears the mark `incomplete`, once wallets have submitted again what the node \
-                lost.",
+                lost. Error -20 if that cannot be written.",
         params: &[],
         result: "null.",
-        plan: |_| {
-            Ok(Plan::call(Call::MarkComplete, |reply| match reply {
-                Reply::Done => Answer::of(()),
-                other => Err(unexpected(&other)),
-            }))
-        },
+        plan: |_| Ok(Plan::task(markcomplete)),
     },
 ];
+
+async fn markcomplete(backend: Backend) -> Outcome {
+    on_worker(backend.store.completion()).await.map_err(not_written)?;
+    match backend.node.call(Call::MarkComplete).await? {
+        Reply::Done => Answer::of(()),
+        other => Err(unexpected(&other)),
+    }
+}
 
 fn getpackagestatus(args: &Args) -> Result<Plan, RpcError> {
     let member = args.member.clone();

@@ -1,0 +1,81 @@
+//! Whose records a copy has, and the one comparison between two copies.
+
+use ferro_node::{GroupStatus, Node};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+use super::Backend;
+use super::args::{self, FromArg};
+use super::error::RpcError;
+use super::member::MemberRequest;
+use super::plan::not_written;
+use super::reply::on_worker;
+use crate::storage::{Identity, Reach};
+
+/// Whose records a listing has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Origin {
+    /// The group's id, or that of a lone node's data directory.
+    pub id: String,
+    /// Every change raises it.
+    pub position: u64,
+    /// False if the node may have lost records, or is a member that may lack committed ones.
+    pub complete: bool,
+    /// How far a lone node has the records of each of its runs, ending with the present one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub runs: Vec<Reach>,
+}
+
+impl Origin {
+    pub(super) fn of(node: &Node, member: Option<&MemberRequest>, store: &Identity) -> Self {
+        let complete =
+            node.incomplete().is_none() && !member.is_some_and(MemberRequest::may_be_stale);
+        let (id, position, runs) = match node.group() {
+            Some(GroupStatus { id: Some(id), applied, .. }) => {
+                (faster_hex::hex_string(&id), applied, Vec::new())
+            }
+            _ => {
+                let position = node.saved_position();
+                (node.store_id().to_string(), position, store.runs.at(position))
+            }
+        };
+        Self { id, position, complete, runs }
+    }
+
+    /// Whether this is known to have every record of `other`, or else to have ended it.
+    pub fn includes(&self, other: &Self) -> bool {
+        let wanted = other.reaches().last().expect("there is always one");
+        let covers = |own: Reach| own.run == wanted.run && own.position >= wanted.position;
+        self.id == other.id && self.complete && self.reaches().any(covers)
+    }
+
+    /// Its `runs`, if it names any.
+    pub(super) fn reaches(&self) -> impl Iterator<Item = Reach> {
+        let unnamed = self.runs.is_empty().then(|| Reach::unnamed(self.position));
+        self.runs.iter().copied().chain(unnamed)
+    }
+}
+
+/// The word of a restore that it has imported every record of a copy.
+#[derive(Deserialize)]
+pub(super) struct Restored {
+    restored: Origin,
+}
+
+impl Restored {
+    /// Notes that on the disk, if the copy is of this data directory.
+    pub(super) async fn note(self, backend: &Backend) -> Result<(), RpcError> {
+        let (store, copy) = (backend.store.clone(), self.restored);
+        let note = move || match copy.id == store.id().to_string() {
+            true => store.runs.note_restored(&Vec::from_iter(copy.reaches())),
+            false => Ok(()),
+        };
+        on_worker(note).await.map_err(not_written)
+    }
+}
+
+impl FromArg for Restored {
+    fn from_arg(json: &RawValue) -> Result<Self, RpcError> {
+        args::parse(json, "an object with `restored`")
+    }
+}

@@ -1,0 +1,108 @@
+//! Which copies of its own records a lone node is known to include.
+//!
+//! A position alone cannot tell: a new log counts from nothing, and an old directory counts the same
+//! positions again. So each start draws a name for its *run*, and a copy is of one run at one position.
+//! The directory notes how far it includes each run. A loss voids that, and a restore makes it good.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use ferro_store::DataDir;
+use serde::{Deserialize, Serialize};
+
+const FILE: &str = "runs";
+/// A copy from before so many starts is no longer known to be included.
+const MAX_RUNS: usize = 1_024;
+
+/// All that one run had saved by a position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    /// Its name, which fits a number of JSON exactly.
+    pub run: u64,
+    /// The position.
+    pub position: u64,
+}
+
+impl Reach {
+    /// That of a group's log, which has no runs, and of releases that named none.
+    pub fn unnamed(position: u64) -> Self {
+        Self { run: 0, position }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Runs {
+    /// Locked while the file is written.
+    dir: Mutex<Arc<DataDir>>,
+    /// Oldest first, and ending with this run. Never locked while the disk is used.
+    known: Mutex<Vec<Reach>>,
+}
+
+impl Runs {
+    pub(super) fn new(dir: Arc<DataDir>) -> Self {
+        let known = dir.recall(FILE).and_then(|json| serde_json::from_slice(&json).ok());
+        let known = known.filter(|known: &Vec<_>| !known.is_empty());
+        Self { dir: dir.into(), known: known.unwrap_or(vec![Reach::unnamed(0)]).into() }
+    }
+
+    /// Begins a run on a store that is at `position`. If that cannot be noted, the last run goes on.
+    pub(super) fn begin(&self, position: u64, is_complete: bool) {
+        let before = self.known().clone();
+        self.known().last_mut().expect("there is always one").position = position;
+        self.known().push(new_run());
+        if !is_complete {
+            self.note_loss();
+        }
+        if let Err(error) = self.write() {
+            tracing::warn!(%error, "cannot note this start for the backups");
+            if is_complete {
+                *self.known() = before;
+            }
+        }
+    }
+
+    /// The store may lack something of every copy so far.
+    pub(super) fn note_loss(&self) {
+        *self.known() = vec![new_run()];
+    }
+
+    /// What the store includes now that it is at `position`, ending with this run.
+    pub(crate) fn at(&self, position: u64) -> Vec<Reach> {
+        let mut known = self.known().clone();
+        known.last_mut().expect("there is always one").position = position;
+        known
+    }
+
+    /// The store has been given every record of a copy that included these.
+    pub(crate) fn note_restored(&self, included: &[Reach]) -> io::Result<()> {
+        for reach in included.iter().rev().take(MAX_RUNS) {
+            let mut known = self.known();
+            match known.iter_mut().find(|own| own.run == reach.run) {
+                Some(own) => own.position = own.position.max(reach.position),
+                None => known.insert(0, *reach),
+            }
+        }
+        self.write()
+    }
+
+    pub(super) fn write(&self) -> io::Result<()> {
+        let (dir, mut known) = (self.dir.lock().expect("a panic ends the process"), self.known());
+        let surplus = known.len().saturating_sub(MAX_RUNS);
+        known.drain(..surplus);
+        let json = serde_json::to_vec(&*known)?;
+        drop(known);
+        match dir.recall(FILE) {
+            Some(written) if written == json => Ok(()),
+            _ => dir.remember(FILE, &json),
+        }
+    }
+
+    fn known(&self) -> MutexGuard<'_, Vec<Reach>> {
+        self.known.lock().expect("a panic ends the process")
+    }
+}
+
+fn new_run() -> Reach {
+    let name = getrandom::u64().expect("the node has drawn random numbers before");
+    Reach { run: name >> 11, position: 0 }
+}
